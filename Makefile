@@ -1,0 +1,25 @@
+JOBS ?= $(shell nproc)
+
+.PHONY: all setup demo test lint clean
+
+all: build/build.ninja
+	cmake --build build --parallel $(JOBS) --target programs
+
+setup:
+	tools/install_packages.sh
+
+build/build.ninja: | setup
+	cmake -S . -B build -G Ninja
+
+demo: all
+	build/bin/wabp demo
+
+test: build/build.ninja
+	cmake --build build --parallel $(JOBS)
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure
+
+lint: build/build.ninja
+	JOBS=$(JOBS) tools/lint.sh
+
+clean:
+	rm -rf build build-*

@@ -1,0 +1,54 @@
+# Builds everything that users run, without the tests.
+add_custom_target(programs)
+
+# Adds each child of `directory` that has a CMakeLists.txt.
+function(wabp_add_subdirectories directory)
+  file(GLOB list_files CONFIGURE_DEPENDS ${directory}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    cmake_path(GET list_file PARENT_PATH child_directory)
+    add_subdirectory(${child_directory})
+  endforeach()
+endfunction()
+
+# Builds the current directory's sources as wabp_<name>. Further arguments are its dependencies.
+function(wabp_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(wabp_${name} STATIC ${sources})
+  target_include_directories(wabp_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(wabp_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the current directory's sources as the installed program `name`. Further arguments are its dependencies.
+function(wabp_add_program name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  target_compile_definitions(${name} PRIVATE WABP_VERSION="${PROJECT_VERSION}")
+  add_dependencies(programs ${name})
+  install(TARGETS ${name})
+endfunction()
+
+# Builds the current directory's sources as <name>_tests. Further arguments are its dependencies.
+# With SERIAL, no other test runs at the same time.
+function(wabp_add_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG SERIAL "" "")
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_tests ${sources})
+  set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_tests PRIVATE ${ARG_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
+  target_compile_definitions(${name}_tests PRIVATE WABP_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
+                                                   WABP_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       NO_PRETTY_VALUES PROPERTIES RUN_SERIAL ${ARG_SERIAL} TIMEOUT 600)
+endfunction()
+
+# Makes the text of `file` available to `target` as a string literal: #include "<file name>.inc".
+function(wabp_embed_text target file)
+  cmake_path(GET file FILENAME file_name)
+  file(READ ${file} text)
+  set(output_directory ${CMAKE_CURRENT_BINARY_DIR}/embedded)
+  file(CONFIGURE OUTPUT ${output_directory}/${file_name}.inc CONTENT "R\"embedded(@text@)embedded\"\n" @ONLY)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+  target_include_directories(${target} PRIVATE ${output_directory})
+endfunction()

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "config/daemon_config.hpp"
+#include "core/equipment_ports.hpp"
+#include "runtime/pollable.hpp"
+
+namespace wabp {
+
+/// The measurement source and breaker driver that a substation's configuration selects.
+struct Equipment {
+  std::shared_ptr<MeasurementSource> measurement_source;
+  std::shared_ptr<BreakerDriver> breaker_driver;
+  std::vector<std::shared_ptr<Pollable>> pollables;
+};
+
+/// Throws InputError if the equipment configuration does not fit the substation.
+Equipment open_equipment(const SubstationDaemonConfig& config);
+
+}  // namespace wabp

@@ -1,0 +1,39 @@
+#include <fmt/core.h>
+#include <cstdio>
+#include <map>
+
+#include "apps/cli/command.hpp"
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+ExitStatus run_command_line(int argc, char** argv) {
+  CLI::App parser("Wide-area backup protection", "wabp");
+  parser.set_version_flag("--version", WABP_VERSION);
+  parser.require_subcommand(1);
+  std::map<const CLI::App*, CommandHandler> handlers;
+  for (const CommandRegistration* command : CommandRegistration::get_registry()) {
+    CLI::App* subcommand = parser.add_subcommand(command->name, command->description);
+    handlers[subcommand] = command->configure_parser(*subcommand);
+  }
+  try {
+    parser.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? ExitStatus::success : ExitStatus::bad_input;
+  }
+  return handlers.at(parser.get_subcommands().front())();
+}
+
+}  // namespace
+}  // namespace wabp
+
+int main(int argc, char** argv) {
+  try {
+    return static_cast<int>(wabp::run_command_line(argc, argv));
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "wabp: %s\n", error.what());
+    const bool is_input_error = dynamic_cast<const wabp::InputError*>(&error) != nullptr;
+    return static_cast<int>(is_input_error ? wabp::ExitStatus::bad_input : wabp::ExitStatus::invalid_run);
+  }
+}

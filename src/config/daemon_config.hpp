@@ -1,0 +1,54 @@
+#pragma once
+
+#include <boost/describe/class.hpp>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "config/equipment_config.hpp"
+#include "core/config.hpp"
+
+namespace wabp {
+
+struct PeerAddress {
+  NodeId id{};
+  std::string name;
+  /// "host:port".
+  std::string address;
+};
+BOOST_DESCRIBE_STRUCT(PeerAddress, (), (id, name, address))
+
+/// `automatic` busy-polls in a master that has at least four cores, and sleeps otherwise.
+enum class PollingMode : std::uint8_t { automatic, busy, sleep };
+BOOST_DESCRIBE_ENUM(PollingMode, automatic, busy, sleep)
+
+struct RuntimeConfig {
+  /// "host:port".
+  std::string listen_address;
+  std::vector<PeerAddress> peers;
+  /// In a file, both paths are relative to that file's directory.
+  std::filesystem::path data_directory;
+  std::filesystem::path key_file;
+  PollingMode polling = PollingMode::automatic;
+  /// SCHED_FIFO priority of the decision thread; 0 keeps the default scheduler.
+  int realtime_priority = 0;
+  /// Core to which the decision thread is pinned.
+  std::optional<int> cpu_index;
+};
+BOOST_DESCRIBE_STRUCT(RuntimeConfig, (),
+                      (listen_address, peers, data_directory, key_file, polling, realtime_priority, cpu_index))
+
+struct MasterDaemonConfig {
+  MasterConfig master;
+  RuntimeConfig runtime;
+};
+BOOST_DESCRIBE_STRUCT(MasterDaemonConfig, (), (master, runtime))
+
+struct SubstationDaemonConfig {
+  SubstationConfig substation;
+  RuntimeConfig runtime;
+  EquipmentConfig equipment;
+};
+BOOST_DESCRIBE_STRUCT(SubstationDaemonConfig, (), (substation, runtime, equipment))
+
+}  // namespace wabp

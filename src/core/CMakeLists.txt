@@ -1,0 +1,1 @@
+wabp_add_library(core Boost::headers fmt::fmt)

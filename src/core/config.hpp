@@ -1,0 +1,107 @@
+#pragma once
+
+#include <array>
+#include <boost/describe/class.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/authority_settings.hpp"
+#include "core/decision.hpp"
+#include "core/protection_settings.hpp"
+#include "core/station_layout.hpp"
+
+namespace wabp {
+
+/// Each breaker has a `breaker_failure` zone of its own, whose windows are stage 2.
+enum class ZoneKind : std::uint8_t { line, transformer, bus, breaker_failure };
+BOOST_DESCRIBE_ENUM(ZoneKind, line, transformer, bus, breaker_failure)
+
+struct ZoneTerminal {
+  TerminalId terminal{};
+  NodeId substation{};
+
+  bool operator==(const ZoneTerminal&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(ZoneTerminal, (), (terminal, substation))
+
+struct ZoneConfig {
+  ZoneId id{};
+  std::string name;
+  ZoneKind kind = ZoneKind::line;
+  AreaId area{};
+  /// The terminals whose records the fault rule requires.
+  std::vector<ZoneTerminal> terminals;
+  /// The breakers that a decision trips: `terminals`, or for a breaker failure all others of both adjacent zones.
+  std::vector<ZoneTerminal> breakers;
+  ZoneSettings settings;
+  /// Also accepted by a substation, so that settings can be changed one node at a time.
+  std::optional<ZoneSettings> alternate_settings;
+};
+BOOST_DESCRIBE_STRUCT(ZoneConfig, (), (id, name, kind, area, terminals, breakers, settings, alternate_settings))
+
+struct TimingSettings {
+  /// From the last required frame to the last instant at which a command may execute.
+  Duration command_deadline = 15ms;
+  Duration window_length = 90ms;
+  Duration retransmit_interval = 1ms;
+  /// How long an area streams after its last pickup.
+  Duration stream_hold = 200ms;
+  /// Largest measured clock offset from the peers that is not a clock fault; must exceed half the path asymmetry.
+  Duration clock_offset_tolerance = 500us;
+};
+BOOST_DESCRIBE_STRUCT(TimingSettings, (),
+                      (command_deadline, window_length, retransmit_interval, stream_hold, clock_offset_tolerance))
+
+struct AreaConfig {
+  AreaId id{};
+  /// The primary, then the standby.
+  std::array<NodeId, 2> masters{};
+  /// The initial witnesses.
+  std::vector<NodeId> witnesses;
+  /// The area's own substations, best witness candidate first.
+  std::vector<NodeId> substations;
+  /// Substations of other areas at the far ends of the tie lines that this area owns.
+  std::vector<NodeId> tie_substations;
+  TimingSettings timing;
+  AuthoritySettings authority;
+};
+BOOST_DESCRIBE_STRUCT(AreaConfig, (), (id, masters, witnesses, substations, tie_substations, timing, authority))
+
+struct MasterConfig {
+  NodeId id{};
+  std::string name;
+  AreaConfig area;
+  /// The zones that the area owns.
+  std::vector<ZoneConfig> zones;
+};
+BOOST_DESCRIBE_STRUCT(MasterConfig, (), (id, name, area, zones))
+
+struct SubstationConfig {
+  NodeId id{};
+  std::string name;
+  double frequency_hz = 60;
+  /// The substation's own area, then each area that owns one of its tie lines.
+  std::vector<AreaConfig> areas;
+  std::vector<BusConfig> buses;
+  std::vector<TerminalConfig> terminals;
+  /// Every zone with a terminal or a breaker in this substation.
+  std::vector<ZoneConfig> zones;
+  MeasurementSettings measurement;
+};
+BOOST_DESCRIBE_STRUCT(SubstationConfig, (), (id, name, frequency_hz, areas, buses, terminals, zones, measurement))
+
+using SubstationSet = StaticVector<NodeId, kMaxZoneSubstations>;
+
+/// Returns the distinct substations of `terminals` in ascending order. Throws InputError past kMaxZoneSubstations.
+SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals);
+
+bool is_master(const AreaConfig& area, NodeId node);
+
+/// Returns the master of `area` that is not `master`.
+NodeId get_peer_master(const AreaConfig& area, NodeId master);
+
+/// Returns the only master of `area` that can hold `epoch`.
+NodeId get_epoch_master(const AreaConfig& area, Epoch epoch);
+
+}  // namespace wabp

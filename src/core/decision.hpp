@@ -1,0 +1,70 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "core/enum_names.hpp"
+#include "core/identifiers.hpp"
+#include "core/keys.hpp"
+#include "core/static_vector.hpp"
+#include "core/terminal_record.hpp"
+#include "core/time.hpp"
+
+namespace wabp {
+
+/// Most terminals on one bus section.
+inline constexpr std::size_t kMaxZoneTerminals = 64;
+/// Most ends of one line or transformer, and so the most substations that one zone involves.
+inline constexpr std::size_t kMaxZoneSubstations = 4;
+inline constexpr std::size_t kMaxZoneBreakers = kMaxZoneTerminals + kMaxZoneSubstations;
+
+struct Window {
+  ZoneId zone{};
+  /// 1 for a fault in the zone, 2 for a breaker failure.
+  std::uint8_t stage = 1;
+  Tick start;
+
+  auto operator<=>(const Window&) const = default;  // NOLINT(modernize-use-nullptr): false positive on <=>
+};
+
+struct Decision {
+  Window window;
+  StaticVector<TerminalId, kMaxZoneBreakers> breakers;
+
+  bool operator==(const Decision&) const = default;
+};
+
+/// A record with one tag from its source for each entry of TerminalConfig::remote_substations, in that order.
+struct TaggedRecord {
+  TerminalRecord record;
+  StaticVector<Tag, kMaxZoneSubstations - 1> tags;
+
+  bool operator==(const TaggedRecord&) const = default;
+};
+
+/// The records of one tick that a decision rests on, in the order of ZoneConfig::terminals.
+struct Evidence {
+  Tick tick;
+  StaticVector<TaggedRecord, kMaxZoneTerminals> records;
+
+  bool operator==(const Evidence&) const = default;
+};
+
+/// A substation's judgement of one command.
+enum class Verdict : std::uint8_t {
+  executed,
+  duplicate,
+  past_deadline,
+  window_closed,
+  stale_epoch,
+  unproven_epoch,
+  config_mismatch,
+  incomplete_evidence,
+  forged_evidence,
+  rule_not_satisfied,
+  bad_clock,
+};
+BOOST_DESCRIBE_ENUM(Verdict, executed, duplicate, past_deadline, window_closed, stale_epoch, unproven_epoch,
+                    config_mismatch, incomplete_evidence, forged_evidence, rule_not_satisfied, bad_clock)
+
+}  // namespace wabp

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/identifiers.hpp"
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+class MeasurementSource {
+ public:
+  virtual ~MeasurementSource() = default;
+  /// Returns the oldest unread measurement that is available at `now`, or nullptr. Valid until the next call.
+  virtual const Measurement* read_measurement(Timestamp now) = 0;
+  /// Returns when to read again: when `required_tick` becomes available, or earlier if a tick before it may show a
+  /// disturbance. A source whose input wakes the event loop may return kNever.
+  virtual Timestamp get_wakeup_time(Tick required_tick) const = 0;
+};
+
+class BreakerDriver {
+ public:
+  virtual ~BreakerDriver() = default;
+  /// Never blocks.
+  virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <type_traits>
+
+namespace wabp {
+
+// Identifiers are unique within one plan and dense from 0. Substations take the lowest node identifiers.
+enum class NodeId : std::uint16_t {};
+enum class AreaId : std::uint16_t {};
+enum class BusId : std::uint32_t {};
+enum class ZoneId : std::uint32_t {};
+/// A connection to a bus section with its current transformers and its breaker. Also identifies that breaker.
+enum class TerminalId : std::uint32_t {};
+
+/// One unbroken tenure of authority. Its parity is the holder's index in AreaConfig::masters; 0 means none.
+enum class Epoch : std::uint64_t {};
+enum class ConfigHash : std::uint64_t {};
+
+template <class Enum>
+constexpr std::underlying_type_t<Enum> to_underlying(Enum value) {
+  return static_cast<std::underlying_type_t<Enum>>(value);
+}
+
+}  // namespace wabp

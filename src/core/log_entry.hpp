@@ -1,0 +1,102 @@
+#pragma once
+
+#include <variant>
+
+#include "core/decision.hpp"
+#include "core/refusal.hpp"
+
+namespace wabp {
+
+// Log entries are immutable. Field order and kTypeCode are the stored format.
+
+/// One master's decision for one window.
+struct DecisionEntry {
+  static constexpr std::uint8_t kTypeCode = 1;
+  NodeId master{};
+  Decision decision;
+  Evidence evidence;
+  /// The epoch that `master` held, or bid if it was not the holder.
+  Epoch epoch{};
+  bool was_holder = false;
+  ConfigHash config_hash{};
+  /// Kernel receive time of the last required frame.
+  Timestamp evidence_at;
+  /// When the first transmission to the last target substation had been handed to the kernel.
+  Timestamp sent_at;
+
+  bool operator==(const DecisionEntry&) const = default;
+};
+
+enum class Outcome : std::uint8_t { on_time, late, unconfirmed };
+BOOST_DESCRIBE_ENUM(Outcome, on_time, late, unconfirmed)
+
+/// A substation's answer to a decision. With Verdict::executed, `epoch` and `time` are those of the execution.
+struct TargetResult {
+  NodeId substation{};
+  Verdict verdict = Verdict::executed;
+  Epoch epoch{};
+  Timestamp time;
+
+  bool operator==(const TargetResult&) const = default;
+};
+
+/// What one master knew of a decision's execution when it stopped sending it.
+struct OutcomeEntry {
+  static constexpr std::uint8_t kTypeCode = 2;
+  NodeId master{};
+  Window window;
+  Outcome outcome = Outcome::unconfirmed;
+  /// One for each target substation that answered.
+  StaticVector<TargetResult, kMaxZoneSubstations> results;
+
+  bool operator==(const OutcomeEntry&) const = default;
+};
+
+/// A refusal by a master, or by a substation that heard no holder.
+struct RefusalEntry {
+  static constexpr std::uint8_t kTypeCode = 3;
+  NodeId reporter{};
+  Refusal refusal;
+  Timestamp time;
+
+  bool operator==(const RefusalEntry&) const = default;
+};
+
+/// Breaker log: one command that a substation received, or one staged decision that it released.
+struct CommandEntry {
+  static constexpr std::uint8_t kTypeCode = 4;
+  NodeId substation{};
+  NodeId master{};
+  AreaId area{};
+  Decision decision;
+  /// The remote and local records that the substation verified; no records if it stopped at an earlier check.
+  Evidence evidence;
+  Epoch epoch{};
+  /// The substation's current epoch for `area` when it judged the command.
+  Epoch current_epoch{};
+  ConfigHash config_hash{};
+  /// When `master` sent the command, or when the substation released the staged decision.
+  Timestamp issued_at;
+  Timestamp deadline;
+  /// When the substation judged the command.
+  Timestamp time;
+  bool was_staged = false;
+  Verdict verdict = Verdict::executed;
+
+  bool operator==(const CommandEntry&) const = default;
+};
+
+/// A master began a tenure, or a substation adopted an epoch.
+struct EpochEntry {
+  static constexpr std::uint8_t kTypeCode = 5;
+  NodeId node{};
+  AreaId area{};
+  Epoch epoch{};
+  Timestamp time;
+
+  bool operator==(const EpochEntry&) const = default;
+};
+
+using LogEntry = std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry>;
+
+}  // namespace wabp

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <complex>
+#include <vector>
+
+#include "core/time.hpp"
+
+namespace wabp {
+
+/// Power base of all per-unit values. The voltage base is BusConfig::base_kv.
+inline constexpr double kBaseMva = 100.0;
+
+/// An RMS phasor in per unit, referenced to a nominal-frequency cosine on the shared time scale.
+using Phasor = std::complex<double>;
+/// Phases A, B and C.
+using ThreePhase = std::array<Phasor, 3>;
+
+struct BusMeasurement {
+  ThreePhase voltage{};
+  bool is_valid = false;
+};
+
+struct TerminalMeasurement {
+  /// Positive from the bus into the element.
+  ThreePhase current{};
+  bool is_breaker_closed = true;
+  bool is_valid = false;
+};
+
+/// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.
+struct Measurement {
+  Tick tick;
+  std::vector<BusMeasurement> buses;
+  std::vector<TerminalMeasurement> terminals;
+};
+
+}  // namespace wabp

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "core/identifiers.hpp"
+#include "core/time.hpp"
+
+namespace wabp {
+
+using ByteSpan = std::span<const std::uint8_t>;
+
+inline constexpr std::size_t kMaxDatagramSize = 1200;
+
+/// Commands and authority messages are `urgent`; frames, status and replication are `bulk`.
+enum class TrafficClass : std::uint8_t { bulk, urgent };
+
+/// Unreliable datagram delivery.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  /// Never blocks. Returns the node's time after the datagram was handed to the network.
+  virtual Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) = 0;
+};
+
+/// A master or substation state machine, as the event loop and the deterministic simulator drive it.
+class Node {
+ public:
+  virtual ~Node() = default;
+  /// `received_at` is the kernel receive time on the node's clock.
+  virtual void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) = 0;
+  /// Called after each batch of datagrams and at get_next_deadline(). Every datagram received before `drained_until`
+  /// has been passed to on_datagram(); it equals `clock.time` when there is no backlog.
+  virtual void on_timer(const ClockReading& clock, Timestamp drained_until) = 0;
+  /// Valid after on_timer().
+  virtual Timestamp get_next_deadline() const = 0;
+};
+
+}  // namespace wabp

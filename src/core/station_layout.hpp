@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/describe/class.hpp>
+#include <string>
+#include <vector>
+
+#include "core/enum_names.hpp"
+#include "core/identifiers.hpp"
+
+namespace wabp {
+
+struct BusConfig {
+  BusId id{};
+  std::string name;
+  /// Nominal line-to-line voltage.
+  double base_kv = 0;
+};
+BOOST_DESCRIBE_STRUCT(BusConfig, (), (id, name, base_kv))
+
+/// A `feeder` terminal connects a bus section's generation, load and shunts; it is in no line or transformer zone.
+enum class TerminalKind : std::uint8_t { line, transformer, feeder };
+BOOST_DESCRIBE_ENUM(TerminalKind, line, transformer, feeder)
+
+struct TerminalConfig {
+  TerminalId id{};
+  std::string name;
+  TerminalKind kind = TerminalKind::line;
+  BusId bus{};
+  /// The other substations of the terminal's line or transformer, in ascending order.
+  std::vector<NodeId> remote_substations;
+  /// This terminal's share of the element's positive-sequence and zero-sequence charging susceptance.
+  double charging_susceptance_pu = 0;
+  double zero_sequence_susceptance_pu = 0;
+  /// Off-nominal ratio and phase shift of an ideal transformer at this terminal: the positive-sequence voltage on the
+  /// element's side is the bus voltage divided by `ratio * exp(j * phase_shift)`.
+  double ratio = 1;
+  double phase_shift_degrees = 0;
+  /// True on every terminal of a transformer that does not pass zero-sequence current unchanged.
+  bool removes_zero_sequence = false;
+};
+BOOST_DESCRIBE_STRUCT(TerminalConfig, (),
+                      (id, name, kind, bus, remote_substations, charging_susceptance_pu, zero_sequence_susceptance_pu,
+                       ratio, phase_shift_degrees, removes_zero_sequence))
+
+}  // namespace wabp

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <chrono>
+
+namespace wabp {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+/// An instant on the shared time scale.
+using Timestamp = std::chrono::sys_time<Duration>;
+/// A whole millisecond on the shared time scale. Converts implicitly to the Timestamp at which it starts.
+using Tick = std::chrono::sys_time<std::chrono::milliseconds>;
+
+inline constexpr Timestamp kNever = Timestamp::max();
+
+constexpr Tick to_tick(Timestamp time) { return std::chrono::floor<std::chrono::milliseconds>(time); }
+
+constexpr double to_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+constexpr Duration from_milliseconds(double milliseconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(milliseconds));
+}
+
+/// One sample of a node's clocks. A change of `time - monotonic` is a clock step.
+struct ClockReading {
+  Timestamp time;
+  Duration monotonic{};
+  bool is_synchronized = true;
+};
+
+}  // namespace wabp

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/log_entry.hpp"
+#include "wire/message.hpp"
+
+namespace wabp {
+
+struct LogStatus {
+  /// Entries passed to append_entry() since the node started, and how many of the oldest of them are durable.
+  std::uint64_t appended_count = 0;
+  std::uint64_t synced_count = 0;
+  /// Decisions that the peer master has not confirmed.
+  std::uint64_t unsaved_decision_count = 0;
+  /// Windows with differing breaker sets.
+  std::uint64_t conflict_count = 0;
+  bool is_disk_stalled = false;
+  /// The disk is full or returns errors.
+  bool is_disk_failed = false;
+  /// False from a master's start until it has merged its peer's log.
+  bool is_history_complete = false;
+};
+
+/// A node's log and its replication, as the decision thread sees them. No function blocks.
+class LogService {
+ public:
+  virtual ~LogService() = default;
+  virtual void append_entry(const LogEntry& entry) = 0;
+  virtual void on_message(NodeId sender, const ReplicationMessage& message) = 0;
+  /// Sends a bounded number of pending replication messages. Called from every Node::on_timer(): at least once a
+  /// millisecond in a master, and every 17 ms in a substation.
+  virtual void on_timer(Timestamp now, MessageSender& sender) = 0;
+  virtual LogStatus get_status() const = 0;
+};
+
+}  // namespace wabp

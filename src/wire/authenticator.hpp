@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "core/keys.hpp"
+#include "wire/datagram.hpp"
+
+namespace wabp {
+
+using Mac = std::array<std::uint8_t, kMacSize>;
+
+/// First byte of the input of each tag. It differs from kWireMagic, so that no tag is valid for another purpose.
+enum class TagDomain : std::uint8_t { terminal_record = 1, grant = 2, witness_appointment = 3 };
+
+/// SipHash-2-4 with a 128-bit result.
+Mac compute_mac(const Key& key, ByteSpan data);
+
+/// Compares `mac`, which may be truncated, in constant time with the MAC of `data` under each key of `peer_key`.
+bool verify_mac(const PeerKey& peer_key, ByteSpan data, ByteSpan mac);
+
+/// Computes and verifies the tags on values that reach their verifier through a master.
+class TagAuthenticator {
+ public:
+  TagAuthenticator(NodeId node, const KeyRing& keys);
+
+  /// Returns a zero tag if there is no key for `verifier`.
+  template <class... Values>
+  Tag compute_tag(TagDomain domain, NodeId verifier, const Values&... values) const {
+    Buffer buffer;
+    return compute_input_tag(verifier, encode_input(buffer, domain, node_, values...));
+  }
+
+  template <class... Values>
+  bool verify_tag(const Tag& tag, TagDomain domain, NodeId author, const Values&... values) const {
+    Buffer buffer;
+    return verify_input_tag(tag, author, encode_input(buffer, domain, author, values...));
+  }
+
+ private:
+  using Buffer = std::array<std::uint8_t, kMaxDatagramSize>;
+
+  template <class... Values>
+  static ByteSpan encode_input(Buffer& buffer, const Values&... values) {
+    Encoder encoder(buffer);
+    (encoder.write(values), ...);
+    return encoder.get_bytes();
+  }
+
+  Tag compute_input_tag(NodeId verifier, ByteSpan input) const;
+  bool verify_input_tag(const Tag& tag, NodeId author, ByteSpan input) const;
+
+  NodeId node_;
+  boost::unordered_flat_map<NodeId, PeerKey> keys_;
+};
+
+}  // namespace wabp

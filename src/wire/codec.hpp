@@ -1,0 +1,235 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <cstring>
+#include <optional>
+#include <type_traits>
+#include <variant>
+
+#include "core/enum_names.hpp"
+#include "core/node.hpp"
+#include "core/static_vector.hpp"
+
+// The binary encoding of messages and log entries; see docs/wire-format.md. An aggregate is encoded as its fields in
+// declaration order, so a change to a field changes the format.
+
+namespace wabp {
+
+static_assert(std::endian::native == std::endian::little, "the codec copies integers in native byte order");
+
+inline constexpr std::size_t kTickSize = 6;
+/// Decoded times and durations are below this magnitude (the year 2116), so that no sum of two overflows.
+inline constexpr Duration kMaxEncodedTime{std::int64_t{1} << 62};
+
+template <std::size_t Capacity>
+using LengthPrefix = std::conditional_t<(Capacity < 256), std::uint8_t, std::uint16_t>;
+
+/// Writes values into a fixed buffer. After an overflow, is_valid() is false and get_size() still counts.
+class Encoder {
+ public:
+  explicit Encoder(std::span<std::uint8_t> buffer) : buffer_(buffer) {}
+
+  bool is_valid() const { return size_ <= buffer_.size(); }
+  std::size_t get_size() const { return size_; }
+  /// Returns no bytes after an overflow.
+  ByteSpan get_bytes() const { return buffer_.first(is_valid() ? size_ : 0); }
+
+  void write_bytes(const void* data, std::size_t size) {
+    if (size > 0 && size_ + size <= buffer_.size()) {
+      std::memcpy(buffer_.data() + size_, data, size);
+    }
+    size_ += size;
+  }
+
+  template <class T>
+  void write(const T& value) {
+    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+      write_bytes(&value, sizeof value);
+    } else {
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
+    }
+  }
+
+  void write(Duration duration) { write(duration.count()); }
+  void write(Timestamp time) { write(time.time_since_epoch()); }
+
+  void write(Tick tick) {
+    const std::int64_t count = tick.time_since_epoch().count();
+    write_bytes(&count, kTickSize);
+  }
+
+  template <class T, std::size_t Size>
+  void write(const std::array<T, Size>& items) {
+    write_items(items.data(), Size);
+  }
+
+  template <class T, std::size_t Capacity>
+  void write(const StaticVector<T, Capacity>& items) {
+    write(static_cast<LengthPrefix<Capacity>>(items.size()));
+    write_items(items.data(), items.size());
+  }
+
+  template <class T>
+  void write(const std::optional<T>& value) {
+    write(value.has_value());
+    if (value) {
+      write(*value);
+    }
+  }
+
+  template <class... Types>
+  void write(const std::variant<Types...>& value) {
+    std::visit([this](const auto& alternative) { this->write_with_type_code(alternative); }, value);
+  }
+
+  template <class T>
+  void write_with_type_code(const T& value) {
+    write(T::kTypeCode);
+    write(value);
+  }
+
+ private:
+  template <class T>
+  void write_items(const T* items, std::size_t count) {
+    if constexpr (std::is_integral_v<T>) {
+      write_bytes(items, count * sizeof(T));
+    } else {
+      for (const T& item : std::span(items, count)) {
+        write(item);
+      }
+    }
+  }
+
+  std::span<std::uint8_t> buffer_;
+  std::size_t size_ = 0;
+};
+
+template <class T>
+std::size_t get_encoded_size(const T& value) {
+  Encoder encoder({});
+  encoder.write(value);
+  return encoder.get_size();
+}
+
+/// Reads values from untrusted bytes. After truncated input or a value out of range, is_valid() is false.
+class Decoder {
+ public:
+  explicit Decoder(ByteSpan bytes) : bytes_(bytes) {}
+
+  bool is_valid() const { return is_valid_; }
+  bool is_at_end() const { return bytes_.empty(); }
+
+  template <class T>
+  void read(T& value) {
+    if constexpr (boost::describe::has_describe_enumerators<T>::value) {
+      read_bytes(&value, sizeof value);
+      bool is_enumerator = false;
+      for_each_enumerator<T>([&](T enumerator) { is_enumerator |= enumerator == value; });
+      check_condition(is_enumerator);
+    } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+      read_bytes(&value, sizeof value);
+    } else {
+      boost::pfr::for_each_field(value, [this](auto& field) { this->read(field); });
+    }
+  }
+
+  void read(bool& value) {
+    const auto byte = read_value<std::uint8_t>();
+    value = check_condition(byte <= 1) && byte == 1;
+  }
+
+  void read(Duration& duration) {
+    const Duration value{read_value<std::int64_t>()};
+    duration = check_condition(value > -kMaxEncodedTime && value < kMaxEncodedTime) ? value : Duration{};
+  }
+
+  void read(Timestamp& time) {
+    time = Timestamp{read_value<Duration>()};
+    check_condition(time >= Timestamp{});
+  }
+
+  void read(Tick& tick) {
+    std::int64_t count = 0;
+    read_bytes(&count, kTickSize);
+    const Tick value{std::chrono::milliseconds{count}};
+    tick = check_condition(value < to_tick(Timestamp{kMaxEncodedTime})) ? value : Tick{};
+  }
+
+  template <class T, std::size_t Size>
+  void read(std::array<T, Size>& items) {
+    read_items(items.data(), Size);
+  }
+
+  template <class T, std::size_t Capacity>
+  void read(StaticVector<T, Capacity>& items) {
+    const std::size_t count = read_value<LengthPrefix<Capacity>>();
+    items.resize(check_condition(count <= Capacity) ? count : 0, boost::container::default_init);
+    read_items(items.data(), items.size());
+  }
+
+  template <class T>
+  void read(std::optional<T>& value) {
+    value.reset();
+    if (read_value<bool>()) {
+      read(value.emplace());
+    }
+  }
+
+  template <class... Types>
+  void read(std::variant<Types...>& value) {
+    const auto type_code = read_value<std::uint8_t>();
+    check_condition((read_alternative<Types>(type_code, value) || ...));
+  }
+
+  template <class T>
+  T read_value() {
+    T value{};
+    read(value);
+    return value;
+  }
+
+ private:
+  bool check_condition(bool condition) {
+    if (!condition) {
+      is_valid_ = false;
+      bytes_ = {};
+    }
+    return condition;
+  }
+
+  void read_bytes(void* data, std::size_t size) {
+    if (size > 0 && check_condition(size <= bytes_.size())) {
+      std::memcpy(data, bytes_.data(), size);
+      bytes_ = bytes_.subspan(size);
+    }
+  }
+
+  template <class T>
+  void read_items(T* items, std::size_t count) {
+    if constexpr (std::is_integral_v<T> && !std::is_same_v<T, bool>) {
+      read_bytes(items, count * sizeof(T));
+    } else {
+      for (T& item : std::span(items, count)) {
+        read(item);
+      }
+    }
+  }
+
+  template <class T, class Variant>
+  bool read_alternative(std::uint8_t type_code, Variant& value) {
+    if (type_code != T::kTypeCode) {
+      return false;
+    }
+    // Reusing the held alternative avoids zeroing its inline storage for each message.
+    read(std::holds_alternative<T>(value) ? std::get<T>(value) : value.template emplace<T>());
+    return true;
+  }
+
+  ByteSpan bytes_;
+  bool is_valid_ = true;
+};
+
+}  // namespace wabp

@@ -1,0 +1,36 @@
+#include "wire/datagram.hpp"
+
+namespace wabp {
+namespace {
+
+bool has_valid_size(ByteSpan datagram) {
+  return datagram.size() > kHeaderSize + kMacSize && datagram.size() <= kMaxDatagramSize;
+}
+
+}  // namespace
+
+[[gnu::flatten]] std::optional<DatagramHeader> decode_header(ByteSpan datagram) {
+  Decoder decoder(datagram);
+  const auto header = decoder.read_value<DatagramHeader>();
+  if (!has_valid_size(datagram) || !decoder.is_valid() || header.magic != kWireMagic) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+MessageReader::MessageReader(ByteSpan datagram)
+    : decoder_(has_valid_size(datagram) ? datagram.subspan(kHeaderSize, datagram.size() - kHeaderSize - kMacSize)
+                                        : ByteSpan{}) {}
+
+[[gnu::flatten]] bool MessageReader::read_message(Message& message) {
+  if (decoder_.is_at_end()) {
+    return false;
+  }
+  // A local copy cannot alias `message`, so the read position stays in a register.
+  Decoder decoder = decoder_;
+  decoder.read(message);
+  decoder_ = decoder;
+  return decoder.is_valid();
+}
+
+}  // namespace wabp

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <boost/mp11/algorithm.hpp>
+
+#include "wire/authority_messages.hpp"
+#include "wire/protection_messages.hpp"
+#include "wire/replication_messages.hpp"
+
+namespace wabp {
+
+using Message = boost::mp11::mp_append<ProtectionMessage, AuthorityMessage, ReplicationMessage>;
+
+template <class T, class Variant>
+concept AlternativeOf = boost::mp11::mp_contains<Variant, T>::value;
+
+/// The authenticated origin and the times of a received message.
+struct Envelope {
+  NodeId sender{};
+  /// On the sender's clock.
+  Timestamp sent_at;
+  /// Kernel receive time.
+  Timestamp received_at;
+};
+
+class MessageSender {
+ public:
+  virtual ~MessageSender() = default;
+  /// Sends `message` at once in one datagram whose header has the send time `now`. Returns the time after the send.
+  virtual Timestamp send_message(NodeId destination, const Message& message, Timestamp now) = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "core/decision.hpp"
+#include "core/log_entry.hpp"
+#include "core/node.hpp"
+#include "wire/authority_messages.hpp"
+
+namespace wabp {
+
+// Type codes 1 to 31.
+
+inline constexpr std::size_t kMaxFrameRecords = 48;
+
+/// The sender's records for one tick. Records that exceed one datagram continue in further parts.
+struct Frame {
+  static constexpr std::uint8_t kTypeCode = 1;
+  Tick tick;
+  std::uint8_t part_index = 0;
+  /// The sender's current epoch for the receiver's area.
+  Epoch epoch{};
+  StaticVector<TaggedRecord, kMaxFrameRecords> records;
+};
+
+/// A decision with what its target substation needs to verify it.
+struct ProvenDecision {
+  Decision decision;
+  Epoch epoch{};
+  ConfigHash config_hash{};
+  /// The receive time of the last required frame plus TimingSettings::command_deadline.
+  Timestamp deadline;
+  Tick evidence_tick;
+  /// The required records of other substations. The target takes its own records from its history.
+  StaticVector<TaggedRecord, kMaxZoneSubstations - 1> remote_records;
+};
+
+/// From the holder. It is issued at the send time in the datagram's header.
+struct Command {
+  static constexpr std::uint8_t kTypeCode = 2;
+  ProvenDecision content;
+  EpochProof proof;
+};
+
+/// From a master without authority, under the epoch that it bids.
+struct StagedDecision {
+  static constexpr std::uint8_t kTypeCode = 3;
+  ProvenDecision content;
+};
+
+/// From a substation to both masters. The standby forwards it to the holder.
+struct Acknowledgement {
+  static constexpr std::uint8_t kTypeCode = 4;
+  Window window;
+  TargetResult result;
+};
+
+/// Records behind one of the sender's decisions, for its peer. Many records take several messages.
+struct ForwardedEvidence {
+  static constexpr std::uint8_t kTypeCode = 5;
+  Tick tick;
+  StaticVector<TaggedRecord, kMaxFrameRecords> records;
+};
+
+/// A datagram from the sender to a substation, which the peer master passes on unchanged.
+struct RelayRequest {
+  static constexpr std::uint8_t kTypeCode = 6;
+  StaticVector<std::uint8_t, kMaxDatagramSize - 48> datagram;
+};
+
+/// Periodic, from each master to each substation.
+struct MasterHeartbeat {
+  static constexpr std::uint8_t kTypeCode = 7;
+  bool holds_authority = false;
+  bool is_clock_good = true;
+  /// The substation sends every tick before this one.
+  Tick stream_until;
+  /// The master received the substation's frames throughout this interval, and has durably reported every window that
+  /// lies inside it.
+  Tick reported_from;
+  Tick reported_until;
+  /// Recent minimum of receive time minus send time of the substation's datagrams.
+  std::optional<Duration> inbound_delay;
+};
+
+/// Periodic, from each substation to each master.
+struct SubstationHeartbeat {
+  static constexpr std::uint8_t kTypeCode = 8;
+  /// Bit set of Alarm.
+  std::uint32_t alarms = 0;
+  /// Recent minimum of receive time minus send time of the master's datagrams.
+  std::optional<Duration> inbound_delay;
+};
+
+using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
+                                       MasterHeartbeat, SubstationHeartbeat>;
+
+}  // namespace wabp

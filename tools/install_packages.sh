@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Installs the Debian packages of tools/packages.txt that are missing.
+set -euo pipefail
+
+missing_packages=()
+while read -r package; do
+  if [[ "$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null)" != installed ]]; then
+    missing_packages+=("$package")
+  fi
+done <"$(dirname "$0")/packages.txt"
+((${#missing_packages[@]} > 0)) || exit 0
+
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+"${as_root[@]}" apt-get update -qq
+"${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"
