@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "core/enum_names.hpp"
+#include "core/identifiers.hpp"
+#include "core/time.hpp"
+
+namespace wabp {
+
+enum class FaultElement : std::uint8_t { line, bus, tie_line, parallel_line, radial_line, transformer };
+BOOST_DESCRIBE_ENUM(FaultElement, line, bus, tie_line, parallel_line, radial_line, transformer)
+
+enum class FaultType : std::uint8_t { abc, ag, bc, bcg };
+BOOST_DESCRIBE_ENUM(FaultType, abc, ag, bc, bcg)
+
+enum class FaultRelation : std::uint8_t { same, parallel, adjacent };
+BOOST_DESCRIBE_ENUM(FaultRelation, same, parallel, adjacent)
+
+enum class InstrumentFailureKind : std::uint8_t { vt_fuse, ct_open, ct_reversed };
+BOOST_DESCRIBE_ENUM(InstrumentFailureKind, vt_fuse, ct_open, ct_reversed)
+
+struct FaultAction {
+  FaultElement element = FaultElement::line;
+  /// `type` and `position` are drawn from the seed if absent.
+  std::optional<FaultType> type;
+  /// From 0 to 1, measured from the end that `terminal:NAME` denotes.
+  std::optional<double> position;
+  double resistance_ohm = 0;
+  std::string name;
+  /// The breaker at `terminal:NAME` does not open.
+  bool stuck_breaker = false;
+  bool ct_saturation = false;
+  /// Time from inception until primary relays have opened the breakers.
+  std::optional<Duration> local_clear;
+  /// Time from clearance to the automatic reclose.
+  std::optional<Duration> reclose_after;
+  bool permanent = false;
+  std::optional<FaultType> evolve_to;
+  Duration evolve_after = 20ms;
+  /// Name of another fault, or empty.
+  std::string relative_to;
+  FaultRelation relation = FaultRelation::same;
+};
+
+struct StormAction {
+  std::size_t count = 20;
+  Duration duration = 1s;
+  double zipf_exponent = 0;
+};
+
+struct PowerSwingAction {
+  Duration duration = 1s;
+};
+
+struct OverloadAction {
+  Duration duration = 1s;
+};
+
+struct InstrumentFailureAction {
+  /// `terminal:NAME`, a terminal's name, a substation's name (one of its line terminals is drawn), or empty (a line
+  /// terminal of the area is drawn).
+  std::string target;
+  InstrumentFailureKind kind = InstrumentFailureKind::ct_open;
+  /// Lasts to the end of the run if absent.
+  std::optional<Duration> duration;
+};
+
+struct OpenEndAction {
+  /// As InstrumentFailureAction::target.
+  std::string target;
+  std::optional<Duration> duration;
+};
+
+using GridAction =
+    std::variant<FaultAction, StormAction, PowerSwingAction, OverloadAction, InstrumentFailureAction, OpenEndAction>;
+
+/// One occurrence of a scenario event: the caller expands `repeat`.
+struct GridEvent {
+  std::size_t event_index = 0;
+  /// Offset from scenario time 0.
+  Duration at{};
+  AreaId area{};
+  GridAction action;
+};
+
+}  // namespace wabp
