@@ -39,6 +39,11 @@ struct TerminalRecord {
   PhaseCurrents currents;
 
   bool has_flag(TerminalFlag flag) const { return (flags & to_underlying(flag)) != 0; }
+  bool is_usable() const { return !has_flag(TerminalFlag::bad_quality); }
+  /// Returns whether the record may complete a decision, so that it must be sent without delay.
+  bool is_picked_up() const {
+    return has_flag(TerminalFlag::voltage_disturbed) || has_flag(TerminalFlag::breaker_failed);
+  }
   bool operator==(const TerminalRecord&) const = default;
 };
 

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/config.hpp"
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+/// Turns one substation's measurements into terminal records. Holds all the history that the fault rule depends on.
+class StationMonitor {
+ public:
+  /// `config` must outlive the monitor. No member function allocates.
+  explicit StationMonitor(const SubstationConfig& config);
+
+  /// Returns one record for each of SubstationConfig::terminals, in that order, valid until the next call. Ticks must
+  /// increase and may have gaps.
+  std::span<const TerminalRecord> process_measurement(const Measurement& measurement, bool is_clock_good);
+
+  /// Starts the breaker-failure timer of `breaker`, which was tripped for `window` at `time`.
+  void on_trip(TerminalId breaker, const Window& window, Timestamp time);
+
+  /// Returns whether the substation must send every tick.
+  bool is_picked_up() const;
+  bool has_bad_quality() const;
+  /// Returns whether every bus section has a pre-fault reference.
+  bool has_reference() const;
+};
+
+}  // namespace wabp

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "core/config.hpp"
+#include "core/refusal.hpp"
+#include "protection/differential.hpp"
+
+namespace wabp {
+
+struct RuleResult {
+  bool is_trip = false;
+  /// With `is_trip`, the decision's window. Otherwise the candidate window of a zone that may be faulted, if any.
+  std::optional<Window> window;
+  /// Why a zone with a candidate window does not trip.
+  RefusalReason reason = RefusalReason::missing_frames;
+
+  bool operator==(const RuleResult&) const = default;
+};
+
+/// The fault rule; see docs/fault-rule.md. Pure, in integer arithmetic, and defined for any values in `records`.
+RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, ZoneRecords records);
+
+/// Returns the instant from which nothing executes for `window`.
+Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing);
+
+}  // namespace wabp
