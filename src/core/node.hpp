@@ -31,7 +31,7 @@ class Node {
   /// `received_at` is the kernel receive time on the node's clock.
   virtual void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) = 0;
   /// Called after each batch of datagrams and at get_next_deadline(). Every datagram received before `drained_until`
-  /// has been passed to on_datagram(); it equals `clock.time` when there is no backlog.
+  /// has been passed to on_datagram(); without a backlog it is within microseconds of `clock.time`.
   virtual void on_timer(const ClockReading& clock, Timestamp drained_until) = 0;
   /// Valid after on_timer().
   virtual Timestamp get_next_deadline() const = 0;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "core/alarm.hpp"
 #include "core/decision.hpp"
 #include "core/log_entry.hpp"
 #include "core/node.hpp"
@@ -87,8 +88,7 @@ struct MasterHeartbeat {
 /// Periodic, from each substation to each master.
 struct SubstationHeartbeat {
   static constexpr std::uint8_t kTypeCode = 8;
-  /// Bit set of Alarm.
-  std::uint32_t alarms = 0;
+  AlarmSet alarms;
   /// Recent minimum of receive time minus send time of the master's datagrams.
   std::optional<Duration> inbound_delay;
 };

@@ -1,0 +1,1 @@
+wabp_add_library(runtime wabp_core spdlog::spdlog Threads::Threads)

@@ -1,0 +1,77 @@
+#include "runtime/daemon.hpp"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "core/errors.hpp"
+#include "runtime/event_loop.hpp"
+#include "runtime/scheduling.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr int kBadInputStatus = 2;
+constexpr int kMinBusyPollingCores = 4;
+
+std::atomic<bool> is_stop_requested{false};
+
+void install_signal_handlers() {
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    std::signal(signal_number, [](int) { is_stop_requested = true; });
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+}
+
+void configure_decision_thread(const RuntimeConfig& config) {
+  minimize_timer_slack();
+  if (config.cpu_index && !pin_to_core(*config.cpu_index)) {
+    spdlog::warn("cannot apply cpu_index = {}: {}", *config.cpu_index, std::strerror(errno));
+  }
+  if (config.realtime_priority > 0 && !set_realtime_priority(config.realtime_priority)) {
+    spdlog::warn("cannot apply realtime_priority = {}: {}", config.realtime_priority, std::strerror(errno));
+  }
+}
+
+int parse_and_serve(const DaemonProgram& program, int argc, char** argv) {
+  CLI::App parser(program.description, program.name);
+  parser.set_version_flag("--version", program.version);
+  std::string config_file;
+  parser.add_option("config,--config", config_file, "Configuration file")->required();
+  try {
+    parser.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? EXIT_SUCCESS : kBadInputStatus;
+  }
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(program.name));
+  install_signal_handlers();
+  program.serve_config(config_file);
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+int run_daemon(const DaemonProgram& program, int argc, char** argv) noexcept {
+  try {
+    return parse_and_serve(program, argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s: %s\n", program.name, error.what());
+    return dynamic_cast<const InputError*>(&error) != nullptr ? kBadInputStatus : EXIT_FAILURE;
+  }
+}
+
+void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
+              const RuntimeConfig& config, bool prefers_busy_polling) {
+  const bool is_busy_polling = config.polling == PollingMode::automatic
+                                   ? prefers_busy_polling && count_available_cores() >= kMinBusyPollingCores
+                                   : config.polling == PollingMode::busy;
+  EventLoop loop(node, socket, std::move(pollables), is_busy_polling);
+  spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
+               get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
+  configure_decision_thread(config);
+  loop.run_until(is_stop_requested);
+}
+
+}  // namespace wabp

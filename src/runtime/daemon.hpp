@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "config/daemon_config.hpp"
+#include "runtime/pollable.hpp"
+#include "runtime/udp_socket.hpp"
+
+namespace wabp {
+
+struct DaemonProgram {
+  const char* name;
+  const char* description;
+  const char* version;
+  /// Reads the configuration file, builds the node and calls run_node().
+  std::function<void(const std::filesystem::path& config_file)> serve_config;
+};
+
+/// The main function of a daemon. Returns 0 after SIGTERM or SIGINT, 2 for bad input and 1 for any other failure.
+int run_daemon(const DaemonProgram& program, int argc, char** argv) noexcept;
+
+/// Makes the calling thread the decision thread of `node` until SIGTERM or SIGINT.
+void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
+              const RuntimeConfig& config, bool prefers_busy_polling);
+
+}  // namespace wabp

@@ -1,0 +1,75 @@
+#include "runtime/event_loop.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+/// Bounds the reaction time to a stop request and to a backward clock step.
+constexpr Duration kMaxSleep = 20ms;
+
+}  // namespace
+
+EventLoop::EventLoop(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
+                     bool is_busy_polling)
+    : node_(node), socket_(socket), pollables_(std::move(pollables)), is_busy_polling_(is_busy_polling) {
+  for (const auto& pollable : pollables_) {
+    descriptors_.push_back({.fd = pollable->get_descriptor(), .events = POLLIN});
+    has_pollable_descriptor_ |= pollable->get_descriptor() >= 0;
+  }
+  descriptors_.push_back({.fd = socket.get_descriptor(), .events = POLLIN});
+}
+
+void EventLoop::run_until(const std::atomic<bool>& is_stop_requested) {
+  while (!is_stop_requested.load(std::memory_order_relaxed)) {
+    run_iteration();
+  }
+}
+
+void EventLoop::run_iteration() {
+  wait_for_work();
+  const Timestamp drained_until = deliver_datagrams();
+  process_pollables();
+  const ClockReading clock = clock_.read_clock();
+  node_.on_timer(clock, std::min(drained_until, clock.time));
+}
+
+void EventLoop::wait_for_work() {
+  if (is_busy_polling_ || has_backlog_) {
+    if (has_pollable_descriptor_) {
+      wait_for_events(descriptors_, Duration{});
+    }
+    return;
+  }
+  Timestamp deadline = node_.get_next_deadline();
+  for (const auto& pollable : pollables_) {
+    deadline = std::min(deadline, pollable->get_next_deadline());
+  }
+  const Timestamp now = read_system_time();
+  wait_for_events(descriptors_, std::clamp(deadline, now, now + kMaxSleep) - now);
+}
+
+Timestamp EventLoop::deliver_datagrams() {
+  const Timestamp before_receive = read_system_time();
+  const std::span<const ReceivedDatagram> batch = socket_.receive_batch();
+  has_backlog_ = batch.size() == socket_.get_batch_size();
+  if (batch.empty()) {
+    return before_receive;
+  }
+  const ClockReading clock = clock_.read_clock();
+  for (const ReceivedDatagram& datagram : batch) {
+    node_.on_datagram(datagram.bytes, datagram.received_at, clock);
+  }
+  return has_backlog_ ? batch.back().received_at : before_receive;
+}
+
+void EventLoop::process_pollables() {
+  const Timestamp now = read_system_time();
+  for (std::size_t index = 0; index < pollables_.size(); ++index) {
+    if (descriptors_[index].revents != 0 || pollables_[index]->get_next_deadline() <= now) {
+      pollables_[index]->process_events(now);
+    }
+  }
+}
+
+}  // namespace wabp

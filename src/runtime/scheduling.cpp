@@ -1,0 +1,27 @@
+#include "runtime/scheduling.hpp"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+namespace wabp {
+
+int count_available_cores() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+bool set_realtime_priority(int priority) {
+  const sched_param parameters{.sched_priority = priority};
+  return ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
+}
+
+bool pin_to_core(int cpu_index) {
+  cpu_set_t cores;
+  CPU_ZERO(&cores);
+  CPU_SET(cpu_index, &cores);
+  return ::sched_setaffinity(0, sizeof cores, &cores) == 0;
+}
+
+void minimize_timer_slack() { ::prctl(PR_SET_TIMERSLACK, 1UL); }
+
+}  // namespace wabp

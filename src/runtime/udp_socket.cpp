@@ -1,0 +1,98 @@
+#include "runtime/udp_socket.hpp"
+
+#include <netinet/ip.h>
+#include <cstring>
+
+#include "runtime/clock.hpp"
+
+namespace wabp {
+namespace {
+
+bool set_socket_option(int descriptor, int option, int value) {
+  return ::setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof value) == 0;
+}
+
+Timestamp get_receive_time(msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) {
+    return read_system_time();
+  }
+  timespec time{};
+  std::memcpy(&time, CMSG_DATA(control), sizeof time);
+  return Timestamp{from_timespec(time)};
+}
+
+}  // namespace
+
+UdpSocket::UdpSocket(const SocketAddress& local_address, const UdpSocketOptions& options)
+    : descriptor_(check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
+      storage_(options.batch_size * (options.max_datagram_size + 1)),
+      slots_(options.batch_size),
+      headers_(options.batch_size),
+      batch_(options.batch_size) {
+  for (const auto& [forced, limited] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, std::pair{SO_SNDBUFFORCE, SO_SNDBUF}}) {
+    if (!set_socket_option(get_descriptor(), forced, options.buffer_size)) {
+      set_socket_option(get_descriptor(), limited, options.buffer_size);
+    }
+  }
+  set_socket_option(get_descriptor(), SO_TIMESTAMPNS, 1);
+  const sockaddr_in native = to_native_address(local_address);
+  const std::string operation = "cannot bind UDP address " + to_string(local_address);
+  check_system_call(::bind(get_descriptor(), reinterpret_cast<const sockaddr*>(&native), sizeof native), operation);
+
+  const std::size_t slot_size = options.max_datagram_size + 1;
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    slots_[index].buffer = {&storage_[index * slot_size], slot_size};
+    reset_header(index);
+  }
+}
+
+void UdpSocket::reset_header(std::size_t index) {
+  ReceiveSlot& slot = slots_[index];
+  headers_[index].msg_hdr = {.msg_name = &slot.source,
+                             .msg_namelen = sizeof slot.source,
+                             .msg_iov = &slot.buffer,
+                             .msg_iovlen = 1,
+                             .msg_control = slot.control.data(),
+                             .msg_controllen = slot.control.size()};
+}
+
+SocketAddress UdpSocket::get_local_address() const {
+  sockaddr_in native{};
+  socklen_t size = sizeof native;
+  check_system_call(::getsockname(get_descriptor(), reinterpret_cast<sockaddr*>(&native), &size), "getsockname");
+  return from_native_address(native);
+}
+
+bool UdpSocket::send_datagram(const SocketAddress& destination, ByteSpan datagram, TrafficClass traffic_class) const {
+  sockaddr_in native = to_native_address(destination);
+  iovec buffer{const_cast<std::uint8_t*>(datagram.data()), datagram.size()};
+  msghdr header{.msg_name = &native, .msg_namelen = sizeof native, .msg_iov = &buffer, .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control_buffer{};
+  if (traffic_class == TrafficClass::urgent) {
+    header.msg_control = control_buffer.data();
+    header.msg_controllen = control_buffer.size();
+    cmsghdr* control = CMSG_FIRSTHDR(&header);
+    control->cmsg_len = CMSG_LEN(sizeof(int));
+    control->cmsg_level = IPPROTO_IP;
+    control->cmsg_type = IP_TOS;
+    const int type_of_service = IPTOS_DSCP_EF;
+    std::memcpy(CMSG_DATA(control), &type_of_service, sizeof type_of_service);
+  }
+  return ::sendmsg(get_descriptor(), &header, 0) >= 0;
+}
+
+std::span<const ReceivedDatagram> UdpSocket::receive_batch() {
+  const int result = ::recvmmsg(get_descriptor(), headers_.data(), headers_.size(), 0, nullptr);
+  const auto count = static_cast<std::size_t>(std::max(result, 0));
+  for (std::size_t index = 0; index < count; ++index) {
+    const ReceiveSlot& slot = slots_[index];
+    batch_[index] = {.bytes = {static_cast<const std::uint8_t*>(slot.buffer.iov_base), headers_[index].msg_len},
+                     .source = from_native_address(slot.source),
+                     .received_at = get_receive_time(headers_[index].msg_hdr)};
+    reset_header(index);
+  }
+  return std::span(batch_).first(count);
+}
+
+}  // namespace wabp

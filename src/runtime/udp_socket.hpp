@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/socket.h>
+#include <array>
+#include <vector>
+
+#include "core/node.hpp"
+#include "runtime/file_descriptor.hpp"
+#include "runtime/socket_address.hpp"
+
+namespace wabp {
+
+struct ReceivedDatagram {
+  ByteSpan bytes;
+  SocketAddress source;
+  /// Kernel receive time.
+  Timestamp received_at;
+};
+
+struct UdpSocketOptions {
+  /// Most datagrams that one receive_batch() returns.
+  std::size_t batch_size = 32;
+  /// A longer datagram is returned truncated to one byte more than this.
+  std::size_t max_datagram_size = kMaxDatagramSize;
+  /// Size of each kernel buffer. Without CAP_NET_ADMIN, net.core.rmem_max and wmem_max limit it.
+  int buffer_size = 4 << 20;
+};
+
+/// A bound, non-blocking UDP socket.
+class UdpSocket {
+ public:
+  /// Port 0 selects a free port. Throws std::system_error.
+  explicit UdpSocket(const SocketAddress& local_address, const UdpSocketOptions& options = {});
+
+  int get_descriptor() const { return descriptor_.get(); }
+  SocketAddress get_local_address() const;
+  std::size_t get_batch_size() const { return headers_.size(); }
+
+  /// Returns false if the kernel did not take the datagram. Urgent datagrams have the DSCP Expedited Forwarding.
+  bool send_datagram(const SocketAddress& destination, ByteSpan datagram,
+                     TrafficClass traffic_class = TrafficClass::bulk) const;
+
+  /// Returns the queued datagrams, oldest first. They are valid until the next call.
+  std::span<const ReceivedDatagram> receive_batch();
+
+ private:
+  struct ReceiveSlot {
+    sockaddr_in source{};
+    iovec buffer{};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  };
+
+  void reset_header(std::size_t index);
+
+  FileDescriptor descriptor_;
+  std::vector<std::uint8_t> storage_;
+  std::vector<ReceiveSlot> slots_;
+  std::vector<mmsghdr> headers_;
+  std::vector<ReceivedDatagram> batch_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,1 @@
+wabp_add_library(timing wabp_wire)

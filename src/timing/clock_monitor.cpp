@@ -1,0 +1,100 @@
+#include "timing/clock_monitor.hpp"
+
+#include <utility>
+
+namespace wabp {
+namespace {
+
+constexpr Duration kMinimumPeriod = 250ms;
+constexpr Duration kComparisonInterval = 10ms;
+constexpr Duration kReportLifetime = 200ms;
+/// After this time no delay minimum or report from before a step remains.
+constexpr Duration kSettlingTime = 2 * kMinimumPeriod + kReportLifetime;
+/// Exceeds kSettlingTime, for which a change of path delay resembles an offset.
+constexpr Duration kDisagreementTimeout = 1s;
+constexpr std::size_t kMaxRequiredReports = 3;
+
+}  // namespace
+
+ClockMonitor::ClockMonitor(const AreaConfig& area, std::size_t peer_count, const ClockReading& start)
+    : error_bound_(area.authority.clock_error_bound),
+      offset_tolerance_(area.timing.clock_offset_tolerance),
+      peers_(peer_count),
+      last_reading_(start) {}
+
+bool ClockMonitor::detect_fault(const ClockReading& clock) {
+  const ClockReading previous = std::exchange(last_reading_, clock);
+  const Duration step = (clock.time - previous.time) - (clock.monotonic - previous.monotonic);
+  const bool has_stepped = std::chrono::abs(step) > error_bound_ / 2;
+  const bool was_good = is_good_;
+  if (has_stepped || !clock.is_synchronized) {
+    net_step_ += has_stepped ? step : Duration{};
+    is_good_ = false;
+    earliest_recovery_ = clock.monotonic + kSettlingTime;
+  }
+  if (clock.monotonic >= next_comparison_) {
+    next_comparison_ = clock.monotonic + kComparisonInterval;
+    rotate_minima();
+    update_state();
+  }
+  return has_stepped || (was_good && !is_good_);
+}
+
+void ClockMonitor::rotate_minima() {
+  if (last_reading_.monotonic < next_rotation_) {
+    return;
+  }
+  next_rotation_ = last_reading_.monotonic + kMinimumPeriod;
+  for (Peer& peer : peers_) {
+    peer.previous_minimum = std::exchange(peer.current_minimum, Duration::max());
+  }
+}
+
+void ClockMonitor::on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay) {
+  const std::optional<Duration> inbound_delay = get_inbound_delay(peer_index);
+  Peer& peer = peers_[peer_index];
+  peer.reported_at = last_reading_.monotonic;
+  peer.offset.reset();
+  if (inbound_delay && outbound_delay) {
+    peer.offset = (*inbound_delay - *outbound_delay) / 2;
+  }
+}
+
+std::optional<Duration> ClockMonitor::get_inbound_delay(std::size_t peer_index) const {
+  const Duration minimum = std::min(peers_[peer_index].current_minimum, peers_[peer_index].previous_minimum);
+  return minimum == Duration::max() ? std::nullopt : std::optional(minimum);
+}
+
+std::optional<bool> ClockMonitor::check_peer_agreement() const {
+  // A step counts as a correction only if the offset is now nearer to zero than to the step.
+  const Duration step_size = std::chrono::abs(net_step_);
+  const Duration tolerance = step_size > error_bound_ ? std::min(offset_tolerance_, step_size / 2) : offset_tolerance_;
+  std::size_t report_count = 0;
+  std::size_t agreement_count = 0;
+  for (const Peer& peer : peers_) {
+    if (peer.offset && last_reading_.monotonic - peer.reported_at < kReportLifetime) {
+      ++report_count;
+      agreement_count += std::chrono::abs(*peer.offset) <= tolerance ? 1 : 0;
+    }
+  }
+  if (report_count < std::min(kMaxRequiredReports, (peers_.size() + 1) / 2)) {
+    return std::nullopt;
+  }
+  return 2 * agreement_count >= report_count;
+}
+
+void ClockMonitor::update_state() {
+  const Duration now = last_reading_.monotonic;
+  const std::optional<bool> peers_agree = check_peer_agreement();
+  if (peers_agree.value_or(true)) {
+    last_agreement_ = now;
+  }
+  if (peers_agree.value_or(false) && now >= earliest_recovery_) {
+    is_good_ = true;
+    net_step_ = {};
+  } else if (now - last_agreement_ > kDisagreementTimeout) {
+    is_good_ = false;
+  }
+}
+
+}  // namespace wabp

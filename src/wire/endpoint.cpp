@@ -1,0 +1,109 @@
+#include "wire/endpoint.hpp"
+
+#include <algorithm>
+
+#include "wire/authenticator.hpp"
+
+namespace wabp {
+namespace {
+
+TrafficClass get_traffic_class(const Message& message) {
+  using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, Frame, MasterHeartbeat, SubstationHeartbeat>;
+  return std::visit(
+      []<class T>(const T&) { return AlternativeOf<T, BulkMessage> ? TrafficClass::bulk : TrafficClass::urgent; },
+      message);
+}
+
+}  // namespace
+
+Endpoint::Endpoint(NodeId node, const KeyRing& keys, Transport& transport, Timestamp started_at)
+    : node_(node), transport_(transport), started_at_(started_at) {
+  // Sequence numbers start at the start time in nanoseconds, so they keep rising across a restart without a disk.
+  const auto first_sequence = static_cast<std::uint64_t>(started_at.time_since_epoch().count());
+  for (const PeerKey& key : keys) {
+    peers_.emplace(key.peer, Peer{.key = key, .next_sequence = first_sequence});
+  }
+}
+
+template <class PayloadWriter>
+Timestamp Endpoint::seal_and_send(NodeId destination, TrafficClass traffic_class, Timestamp now,
+                                  PayloadWriter write_payload) {
+  datagram_size_ = 0;
+  const auto entry = peers_.find(destination);
+  Encoder encoder(std::span(datagram_).first(kHeaderSize + kMaxPayloadSize));
+  if (entry != peers_.end()) {
+    encoder.write(DatagramHeader{
+        .sender = node_, .receiver = destination, .sequence = entry->second.next_sequence++, .sent_at = now});
+    write_payload(encoder);
+  }
+  const ByteSpan content = encoder.get_bytes();
+  if (content.empty()) {
+    ++counters_.unsendable_messages;
+    return now;
+  }
+  const Mac mac = compute_mac(entry->second.key.key, content);
+  std::copy(mac.begin(), mac.end(), datagram_.data() + content.size());
+  datagram_size_ = content.size() + mac.size();
+  ++counters_.sent_datagrams;
+  return transport_.send_datagram(destination, get_last_datagram(), traffic_class);
+}
+
+Timestamp Endpoint::send_message(NodeId destination, const Message& message, Timestamp now) {
+  return seal_and_send(destination, get_traffic_class(message), now, [&](Encoder& encoder) { encoder.write(message); });
+}
+
+Timestamp Endpoint::send_payload(NodeId destination, ByteSpan payload, TrafficClass traffic_class, Timestamp now) {
+  return seal_and_send(destination, traffic_class, now,
+                       [&](Encoder& encoder) { encoder.write_bytes(payload.data(), payload.size()); });
+}
+
+std::optional<Envelope> Endpoint::accept_datagram(ByteSpan datagram, Timestamp received_at) {
+  const std::optional<DatagramHeader> header = decode_header(datagram);
+  const std::optional<DropCause> cause =
+      header ? find_drop_cause(*header, datagram, received_at) : DropCause::malformed;
+  if (cause) {
+    count_drop(*cause);
+    if (cause != DropCause::replayed) {
+      last_rejection_at_ = received_at;
+    }
+    return std::nullopt;
+  }
+  ++counters_.accepted_datagrams;
+  return Envelope{.sender = header->sender, .sent_at = header->sent_at, .received_at = received_at};
+}
+
+std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header, ByteSpan datagram,
+                                                   Timestamp received_at) {
+  if (header.version != kWireVersion) {
+    return DropCause::unknown_version;
+  }
+  const auto entry = peers_.find(header.sender);
+  if (header.receiver != node_ || entry == peers_.end()) {
+    return DropCause::foreign;
+  }
+  Peer& peer = entry->second;
+  if (!verify_mac(peer.key, datagram.first(datagram.size() - kMacSize), datagram.last(kMacSize))) {
+    return DropCause::forged;
+  }
+  if (std::chrono::abs(received_at - header.sent_at) > kMaxDatagramAge) {
+    return DropCause::stale;
+  }
+  // All that the window remembers is stale by now, and the peer may have restarted with an earlier clock.
+  if (std::chrono::abs(received_at - peer.last_accepted_at) > 2 * kMaxDatagramAge) {
+    peer.replay_window = {};
+    peer.rate_time = received_at;
+  }
+  // An earlier run of this node may have accepted a datagram that was sent before this run started.
+  const bool predates_start = header.sent_at < started_at_ && started_at_ <= received_at;
+  if (predates_start || !peer.replay_window.accept_sequence(header.sequence)) {
+    return DropCause::replayed;
+  }
+  peer.last_accepted_at = received_at;
+  if (peer.rate_time - received_at > kMaxBurstLength * kMinDatagramSpacing) {
+    return DropCause::rate_limited;
+  }
+  peer.rate_time = std::max(peer.rate_time, received_at) + kMinDatagramSpacing;
+  return std::nullopt;
+}
+
+}  // namespace wabp

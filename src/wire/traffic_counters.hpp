@@ -1,0 +1,25 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/enum_names.hpp"
+#include "core/identifiers.hpp"
+
+namespace wabp {
+
+/// Why a datagram or one of its messages was dropped; see docs/wire-format.md.
+BOOST_DEFINE_FIXED_ENUM_CLASS(DropCause, std::uint8_t, malformed, unknown_version, foreign, forged, stale, replayed,
+                              rate_limited, unexpected_message)
+
+struct TrafficCounters {
+  std::uint64_t sent_datagrams = 0;
+  std::uint64_t accepted_datagrams = 0;
+  /// Outgoing messages that exceeded a datagram or whose destination has no key.
+  std::uint64_t unsendable_messages = 0;
+  std::array<std::uint64_t, boost::mp11::mp_size<boost::describe::describe_enumerators<DropCause>>::value> drops{};
+
+  std::uint64_t get_drop_count(DropCause cause) const { return drops[to_underlying(cause)]; }
+};
+
+}  // namespace wabp
