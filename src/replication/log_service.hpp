@@ -9,6 +9,10 @@ struct LogStatus {
   /// Entries passed to append_entry() since the node started, and how many of the oldest of them are durable.
   std::uint64_t appended_count = 0;
   std::uint64_t synced_count = 0;
+  /// Entries that were lost because the queue to the disk was full. They are not in `appended_count`.
+  std::uint64_t dropped_count = 0;
+  /// Distinct decisions in the log.
+  std::uint64_t decision_count = 0;
   /// Decisions that the peer master has not confirmed.
   std::uint64_t unsaved_decision_count = 0;
   /// Windows with differing breaker sets.
@@ -18,6 +22,8 @@ struct LogStatus {
   bool is_disk_failed = false;
   /// False from a master's start until it has merged its peer's log.
   bool is_history_complete = false;
+  /// True once read_replayed_entry() has returned every replayed entry that the log held at start-up.
+  bool is_replay_complete = false;
 };
 
 /// A node's log and its replication, as the decision thread sees them. No function blocks.
@@ -30,6 +36,9 @@ class LogService {
   /// millisecond in a master, and every 17 ms in a substation.
   virtual void on_timer(Timestamp now, MessageSender& sender) = 0;
   virtual LogStatus get_status() const = 0;
+  /// Returns the next durable entry whose type declares `kIsReplayed`, or nullptr: first those found in the log at
+  /// start-up, then each one that is appended or merged. Entries may repeat. Valid until the next call.
+  virtual const LogEntry* read_replayed_entry() { return nullptr; }
 };
 
 }  // namespace wabp

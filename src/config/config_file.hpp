@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+
+#include "config/daemon_config.hpp"
+#include "core/keys.hpp"
+
+// Configuration and key files; see docs/configuration.md. Every function throws InputError on failure.
+
+namespace wabp {
+
+/// Validates the configuration and resolves its relative paths against the directory of `file`.
+MasterDaemonConfig read_master_config(const std::filesystem::path& file);
+SubstationDaemonConfig read_substation_config(const std::filesystem::path& file);
+
+/// Paths are written as given.
+void write_config_file(const std::filesystem::path& file, const MasterDaemonConfig& config);
+void write_config_file(const std::filesystem::path& file, const SubstationDaemonConfig& config);
+
+/// Rejects a file that users other than its owner and group can access.
+KeyRing read_key_file(const std::filesystem::path& file);
+
+/// Reads `runtime.key_file` and checks that it has a key for each of `runtime.peers`.
+KeyRing read_peer_keys(const RuntimeConfig& runtime);
+
+/// Creates `file` with mode 0600.
+void write_key_file(const std::filesystem::path& file, const KeyRing& keys);
+
+}  // namespace wabp

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <limits>
+#include <vector>
+
+#include "core/log_entry.hpp"
+#include "core/node.hpp"
+#include "wire/replication_messages.hpp"
+
+namespace wabp {
+
+using ByteVector = std::vector<std::uint8_t>;
+
+inline constexpr std::size_t kMaxEntrySize = std::numeric_limits<std::uint16_t>::max();
+inline constexpr ZoneId kNoZone{std::numeric_limits<std::uint32_t>::max()};
+
+/// What a log is indexed by: an entry's window, or its time and kNoZone.
+struct IndexKey {
+  Tick tick;
+  ZoneId zone = kNoZone;
+
+  auto operator<=>(const IndexKey&) const = default;  // NOLINT(modernize-use-nullptr): false positive on <=>
+};
+
+/// The key of every replayed entry.
+inline constexpr IndexKey kReplayKey{};
+
+struct IndexRow {
+  /// The entry's number in its log, from 1.
+  std::uint64_t sequence = 0;
+  std::uint64_t entry_hash = 0;
+  /// Hash of get_decision(), or 0 if the entry has none.
+  std::uint64_t decision_hash = 0;
+};
+
+/// One entry as it is stored.
+struct LogRecord {
+  /// The prefix that ends with this entry, and the number of distinct decisions in it.
+  LogPosition position;
+  std::uint64_t decision_count = 0;
+  IndexKey key;
+  std::uint64_t entry_hash = 0;
+  std::uint64_t decision_hash = 0;
+  ByteSpan entry_bytes;
+};
+
+/// The checksum and identity of entries and batches.
+std::uint64_t compute_log_hash(ByteSpan bytes);
+
+ByteVector encode_entry(const LogEntry& entry);
+
+/// Returns false unless `bytes` is exactly one valid entry.
+bool decode_entry(ByteSpan bytes, LogEntry& entry);
+
+/// Returns nullptr if `entry` concerns no window.
+const Window* get_window(const LogEntry& entry);
+
+/// Returns the decision of a DecisionEntry or of an executed CommandEntry, and otherwise nullptr.
+const Decision* get_decision(const LogEntry& entry);
+
+IndexKey get_index_key(const LogEntry& entry);
+
+/// True unless the entry's type declares `kIsLocal`. The masters' logs converge to one set of replicated entries.
+bool is_replicated(const LogEntry& entry);
+
+/// True if the entry's type declares `kIsReplayed`; see LogService::read_replayed_entry().
+bool is_replayed(const LogEntry& entry);
+
+}  // namespace wabp

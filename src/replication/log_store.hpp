@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <functional>
+#include <stdexcept>
+
+#include "replication/log_record.hpp"
+
+namespace wabp {
+
+/// The disk is full or unusable. The store must be opened again.
+class StoreError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Stored data is damaged. The store must be salvaged.
+class CorruptionError : public StoreError {
+ public:
+  using StoreError::StoreError;
+};
+
+/// A log's metadata, committed atomically with its records.
+struct LogState {
+  LogPosition end;
+  std::uint64_t decision_count = 0;
+  std::uint64_t conflict_count = 0;
+  /// The peer master has confirmed this many of the oldest entries, which hold `saved_decision_count` decisions.
+  std::uint64_t saved_entry_count = 0;
+  std::uint64_t saved_decision_count = 0;
+  /// True if the peer master's log has been merged since this log was last opened.
+  bool is_history_complete = false;
+  /// How much of each other node's log has been merged into this one.
+  boost::container::flat_map<NodeId, LogPosition> merged_positions;
+};
+
+/// An append-only sequence of records with one index. Every function may throw StoreError.
+class LogStore {
+ public:
+  /// Returns false to end the iteration. The record's bytes are valid during the call only.
+  using RecordVisitor = std::function<bool(const LogRecord&)>;
+
+  virtual ~LogStore() = default;
+  /// Opens or creates the log, discards uncommitted records, and returns the last committed state.
+  virtual LogState open_log() = 0;
+  /// Makes the next open_log() replace the log with a new one that holds its intact entries.
+  virtual void mark_corrupt() = 0;
+
+  /// Visits the records from `first_sequence` on, in order.
+  virtual void read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) = 0;
+  /// Replaces `rows` with those of `key`, including uncommitted ones.
+  virtual void find_rows(IndexKey key, std::vector<IndexRow>& rows) = 0;
+
+  virtual void append_record(const LogRecord& record) = 0;
+  /// Writes the appended records and `state` atomically and starts their sync. May block until it is complete.
+  virtual void start_commit(const LogState& state, Timestamp now) = 0;
+  /// True once the last commit is durable.
+  virtual bool poll_commit(Timestamp now) = 0;
+};
+
+}  // namespace wabp
