@@ -1,0 +1,1 @@
+wabp_add_library(grid wabp_core)

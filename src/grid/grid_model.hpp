@@ -1,0 +1,135 @@
+#pragma once
+
+#include <boost/describe/class.hpp>
+#include <cmath>
+#include <complex>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/enum_names.hpp"
+
+// All per-unit values are on kBaseMva (100 MVA) and Bus::base_kv. The model holds in-service equipment only.
+namespace wabp {
+
+/// Indices into the vectors of GridModel. A substation's index equals its NodeId, and a bus's index its BusId.
+using SubstationIndex = std::uint32_t;
+using BusIndex = std::uint32_t;
+using BranchIndex = std::uint32_t;
+using Impedance = std::complex<double>;
+
+/// Planar coordinates: x to the east, y to the north.
+struct Position {
+  double x_km = 0;
+  double y_km = 0;
+};
+BOOST_DESCRIBE_STRUCT(Position, (), (x_km, y_km))
+
+inline double compute_distance_km(const Position& first, const Position& second) {
+  const double x_km = first.x_km - second.x_km;
+  const double y_km = first.y_km - second.y_km;
+  return std::sqrt(x_km * x_km + y_km * y_km);
+}
+
+struct GridSubstation {
+  std::string name;
+  Position position;
+};
+BOOST_DESCRIBE_STRUCT(GridSubstation, (), (name, position))
+
+struct Bus {
+  std::string name;
+  SubstationIndex substation = 0;
+  double base_kv = 0;
+  /// Constant-power load P + jQ. Either part may be negative.
+  std::complex<double> load_pu;
+  /// Shunt admittance G + jB in the positive and negative sequence. Loads and shunts are ungrounded.
+  std::complex<double> shunt_pu;
+  /// Initial value for the power flow: the input's solution, or 1 where it has none. Excludes clock_number shifts.
+  std::complex<double> initial_voltage_pu = 1.0;
+};
+BOOST_DESCRIBE_STRUCT(Bus, (), (name, substation, base_kv, load_pu, shunt_pu, initial_voltage_pu))
+
+/// A pi section. The negative-sequence values equal the positive-sequence values.
+struct BranchSection {
+  /// Never zero. The reactance is negative for a series capacitor or an arm of a three-winding transformer.
+  Impedance impedance_pu;
+  Impedance zero_sequence_impedance_pu;
+  /// Total charging susceptance; half is at each end of the section.
+  double susceptance_pu = 0;
+  double zero_sequence_susceptance_pu = 0;
+  double length_km = 0;
+};
+BOOST_DESCRIBE_STRUCT(BranchSection, (),
+                      (impedance_pu, zero_sequence_impedance_pu, susceptance_pu, zero_sequence_susceptance_pu,
+                       length_km))
+
+enum class BranchKind : std::uint8_t { line, transformer };
+BOOST_DESCRIBE_ENUM(BranchKind, line, transformer)
+
+/// Zero-sequence current passes between two grounded wyes; a grounded wye opposite a delta is a shunt to ground.
+enum class Winding : std::uint8_t { grounded_wye, wye, delta };
+BOOST_DESCRIBE_ENUM(Winding, grounded_wye, wye, delta)
+
+/// A line or transformer: one protection zone, with a breaker at each end. Its ends may be in one substation.
+struct Branch {
+  std::string name;
+  BranchKind kind = BranchKind::line;
+  /// The distinct buses at the ends: two, or three or four for a tapped line.
+  std::vector<BusIndex> buses;
+  /// With two ends, one section from buses[0] to buses[1]. With more, section i runs from buses[i] to a common
+  /// junction, which is not a bus and has no breaker.
+  std::vector<BranchSection> sections;
+  /// Continuous rating; 0 if unknown.
+  double rating_mva = 0;
+  /// An ideal transformer at buses[0], as in MATPOWER: the section's positive-sequence voltage is the bus voltage
+  /// divided by `ratio * exp(j * get_total_shift_degrees(branch))`.
+  double ratio = 1;
+  double phase_shift_degrees = 0;
+  /// Vector group: the windings at buses[0] and buses[1], and the lag of buses[1] in multiples of 30 degrees.
+  Winding from_winding = Winding::grounded_wye;
+  Winding to_winding = Winding::grounded_wye;
+  int clock_number = 0;
+};
+BOOST_DESCRIBE_STRUCT(Branch, (),
+                      (name, kind, buses, sections, rating_mva, ratio, phase_shift_degrees, from_winding, to_winding,
+                       clock_number))
+
+inline double get_total_shift_degrees(const Branch& branch) {
+  return branch.phase_shift_degrees + 30.0 * branch.clock_number;
+}
+
+/// All generation at one bus, as a voltage behind its subtransient impedance. A bus has at most one source.
+struct Source {
+  BusIndex bus = 0;
+  double rating_mva = 0;
+  /// Dispatch. The source holds its bus at `voltage_setpoint_pu`, with no reactive limit.
+  double active_power_pu = 0;
+  double voltage_setpoint_pu = 1;
+  /// Exactly one source of each island is the slack, and every island has a source.
+  bool is_slack = false;
+  /// Positive and negative sequence.
+  Impedance subtransient_impedance_pu;
+  /// To ground; never zero.
+  Impedance zero_sequence_impedance_pu;
+};
+BOOST_DESCRIBE_STRUCT(Source, (),
+                      (bus, rating_mva, active_power_pu, voltage_setpoint_pu, is_slack, subtransient_impedance_pu,
+                       zero_sequence_impedance_pu))
+
+struct GridModel {
+  std::string name;
+  double frequency_hz = 60;
+  std::vector<GridSubstation> substations;
+  std::vector<Bus> buses;
+  std::vector<Branch> branches;
+  std::vector<Source> sources;
+  /// One sentence for each kind of data that the input lacked or that was left out.
+  std::vector<std::string> assumptions;
+};
+BOOST_DESCRIBE_STRUCT(GridModel, (), (name, frequency_hz, substations, buses, branches, sources, assumptions))
+
+/// Returns the distinct substations at the ends of `branch` in ascending order.
+std::vector<SubstationIndex> get_branch_substations(const GridModel& grid, const Branch& branch);
+
+}  // namespace wabp

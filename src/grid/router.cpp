@@ -1,0 +1,85 @@
+#include "grid/router.hpp"
+
+#include <algorithm>
+#include <queue>
+
+namespace wabp {
+
+Router::Router(const CommunicationGraph& graph)
+    : edges_(graph.site_count), labels_(graph.site_count), is_target_(graph.site_count) {
+  for (LinkIndex index = 0; index < graph.links.size(); ++index) {
+    const CommunicationLink& link = graph.links[index];
+    edges_[link.sites[0]].push_back({link.sites[1], index, link.delay_ms});
+    edges_[link.sites[1]].push_back({link.sites[0], index, link.delay_ms});
+  }
+}
+
+void Router::visit_sites(SiteIndex source, std::span<const LinkIndex> cut_links, const Visitor& visitor) {
+  for (const SiteIndex site : labeled_sites_) {
+    labels_[site].delay_ms = kUnreachableMs;
+  }
+  labeled_sites_.assign(1, source);
+  labels_[source] = {.delay_ms = 0, .parent = source};
+
+  using Entry = std::pair<double, SiteIndex>;
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
+  queue.emplace(0.0, source);
+  while (!queue.empty()) {
+    const auto [delay_ms, site] = queue.top();
+    queue.pop();
+    if (delay_ms > labels_[site].delay_ms) {
+      continue;
+    }
+    if (!visitor(site, delay_ms)) {
+      return;
+    }
+    for (const Edge& edge : edges_[site]) {
+      const double target_delay_ms = delay_ms + edge.delay_ms;
+      if (target_delay_ms < labels_[edge.target].delay_ms &&
+          std::find(cut_links.begin(), cut_links.end(), edge.link) == cut_links.end()) {
+        labels_[edge.target] = {target_delay_ms, site, edge.link};
+        labeled_sites_.push_back(edge.target);
+        queue.emplace(target_delay_ms, edge.target);
+      }
+    }
+  }
+}
+
+std::vector<double> Router::compute_delays(SiteIndex source, std::span<const SiteIndex> targets,
+                                           std::span<const LinkIndex> cut_links) {
+  std::size_t remaining_count = 0;
+  for (const SiteIndex target : targets) {
+    remaining_count += is_target_[target] ? 0 : 1;
+    is_target_[target] = true;
+  }
+  visit_sites(source, cut_links, [&](SiteIndex site, double /*delay_ms*/) {
+    remaining_count -= is_target_[site] ? 1 : 0;
+    return remaining_count > 0;
+  });
+  std::vector<double> delays_ms;
+  delays_ms.reserve(targets.size());
+  for (const SiteIndex target : targets) {
+    is_target_[target] = false;
+    delays_ms.push_back(labels_[target].delay_ms);
+  }
+  return delays_ms;
+}
+
+std::optional<LinkRoute> Router::find_route(SiteIndex source, SiteIndex target, std::span<const LinkIndex> cut_links) {
+  const double delay_ms = compute_delays(source, {&target, 1}, cut_links).front();
+  if (delay_ms == kUnreachableMs) {
+    return std::nullopt;
+  }
+  return LinkRoute{delay_ms, get_route_links(target)};
+}
+
+std::vector<LinkIndex> Router::get_route_links(SiteIndex site) const {
+  std::vector<LinkIndex> links;
+  for (; labels_[site].parent != site; site = labels_[site].parent) {
+    links.push_back(labels_[site].link);
+  }
+  std::reverse(links.begin(), links.end());
+  return links;
+}
+
+}  // namespace wabp

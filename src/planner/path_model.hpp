@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "grid/router.hpp"
+#include "planner/plan.hpp"
+
+namespace wabp {
+
+struct NodePath {
+  /// One way; the same in both directions.
+  Duration delay{};
+  /// Indices into Plan::communication.links, in order from the sender. Never empty between distinct nodes.
+  std::vector<LinkIndex> links;
+};
+
+/// Path delays between nodes, for the network model and the latency predictions.
+///
+/// Without Plan::delay_range, a path's delay is the sum over its links. With it, that sum is mapped linearly so that
+/// each area's substation-to-master delays span the range exactly, and longer paths are limited to its maximum. A
+/// detour adds its extra delay to the intact path's, and may exceed the range.
+class PathModel {
+ public:
+  /// `plan` must outlive the model.
+  explicit PathModel(const Plan& plan);
+
+  /// Returns the least-delay path that avoids `cut_links`, if there is one. Each call is a search of some tens of
+  /// microseconds, so callers cache the result. Not thread-safe.
+  std::optional<NodePath> find_path(NodeId sender, NodeId receiver, std::span<const LinkIndex> cut_links = {});
+
+  /// Returns the delay from `sender` to each of `receivers`, or kUnreachableMs.
+  std::vector<double> compute_delays_ms(NodeId sender, std::span<const NodeId> receivers,
+                                        std::span<const LinkIndex> cut_links = {});
+
+ private:
+  [[nodiscard]] double map_delay_ms(NodeId first, NodeId second, double intact_ms, double detour_ms) const;
+
+  const Plan* plan_;
+  Router router_;
+  /// For each area, the largest sum of link delays between one of its substations and one of its masters.
+  std::vector<double> area_radii_ms_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/config.hpp"
+#include "grid/communication_graph.hpp"
+#include "grid/grid_model.hpp"
+
+namespace wabp {
+
+struct PlanConstraints {
+  std::size_t min_area_size = 60;
+  std::size_t max_area_size = 120;
+  double min_master_distance_km = 50;
+  double max_path_delay_ms = 9;
+  double max_link_load_percent = 50;
+  /// Every substation reaches a master after any one link or shared-risk group is cut.
+  bool requires_redundant_paths = true;
+  /// No single cut separates a majority of an area's witnesses from its masters.
+  bool requires_witness_diversity = true;
+};
+BOOST_DESCRIBE_STRUCT(PlanConstraints, (),
+                      (min_area_size, max_area_size, min_master_distance_km, max_path_delay_ms, max_link_load_percent,
+                       requires_redundant_paths, requires_witness_diversity))
+
+/// A scenario's `delay_ms`.
+struct DelayRange {
+  double min_ms = 0;
+  double max_ms = 0;
+};
+BOOST_DESCRIBE_STRUCT(DelayRange, (), (min_ms, max_ms))
+
+struct PlanNode {
+  NodeId id{};
+  /// Unique, and safe as a file name. Masters are "area<N>-primary" and "area<N>-standby".
+  std::string name;
+  bool is_master = false;
+  AreaId area{};
+  /// The substation that the node is, or that houses the master.
+  SubstationIndex substation = 0;
+  /// A master has a site of its own, joined to its substation by two LAN links, so every path has a link to cut.
+  SiteIndex site = 0;
+};
+
+struct PlanTerminal {
+  /// `config.bus` is the index into GridModel::buses.
+  TerminalConfig config;
+  NodeId substation{};
+  /// Empty for a feeder terminal.
+  std::optional<BranchIndex> branch;
+  /// Index into Branch::buses.
+  std::uint32_t end_index = 0;
+};
+
+/// `nodes`, `areas`, `terminals` and `zones` are indexed by their identifiers.
+struct Plan {
+  GridModel grid;
+  CommunicationGraph communication;
+  PlanConstraints constraints;
+  /// If set, PathModel maps the link delays onto this range.
+  std::optional<DelayRange> delay_range;
+  /// The substations, then the primary and the standby of each area.
+  std::vector<PlanNode> nodes;
+  std::vector<AreaConfig> areas;
+  /// The ends of each branch in order, then the feeders.
+  std::vector<PlanTerminal> terminals;
+  /// One for each branch, then one for each bus, then a breaker-failure zone for each terminal.
+  std::vector<ZoneConfig> zones;
+  /// For each substation, its buses and its terminals in ascending order, which is the order of its SubstationConfig.
+  std::vector<std::vector<BusId>> substation_buses;
+  std::vector<std::vector<TerminalId>> substation_terminals;
+};
+
+inline const PlanNode& get_node(const Plan& plan, NodeId node) { return plan.nodes[to_underlying(node)]; }
+
+inline const AreaConfig& get_area(const Plan& plan, AreaId area) { return plan.areas[to_underlying(area)]; }
+
+inline const PlanTerminal& get_terminal(const Plan& plan, TerminalId terminal) {
+  return plan.terminals[to_underlying(terminal)];
+}
+
+/// The zone's terminals are in the order of Branch::buses, and its name is the branch's.
+inline const ZoneConfig& get_branch_zone(const Plan& plan, BranchIndex branch) { return plan.zones[branch]; }
+
+inline const ZoneConfig& get_bus_zone(const Plan& plan, BusIndex bus) {
+  return plan.zones[plan.grid.branches.size() + bus];
+}
+
+inline const ZoneConfig& get_breaker_failure_zone(const Plan& plan, TerminalId terminal) {
+  return plan.zones[plan.grid.branches.size() + plan.grid.buses.size() + to_underlying(terminal)];
+}
+
+std::optional<NodeId> find_node(const Plan& plan, std::string_view name);
+
+/// Returns whether `branch` has ends in more than one area.
+bool is_tie_line(const Plan& plan, BranchIndex branch);
+
+/// Returns the other lines between the same substations as the line `branch`.
+std::vector<BranchIndex> find_parallel_lines(const Plan& plan, BranchIndex branch);
+
+/// Returns whether `branch` is the only line that leaves one of its substations.
+bool is_radial_line(const Plan& plan, BranchIndex branch);
+
+}  // namespace wabp
