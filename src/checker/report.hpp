@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/refusal.hpp"
+#include "wire/authority_messages.hpp"
+
+namespace wabp {
+
+enum class Promise : std::uint8_t { p1 = 1, p2, p3, p4, p5, p6 };
+BOOST_DESCRIBE_ENUM(Promise, p1, p2, p3, p4, p5, p6)
+
+struct Violation {
+  Promise promise = Promise::p1;
+  std::string detail;
+};
+
+enum class FaultOutcome : std::uint8_t { on_time, late, refused, undetectable, unreported };
+BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreported)
+
+/// The judgement of one injected fault. docs/reports.md defines the fields.
+struct FaultReport {
+  AreaId area{};
+  FaultOutcome outcome = FaultOutcome::unreported;
+  std::optional<Duration> latency;
+  std::optional<Duration> first_evidence_latency;
+  std::optional<Duration> inception_latency;
+  std::optional<Duration> path_delay;
+  /// The injected delay of the slowest path from a required substation to the commanding master.
+  std::optional<Duration> frame_path_delay;
+  std::optional<Duration> master_latency;
+  std::optional<Epoch> epoch;
+  /// The commanding master.
+  std::optional<NodeId> master;
+  bool was_staged = false;
+  bool is_saved = false;
+  std::optional<RefusalReason> refusal_reason;
+  std::vector<NodeId> missing_substations;
+  /// Including those of a breaker-failure stage.
+  std::vector<TerminalId> tripped_breakers;
+  /// For a late or refused fault: the injected condition that did not allow it on time. Empty if there was none.
+  std::string miss_cause;
+};
+
+struct Handover {
+  AreaId area{};
+  Timestamp at;
+  Epoch epoch{};
+  Duration gap{};
+  HandoverCause cause = HandoverCause::holder_silent;
+  /// No injected event in the area explains it.
+  bool is_needless = false;
+};
+
+struct Report {
+  bool is_strict = false;
+  std::vector<Violation> violations;
+  /// In the order of GridRecord::faults.
+  std::vector<FaultReport> faults;
+  std::vector<Handover> handovers;
+  std::vector<std::string> invalid_reasons;
+  /// What could not be judged, and breaches outside a promise's assumptions.
+  std::vector<std::string> notes;
+  std::size_t process_count = 0;
+  std::uint64_t peak_frames_per_second = 0;
+  /// Decisions that only one of an area's two final logs holds.
+  std::size_t unsaved_decision_count = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/enum_names.hpp"
+#include "core/identifiers.hpp"
+#include "core/time.hpp"
+
+namespace wabp {
+
+/// What tripped a breaker, or the last breaker that fed a fault. `none`: the fault was not cleared by a breaker.
+enum class TripOrigin : std::uint8_t { none, wabp, primary_relay, backup_relay };
+BOOST_DESCRIBE_ENUM(TripOrigin, none, wabp, primary_relay, backup_relay)
+
+/// An interval in which fault current flowed.
+struct FaultPeriod {
+  Timestamp from;
+  /// Absent if the run ended first.
+  std::optional<Timestamp> until;
+  TripOrigin cleared_by = TripOrigin::none;
+};
+
+/// The ground truth of one fault.
+struct InjectedFault {
+  std::size_t event_index = 0;
+  /// The faulted element.
+  ZoneId zone{};
+  /// The scenario's name for the fault, or empty.
+  std::string name;
+  /// "abc", "ag", "bc" or "bcg".
+  std::string type;
+  double position = 0;
+  /// 0 for a bolted fault.
+  double resistance_ohm = 0;
+  /// The first starts at inception; each further one at a reclose onto the fault. Never empty.
+  std::vector<FaultPeriod> periods;
+  /// The zone's breakers that were closed at inception.
+  std::vector<TerminalId> necessary_breakers;
+  std::optional<TerminalId> stuck_breaker;
+  /// False if the fault current stayed under the documented pickup.
+  bool is_detectable = true;
+};
+
+/// One trip signal, as the grid simulator received it. Includes trips of open and of stuck breakers.
+struct BreakerOperation {
+  TerminalId breaker{};
+  TripOrigin origin = TripOrigin::wabp;
+  Timestamp tripped_at;
+  /// Absent if this trip did not open the breaker.
+  std::optional<Timestamp> opened_at;
+};
+
+struct InstrumentFailure {
+  TerminalId terminal{};
+  /// "vt_fuse", "ct_open" or "ct_reversed".
+  std::string kind;
+  Timestamp from;
+  std::optional<Timestamp> until;
+};
+
+/// The grid simulator's part of a run record.
+struct GridRecord {
+  std::vector<InjectedFault> faults;
+  std::vector<BreakerOperation> breaker_operations;
+  std::vector<InstrumentFailure> instrument_failures;
+};
+
+}  // namespace wabp

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "core/log_entry.hpp"
+#include "wire/authority_messages.hpp"
+
+namespace wabp {
+
+// A field is in true time unless its comment names a node's clock.
+
+/// What the testbed injects on one directed path.
+struct InjectedConditions {
+  /// Propagation delay with detours and impairments; without jitter and queueing.
+  Duration delay{};
+  /// Largest extra delay from jitter.
+  Duration jitter{};
+  double loss_percent = 0;
+  /// The path is cut, or its route has not yet been repaired.
+  bool is_cut = false;
+
+  bool operator==(const InjectedConditions&) const = default;
+};
+
+/// The conditions that a run of consecutive datagrams met.
+struct PathSegment {
+  Timestamp first_at;
+  Timestamp last_at;
+  InjectedConditions conditions;
+};
+
+struct PathTraffic {
+  NodeId source{};
+  NodeId destination{};
+  std::uint64_t datagram_count = 0;
+  std::uint64_t dropped_count = 0;
+  /// UDP payload.
+  std::uint64_t byte_count = 0;
+  std::uint64_t peak_bytes_per_second = 0;
+  std::vector<PathSegment> segments;
+};
+
+/// All transmissions of one command or staged decision to one substation, direct or relayed.
+struct CommandTraffic {
+  NodeId master{};
+  NodeId substation{};
+  Window window;
+  std::vector<TerminalId> breakers;
+  Epoch epoch{};
+  bool is_staged = false;
+  Tick evidence_tick;
+  /// These three are on the clock of `master`.
+  Timestamp deadline;
+  Timestamp first_issued_at;
+  Timestamp last_issued_at;
+  Timestamp first_sent_at;
+  std::optional<Timestamp> first_delivered_at;
+  /// Transmissions that were dropped before the first one that was delivered.
+  std::uint32_t initial_drop_count = 0;
+};
+
+/// The first transmission of one acknowledgement.
+struct AcknowledgementTraffic {
+  Window window;
+  TargetResult result;
+  Timestamp sent_at;
+};
+
+/// The frames of consecutive ticks on one path, around a window.
+struct FrameTrace {
+  static constexpr std::int32_t kNotSent = INT32_MIN;
+  static constexpr std::int32_t kDropped = INT32_MAX;
+
+  NodeId substation{};
+  NodeId master{};
+  Tick first_tick;
+  /// For each tick: its first delivery in microseconds after the tick, kNotSent or kDropped.
+  std::vector<std::int32_t> delivery_offsets_us;
+};
+
+/// An interval in which a master's bids claimed authority without a break.
+struct AuthorityClaim {
+  AreaId area{};
+  NodeId master{};
+  Epoch epoch{};
+  /// These two are on the clock of `master`.
+  Timestamp from;
+  Timestamp until;
+  Timestamp first_sent_at;
+  Timestamp last_sent_at;
+};
+
+/// The union of one witness's overlapping grants for one epoch.
+struct GrantInterval {
+  AreaId area{};
+  NodeId witness{};
+  WitnessSet witnesses;
+  Epoch epoch{};
+  /// These two are the values in the grants.
+  Timestamp from;
+  Timestamp until;
+  Timestamp first_sent_at;
+  HandoverCause cause = HandoverCause::startup;
+};
+
+/// `master` stated that it had synced the first `entry_count` entries of the log `peer_incarnation` of `peer`.
+struct ReplicationConfirmation {
+  NodeId master{};
+  NodeId peer{};
+  std::uint64_t peer_incarnation = 0;
+  std::uint64_t entry_count = 0;
+  Timestamp sent_at;
+};
+
+/// Frames delivered to one master in consecutive intervals of kInterval, which are aligned on all machines.
+struct FrameCounts {
+  static constexpr std::chrono::milliseconds kInterval{100};
+
+  NodeId master{};
+  Tick from;
+  std::deque<std::uint32_t> counts;
+};
+
+/// What the link emulator observed. Deques grow without copying their elements.
+struct TrafficRecord {
+  std::deque<PathTraffic> paths;
+  std::deque<CommandTraffic> commands;
+  std::deque<AcknowledgementTraffic> acknowledgements;
+  std::deque<FrameTrace> frame_traces;
+  std::deque<AuthorityClaim> claims;
+  std::deque<GrantInterval> grants;
+  std::deque<ReplicationConfirmation> confirmations;
+  std::deque<FrameCounts> frame_counts;
+};
+
+}  // namespace wabp
