@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "adapters/simulated/feed_messages.hpp"
+#include "wire/codec.hpp"
+
+namespace wabp {
+
+/// The receiving end of a feed stream: delivers each update once and in order, and requests what is missing.
+class FeedReceiver {
+ public:
+  explicit FeedReceiver(std::uint16_t stream) : stream_(stream) {}
+
+  /// Calls `handle_update(StationUpdate)` for each new update of `payload`. Drops a batch that follows a gap.
+  template <class Handler>
+  void on_batch(const FeedBatch& batch, ByteSpan payload, Handler handle_update) {
+    if (!accept_batch(batch)) {
+      return;
+    }
+    Decoder decoder(payload);
+    for (std::uint64_t sequence = batch.first_sequence; !decoder.is_at_end(); ++sequence) {
+      decoder.read(update_);
+      if (!decoder.is_valid()) {
+        return;
+      }
+      if (sequence == next_sequence_) {
+        ++next_sequence_;
+        handle_update(update_);
+      }
+    }
+    horizon_ = std::max(horizon_, batch.horizon);
+  }
+
+  Tick get_horizon() const { return horizon_; }
+
+  /// Returns a request to send if there is a gap or the horizon has passed, at a limited rate.
+  std::optional<FeedRequest> take_request(Timestamp now);
+
+ private:
+  bool accept_batch(const FeedBatch& batch);
+
+  std::uint16_t stream_;
+  std::uint64_t next_sequence_ = 0;
+  std::uint64_t highest_first_sequence_ = 0;
+  Tick horizon_;
+  Timestamp last_request_at_;
+  StationUpdate update_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "adapters/simulated/feed_datagram.hpp"
+
+namespace wabp {
+
+/// The sending end of a feed stream. Keeps recent updates for retransmission, and the state before them for a receiver
+/// that has restarted.
+class FeedSender {
+ public:
+  void append_update(const StationUpdate& update);
+  /// Answers at once with every update that the receiver lacks.
+  void on_request(const FeedRequest& request, const SocketAddress& source, const UdpSocket& socket, Tick horizon);
+  /// Sends the unsent updates and `horizon`, if that is at least `min_advance` past the last one sent. Without updates,
+  /// a horizon far ahead of `now` is sent less often.
+  void send_if_due(const UdpSocket& socket, Tick horizon, Duration min_advance, Timestamp now);
+
+ private:
+  struct EncodedUpdate {
+    NodeId substation{};
+    Tick effective_tick;
+    std::vector<std::uint8_t> bytes;
+  };
+
+  std::uint64_t get_end_sequence() const { return first_sequence_ + log_.size(); }
+  void restart_stream();
+  void trim_log(Tick horizon);
+  void send_batches(const UdpSocket& socket, Tick horizon);
+
+  std::optional<SocketAddress> receiver_;
+  /// The last update of each substation that was removed from `log_`.
+  std::map<NodeId, EncodedUpdate> snapshot_;
+  std::deque<EncodedUpdate> log_;
+  std::uint64_t first_sequence_ = 0;
+  std::uint64_t restart_sequence_ = 0;
+  std::uint64_t next_send_sequence_ = 0;
+  Tick sent_horizon_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "adapters/simulated/station_update.hpp"
+#include "planner/plan.hpp"
+#include "record/grid_record.hpp"
+#include "testbed/power/grid_events.hpp"
+
+namespace wabp {
+
+using UpdateHandler = std::function<void(const StationUpdate&)>;
+
+/// One tick less than the shortest breaker opening time. A longer lookahead delays the fastest breakers.
+inline constexpr Duration kDefaultLookahead = 32ms;
+
+/// The closed-loop power system of a scenario. Does no I/O and is deterministic. All times are true times.
+class GridSimulator {
+ public:
+  /// `plan` must outlive the simulator. Throws InputError if a substation has more than kMaxChannelCount channels.
+  GridSimulator(const Plan& plan, const std::vector<GridEvent>& events, std::uint64_t seed,
+                Duration lookahead = kDefaultLookahead);
+  ~GridSimulator();
+
+  /// Schedules the events. Before this call the grid is in its steady state. An event that falls inside the lookahead
+  /// strikes just after it.
+  void start_scenario(Timestamp time_zero);
+
+  /// Simulates to at least `now` plus the lookahead. The first call emits the state of every substation.
+  void advance_to(Timestamp now, const UpdateHandler& handle_update);
+  /// Returns the last tick whose updates have been emitted.
+  Tick get_horizon() const;
+
+  void trip_breaker(TerminalId breaker, Timestamp now);
+  /// Makes the next advance_to() emit an update that carries `offset`, the total error of the substation's clock.
+  void set_clock_offset(NodeId substation, Duration offset);
+
+  /// Resolves `terminal:NAME` for an event at scenario time `at`. Depends only on the constructor's arguments. Of a
+  /// repeated fault it takes the occurrence that is in progress or next, or else the last.
+  std::optional<TerminalId> find_fault_terminal(std::string_view fault_name, Duration at) const;
+
+  /// A fault is appended one lookahead before its inception.
+  const GridRecord& get_record() const;
+  /// Names each event that could not be placed or has not fired.
+  std::vector<std::string> get_invalid_reasons() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace wabp

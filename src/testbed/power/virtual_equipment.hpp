@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "adapters/simulated/simulated_source.hpp"
+#include "testbed/power/grid_simulator.hpp"
+
+namespace wabp {
+
+/// The measurement sources of all substations, connected directly to a grid simulator, for runs in virtual time.
+class VirtualEquipment {
+ public:
+  /// With advance_to() called at this interval, no update arrives for a tick that a sleeping substation has to read.
+  static constexpr Duration kAdvanceInterval = 8ms;
+
+  VirtualEquipment(const Plan& plan, GridSimulator& simulator, std::uint64_t seed);
+
+  void advance_to(Timestamp now);
+  SimulatedSource& get_source(NodeId substation) { return sources_[to_underlying(substation)]; }
+
+ private:
+  GridSimulator& simulator_;
+  std::vector<SimulatedSource> sources_;
+};
+
+}  // namespace wabp
