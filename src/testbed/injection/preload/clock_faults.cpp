@@ -1,0 +1,67 @@
+#include <poll.h>
+#include <sys/socket.h>
+#include <cstring>
+
+#include "runtime/clock.hpp"
+#include "testbed/injection/preload/interposition.hpp"
+
+namespace wabp {
+namespace {
+
+Duration get_clock_offset(clockid_t clock) {
+  const ClockError error = get_injection_page().clock_error.load();
+  const Duration drift_offset =
+      error.drift_rate == 0 ? error.drift_offset : error.get_drift_offset(read_true_clock(CLOCK_MONOTONIC));
+  return clock == CLOCK_REALTIME ? drift_offset + error.step_offset : drift_offset;
+}
+
+void shift_receive_time(msghdr& header, Duration offset) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      timespec time{};
+      std::memcpy(&time, CMSG_DATA(control), sizeof time);
+      time = to_timespec(from_timespec(time) + offset);
+      std::memcpy(CMSG_DATA(control), &time, sizeof time);
+    }
+  }
+}
+
+}  // namespace
+
+Duration read_true_clock(clockid_t clock) {
+  timespec time{};
+  WABP_ORIGINAL(clock_gettime)(clock, &time);
+  return from_timespec(time);
+}
+
+WABP_INTERPOSED int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  const int result = WABP_ORIGINAL(clock_gettime)(clock, time);
+  if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC)) {
+    if (const Duration offset = get_clock_offset(clock); offset != Duration{}) {
+      *time = to_timespec(from_timespec(*time) + offset);
+    }
+  }
+  return result;
+}
+
+WABP_INTERPOSED int recvmmsg(int descriptor, mmsghdr* headers, unsigned int capacity, int flags, timespec* timeout) {
+  const int count = WABP_ORIGINAL(recvmmsg)(descriptor, headers, capacity, flags, timeout);
+  if (const Duration offset = get_clock_offset(CLOCK_REALTIME); offset != Duration{}) {
+    for (int index = 0; index < count; ++index) {
+      shift_receive_time(headers[index].msg_hdr, offset);
+    }
+  }
+  return count;
+}
+
+WABP_INTERPOSED int ppoll(pollfd* descriptors, nfds_t count, const timespec* timeout, const sigset_t* signal_mask) {
+  const double drift_rate = get_injection_page().clock_error.load().drift_rate;
+  timespec true_timeout{};
+  if (timeout != nullptr && drift_rate != 0) {
+    true_timeout = to_timespec(std::chrono::ceil<Duration>(from_timespec(*timeout) / (1 + drift_rate)));
+    timeout = &true_timeout;
+  }
+  return WABP_ORIGINAL(ppoll)(descriptors, count, timeout, signal_mask);
+}
+
+}  // namespace wabp
