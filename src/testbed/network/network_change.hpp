@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/describe/class.hpp>
+#include <optional>
+#include <vector>
+
+#include "core/enum_names.hpp"
+#include "core/identifiers.hpp"
+#include "core/time.hpp"
+#include "grid/communication_graph.hpp"
+
+namespace wabp {
+
+/// A scenario's [network] table, without `delay_ms`, which is part of the plan.
+struct NetworkSettings {
+  /// Each datagram gets a uniform extra delay from 0 to this.
+  Duration jitter{};
+  double loss_percent = 0;
+  /// Mean number of consecutive lost datagrams on one directed path.
+  double loss_burst_length = 1;
+  double duplicate_percent = 0;
+  /// Rate of each directed path. Default: that of the path's slowest link.
+  std::optional<double> bandwidth_mbit_s;
+  /// Time from the cut of a link until its routes detour.
+  Duration reroute = 50ms;
+};
+BOOST_DESCRIBE_STRUCT(NetworkSettings, (),
+                      (jitter, loss_percent, loss_burst_length, duplicate_percent, bandwidth_mbit_s, reroute))
+
+enum class NetworkChangeKind : std::uint8_t { cut, impair, cut_link };
+BOOST_DESCRIBE_ENUM(NetworkChangeKind, cut, impair, cut_link)
+
+/// Applies to the datagrams that are sent in [from, from + duration).
+struct NetworkChange {
+  NetworkChangeKind kind = NetworkChangeKind::cut;
+  Timestamp from;
+  /// Lasts to the end of the run if absent.
+  std::optional<Duration> duration;
+  /// For `cut` and `impair`, in ascending order. Empty `peers` means all nodes.
+  std::vector<NodeId> targets;
+  std::vector<NodeId> peers;
+  /// Affects only the datagrams from a target to a peer.
+  bool is_one_way = false;
+  /// For `impair`.
+  Duration extra_delay{};
+  double loss_percent = 0;
+  /// For `cut_link`.
+  std::vector<LinkIndex> links;
+};
+BOOST_DESCRIBE_STRUCT(NetworkChange, (),
+                      (kind, from, duration, targets, peers, is_one_way, extra_delay, loss_percent, links))
+
+}  // namespace wabp

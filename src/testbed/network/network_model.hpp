@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "core/random.hpp"
+#include "planner/path_model.hpp"
+#include "record/traffic_record.hpp"
+#include "testbed/network/network_change.hpp"
+
+namespace wabp {
+
+struct Transmission {
+  /// In ascending order: none for a dropped datagram, two for a duplicated one.
+  StaticVector<Timestamp, 2> delivery_times;
+  InjectedConditions conditions;
+
+  std::optional<Timestamp> get_first_delivery() const {
+    return delivery_times.empty() ? std::nullopt : std::optional(delivery_times.front());
+  }
+};
+
+/// Computes when each datagram arrives. Does no I/O, is deterministic for a seed and is not thread-safe. Directed paths
+/// share no state, so they can be divided among several models that all receive every NetworkChange.
+class NetworkModel {
+ public:
+  /// A datagram that would wait longer for the path's bandwidth is dropped.
+  static constexpr Duration kMaxQueueDelay = 20ms;
+
+  /// `plan` must outlive the model. Each model of one run needs a `shard_index` of its own.
+  NetworkModel(const Plan& plan, const NetworkSettings& settings, std::uint64_t seed, std::uint64_t shard_index = 0);
+
+  /// `change.from` may be in the past or in the future.
+  void add_change(const NetworkChange& change);
+
+  /// `source` is the node that sends this hop, and `size` the UDP payload size.
+  Transmission transmit_datagram(NodeId source, NodeId destination, std::size_t size, Timestamp now);
+
+  /// The first use of a path takes a route search; call this beforehand to keep that search off a real-time thread.
+  InjectedConditions get_conditions(NodeId source, NodeId destination, Timestamp now);
+
+ private:
+  struct PathState {
+    InjectedConditions conditions;
+    /// `conditions` hold until this time, unless `change_count` differs from the model's.
+    Timestamp valid_until;
+    std::uint64_t change_count = 0;
+    double nanoseconds_per_byte = 0;
+    Timestamp busy_until;
+    bool is_in_loss_burst = false;
+    std::optional<NodePath> intact_route;
+  };
+
+  PathState& get_path(NodeId source, NodeId destination, Timestamp now);
+  void update_path(PathState& path, NodeId source, NodeId destination, Timestamp now);
+  void update_route(PathState& path, NodeId source, NodeId destination, Timestamp now);
+  Timestamp find_next_transition(Timestamp now) const;
+  bool draw_loss(PathState& path);
+  Duration draw_jitter();
+
+  const Plan* plan_;
+  NetworkSettings settings_;
+  PathModel path_model_;
+  Random random_;
+  std::vector<NetworkChange> changes_;
+  std::uint64_t change_count_ = 0;
+  boost::unordered_flat_map<std::uint32_t, PathState> paths_;
+};
+
+}  // namespace wabp

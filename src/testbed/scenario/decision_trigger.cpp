@@ -1,0 +1,41 @@
+#include "testbed/scenario/decision_trigger.hpp"
+
+#include "wire/datagram.hpp"
+
+namespace wabp {
+namespace {
+
+const ProvenDecision* find_decision(const Message& message) {
+  if (const auto* command = std::get_if<Command>(&message)) {
+    return &command->content;
+  }
+  const auto* staged = std::get_if<StagedDecision>(&message);
+  return staged != nullptr ? &staged->content : nullptr;
+}
+
+}  // namespace
+
+bool DecisionDetector::observe_datagram(ByteSpan datagram) {
+  if (observed_count_ == 0 && !has_new_decision(datagram)) {
+    return false;
+  }
+  return observed_count_++ == trigger_.sent_count;
+}
+
+bool DecisionDetector::has_new_decision(ByteSpan datagram) const {
+  const std::optional<DatagramHeader> header = decode_header(datagram);
+  if (!header || header->sender != trigger_.master) {
+    return false;
+  }
+  MessageReader reader(datagram);
+  for (Message message; reader.read_message(message);) {
+    const ProvenDecision* content = find_decision(message);
+    if (content != nullptr && content->decision.window.stage == 1 &&
+        content->decision.window.start >= trigger_.earliest_window_start) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace wabp

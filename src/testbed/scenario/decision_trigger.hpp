@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "core/node.hpp"
+#include "testbed/network/network_change.hpp"
+
+namespace wabp {
+
+/// What happens to the watched master's datagrams, starting with the one that fires the trigger: they are dropped
+/// (`kill`), withheld until the master resumes (`pause`), or transmitted as usual (`none`).
+enum class TriggerEffect : std::uint8_t { none, kill, pause };
+BOOST_DESCRIBE_ENUM(TriggerEffect, none, kill, pause)
+
+/// An event with `on = "decision"` that waits for a master to send its next decision.
+struct DecisionTrigger {
+  std::uint32_t id = 0;
+  NodeId master{};
+  /// Decisions for windows that start earlier are ignored.
+  Tick earliest_window_start;
+  /// How many datagrams pass, counted from the first one of the decision.
+  std::uint32_t sent_count = 0;
+  TriggerEffect effect = TriggerEffect::none;
+  /// For a testbed in which fire_trigger() takes time: add this to the master's network model, with `from` set to the
+  /// firing time, before transmitting the datagram. The executor adds it again, which has no further effect.
+  std::optional<NetworkChange> cut;
+};
+BOOST_DESCRIBE_STRUCT(DecisionTrigger, (), (id, master, earliest_window_start, sent_count, effect, cut))
+
+/// Finds the datagram at which a trigger fires.
+class DecisionDetector {
+ public:
+  explicit DecisionDetector(DecisionTrigger trigger) : trigger_(std::move(trigger)) {}
+
+  const DecisionTrigger& get_trigger() const { return trigger_; }
+
+  /// Takes each datagram that the watched master sends. Returns true if the trigger fires just before `datagram`.
+  bool observe_datagram(ByteSpan datagram);
+
+ private:
+  bool has_new_decision(ByteSpan datagram) const;
+
+  DecisionTrigger trigger_;
+  std::uint32_t observed_count_ = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "planner/scenario_plan.hpp"
+#include "record/run_record.hpp"
+#include "testbed/network/network_change.hpp"
+#include "testbed/power/grid_events.hpp"
+
+// docs/scenarios.md describes the file format.
+
+namespace wabp {
+
+/// The value of `target` or `peer`.
+struct NodeSelector {
+  enum class Kind : std::uint8_t {
+    all,
+    holder,
+    standby,
+    masters,
+    killed,
+    substations,
+    random_substations,
+    witnesses,
+    terminal,
+    node
+  };
+
+  Kind kind = Kind::all;
+  /// For `random_substations` and `witnesses`.
+  std::size_t count = 0;
+  /// The fault's name for `terminal`, the node's for `node`.
+  std::string name;
+};
+
+enum class DiskMode : std::uint8_t { keep, power_loss, empty, old, corrupt };
+BOOST_DESCRIBE_ENUM(DiskMode, keep, power_loss, empty, old, corrupt)
+
+/// The value of `on`: what an event waits for after `at_ms`.
+enum class StartCondition : std::uint8_t { time, fault, decision };
+BOOST_DESCRIBE_ENUM(StartCondition, time, fault, decision)
+
+/// An action on nodes, their disks, their clocks or the network.
+struct NodeAction {
+  InjectedAction kind = InjectedAction::kill;
+  NodeSelector target;
+  NodeSelector peer;
+  /// Lasts to the end of the run if absent.
+  std::optional<Duration> duration;
+  StartCondition start_condition = StartCondition::time;
+  /// For StartCondition::fault: the range of the uniform random time from inception to the action.
+  std::array<Duration, 2> delay_after_fault{};
+  /// For StartCondition::decision: how many datagrams of the decision are sent before the action.
+  std::uint32_t sent_count = 0;
+  DiskMode disk = DiskMode::keep;
+  Duration clock_offset{};
+  double drift_ppm = 0;
+  double datagrams_per_second = 50'000;
+  bool is_one_way = false;
+  Duration extra_delay{};
+  double loss_percent = 0;
+};
+
+/// Corrects the clock of each node of the area, and restarts those that are down.
+struct RestoreNodesAction {};
+
+struct ScenarioEvent {
+  /// "file:line", for messages.
+  std::string location;
+  Duration at{};
+  AreaId area{};
+  std::size_t repeat_count = 1;
+  Duration repeat_interval{};
+  std::variant<GridAction, NodeAction, RestoreNodesAction> action;
+
+  Duration get_occurrence_time(std::size_t occurrence_index) const {
+    return at + repeat_interval * static_cast<std::int64_t>(occurrence_index);
+  }
+};
+
+struct Scenario {
+  /// The file's name without its extension.
+  std::string name;
+  std::uint64_t seed = 0;
+  Duration duration{};
+  GridSpecification grid;
+  std::optional<DelayRange> delay_range;
+  NetworkSettings network;
+  /// Replace the settings of every area.
+  std::optional<TimingSettings> timing;
+  std::optional<AuthoritySettings> authority;
+  std::vector<ScenarioEvent> events;
+};
+
+/// Both throw InputError. `file` is named in messages, and relative paths start at its directory.
+Scenario read_scenario(const std::filesystem::path& file);
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& file);
+
+/// Returns the plan with the scenario's settings. Throws InputError if an event names an area or a node that it lacks.
+Plan make_plan(const Scenario& scenario);
+
+/// Returns each occurrence of a grid action up to Scenario::duration, for GridSimulator.
+std::vector<GridEvent> make_grid_events(const Scenario& scenario);
+
+Topology make_topology(const Plan& plan);
+
+/// Returns whether the testbed must keep the disk copies that DiskMode::old needs.
+bool uses_old_disk(const Scenario& scenario);
+
+}  // namespace wabp
