@@ -1,0 +1,158 @@
+#include "config/config_file.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <boost/algorithm/hex.hpp>
+#include <cstring>
+
+#include "config/config_validation.hpp"
+#include "config/toml_location.hpp"
+#include "config/toml_writer.hpp"
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr int kFileVersion = 1;
+constexpr mode_t kPublicFileMode = 0644;
+constexpr mode_t kPrivateFileMode = 0600;
+
+struct KeyFilePeer {
+  NodeId id{};
+  std::string key;
+  std::optional<std::string> alternate_key;
+};
+BOOST_DESCRIBE_STRUCT(KeyFilePeer, (), (id, key, alternate_key))
+
+struct KeyFile {
+  std::vector<KeyFilePeer> peers;
+};
+BOOST_DESCRIBE_STRUCT(KeyFile, (), (peers))
+
+template <class Contents>
+Contents read_document(const toml::table& document) {
+  Contents contents;
+  TomlTableReader reader(document);
+  reader.check_version(kFileVersion);
+  reader.read_members(contents);
+  reader.reject_unknown_keys();
+  return contents;
+}
+
+template <class Contents>
+void write_document(const std::filesystem::path& file, const Contents& contents, mode_t mode) {
+  const std::string text = fmt::format("version = {}\n{}", kFileVersion, format_toml_table(contents));
+  // An existing file would keep its mode and its open readers.
+  ::unlink(file.c_str());
+  const int descriptor = ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  std::FILE* stream = descriptor < 0 ? nullptr : ::fdopen(descriptor, "w");
+  const bool is_written = stream != nullptr && std::fwrite(text.data(), text.size(), 1, stream) == 1;
+  if (stream == nullptr || std::fclose(stream) != 0 || !is_written) {
+    throw InputError(fmt::format("{}: cannot write: {}", file.string(), std::strerror(errno)));
+  }
+}
+
+/// Prefixes `directory` to each relative path that `value` contains.
+template <class T>
+void resolve_relative_paths(T& value, const std::filesystem::path& directory) {
+  if constexpr (std::is_same_v<T, std::filesystem::path>) {
+    value = value.empty() ? value : directory / value;
+  } else if constexpr (TomlOptional<T>) {
+    if (value) {
+      resolve_relative_paths(*value, directory);
+    }
+  } else if constexpr (TomlArray<T>) {
+    for (auto& item : value) {
+      resolve_relative_paths(item, directory);
+    }
+  } else if constexpr (TomlStruct<T>) {
+    for_each_toml_member(value, [&](const std::string&, auto& member) { resolve_relative_paths(member, directory); });
+  }
+}
+
+template <class Config>
+Config read_daemon_config(const std::filesystem::path& file) {
+  const toml::table document = parse_toml_file(file);
+  auto config = read_document<Config>(document);
+  validate_config(config, document);
+  resolve_relative_paths(config, file.parent_path());
+  return config;
+}
+
+/// The error message omits `text`, which is secret.
+Key parse_key(const std::string& text, const toml::node& peer, std::string_view name) {
+  Key key{};
+  if (text.size() != 2 * key.size() || text.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
+    const toml::node* value = peer.as_table()->get(name);
+    const toml::source_region& source = (value != nullptr ? *value : peer).source();
+    throw InputError(fmt::format("{}:{}: {} has {} characters: expected {} hexadecimal digits", *source.path,
+                                 source.begin.line, name, text.size(), 2 * key.size()));
+  }
+  boost::algorithm::unhex(text, key.begin());
+  return key;
+}
+
+std::string format_key(const Key& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
+
+}  // namespace
+
+MasterDaemonConfig read_master_config(const std::filesystem::path& file) {
+  return read_daemon_config<MasterDaemonConfig>(file);
+}
+
+SubstationDaemonConfig read_substation_config(const std::filesystem::path& file) {
+  return read_daemon_config<SubstationDaemonConfig>(file);
+}
+
+void write_config_file(const std::filesystem::path& file, const MasterDaemonConfig& config) {
+  write_document(file, config, kPublicFileMode);
+}
+
+void write_config_file(const std::filesystem::path& file, const SubstationDaemonConfig& config) {
+  write_document(file, config, kPublicFileMode);
+}
+
+KeyRing read_key_file(const std::filesystem::path& file) {
+  const toml::table document = parse_toml_file(file);
+  const auto mode = static_cast<mode_t>(std::filesystem::status(file).permissions());
+  if ((mode & S_IRWXO) != 0) {
+    throw InputError(
+        fmt::format("{}: mode {:04o} gives every user access to the keys; set it to 0600", file.string(), mode));
+  }
+  const auto contents = read_document<KeyFile>(document);
+  TomlLocation(document)["peers"].collect_unique_ids(contents.peers);
+  KeyRing keys;
+  for (const KeyFilePeer& peer : contents.peers) {
+    const toml::node& node = *document["peers"][keys.size()].node();
+    keys.push_back({.peer = peer.id, .key = parse_key(peer.key, node, "key")});
+    if (peer.alternate_key) {
+      keys.back().alternate_key = parse_key(*peer.alternate_key, node, "alternate_key");
+    }
+  }
+  return keys;
+}
+
+KeyRing read_peer_keys(const RuntimeConfig& runtime) {
+  KeyRing keys = read_key_file(runtime.key_file);
+  for (const PeerAddress& peer : runtime.peers) {
+    if (std::none_of(keys.begin(), keys.end(), [&](const PeerKey& key) { return key.peer == peer.id; })) {
+      throw InputError(fmt::format("{}: no key for the peer with id = {} (\"{}\")", runtime.key_file.string(),
+                                   to_underlying(peer.id), peer.name));
+    }
+  }
+  return keys;
+}
+
+void write_key_file(const std::filesystem::path& file, const KeyRing& keys) {
+  KeyFile contents;
+  for (const PeerKey& key : keys) {
+    contents.peers.push_back({.id = key.peer, .key = format_key(key.key)});
+    if (key.alternate_key) {
+      contents.peers.back().alternate_key = format_key(*key.alternate_key);
+    }
+  }
+  write_document(file, contents, kPrivateFileMode);
+}
+
+}  // namespace wabp

@@ -1,0 +1,175 @@
+#include "config/config_validation.hpp"
+
+#include <algorithm>
+
+#include "config/toml_location.hpp"
+
+namespace wabp {
+namespace {
+
+using NodeSet = std::set<NodeId>;
+
+constexpr std::size_t kWitnessLimit = 5;
+
+/// Rejects negative numbers and durations among the members of `settings`.
+template <class Settings>
+void validate_signs(const Settings& settings, const TomlLocation& location) {
+  for_each_toml_member(settings, [&]<class Member>(const std::string& key, const Member& member) {
+    if constexpr (std::is_signed_v<Member> || std::is_same_v<Member, Duration>) {
+      location[key].check_condition(member >= Member{}, "must not be negative");
+    }
+  });
+}
+
+void validate_timing(const AreaConfig& area, const TomlLocation& location) {
+  const TomlLocation timing = location["timing"];
+  validate_signs(area.timing, timing);
+  timing["command_deadline_ms"].check_condition(area.timing.command_deadline > 0ms, "must be positive");
+  timing["retransmit_interval_ms"].check_condition(area.timing.retransmit_interval > 0ms, "must be positive");
+  timing["window_length_ms"].check_condition(area.timing.window_length >= area.timing.command_deadline,
+                                             "must be at least command_deadline_ms ({})",
+                                             to_milliseconds(area.timing.command_deadline));
+  const TomlLocation authority = location["authority"];
+  validate_signs(area.authority, authority);
+  authority["bid_interval_ms"].check_condition(area.authority.bid_interval > 0ms, "must be positive");
+  authority["failure_timeout_ms"].check_condition(area.authority.failure_timeout > area.authority.bid_interval,
+                                                  "must exceed bid_interval_ms ({})",
+                                                  to_milliseconds(area.authority.bid_interval));
+}
+
+/// Returns the area's masters, substations and tie substations.
+NodeSet validate_area(const AreaConfig& area, const TomlLocation& location) {
+  NodeSet nodes;
+  const auto add_node = [&](NodeId node, const TomlLocation& element) {
+    element.check_condition(nodes.insert(node).second, "area {} lists this node twice", to_underlying(area.id));
+  };
+  location["substations"].for_each_element(area.substations, add_node);
+  location["witnesses"].check_condition(!area.witnesses.empty() && area.witnesses.size() <= kWitnessLimit,
+                                        "expected 1 to {} witnesses", kWitnessLimit);
+  NodeSet candidates = nodes;
+  location["witnesses"].for_each_element(area.witnesses, [&](NodeId witness, const TomlLocation& element) {
+    element.check_condition(candidates.erase(witness) == 1, "witnesses must be distinct elements of substations");
+  });
+  location["tie_substations"].for_each_element(area.tie_substations, add_node);
+  location["masters"].for_each_element(area.masters, add_node);
+  return nodes;
+}
+
+void validate_zone_settings(const ZoneSettings& settings, const TomlLocation& location) {
+  validate_signs(settings, location);
+  location["pickup_milli_pu"].check_condition(settings.pickup_milli_pu > 0, "must be positive");
+}
+
+/// Also calls `validate_terminal(terminal, location)` for each terminal and breaker.
+template <class TerminalValidator>
+void validate_zone(const ZoneConfig& zone, const TomlLocation& location, TerminalValidator validate_terminal) {
+  const auto validate_list = [&](const std::vector<ZoneTerminal>& terminals, const TomlLocation& list,
+                                 std::size_t limit) {
+    list.check_condition(!terminals.empty() && terminals.size() <= limit, "expected 1 to {} elements", limit);
+    std::set<TerminalId> ids;
+    NodeSet substations;
+    list.for_each_element(terminals, [&](const ZoneTerminal& terminal, const TomlLocation& element) {
+      element["terminal"].check_condition(ids.insert(terminal.terminal).second, "listed twice");
+      substations.insert(terminal.substation);
+      element["substation"].check_condition(substations.size() <= kMaxZoneSubstations,
+                                            "a zone spans at most {} substations", kMaxZoneSubstations);
+      validate_terminal(terminal, element);
+    });
+  };
+  validate_list(zone.terminals, location["terminals"], kMaxZoneTerminals);
+  validate_list(zone.breakers, location["breakers"], kMaxZoneBreakers);
+  validate_zone_settings(zone.settings, location["settings"]);
+  if (zone.alternate_settings) {
+    validate_zone_settings(*zone.alternate_settings, location["alternate_settings"]);
+  }
+}
+
+void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peers, const TomlLocation& location) {
+  location["listen_address"].check_condition(!runtime.listen_address.empty(), "expected \"host:port\"");
+  location["data_directory"].check_condition(!runtime.data_directory.empty(), "expected a path");
+  location["key_file"].check_condition(!runtime.key_file.empty(), "expected a path");
+  location["realtime_priority"].check_condition(runtime.realtime_priority >= 0 && runtime.realtime_priority <= 99,
+                                                "expected 0 to 99");
+  location["cpu_index"].check_condition(runtime.cpu_index.value_or(0) >= 0, "must not be negative");
+  const NodeSet peers = location["peers"].collect_unique_ids(runtime.peers);
+  location["peers"].for_each_element(runtime.peers, [](const PeerAddress& peer, const TomlLocation& element) {
+    element["address"].check_condition(!peer.address.empty(), "expected \"host:port\"");
+  });
+  for (const NodeId node : required_peers) {
+    location["peers"].check_condition(peers.contains(node), "the address of node {} is missing", to_underlying(node));
+  }
+}
+
+void validate_terminal(const TerminalConfig& terminal, NodeId substation, const TomlLocation& location) {
+  const auto& remotes = terminal.remote_substations;
+  const bool is_ascending = std::adjacent_find(remotes.begin(), remotes.end(), std::greater_equal()) == remotes.end();
+  location["remote_substations"].check_condition(is_ascending && remotes.size() < kMaxZoneSubstations &&
+                                                     std::count(remotes.begin(), remotes.end(), substation) == 0,
+                                                 "expected at most {} other substations in ascending order",
+                                                 kMaxZoneSubstations - 1);
+  location["ratio"].check_condition(terminal.ratio > 0, "must be positive");
+}
+
+/// Returns the substation's terminals.
+std::set<TerminalId> validate_station_layout(const SubstationConfig& config, const TomlLocation& location) {
+  const auto buses = location["buses"].collect_unique_ids(config.buses);
+  location["buses"].for_each_element(config.buses, [](const BusConfig& bus, const TomlLocation& element) {
+    element["base_kv"].check_condition(bus.base_kv > 0, "must be positive");
+  });
+  location["terminals"].for_each_element(
+      config.terminals, [&](const TerminalConfig& terminal, const TomlLocation& element) {
+        element["bus"].check_condition(buses.contains(terminal.bus), "no element of substation.buses has this id");
+        validate_terminal(terminal, config.id, element);
+      });
+  return location["terminals"].collect_unique_ids(config.terminals);
+}
+
+}  // namespace
+
+void validate_config(const MasterDaemonConfig& config, const toml::table& document) {
+  const MasterConfig& master = config.master;
+  const TomlLocation location = TomlLocation(document)["master"];
+  location["area"].check_condition(!master.area.substations.empty(), "expected an area with substations");
+  NodeSet nodes = validate_area(master.area, location["area"]);
+  location["id"].check_condition(is_master(master.area, master.id), "not an element of master.area.masters");
+  location["zones"].collect_unique_ids(master.zones);
+  location["zones"].for_each_element(master.zones, [&](const ZoneConfig& zone, const TomlLocation& zone_location) {
+    zone_location["area"].check_condition(zone.area == master.area.id, "differs from master.area.id");
+    validate_zone(zone, zone_location, [&](const ZoneTerminal& terminal, const TomlLocation& element) {
+      element["substation"].check_condition(
+          nodes.contains(terminal.substation) && !is_master(master.area, terminal.substation),
+          "not an element of master.area.substations or master.area.tie_substations");
+    });
+  });
+  nodes.erase(master.id);
+  validate_runtime(config.runtime, nodes, TomlLocation(document)["runtime"]);
+}
+
+void validate_config(const SubstationDaemonConfig& config, const toml::table& document) {
+  const SubstationConfig& substation = config.substation;
+  const TomlLocation location = TomlLocation(document)["substation"];
+  location["frequency_hz"].check_condition(substation.frequency_hz > 0, "must be positive");
+  validate_signs(substation.measurement, location["measurement"]);
+  location["areas"].check_condition(!substation.areas.empty(), "expected at least the substation's own area");
+  const auto areas = location["areas"].collect_unique_ids(substation.areas);
+  NodeSet masters;
+  location["areas"].for_each_element(substation.areas, [&](const AreaConfig& area, const TomlLocation& element) {
+    element["substations"].check_condition(
+        validate_area(area, element).contains(substation.id) && !is_master(area, substation.id),
+        "neither substations nor tie_substations contains substation.id ({})", to_underlying(substation.id));
+    masters.insert(area.masters.begin(), area.masters.end());
+  });
+  const auto terminals = validate_station_layout(substation, location);
+  location["zones"].collect_unique_ids(substation.zones);
+  location["zones"].for_each_element(substation.zones, [&](const ZoneConfig& zone, const TomlLocation& zone_location) {
+    zone_location["area"].check_condition(areas.contains(zone.area), "no element of substation.areas has this id");
+    validate_zone(zone, zone_location, [&](const ZoneTerminal& terminal, const TomlLocation& element) {
+      element["terminal"].check_condition(
+          terminals.contains(terminal.terminal) == (terminal.substation == substation.id),
+          "substation.terminals must list exactly the terminals of substation {}", to_underlying(substation.id));
+    });
+  });
+  validate_runtime(config.runtime, masters, TomlLocation(document)["runtime"]);
+}
+
+}  // namespace wabp
