@@ -52,6 +52,7 @@ NodeSet validate_area(const AreaConfig& area, const TomlLocation& location) {
   });
   location["tie_substations"].for_each_element(area.tie_substations, add_node);
   location["masters"].for_each_element(area.masters, add_node);
+  validate_timing(area, location);
   return nodes;
 }
 

@@ -8,7 +8,7 @@
 
 namespace wabp {
 
-/// A whole log in memory. A LogEntry takes about 3.5 KB, so large logs are better read with for_each_entry().
+/// A whole log in memory. A LogEntry takes about 3.5 KB.
 struct LogContents {
   /// In log order, without duplicates.
   std::vector<LogEntry> entries;
@@ -16,12 +16,22 @@ struct LogContents {
   std::size_t saved_entry_count = 0;
   /// True if the log is damaged. `entries` then holds the intact entries, and none is marked saved.
   bool is_corrupt = false;
+  /// See LogState.
+  bool is_history_complete = false;
 };
 
-using EntryVisitor = std::function<void(const LogEntry&)>;
+/// Visits the records that follow `start`, through sequence `last_sequence`, and returns the position reached.
+/// Throws CorruptionError at a damaged or missing record.
+LogPosition read_verified_records(LogStore& store, LogPosition start, std::uint64_t last_sequence, const LogStore::RecordVisitor& visitor);
 
-/// Visits every entry of an open store. Throws CorruptionError at a damaged record.
-void for_each_entry(LogStore& store, const LogState& state, const EntryVisitor& visitor);
+/// Throws CorruptionError if `record` is damaged, and StoreError if its entry has an unknown format.
+LogEntry decode_record(const LogRecord& record);
+
+/// Throws as decode_record() does.
+LogEntry read_entry(LogStore& store, std::uint64_t sequence);
+
+/// Returns the number of decisions up to `position`, or nullopt if `position` is not a prefix of the log.
+std::optional<std::uint64_t> find_decision_count(LogStore& store, LogPosition position);
 
 /// Returns the position of each prefix of `entries`, indexed by its entry count. A LogConfirmation refers to these
 /// entries if its position equals the element at its entry count.

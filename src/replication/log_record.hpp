@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/log_entry.hpp"
-#include "core/node.hpp"
+#include "wire/codec.hpp"
 #include "wire/replication_messages.hpp"
 
 namespace wabp {
@@ -23,7 +23,7 @@ struct IndexKey {
 };
 
 /// The key of every replayed entry.
-inline constexpr IndexKey kReplayKey{};
+inline constexpr IndexKey kReplayKey{Tick{-1ms}};
 
 struct IndexRow {
   /// The entry's number in its log, from 1.
@@ -31,6 +31,8 @@ struct IndexRow {
   std::uint64_t entry_hash = 0;
   /// Hash of get_decision(), or 0 if the entry has none.
   std::uint64_t decision_hash = 0;
+
+  bool operator==(const IndexRow&) const = default;
 };
 
 /// One entry as it is stored.
@@ -42,10 +44,26 @@ struct LogRecord {
   std::uint64_t entry_hash = 0;
   std::uint64_t decision_hash = 0;
   ByteSpan entry_bytes;
+
+  IndexRow get_index_row() const { return {position.entry_count, entry_hash, decision_hash}; }
 };
+
+constexpr LogPosition advance_position(LogPosition position, std::uint64_t entry_hash) {
+  return {position.entry_count + 1, position.digest + entry_hash};
+}
 
 /// The checksum and identity of entries and batches.
 std::uint64_t compute_log_hash(ByteSpan bytes);
+
+/// Appends the encoding of `values` to `bytes`.
+template <class... Values>
+void append_encoded(ByteVector& bytes, const Values&... values) {
+  const std::size_t offset = bytes.size();
+  const std::size_t size = (get_encoded_size(values) + ...);
+  bytes.resize(offset + size);
+  Encoder encoder({bytes.data() + offset, size});
+  (encoder.write(values), ...);
+}
 
 ByteVector encode_entry(const LogEntry& entry);
 

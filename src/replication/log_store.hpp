@@ -51,6 +51,7 @@ class LogStore {
   /// Replaces `rows` with those of `key`, including uncommitted ones.
   virtual void find_rows(IndexKey key, std::vector<IndexRow>& rows) = 0;
 
+  virtual void begin_transaction() = 0;
   virtual void append_record(const LogRecord& record) = 0;
   /// Writes the appended records and `state` atomically and starts their sync. May block until it is complete.
   virtual void start_commit(const LogState& state, Timestamp now) = 0;

@@ -29,6 +29,7 @@ class MemoryLogStore final : public LogStore {
   void mark_corrupt() override { is_marked_corrupt_ = true; }
   void read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) override;
   void find_rows(IndexKey key, std::vector<IndexRow>& rows) override;
+  void begin_transaction() override;
   void append_record(const LogRecord& record) override;
   void start_commit(const LogState& state, Timestamp now) override;
   bool poll_commit(Timestamp now) override;
@@ -40,7 +41,6 @@ class MemoryLogStore final : public LogStore {
     ByteVector entry_bytes;
   };
 
-  void check_free_space() const;
   void discard_uncommitted_records();
   void salvage_records();
 

@@ -38,7 +38,7 @@ struct LogRequest {
 /// One part of an encoded batch of durable entries.
 struct LogFragment {
   static constexpr std::uint8_t kTypeCode = 65;
-  /// Hash of the `incarnation` and `position` of the request that the batch answers.
+  /// Hash of the `incarnation`, `position` and `is_long_poll` of the request that the batch answers.
   std::uint64_t request_hash = 0;
   std::uint64_t batch_hash = 0;
   std::uint16_t fragment_index = 0;
@@ -51,7 +51,6 @@ struct LogFragment {
 /// To a master: the sender holds no request of that master, and asks for one.
 struct LogSolicitation {
   static constexpr std::uint8_t kTypeCode = 66;
-  Incarnation incarnation{};
 };
 
 /// Between masters: the sender has synced every replicated entry up to `position` of the receiver's log.

@@ -1,0 +1,97 @@
+#include "replication/batch_sender.hpp"
+
+#include <numeric>
+
+#include "replication/log_contents.hpp"
+
+namespace wabp {
+namespace {
+
+using SequenceInterval = boost::icl::interval<std::uint64_t>;
+
+}  // namespace
+
+BatchSender::BatchSender(LogSubscriber subscriber, Incarnation incarnation, bool sends_empty_batches)
+    : subscriber_(std::move(subscriber)), incarnation_(incarnation), sends_empty_batches_(sends_empty_batches),
+      solicitation_timer_(subscriber_.limits.max_retry_interval) {}
+
+void BatchSender::exclude_records(Incarnation subscriber_incarnation, LogPosition start, LogPosition end) {
+  if (std::exchange(excluded_incarnation_, subscriber_incarnation) != subscriber_incarnation) {
+    excluded_sequences_.clear();
+  }
+  excluded_sequences_.add(SequenceInterval::left_open(start.entry_count, end.entry_count));
+}
+
+void BatchSender::send_due_messages(LogStore& store, LogPosition log_end, Timestamp now, MessageQueue& outbound) {
+  if (!request_) {
+    if (solicitation_timer_.poll_expiry(now)) {
+      outbound.push_message(subscriber_.node, LogSolicitation{});
+    }
+    return;
+  }
+  const std::uint64_t request_hash = compute_request_hash(*request_);
+  if (std::exchange(request_hash_, request_hash) != request_hash) {
+    batch_.reset();
+    // A position that is not a prefix refers to a log that this one replaced, so the transfer starts again.
+    read_position_ = find_decision_count(store, request_->position) ? request_->position : LogPosition{};
+    excluded_sequences_.erase(SequenceInterval::closed(0, read_position_.entry_count));
+  }
+  const bool is_first_response = !batch_;
+  if (batch_ || prepare_batch(store, log_end)) {
+    send_fragments(is_first_response, outbound);
+    request_.reset();
+    solicitation_timer_.restart_timeout(now);
+  }
+}
+
+bool BatchSender::prepare_batch(LogStore& store, LogPosition log_end) {
+  const LogBatch batch = read_batch(store, log_end);
+  const bool has_update = !batch.entries.get_bytes().empty() || !batch.header.is_last ||
+                          (sends_empty_batches_ && batch.header.end != request_->position);
+  if (request_->is_long_poll && !has_update) {
+    return false;
+  }
+  ByteVector bytes = encode_batch(batch);
+  batch_ = EncodedBatch{compute_log_hash(bytes), std::move(bytes)};
+  return true;
+}
+
+LogBatch BatchSender::read_batch(LogStore& store, LogPosition log_end) {
+  const bool is_exclusion_valid = request_->incarnation == excluded_incarnation_;
+  EntryList entries;
+  LogEntry entry;
+  std::size_t covered_size = 0;
+  read_position_ = read_verified_records(store, read_position_, log_end.entry_count, [&](const LogRecord& record) {
+    const bool is_excluded = is_exclusion_valid && boost::icl::contains(excluded_sequences_, record.position.entry_count);
+    // An entry that only a later version can decode is sent too, because a confirmation will cover it.
+    if (!is_excluded && (!decode_entry(record.entry_bytes, entry) || subscriber_.is_selected(entry))) {
+      entries.append_entry(record.entry_bytes);
+    }
+    covered_size += sizeof(std::uint16_t) + record.entry_bytes.size();
+    return covered_size < subscriber_.limits.batch_size;
+  });
+  return {{incarnation_, read_position_, read_position_ == log_end}, std::move(entries)};
+}
+
+void BatchSender::send_fragments(bool is_first_response, MessageQueue& outbound) const {
+  const auto fragment_count = static_cast<std::uint16_t>((batch_->bytes.size() + kLogFragmentSize - 1) / kLogFragmentSize);
+  std::vector<std::uint16_t> indexes;
+  if (request_->batch_hash == batch_->hash) {
+    indexes.assign(request_->missing_fragments.begin(), request_->missing_fragments.end());
+    std::erase_if(indexes, [&](std::uint16_t index) { return index >= fragment_count; });
+  } else {
+    // A repeated request may have crossed the first response. One fragment makes the requester list what it lacks.
+    indexes.resize(is_first_response ? fragment_count : 1);
+    std::iota(indexes.begin(), indexes.end(), 0);
+  }
+  LogFragment fragment{.request_hash = *request_hash_, .batch_hash = batch_->hash, .fragment_count = fragment_count};
+  for (const std::uint16_t index : indexes) {
+    const ByteSpan rest = ByteSpan(batch_->bytes).subspan(index * kLogFragmentSize);
+    fragment.fragment_index = index;
+    fragment.ends_response = index == indexes.back();
+    fragment.bytes.assign(rest.data(), rest.data() + std::min(rest.size(), kLogFragmentSize));
+    outbound.push_message(subscriber_.node, fragment);
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,52 @@
+#include "replication/log_appender.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+/// The low byte of a decision hash is the window's stage, which is not part of the index key.
+constexpr std::uint64_t kStageMask = 0xFF;
+
+std::uint64_t compute_decision_hash(Decision decision) {
+  std::sort(decision.breakers.begin(), decision.breakers.end());
+  ByteVector bytes;
+  append_encoded(bytes, decision);
+  return (compute_log_hash(bytes) & ~kStageMask) | decision.window.stage;
+}
+
+}  // namespace
+
+const LogEntry* LogAppender::append_entry(ByteSpan entry_bytes) {
+  if (!decode_entry(entry_bytes, entry_)) {
+    return nullptr;
+  }
+  LogRecord record{.key = get_index_key(entry_), .entry_hash = compute_log_hash(entry_bytes), .entry_bytes = entry_bytes};
+  store_.find_rows(record.key, rows_);
+  if (std::any_of(rows_.begin(), rows_.end(), [&](const IndexRow& row) { return row.entry_hash == record.entry_hash; })) {
+    return nullptr;
+  }
+  if (const Decision* decision = get_decision(entry_)) {
+    record.decision_hash = compute_decision_hash(*decision);
+    count_decision(record.decision_hash);
+  }
+  state_.end = advance_position(state_.end, record.entry_hash);
+  record.position = state_.end;
+  record.decision_count = state_.decision_count;
+  store_.append_record(record);
+  return &entry_;
+}
+
+void LogAppender::count_decision(std::uint64_t decision_hash) {
+  bool is_conflict = false;
+  for (const IndexRow& row : rows_) {
+    if (row.decision_hash == decision_hash) {
+      return;
+    }
+    is_conflict |= row.decision_hash != 0 && (row.decision_hash & kStageMask) == (decision_hash & kStageMask);
+  }
+  ++state_.decision_count;
+  state_.conflict_count += is_conflict ? 1 : 0;
+}
+
+}  // namespace wabp

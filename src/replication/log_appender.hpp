@@ -1,0 +1,25 @@
+#pragma once
+
+#include "replication/log_store.hpp"
+
+namespace wabp {
+
+/// Adds entries to a log as to a set, within the store's current transaction.
+class LogAppender {
+ public:
+  /// Keeps `state` up to date; the caller commits it.
+  LogAppender(LogStore& store, LogState& state) : store_(store), state_(state) {}
+
+  /// Returns the decoded entry, valid until the next call, or nullptr if it is invalid or already in the log.
+  const LogEntry* append_entry(ByteSpan entry_bytes);
+
+ private:
+  void count_decision(std::uint64_t decision_hash);
+
+  LogStore& store_;
+  LogState& state_;
+  LogEntry entry_;
+  std::vector<IndexRow> rows_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+
+#include "replication/byte_queue.hpp"
+#include "replication/log_record.hpp"
+#include "replication/log_role.hpp"
+
+namespace wabp {
+
+struct AddressedMessage {
+  /// The sender of an inbound message, or the destination of an outbound one.
+  NodeId node{};
+  ReplicationMessage message;
+};
+
+/// A queue of replication messages. When it is full, a message is lost as it would be in the network.
+class MessageQueue : public ByteQueue {
+ public:
+  explicit MessageQueue(std::size_t capacity) : ByteQueue(capacity, kMaxDatagramSize) {}
+
+  void push_message(NodeId node, const ReplicationMessage& message) { push_encoded(node, message); }
+
+  std::optional<AddressedMessage> pop_message() {
+    const auto item = pop_item();
+    return item ? std::optional(Decoder(*item).read_value<AddressedMessage>()) : std::nullopt;
+  }
+};
+
+/// Everything that the decision thread and the log thread share.
+struct LogChannel {
+  explicit LogChannel(const LogRole& role)
+      : appended_entries(role.entry_queue_capacity, kMaxEntrySize),
+        inbound_messages(role.message_queue_capacity),
+        outbound_messages(role.message_queue_capacity) {}
+
+  // Written by the decision thread.
+  ByteQueue appended_entries;
+  MessageQueue inbound_messages;
+
+  // Written by the log thread.
+  MessageQueue outbound_messages;
+  /// An empty item follows the entries that were in the log when it was opened.
+  ByteQueue replayed_entries{2 * kMaxEntrySize, kMaxEntrySize};
+  /// How many of `appended_entries` are durable, and how many of those are decisions.
+  std::atomic<std::uint64_t> synced_count = 0;
+  std::atomic<std::uint64_t> synced_decision_count = 0;
+  std::atomic<std::uint64_t> decision_count = 0;
+  std::atomic<std::uint64_t> unsaved_decision_count = 0;
+  std::atomic<std::uint64_t> conflict_count = 0;
+  /// Numbers the disk operation in progress; 0 if there is none.
+  std::atomic<std::uint64_t> operation_number = 0;
+  std::atomic<bool> is_disk_failed = false;
+  std::atomic<bool> is_history_complete = false;
+};
+
+}  // namespace wabp

@@ -1,0 +1,180 @@
+#include "replication/log_replica.hpp"
+
+#include <fmt/core.h>
+
+#include "replication/log_contents.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kConfirmationInterval = 100ms;
+/// Spacing of the requests for substations' backlogs, which bounds their total rate.
+constexpr Duration kBacklogRequestInterval = 2ms;
+/// How long those requests wait after each batch of the peer's backlog, which holds most of the same entries.
+constexpr Duration kBacklogDeferral = 2s;
+constexpr Duration kReplayRetryInterval = 1ms;
+constexpr std::uint64_t kScrubStepRecordCount = 1000;
+constexpr int kMaxMessagesPerStep = 4096;
+
+}  // namespace
+
+LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation)
+    : peer_master_(role.peer_master), store_(store), channel_(channel), incarnation_(incarnation), state_(store.open_log()),
+      initial_entry_count_(state_.end.entry_count) {
+  state_.is_history_complete = false;
+  for (const LogSubscriber& subscriber : role.subscribers) {
+    senders_.try_emplace(subscriber.node, subscriber, incarnation, subscriber.node == peer_master_);
+  }
+  for (const LogSource& source : role.sources) {
+    receivers_.try_emplace(source.node, source, incarnation, state_.merged_positions[source.node]);
+  }
+  std::vector<IndexRow> rows;
+  store_.find_rows(kReplayKey, rows);
+  for (const IndexRow& row : rows) {
+    replay_sequences_.push_back(row.sequence);
+  }
+  std::sort(replay_sequences_.begin(), replay_sequences_.end());
+  replay_sequences_.push_back(0);
+}
+
+void LogReplica::exchange_messages(Timestamp now) {
+  for (int count = 0; count < kMaxMessagesPerStep && !channel_.inbound_messages.is_empty(); ++count) {
+    const auto inbound = channel_.inbound_messages.pop_message();
+    std::visit([&](const auto& message) { on_message(inbound->node, message, now); }, inbound->message);
+  }
+  for (auto& [source, receiver] : receivers_) {
+    receiver.send_due_request(now, channel_.outbound_messages);
+  }
+  if (peer_master_) {
+    send_due_confirmation(*peer_master_, now);
+  }
+  for (auto& [subscriber, sender] : senders_) {
+    sender.send_due_messages(store_, state_.end, now, channel_.outbound_messages);
+  }
+}
+
+void LogReplica::run_background_work() {
+  replay_entries();
+  scrub_records();
+}
+
+void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
+  store_.begin_transaction();
+  append_entries(local_entries);
+  for (const auto& [source, batch] : received_batches_) {
+    merge_batch(source, batch);
+  }
+  received_batches_.clear();
+  is_state_changed_ = false;
+  store_.start_commit(state_, now);
+}
+
+Timestamp LogReplica::get_next_deadline(Timestamp now) const {
+  if (scrub_position_.entry_count < initial_entry_count_ || !channel_.inbound_messages.is_empty()) {
+    return now;
+  }
+  Timestamp deadline = peer_master_ ? next_confirmation_at_ : kNever;
+  if (!replay_sequences_.empty()) {
+    deadline = std::min(deadline, now + kReplayRetryInterval);
+  }
+  for (const auto& [source, receiver] : receivers_) {
+    deadline = std::min(deadline, receiver.get_next_deadline());
+  }
+  for (const auto& [subscriber, sender] : senders_) {
+    deadline = std::min(deadline, sender.get_next_deadline());
+  }
+  return deadline;
+}
+
+void LogReplica::on_message(NodeId sender, const LogRequest& request, Timestamp /*now*/) {
+  if (const auto found = senders_.find(sender); found != senders_.end()) {
+    found->second.on_request(request);
+  }
+}
+
+void LogReplica::on_message(NodeId sender, const LogFragment& fragment, Timestamp now) {
+  const auto receiver = receivers_.find(sender);
+  auto batch = receiver == receivers_.end() ? std::nullopt : receiver->second.on_fragment(fragment, now);
+  if (!batch) {
+    return;
+  }
+  if (!batch->header.is_last && sender == peer_master_) {
+    backlog_request_at_ = std::max(backlog_request_at_, now + kBacklogDeferral);
+  } else if (!batch->header.is_last) {
+    backlog_request_at_ = std::max(backlog_request_at_ + kBacklogRequestInterval, now);
+    receiver->second.defer_request(backlog_request_at_);
+  }
+  received_batches_.emplace_back(sender, std::move(*batch));
+}
+
+void LogReplica::on_message(NodeId sender, const LogSolicitation& /*solicitation*/, Timestamp now) {
+  if (const auto found = receivers_.find(sender); found != receivers_.end()) {
+    found->second.on_solicitation(now);
+  }
+}
+
+void LogReplica::on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp /*now*/) {
+  // Within one incarnation of the peer the saved prefix only grows. Another incarnation may have lost entries.
+  if (sender != peer_master_ || (std::exchange(peer_incarnation_, confirmation.incarnation) == confirmation.incarnation &&
+                                 confirmation.position.entry_count <= state_.saved_entry_count)) {
+    return;
+  }
+  const auto decision_count = find_decision_count(store_, confirmation.position);
+  const std::uint64_t entry_count = decision_count ? confirmation.position.entry_count : 0;
+  is_state_changed_ |= entry_count != state_.saved_entry_count;
+  state_.saved_entry_count = entry_count;
+  state_.saved_decision_count = decision_count.value_or(0);
+}
+
+void LogReplica::send_due_confirmation(NodeId peer, Timestamp now) {
+  const LogPosition position = state_.merged_positions[peer];
+  if (std::exchange(confirmed_position_, position) != position || now >= next_confirmation_at_) {
+    channel_.outbound_messages.push_message(peer, LogConfirmation{incarnation_, position});
+    next_confirmation_at_ = now + kConfirmationInterval;
+  }
+}
+
+void LogReplica::append_entries(const EntryList& entries) {
+  LogAppender appender(store_, state_);
+  entries.for_each_entry([&](ByteSpan entry_bytes) {
+    const LogEntry* entry = appender.append_entry(entry_bytes);
+    if (entry != nullptr && is_replayed(*entry)) {
+      replay_sequences_.push_back(state_.end.entry_count);
+    }
+  });
+}
+
+void LogReplica::merge_batch(NodeId source, const LogBatch& batch) {
+  const LogPosition start = state_.end;
+  append_entries(batch.entries);
+  state_.merged_positions[source] = batch.header.end;
+  if (source == peer_master_) {
+    state_.is_history_complete = batch.header.is_last;
+    senders_.at(source).exclude_records(batch.header.source_incarnation, start, state_.end);
+  }
+}
+
+void LogReplica::scrub_records() {
+  const std::uint64_t last_sequence = std::min(initial_entry_count_, scrub_position_.entry_count + kScrubStepRecordCount);
+  std::vector<IndexRow> rows;
+  scrub_position_ = read_verified_records(store_, scrub_position_, last_sequence, [&](const LogRecord& record) {
+    store_.find_rows(record.key, rows);
+    if (std::find(rows.begin(), rows.end(), record.get_index_row()) == rows.end()) {
+      throw CorruptionError(fmt::format("record {} is missing from the index", record.position.entry_count));
+    }
+    return true;
+  });
+}
+
+void LogReplica::replay_entries() {
+  while (!replay_sequences_.empty()) {
+    const std::uint64_t sequence = replay_sequences_.front();
+    ByteQueue& queue = channel_.replayed_entries;
+    if (!(sequence == 0 ? queue.push_encoded() : queue.push_encoded(read_entry(store_, sequence)))) {
+      return;
+    }
+    replay_sequences_.pop_front();
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "replication/batch_receiver.hpp"
+#include "replication/batch_sender.hpp"
+#include "replication/log_appender.hpp"
+
+namespace wabp {
+
+/// One incarnation of a node's log with its replication state. Any function may throw StoreError, after which the
+/// object must be discarded.
+class LogReplica {
+ public:
+  /// Opens `store`. The first call must be start_commit(): after a crash, the log may end in unsynced records.
+  LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation);
+
+  /// Handles the inbound messages and sends what is due. Requires that the last commit is durable, so that no message
+  /// carries or confirms an unsynced entry.
+  void exchange_messages(Timestamp now);
+
+  /// Verifies a bounded number of records and passes on replayed entries. Requires that the last commit is durable.
+  void run_background_work();
+
+  bool has_uncommitted_changes() const { return is_state_changed_ || !received_batches_.empty(); }
+
+  /// Starts one commit of `local_entries` and the received batches.
+  void start_commit(const EntryList& local_entries, Timestamp now);
+
+  const LogState& get_state() const { return state_; }
+  Timestamp get_next_deadline(Timestamp now) const;
+
+ private:
+  void on_message(NodeId sender, const LogRequest& request, Timestamp now);
+  void on_message(NodeId sender, const LogFragment& fragment, Timestamp now);
+  void on_message(NodeId sender, const LogSolicitation& solicitation, Timestamp now);
+  void on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp now);
+  void send_due_confirmation(NodeId peer, Timestamp now);
+  void append_entries(const EntryList& entries);
+  void merge_batch(NodeId source, const LogBatch& batch);
+  void scrub_records();
+  void replay_entries();
+
+  std::optional<NodeId> peer_master_;
+  LogStore& store_;
+  LogChannel& channel_;
+  Incarnation incarnation_;
+  LogState state_;
+  bool is_state_changed_ = true;
+  std::map<NodeId, BatchSender> senders_;
+  std::map<NodeId, BatchReceiver> receivers_;
+  std::vector<std::pair<NodeId, LogBatch>> received_batches_;
+  /// The earliest time of the next request for a substation's backlog.
+  Timestamp backlog_request_at_;
+  std::optional<Incarnation> peer_incarnation_;
+  LogPosition confirmed_position_;
+  Timestamp next_confirmation_at_;
+  /// The records that the log had when it was opened are verified up to `scrub_position_`.
+  std::uint64_t initial_entry_count_;
+  LogPosition scrub_position_;
+  /// Sequences that await replay; 0 marks the end of the initial ones.
+  std::deque<std::uint64_t> replay_sequences_;
+};
+
+}  // namespace wabp

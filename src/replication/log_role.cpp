@@ -1,0 +1,60 @@
+#include "replication/log_role.hpp"
+
+#include <set>
+
+#include "replication/log_record.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kKibibyte = 1024;
+constexpr std::size_t kMebibyte = 1024 * kKibibyte;
+
+constexpr TransferLimits kMasterLimits{.batch_size = 4 * kMebibyte, .max_retry_interval = 100ms};
+constexpr TransferLimits kSubstationLimits{.batch_size = 16 * kKibibyte, .max_retry_interval = 400ms};
+
+/// Selects the refusals and the commands, except duplicates, that concern `area`.
+std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationConfig& config, AreaId area) {
+  std::set<ZoneId> zones;
+  for (const ZoneConfig& zone : config.zones) {
+    if (zone.area == area) {
+      zones.insert(zone.id);
+    }
+  }
+  return [area, zones](const LogEntry& entry) {
+    if (const auto* command = std::get_if<CommandEntry>(&entry)) {
+      return command->area == area && command->verdict != Verdict::duplicate;
+    }
+    const auto* refusal = std::get_if<RefusalEntry>(&entry);
+    return refusal != nullptr && zones.contains(refusal->refusal.window.zone);
+  };
+}
+
+}  // namespace
+
+LogRole make_log_role(const MasterConfig& config) {
+  const NodeId peer = get_peer_master(config.area, config.id);
+  LogRole role{.peer_master = peer,
+               .sources = {{peer, kMasterLimits}},
+               .subscribers = {{peer, kMasterLimits, is_replicated}},
+               .entry_queue_capacity = 8 * kMebibyte,
+               .message_queue_capacity = 2 * kMebibyte};
+  for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
+    for (const NodeId substation : *substations) {
+      role.sources.push_back({substation, kSubstationLimits});
+    }
+  }
+  return role;
+}
+
+LogRole make_log_role(const SubstationConfig& config) {
+  LogRole role{.entry_queue_capacity = 512 * kKibibyte, .message_queue_capacity = 32 * kKibibyte};
+  for (const AreaConfig& area : config.areas) {
+    for (const NodeId master : area.masters) {
+      role.subscribers.push_back({master, kSubstationLimits, make_breaker_log_filter(config, area.id)});
+    }
+  }
+  return role;
+}
+
+}  // namespace wabp

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "core/config.hpp"
+#include "core/log_entry.hpp"
+
+namespace wabp {
+
+/// Parameters of the transfer of one node's log to one master.
+struct TransferLimits {
+  /// A batch ends once the records that it covers have this many bytes.
+  std::size_t batch_size = 0;
+  Duration max_retry_interval{};
+};
+
+struct LogSource {
+  NodeId node{};
+  TransferLimits limits;
+};
+
+struct LogSubscriber {
+  NodeId node{};
+  TransferLimits limits;
+  /// Selects the entries that the subscriber receives.
+  std::function<bool(const LogEntry&)> is_selected;
+};
+
+/// Whose logs a node merges, and who merges its log.
+struct LogRole {
+  /// Set in a master only.
+  std::optional<NodeId> peer_master;
+  std::vector<LogSource> sources;
+  std::vector<LogSubscriber> subscribers;
+  /// Bytes of entries that can wait for a stalled or full disk.
+  std::size_t entry_queue_capacity = 0;
+  std::size_t message_queue_capacity = 0;
+};
+
+LogRole make_log_role(const MasterConfig& config);
+LogRole make_log_role(const SubstationConfig& config);
+
+}  // namespace wabp

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "replication/log_channel.hpp"
+#include "replication/log_service.hpp"
+
+namespace wabp {
+
+/// The decision thread's end of a LogChannel. A subclass runs the LogWorker at the other end.
+class QueuedLogService : public virtual LogService {
+ public:
+  void append_entry(const LogEntry& entry) final;
+  void on_message(NodeId sender, const ReplicationMessage& message) final;
+  void on_timer(Timestamp now, MessageSender& sender) final;
+  LogStatus get_status() const final;
+  const LogEntry* read_replayed_entry() final;
+
+ protected:
+  explicit QueuedLogService(const LogRole& role) : channel_(role), is_master_(role.peer_master.has_value()) {}
+
+  LogChannel& get_channel() { return channel_; }
+  /// A time that advances with the node's clock but never steps back.
+  Timestamp get_monotonic_time() const { return monotonic_time_; }
+
+  /// Called from each on_timer(). `has_input` is true if anything was queued for the worker since the last call.
+  virtual void schedule_worker(bool has_input) = 0;
+
+ private:
+  void send_messages(Timestamp now, MessageSender& sender);
+
+  LogChannel channel_;
+  bool is_master_;
+  bool has_input_ = false;
+  bool is_replay_complete_ = false;
+  std::uint64_t appended_count_ = 0;
+  std::uint64_t appended_decision_count_ = 0;
+  std::uint64_t dropped_count_ = 0;
+  std::optional<Timestamp> last_timer_at_;
+  Timestamp monotonic_time_;
+  Timestamp next_send_at_;
+  std::uint64_t operation_number_ = 0;
+  Timestamp operation_seen_at_;
+  LogEntry replayed_entry_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,74 @@
+#include "storage/log_directory.hpp"
+
+#include <fmt/core.h>
+#include <unordered_set>
+
+#include "core/errors.hpp"
+#include "replication/log_appender.hpp"
+#include "storage/sqlite_log_store.hpp"
+#include "storage/stored_format.hpp"
+
+namespace wabp {
+namespace {
+
+LogContents read_intact_log(const std::filesystem::path& data_directory) {
+  SqliteLogStore store(data_directory, AccessMode::read_only);
+  const LogState state = store.open_log();
+  LogContents contents{.saved_entry_count = state.saved_entry_count, .is_history_complete = state.is_history_complete};
+  read_verified_records(store, {}, state.end.entry_count, [&](const LogRecord& record) {
+    contents.entries.push_back(decode_record(record));
+    return true;
+  });
+  return contents;
+}
+
+LogContents read_damaged_log(const std::filesystem::path& data_directory) {
+  LogContents contents{.is_corrupt = true};
+  std::unordered_set<std::uint64_t> hashes;
+  LogEntry entry;
+  for (const char* name : kLogFileNames) {
+    scan_entry_blobs(data_directory / name, [&](ByteSpan entry_bytes) {
+      if (hashes.insert(compute_log_hash(entry_bytes)).second && decode_entry(entry_bytes, entry)) {
+        contents.entries.push_back(entry);
+      }
+    });
+  }
+  return contents;
+}
+
+}  // namespace
+
+LogContents read_log(const std::filesystem::path& data_directory) {
+  try {
+    return read_intact_log(data_directory);
+  } catch (const CorruptionError&) {
+    return read_damaged_log(data_directory);
+  } catch (const StoreError& error) {
+    throw InputError(fmt::format("{}: {}", data_directory.string(), error.what()));
+  }
+}
+
+void write_log(const std::filesystem::path& data_directory, const LogContents& contents) {
+  std::filesystem::create_directories(data_directory);
+  for (const char* name : kLogFileNames) {
+    std::filesystem::remove(data_directory / name);
+  }
+  if (contents.entries.empty()) {
+    return;
+  }
+  SqliteLogStore store(data_directory, AccessMode::read_write);
+  LogState state = store.open_log();
+  state.is_history_complete = contents.is_history_complete;
+  store.begin_transaction();
+  LogAppender appender(store, state);
+  for (std::size_t index = 0; index < contents.entries.size(); ++index) {
+    appender.append_entry(encode_entry(contents.entries[index]));
+    if (index < contents.saved_entry_count) {
+      state.saved_entry_count = state.end.entry_count;
+      state.saved_decision_count = state.decision_count;
+    }
+  }
+  store.start_commit(state, Timestamp{});
+}
+
+}  // namespace wabp

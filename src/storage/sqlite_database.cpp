@@ -1,0 +1,99 @@
+#include "storage/sqlite_database.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "replication/log_store.hpp"
+
+namespace wabp {
+namespace {
+
+/// A lock that another process holds is treated as a stalled disk for this long, and then as a failed one.
+constexpr int kBusyTimeoutMs = 60'000;
+
+void check_result(sqlite3* database, int result) {
+  if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) {
+    return;
+  }
+  const char* file = sqlite3_db_filename(database, "main");
+  const std::string message = fmt::format("SQLite error {}: {}", result, sqlite3_errmsg(database));
+  // The statements are fixed, so SQLITE_ERROR means a damaged schema and SQLITE_CONSTRAINT a damaged table. SQLite
+  // opens a writable file as read-only if its header is damaged.
+  const bool is_header_damaged = sqlite3_extended_errcode(database) == SQLITE_READONLY && file != nullptr &&
+                                 sqlite3_db_readonly(database, "main") == 1 && ::access(file, W_OK) == 0;
+  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_ERROR || result == SQLITE_CONSTRAINT ||
+      result == SQLITE_TOOBIG || is_header_damaged) {
+    throw CorruptionError(message);
+  }
+  throw StoreError(message);
+}
+
+bool has_side_file(const std::filesystem::path& file, const char* suffix) {
+  return ::access((file.string() + suffix).c_str(), F_OK) == 0;
+}
+
+std::string make_uri(const std::filesystem::path& file, std::string_view query) {
+  std::string uri = "file:";
+  for (const char character : file.string()) {
+    uri += fmt::format("%{:02x}", static_cast<unsigned char>(character));
+  }
+  return fmt::format("{}?{}", uri, query);
+}
+
+}  // namespace
+
+SqliteDatabase::SqliteDatabase(const std::filesystem::path& file, AccessMode mode) {
+  std::string_view query = "mode=rwc";
+  bool has_private_wal_index = false;
+  if (mode == AccessMode::read_only && !has_side_file(file, "-wal")) {
+    query = "mode=ro&immutable=1";
+  } else if (mode == AccessMode::read_only) {
+    has_private_wal_index = !has_side_file(file, "-shm");
+    query = has_private_wal_index ? "mode=ro&vfs=unix-none" : "mode=ro&readonly_shm=1";
+  }
+  sqlite3* handle = nullptr;
+  const int result = sqlite3_open_v2(make_uri(file, query).c_str(), &handle,
+      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, nullptr);
+  handle_.reset(handle);
+  check_result(handle, result);
+  sqlite3_busy_timeout(handle, kBusyTimeoutMs);
+  if (has_private_wal_index) {
+    sqlite3_db_config(handle, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    execute_sql("PRAGMA locking_mode = EXCLUSIVE");
+  }
+}
+
+void SqliteDatabase::execute_sql(const std::string& sql) {
+  check_result(handle_.get(), sqlite3_exec(handle_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+SqliteStatement::SqliteStatement(const SqliteDatabase& database, const std::string& sql) {
+  sqlite3_stmt* handle = nullptr;
+  check_result(database.get_handle(), sqlite3_prepare_v2(database.get_handle(), sql.c_str(), -1, &handle, nullptr));
+  handle_.reset(handle);
+}
+
+std::uint64_t SqliteStatement::get_integer(int column) const {
+  return static_cast<std::uint64_t>(sqlite3_column_int64(handle_.get(), column));
+}
+
+ByteSpan SqliteStatement::get_blob(int column) const {
+  const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(handle_.get(), column));
+  return {data, static_cast<std::size_t>(sqlite3_column_bytes(handle_.get(), column))};
+}
+
+void SqliteStatement::bind_parameter(int index, std::uint64_t value) {
+  sqlite3_bind_int64(handle_.get(), index, static_cast<sqlite3_int64>(value));
+}
+
+void SqliteStatement::bind_parameter(int index, ByteSpan value) {
+  sqlite3_bind_blob64(handle_.get(), index, value.data(), value.size(), SQLITE_STATIC);
+}
+
+bool SqliteStatement::step_row() {
+  const int result = sqlite3_step(handle_.get());
+  check_result(sqlite3_db_handle(handle_.get()), result);
+  return result == SQLITE_ROW;
+}
+
+}  // namespace wabp

@@ -1,0 +1,108 @@
+#include "storage/stored_format.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <fstream>
+
+namespace wabp {
+namespace {
+
+constexpr std::array<std::uint8_t, 2> kEntryMarker = {0xB7, 0xE1};
+
+struct EntryBlobHeader {
+  std::array<std::uint8_t, 2> marker = kEntryMarker;
+  std::uint16_t entry_size = 0;
+  std::uint64_t entry_hash = 0;
+};
+
+constexpr std::size_t kEntryBlobHeaderSize = 12;
+constexpr std::size_t kScanBlockSize = std::size_t{256} * 1024;
+
+/// Calls `visitor` with each fixed-size member of `state`, in stored order.
+template <class State, class Visitor>
+void for_each_state_field(State& state, Visitor visitor) {
+  visitor(state.end);
+  visitor(state.decision_count);
+  visitor(state.conflict_count);
+  visitor(state.saved_entry_count);
+  visitor(state.saved_decision_count);
+  visitor(state.is_history_complete);
+}
+
+}  // namespace
+
+void encode_entry_blob(const LogRecord& record, ByteVector& blob) {
+  blob.clear();
+  append_encoded(blob, EntryBlobHeader{.entry_size = static_cast<std::uint16_t>(record.entry_bytes.size()), .entry_hash = record.entry_hash});
+  blob.insert(blob.end(), record.entry_bytes.begin(), record.entry_bytes.end());
+}
+
+bool decode_entry_blob(ByteSpan bytes, LogRecord& record) {
+  const auto header = Decoder(bytes).read_value<EntryBlobHeader>();
+  if (header.marker != kEntryMarker || kEntryBlobHeaderSize + header.entry_size > bytes.size()) {
+    return false;
+  }
+  record.entry_hash = header.entry_hash;
+  record.entry_bytes = bytes.subspan(kEntryBlobHeaderSize, header.entry_size);
+  return true;
+}
+
+ByteVector encode_state_blob(const LogState& state) {
+  ByteVector blob;
+  append_encoded(blob, kLogFormatVersion);
+  for_each_state_field(state, [&](const auto& field) { append_encoded(blob, field); });
+  for (const auto& [node, position] : state.merged_positions) {
+    append_encoded(blob, node, position);
+  }
+  append_encoded(blob, compute_log_hash(blob));
+  return blob;
+}
+
+LogState decode_state_blob(ByteSpan blob) {
+  const ByteSpan body = blob.first(blob.size() - std::min(blob.size(), sizeof(std::uint64_t)));
+  if (Decoder(blob.subspan(body.size())).read_value<std::uint64_t>() != compute_log_hash(body)) {
+    throw CorruptionError("the log's state has a wrong checksum");
+  }
+  Decoder decoder(body);
+  if (const auto version = decoder.read_value<std::uint16_t>(); version != kLogFormatVersion) {
+    throw StoreError(fmt::format("the log has format version {}; this program reads version {}", version, kLogFormatVersion));
+  }
+  LogState state;
+  for_each_state_field(state, [&](auto& field) { decoder.read(field); });
+  while (!decoder.is_at_end()) {
+    const auto node = decoder.read_value<NodeId>();
+    decoder.read(state.merged_positions[node]);
+  }
+  if (!decoder.is_valid()) {
+    throw CorruptionError("the log's state is malformed");
+  }
+  return state;
+}
+
+void scan_entry_blobs(const std::filesystem::path& file, const std::function<void(ByteSpan)>& visitor) {
+  if (!std::filesystem::exists(file)) {
+    return;
+  }
+  std::ifstream stream(file, std::ios::binary);
+  if (!stream) {
+    throw StoreError(fmt::format("cannot open {}: {}", file.string(), std::strerror(errno)));
+  }
+  // Blocks overlap by the largest blob. A block that cannot be read is skipped.
+  ByteVector buffer(kScanBlockSize + kEntryBlobHeaderSize + kMaxEntrySize);
+  const std::uintmax_t file_size = std::filesystem::file_size(file);
+  for (std::uintmax_t block_offset = 0; block_offset < file_size; block_offset += kScanBlockSize) {
+    stream.clear();
+    stream.seekg(static_cast<std::streamoff>(block_offset));
+    stream.read(reinterpret_cast<char*>(buffer.data()), static_cast<std::streamsize>(buffer.size()));
+    const ByteSpan block(buffer.data(), static_cast<std::size_t>(stream.gcount()));
+    LogRecord record;
+    for (std::size_t offset = 0; offset < std::min(block.size(), kScanBlockSize); ++offset) {
+      if (block[offset] == kEntryMarker[0] && decode_entry_blob(block.subspan(offset), record) &&
+          compute_log_hash(record.entry_bytes) == record.entry_hash) {
+        visitor(record.entry_bytes);
+      }
+    }
+  }
+}
+
+}  // namespace wabp

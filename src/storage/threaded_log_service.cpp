@@ -1,0 +1,176 @@
+#include "storage/threaded_log_service.hpp"
+
+#include <dirent.h>
+#include <fmt/core.h>
+#include <semaphore.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <csignal>
+#include <future>
+#include <random>
+#include <thread>
+
+#include "core/errors.hpp"
+#include "replication/log_worker.hpp"
+#include "replication/queued_log_service.hpp"
+#include "storage/sqlite_log_store.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr int kSubstationCacheSizeKib = 64;
+/// How long a killed predecessor may take to release the directory's lock.
+constexpr Duration kLockTimeout = 150ms;
+constexpr Duration kLockRetryInterval = 5ms;
+/// How long start-up waits to learn whether the directory is locked, in case the disk is stalled.
+constexpr Duration kStartTimeout = 400ms;
+
+Timestamp read_steady_time() { return Timestamp{std::chrono::steady_clock::now().time_since_epoch()}; }
+
+Incarnation draw_incarnation() {
+  std::random_device device;
+  return Incarnation{std::uniform_int_distribution<std::uint64_t>()(device)};
+}
+
+/// Creates a data directory and holds its exclusive lock.
+class DirectoryLock {
+ public:
+  explicit DirectoryLock(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  /// Returns false if another process holds the lock. Throws StoreError on a disk error.
+  bool try_lock() {
+    if (!handle_) {
+      std::error_code error;
+      if (std::filesystem::create_directories(directory_, error)) {
+        sync_directory(directory_ / "..");
+      }
+      handle_.reset(::opendir(directory_.c_str()));
+      if (!handle_) {
+        throw StoreError(fmt::format("cannot open the directory: {}", error ? error.message() : std::strerror(errno)));
+      }
+    }
+    return ::flock(::dirfd(handle_.get()), LOCK_EX | LOCK_NB) == 0;
+  }
+
+ private:
+  std::filesystem::path directory_;
+  std::unique_ptr<DIR, int (*)(DIR*)> handle_{nullptr, ::closedir};
+};
+
+class LockedLogStore final : public SqliteLogStore {
+ public:
+  LockedLogStore(DirectoryLock& lock, const std::filesystem::path& data_directory, int cache_size_kib)
+      : SqliteLogStore(data_directory, AccessMode::read_write, cache_size_kib), lock_(lock) {}
+
+  LogState open_log() override {
+    if (!lock_.try_lock()) {
+      throw StoreError("another process uses the data directory");
+    }
+    return SqliteLogStore::open_log();
+  }
+
+ private:
+  DirectoryLock& lock_;
+};
+
+class ThreadedLogService final : public QueuedLogService {
+ public:
+  ThreadedLogService(const LogRole& role, const std::filesystem::path& data_directory)
+      : QueuedLogService(role),
+        lock_(data_directory),
+        store_(lock_, data_directory, role.peer_master ? SqliteLogStore::kDefaultCacheSizeKib : kSubstationCacheSizeKib),
+        worker_(role, store_, get_channel(), draw_incarnation(), [data_directory](const StoreError& error) {
+          spdlog::error("log in {}: {}", data_directory.string(), error.what());
+        }) {
+    if (role.peer_master) {
+      get_channel().appended_entries.prefault_pages();
+      get_channel().inbound_messages.prefault_pages();
+    }
+    ::sem_init(&wakeup_, 0, 0);
+    std::future<bool> is_directory_in_use = is_directory_in_use_.get_future();
+    start_thread();
+    if (is_directory_in_use.wait_for(kStartTimeout) == std::future_status::ready && is_directory_in_use.get()) {
+      stop_thread();
+      throw InputError(fmt::format("{}: another process uses this data directory", data_directory.string()));
+    }
+  }
+
+  ~ThreadedLogService() override { stop_thread(); }
+
+ private:
+  void schedule_worker(bool has_input) override {
+    if (has_input) {
+      ::sem_post(&wakeup_);
+    }
+  }
+
+  void start_thread() {
+    sigset_t all_signals;
+    sigset_t previous_mask;
+    ::sigfillset(&all_signals);
+    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+    thread_ = std::thread([this] { run_thread(); });
+    ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  }
+
+  void stop_thread() {
+    is_stopping_ = true;
+    ::sem_post(&wakeup_);
+    thread_.join();
+    ::sem_destroy(&wakeup_);
+  }
+
+  void run_thread() {
+    ::pthread_setname_np(::pthread_self(), "log");
+    // Under SCHED_BATCH, waking this thread never preempts the decision thread that wakes it.
+    const sched_param parameters{};
+    ::pthread_setschedparam(::pthread_self(), SCHED_BATCH, &parameters);
+    get_channel().operation_number = std::numeric_limits<std::uint64_t>::max();
+    is_directory_in_use_.set_value(is_locked_elsewhere());
+    while (!is_stopping_) {
+      wait_until(worker_.run_step(read_steady_time()));
+    }
+    worker_.flush_entries();
+  }
+
+  bool is_locked_elsewhere() {
+    try {
+      for (const Timestamp deadline = read_steady_time() + kLockTimeout; read_steady_time() < deadline && !lock_.try_lock();) {
+        std::this_thread::sleep_for(kLockRetryInterval);
+      }
+      return !lock_.try_lock();
+    } catch (const StoreError&) {
+      return false;  // The worker retries, and reports the error.
+    }
+  }
+
+  void wait_until(Timestamp deadline) {
+    const Duration time = deadline.time_since_epoch();
+    const timespec timeout{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
+    if (deadline > read_steady_time()) {
+      ::sem_clockwait(&wakeup_, CLOCK_MONOTONIC, &timeout);
+    }
+    while (::sem_trywait(&wakeup_) == 0) {
+    }
+  }
+
+  DirectoryLock lock_;
+  LockedLogStore store_;
+  LogWorker worker_;
+  sem_t wakeup_{};
+  std::atomic<bool> is_stopping_ = false;
+  std::promise<bool> is_directory_in_use_;
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<LogService> open_log_service(const MasterConfig& config, const std::filesystem::path& data_directory) {
+  return std::make_unique<ThreadedLogService>(make_log_role(config), data_directory);
+}
+
+std::unique_ptr<LogService> open_log_service(const SubstationConfig& config, const std::filesystem::path& data_directory) {
+  return std::make_unique<ThreadedLogService>(make_log_role(config), data_directory);
+}
+
+}  // namespace wabp
