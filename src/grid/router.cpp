@@ -7,11 +7,32 @@ namespace wabp {
 
 Router::Router(const CommunicationGraph& graph)
     : edges_(graph.site_count), labels_(graph.site_count), is_target_(graph.site_count) {
-  for (LinkIndex index = 0; index < graph.links.size(); ++index) {
-    const CommunicationLink& link = graph.links[index];
-    edges_[link.sites[0]].push_back({link.sites[1], index, link.delay_ms});
-    edges_[link.sites[1]].push_back({link.sites[0], index, link.delay_ms});
+  for (const CommunicationLink& link : graph.links) {
+    add_link(link);
   }
+}
+
+void Router::add_link(const CommunicationLink& link) {
+  edges_[link.sites[0]].push_back({link.sites[1], link_count_, link.delay_ms});
+  edges_[link.sites[1]].push_back({link.sites[0], link_count_, link.delay_ms});
+  ++link_count_;
+}
+
+std::vector<std::vector<SiteIndex>> Router::find_components() {
+  std::vector<std::vector<SiteIndex>> components;
+  std::vector<bool> is_visited(edges_.size());
+  for (SiteIndex root = 0; root < edges_.size(); ++root) {
+    if (is_visited[root]) {
+      continue;
+    }
+    components.emplace_back();
+    visit_sites(root, {}, [&](SiteIndex site, double /*delay_ms*/) {
+      is_visited[site] = true;
+      components.back().push_back(site);
+      return true;
+    });
+  }
+  return components;
 }
 
 void Router::visit_sites(SiteIndex source, std::span<const LinkIndex> cut_links, const Visitor& visitor) {

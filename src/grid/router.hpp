@@ -27,6 +27,12 @@ class Router {
 
   explicit Router(const CommunicationGraph& graph);
 
+  /// Adds a link, which takes the next LinkIndex.
+  void add_link(const CommunicationLink& link);
+
+  /// Returns the sites of each connected component.
+  std::vector<std::vector<SiteIndex>> find_components();
+
   void visit_sites(SiteIndex source, std::span<const LinkIndex> cut_links, const Visitor& visitor);
 
   /// Returns the delay from `source` to each of `targets`, or kUnreachableMs.
@@ -54,6 +60,7 @@ class Router {
   std::vector<Label> labels_;
   std::vector<SiteIndex> labeled_sites_;
   std::vector<bool> is_target_;
+  LinkIndex link_count_ = 0;
 };
 
 }  // namespace wabp
