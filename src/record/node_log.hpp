@@ -1,25 +1,26 @@
 #pragma once
 
 #include <functional>
-#include <span>
 #include <vector>
 
-#include "core/log_entry.hpp"
+#include "replication/log_contents.hpp"
 
 namespace wabp {
 
 /// The entries of one node's log in their stored order. They are kept encoded, because a LogEntry takes 4 KB.
 struct NodeLog {
   NodeId node{};
-  std::uint64_t incarnation = 0;
+  /// As in LogContents.
+  std::size_t saved_entry_count = 0;
+  bool is_corrupt = false;
   std::vector<std::uint8_t> encoded_entries;
 
   void append_entry(const LogEntry& entry);
-  /// Throws InputError at a malformed entry.
-  void for_each_entry(const std::function<void(const LogEntry&)>& visitor) const;
+  /// Passes each entry with its encoding. Throws InputError at a malformed entry.
+  void for_each_entry(const std::function<void(const LogEntry&, ByteSpan)>& visitor) const;
 };
 
-NodeLog make_node_log(NodeId node, std::uint64_t incarnation, std::span<const LogEntry> entries);
+NodeLog make_node_log(NodeId node, const LogContents& contents);
 
 /// A killed node's durable log, read just before its restart: after a power loss has dropped the unsynced writes, and
 /// before an empty, old or corrupt disk replaces it.

@@ -7,10 +7,10 @@
 
 namespace wabp {
 
-// A run directory holds record/<host>.record for each host, report.json and report.html; see docs/reports.md.
+// A run directory holds record/<part>.record for each part, report.json and report.html; see docs/reports.md.
 
-/// Writes one host's record into `run_directory`, atomically.
-void write_run_record(const std::filesystem::path& run_directory, std::string_view host_name, const RunRecord& record);
+/// Writes the record of one host or emulator shard into `run_directory`, atomically.
+void write_run_record(const std::filesystem::path& run_directory, std::string_view part_name, const RunRecord& record);
 
 /// Merges every record file at any depth under `run_directory`. Throws InputError unless they make up one run.
 RunRecord read_run_record(const std::filesystem::path& run_directory);

@@ -65,6 +65,12 @@ struct LatenessSummary {
   Duration max{};
 };
 
+/// A figure that report.json passes on, such as "udp_probe_round_trip_p99_ms".
+struct HostMeasurement {
+  std::string name;
+  double value = 0;
+};
+
 struct HostRecord {
   std::string name;
   /// The masters and substations that ran on this host.
@@ -73,6 +79,7 @@ struct HostRecord {
   std::optional<Duration> clock_error;
   std::vector<LatenessSummary> lateness;
   std::vector<HostStall> stalls;
+  std::vector<HostMeasurement> measurements;
 };
 
 /// In a run on many machines, exactly one host records this.
@@ -101,6 +108,8 @@ struct RunRecord {
   std::vector<ArchivedLog> archived_logs;
   /// Why the run is invalid: an event could not be placed or never fired, or the testbed could not offer the load.
   std::vector<std::string> invalid_reasons;
+  /// One message for each daemon that ended although no event killed it. Each is a violation.
+  std::vector<std::string> unexpected_exits;
 };
 
 /// Adds the record of another emulator shard or host.

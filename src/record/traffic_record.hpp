@@ -6,6 +6,7 @@
 
 #include "core/log_entry.hpp"
 #include "wire/authority_messages.hpp"
+#include "wire/replication_messages.hpp"
 
 namespace wabp {
 
@@ -72,11 +73,13 @@ struct AcknowledgementTraffic {
 struct FrameTrace {
   static constexpr std::int32_t kNotSent = INT32_MIN;
   static constexpr std::int32_t kDropped = INT32_MAX;
+  /// The frame had several parts, so no single delivery time applies to its records.
+  static constexpr std::int32_t kMultipart = INT32_MIN + 1;
 
   NodeId substation{};
   NodeId master{};
   Tick first_tick;
-  /// For each tick: its first delivery in microseconds after the tick, kNotSent or kDropped.
+  /// For each tick: its first delivery in microseconds after the tick, or one of the constants above.
   std::vector<std::int32_t> delivery_offsets_us;
 };
 
@@ -105,12 +108,11 @@ struct GrantInterval {
   HandoverCause cause = HandoverCause::startup;
 };
 
-/// `master` stated that it had synced the first `entry_count` entries of the log `peer_incarnation` of `peer`.
+/// `master` stated that it had synced every replicated entry up to `position` of the log of `peer`.
 struct ReplicationConfirmation {
   NodeId master{};
   NodeId peer{};
-  std::uint64_t peer_incarnation = 0;
-  std::uint64_t entry_count = 0;
+  LogPosition position;
   Timestamp sent_at;
 };
 

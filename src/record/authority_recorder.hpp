@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "record/traffic_recorder.hpp"
+#include "wire/datagram.hpp"
+
+namespace wabp {
+
+/// The part of a TrafficRecorder that compresses bids and grants into intervals.
+class AuthorityRecorder {
+ public:
+  explicit AuthorityRecorder(TrafficRecord& record) : record_(record) {}
+
+  void record_bid(const DatagramHeader& header, Timestamp sent_at, const Bid& bid);
+  void record_grant(const DatagramHeader& header, Timestamp sent_at, const Grant& grant);
+
+  AreaActivity::MasterActivity get_activity(NodeId master) const;
+
+ private:
+  struct MasterState {
+    AreaActivity::MasterActivity activity;
+    AuthorityClaim* open_claim = nullptr;
+  };
+
+  TrafficRecord& record_;
+  std::map<NodeId, MasterState> masters_;
+  std::map<std::tuple<Epoch, NodeId, AreaId, Generation>, GrantInterval*> open_grants_;
+};
+
+}  // namespace wabp
