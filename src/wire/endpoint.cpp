@@ -30,7 +30,7 @@ Timestamp Endpoint::seal_and_send(NodeId destination, TrafficClass traffic_class
                                   PayloadWriter write_payload) {
   datagram_size_ = 0;
   const auto entry = peers_.find(destination);
-  Encoder encoder(std::span(datagram_).first(kHeaderSize + kMaxPayloadSize));
+  Encoder encoder({datagram_.data(), kHeaderSize + kMaxPayloadSize});
   if (entry != peers_.end()) {
     encoder.write(DatagramHeader{
         .sender = node_, .receiver = destination, .sequence = entry->second.next_sequence++, .sent_at = now});
