@@ -1,0 +1,116 @@
+#include "config/config_file.hpp"
+
+#include <gmock/gmock.h>
+#include <boost/algorithm/string/replace.hpp>
+
+#include "config/toml_writer.hpp"
+#include "core/errors.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace wabp {
+namespace {
+
+namespace fs = std::filesystem;
+
+auto throws_input_error(const std::string& text) {
+  return testing::ThrowsMessage<InputError>(testing::HasSubstr(text));
+}
+
+class ConfigFile : public testing::Test {
+ protected:
+  MasterDaemonConfig read_edited_example(const std::string& original = "", const std::string& replacement = "") const {
+    const std::string text = directory.read_file(WABP_SOURCE_DIRECTORY "/tests/config/data/master.toml");
+    return read_master_config(
+        directory.write_file("master.toml", boost::replace_first_copy(text, original, replacement)));
+  }
+
+  SubstationDaemonConfig make_substation_example() const {
+    const MasterDaemonConfig example = read_edited_example();
+    SubstationDaemonConfig config{.substation = {.name = "Ål \"der\" \\\n",
+                                                 .areas = {example.master.area},
+                                                 .buses = {{.base_kv = 230}},
+                                                 .terminals = {{.remote_substations = {NodeId{1}},
+                                                                .charging_susceptance_pu = 1e-7,
+                                                                .ratio = 0.1 + 0.2}},
+                                                 .zones = example.master.zones},
+                                  .runtime = example.runtime};
+    config.runtime.peers.front().id = example.master.id;
+    config.substation.zones.front().alternate_settings = ZoneSettings{.trip_delay = 1234567ns};
+    return config;
+  }
+
+  TemporaryDirectory directory;
+  fs::path file = directory.get_path() / "node.toml";
+};
+
+TEST_F(ConfigFile, ReadsValuesDefaultsAndRelativePaths) {
+  const MasterDaemonConfig config = read_edited_example("version", "\xEF\xBB\xBF# Comment\r\nversion");
+  EXPECT_EQ(config.master.area.timing.command_deadline, 14500us);
+  EXPECT_EQ(config.master.area.timing.window_length, TimingSettings{}.window_length);
+  EXPECT_EQ(config.master.zones.at(0).settings, ZoneSettings{.pickup_milli_pu = 250});
+  EXPECT_EQ(config.runtime.data_directory, directory.get_path() / "data");
+}
+
+TEST_F(ConfigFile, ErrorsNameFileLineAndValue) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"version = 1", "version = 2", "master.toml:1: version = 2: this program reads version 1"},
+      {"id = 2\n", "\n", "master.toml:3: id is not set"},
+      {"id = 2", "id = 70000", "master.toml:4: id = 70000: expected an integer from 0 to 65535"},
+      {"id = 2", "id = 2.5", "master.toml:4: id = 2.5: expected an integer"},
+      {"id = 2", "id = 1", "master.toml:4: id = 1: not an element of master.area.masters"},
+      {"[2, 3]", "[2]", "master.toml:9: masters = [ 2 ]: expected at least 2 elements"},
+      {"[2, 3]", "[2, 2]", "master.toml:9: masters = 2: area 0 lists this node twice"},
+      {"[0]", "[0, 9]", "master.toml:10: witnesses = 9"},
+      {"deadline_ms", "deadline", "master.toml:14: command_deadline = 14.5: unknown key"},
+      {"14.5", "-1", "master.toml:14: command_deadline_ms = -1: must not be negative"},
+      {"14.5", "nan", "master.toml:14: command_deadline_ms = nan"},
+      {"14.5", "14,5", "master.toml:14: "},
+      {"\"line\"", "\"cable\"", "master.toml:19: kind = \"cable\": expected one of line, "},
+      {"substation = 1", "substation = 8", "master.toml:21: substation = 8"},
+      {"{ id = 3", "{ id = 4", "master.toml:29: peers = [{...}]: the address of node 3 is missing"},
+  };
+  for (const auto& error_case : cases) {
+    EXPECT_THAT([&] { read_edited_example(error_case[0], error_case[1]); }, throws_input_error(error_case[2]));
+  }
+}
+
+TEST_F(ConfigFile, SubstationConfigRoundTrips) {
+  const SubstationDaemonConfig expected = make_substation_example();
+  write_config_file(file, expected);
+  const SubstationDaemonConfig actual = read_substation_config(file);
+  EXPECT_EQ(format_toml_table(actual), format_toml_table(expected));
+  EXPECT_EQ(actual.substation.name, expected.substation.name);
+  EXPECT_EQ(actual.substation.terminals.at(0).ratio, 0.1 + 0.2);
+  EXPECT_EQ(actual.substation.zones.at(0).alternate_settings, expected.substation.zones.at(0).alternate_settings);
+}
+
+TEST_F(ConfigFile, TerminalOnAnUnknownBusIsRejected) {
+  SubstationDaemonConfig config = make_substation_example();
+  config.substation.terminals.at(0).bus = BusId{5};
+  write_config_file(file, config);
+  EXPECT_THAT([&] { read_substation_config(file); }, throws_input_error("bus = 5: no element of substation.buses"));
+}
+
+TEST_F(ConfigFile, KeyFileRoundTripsAndIsPrivate) {
+  directory.write_file(file, "an earlier, world-readable file");
+  write_key_file(file, {{.peer = NodeId{4}, .key = {1, 0xAB}, .alternate_key = Key{0, 2}}});
+  EXPECT_EQ(fs::status(file).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  const PeerKey key = read_key_file(file).at(0);
+  EXPECT_EQ(key.peer, NodeId{4});
+  EXPECT_EQ(key.key, (Key{1, 0xAB}));
+  EXPECT_EQ(key.alternate_key, (Key{0, 2}));
+  const RuntimeConfig runtime{.peers = {{.id = NodeId{5}}}, .key_file = file};
+  EXPECT_THAT([&] { read_peer_keys(runtime); }, throws_input_error("no key for the peer with id = 5"));
+  fs::permissions(file, fs::perms::others_read, fs::perm_options::add);
+  EXPECT_THAT([&] { read_key_file(file); }, throws_input_error("mode 0604"));
+}
+
+TEST_F(ConfigFile, MalformedKeyIsNotEchoed) {
+  write_key_file(file, {});
+  directory.write_file(file, "version = 1\n[[peers]]\nid = 0\nkey = \"0123abcd\"\n");
+  EXPECT_THAT([&] { read_key_file(file); }, testing::ThrowsMessage<InputError>(testing::EndsWith(
+                                                "node.toml:4: key has 8 characters: expected 32 hexadecimal digits")));
+}
+
+}  // namespace
+}  // namespace wabp
