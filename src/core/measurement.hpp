@@ -26,6 +26,8 @@ struct TerminalMeasurement {
   ThreePhase current{};
   bool is_breaker_closed = true;
   bool is_valid = false;
+  /// Largest second-harmonic current of any phase. It restrains a transformer's differential during inrush.
+  double second_harmonic_pu = 0;
 };
 
 /// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.

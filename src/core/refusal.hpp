@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "core/decision.hpp"
 
 namespace wabp {
@@ -9,9 +11,12 @@ enum class RefusalReason : std::uint8_t {
   bad_quality,
   contradictory_evidence,
   before_start,
-  no_holder
+  no_holder,
+  /// The evidence became sufficient only after the fault's window had closed or had been refused.
+  window_closed
 };
-BOOST_DESCRIBE_ENUM(RefusalReason, missing_frames, bad_quality, contradictory_evidence, before_start, no_holder)
+BOOST_DESCRIBE_ENUM(RefusalReason, missing_frames, bad_quality, contradictory_evidence, before_start, no_holder,
+                    window_closed)
 
 /// A window that closed without a decision although the zone may be faulted.
 struct Refusal {
@@ -22,5 +27,13 @@ struct Refusal {
 
   bool operator==(const Refusal&) const = default;
 };
+
+/// Appends `substation` unless `substations` contains it or is full.
+inline void add_substation(StaticVector<NodeId, kMaxZoneSubstations>& substations, NodeId substation) {
+  if (substations.size() < kMaxZoneSubstations &&
+      std::find(substations.begin(), substations.end(), substation) == substations.end()) {
+    substations.push_back(substation);
+  }
+}
 
 }  // namespace wabp

@@ -5,27 +5,68 @@
 
 #include "core/enum_names.hpp"
 #include "core/identifiers.hpp"
+#include "core/protection_settings.hpp"
+#include "core/static_vector.hpp"
 
 namespace wabp {
 
-enum class Direction : std::uint8_t { none, forward, reverse, weak_infeed, open, blocked };
-BOOST_DESCRIBE_ENUM(Direction, none, forward, reverse, weak_infeed, open, blocked)
+/// Where a terminal's superimposed quantities locate a disturbance.
+enum class Direction : std::uint8_t {
+  none,
+  /// Towards the terminal's element.
+  forward,
+  /// Towards the terminal's bus.
+  reverse,
+  /// The voltage is disturbed and the current is not.
+  weak_infeed,
+  open,
+  /// The current is disturbed and the voltage transformer has failed.
+  unpolarized,
+};
+BOOST_DESCRIBE_ENUM(Direction, none, forward, reverse, weak_infeed, open, unpolarized)
 
-/// Three current phasors in block floating point: each part is `mantissa << exponent`, in units of 1/4096 pu.
-struct PhaseCurrents {
+inline constexpr std::int64_t kCurrentUnitsPerPu = 4096;
+/// Each part of a current is below 2 to this power, in current units (2,048 pu).
+inline constexpr int kCurrentBits = 23;
+
+/// Three current phasors in block floating point: each value is `mantissa << exponent` current units.
+template <class Mantissa>
+struct BlockCurrents {
   std::uint8_t exponent = 0;
   /// Real and imaginary parts of phases A, B and C.
-  std::array<std::int16_t, 6> mantissas{};
+  std::array<Mantissa, 6> mantissas{};
+  /// Bound on the error of each phasor if any one instrument of the terminal's bus section has failed.
+  Mantissa error_bound = 0;
 
-  bool operator==(const PhaseCurrents&) const = default;
+  bool operator==(const BlockCurrents&) const = default;
+};
+using PhaseCurrents = BlockCurrents<std::int16_t>;
+
+/// A terminal's state at a tick that is a multiple of kCheckpointInterval.
+struct Checkpoint {
+  /// Ticks until the current first changed, at most kCheckpointInterval. 0 if the terminal had bad quality.
+  std::uint8_t change_offset_ms = 0;
+  Direction direction = Direction::none;
+  BlockCurrents<std::int8_t> currents;
+
+  bool is_usable() const { return change_offset_ms != 0; }
+  bool operator==(const Checkpoint&) const = default;
 };
 
 enum class TerminalFlag : std::uint8_t {
   breaker_closed = 1U << 0U,
   bad_quality = 1U << 1U,
   voltage_disturbed = 1U << 2U,
+  /// The breaker was recently tripped for a fault on the terminal's own element. `since` is that window's start.
   tripped = 1U << 3U,
+  /// `since` is the expiry of the breaker-failure timer.
   breaker_failed = 1U << 4U,
+  /// The currents of the terminal's bus section do not sum to zero, and it may be faulted.
+  bus_unbalanced = 1U << 5U,
+  /// The substation has ruled out an instrument failure as the cause of `bus_unbalanced`.
+  bus_faulted = 1U << 6U,
+  /// A current or voltage transformer of the terminal's bus section has failed.
+  instrument_failed = 1U << 7U,
 };
 
 /// One terminal's state at one tick.
@@ -34,17 +75,34 @@ struct TerminalRecord {
   Direction direction = Direction::none;
   /// Bit set of TerminalFlag.
   std::uint8_t flags = 0;
-  /// The record's tick minus `since`, saturated.
+  /// The record's tick minus `since`: by default, the tick from which `direction` has pointed towards the element.
   std::uint16_t since_age_ms = 0;
+  /// With TerminalFlag::bus_unbalanced, the record's tick minus the start of the bus section's window.
+  std::uint16_t bus_age_ms = 0;
+  /// Into the element, after compensation of charging current, ratio and phase shift. Uncompensated with
+  /// TerminalFlag::bus_faulted.
   PhaseCurrents currents;
+  /// The latest checkpoints at or before the record's tick, newest first. A feeder terminal has none.
+  StaticVector<Checkpoint, kMaxCheckpoints> checkpoints;
 
   bool has_flag(TerminalFlag flag) const { return (flags & to_underlying(flag)) != 0; }
+  void set_flag(TerminalFlag flag, bool value = true) {
+    flags = value ? flags | to_underlying(flag) : flags & ~to_underlying(flag);
+  }
   bool is_usable() const { return !has_flag(TerminalFlag::bad_quality); }
-  /// Returns whether the record may complete a decision, so that it must be sent without delay.
+  bool is_degraded() const { return !is_usable() || has_flag(TerminalFlag::instrument_failed); }
+  /// Returns whether the record shows a disturbance, so that it must be sent without delay.
   bool is_picked_up() const {
-    return has_flag(TerminalFlag::voltage_disturbed) || has_flag(TerminalFlag::breaker_failed);
+    return (direction != Direction::none && direction != Direction::open) ||
+           has_flag(TerminalFlag::voltage_disturbed) || has_flag(TerminalFlag::breaker_failed) ||
+           has_flag(TerminalFlag::bus_unbalanced);
   }
   bool operator==(const TerminalRecord&) const = default;
 };
+
+/// Returns whether a fault on the terminal's element can cause `direction`.
+constexpr bool is_towards_element(Direction direction) {
+  return direction == Direction::forward || direction == Direction::weak_infeed || direction == Direction::unpolarized;
+}
 
 }  // namespace wabp

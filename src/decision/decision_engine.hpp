@@ -2,9 +2,12 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "core/config.hpp"
 #include "core/refusal.hpp"
+#include "decision/record_store.hpp"
+#include "protection/window_tracker.hpp"
 
 namespace wabp {
 
@@ -46,13 +49,55 @@ class DecisionEngine {
   /// every few milliseconds.
   void on_timer(Timestamp drained_until);
 
-  /// Returns the latest tick at which one of the area's zones was, or may have been, faulted; Tick{} if none.
-  Tick get_last_fault_tick() const;
+  /// Returns the latest tick at which one of the area's zones was faulted; Tick{} if none.
+  Tick get_last_fault_tick() const { return last_fault_tick_; }
 
   /// Returns nullopt if MasterConfig::zones[`zone_index`] is protected at `now`.
   std::optional<ZoneImpairment> get_zone_impairment(std::size_t zone_index, Timestamp now) const;
 
-  const DecisionCounters& get_counters() const;
+  const DecisionCounters& get_counters() const { return counters_; }
+
+ private:
+  struct Zone {
+    const ZoneConfig& config;
+    /// Indexes in `store_`, in the order of ZoneConfig::terminals.
+    std::vector<std::uint32_t> terminal_indexes;
+    bool is_pending = false;
+    WindowTracker tracker;
+  };
+
+  /// A terminal is in at most one zone of each kind.
+  struct TerminalZones {
+    std::optional<std::uint32_t> branch;
+    std::optional<std::uint32_t> bus;
+    std::optional<std::uint32_t> breaker_failure;
+  };
+
+  void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);
+  void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
+  void select_zone(std::optional<std::uint32_t> zone_index, bool is_picked_up, Tick tick);
+  void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
+  void track_candidate(std::uint32_t zone_index);
+  bool is_unobservable(const Zone& zone, Timestamp now) const;
+  /// A fault in the direction of the substations of `cause` may be in any of their zones that no terminal observes.
+  void add_unobservable_candidates(const Refusal& cause, Timestamp now);
+
+  DecisionListener& listener_;
+  RecordStore store_;
+  std::vector<Zone> zones_;
+  std::vector<TerminalZones> terminal_zones_;
+  /// The stage 1 zones of each substation, by NodeId.
+  std::vector<std::vector<std::uint32_t>> substation_zones_;
+  /// For each zone, the last tick that must be evaluated even if the arriving record is not picked up.
+  std::vector<Tick> active_until_;
+  /// The zones that the present call of on_records() evaluates.
+  std::vector<std::uint32_t> selected_zones_;
+  /// The zones that may have a candidate.
+  std::vector<std::uint32_t> pending_zones_;
+  Timestamp last_refusal_scan_at_;
+  Tick last_fault_tick_;
+  Evidence evidence_;
+  DecisionCounters counters_;
 };
 
 }  // namespace wabp

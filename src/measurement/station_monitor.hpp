@@ -5,13 +5,14 @@
 
 #include "core/config.hpp"
 #include "core/measurement.hpp"
+#include "measurement/bus_monitor.hpp"
 
 namespace wabp {
 
 /// Turns one substation's measurements into terminal records. Holds all the history that the fault rule depends on.
 class StationMonitor {
  public:
-  /// `config` must outlive the monitor. No member function allocates.
+  /// No other member function allocates.
   explicit StationMonitor(const SubstationConfig& config);
 
   /// Returns one record for each of SubstationConfig::terminals, in that order, valid until the next call. Ticks must
@@ -23,9 +24,14 @@ class StationMonitor {
 
   /// Returns whether the substation must send every tick.
   bool is_picked_up() const;
+  /// Returns whether any terminal has bad quality or a failed instrument.
   bool has_bad_quality() const;
   /// Returns whether every bus section has a pre-fault reference.
   bool has_reference() const;
+
+ private:
+  std::vector<BusMonitor> buses_;
+  std::vector<TerminalRecord> records_;
 };
 
 }  // namespace wabp

@@ -26,8 +26,46 @@ BOOST_DESCRIBE_STRUCT(DifferentialValues, (), (element, operate_milli_pu, restra
 
 inline constexpr std::size_t kDifferentialElementCount = 5;
 
+/// The percentage differential of one zone at one tick.
+class Differential {
+ public:
+  explicit Differential(const ZoneSettings& settings) : settings_(settings) {}
+
+  void add_record(const TerminalRecord& record);
+  void add_checkpoint(const Checkpoint& checkpoint);
+
+  /// Returns whether any element exceeds `level_percent` of its pickup and slope.
+  bool exceeds_characteristic(int level_percent) const;
+  /// Returns whether any element exceeds `level_percent` of its pickup, its slope and the terminals' error bounds.
+  bool exceeds_threshold(int level_percent) const;
+  std::array<DifferentialValues, kDifferentialElementCount> get_values() const;
+
+ private:
+  struct Element {
+    std::int64_t real_sum = 0;
+    std::int64_t imaginary_sum = 0;
+    std::int64_t restraint_squared = 0;
+  };
+
+  template <class Mantissa>
+  void add_currents(const BlockCurrents<Mantissa>& currents);
+  std::int64_t compute_threshold(const Element& element, std::int64_t error_bound) const;
+  bool exceeds_level(int level_percent, std::int64_t error_bound) const;
+
+  ZoneSettings settings_;
+  std::array<Element, kDifferentialElementCount> elements_{};
+  std::int64_t error_bound_ = 0;
+  bool has_reverse_terminal_ = false;
+};
+
+/// Returns the differential of the present currents. No record may be missing.
+Differential make_differential(const ZoneSettings& settings, ZoneRecords records);
+
 /// Returns the values of each differential element, for reports. No record may be missing.
 std::array<DifferentialValues, kDifferentialElementCount> compute_differential(const ZoneSettings& settings,
                                                                                ZoneRecords records);
+
+/// A cheap precondition of Differential::exceeds_characteristic(). No record may be missing.
+bool exceeds_pickup(const ZoneSettings& settings, ZoneRecords records, int level_percent);
 
 }  // namespace wabp

@@ -14,6 +14,8 @@ struct RuleResult {
   std::optional<Window> window;
   /// Why a zone with a candidate window does not trip.
   RefusalReason reason = RefusalReason::missing_frames;
+  /// The records prove that the zone carries no fault current.
+  bool is_healthy = false;
 
   bool operator==(const RuleResult&) const = default;
 };

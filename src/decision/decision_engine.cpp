@@ -1,0 +1,179 @@
+#include "decision/decision_engine.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+constexpr Duration kMaxTickAge = 1s;
+constexpr Duration kMaxTickLead = 30ms;
+constexpr Duration kRefusalScanInterval = 2ms;
+
+}  // namespace
+
+DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener)
+    : listener_(listener),
+      store_(config.zones),
+      terminal_zones_(store_.get_terminal_count()),
+      active_until_(config.zones.size()) {
+  zones_.reserve(config.zones.size());
+  selected_zones_.reserve(config.zones.size());
+  pending_zones_.reserve(config.zones.size());
+  for (const ZoneConfig& zone : config.zones) {
+    add_zone(zone, WindowTracker(zone, config.area.timing, started_at));
+  }
+}
+
+void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& tracker) {
+  std::vector<std::uint32_t> terminal_indexes;
+  for (const ZoneTerminal& member : zone.terminals) {
+    TerminalZones& membership = terminal_zones_[terminal_indexes.emplace_back(*store_.find_index(member.terminal))];
+    if (zone.kind == ZoneKind::bus) {
+      membership.bus = zones_.size();
+    } else if (zone.kind == ZoneKind::breaker_failure) {
+      membership.breaker_failure = zones_.size();
+    } else {
+      membership.branch = zones_.size();
+    }
+  }
+  if (zone.kind != ZoneKind::breaker_failure) {
+    for (const NodeId substation : get_substations(zone.terminals)) {
+      substation_zones_.resize(std::max<std::size_t>(substation_zones_.size(), to_underlying(substation) + 1));
+      substation_zones_[to_underlying(substation)].push_back(zones_.size());
+    }
+  }
+  zones_.push_back({zone, std::move(terminal_indexes), false, tracker});
+}
+
+void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
+                                Timestamp received_at) {
+  if (tick < received_at - kMaxTickAge || tick > received_at + kMaxTickLead) {
+    ++counters_.implausible_tick_count;
+    return;
+  }
+  selected_zones_.clear();
+  for (const TaggedRecord& tagged : records) {
+    const std::optional<std::uint32_t> index = store_.find_index(tagged.record.terminal);
+    if (!index || (source && *source != store_.get_substation(*index))) {
+      ++counters_.foreign_record_count;
+    } else if (store_.add_record(*index, tick, tagged, !source, received_at)) {
+      select_zones(*index, tagged.record, tick);
+    }
+  }
+  for (const std::uint32_t zone_index : selected_zones_) {
+    update_zone(zone_index, tick, received_at);
+  }
+}
+
+void DecisionEngine::select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick) {
+  const TerminalZones& membership = terminal_zones_[terminal_index];
+  select_zone(membership.branch, is_towards_element(record.direction), tick);
+  select_zone(membership.bus, record.has_flag(TerminalFlag::bus_unbalanced), tick);
+  select_zone(membership.breaker_failure, record.has_flag(TerminalFlag::breaker_failed), tick);
+}
+
+void DecisionEngine::select_zone(std::optional<std::uint32_t> zone_index, bool is_picked_up, Tick tick) {
+  if (!zone_index) {
+    return;
+  }
+  Tick& active_until = active_until_[*zone_index];
+  if (is_picked_up) {
+    active_until = std::max(active_until, tick);
+  }
+  if (tick <= active_until &&
+      std::find(selected_zones_.begin(), selected_zones_.end(), *zone_index) == selected_zones_.end()) {
+    selected_zones_.push_back(*zone_index);
+  }
+}
+
+void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at) {
+  Zone& zone = zones_[zone_index];
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
+  for (const std::uint32_t index : zone.terminal_indexes) {
+    const TaggedRecord* tagged = store_.find_record(index, tick);
+    records.push_back(tagged == nullptr ? nullptr : &tagged->record);
+  }
+  const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
+  last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
+  if (window) {
+    evidence_.tick = tick;
+    evidence_.records.clear();
+    for (const std::uint32_t index : zone.terminal_indexes) {
+      evidence_.records.push_back(*store_.find_record(index, tick));
+    }
+    listener_.on_decision(zone.config, *window, evidence_, received_at);
+  }
+  if (!zone.tracker.is_idle(tick)) {
+    active_until_[zone_index] = std::max(active_until_[zone_index], to_tick(tick + kMaxTickAge));
+  }
+  track_candidate(zone_index);
+}
+
+void DecisionEngine::track_candidate(std::uint32_t zone_index) {
+  Zone& zone = zones_[zone_index];
+  if (zone.tracker.has_candidate() && !zone.is_pending) {
+    zone.is_pending = true;
+    pending_zones_.push_back(zone_index);
+  }
+}
+
+void DecisionEngine::on_timer(Timestamp drained_until) {
+  // The absolute value keeps the scan running after the clock has stepped back.
+  if (std::chrono::abs(drained_until - last_refusal_scan_at_) < kRefusalScanInterval) {
+    return;
+  }
+  last_refusal_scan_at_ = drained_until;
+  for (std::size_t position = 0; position < pending_zones_.size();) {
+    Zone& zone = zones_[pending_zones_[position]];
+    if (const std::optional<Refusal> refusal = zone.tracker.take_refusal(drained_until)) {
+      listener_.on_refusal(*refusal);
+      if (!is_unobservable(zone, drained_until)) {
+        add_unobservable_candidates(*refusal, drained_until);
+      }
+    }
+    if (zone.tracker.has_candidate()) {
+      ++position;
+    } else {
+      zone.is_pending = false;
+      pending_zones_[position] = pending_zones_.back();
+      pending_zones_.pop_back();
+    }
+  }
+}
+
+bool DecisionEngine::is_unobservable(const Zone& zone, Timestamp now) const {
+  return std::all_of(zone.terminal_indexes.begin(), zone.terminal_indexes.end(),
+                     [&](std::uint32_t index) { return store_.is_silent(index, now) || store_.is_degraded(index); });
+}
+
+void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Timestamp now) {
+  for (const NodeId substation : cause.substations) {
+    for (const std::uint32_t zone_index : substation_zones_[to_underlying(substation)]) {
+      Zone& zone = zones_[zone_index];
+      if (is_unobservable(zone, now)) {
+        const Window window{zone.config.id, 1, cause.window.start};
+        zone.tracker.add_candidate({window, cause.reason, get_substations(zone.config.terminals)}, to_tick(now),
+                                   cause.window.start);
+        track_candidate(zone_index);
+      }
+    }
+  }
+}
+
+std::optional<ZoneImpairment> DecisionEngine::get_zone_impairment(std::size_t zone_index, Timestamp now) const {
+  ZoneImpairment missing{.reason = RefusalReason::missing_frames};
+  ZoneImpairment degraded{.reason = RefusalReason::bad_quality};
+  for (const std::uint32_t index : zones_[zone_index].terminal_indexes) {
+    if (store_.is_silent(index, now)) {
+      add_substation(missing.substations, store_.get_substation(index));
+    } else if (store_.is_degraded(index)) {
+      add_substation(degraded.substations, store_.get_substation(index));
+    }
+  }
+  if (!missing.substations.empty()) {
+    return missing;
+  }
+  return degraded.substations.empty() ? std::nullopt : std::optional(degraded);
+}
+
+}  // namespace wabp

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/config.hpp"
+
+namespace wabp {
+
+/// The recent records of every terminal of one area's zones, by dense terminal index.
+class RecordStore {
+ public:
+  explicit RecordStore(const std::vector<ZoneConfig>& zones);
+
+  std::size_t get_terminal_count() const { return terminals_.size(); }
+
+  std::optional<std::uint32_t> find_index(TerminalId terminal) const {
+    const std::uint32_t id = to_underlying(terminal);
+    return id < indexes_.size() && indexes_[id] != kNoIndex ? std::optional(indexes_[id]) : std::nullopt;
+  }
+
+  NodeId get_substation(std::uint32_t index) const { return terminals_[index].substation; }
+
+  /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
+  bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
+
+  const TaggedRecord* find_record(std::uint32_t index, Tick tick) const {
+    const Slot& slot = slots_[get_slot_index(index, tick)];
+    return slot.tick == tick ? &slot.record : nullptr;
+  }
+
+  /// Returns whether the terminal's substation has stopped delivering its records.
+  bool is_silent(std::uint32_t index, Timestamp now) const;
+  /// Returns whether the terminal's last record had bad quality or a failed instrument.
+  bool is_degraded(std::uint32_t index) const { return terminals_[index].is_degraded; }
+
+ private:
+  static constexpr std::uint32_t kNoIndex = UINT32_MAX;
+
+  struct Terminal {
+    Timestamp last_received_at;
+    std::uint32_t first_slot = 0;
+    /// The terminal's slot count, a power of two, minus 1.
+    std::uint8_t tick_mask = 0;
+    bool is_degraded = false;
+    NodeId substation{};
+  };
+
+  struct Slot {
+    Tick tick = Tick::min();
+    bool is_forwarded = false;
+    TaggedRecord record;
+  };
+
+  std::size_t get_slot_index(std::uint32_t index, Tick tick) const {
+    const Terminal& terminal = terminals_[index];
+    return terminal.first_slot + (static_cast<std::size_t>(tick.time_since_epoch().count()) & terminal.tick_mask);
+  }
+
+  std::vector<std::uint32_t> indexes_;
+  std::vector<Terminal> terminals_;
+  std::vector<Slot> slots_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,185 @@
+#include "measurement/bus_monitor.hpp"
+
+#include <fmt/core.h>
+
+#include "core/errors.hpp"
+#include "measurement/record_encoding.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr double kVoltagePickupPu = 0.02;
+constexpr double kLostVoltagePu = 0.5;
+constexpr double kHealthyVoltagePu = 0.8;
+constexpr double kMinLoadCurrentPu = 0.1;
+/// No instrument reads this much. The limit also rejects values that are not finite.
+constexpr double kMaxReadingPu = 1e6;
+/// One disturbance picks the voltage element up for less than this.
+constexpr Duration kMaxPickupDuration = 4 * kCheckpointInterval;
+
+double sum_norms(const ThreePhase& phasors) { return compute_complex_power(phasors, phasors).real(); }
+
+}  // namespace
+
+BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
+    : bus_index_(bus_index),
+      terminals_(make_terminals(config, config.buses[bus_index])),
+      references_(get_history_length(terminals_), terminals_.size()),
+      classifier_(terminals_.size()) {
+  sample_.currents.resize(terminals_.size());
+}
+
+std::vector<BusMonitor::Terminal> BusMonitor::make_terminals(const SubstationConfig& config, const BusConfig& bus) {
+  std::vector<Terminal> terminals;
+  for (std::size_t index = 0; index < config.terminals.size(); ++index) {
+    if (config.terminals[index].bus == bus.id) {
+      terminals.push_back({index, TerminalMonitor(config, config.terminals[index])});
+    }
+  }
+  if (terminals.size() > kMaxZoneTerminals) {
+    throw InputError(fmt::format("bus {} of substation {} has {} terminals; the limit is {}", bus.name, config.name,
+                                 terminals.size(), kMaxZoneTerminals));
+  }
+  return terminals;
+}
+
+std::size_t BusMonitor::get_history_length(const std::vector<Terminal>& terminals) {
+  std::size_t length = get_checkpoint_count({});
+  for (const Terminal& terminal : terminals) {
+    length = std::max(length, terminal.monitor.get_checkpoint_capacity());
+  }
+  return length;
+}
+
+void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time) {
+  for (Terminal& terminal : terminals_) {
+    if (terminal.index == terminal_index) {
+      terminal.monitor.on_trip(window, time);
+    }
+  }
+}
+
+void BusMonitor::update_records(const Measurement& measurement, bool is_clock_good, std::span<TerminalRecord> records) {
+  const Tick tick = measurement.tick;
+  advance_checkpoints(tick, records);
+  const bool is_valid = read_sample(measurement);
+  if (is_valid && is_clock_good && tick == newest_checkpoint_tick_) {
+    reference_expiry_ = tick + 2 * kCheckpointInterval;
+  }
+  has_reference_ = tick < reference_expiry_;
+  if (!is_valid) {
+    for (const Terminal& terminal : terminals_) {
+      TerminalRecord& record = records[terminal.index];
+      record = {.terminal = record.terminal,
+                .flags = to_underlying(TerminalFlag::bad_quality),
+                .checkpoints = record.checkpoints};
+    }
+    return;
+  }
+
+  references_.add_sample(sample_);
+  const Reference oldest = references_.get_oldest(tick);
+  const Reference newest = references_.get_newest(tick);
+  const BusConditions conditions = assess_conditions(oldest);
+  const std::uint8_t flags = compute_flags(conditions, is_clock_good);
+  for (std::size_t position = 0; position < terminals_.size(); ++position) {
+    Terminal& terminal = terminals_[position];
+    TerminalRecord& record = records[terminal.index];
+    const ThreePhase& current = sample_.currents[position];
+    if (!record.checkpoints.empty() &&
+        is_current_disturbed(subtract_phasors(current, newest.get_current(position)), get_max_magnitude(current))) {
+      TerminalMonitor::mark_current_change(tick, record);
+    }
+    record.flags = flags;
+    record.bus_age_ms = record.has_flag(TerminalFlag::bus_unbalanced) ? encode_age(tick, bus_window_start_) : 0;
+    terminal.monitor.update_record(measurement.terminals[terminal.index],
+                                   subtract_phasors(current, oldest.get_current(position)), conditions, record);
+  }
+}
+
+void BusMonitor::advance_checkpoints(Tick tick, std::span<TerminalRecord> records) {
+  const auto count = (tick - newest_checkpoint_tick_) / kCheckpointInterval;
+  if (count <= 0) {
+    return;
+  }
+  newest_checkpoint_tick_ = get_checkpoint_tick(tick);
+  for (const Terminal& terminal : terminals_) {
+    terminal.monitor.advance_checkpoints(count, records[terminal.index]);
+  }
+}
+
+/// Returns false if any reading is invalid, because the bus sum then cannot supervise the other CTs.
+bool BusMonitor::read_sample(const Measurement& measurement) {
+  if (bus_index_ >= measurement.buses.size() || !measurement.buses[bus_index_].is_valid) {
+    return false;
+  }
+  sample_.tick = measurement.tick;
+  sample_.voltage = measurement.buses[bus_index_].voltage;
+  sample_.mismatch = {};
+  sample_.restraint_pu = 0;
+  for (std::size_t position = 0; position < terminals_.size(); ++position) {
+    const std::size_t index = terminals_[position].index;
+    if (index >= measurement.terminals.size() || !measurement.terminals[index].is_valid ||
+        !std::isfinite(measurement.terminals[index].second_harmonic_pu)) {
+      return false;
+    }
+    const TerminalMeasurement& reading = measurement.terminals[index];
+    sample_.currents[position] = reading.current;
+    sample_.closed_breakers[position] = reading.is_breaker_closed;
+    sample_.mismatch = subtract_phasors(sample_.mismatch, reading.current);
+    sample_.restraint_pu = std::max(sample_.restraint_pu, get_max_magnitude(reading.current));
+  }
+  sample_.mismatch_pu = get_max_magnitude(sample_.mismatch);
+  return std::sqrt(sum_norms(sample_.voltage) + sum_norms(sample_.mismatch)) + sample_.restraint_pu < kMaxReadingPu;
+}
+
+BusConditions BusMonitor::assess_conditions(const Reference& reference) {
+  const ThreePhase superimposed_voltage = subtract_phasors(sample_.voltage, reference.get_voltage());
+  const double lowest_voltage_pu = get_min_magnitude(sample_.voltage);
+  if (lowest_voltage_pu > kHealthyVoltagePu) {
+    has_failed_vt_ = false;
+  } else if (lowest_voltage_pu < kLostVoltagePu && !has_failed_vt_) {
+    has_failed_vt_ = is_voltage_loss_unexplained(reference);
+  }
+  classifier_.on_sample(sample_, has_failed_vt_);
+  return {.sample = sample_,
+          .superimposed_voltage = superimposed_voltage,
+          .lowest_voltage_pu = lowest_voltage_pu,
+          .is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu,
+          .has_failed_vt = has_failed_vt_,
+          .is_faulted = classifier_.get_state() == BusState::faulted};
+}
+
+/// A real loss of voltage changes the load currents.
+bool BusMonitor::is_voltage_loss_unexplained(const Reference& reference) const {
+  for (std::size_t position = 0; position < terminals_.size(); ++position) {
+    const ThreePhase& current = sample_.currents[position];
+    if (is_current_disturbed(subtract_phasors(current, reference.get_current(position)), get_max_magnitude(current))) {
+      return false;
+    }
+  }
+  return sample_.restraint_pu > kMinLoadCurrentPu && get_min_magnitude(reference.get_voltage()) > kHealthyVoltagePu;
+}
+
+/// Returns the flags that all terminals of the bus section share, and updates the start of its window.
+std::uint8_t BusMonitor::compute_flags(const BusConditions& conditions, bool is_clock_good) {
+  const BusState state = classifier_.get_state();
+  bus_window_start_ = std::max(bus_window_start_, classifier_.get_onset());
+  const bool is_standing = state != BusState::balanced && state != BusState::faulted &&
+                           sample_.tick >= classifier_.get_onset() + kMaxPickupDuration;
+  // Behind a standing mismatch, any voltage disturbance may be a bus fault.
+  if (is_standing && conditions.is_voltage_disturbed && sample_.tick >= bus_window_start_ + kMaxPickupDuration) {
+    bus_window_start_ = sample_.tick;
+  } else if (conditions.is_faulted) {
+    bus_window_start_ = classifier_.get_onset();
+  }
+  const bool is_recent = sample_.tick < bus_window_start_ + kMaxPickupDuration;
+  const auto get_bit = [](TerminalFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
+  return get_bit(TerminalFlag::bad_quality, !is_clock_good || !has_reference_) |
+         get_bit(TerminalFlag::voltage_disturbed, conditions.is_voltage_disturbed) |
+         get_bit(TerminalFlag::bus_unbalanced, conditions.is_faulted || (state != BusState::balanced && is_recent)) |
+         get_bit(TerminalFlag::bus_faulted, conditions.is_faulted) |
+         get_bit(TerminalFlag::instrument_failed, has_failed_vt_ || is_standing || state == BusState::ct_failed);
+}
+
+}  // namespace wabp

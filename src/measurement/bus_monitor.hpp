@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "measurement/mismatch_classifier.hpp"
+#include "measurement/reference_history.hpp"
+#include "measurement/terminal_monitor.hpp"
+
+namespace wabp {
+
+/// Supervises the instruments of one bus section and updates the records of its terminals.
+class BusMonitor {
+ public:
+  /// Throws InputError if the bus section has more than kMaxZoneTerminals terminals.
+  BusMonitor(const SubstationConfig& config, std::size_t bus_index);
+
+  /// `records` holds the substation's records of the previous call.
+  void update_records(const Measurement& measurement, bool is_clock_good, std::span<TerminalRecord> records);
+  /// Has no effect if SubstationConfig::terminals[`terminal_index`] is on another bus section.
+  void on_trip(std::size_t terminal_index, const Window& window, Timestamp time);
+
+  bool has_reference() const { return has_reference_; }
+
+ private:
+  struct Terminal {
+    /// In SubstationConfig::terminals.
+    std::size_t index = 0;
+    TerminalMonitor monitor;
+  };
+
+  static std::vector<Terminal> make_terminals(const SubstationConfig& config, const BusConfig& bus);
+  static std::size_t get_history_length(const std::vector<Terminal>& terminals);
+
+  bool read_sample(const Measurement& measurement);
+  void advance_checkpoints(Tick tick, std::span<TerminalRecord> records);
+  BusConditions assess_conditions(const Reference& reference);
+  bool is_voltage_loss_unexplained(const Reference& reference) const;
+  std::uint8_t compute_flags(const BusConditions& conditions, bool is_clock_good);
+
+  std::size_t bus_index_;
+  std::vector<Terminal> terminals_;
+  ReferenceHistory references_;
+  MismatchClassifier classifier_;
+  BusSample sample_;
+  Tick newest_checkpoint_tick_;
+  /// The records have a usable checkpoint before this tick.
+  Tick reference_expiry_;
+  Tick bus_window_start_;
+  bool has_reference_ = false;
+  bool has_failed_vt_ = false;
+};
+
+}  // namespace wabp

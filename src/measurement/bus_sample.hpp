@@ -1,0 +1,25 @@
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "core/decision.hpp"
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+/// One bus section's measurements at one tick.
+struct BusSample {
+  Tick tick;
+  ThreePhase voltage{};
+  /// Out of the bus, for each of its terminals.
+  std::vector<ThreePhase> currents;
+  std::bitset<kMaxZoneTerminals> closed_breakers;
+  /// The current that enters the bus and leaves through no terminal: a fault's current, or an instrument's error.
+  ThreePhase mismatch{};
+  double mismatch_pu = 0;
+  /// The largest phase current of any terminal.
+  double restraint_pu = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,45 @@
+#include "measurement/current_compensator.hpp"
+
+#include <numbers>
+
+namespace wabp {
+
+CurrentCompensator::CurrentCompensator(const TerminalConfig& config) {
+  const double shift = config.phase_shift_degrees * std::numbers::pi / 180;
+  const double own = config.ratio * std::cos(shift);
+  const double zero_sequence_gain = config.removes_zero_sequence ? 0 : config.ratio;
+  current_coefficients_ = {own, (zero_sequence_gain - own) / 3, config.ratio * std::sin(shift) / std::numbers::sqrt3};
+
+  const double susceptance = config.charging_susceptance_pu / config.ratio;
+  const double own_susceptance = susceptance * std::cos(shift);
+  const double zero_sequence_susceptance =
+      config.removes_zero_sequence ? 0 : config.zero_sequence_susceptance_pu / config.ratio;
+  susceptances_ = {own_susceptance, (zero_sequence_susceptance - own_susceptance) / 3,
+                   susceptance * std::sin(shift) / std::numbers::sqrt3};
+  current_gain_ = compute_gain(current_coefficients_);
+  voltage_gain_ = compute_gain(susceptances_);
+}
+
+double CurrentCompensator::compute_gain(const Coefficients& coefficients) {
+  return std::abs(coefficients.own + coefficients.common) + std::abs(coefficients.common + coefficients.cross) +
+         std::abs(coefficients.common - coefficients.cross);
+}
+
+inline ThreePhase CurrentCompensator::apply_coefficients(const Coefficients& coefficients, const ThreePhase& phasors) {
+  const auto& [a, b, c] = phasors;
+  const Phasor common = coefficients.common * (a + b + c);
+  return {coefficients.own * a + common + coefficients.cross * (b - c),
+          coefficients.own * b + common + coefficients.cross * (c - a),
+          coefficients.own * c + common + coefficients.cross * (a - b)};
+}
+
+ThreePhase CurrentCompensator::compensate_current(const ThreePhase& current, const ThreePhase& voltage) const {
+  ThreePhase result = apply_coefficients(current_coefficients_, current);
+  const ThreePhase charging = apply_coefficients(susceptances_, voltage);
+  for (std::size_t phase = 0; phase < result.size(); ++phase) {
+    result[phase] -= Phasor{-charging[phase].imag(), charging[phase].real()};
+  }
+  return result;
+}
+
+}  // namespace wabp

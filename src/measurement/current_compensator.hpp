@@ -1,0 +1,37 @@
+#pragma once
+
+#include "core/measurement.hpp"
+#include "core/station_layout.hpp"
+
+namespace wabp {
+
+/// Refers a terminal's current to its element's series branch, so that a healthy element's currents sum to zero.
+class CurrentCompensator {
+ public:
+  explicit CurrentCompensator(const TerminalConfig& config);
+
+  ThreePhase compensate_current(const ThreePhase& current, const ThreePhase& voltage) const;
+
+  /// Returns the largest error of the result, given the largest errors of the inputs.
+  double compute_error_bound(double current_error_pu, double voltage_error_pu) const {
+    return current_gain_ * current_error_pu + voltage_gain_ * voltage_error_pu;
+  }
+
+ private:
+  /// Each phase of the result is `own * x[phase] + common * sum(x) + cross * (x[phase + 1] - x[phase + 2])`.
+  struct Coefficients {
+    double own = 0;
+    double common = 0;
+    double cross = 0;
+  };
+
+  static ThreePhase apply_coefficients(const Coefficients& coefficients, const ThreePhase& phasors);
+  static double compute_gain(const Coefficients& coefficients);
+
+  Coefficients current_coefficients_;
+  Coefficients susceptances_;
+  double current_gain_;
+  double voltage_gain_;
+};
+
+}  // namespace wabp

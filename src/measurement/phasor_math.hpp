@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+inline ThreePhase subtract_phasors(const ThreePhase& left, const ThreePhase& right) {
+  return {left[0] - right[0], left[1] - right[1], left[2] - right[2]};
+}
+
+/// Unlike operator*, has no slow path for infinities.
+inline Phasor multiply_phasor(Phasor left, Phasor right) {
+  return {left.real() * right.real() - left.imag() * right.imag(),
+          left.real() * right.imag() + left.imag() * right.real()};
+}
+
+inline ThreePhase scale_phasors(const ThreePhase& phasors, Phasor factor) {
+  return {multiply_phasor(phasors[0], factor), multiply_phasor(phasors[1], factor),
+          multiply_phasor(phasors[2], factor)};
+}
+
+/// Unlike std::abs, does not guard against overflow.
+inline double get_magnitude(Phasor phasor) { return std::sqrt(std::norm(phasor)); }
+
+inline double get_max_magnitude(const ThreePhase& phasors) {
+  return std::sqrt(std::max(std::max(std::norm(phasors[0]), std::norm(phasors[1])), std::norm(phasors[2])));
+}
+
+inline double get_min_magnitude(const ThreePhase& phasors) {
+  return std::sqrt(std::min(std::min(std::norm(phasors[0]), std::norm(phasors[1])), std::norm(phasors[2])));
+}
+
+/// Returns the sum over the phases of `voltage * conj(current)`.
+inline Phasor compute_complex_power(const ThreePhase& voltage, const ThreePhase& current) {
+  return multiply_phasor(voltage[0], std::conj(current[0])) + multiply_phasor(voltage[1], std::conj(current[1])) +
+         multiply_phasor(voltage[2], std::conj(current[2]));
+}
+
+}  // namespace wabp

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+
+#include "core/measurement.hpp"
+#include "core/terminal_record.hpp"
+
+namespace wabp {
+
+/// Returns `tick - since` in milliseconds, saturated.
+inline std::uint16_t encode_age(Tick tick, Tick since) {
+  return static_cast<std::uint16_t>(std::clamp<std::int64_t>((tick - since).count(), 0, UINT16_MAX));
+}
+
+/// Converts finite per-unit values to block floating point. Values beyond the format's range saturate.
+template <class Mantissa>
+BlockCurrents<Mantissa> encode_currents(const ThreePhase& currents, double error_bound_pu) {
+  constexpr int kDigits = std::numeric_limits<Mantissa>::digits;
+  static constexpr double kMaxMantissa = std::numeric_limits<Mantissa>::max();
+  constexpr double kMaxUnits = (1U << kCurrentBits) - 1;
+  double largest_pu = error_bound_pu;
+  for (const Phasor current : currents) {
+    largest_pu = std::max(largest_pu, std::max(std::abs(current.real()), std::abs(current.imag())));
+  }
+  const auto largest = static_cast<std::uint32_t>(std::min(largest_pu * kCurrentUnitsPerPu, kMaxUnits));
+  BlockCurrents<Mantissa> encoded{.exponent = static_cast<std::uint8_t>(std::bit_width(largest >> kDigits))};
+  const double scale = static_cast<double>(kCurrentUnitsPerPu) / (1U << encoded.exponent);
+  const auto round_value = [scale](double value_pu) {
+    const double value = std::min(std::max(value_pu * scale, -kMaxMantissa), kMaxMantissa);
+    return static_cast<Mantissa>(value + std::copysign(0.5, value));
+  };
+  for (std::size_t phase = 0; phase < currents.size(); ++phase) {
+    encoded.mantissas[2 * phase] = round_value(currents[phase].real());
+    encoded.mantissas[2 * phase + 1] = round_value(currents[phase].imag());
+  }
+  encoded.error_bound = round_value(error_bound_pu);
+  return encoded;
+}
+
+}  // namespace wabp

@@ -1,0 +1,127 @@
+#include "measurement/terminal_monitor.hpp"
+
+#include "measurement/phasor_math.hpp"
+#include "measurement/record_encoding.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr double kCurrentPickupPu = 0.05;
+constexpr double kCurrentPickupRatio = 0.03;
+/// Unit phasor at the typical angle of a source impedance, 75 degrees.
+constexpr Phasor kImpedanceAngle{0.2588, 0.9659};
+/// A very strong source holds its voltage during a forward fault, so a reverse one must show at least this change.
+constexpr double kMinReverseVoltagePu = 0.001;
+
+/// A failed CT's error equals the bus mismatch, apart from the ratio errors of the healthy CTs.
+constexpr double kMismatchMargin = 1.25;
+constexpr double kHealthyCtErrorRatio = 0.02;
+/// Inrush has a second harmonic of at least 15% of its fundamental.
+constexpr double kInrushToSecondHarmonicRatio = 1 / 0.15;
+constexpr double kMaxVoltagePu = 1.15;
+
+Direction compute_direction(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
+                            double current_pu, const BusConditions& bus) {
+  if (!measurement.is_breaker_closed && current_pu < kCurrentPickupPu) {
+    return Direction::open;
+  }
+  if (!is_current_disturbed(superimposed_current, current_pu)) {
+    return bus.is_voltage_disturbed ? Direction::weak_infeed : Direction::none;
+  }
+  if (bus.has_failed_vt) {
+    return Direction::unpolarized;
+  }
+  // The sum over the phases equals the sum over the positive, negative and zero sequences.
+  const Phasor power = compute_complex_power(bus.superimposed_voltage, superimposed_current);
+  const double torque = multiply_phasor(power, std::conj(kImpedanceAngle)).real();
+  return torque > kMinReverseVoltagePu * get_max_magnitude(superimposed_current) ? Direction::reverse
+                                                                                 : Direction::forward;
+}
+
+bool is_element_zone(const ZoneConfig& zone, TerminalId terminal) {
+  return (zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer) &&
+         std::any_of(zone.terminals.begin(), zone.terminals.end(),
+                     [terminal](const ZoneTerminal& member) { return member.terminal == terminal; });
+}
+
+}  // namespace
+
+bool is_current_disturbed(const ThreePhase& change, double current_pu) {
+  return get_max_magnitude(change) > kCurrentPickupPu + kCurrentPickupRatio * current_pu;
+}
+
+TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal)
+    : compensator_(terminal),
+      breaker_(config.measurement.breaker_failure_timeout),
+      is_transformer_(terminal.kind == TerminalKind::transformer) {
+  for (const ZoneConfig& zone : config.zones) {
+    if (is_element_zone(zone, terminal.id)) {
+      element_zone_ = zone.id;
+      checkpoint_capacity_ = std::max(get_checkpoint_count(zone.settings),
+                                      get_checkpoint_count(zone.alternate_settings.value_or(zone.settings)));
+    }
+  }
+}
+
+void TerminalMonitor::on_trip(const Window& window, Timestamp time) {
+  breaker_.on_trip(window.zone == element_zone_ ? std::optional(window.start) : std::nullopt, time);
+}
+
+void TerminalMonitor::mark_current_change(Tick tick, TerminalRecord& record) {
+  std::uint8_t& offset = record.checkpoints.front().change_offset_ms;
+  offset = std::min(offset, static_cast<std::uint8_t>((tick - get_checkpoint_tick(tick)).count()));
+}
+
+void TerminalMonitor::advance_checkpoints(std::size_t count, TerminalRecord& record) const {
+  auto& checkpoints = record.checkpoints;
+  const auto shift = static_cast<std::ptrdiff_t>(std::min(count, checkpoint_capacity_));
+  checkpoints.resize(checkpoint_capacity_);
+  std::copy_backward(checkpoints.begin(), checkpoints.end() - shift, checkpoints.end());
+  std::fill_n(checkpoints.begin(), shift, Checkpoint{});
+}
+
+void TerminalMonitor::update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
+                                    const BusConditions& bus, TerminalRecord& record) {
+  const double current_pu = get_max_magnitude(measurement.current);
+  breaker_.on_sample(bus.sample.tick, measurement.is_breaker_closed, current_pu);
+  const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
+  update_since(bus.sample.tick, direction, record);
+  record.direction = direction;
+  record.set_flag(TerminalFlag::breaker_closed, measurement.is_breaker_closed);
+  update_currents(measurement, bus, record);
+}
+
+void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecord& record) {
+  // One disturbance picks a terminal up for less than this, so a longer pickup is a new disturbance.
+  const auto max_pickup_duration = kCheckpointInterval * static_cast<int>(checkpoint_capacity_ + 1);
+  if (!is_towards_element(direction) || !is_towards_element(record.direction) ||
+      tick >= direction_since_ + max_pickup_duration) {
+    direction_since_ = tick;
+  }
+  const std::optional<Tick> failure_start = breaker_.get_failure_start(tick);
+  const std::optional<Tick> window_start = breaker_.get_window_start();
+  record.set_flag(TerminalFlag::breaker_failed, failure_start.has_value());
+  record.set_flag(TerminalFlag::tripped, window_start.has_value());
+  record.since_age_ms = encode_age(tick, failure_start.value_or(window_start.value_or(direction_since_)));
+}
+
+void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
+                                      TerminalRecord& record) const {
+  const BusSample& sample = bus.sample;
+  const ThreePhase current = compensator_.compensate_current(
+      measurement.current, measurement.is_breaker_closed ? sample.voltage : ThreePhase{});
+  // The bus VT does not measure the element behind an open breaker, and a low reading may be a blown fuse.
+  const double voltage_error_pu =
+      std::max(kMaxVoltagePu - (breaker_.is_steadily_closed(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
+  const double current_error_pu = kMismatchMargin * sample.mismatch_pu + kHealthyCtErrorRatio * sample.restraint_pu +
+                                  (is_transformer_ ? kInrushToSecondHarmonicRatio * measurement.second_harmonic_pu : 0);
+  const double error_bound_pu = compensator_.compute_error_bound(current_error_pu, voltage_error_pu);
+  record.currents = encode_currents<std::int16_t>(bus.is_faulted ? measurement.current : current, error_bound_pu);
+  if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
+    record.checkpoints.front() = {.change_offset_ms = kCheckpointInterval.count(),
+                                  .direction = record.direction,
+                                  .currents = encode_currents<std::int8_t>(current, error_bound_pu)};
+  }
+}
+
+}  // namespace wabp

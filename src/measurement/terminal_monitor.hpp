@@ -1,0 +1,54 @@
+#pragma once
+
+#include "core/config.hpp"
+#include "measurement/breaker_monitor.hpp"
+#include "measurement/bus_sample.hpp"
+#include "measurement/current_compensator.hpp"
+
+namespace wabp {
+
+/// What a terminal's record needs to know about its bus section at one tick.
+struct BusConditions {
+  const BusSample& sample;
+  ThreePhase superimposed_voltage{};
+  double lowest_voltage_pu = 0;
+  bool is_voltage_disturbed = false;
+  bool has_failed_vt = false;
+  bool is_faulted = false;
+};
+
+/// Returns whether `change` exceeds the noise and the load variation of a current of `current_pu`.
+bool is_current_disturbed(const ThreePhase& change, double current_pu);
+
+/// Maintains the direction, currents, breaker state and checkpoints in one terminal's record.
+class TerminalMonitor {
+ public:
+  TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal);
+
+  void on_trip(const Window& window, Timestamp time);
+
+  /// Notes the first change of the current after the newest checkpoint.
+  static void mark_current_change(Tick tick, TerminalRecord& record);
+  /// Appends `count` checkpoints of bad quality, discarding the oldest.
+  void advance_checkpoints(std::size_t count, TerminalRecord& record) const;
+
+  /// `record` holds the bus section's flags.
+  void update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
+                     const BusConditions& bus, TerminalRecord& record);
+
+  std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
+
+ private:
+  void update_since(Tick tick, Direction direction, TerminalRecord& record);
+  void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus, TerminalRecord& record) const;
+
+  CurrentCompensator compensator_;
+  BreakerMonitor breaker_;
+  bool is_transformer_;
+  /// The zone of the terminal's line or transformer.
+  std::optional<ZoneId> element_zone_;
+  std::size_t checkpoint_capacity_ = 0;
+  Tick direction_since_;
+};
+
+}  // namespace wabp

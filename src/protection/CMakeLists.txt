@@ -1,0 +1,1 @@
+wabp_add_library(protection wabp_core wabp_wire)

@@ -1,0 +1,210 @@
+#include "protection/fault_rule.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int kOperatePercent = 100;
+/// A zone is healthy only below this share of the characteristic, so that noise cannot split one fault in two.
+constexpr int kDropoutPercent = 85;
+
+enum class CheckpointState : std::uint8_t { healthy, unknown, faulted };
+
+class ZoneEvaluation {
+ public:
+  ZoneEvaluation(ZoneId zone, const ZoneSettings& settings, Tick tick, ZoneRecords records)
+      : zone_(zone), settings_(settings), tick_(tick), records_(records), is_complete_(!records.empty()) {
+    for (const TerminalRecord* record : records) {
+      is_complete_ &= record != nullptr;
+      if (record != nullptr) {
+        flags_ |= record->flags;
+        directions_ |= get_direction_bit(record->direction);
+      }
+    }
+  }
+
+  RuleResult evaluate_branch() const {
+    if (has_flag(TerminalFlag::breaker_failed)) {
+      return {};
+    }
+    if (!has_usable_evidence()) {
+      const bool is_answered = has_flag(TerminalFlag::tripped) || has_direction(Direction::reverse);
+      return is_answered ? RuleResult{} : make_candidate(find_pickup_start(), get_evidence_defect());
+    }
+    if (has_flag(TerminalFlag::bus_faulted)) {
+      return {};
+    }
+    if (!exceeds_pickup(settings_, records_, kDropoutPercent)) {
+      return {.is_healthy = true};
+    }
+    const Differential differential = make_differential(settings_, records_);
+    if (!differential.exceeds_characteristic(kOperatePercent)) {
+      return {.is_healthy = !differential.exceeds_characteristic(kDropoutPercent)};
+    }
+    return evaluate_operating_branch(differential);
+  }
+
+  RuleResult evaluate_bus() const {
+    const TerminalRecord* record = find_record(TerminalFlag::bus_unbalanced);
+    if (record == nullptr) {
+      return {.is_healthy = has_usable_evidence() && !has_flag(TerminalFlag::instrument_failed)};
+    }
+    const Tick start = tick_ - milliseconds{record->bus_age_ms};
+    if (!has_usable_evidence()) {
+      return make_candidate(start, get_evidence_defect());
+    }
+    const bool is_faulted = std::all_of(records_.begin(), records_.end(), [](const TerminalRecord* terminal) {
+      return terminal->has_flag(TerminalFlag::bus_faulted);
+    });
+    if (is_faulted && make_differential(settings_, records_).exceeds_threshold(kOperatePercent)) {
+      return make_trip(start);
+    }
+    return make_candidate(start, get_contradiction_reason());
+  }
+
+  RuleResult evaluate_breaker_failure() const {
+    const TerminalRecord* record = find_record(TerminalFlag::breaker_failed);
+    if (record == nullptr) {
+      return {.is_healthy = has_usable_evidence()};
+    }
+    return {.is_trip = has_usable_evidence(),
+            .window = Window{zone_, 2, get_since(*record)},
+            .reason = get_evidence_defect()};
+  }
+
+ private:
+  static unsigned get_direction_bit(Direction direction) { return 1U << (to_underlying(direction) % 8U); }
+  bool has_direction(Direction direction) const { return (directions_ & get_direction_bit(direction)) != 0; }
+  bool has_flag(TerminalFlag flag) const { return (flags_ & to_underlying(flag)) != 0; }
+  bool has_usable_evidence() const { return is_complete_ && !has_flag(TerminalFlag::bad_quality); }
+  Tick get_since(const TerminalRecord& record) const { return tick_ - milliseconds{record.since_age_ms}; }
+
+  RefusalReason get_evidence_defect() const {
+    return is_complete_ ? RefusalReason::bad_quality : RefusalReason::missing_frames;
+  }
+
+  RefusalReason get_contradiction_reason() const {
+    return has_flag(TerminalFlag::instrument_failed) ? RefusalReason::bad_quality
+                                                     : RefusalReason::contradictory_evidence;
+  }
+
+  const TerminalRecord* find_record(TerminalFlag flag) const {
+    const auto position = std::find_if(records_.begin(), records_.end(), [flag](const TerminalRecord* record) {
+      return record != nullptr && record->has_flag(flag);
+    });
+    return position == records_.end() ? nullptr : *position;
+  }
+
+  RuleResult make_candidate(std::optional<Tick> start, RefusalReason reason) const {
+    return start ? RuleResult{.window = Window{zone_, 1, *start}, .reason = reason} : RuleResult{};
+  }
+
+  RuleResult make_trip(Tick start) const {
+    return tick_ >= start + get_trip_delay(settings_) ? RuleResult{.is_trip = true, .window = Window{zone_, 1, start}}
+                                                      : RuleResult{};
+  }
+
+  RuleResult evaluate_operating_branch(const Differential& differential) const {
+    const bool is_faulted = (has_direction(Direction::forward) || has_direction(Direction::unpolarized)) &&
+                            differential.exceeds_threshold(kOperatePercent);
+    if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
+      const bool is_recent =
+          milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_);
+      return is_faulted && is_recent ? make_trip(get_since(*tripped)) : evaluate_reclosed_branch(is_faulted);
+    }
+    if (!is_faulted) {
+      return make_candidate(find_pickup_start(), get_contradiction_reason());
+    }
+    const std::optional<Tick> start = find_fault_start();
+    return start ? make_trip(*start) : make_candidate(find_pickup_start(), RefusalReason::window_closed);
+  }
+
+  /// One end may reclose onto a fault while another still reports the previous window.
+  RuleResult evaluate_reclosed_branch(bool is_faulted) const {
+    const bool is_tripped_end_closed = std::any_of(records_.begin(), records_.end(), [](const TerminalRecord* record) {
+      return record->has_flag(TerminalFlag::tripped) && record->has_flag(TerminalFlag::breaker_closed);
+    });
+    const std::optional<Tick> start = is_faulted && !is_tripped_end_closed ? find_fault_start() : std::nullopt;
+    return start ? make_trip(*start) : RuleResult{};
+  }
+
+  /// Returns the earliest `since` of the terminals that point towards the zone.
+  std::optional<Tick> find_pickup_start() const {
+    std::optional<Tick> start;
+    for (const TerminalRecord* record : records_) {
+      if (record != nullptr && is_towards_element(record->direction)) {
+        start = std::min(start.value_or(tick_), get_since(*record));
+      }
+    }
+    return start;
+  }
+
+  CheckpointState classify_checkpoint(std::size_t index) const {
+    Differential differential(settings_);
+    for (const TerminalRecord* record : records_) {
+      if (index >= record->checkpoints.size() || !record->checkpoints[index].is_usable()) {
+        return CheckpointState::unknown;
+      }
+      differential.add_checkpoint(record->checkpoints[index]);
+    }
+    if (!differential.exceeds_characteristic(kDropoutPercent)) {
+      return CheckpointState::healthy;
+    }
+    return differential.exceeds_threshold(kOperatePercent) ? CheckpointState::faulted : CheckpointState::unknown;
+  }
+
+  /// Returns the first change of any terminal's current after the last healthy checkpoint that precedes every faulted
+  /// one. Past checkpoints never change, so every tick of one fault gives the same result.
+  std::optional<Tick> find_fault_start() const {
+    std::optional<std::size_t> healthy_index;
+    for (std::size_t index = get_checkpoint_count(settings_); index-- > 0;) {
+      const CheckpointState state = classify_checkpoint(index);
+      if (state == CheckpointState::faulted) {
+        break;
+      }
+      if (state == CheckpointState::healthy) {
+        healthy_index = index;
+      }
+    }
+    if (!healthy_index) {
+      return std::nullopt;
+    }
+    milliseconds offset = kCheckpointInterval;
+    for (const TerminalRecord* record : records_) {
+      offset = std::min(offset, milliseconds{record->checkpoints[*healthy_index].change_offset_ms});
+    }
+    return get_checkpoint_tick(tick_) - kCheckpointInterval * static_cast<int>(*healthy_index) + offset;
+  }
+
+  ZoneId zone_;
+  const ZoneSettings& settings_;
+  Tick tick_;
+  ZoneRecords records_;
+  bool is_complete_;
+  /// Unions over the records that are present.
+  unsigned flags_ = 0;
+  unsigned directions_ = 0;
+};
+
+}  // namespace
+
+RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, ZoneRecords records) {
+  const ZoneEvaluation evaluation(zone, settings, tick, records);
+  switch (kind) {
+    case ZoneKind::bus:
+      return evaluation.evaluate_bus();
+    case ZoneKind::breaker_failure:
+      return evaluation.evaluate_breaker_failure();
+    default:
+      return evaluation.evaluate_branch();
+  }
+}
+
+Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing) {
+  return window.start + timing.window_length + (window.stage == 1 ? get_trip_delay(settings) : 0ms);
+}
+
+}  // namespace wabp

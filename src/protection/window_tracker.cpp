@@ -1,0 +1,141 @@
+#include "protection/window_tracker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace wabp {
+namespace {
+
+/// Local relays clear any fault within this time.
+constexpr Duration kMaxFaultDuration = 500ms;
+/// Least time that a candidate waits for the records of slower substations.
+constexpr Duration kAnswerTimeout = 40ms;
+/// Terminals stay picked up for at most this long after the refusal of the fault that picked them up.
+constexpr Duration kDropoutTime = 40ms;
+/// Breakers take longer than this to interrupt a fault.
+constexpr Duration kMinClearingTime = 20ms;
+
+bool has_open_breaker(ZoneRecords records) {
+  return std::any_of(records.begin(), records.end(),
+                     [](const TerminalRecord* record) { return !record->has_flag(TerminalFlag::breaker_closed); });
+}
+
+bool has_tripped_terminal(ZoneRecords records) {
+  return std::any_of(records.begin(), records.end(), [](const TerminalRecord* record) {
+    return record != nullptr && record->has_flag(TerminalFlag::tripped);
+  });
+}
+
+}  // namespace
+
+WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at)
+    : zone_(zone), timing_(timing), started_at_(started_at) {}
+
+std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at) {
+  const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, records);
+  std::optional<Window> decision;
+  if (result.is_trip) {
+    decision = on_trip(*result.window, tick, records, received_at);
+  } else if (result.window) {
+    add_candidate({*result.window, result.reason, find_deficient_substations(records)}, tick, received_at);
+  } else if (result.is_healthy) {
+    on_healthy(tick, records, received_at);
+  }
+  const bool is_branch = zone_.kind == ZoneKind::line || zone_.kind == ZoneKind::transformer;
+  if (candidate_ && is_branch && tick >= candidate_->first_tick && has_tripped_terminal(records)) {
+    candidate_.reset();
+  }
+  return decision;
+}
+
+std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, ZoneRecords records,
+                                             Timestamp received_at) {
+  last_fault_tick_ = std::max(last_fault_tick_, tick);
+  if (window.start <= last_trip_start_) {
+    return std::nullopt;
+  }
+  const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, received_at);
+  last_trip_start_ = window.start;
+  locked_until_ = window.start + kMaxFaultDuration;
+  if (obstacle) {
+    candidate_ = Candidate{{window, *obstacle, find_deficient_substations(records)}, tick, tick, received_at};
+    return std::nullopt;
+  }
+  candidate_.reset();
+  return window;
+}
+
+std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& window, Timestamp received_at) const {
+  if (window.start < started_at_) {
+    return RefusalReason::before_start;
+  }
+  if (window.start <= last_refusal_tick_ || window.start < locked_until_ ||
+      received_at >= get_window_close_time(window, zone_.settings, timing_)) {
+    return RefusalReason::window_closed;
+  }
+  return std::nullopt;
+}
+
+void WindowTracker::on_healthy(Tick tick, ZoneRecords records, Timestamp received_at) {
+  last_healthy_tick_ = std::max(last_healthy_tick_, tick);
+  const bool is_isolated = zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records);
+  if (is_isolated && tick > last_fault_tick_) {
+    locked_until_ = {};
+  }
+  // An isolated zone is healthy whether or not it was faulted before.
+  if (!candidate_ || tick < candidate_->first_tick || last_fault_tick_ >= candidate_->first_tick ||
+      (is_isolated && tick > candidate_->first_tick + kMinClearingTime)) {
+    return;
+  }
+  if (tick >= candidate_->last_tick) {
+    candidate_.reset();
+    return;
+  }
+  candidate_->first_tick = candidate_->refusal.window.start = tick + 1ms;
+  candidate_->opened_at = received_at;
+}
+
+void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
+  const bool is_refused = refusal.window.start <= last_refusal_tick_ && tick < last_refusal_tick_ + kDropoutTime;
+  const bool is_decided =
+      tick <= last_fault_tick_ || (tick < locked_until_ && tick < last_fault_tick_ + timing_.window_length);
+  if (tick <= last_healthy_tick_ || is_refused || is_decided) {
+    return;
+  }
+  if (!candidate_) {
+    candidate_ = Candidate{refusal, tick, tick, received_at};
+    candidate_->refusal.window.start =
+        std::max({refusal.window.start, last_healthy_tick_ + 1ms, last_refusal_tick_ + 1ms});
+    return;
+  }
+  candidate_->last_tick = std::max(candidate_->last_tick, tick);
+  // Every tick is incomplete until its last record arrives, so the most complete evaluation names the cause.
+  Refusal& pending = candidate_->refusal;
+  if (refusal.reason != RefusalReason::missing_frames ||
+      (pending.reason == RefusalReason::missing_frames && refusal.substations.size() <= pending.substations.size())) {
+    pending.reason = refusal.reason;
+    pending.substations = refusal.substations;
+  }
+}
+
+std::optional<Refusal> WindowTracker::take_refusal(Timestamp now) {
+  if (!candidate_ || now < candidate_->opened_at + kAnswerTimeout ||
+      now < get_window_close_time(candidate_->refusal.window, zone_.settings, timing_)) {
+    return std::nullopt;
+  }
+  last_refusal_tick_ = to_tick(now);
+  return std::exchange(candidate_, std::nullopt)->refusal;
+}
+
+SubstationSet WindowTracker::find_deficient_substations(ZoneRecords records) const {
+  SubstationSet substations;
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const TerminalRecord* record = records[index];
+    if (record == nullptr || record->is_degraded()) {
+      add_substation(substations, zone_.terminals[index].substation);
+    }
+  }
+  return substations;
+}
+
+}  // namespace wabp

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "protection/fault_rule.hpp"
+
+namespace wabp {
+
+/// Reduces one zone's stream of records to at most one decision for each fault, or else a refusal.
+class WindowTracker {
+ public:
+  /// `zone` and `timing` must outlive the tracker. Windows that start before `started_at` are refused.
+  WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at);
+
+  /// Evaluates the records of `tick` that are known so far. Returns the window if they complete a new decision.
+  std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at);
+
+  /// Notes that the zone may be faulted at `tick`. `refusal` is reported unless later records answer it.
+  void add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at);
+
+  /// Returns the pending refusal once its window has closed.
+  std::optional<Refusal> take_refusal(Timestamp now);
+
+  bool has_candidate() const { return candidate_.has_value(); }
+  /// Returns whether on_records() has no effect unless one of the records is picked up.
+  bool is_idle(Timestamp now) const { return !candidate_ && now >= locked_until_; }
+  /// Returns the latest tick at which the records showed a fault.
+  Tick get_last_fault_tick() const { return last_fault_tick_; }
+
+ private:
+  struct Candidate {
+    Refusal refusal;
+    Tick first_tick;
+    Tick last_tick;
+    Timestamp opened_at;
+  };
+
+  std::optional<Window> on_trip(const Window& window, Tick tick, ZoneRecords records, Timestamp received_at);
+  void on_healthy(Tick tick, ZoneRecords records, Timestamp received_at);
+  std::optional<RefusalReason> find_trip_obstacle(const Window& window, Timestamp received_at) const;
+  SubstationSet find_deficient_substations(ZoneRecords records) const;
+
+  const ZoneConfig& zone_;
+  const TimingSettings& timing_;
+  Timestamp started_at_;
+  /// Until then, or until the zone is seen isolated, fault current belongs to the last fault.
+  Timestamp locked_until_;
+  Tick last_healthy_tick_;
+  Tick last_fault_tick_;
+  Tick last_refusal_tick_;
+  /// The start of the latest window that the fault rule tripped, whether it was decided or refused.
+  Tick last_trip_start_;
+  std::optional<Candidate> candidate_;
+};
+
+}  // namespace wabp
