@@ -128,6 +128,18 @@ void NetworkModel::update_route(PathState& path, NodeId source, NodeId destinati
   }
 }
 
+Timestamp NetworkModel::find_next_transition(Timestamp now) const {
+  Timestamp next_transition = kNever;
+  for (const NetworkChange& change : changes_) {
+    for (const Timestamp transition : {change.from, change.from + settings_.reroute, get_end(change)}) {
+      if (transition > now) {
+        next_transition = std::min(next_transition, transition);
+      }
+    }
+  }
+  return next_transition;
+}
+
 /// The two-state Gilbert model. Bursts are longer than configured where the loss rate cannot be reached otherwise.
 bool NetworkModel::draw_loss(PathState& path) {
   const double loss = path.conditions.loss_percent / 100;

@@ -80,6 +80,8 @@ struct ScenarioEvent {
   Duration get_occurrence_time(std::size_t occurrence_index) const {
     return at + repeat_interval * static_cast<std::int64_t>(occurrence_index);
   }
+  /// Returns how many occurrences are due at or before `end`.
+  std::size_t count_occurrences_until(Duration end) const;
 };
 
 struct Scenario {

@@ -1,0 +1,1 @@
+wabp_add_library(scenario wabp_config wabp_network wabp_wire)

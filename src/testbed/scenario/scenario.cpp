@@ -1,0 +1,101 @@
+#include "testbed/scenario/scenario.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+void check_node_name(const Plan& plan, const ScenarioEvent& event, std::string_view key, const NodeSelector& selector) {
+  if (selector.kind == NodeSelector::Kind::node && !find_node(plan, selector.name)) {
+    throw InputError(
+        fmt::format(R"({}: {} = "{}": expected holder, standby, masters, killed, substations, )"
+                    R"(random_substations:N, witnesses:N, terminal:NAME or a node's name such as "{}" or "{}")",
+                    event.location, key, selector.name, plan.nodes.front().name, plan.nodes.back().name));
+  }
+}
+
+void check_terminal_name(const Plan& plan, const ScenarioEvent& event, const std::string& target) {
+  const auto has_name = [&](const PlanTerminal& terminal) { return terminal.config.name == target; };
+  const std::optional<NodeId> node = find_node(plan, target);
+  if (!target.empty() && !target.starts_with("terminal:") && (!node || get_node(plan, *node).is_master) &&
+      std::none_of(plan.terminals.begin(), plan.terminals.end(), has_name)) {
+    throw InputError(
+        fmt::format(R"({}: target = "{}": no terminal or substation has this name)", event.location, target));
+  }
+}
+
+void check_event(const Plan& plan, const ScenarioEvent& event) {
+  if (to_underlying(event.area) >= plan.areas.size()) {
+    throw InputError(fmt::format("{}: area = {}: expected an integer from 0 to {}", event.location,
+                                 to_underlying(event.area), plan.areas.size() - 1));
+  }
+  const auto* grid_action = std::get_if<GridAction>(&event.action);
+  if (const auto* node_action = std::get_if<NodeAction>(&event.action)) {
+    check_node_name(plan, event, "target", node_action->target);
+    check_node_name(plan, event, "peer", node_action->peer);
+  } else if (const auto* failure = std::get_if<InstrumentFailureAction>(grid_action)) {
+    check_terminal_name(plan, event, failure->target);
+  } else if (const auto* open_end = std::get_if<OpenEndAction>(grid_action)) {
+    check_terminal_name(plan, event, open_end->target);
+  }
+}
+
+}  // namespace
+
+std::size_t ScenarioEvent::count_occurrences_until(Duration end) const {
+  if (at > end) {
+    return 0;
+  }
+  return repeat_interval == 0ms ? repeat_count
+                                : std::min(repeat_count, static_cast<std::size_t>((end - at) / repeat_interval) + 1);
+}
+
+Plan make_plan(const Scenario& scenario) {
+  Plan plan = make_scenario_plan(scenario.grid, scenario.seed, scenario.delay_range);
+  for (AreaConfig& area : plan.areas) {
+    area.timing = scenario.timing.value_or(area.timing);
+    area.authority = scenario.authority.value_or(area.authority);
+  }
+  for (const ScenarioEvent& event : scenario.events) {
+    check_event(plan, event);
+  }
+  return plan;
+}
+
+std::vector<GridEvent> make_grid_events(const Scenario& scenario) {
+  std::vector<GridEvent> grid_events;
+  for (std::size_t event_index = 0; event_index < scenario.events.size(); ++event_index) {
+    const ScenarioEvent& event = scenario.events[event_index];
+    if (const auto* action = std::get_if<GridAction>(&event.action)) {
+      for (std::size_t index = 0; index < event.count_occurrences_until(scenario.duration); ++index) {
+        grid_events.push_back({event_index, event.get_occurrence_time(index), event.area, *action});
+      }
+    }
+  }
+  std::stable_sort(grid_events.begin(), grid_events.end(),
+                   [](const GridEvent& first, const GridEvent& second) { return first.at < second.at; });
+  return grid_events;
+}
+
+Topology make_topology(const Plan& plan) {
+  Topology topology{.areas = plan.areas, .zones = plan.zones};
+  for (const PlanNode& node : plan.nodes) {
+    topology.node_names.push_back(node.name);
+  }
+  for (const PlanTerminal& terminal : plan.terminals) {
+    topology.terminal_names.push_back(terminal.config.name);
+  }
+  return topology;
+}
+
+bool uses_old_disk(const Scenario& scenario) {
+  return std::any_of(scenario.events.begin(), scenario.events.end(), [](const ScenarioEvent& event) {
+    const auto* action = std::get_if<NodeAction>(&event.action);
+    return action != nullptr && action->disk == DiskMode::old;
+  });
+}
+
+}  // namespace wabp

@@ -1,0 +1,109 @@
+#include "testbed/scenario/bounded_keys.hpp"
+#include "testbed/scenario/event_reader.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr KeyBounds kSubstationCountBounds{2, 50'000};
+constexpr KeyBounds kAreaCountBounds{1, 5'000};
+constexpr KeyBounds kBurstLengthBounds{1, 1e6};
+constexpr KeyBounds kBandwidthBounds{0.001, 1e6};
+
+void read_input_path(TomlTableReader& reader, std::string_view key, const std::filesystem::path& base_directory,
+                     std::optional<std::filesystem::path>& path) {
+  if (!reader.read_optional(key, path)) {
+    return;
+  }
+  path = base_directory / *path;
+  if (std::error_code error; !std::filesystem::exists(*path, error)) {
+    reader.throw_error(key, fmt::format("{} does not exist", path->string()));
+  }
+}
+
+GridSpecification read_grid(const toml::table& table, const std::filesystem::path& base_directory) {
+  TomlTableReader reader(table);
+  GridSpecification grid;
+  const bool is_generated = read_bounded(reader, "substations", grid.substation_count, kSubstationCountBounds);
+  read_bounded(reader, "areas", grid.area_count, kAreaCountBounds);
+  read_input_path(reader, "case", base_directory, grid.case_path);
+  read_input_path(reader, "plan", base_directory, grid.plan_path);
+  reader.reject_unknown_keys();
+  if (grid.plan_path && (is_generated || grid.case_path || grid.area_count)) {
+    reader.throw_error("plan", "this key excludes substations, areas and case");
+  }
+  if (grid.case_path && is_generated) {
+    reader.throw_error("case", "this key excludes substations");
+  }
+  if (!grid.case_path && grid.area_count > grid.substation_count) {
+    reader.throw_error("areas", fmt::format("exceeds the {} substations", grid.substation_count));
+  }
+  return grid;
+}
+
+void read_network(const toml::table& table, Scenario& scenario) {
+  TomlTableReader reader(table);
+  if (const auto range = read_delay_range(reader, "delay_ms")) {
+    scenario.delay_range = {to_milliseconds(range->front()), to_milliseconds(range->back())};
+  }
+  NetworkSettings& network = scenario.network;
+  read_bounded(reader, "jitter_ms", network.jitter, kDelayBounds);
+  read_bounded(reader, "loss_percent", network.loss_percent, kPercentBounds);
+  read_bounded(reader, "loss_burst_length", network.loss_burst_length, kBurstLengthBounds);
+  read_bounded(reader, "duplicate_percent", network.duplicate_percent, kPercentBounds);
+  read_bounded(reader, "bandwidth_mbit_s", network.bandwidth_mbit_s, kBandwidthBounds);
+  read_bounded(reader, "reroute_ms", network.reroute, kDelayBounds);
+  reader.reject_unknown_keys();
+}
+
+/// An interval of zero would make a node's timer fire without end.
+template <class Settings>
+void read_settings(TomlTableReader& reader, std::string_view table_key, std::optional<Settings>& settings) {
+  constexpr KeyBounds kIntervalBounds{0.01, kDelayBounds.maximum};
+  if (!reader.read_optional(table_key, settings)) {
+    return;
+  }
+  for (const auto& [key, node] : *reader.find_node(table_key)->as_table()) {
+    if (key.str().ends_with("_ms")) {
+      check_bounds({node, key.str()}, key.str().ends_with("interval_ms") ? kIntervalBounds : kDelayBounds);
+    }
+  }
+}
+
+Scenario convert_document(const toml::table& document, const std::filesystem::path& file) {
+  TomlTableReader reader(document);
+  Scenario scenario{.name = file.stem().string()};
+  if (reader.find_node("version") != nullptr) {
+    reader.check_version(kFormatVersion);
+  }
+  reader.read_optional("seed", scenario.seed);
+  const toml::node* grid = reader.find_node("grid");
+  const toml::node* network = reader.find_node("network");
+  const toml::node* events = reader.find_node("event");
+  read_settings(reader, "timing", scenario.timing);
+  read_settings(reader, "authority", scenario.authority);
+  // A misspelled duration_ms is reported as an unknown key, with its line.
+  reader.find_node("duration_ms");
+  reader.reject_unknown_keys();
+  read_required_bounded(reader, "duration_ms", scenario.duration, kTimeBounds);
+  if (grid != nullptr) {
+    scenario.grid = read_grid(TomlValue{*grid, "grid"}.get_table(), file.parent_path());
+  }
+  if (network != nullptr) {
+    read_network(TomlValue{*network, "network"}.get_table(), scenario);
+  }
+  if (events != nullptr) {
+    scenario.events = read_events({*events, "event"});
+  }
+  return scenario;
+}
+
+}  // namespace
+
+Scenario read_scenario(const std::filesystem::path& file) { return convert_document(parse_toml_file(file), file); }
+
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& file) {
+  return convert_document(parse_toml_text(text, file), file);
+}
+
+}  // namespace wabp
