@@ -4,6 +4,7 @@
 
 #include "core/enum_names.hpp"
 #include "core/identifiers.hpp"
+#include "core/time.hpp"
 
 namespace wabp {
 
@@ -12,6 +13,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Alarm, std::uint8_t, clock_fault, no_holder, stand
                               substation_unreachable, bad_measurement, config_mismatch, disk_stalled, disk_failed,
                               history_incomplete, decision_conflict, datagrams_rejected, invalid_command,
                               operator_block, shadow_mode)
+
+/// How long an alarm stays raised after a momentary cause.
+inline constexpr Duration kAlarmHoldTime = 60s;
 
 struct AlarmSet {
   std::uint32_t bits = 0;

@@ -9,6 +9,10 @@
 
 namespace wabp {
 
+template <class Enum>
+inline constexpr std::size_t kEnumeratorCount =
+    boost::mp11::mp_size<boost::describe::describe_enumerators<Enum>>::value;
+
 /// Calls `visitor` with each value of an enumeration that has a BOOST_DESCRIBE_ENUM.
 template <class Enum, class Visitor>
 constexpr void for_each_enumerator(Visitor visitor) {

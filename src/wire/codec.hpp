@@ -38,7 +38,7 @@ class Encoder {
   ByteSpan get_bytes() const { return buffer_.first(is_valid() ? size_ : 0); }
 
   void write_bytes(const void* data, std::size_t size) {
-    if (size > 0 && size_ + size <= buffer_.size()) {
+    if (size > 0 && is_valid() && size <= buffer_.size() - size_) {
       std::memcpy(buffer_.data() + size_, data, size);
     }
     size_ += size;

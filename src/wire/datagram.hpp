@@ -26,6 +26,21 @@ struct DatagramHeader {
 /// Does not authenticate. Returns nullopt if the size, the magic byte or the send time is invalid.
 std::optional<DatagramHeader> decode_header(ByteSpan datagram);
 
+/// Replaces `message.records` with as many of `records` as fit one datagram, and returns the others.
+template <class RecordMessage>
+std::span<const TaggedRecord> fill_records(RecordMessage& message, std::span<const TaggedRecord> records) {
+  message.records.clear();
+  std::size_t size = sizeof RecordMessage::kTypeCode + get_encoded_size(message);
+  for (const TaggedRecord& record : records.first(std::min(records.size(), kMaxFrameRecords))) {
+    size += get_encoded_size(record);
+    if (size > kMaxPayloadSize) {
+      break;
+    }
+    message.records.push_back(record);
+  }
+  return records.subspan(message.records.size());
+}
+
 /// Iterates over the messages of a datagram. Does not authenticate.
 class MessageReader {
  public:

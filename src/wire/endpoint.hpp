@@ -43,6 +43,7 @@ class Endpoint final : public MessageSender {
     }
   }
 
+  void count_drop(DropCause cause) { ++counters_.drops[to_underlying(cause)]; }
   const TrafficCounters& get_counters() const { return counters_; }
   /// Receive time of the latest datagram that was dropped for a cause other than duplication.
   Timestamp get_last_rejection_time() const { return last_rejection_at_; }
@@ -60,7 +61,6 @@ class Endpoint final : public MessageSender {
   template <class PayloadWriter>
   Timestamp seal_and_send(NodeId destination, TrafficClass traffic_class, Timestamp now, PayloadWriter write_payload);
   std::optional<DropCause> find_drop_cause(const DatagramHeader& header, ByteSpan datagram, Timestamp received_at);
-  void count_drop(DropCause cause) { ++counters_.drops[to_underlying(cause)]; }
 
   NodeId node_;
   Transport& transport_;

@@ -14,6 +14,7 @@ namespace wabp {
 // Type codes 1 to 31.
 
 inline constexpr std::size_t kMaxFrameRecords = 48;
+inline constexpr Duration kHeartbeatInterval = 50ms;
 
 /// The sender's records for one tick. Records that exceed one datagram continue in further parts.
 struct Frame {
@@ -50,7 +51,7 @@ struct StagedDecision {
   ProvenDecision content;
 };
 
-/// From a substation to both masters. The standby forwards it to the holder.
+/// From a substation to both masters. Each forwards it to its peer.
 struct Acknowledgement {
   static constexpr std::uint8_t kTypeCode = 4;
   Window window;
@@ -89,6 +90,9 @@ struct MasterHeartbeat {
 struct SubstationHeartbeat {
   static constexpr std::uint8_t kTypeCode = 8;
   AlarmSet alarms;
+  /// Exclusive or of the hashes of the sender's zones in the receiver's area: with their settings, then with their
+  /// alternate settings.
+  std::array<std::uint64_t, 2> zone_digests{};
   /// Recent minimum of receive time minus send time of the master's datagrams.
   std::optional<Duration> inbound_delay;
 };

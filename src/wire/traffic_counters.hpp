@@ -17,7 +17,7 @@ struct TrafficCounters {
   std::uint64_t accepted_datagrams = 0;
   /// Outgoing messages that exceeded a datagram or whose destination has no key.
   std::uint64_t unsendable_messages = 0;
-  std::array<std::uint64_t, boost::mp11::mp_size<boost::describe::describe_enumerators<DropCause>>::value> drops{};
+  std::array<std::uint64_t, kEnumeratorCount<DropCause>> drops{};
 
   std::uint64_t get_drop_count(DropCause cause) const { return drops[to_underlying(cause)]; }
 };

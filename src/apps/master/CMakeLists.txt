@@ -1,0 +1,1 @@
+wabp_add_program(wabp-master wabp_config wabp_master wabp_runtime wabp_storage)

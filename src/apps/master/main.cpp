@@ -1,0 +1,29 @@
+#include "config/config_file.hpp"
+#include "master/master.hpp"
+#include "runtime/clock.hpp"
+#include "runtime/daemon.hpp"
+#include "runtime/udp_transport.hpp"
+#include "storage/threaded_log_service.hpp"
+
+namespace wabp {
+namespace {
+
+/// The buffer holds about half a second of a storm's frames.
+constexpr UdpSocketOptions kSocketOptions{.batch_size = 32, .buffer_size = 32 << 20};
+
+void serve_master(const std::filesystem::path& config_file) {
+  const MasterDaemonConfig config = read_master_config(config_file);
+  const KeyRing keys = read_peer_keys(config.runtime);
+  const std::unique_ptr<LogService> log = open_log_service(config.master, config.runtime.data_directory);
+  UdpTransport transport(config.runtime, kSocketOptions);
+  Master master(config.master, keys, transport, *log, SystemClock().read_clock());
+  run_node(master, transport.get_socket(), {}, config.runtime, /*prefers_busy_polling=*/true);
+}
+
+}  // namespace
+}  // namespace wabp
+
+int main(int argc, char** argv) {
+  return wabp::run_daemon({"wabp-master", "Decides on the faults of one area", WABP_VERSION, wabp::serve_master}, argc,
+                          argv);
+}

@@ -1,0 +1,187 @@
+#include "master/command_dispatcher.hpp"
+
+#include <algorithm>
+
+#include "protection/config_hash.hpp"
+#include "protection/fault_rule.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kMaxOpenDecisions = 1024;
+/// How long after a window closes an acknowledgement may still be in flight.
+constexpr Duration kAcknowledgementTimeout = 20ms;
+
+}  // namespace
+
+bool CommandDispatcher::Target::has_final_result() const {
+  return result && result->verdict != Verdict::stale_epoch && result->verdict != Verdict::unproven_epoch;
+}
+
+CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, const MasterAuthority& authority,
+                                     LogService& log)
+    : config_(config),
+      peer_(get_peer_master(config.area, config.id)),
+      endpoint_(endpoint),
+      authority_(authority),
+      log_(log) {
+  for (const ZoneConfig& zone : config.zones) {
+    zone_hashes_.push_back(compute_config_hash(zone, zone.settings));
+  }
+  open_decisions_.reserve(kMaxOpenDecisions);
+}
+
+CommandDispatcher::Role CommandDispatcher::get_role(Timestamp now) const {
+  const std::optional<Epoch> held_epoch = authority_.get_held_epoch(now);
+  return {.epoch = held_epoch.value_or(authority_.get_bid_epoch()), .is_holder = held_epoch.has_value()};
+}
+
+void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
+                                          Timestamp evidence_at, Timestamp now) {
+  OpenDecision& decision = open_decision(zone, window, evidence, evidence_at);
+  const Role role = get_role(now);
+  const Timestamp sent_at = transmit_decision(decision, role, now);
+  forward_evidence(evidence, now);
+  ++counters_.decision_count;
+  log_.append_entry(DecisionEntry{.master = config_.id,
+                                  .decision = decision.content.decision,
+                                  .evidence = evidence,
+                                  .epoch = role.epoch,
+                                  .was_holder = role.is_holder,
+                                  .config_hash = decision.content.config_hash,
+                                  .evidence_at = evidence_at,
+                                  .sent_at = sent_at});
+}
+
+CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConfig& zone, const Window& window,
+                                                                  const Evidence& evidence, Timestamp evidence_at) {
+  if (open_decisions_.size() == kMaxOpenDecisions) {
+    const auto oldest = std::ranges::min_element(open_decisions_, {}, &OpenDecision::close_at);
+    close_decision(oldest - open_decisions_.begin());
+  }
+  OpenDecision& decision = open_decisions_.emplace_back();
+  decision.content.decision.window = window;
+  decision.content.config_hash = zone_hashes_[&zone - config_.zones.data()];
+  decision.content.deadline = evidence_at + config_.area.timing.command_deadline;
+  decision.content.evidence_tick = evidence.tick;
+  decision.close_at = get_window_close_time(window, zone.settings, config_.area.timing);
+  for (const ZoneTerminal& breaker : zone.breakers) {
+    decision.content.decision.breakers.push_back(breaker.terminal);
+  }
+  for (const NodeId substation : get_substations(zone.breakers)) {
+    Target& target = decision.targets.emplace_back();
+    target.substation = substation;
+    for (std::size_t index = 0; index < zone.terminals.size(); ++index) {
+      if (zone.terminals[index].substation != substation) {
+        target.remote_records.push_back(evidence.records[index]);
+      }
+    }
+  }
+  return decision;
+}
+
+Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Role& role, Timestamp now) {
+  decision.next_send_at = kNever;
+  Timestamp sent_at = now;
+  if (role.epoch == Epoch{} || now >= decision.close_at) {
+    return sent_at;
+  }
+  StaticVector<RelayRequest, kMaxZoneSubstations> relay_requests;
+  ProvenDecision content = decision.content;
+  content.epoch = role.epoch;
+  for (const Target& target : decision.targets) {
+    if (target.has_final_result()) {
+      continue;
+    }
+    decision.next_send_at = now + config_.area.timing.retransmit_interval;
+    content.remote_records = target.remote_records;
+    if (role.is_holder) {
+      const Command command{content, authority_.get_proof(target.substation, now)};
+      sent_at = endpoint_.send_message(target.substation, command, now);
+      const ByteSpan datagram = endpoint_.get_last_datagram();
+      relay_requests.emplace_back().datagram.assign(datagram.data(), datagram.data() + datagram.size());
+    } else {
+      sent_at = endpoint_.send_message(target.substation, StagedDecision{content}, now);
+    }
+  }
+  for (const RelayRequest& request : relay_requests) {
+    endpoint_.send_message(peer_, request, now);
+  }
+  return sent_at;
+}
+
+void CommandDispatcher::forward_evidence(const Evidence& evidence, Timestamp now) {
+  std::span<const TaggedRecord> records = as_span(evidence.records);
+  while (!records.empty()) {
+    ForwardedEvidence message{.tick = evidence.tick};
+    records = fill_records(message, records);
+    endpoint_.send_message(peer_, message, now);
+  }
+}
+
+bool CommandDispatcher::on_acknowledgement(const Acknowledgement& acknowledgement) {
+  const auto decision = std::ranges::find_if(open_decisions_, [&](const OpenDecision& open) {
+    return open.content.decision.window == acknowledgement.window;
+  });
+  if (decision == open_decisions_.end()) {
+    return false;
+  }
+  for (Target& target : decision->targets) {
+    if (target.substation == acknowledgement.result.substation && !target.has_executed()) {
+      const bool is_new = !target.result || target.result->verdict != acknowledgement.result.verdict;
+      target.result = acknowledgement.result;
+      return is_new;
+    }
+  }
+  return false;
+}
+
+void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
+  const Role role = get_role(now);
+  const bool has_role_changed = std::exchange(last_role_, role) != role;
+  next_deadline_ = kNever;
+  for (std::size_t index = open_decisions_.size(); index-- > 0;) {
+    OpenDecision& decision = open_decisions_[index];
+    if (drained_until >= decision.close_at + kAcknowledgementTimeout ||
+        std::all_of(decision.targets.begin(), decision.targets.end(), std::mem_fn(&Target::has_executed))) {
+      close_decision(index);
+      continue;
+    }
+    if (has_role_changed || now >= decision.next_send_at) {
+      transmit_decision(decision, role, now);
+    }
+    next_deadline_ = std::min(next_deadline_, decision.next_send_at);
+  }
+}
+
+void CommandDispatcher::on_clock_fault() {
+  while (!open_decisions_.empty()) {
+    close_decision(0);
+  }
+}
+
+void CommandDispatcher::close_decision(std::size_t index) {
+  const OpenDecision& decision = open_decisions_[index];
+  OutcomeEntry entry{.master = config_.id, .window = decision.content.decision.window, .outcome = Outcome::on_time};
+  Duration latency{};
+  for (const Target& target : decision.targets) {
+    if (target.result) {
+      entry.results.push_back(*target.result);
+      entry.outcome = target.has_executed() ? entry.outcome : Outcome::late;
+      latency =
+          std::max(latency, target.result->time - decision.content.deadline + config_.area.timing.command_deadline);
+    } else if (entry.outcome == Outcome::on_time) {
+      entry.outcome = Outcome::unconfirmed;
+    }
+  }
+  ++counters_.outcome_counts[to_underlying(entry.outcome)];
+  if (entry.outcome == Outcome::on_time) {
+    ++counters_.latency_counts[std::ranges::lower_bound(kLatencyBucketBounds, latency) - kLatencyBucketBounds.begin()];
+    counters_.latency_sum += latency;
+  }
+  log_.append_entry(entry);
+  std::swap(open_decisions_[index], open_decisions_.back());
+  open_decisions_.pop_back();
+}
+
+}  // namespace wabp

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <vector>
+
+#include "master/master_status.hpp"
+#include "wire/endpoint.hpp"
+
+namespace wabp {
+
+/// Sends each decision to its target substations until they answer, and logs the decision and its outcome.
+class CommandDispatcher {
+ public:
+  CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, const MasterAuthority& authority, LogService& log);
+
+  void dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp evidence_at,
+                         Timestamp now);
+  /// Returns true if the acknowledgement told something new about an open decision.
+  bool on_acknowledgement(const Acknowledgement& acknowledgement);
+  void on_timer(Timestamp now, Timestamp drained_until);
+  /// Closes every open decision, because its times are no longer valid.
+  void on_clock_fault();
+
+  Timestamp get_next_deadline() const { return next_deadline_; }
+  const OutcomeCounters& get_counters() const { return counters_; }
+
+ private:
+  /// A holder sends commands; a master that only bids sends staged decisions.
+  struct Role {
+    Epoch epoch{};
+    bool is_holder = false;
+
+    bool operator==(const Role&) const = default;
+  };
+
+  struct Target {
+    NodeId substation{};
+    decltype(ProvenDecision::remote_records) remote_records;
+    std::optional<TargetResult> result;
+
+    bool has_executed() const { return result && result->verdict == Verdict::executed; }
+    bool has_final_result() const;
+  };
+
+  struct OpenDecision {
+    /// Without the epoch and the remote records.
+    ProvenDecision content;
+    StaticVector<Target, kMaxZoneSubstations> targets;
+    Timestamp close_at;
+    Timestamp next_send_at;
+  };
+
+  Role get_role(Timestamp now) const;
+  OpenDecision& open_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
+                              Timestamp evidence_at);
+  /// Returns the time after the last direct send.
+  Timestamp transmit_decision(OpenDecision& decision, const Role& role, Timestamp now);
+  void forward_evidence(const Evidence& evidence, Timestamp now);
+  void close_decision(std::size_t index);
+
+  const MasterConfig& config_;
+  NodeId peer_;
+  Endpoint& endpoint_;
+  const MasterAuthority& authority_;
+  LogService& log_;
+  /// In the order of MasterConfig::zones.
+  std::vector<ConfigHash> zone_hashes_;
+  std::vector<OpenDecision> open_decisions_;
+  Role last_role_;
+  Timestamp next_deadline_ = kNever;
+  OutcomeCounters counters_;
+};
+
+}  // namespace wabp

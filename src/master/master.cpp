@@ -1,0 +1,198 @@
+#include "master/master.hpp"
+
+#include "core/overloaded.hpp"
+#include "replication/log_alarms.hpp"
+
+namespace wabp {
+namespace {
+
+/// A master whose oldest unread datagram is older than this stops bidding.
+constexpr Duration kMaxBacklog = 3ms;
+
+}  // namespace
+
+Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
+               const ClockReading& start)
+    : config_(config),
+      peer_(get_peer_master(config.area, config.id)),
+      transport_(transport),
+      log_(log),
+      endpoint_(config.id, keys, transport, start.time),
+      clock_monitor_(config.area, config.area.substations.size() + config.area.tie_substations.size(), start),
+      authority_(config.area, config.id, endpoint_, start.time),
+      engine_(config, start.time, *this),
+      dispatcher_(config, endpoint_, authority_, log),
+      links_(config, endpoint_, clock_monitor_),
+      now_(start.time) {}
+
+void Master::update_clock(const ClockReading& clock) {
+  now_ = clock.time;
+  if (clock_monitor_.detect_fault(clock)) {
+    authority_.on_clock_fault(now_);
+    dispatcher_.on_clock_fault();
+    links_.on_clock_fault();
+  }
+}
+
+void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {
+  update_clock(clock);
+  const std::optional<Envelope> envelope = endpoint_.accept_datagram(datagram, received_at);
+  if (!envelope) {
+    return;
+  }
+  if (const std::optional<std::size_t> link_index = links_.find_index(envelope->sender)) {
+    clock_monitor_.on_datagram(*link_index, *envelope);
+    dispatch_substation_messages(datagram, *envelope, *link_index);
+  } else if (envelope->sender == peer_) {
+    dispatch_peer_messages(datagram, *envelope);
+  } else {
+    endpoint_.count_drop(DropCause::foreign);
+  }
+}
+
+template <class T>
+bool Master::on_common_message(const Envelope& envelope, const T& message) {
+  if constexpr (AlternativeOf<T, AuthorityMessage>) {
+    if (message.area == config_.area.id) {
+      authority_.on_message(envelope, message, now_);
+      return true;
+    }
+  } else if constexpr (AlternativeOf<T, ReplicationMessage>) {
+    log_.on_message(envelope.sender, message);
+    return true;
+  }
+  return false;
+}
+
+void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index) {
+  std::optional<Epoch> reported_epoch;
+  const auto on_frame = [&](const Frame& frame) {
+    engine_.on_records(envelope.sender, frame.tick, as_span(frame.records), envelope.received_at);
+    links_.on_frame(link_index, frame.tick);
+    frame_count_ += frame.part_index == 0 ? 1 : 0;
+    reported_epoch = frame.epoch;
+    return true;
+  };
+  const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
+    links_.on_heartbeat(link_index, heartbeat);
+    clock_monitor_.on_peer_report(link_index, heartbeat.inbound_delay);
+    return true;
+  };
+  endpoint_.dispatch_messages(
+      datagram, Overloaded{on_frame, on_heartbeat,
+                           [&](const Acknowledgement& message) { return on_acknowledgement(envelope, message); },
+                           [&](const auto& message) { return on_common_message(envelope, message); }});
+  if (reported_epoch) {
+    authority_.on_frame(envelope, *reported_epoch);
+  }
+}
+
+void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope) {
+  const auto on_evidence = [&](const ForwardedEvidence& evidence) {
+    engine_.on_records(std::nullopt, evidence.tick, as_span(evidence.records), envelope.received_at);
+    return true;
+  };
+  const auto on_forwarded_acknowledgement = [&](const Acknowledgement& acknowledgement) {
+    dispatcher_.on_acknowledgement(acknowledgement);
+    return true;
+  };
+  endpoint_.dispatch_messages(datagram,
+                              Overloaded{on_evidence, on_forwarded_acknowledgement,
+                                         [&](const RelayRequest& request) { return on_relay_request(request); },
+                                         [&](const auto& message) { return on_common_message(envelope, message); }});
+}
+
+bool Master::on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement) {
+  if (acknowledgement.result.substation != envelope.sender) {
+    return false;
+  }
+  if (dispatcher_.on_acknowledgement(acknowledgement)) {
+    endpoint_.send_message(peer_, acknowledgement, now_);
+  }
+  return true;
+}
+
+bool Master::on_relay_request(const RelayRequest& request) {
+  const std::optional<DatagramHeader> header = decode_header(as_span(request.datagram));
+  if (!header || header->sender != peer_ || !links_.find_index(header->receiver)) {
+    return false;
+  }
+  transport_.send_datagram(header->receiver, as_span(request.datagram), TrafficClass::urgent);
+  return true;
+}
+
+void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
+                         Timestamp evidence_at) {
+  dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
+}
+
+void Master::on_refusal(const Refusal& refusal) {
+  ++refusal_count_;
+  log_.append_entry(RefusalEntry{.reporter = config_.id, .refusal = refusal, .time = now_});
+}
+
+void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
+  update_clock(clock);
+  authority_.on_timer(now_, clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog);
+  dispatcher_.on_timer(now_, drained_until);
+  engine_.on_timer(drained_until);
+  send_heartbeats(drained_until);
+  log_.on_timer(now_, endpoint_);
+}
+
+void Master::send_heartbeats(Timestamp drained_until) {
+  const bool was_streaming = now_ < stream_until_;
+  stream_until_ = to_tick(engine_.get_last_fault_tick() + config_.area.timing.stream_hold);
+  if (!was_streaming && now_ < stream_until_) {
+    links_.expedite_heartbeats();
+  }
+  if (now_ < links_.get_next_send_time()) {
+    return;
+  }
+  if (const LogStatus log_status = log_.get_status(); log_status.synced_count >= checkpoint_entry_count_) {
+    durable_until_ = std::exchange(checkpoint_time_, drained_until);
+    checkpoint_entry_count_ = log_status.appended_count;
+  }
+  links_.send_heartbeats({.holds_authority = authority_.get_held_epoch(now_).has_value(),
+                          .is_clock_good = clock_monitor_.is_good(),
+                          .stream_until = stream_until_},
+                         to_tick(durable_until_), now_);
+}
+
+Timestamp Master::get_next_deadline() const {
+  return std::min(
+      {now_ + 1ms, authority_.get_next_deadline(), dispatcher_.get_next_deadline(), links_.get_next_send_time()});
+}
+
+void Master::fill_status(MasterStatus& status) const {
+  status.time = now_;
+  status.authority = authority_.get_status(now_);
+  status.log = log_.get_status();
+  status.traffic = endpoint_.get_counters();
+  status.records = engine_.get_counters();
+  status.outcomes = dispatcher_.get_counters();
+  status.frame_count = frame_count_;
+  status.refusal_count = refusal_count_;
+  links_.fill_status(status.substations, now_);
+  status.zones.resize(config_.zones.size());
+  for (std::size_t index = 0; index < status.zones.size(); ++index) {
+    status.zones[index] = engine_.get_zone_impairment(index, now_);
+  }
+
+  AlarmSet& alarms = status.alarms = get_log_alarms(status.log);
+  alarms.raise_if(Alarm::clock_fault, !clock_monitor_.is_good());
+  alarms.raise_if(Alarm::history_incomplete, !status.log.is_history_complete);
+  alarms.raise_if(Alarm::datagrams_rejected, now_ < endpoint_.get_last_rejection_time() + kAlarmHoldTime);
+  alarms.raise_if(Alarm::standby_unavailable, !status.authority.is_fit || !status.authority.is_peer_fit);
+  for (const WitnessStatus& witness : status.authority.witnesses) {
+    alarms.raise_if(Alarm::witness_unreachable, !witness.is_heard);
+  }
+  for (const SubstationLinkStatus& link : status.substations) {
+    alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);
+    alarms.raise_if(Alarm::config_mismatch, link.has_config_mismatch);
+    alarms.raise_if(Alarm::no_holder, link.is_reachable && link.alarms.contains(Alarm::no_holder));
+    alarms.raise_if(Alarm::bad_measurement, link.is_reachable && link.alarms.contains(Alarm::bad_measurement));
+  }
+}
+
+}  // namespace wabp

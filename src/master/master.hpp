@@ -1,0 +1,60 @@
+#pragma once
+
+#include "master/command_dispatcher.hpp"
+#include "master/substation_links.hpp"
+
+namespace wabp {
+
+/// The state machine of one master. It does not allocate after construction.
+class Master final : public Node, private DecisionListener {
+ public:
+  /// `config`, `transport` and `log` must outlive the master.
+  Master(const MasterConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
+         const ClockReading& start);
+  Master(const Master&) = delete;
+  Master& operator=(const Master&) = delete;
+
+  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) override;
+  void on_timer(const ClockReading& clock, Timestamp drained_until) override;
+  Timestamp get_next_deadline() const override;
+
+  /// Describes the state at the latest event. Allocates only on the first call for each `status`.
+  void fill_status(MasterStatus& status) const;
+
+ private:
+  void update_clock(const ClockReading& clock);
+  void dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index);
+  void dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope);
+  /// Handles the messages that substations and the peer may both send; returns false for any other.
+  template <class T>
+  bool on_common_message(const Envelope& envelope, const T& message);
+  bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);
+  bool on_relay_request(const RelayRequest& request);
+  void send_heartbeats(Timestamp drained_until);
+
+  void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
+                   Timestamp evidence_at) override;
+  void on_refusal(const Refusal& refusal) override;
+
+  const MasterConfig& config_;
+  NodeId peer_;
+  Transport& transport_;
+  LogService& log_;
+  Endpoint endpoint_;
+  ClockMonitor clock_monitor_;
+  MasterAuthority authority_;
+  DecisionEngine engine_;
+  CommandDispatcher dispatcher_;
+  SubstationLinks links_;
+
+  Timestamp now_;
+  Tick stream_until_;
+  /// The log's entry count at `checkpoint_time_`. Once that many are synced, that time becomes `durable_until_`.
+  std::uint64_t checkpoint_entry_count_ = 0;
+  Timestamp checkpoint_time_;
+  Timestamp durable_until_;
+  std::uint64_t frame_count_ = 0;
+  std::uint64_t refusal_count_ = 0;
+};
+
+}  // namespace wabp

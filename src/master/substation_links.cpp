@@ -1,0 +1,86 @@
+#include "master/substation_links.hpp"
+
+#include "protection/config_hash.hpp"
+
+namespace wabp {
+namespace {
+
+/// Few sends at a time keep the decision thread free for frames.
+constexpr int kHeartbeatsPerCall = 2;
+constexpr Duration kExpeditedSpacing = 15us;
+/// A longer gap between frames breaks a run.
+constexpr Duration kMaxFrameGap = 55ms;
+constexpr Duration kReachabilityTimeout = 150ms;
+
+}  // namespace
+
+SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor)
+    : sender_(sender), clock_monitor_(clock_monitor) {
+  for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
+    for (const NodeId substation : *substations) {
+      indices_.emplace(substation, links_.size());
+      links_.push_back({.substation = substation});
+    }
+  }
+  for (const ZoneConfig& zone : config.zones) {
+    std::vector<ZoneTerminal> members = zone.terminals;
+    members.insert(members.end(), zone.breakers.begin(), zone.breakers.end());
+    for (const NodeId substation : get_substations(members)) {
+      links_[indices_.at(substation)].zone_digest ^= to_underlying(compute_config_hash(zone, zone.settings));
+    }
+  }
+}
+
+void SubstationLinks::on_frame(std::size_t index, Tick tick) {
+  Link& link = links_[index];
+  if (std::chrono::abs(tick - link.last_tick) > kMaxFrameGap) {
+    link.first_tick = link.last_tick = tick;
+  }
+  link.last_tick = std::max(link.last_tick, tick);
+}
+
+void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat) {
+  Link& link = links_[index];
+  link.alarms = heartbeat.alarms;
+  link.has_config_mismatch = std::ranges::count(heartbeat.zone_digests, link.zone_digest) == 0;
+}
+
+void SubstationLinks::on_clock_fault() {
+  next_send_at_ = {};
+  for (Link& link : links_) {
+    link.first_tick = link.last_tick = {};
+  }
+}
+
+void SubstationLinks::expedite_heartbeats() {
+  expedited_count_ = links_.size();
+  next_send_at_ = {};
+}
+
+void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, Tick durable_until, Timestamp now) {
+  next_send_at_ = now;
+  for (int count = 0; count < kHeartbeatsPerCall; ++count) {
+    const Link& link = links_[next_index_];
+    heartbeat.reported_from = link.first_tick;
+    heartbeat.reported_until = std::min(link.last_tick, durable_until);
+    heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);
+    sender_.send_message(link.substation, heartbeat, now);
+    next_index_ = (next_index_ + 1) % links_.size();
+    next_send_at_ += expedited_count_ > 0 ? kExpeditedSpacing : kHeartbeatInterval / std::ssize(links_);
+    expedited_count_ -= expedited_count_ > 0 ? 1 : 0;
+  }
+}
+
+void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, Timestamp now) const {
+  statuses.resize(links_.size());
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const Link& link = links_[index];
+    statuses[index] = {.substation = link.substation,
+                       .is_reachable = std::chrono::abs(now - link.last_tick) < kReachabilityTimeout,
+                       .has_config_mismatch = link.has_config_mismatch,
+                       .alarms = link.alarms,
+                       .path_delay = clock_monitor_.get_inbound_delay(index)};
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "master/master_status.hpp"
+#include "timing/clock_monitor.hpp"
+
+namespace wabp {
+
+/// Tracks what a master hears from each substation, and sends each its heartbeat.
+class SubstationLinks {
+ public:
+  SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor);
+
+  /// The index also identifies the substation in the ClockMonitor.
+  std::optional<std::size_t> find_index(NodeId substation) const {
+    const auto entry = indices_.find(substation);
+    return entry == indices_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  void on_frame(std::size_t index, Tick tick);
+  void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat);
+  void on_clock_fault();
+
+  /// Sends the next few heartbeats; `heartbeat` has the fields that are the same for all substations.
+  void send_heartbeats(MasterHeartbeat heartbeat, Tick durable_until, Timestamp now);
+  /// Makes the next round of heartbeats start now and run at the highest rate.
+  void expedite_heartbeats();
+  Timestamp get_next_send_time() const { return next_send_at_; }
+
+  void fill_status(std::vector<SubstationLinkStatus>& statuses, Timestamp now) const;
+
+ private:
+  struct Link {
+    NodeId substation{};
+    std::uint64_t zone_digest = 0;
+    /// The latest unbroken run of frames.
+    Tick first_tick;
+    Tick last_tick;
+    AlarmSet alarms;
+    bool has_config_mismatch = false;
+  };
+
+  MessageSender& sender_;
+  const ClockMonitor& clock_monitor_;
+  boost::unordered_flat_map<NodeId, std::size_t> indices_;
+  std::vector<Link> links_;
+  std::size_t next_index_ = 0;
+  std::size_t expedited_count_ = 0;
+  Timestamp next_send_at_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "substation/command_executor.hpp"
+#include "substation/frame_sender.hpp"
+#include "substation/refusal_reporter.hpp"
+
+namespace wabp {
+
+/// A substation's part in one area: its own area, or one that owns a tie line of the substation.
+class AreaMember {
+ public:
+  /// The ClockMonitor's peers are the masters of each area in turn.
+  AreaMember(StationServices& station, std::size_t area_index, Timestamp started_at);
+  AreaMember(const AreaMember&) = delete;
+  AreaMember& operator=(const AreaMember&) = delete;
+
+  const AreaConfig& get_area() const { return area_; }
+  std::size_t get_clock_peer_index(NodeId master) const {
+    return 2 * area_index_ + (master == area_.masters[0] ? 0 : 1);
+  }
+
+  void on_master_message(const Envelope& envelope, const Command& command, Timestamp now);
+  void on_master_message(const Envelope& envelope, const StagedDecision& staged, Timestamp now);
+  void on_master_message(const Envelope& envelope, const MasterHeartbeat& heartbeat, Timestamp now);
+  void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
+  void on_records(Tick tick, std::span<const TerminalRecord> records, Timestamp now);
+  void on_timer(Timestamp now, Timestamp drained_until);
+  void on_clock_fault(Timestamp now) { authority_.on_clock_fault(now); }
+  void send_heartbeats(AlarmSet alarms, Timestamp now);
+
+  Timestamp get_next_deadline() const { return authority_.get_next_deadline(); }
+  Tick get_next_send_tick(Tick tick) const { return frame_sender_.get_next_send_tick(tick); }
+  void add_status(SubstationStatus& status) const;
+
+ private:
+  StationServices& station_;
+  std::size_t area_index_;
+  const AreaConfig& area_;
+  std::vector<LocalZone> zones_;
+  SubstationAuthority authority_;
+  CommandExecutor executor_;
+  RefusalReporter refusal_reporter_;
+  FrameSender frame_sender_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,161 @@
+#include "substation/command_executor.hpp"
+
+#include "substation/decision_verifier.hpp"
+
+namespace wabp {
+
+CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                                 SubstationAuthority& authority, Timestamp started_at)
+    : station_(station),
+      area_(area),
+      zones_(zones),
+      authority_(authority),
+      started_at_(started_at),
+      executions_(zones.size()) {
+  staged_decisions_.reserve(zones.size() * area.masters.size());
+}
+
+std::optional<std::size_t> CommandExecutor::find_zone_index(ZoneId zone) const {
+  const auto match = std::ranges::find_if(zones_, [&](const LocalZone& local) { return local.config->id == zone; });
+  return match == zones_.end() ? std::nullopt : std::optional<std::size_t>(match - zones_.begin());
+}
+
+const TargetResult* CommandExecutor::find_execution(const Window& window) const {
+  if (const std::optional<std::size_t> zone_index = find_zone_index(window.zone)) {
+    for (const Execution& execution : executions_[*zone_index]) {
+      if (execution.window == window && execution.result.epoch != Epoch{}) {
+        return &execution.result;
+      }
+    }
+  }
+  return nullptr;
+}
+
+std::optional<Verdict> CommandExecutor::find_epoch_error(const Envelope& envelope, const Command& command,
+                                                         Timestamp now) {
+  const Epoch epoch = command.content.epoch;
+  if (epoch < authority_.get_current_epoch()) {
+    return Verdict::stale_epoch;
+  }
+  if (epoch == Epoch{} || get_epoch_master(area_, epoch) != envelope.sender ||
+      !authority_.verify_proof(epoch, command.proof, envelope.sent_at, now)) {
+    return Verdict::unproven_epoch;
+  }
+  return std::nullopt;
+}
+
+void CommandExecutor::on_command(const Envelope& envelope, const Command& command, Timestamp now) {
+  const std::optional<Verdict> epoch_error = find_epoch_error(envelope, command, now);
+  CommandEntry entry = make_entry(envelope.sender, command.content, envelope.sent_at, now);
+  entry.verdict = epoch_error ? *epoch_error : execute_decision(command.content, now, entry.evidence);
+  report_command(entry);
+}
+
+void CommandExecutor::on_staged_decision(NodeId master, const ProvenDecision& content, Timestamp now) {
+  const Window& window = content.decision.window;
+  if (!find_zone_index(window.zone)) {
+    send_acknowledgement(master, window, Verdict::config_mismatch, now);
+  } else if (get_epoch_master(area_, content.epoch) != master) {
+    send_acknowledgement(master, window, Verdict::unproven_epoch, now);
+  } else if (now > content.deadline || find_execution(window) != nullptr) {
+    send_acknowledgement(master, window, Verdict::past_deadline, now);
+  } else {
+    std::erase_if(staged_decisions_, [&](const ProvenDecision& staged) {
+      return staged.decision.window.zone == window.zone && get_epoch_master(area_, staged.epoch) == master;
+    });
+    staged_decisions_.push_back(content);
+    process_staged_decisions(now);
+  }
+}
+
+void CommandExecutor::process_staged_decisions(Timestamp now) {
+  std::erase_if(staged_decisions_, [&](const ProvenDecision& content) { return try_release(content, now); });
+  if (!staged_decisions_.empty()) {
+    authority_.on_trip_expected(now);
+  }
+}
+
+bool CommandExecutor::try_release(const ProvenDecision& content, Timestamp now) {
+  if (now > content.deadline || find_execution(content.decision.window) != nullptr) {
+    return true;
+  }
+  if (!authority_.is_epoch_held(content.epoch, now)) {
+    return false;
+  }
+  CommandEntry entry = make_entry(get_epoch_master(area_, content.epoch), content, now, now);
+  entry.was_staged = true;
+  entry.verdict = execute_decision(content, now, entry.evidence);
+  report_command(entry);
+  return true;
+}
+
+CommandEntry CommandExecutor::make_entry(NodeId master, const ProvenDecision& content, Timestamp issued_at,
+                                         Timestamp now) const {
+  return {.substation = station_.config.id,
+          .master = master,
+          .area = area_.id,
+          .decision = content.decision,
+          .epoch = content.epoch,
+          .current_epoch = authority_.get_current_epoch(),
+          .config_hash = content.config_hash,
+          .issued_at = issued_at,
+          .deadline = content.deadline,
+          .time = now};
+}
+
+Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timestamp now, Evidence& evidence) {
+  const Window& window = content.decision.window;
+  const std::optional<std::size_t> zone_index = find_zone_index(window.zone);
+  if (!zone_index) {
+    return Verdict::config_mismatch;
+  }
+  if (find_execution(window) != nullptr) {
+    return Verdict::duplicate;
+  }
+  // An earlier run of this process may have executed the window.
+  if (window.start < started_at_ && started_at_ <= now) {
+    return Verdict::window_closed;
+  }
+  const LocalZone& zone = zones_[*zone_index];
+  if (const Verdict verdict = verify_decision(content, zone, area_.timing, station_, now, evidence);
+      verdict != Verdict::executed) {
+    return verdict;
+  }
+  for (const ZoneTerminal& breaker : zone.config->breakers) {
+    if (breaker.substation == station_.config.id) {
+      station_.breaker_driver.trip_breaker(breaker.terminal, now);
+      station_.monitor.on_trip(breaker.terminal, window, now);
+    }
+  }
+  ExecutionHistory& history = executions_[*zone_index];
+  std::shift_right(history.begin(), history.end(), 1);
+  history.front() = {window, {station_.config.id, Verdict::executed, content.epoch, now}};
+  return Verdict::executed;
+}
+
+void CommandExecutor::report_command(const CommandEntry& entry) {
+  station_.log.append_entry(entry);
+  ++verdict_counts_[to_underlying(entry.verdict)];
+  send_acknowledgement(entry.master, entry.decision.window, entry.verdict, entry.time);
+  if (entry.verdict == Verdict::executed) {
+    send_acknowledgement(get_peer_master(area_, entry.master), entry.decision.window, entry.verdict, entry.time);
+  } else if (entry.verdict == Verdict::config_mismatch) {
+    last_config_mismatch_at_ = entry.time;
+  } else if (entry.verdict == Verdict::forged_evidence || entry.verdict == Verdict::rule_not_satisfied) {
+    last_invalid_command_at_ = entry.time;
+  }
+}
+
+void CommandExecutor::send_acknowledgement(NodeId master, const Window& window, Verdict verdict, Timestamp now) {
+  const TargetResult* execution = find_execution(window);
+  const TargetResult rejection{station_.config.id, verdict, authority_.get_current_epoch(), now};
+  station_.endpoint.send_message(master, Acknowledgement{window, execution != nullptr ? *execution : rejection}, now);
+}
+
+void CommandExecutor::add_status(SubstationStatus& status) const {
+  std::ranges::transform(status.verdict_counts, verdict_counts_, status.verdict_counts.begin(), std::plus{});
+  status.alarms.raise_if(Alarm::invalid_command, status.time < last_invalid_command_at_ + kAlarmHoldTime);
+  status.alarms.raise_if(Alarm::config_mismatch, status.time < last_config_mismatch_at_ + kAlarmHoldTime);
+}
+
+}  // namespace wabp

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "authority/substation_authority.hpp"
+#include "substation/local_zone.hpp"
+#include "substation/station_services.hpp"
+#include "substation/substation_status.hpp"
+
+namespace wabp {
+
+/// Judges the commands and staged decisions of one area's masters, and trips the breakers once for each window.
+class CommandExecutor {
+ public:
+  CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                  SubstationAuthority& authority, Timestamp started_at);
+
+  void on_command(const Envelope& envelope, const Command& command, Timestamp now);
+  void on_staged_decision(NodeId master, const ProvenDecision& content, Timestamp now);
+  /// Releases the staged decisions whose epoch is held at `now`, and drops those that are executed or expired.
+  void process_staged_decisions(Timestamp now);
+
+  /// Returns when the zone at `zone_index` last tripped.
+  Timestamp get_last_execution_time(std::size_t zone_index) const {
+    return executions_[zone_index].front().result.time;
+  }
+  /// Adds this area's verdict counts and alarms.
+  void add_status(SubstationStatus& status) const;
+
+ private:
+  struct Execution {
+    Window window;
+    TargetResult result;
+  };
+  /// A zone's latest executions, newest first.
+  using ExecutionHistory = std::array<Execution, 4>;
+
+  std::optional<std::size_t> find_zone_index(ZoneId zone) const;
+  const TargetResult* find_execution(const Window& window) const;
+  std::optional<Verdict> find_epoch_error(const Envelope& envelope, const Command& command, Timestamp now);
+  /// Returns true if the staged decision is no longer needed.
+  bool try_release(const ProvenDecision& content, Timestamp now);
+
+  CommandEntry make_entry(NodeId master, const ProvenDecision& content, Timestamp issued_at, Timestamp now) const;
+  /// Verifies a decision whose epoch is valid, and trips its breakers.
+  Verdict execute_decision(const ProvenDecision& content, Timestamp now, Evidence& evidence);
+  void report_command(const CommandEntry& entry);
+  /// Reports the window's execution if there was one, and otherwise `verdict`.
+  void send_acknowledgement(NodeId master, const Window& window, Verdict verdict, Timestamp now);
+
+  StationServices& station_;
+  const AreaConfig& area_;
+  const std::vector<LocalZone>& zones_;
+  SubstationAuthority& authority_;
+  Timestamp started_at_;
+  /// In the order of `zones_`.
+  std::vector<ExecutionHistory> executions_;
+  /// At most one for each zone and master.
+  std::vector<ProvenDecision> staged_decisions_;
+  VerdictCounts verdict_counts_{};
+  Timestamp last_invalid_command_at_;
+  Timestamp last_config_mismatch_at_;
+};
+
+}  // namespace wabp

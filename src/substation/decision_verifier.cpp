@@ -1,0 +1,72 @@
+#include "substation/decision_verifier.hpp"
+
+#include "protection/fault_rule.hpp"
+
+namespace wabp {
+namespace {
+
+bool has_valid_tag(const TaggedRecord& tagged, Tick tick, NodeId source, const TagAuthenticator& authenticator) {
+  return std::ranges::any_of(as_span(tagged.tags), [&](const Tag& tag) {
+    return authenticator.verify_tag(tag, TagDomain::terminal_record, source, tick, tagged.record);
+  });
+}
+
+/// Collects a record for each terminal that the substation's own configuration requires.
+std::optional<Verdict> collect_evidence(const ProvenDecision& content, const LocalZone& zone,
+                                        const StationServices& station, Evidence& evidence) {
+  evidence.tick = content.evidence_tick;
+  const std::span<const TerminalRecord> local_records = station.history.find_records(evidence.tick);
+  const std::span<const TaggedRecord> remote_records = as_span(content.remote_records);
+  for (std::size_t index = 0; index < zone.terminal_indices.size(); ++index) {
+    if (const std::optional<std::size_t>& local_index = zone.terminal_indices[index]) {
+      if (local_records.empty()) {
+        return Verdict::incomplete_evidence;
+      }
+      evidence.records.push_back({.record = local_records[*local_index]});
+      continue;
+    }
+    const ZoneTerminal& required = zone.config->terminals[index];
+    const auto remote = std::ranges::find_if(
+        remote_records, [&](const TaggedRecord& tagged) { return tagged.record.terminal == required.terminal; });
+    if (remote == remote_records.end()) {
+      return Verdict::incomplete_evidence;
+    }
+    if (!has_valid_tag(*remote, evidence.tick, required.substation, station.authenticator)) {
+      return Verdict::forged_evidence;
+    }
+    evidence.records.push_back(*remote);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Verdict verify_decision(const ProvenDecision& content, const LocalZone& zone, const TimingSettings& timing,
+                        const StationServices& station, Timestamp now, Evidence& evidence) {
+  const ZoneSettings* settings = zone.find_settings(content.config_hash);
+  if (settings == nullptr ||
+      !std::ranges::equal(as_span(content.decision.breakers), zone.config->breakers, {}, {}, &ZoneTerminal::terminal)) {
+    return Verdict::config_mismatch;
+  }
+  if (!station.clock_monitor.is_good()) {
+    return Verdict::bad_clock;
+  }
+  if (now > content.deadline) {
+    return Verdict::past_deadline;
+  }
+  if (now >= get_window_close_time(content.decision.window, *settings, timing)) {
+    return Verdict::window_closed;
+  }
+  if (const std::optional<Verdict> rejection = collect_evidence(content, zone, station, evidence)) {
+    return *rejection;
+  }
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
+  for (const TaggedRecord& tagged : evidence.records) {
+    records.push_back(&tagged.record);
+  }
+  const RuleResult result =
+      evaluate_zone(zone.config->id, zone.config->kind, *settings, evidence.tick, as_span(records));
+  return result.is_trip && result.window == content.decision.window ? Verdict::executed : Verdict::rule_not_satisfied;
+}
+
+}  // namespace wabp

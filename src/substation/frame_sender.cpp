@@ -1,0 +1,89 @@
+#include "substation/frame_sender.hpp"
+
+#include <set>
+
+namespace wabp {
+namespace {
+
+constexpr std::int64_t kIdleFramesPerSecond = 60;
+constexpr std::int64_t kTicksPerSecond = 1000;
+
+/// Returns the first of the 60 idle ticks a second that is after `tick`.
+Tick get_next_idle_tick(Tick tick) {
+  const std::int64_t frame_number = tick.time_since_epoch().count() * kIdleFramesPerSecond / kTicksPerSecond + 1;
+  return Tick{
+      std::chrono::milliseconds{(frame_number * kTicksPerSecond + kIdleFramesPerSecond - 1) / kIdleFramesPerSecond}};
+}
+
+std::vector<std::size_t> get_required_terminal_indices(const std::vector<LocalZone>& zones) {
+  std::set<std::size_t> indices;
+  for (const LocalZone& zone : zones) {
+    for (const std::optional<std::size_t>& index : zone.terminal_indices) {
+      if (index) {
+        indices.insert(*index);
+      }
+    }
+  }
+  return {indices.begin(), indices.end()};
+}
+
+}  // namespace
+
+FrameSender::FrameSender(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones)
+    : station_(station),
+      area_(area),
+      terminal_indices_(get_required_terminal_indices(zones)),
+      idle_delay_(to_underlying(station.config.id) % (kTicksPerSecond / kIdleFramesPerSecond)),
+      tagged_records_(terminal_indices_.size()) {}
+
+Tick FrameSender::get_next_send_tick(Tick tick) const {
+  return is_streaming(tick + 1ms) ? tick + 1ms : get_next_idle_tick(tick - idle_delay_) + idle_delay_;
+}
+
+void FrameSender::on_tick(Tick tick, Epoch epoch, Timestamp now) {
+  if (is_streaming(tick)) {
+    queue_frame(tick, epoch, now);
+  } else if (get_next_send_tick(tick - 1ms) == tick) {
+    queue_frame(tick - idle_delay_, epoch, now);
+  }
+}
+
+void FrameSender::queue_frame(Tick tick, Epoch epoch, Timestamp now) {
+  const std::span<const TerminalRecord> records = station_.history.find_records(tick);
+  if (records.empty()) {
+    return;
+  }
+  for (std::size_t index = 0; index < terminal_indices_.size(); ++index) {
+    TaggedRecord& tagged = tagged_records_[index];
+    tagged.record = records[terminal_indices_[index]];
+    tagged.tags.clear();
+    for (const NodeId verifier : station_.config.terminals[terminal_indices_[index]].remote_substations) {
+      tagged.tags.push_back(
+          station_.authenticator.compute_tag(TagDomain::terminal_record, verifier, tick, tagged.record));
+    }
+  }
+  frame_.tick = tick;
+  frame_.epoch = epoch;
+  frame_.part_index = 0;
+  for (std::span<const TaggedRecord> remaining = tagged_records_; !remaining.empty(); ++frame_.part_index) {
+    remaining = fill_records(frame_, remaining);
+    if (payload_size_ + sizeof Frame::kTypeCode + get_encoded_size(frame_) > payload_.size()) {
+      flush_frames(now);
+    }
+    Encoder encoder({payload_.data() + payload_size_, payload_.size() - payload_size_});
+    encoder.write_with_type_code(frame_);
+    payload_size_ += encoder.get_size();
+  }
+}
+
+void FrameSender::flush_frames(Timestamp now) {
+  if (payload_size_ == 0) {
+    return;
+  }
+  const ByteSpan payload(payload_.data(), std::exchange(payload_size_, 0));
+  for (const NodeId master : area_.masters) {
+    station_.endpoint.send_payload(master, payload, TrafficClass::bulk, now);
+  }
+}
+
+}  // namespace wabp

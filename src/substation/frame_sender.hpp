@@ -1,0 +1,39 @@
+#pragma once
+
+#include "substation/local_zone.hpp"
+#include "substation/station_services.hpp"
+
+namespace wabp {
+
+/// Sends the records that one area's zones require to both of its masters.
+class FrameSender {
+ public:
+  FrameSender(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones);
+
+  /// Queues the frame that is due once the history holds `tick`, if there is one.
+  void on_tick(Tick tick, Epoch epoch, Timestamp now);
+  /// Sends the queued frames.
+  void flush_frames(Timestamp now);
+  void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
+
+  /// Returns the first tick after `tick` at which a datagram may be due.
+  Tick get_next_send_tick(Tick tick) const;
+
+ private:
+  bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
+  void queue_frame(Tick tick, Epoch epoch, Timestamp now);
+
+  StationServices& station_;
+  const AreaConfig& area_;
+  /// Indices in SubstationConfig::terminals.
+  std::vector<std::size_t> terminal_indices_;
+  /// An idle frame is sent this long after its tick, so that an area's idle frames do not arrive in one burst.
+  std::chrono::milliseconds idle_delay_;
+  Tick stream_until_;
+  std::vector<TaggedRecord> tagged_records_;
+  Frame frame_;
+  std::array<std::uint8_t, kMaxPayloadSize> payload_{};
+  std::size_t payload_size_ = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,37 @@
+#include "substation/local_zone.hpp"
+
+#include <algorithm>
+
+#include "protection/config_hash.hpp"
+
+namespace wabp {
+
+const ZoneSettings* LocalZone::find_settings(ConfigHash config_hash) const {
+  if (config_hash == hash) {
+    return &config->settings;
+  }
+  return config_hash == alternate_hash ? &*config->alternate_settings : nullptr;
+}
+
+std::vector<LocalZone> make_local_zones(const SubstationConfig& config, AreaId area) {
+  std::vector<LocalZone> zones;
+  for (const ZoneConfig& zone : config.zones) {
+    if (zone.area != area) {
+      continue;
+    }
+    LocalZone local{.config = &zone,
+                    .hash = compute_config_hash(zone, zone.settings),
+                    .alternate_hash = compute_config_hash(zone, zone.alternate_settings.value_or(zone.settings))};
+    for (const ZoneTerminal& required : zone.terminals) {
+      const auto terminal = std::ranges::find(config.terminals, required.terminal, &TerminalConfig::id);
+      std::optional<std::size_t>& index = local.terminal_indices.emplace_back();
+      if (terminal != config.terminals.end()) {
+        index = terminal - config.terminals.begin();
+      }
+    }
+    zones.push_back(std::move(local));
+  }
+  return zones;
+}
+
+}  // namespace wabp

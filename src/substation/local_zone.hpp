@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/config.hpp"
+
+namespace wabp {
+
+/// A zone as one of its substations sees it.
+struct LocalZone {
+  const ZoneConfig* config = nullptr;
+  ConfigHash hash{};
+  /// Equal to `hash` if the zone has no alternate settings.
+  ConfigHash alternate_hash{};
+  /// For each of ZoneConfig::terminals, its index in SubstationConfig::terminals, or nullopt if it is remote.
+  std::vector<std::optional<std::size_t>> terminal_indices;
+
+  /// Returns the settings that have `config_hash`, or nullptr.
+  const ZoneSettings* find_settings(ConfigHash config_hash) const;
+};
+
+/// Returns the zones of `config` that `area` owns.
+std::vector<LocalZone> make_local_zones(const SubstationConfig& config, AreaId area);
+
+}  // namespace wabp

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "substation/command_executor.hpp"
+
+namespace wabp {
+
+/// Logs a refusal for each possible fault in one area's zones that no master can be expected to report.
+class RefusalReporter {
+ public:
+  RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                  const CommandExecutor& executor);
+
+  /// Returns true if the local records point into a zone.
+  bool on_records(Tick tick, std::span<const TerminalRecord> records);
+  void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
+  void on_timer(Timestamp now, Timestamp drained_until);
+  bool is_holder_silent(Timestamp now) const;
+
+ private:
+  struct Suspect {
+    std::size_t zone_index = 0;
+    Window window;
+    Timestamp close_at;
+  };
+
+  void add_suspect(std::size_t zone_index, const Window& window, Tick tick);
+  void report_suspect(const Suspect& suspect, Timestamp now);
+
+  StationServices& station_;
+  const AreaConfig& area_;
+  const std::vector<LocalZone>& zones_;
+  const CommandExecutor& executor_;
+  /// For each of `zones_`, the start of its latest suspect window.
+  std::vector<Tick> latest_starts_;
+  /// Oldest first.
+  std::vector<Suspect> suspects_;
+  Timestamp holder_heard_at_;
+};
+
+}  // namespace wabp

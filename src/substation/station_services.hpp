@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/equipment_ports.hpp"
+#include "measurement/station_monitor.hpp"
+#include "replication/log_service.hpp"
+#include "substation/record_history.hpp"
+#include "timing/clock_monitor.hpp"
+#include "wire/authenticator.hpp"
+#include "wire/endpoint.hpp"
+
+namespace wabp {
+
+/// The parts of a substation that serve all of its areas.
+struct StationServices {
+  const SubstationConfig& config;
+  LogService& log;
+  BreakerDriver& breaker_driver;
+  Endpoint endpoint;
+  TagAuthenticator authenticator;
+  ClockMonitor clock_monitor;
+  StationMonitor monitor;
+  RecordHistory history;
+};
+
+}  // namespace wabp

@@ -1,0 +1,133 @@
+#include "substation/substation.hpp"
+
+#include "replication/log_alarms.hpp"
+
+namespace wabp {
+
+Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
+                       MeasurementSource& measurement_source, BreakerDriver& breaker_driver, const ClockReading& start)
+    : station_{.config = config,
+               .log = log,
+               .breaker_driver = breaker_driver,
+               .endpoint = Endpoint(config.id, keys, transport, start.time),
+               .authenticator = TagAuthenticator(config.id, keys),
+               .clock_monitor = ClockMonitor(config.areas.front(), 2 * config.areas.size(), start),
+               .monitor = StationMonitor(config),
+               .history = RecordHistory(config.terminals.size())},
+      measurement_source_(measurement_source),
+      now_(start.time),
+      last_read_tick_(to_tick(start.time)),
+      last_recorded_tick_(last_read_tick_) {
+  for (std::size_t area_index = 0; area_index < config.areas.size(); ++area_index) {
+    members_.push_back(std::make_unique<AreaMember>(station_, area_index, start.time));
+  }
+}
+
+void Substation::update_clock(const ClockReading& clock) {
+  now_ = clock.time;
+  if (station_.clock_monitor.detect_fault(clock)) {
+    last_read_tick_ = to_tick(now_);
+    for (const auto& member : members_) {
+      member->on_clock_fault(now_);
+    }
+  }
+}
+
+template <class T>
+bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, const T& message) {
+  if constexpr (AlternativeOf<T, AuthorityMessage>) {
+    for (const auto& member : members_) {
+      if (member->get_area().id == message.area) {
+        member->on_authority_message(envelope, message, now_);
+        return true;
+      }
+    }
+  } else if (master_area != nullptr) {
+    if constexpr (AlternativeOf<T, ReplicationMessage>) {
+      station_.log.on_message(envelope.sender, message);
+      return true;
+    } else if constexpr (requires { master_area->on_master_message(envelope, message, now_); }) {
+      master_area->on_master_message(envelope, message, now_);
+      return true;
+    }
+  }
+  return false;
+}
+
+void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {
+  update_clock(clock);
+  const std::optional<Envelope> envelope = station_.endpoint.accept_datagram(datagram, received_at);
+  if (!envelope) {
+    return;
+  }
+  AreaMember* master_area = nullptr;
+  for (const auto& member : members_) {
+    if (is_master(member->get_area(), envelope->sender)) {
+      master_area = member.get();
+      station_.clock_monitor.on_datagram(member->get_clock_peer_index(envelope->sender), *envelope);
+    }
+  }
+  station_.endpoint.dispatch_messages(datagram,
+                                      [&](const auto& message) { return on_message(*envelope, master_area, message); });
+}
+
+void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
+  update_clock(clock);
+  while (const Measurement* measurement = measurement_source_.read_measurement(now_)) {
+    process_measurement(*measurement);
+  }
+  for (const auto& member : members_) {
+    member->on_timer(now_, drained_until);
+  }
+  if (clock.monotonic >= next_heartbeat_monotonic_) {
+    next_heartbeat_monotonic_ = clock.monotonic + kHeartbeatInterval;
+    SubstationStatus status;
+    fill_status(status);
+    for (const auto& member : members_) {
+      member->send_heartbeats(status.alarms, now_);
+    }
+  }
+  station_.log.on_timer(now_, station_.endpoint);
+}
+
+void Substation::process_measurement(const Measurement& measurement) {
+  last_read_tick_ = measurement.tick;
+  // A tick never repeats, except after a clock so far ahead that every master dropped its frames as stale.
+  const Duration regression = last_recorded_tick_ - measurement.tick;
+  if (regression >= Duration{} && regression < 2 * kMaxDatagramAge) {
+    return;
+  }
+  last_recorded_tick_ = measurement.tick;
+  const auto records = station_.monitor.process_measurement(measurement, station_.clock_monitor.is_good());
+  station_.history.store_records(measurement.tick, records);
+  for (const auto& member : members_) {
+    member->on_records(measurement.tick, records, now_);
+  }
+}
+
+Timestamp Substation::get_next_deadline() const {
+  // Heartbeats and the log need a timer even while the measurement source is silent.
+  constexpr Duration kMaxTimerInterval = 18ms;
+  Timestamp deadline = now_ + kMaxTimerInterval;
+  Tick required_tick = Tick::max();
+  for (const auto& member : members_) {
+    deadline = std::min(deadline, member->get_next_deadline());
+    required_tick = std::min(required_tick, member->get_next_send_tick(last_read_tick_));
+  }
+  return std::min(deadline, measurement_source_.get_wakeup_time(required_tick));
+}
+
+void Substation::fill_status(SubstationStatus& status) const {
+  status = {.time = now_, .log = station_.log.get_status(), .traffic = station_.endpoint.get_counters()};
+  status.alarms = get_log_alarms(status.log);
+  status.alarms.raise_if(Alarm::clock_fault, !station_.clock_monitor.is_good());
+  status.alarms.raise_if(Alarm::bad_measurement,
+                         station_.monitor.has_bad_quality() || now_ - last_recorded_tick_ > kHeartbeatInterval);
+  status.alarms.raise_if(Alarm::datagrams_rejected,
+                         now_ < station_.endpoint.get_last_rejection_time() + kAlarmHoldTime);
+  for (const auto& member : members_) {
+    member->add_status(status);
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "substation/area_member.hpp"
+
+namespace wabp {
+
+/// The state machine of one substation. It does not allocate after construction.
+class Substation final : public Node {
+ public:
+  /// All arguments but `keys` and `start` must outlive the substation.
+  Substation(const SubstationConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
+             MeasurementSource& measurement_source, BreakerDriver& breaker_driver, const ClockReading& start);
+  Substation(const Substation&) = delete;
+  Substation& operator=(const Substation&) = delete;
+
+  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) override;
+  void on_timer(const ClockReading& clock, Timestamp drained_until) override;
+  Timestamp get_next_deadline() const override;
+
+  /// Describes the state at the latest event.
+  void fill_status(SubstationStatus& status) const;
+
+ private:
+  void update_clock(const ClockReading& clock);
+  /// `master_area` is the area of which the sender is a master, or nullptr. Returns false for an unexpected message.
+  template <class T>
+  bool on_message(const Envelope& envelope, AreaMember* master_area, const T& message);
+  void process_measurement(const Measurement& measurement);
+
+  StationServices station_;
+  MeasurementSource& measurement_source_;
+  std::vector<std::unique_ptr<AreaMember>> members_;
+  Timestamp now_;
+  /// The latest tick that was read, and the highest for which records were made.
+  Tick last_read_tick_;
+  Tick last_recorded_tick_;
+  Duration next_heartbeat_monotonic_{};
+};
+
+}  // namespace wabp

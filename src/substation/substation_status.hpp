@@ -1,0 +1,23 @@
+#pragma once
+
+#include "core/alarm.hpp"
+#include "replication/log_service.hpp"
+#include "wire/traffic_counters.hpp"
+
+namespace wabp {
+
+/// Indexed by Verdict.
+using VerdictCounts = std::array<std::uint64_t, kEnumeratorCount<Verdict>>;
+
+struct SubstationStatus {
+  Timestamp time;
+  AlarmSet alarms;
+  /// In the substation's own area.
+  Epoch epoch{};
+  bool is_witness = false;
+  LogStatus log;
+  TrafficCounters traffic;
+  VerdictCounts verdict_counts{};
+};
+
+}  // namespace wabp
