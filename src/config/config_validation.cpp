@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "config/toml_location.hpp"
+#include "wire/authority_messages.hpp"
 
 namespace wabp {
 namespace {
 
 using NodeSet = std::set<NodeId>;
-
-constexpr std::size_t kWitnessLimit = 5;
 
 /// Rejects negative numbers and durations among the members of `settings`.
 template <class Settings>
@@ -44,8 +43,8 @@ NodeSet validate_area(const AreaConfig& area, const TomlLocation& location) {
     element.check_condition(nodes.insert(node).second, "area {} lists this node twice", to_underlying(area.id));
   };
   location["substations"].for_each_element(area.substations, add_node);
-  location["witnesses"].check_condition(!area.witnesses.empty() && area.witnesses.size() <= kWitnessLimit,
-                                        "expected 1 to {} witnesses", kWitnessLimit);
+  location["witnesses"].check_condition(!area.witnesses.empty() && area.witnesses.size() <= kMaxWitnesses,
+                                        "expected 1 to {} witnesses", kMaxWitnesses);
   NodeSet candidates = nodes;
   location["witnesses"].for_each_element(area.witnesses, [&](NodeId witness, const TomlLocation& element) {
     element.check_condition(candidates.erase(witness) == 1, "witnesses must be distinct elements of substations");
@@ -59,6 +58,10 @@ NodeSet validate_area(const AreaConfig& area, const TomlLocation& location) {
 void validate_zone_settings(const ZoneSettings& settings, const TomlLocation& location) {
   validate_signs(settings, location);
   location["pickup_milli_pu"].check_condition(settings.pickup_milli_pu > 0, "must be positive");
+  location["slope1_percent"].check_condition(settings.slope1_percent <= 100, "expected at most 100");
+  location["slope2_percent"].check_condition(settings.slope2_percent <= 100, "expected at most 100");
+  location["trip_delay_ms"].check_condition(settings.trip_delay <= kMaxTripDelay, "expected at most {}",
+                                            to_milliseconds(kMaxTripDelay));
 }
 
 /// Also calls `validate_terminal(terminal, location)` for each terminal and breaker.

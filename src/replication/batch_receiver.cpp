@@ -12,7 +12,9 @@ constexpr Duration kInvalidBatchRetryInterval = 1s;
 }  // namespace
 
 BatchReceiver::BatchReceiver(const LogSource& source, Incarnation incarnation, LogPosition position)
-    : source_(source), request_{.incarnation = incarnation, .position = position}, timer_(source.limits.max_retry_interval) {}
+    : source_(source),
+      request_{.incarnation = incarnation, .position = position},
+      timer_(source.limits.max_retry_interval) {}
 
 std::optional<LogBatch> BatchReceiver::on_fragment(const LogFragment& fragment, Timestamp now) {
   if (!is_acceptable(fragment)) {
@@ -34,6 +36,14 @@ std::optional<LogBatch> BatchReceiver::on_fragment(const LogFragment& fragment, 
 void BatchReceiver::on_solicitation(Timestamp now) {
   if (timer_.get_deadline() == kNever) {
     timer_.set_deadline(now);
+  }
+}
+
+void BatchReceiver::await_tick(Tick tick) {
+  if (tick > request_.awaited_tick) {
+    request_.awaited_tick = tick;
+    request_.is_long_poll = false;
+    timer_.set_deadline(Timestamp{});
   }
 }
 
@@ -86,7 +96,8 @@ void BatchReceiver::store_fragment(const LogFragment& fragment) {
 std::optional<LogBatch> BatchReceiver::complete_batch(Timestamp now) {
   const PartialBatch complete = std::exchange(partial_, {});
   auto batch = compute_log_hash(complete.bytes) == complete.hash
-                   ? decode_batch(complete.bytes, get_max_batch_size(source_.limits.batch_size)) : std::nullopt;
+                   ? decode_batch(complete.bytes, get_max_batch_size(source_.limits.batch_size))
+                   : std::nullopt;
   if (batch) {
     request_.position = batch->header.end;
     request_.is_long_poll = batch->header.is_last;

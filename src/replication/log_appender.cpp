@@ -21,25 +21,28 @@ const LogEntry* LogAppender::append_entry(ByteSpan entry_bytes) {
   if (!decode_entry(entry_bytes, entry_)) {
     return nullptr;
   }
-  LogRecord record{.key = get_index_key(entry_), .entry_hash = compute_log_hash(entry_bytes), .entry_bytes = entry_bytes};
-  store_.find_rows(record.key, rows_);
-  if (std::any_of(rows_.begin(), rows_.end(), [&](const IndexRow& row) { return row.entry_hash == record.entry_hash; })) {
+  LogRecord record{
+      .key = get_index_key(entry_), .entry_hash = compute_log_hash(entry_bytes), .entry_bytes = entry_bytes};
+  std::vector<IndexRow>& rows = index_.find_rows(record.key);
+  if (std::any_of(rows.begin(), rows.end(), [&](const IndexRow& row) { return row.entry_hash == record.entry_hash; })) {
     return nullptr;
   }
   if (const Decision* decision = get_decision(entry_)) {
     record.decision_hash = compute_decision_hash(*decision);
-    count_decision(record.decision_hash);
+    count_decision(record.decision_hash, rows);
+    state_.latest_decision_tick = std::max(state_.latest_decision_tick, decision->window.start);
   }
   state_.end = advance_position(state_.end, record.entry_hash);
   record.position = state_.end;
   record.decision_count = state_.decision_count;
   store_.append_record(record);
+  rows.push_back(record.get_index_row());
   return &entry_;
 }
 
-void LogAppender::count_decision(std::uint64_t decision_hash) {
+void LogAppender::count_decision(std::uint64_t decision_hash, const std::vector<IndexRow>& rows) {
   bool is_conflict = false;
-  for (const IndexRow& row : rows_) {
+  for (const IndexRow& row : rows) {
     if (row.decision_hash == decision_hash) {
       return;
     }

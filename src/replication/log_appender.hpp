@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/log_store.hpp"
+#include "replication/index_cache.hpp"
 
 namespace wabp {
 
@@ -14,12 +14,12 @@ class LogAppender {
   const LogEntry* append_entry(ByteSpan entry_bytes);
 
  private:
-  void count_decision(std::uint64_t decision_hash);
+  void count_decision(std::uint64_t decision_hash, const std::vector<IndexRow>& rows);
 
   LogStore& store_;
   LogState& state_;
   LogEntry entry_;
-  std::vector<IndexRow> rows_;
+  IndexCache index_{store_};
 };
 
 }  // namespace wabp

@@ -36,7 +36,8 @@ ByteVector encode_batch(const LogBatch& batch) {
   const ByteSpan entries = batch.entries.get_bytes();
   if (get_encoded_size(BatchPrefix{}) + entries.size() > kLogFragmentSize) {
     const auto buffer = std::make_unique_for_overwrite<std::uint8_t[]>(entries.size());
-    const std::size_t size = ZSTD_compress(buffer.get(), entries.size(), entries.data(), entries.size(), kCompressionLevel);
+    const std::size_t size =
+        ZSTD_compress(buffer.get(), entries.size(), entries.data(), entries.size(), kCompressionLevel);
     if (ZSTD_isError(size) == 0) {
       return join_batch({batch.header, static_cast<std::uint32_t>(entries.size())}, {buffer.get(), size});
     }
@@ -63,7 +64,7 @@ std::optional<LogBatch> decode_batch(ByteSpan bytes, std::size_t max_size) {
 
 std::uint64_t compute_request_hash(const LogRequest& request) {
   ByteVector bytes;
-  append_encoded(bytes, request.incarnation, request.position, request.is_long_poll);
+  append_encoded(bytes, request.incarnation, request.position, request.is_long_poll, request.awaited_tick);
   return compute_log_hash(bytes);
 }
 

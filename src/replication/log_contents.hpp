@@ -8,7 +8,7 @@
 
 namespace wabp {
 
-/// A whole log in memory. A LogEntry takes about 3.5 KB.
+/// A whole log in memory. Each LogEntry takes several kilobytes.
 struct LogContents {
   /// In log order, without duplicates.
   std::vector<LogEntry> entries;
@@ -18,11 +18,13 @@ struct LogContents {
   bool is_corrupt = false;
   /// See LogState.
   bool is_history_complete = false;
+  boost::container::flat_map<NodeId, Tick> merged_ticks;
 };
 
 /// Visits the records that follow `start`, through sequence `last_sequence`, and returns the position reached.
 /// Throws CorruptionError at a damaged or missing record.
-LogPosition read_verified_records(LogStore& store, LogPosition start, std::uint64_t last_sequence, const LogStore::RecordVisitor& visitor);
+LogPosition read_verified_records(LogStore& store, LogPosition start, std::uint64_t last_sequence,
+                                  const LogStore::RecordVisitor& visitor);
 
 /// Throws CorruptionError if `record` is damaged, and StoreError if its entry has an unknown format.
 LogEntry decode_record(const LogRecord& record);

@@ -19,18 +19,23 @@ constexpr int kMaxMessagesPerStep = 4096;
 }  // namespace
 
 LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation)
-    : peer_master_(role.peer_master), store_(store), channel_(channel), incarnation_(incarnation), state_(store.open_log()),
+    : role_(role),
+      store_(store),
+      channel_(channel),
+      incarnation_(incarnation),
+      state_(store.open_log()),
       initial_entry_count_(state_.end.entry_count) {
   state_.is_history_complete = false;
   for (const LogSubscriber& subscriber : role.subscribers) {
-    senders_.try_emplace(subscriber.node, subscriber, incarnation, subscriber.node == peer_master_);
+    senders_.try_emplace(subscriber.node, subscriber, incarnation, subscriber.node == role_.peer_master);
   }
   for (const LogSource& source : role.sources) {
     receivers_.try_emplace(source.node, source, incarnation, state_.merged_positions[source.node]);
+    if (source.node != role.peer_master) {
+      receivers_.at(source.node).await_tick(state_.latest_decision_tick);
+    }
   }
-  std::vector<IndexRow> rows;
-  store_.find_rows(kReplayKey, rows);
-  for (const IndexRow& row : rows) {
+  for (const IndexRow& row : store_.find_rows(kReplayKey)) {
     replay_sequences_.push_back(row.sequence);
   }
   std::sort(replay_sequences_.begin(), replay_sequences_.end());
@@ -45,8 +50,8 @@ void LogReplica::exchange_messages(Timestamp now) {
   for (auto& [source, receiver] : receivers_) {
     receiver.send_due_request(now, channel_.outbound_messages);
   }
-  if (peer_master_) {
-    send_due_confirmation(*peer_master_, now);
+  if (role_.peer_master) {
+    send_due_confirmation(*role_.peer_master, now);
   }
   for (auto& [subscriber, sender] : senders_) {
     sender.send_due_messages(store_, state_.end, now, channel_.outbound_messages);
@@ -73,7 +78,7 @@ Timestamp LogReplica::get_next_deadline(Timestamp now) const {
   if (scrub_position_.entry_count < initial_entry_count_ || !channel_.inbound_messages.is_empty()) {
     return now;
   }
-  Timestamp deadline = peer_master_ ? next_confirmation_at_ : kNever;
+  Timestamp deadline = role_.peer_master ? next_confirmation_at_ : kNever;
   if (!replay_sequences_.empty()) {
     deadline = std::min(deadline, now + kReplayRetryInterval);
   }
@@ -98,11 +103,13 @@ void LogReplica::on_message(NodeId sender, const LogFragment& fragment, Timestam
   if (!batch) {
     return;
   }
-  if (!batch->header.is_last && sender == peer_master_) {
+  if (!batch->header.is_last && sender == role_.peer_master) {
     backlog_request_at_ = std::max(backlog_request_at_, now + kBacklogDeferral);
   } else if (!batch->header.is_last) {
     backlog_request_at_ = std::max(backlog_request_at_ + kBacklogRequestInterval, now);
     receiver->second.defer_request(backlog_request_at_);
+  } else {
+    state_.merged_ticks[sender] = receiver->second.get_awaited_tick();
   }
   received_batches_.emplace_back(sender, std::move(*batch));
 }
@@ -115,8 +122,9 @@ void LogReplica::on_message(NodeId sender, const LogSolicitation& /*solicitation
 
 void LogReplica::on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp /*now*/) {
   // Within one incarnation of the peer the saved prefix only grows. Another incarnation may have lost entries.
-  if (sender != peer_master_ || (std::exchange(peer_incarnation_, confirmation.incarnation) == confirmation.incarnation &&
-                                 confirmation.position.entry_count <= state_.saved_entry_count)) {
+  if (sender != role_.peer_master ||
+      (std::exchange(peer_incarnation_, confirmation.incarnation) == confirmation.incarnation &&
+       confirmation.position.entry_count <= state_.saved_entry_count)) {
     return;
   }
   const auto decision_count = find_decision_count(store_, confirmation.position);
@@ -137,28 +145,44 @@ void LogReplica::send_due_confirmation(NodeId peer, Timestamp now) {
 void LogReplica::append_entries(const EntryList& entries) {
   LogAppender appender(store_, state_);
   entries.for_each_entry([&](ByteSpan entry_bytes) {
-    const LogEntry* entry = appender.append_entry(entry_bytes);
-    if (entry != nullptr && is_replayed(*entry)) {
-      replay_sequences_.push_back(state_.end.entry_count);
+    if (const LogEntry* entry = appender.append_entry(entry_bytes)) {
+      on_entry_appended(*entry);
     }
   });
+}
+
+void LogReplica::on_entry_appended(const LogEntry& entry) {
+  if (is_replayed(entry)) {
+    replay_sequences_.push_back(state_.end.entry_count);
+  }
+  const auto* outcome = std::get_if<OutcomeEntry>(&entry);
+  if (outcome == nullptr || outcome->outcome != Outcome::unconfirmed ||
+      !role_.zone_targets.contains(outcome->window.zone)) {
+    return;
+  }
+  for (const NodeId target : role_.zone_targets.at(outcome->window.zone)) {
+    if (const auto receiver = receivers_.find(target); receiver != receivers_.end()) {
+      receiver->second.await_tick(outcome->window.start);
+    }
+  }
 }
 
 void LogReplica::merge_batch(NodeId source, const LogBatch& batch) {
   const LogPosition start = state_.end;
   append_entries(batch.entries);
   state_.merged_positions[source] = batch.header.end;
-  if (source == peer_master_) {
+  if (source == role_.peer_master) {
     state_.is_history_complete = batch.header.is_last;
     senders_.at(source).exclude_records(batch.header.source_incarnation, start, state_.end);
   }
 }
 
 void LogReplica::scrub_records() {
-  const std::uint64_t last_sequence = std::min(initial_entry_count_, scrub_position_.entry_count + kScrubStepRecordCount);
-  std::vector<IndexRow> rows;
+  const std::uint64_t last_sequence =
+      std::min(initial_entry_count_, scrub_position_.entry_count + kScrubStepRecordCount);
+  IndexCache index(store_);
   scrub_position_ = read_verified_records(store_, scrub_position_, last_sequence, [&](const LogRecord& record) {
-    store_.find_rows(record.key, rows);
+    const std::vector<IndexRow>& rows = index.find_rows(record.key);
     if (std::find(rows.begin(), rows.end(), record.get_index_row()) == rows.end()) {
       throw CorruptionError(fmt::format("record {} is missing from the index", record.position.entry_count));
     }

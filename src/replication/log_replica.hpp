@@ -14,6 +14,7 @@ namespace wabp {
 class LogReplica {
  public:
   /// Opens `store`. The first call must be start_commit(): after a crash, the log may end in unsynced records.
+  /// `role`, `store` and `channel` must outlive the replica.
   LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation);
 
   /// Handles the inbound messages and sends what is due. Requires that the last commit is durable, so that no message
@@ -38,11 +39,12 @@ class LogReplica {
   void on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp now);
   void send_due_confirmation(NodeId peer, Timestamp now);
   void append_entries(const EntryList& entries);
+  void on_entry_appended(const LogEntry& entry);
   void merge_batch(NodeId source, const LogBatch& batch);
   void scrub_records();
   void replay_entries();
 
-  std::optional<NodeId> peer_master_;
+  const LogRole& role_;
   LogStore& store_;
   LogChannel& channel_;
   Incarnation incarnation_;

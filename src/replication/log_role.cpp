@@ -39,6 +39,9 @@ LogRole make_log_role(const MasterConfig& config) {
                .subscribers = {{peer, kMasterLimits, is_replicated}},
                .entry_queue_capacity = 8 * kMebibyte,
                .message_queue_capacity = 2 * kMebibyte};
+  for (const ZoneConfig& zone : config.zones) {
+    role.zone_targets[zone.id] = get_substations(zone.breakers);
+  }
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
     for (const NodeId substation : *substations) {
       role.sources.push_back({substation, kSubstationLimits});

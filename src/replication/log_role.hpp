@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -34,6 +35,8 @@ struct LogRole {
   std::optional<NodeId> peer_master;
   std::vector<LogSource> sources;
   std::vector<LogSubscriber> subscribers;
+  /// In a master, the substations that each zone's decisions command.
+  std::map<ZoneId, SubstationSet> zone_targets;
   /// Bytes of entries that can wait for a stalled or full disk.
   std::size_t entry_queue_capacity = 0;
   std::size_t message_queue_capacity = 0;

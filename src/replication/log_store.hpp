@@ -32,6 +32,9 @@ struct LogState {
   bool is_history_complete = false;
   /// How much of each other node's log has been merged into this one.
   boost::container::flat_map<NodeId, LogPosition> merged_positions;
+  /// For each substation, a window start up to which its breaker log holds no command that this log lacks.
+  boost::container::flat_map<NodeId, Tick> merged_ticks;
+  Tick latest_decision_tick;
 };
 
 /// An append-only sequence of records with one index. Every function may throw StoreError.
@@ -48,8 +51,8 @@ class LogStore {
 
   /// Visits the records from `first_sequence` on, in order.
   virtual void read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) = 0;
-  /// Replaces `rows` with those of `key`, including uncommitted ones.
-  virtual void find_rows(IndexKey key, std::vector<IndexRow>& rows) = 0;
+  /// Returns the index rows of `key`, including uncommitted ones.
+  virtual std::vector<IndexRow> find_rows(IndexKey key) = 0;
 
   virtual void begin_transaction() = 0;
   virtual void append_record(const LogRecord& record) = 0;

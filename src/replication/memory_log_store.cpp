@@ -20,7 +20,8 @@ void MemoryLogStore::corrupt_records(std::uint64_t seed) {
 }
 
 LogContents MemoryLogStore::get_contents() const {
-  LogContents contents{.is_history_complete = written_state_.is_history_complete};
+  LogContents contents{.is_history_complete = written_state_.is_history_complete,
+                       .merged_ticks = written_state_.merged_ticks};
   contents.entries.reserve(written_state_.end.entry_count);
   for (const StoredRecord& record : std::span(records_).first(written_state_.end.entry_count)) {
     if (compute_log_hash(record.entry_bytes) == record.header.entry_hash) {
@@ -51,11 +52,12 @@ void MemoryLogStore::read_records(std::uint64_t first_sequence, const RecordVisi
   }
 }
 
-void MemoryLogStore::find_rows(IndexKey key, std::vector<IndexRow>& rows) {
-  rows.clear();
+std::vector<IndexRow> MemoryLogStore::find_rows(IndexKey key) {
+  std::vector<IndexRow> rows;
   for (auto [row, end] = index_.equal_range(key); row != end; ++row) {
     rows.push_back(row->second);
   }
+  return rows;
 }
 
 void MemoryLogStore::begin_transaction() {

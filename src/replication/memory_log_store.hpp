@@ -28,7 +28,7 @@ class MemoryLogStore final : public LogStore {
   LogState open_log() override;
   void mark_corrupt() override { is_marked_corrupt_ = true; }
   void read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) override;
-  void find_rows(IndexKey key, std::vector<IndexRow>& rows) override;
+  std::vector<IndexRow> find_rows(IndexKey key) override;
   void begin_transaction() override;
   void append_record(const LogRecord& record) override;
   void start_commit(const LogState& state, Timestamp now) override;

@@ -14,7 +14,9 @@ namespace {
 LogContents read_intact_log(const std::filesystem::path& data_directory) {
   SqliteLogStore store(data_directory, AccessMode::read_only);
   const LogState state = store.open_log();
-  LogContents contents{.saved_entry_count = state.saved_entry_count, .is_history_complete = state.is_history_complete};
+  LogContents contents{.saved_entry_count = state.saved_entry_count,
+                       .is_history_complete = state.is_history_complete,
+                       .merged_ticks = state.merged_ticks};
   read_verified_records(store, {}, state.end.entry_count, [&](const LogRecord& record) {
     contents.entries.push_back(decode_record(record));
     return true;
@@ -59,6 +61,7 @@ void write_log(const std::filesystem::path& data_directory, const LogContents& c
   SqliteLogStore store(data_directory, AccessMode::read_write);
   LogState state = store.open_log();
   state.is_history_complete = contents.is_history_complete;
+  state.merged_ticks = contents.merged_ticks;
   store.begin_transaction();
   LogAppender appender(store, state);
   for (std::size_t index = 0; index < contents.entries.size(); ++index) {

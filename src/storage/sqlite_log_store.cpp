@@ -23,23 +23,28 @@ constexpr const char* kSetUpSql = R"(
   CREATE INDEX IF NOT EXISTS records_by_key ON records (tick, zone, entry_hash, decision_hash);
   COMMIT)";
 
-constexpr std::string_view kSelectRecordsSql = "SELECT sequence, digest, decision_count, tick, zone, decision_hash, entry FROM records";
+constexpr std::string_view kSelectRecordsSql =
+    "SELECT sequence, digest, decision_count, tick, zone, decision_hash, entry FROM records";
 
 /// Extension of a directory of damaged files whose entries are not all in the log yet.
 constexpr const char* kPendingExtension = ".pending";
 
 template <class... Parameters>
-void visit_records(SqliteStatement& statement, const LogStore::RecordVisitor& visitor, const Parameters&... parameters) {
-  statement.for_each_row([&] {
+void visit_records(SqliteStatement& statement, const LogStore::RecordVisitor& visitor,
+                   const Parameters&... parameters) {
+  statement.for_each_row(
+      [&] {
         LogRecord record{.position = {statement.get_integer(0), statement.get_integer(1)},
                          .decision_count = statement.get_integer(2),
-                         .key = {Tick{std::chrono::milliseconds{statement.get_integer(3)}}, static_cast<ZoneId>(statement.get_integer(4))},
+                         .key = {Tick{std::chrono::milliseconds{statement.get_integer(3)}},
+                                 static_cast<ZoneId>(statement.get_integer(4))},
                          .decision_hash = statement.get_integer(5)};
         if (!decode_entry_blob(statement.get_blob(6), record)) {
           throw CorruptionError(fmt::format("record {} has an invalid header", record.position.entry_count));
         }
         return visitor(record);
-      }, parameters...);
+      },
+      parameters...);
 }
 
 std::uint64_t to_column_value(Tick tick) { return static_cast<std::uint64_t>(tick.time_since_epoch().count()); }
@@ -68,7 +73,8 @@ struct SqliteLogStore::Connection {
 
   SqliteDatabase database;
   SqliteStatement select_records{database, fmt::format("{} WHERE sequence >= ? ORDER BY sequence", kSelectRecordsSql)};
-  SqliteStatement select_rows{database, "SELECT sequence, entry_hash, decision_hash FROM records WHERE tick = ? AND zone = ?"};
+  SqliteStatement select_rows{database,
+                              "SELECT sequence, entry_hash, decision_hash FROM records WHERE tick = ? AND zone = ?"};
   SqliteStatement insert_record{database, "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?)"};
   // SQLite neither writes nor syncs a row that is replaced by an equal one; the nonce makes every commit sync.
   SqliteStatement replace_state{database, "REPLACE INTO state VALUES (1, ?, random())"};
@@ -90,7 +96,8 @@ LogState SqliteLogStore::open_log() {
 
 LogState SqliteLogStore::open_writable_log() {
   // SQLite would delete a write-ahead log that has no database.
-  if (is_marked_corrupt_ || (!has_content(data_directory_ / kLogFileNames[0]) && has_content(data_directory_ / kLogFileNames[1]))) {
+  if (is_marked_corrupt_ ||
+      (!has_content(data_directory_ / kLogFileNames[0]) && has_content(data_directory_ / kLogFileNames[1]))) {
     move_log_aside(data_directory_);
     is_marked_corrupt_ = false;
   }
@@ -114,12 +121,14 @@ LogState SqliteLogStore::open_connection() {
   connection_ = std::make_unique<Connection>(std::move(database));
 
   // One statement, so that both values come from one snapshot.
-  SqliteStatement select(connection_->database, "SELECT (SELECT value FROM state), (SELECT max(sequence) FROM records)");
+  SqliteStatement select(connection_->database,
+                         "SELECT (SELECT value FROM state), (SELECT max(sequence) FROM records)");
   LogState state;
   select.for_each_row([&] {
     state = select.get_blob(0).empty() ? LogState{} : decode_state_blob(select.get_blob(0));
     if (state.end.entry_count != select.get_integer(1)) {
-      throw CorruptionError(fmt::format("the log's state counts {} records, but the last record is {}", state.end.entry_count, select.get_integer(1)));
+      throw CorruptionError(fmt::format("the log's state counts {} records, but the last record is {}",
+                                        state.end.entry_count, select.get_integer(1)));
     }
     return false;
   });
@@ -146,17 +155,22 @@ void SqliteLogStore::read_records(std::uint64_t first_sequence, const RecordVisi
 }
 
 void SqliteLogStore::read_tick_range(Tick first, Tick last, SortOrder order, const RecordVisitor& visitor) {
-  SqliteStatement statement(connection_->database, fmt::format("{0} WHERE tick BETWEEN ? AND ? ORDER BY tick {1}, zone {1}", kSelectRecordsSql, order == SortOrder::ascending ? "ASC" : "DESC"));
+  SqliteStatement statement(connection_->database,
+                            fmt::format("{0} WHERE tick BETWEEN ? AND ? ORDER BY tick {1}, zone {1}", kSelectRecordsSql,
+                                        order == SortOrder::ascending ? "ASC" : "DESC"));
   visit_records(statement, visitor, to_column_value(first), to_column_value(last));
 }
 
-void SqliteLogStore::find_rows(IndexKey key, std::vector<IndexRow>& rows) {
-  rows.clear();
+std::vector<IndexRow> SqliteLogStore::find_rows(IndexKey key) {
+  std::vector<IndexRow> rows;
   SqliteStatement& statement = connection_->select_rows;
-  statement.for_each_row([&] {
+  statement.for_each_row(
+      [&] {
         rows.push_back({statement.get_integer(0), statement.get_integer(1), statement.get_integer(2)});
         return true;
-      }, to_column_value(key.tick), to_underlying(key.zone));
+      },
+      to_column_value(key.tick), to_underlying(key.zone));
+  return rows;
 }
 
 void SqliteLogStore::begin_transaction() { connection_->database.execute_sql("BEGIN IMMEDIATE"); }
@@ -164,7 +178,8 @@ void SqliteLogStore::begin_transaction() { connection_->database.execute_sql("BE
 void SqliteLogStore::append_record(const LogRecord& record) {
   encode_entry_blob(record, blob_);
   connection_->insert_record.execute_update(record.position.entry_count, record.position.digest, record.decision_count,
-      to_column_value(record.key.tick), to_underlying(record.key.zone), record.entry_hash, record.decision_hash, blob_);
+                                            to_column_value(record.key.tick), to_underlying(record.key.zone),
+                                            record.entry_hash, record.decision_hash, blob_);
 }
 
 void SqliteLogStore::start_commit(const LogState& state, Timestamp /*now*/) {

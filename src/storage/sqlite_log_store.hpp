@@ -25,7 +25,7 @@ class SqliteLogStore : public LogStore {
   LogState open_log() override;
   void mark_corrupt() final { is_marked_corrupt_ = true; }
   void read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) final;
-  void find_rows(IndexKey key, std::vector<IndexRow>& rows) final;
+  std::vector<IndexRow> find_rows(IndexKey key) final;
   void begin_transaction() final;
   void append_record(const LogRecord& record) final;
   void start_commit(const LogState& state, Timestamp now) final;

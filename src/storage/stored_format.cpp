@@ -18,7 +18,7 @@ struct EntryBlobHeader {
 constexpr std::size_t kEntryBlobHeaderSize = 12;
 constexpr std::size_t kScanBlockSize = std::size_t{256} * 1024;
 
-/// Calls `visitor` with each fixed-size member of `state`, in stored order.
+/// Calls `visitor` with each member of `state`, in stored order.
 template <class State, class Visitor>
 void for_each_state_field(State& state, Visitor visitor) {
   visitor(state.end);
@@ -27,13 +27,40 @@ void for_each_state_field(State& state, Visitor visitor) {
   visitor(state.saved_entry_count);
   visitor(state.saved_decision_count);
   visitor(state.is_history_complete);
+  visitor(state.latest_decision_tick);
+  visitor(state.merged_positions);
+  visitor(state.merged_ticks);
+}
+
+template <class Field>
+void write_state_field(ByteVector& blob, const Field& field) {
+  if constexpr (requires { typename Field::mapped_type; }) {
+    append_encoded(blob, static_cast<std::uint16_t>(field.size()));
+    for (const auto& [node, value] : field) {
+      append_encoded(blob, node, value);
+    }
+  } else {
+    append_encoded(blob, field);
+  }
+}
+
+template <class Field>
+void read_state_field(Decoder& decoder, Field& field) {
+  if constexpr (requires { typename Field::mapped_type; }) {
+    for (auto count = decoder.read_value<std::uint16_t>(); count > 0; --count) {
+      decoder.read(field[decoder.read_value<NodeId>()]);
+    }
+  } else {
+    decoder.read(field);
+  }
 }
 
 }  // namespace
 
 void encode_entry_blob(const LogRecord& record, ByteVector& blob) {
   blob.clear();
-  append_encoded(blob, EntryBlobHeader{.entry_size = static_cast<std::uint16_t>(record.entry_bytes.size()), .entry_hash = record.entry_hash});
+  append_encoded(blob, EntryBlobHeader{.entry_size = static_cast<std::uint16_t>(record.entry_bytes.size()),
+                                       .entry_hash = record.entry_hash});
   blob.insert(blob.end(), record.entry_bytes.begin(), record.entry_bytes.end());
 }
 
@@ -50,10 +77,7 @@ bool decode_entry_blob(ByteSpan bytes, LogRecord& record) {
 ByteVector encode_state_blob(const LogState& state) {
   ByteVector blob;
   append_encoded(blob, kLogFormatVersion);
-  for_each_state_field(state, [&](const auto& field) { append_encoded(blob, field); });
-  for (const auto& [node, position] : state.merged_positions) {
-    append_encoded(blob, node, position);
-  }
+  for_each_state_field(state, [&](const auto& field) { write_state_field(blob, field); });
   append_encoded(blob, compute_log_hash(blob));
   return blob;
 }
@@ -65,14 +89,11 @@ LogState decode_state_blob(ByteSpan blob) {
   }
   Decoder decoder(body);
   if (const auto version = decoder.read_value<std::uint16_t>(); version != kLogFormatVersion) {
-    throw StoreError(fmt::format("the log has format version {}; this program reads version {}", version, kLogFormatVersion));
+    throw StoreError(
+        fmt::format("the log has format version {}; this program reads version {}", version, kLogFormatVersion));
   }
   LogState state;
-  for_each_state_field(state, [&](auto& field) { decoder.read(field); });
-  while (!decoder.is_at_end()) {
-    const auto node = decoder.read_value<NodeId>();
-    decoder.read(state.merged_positions[node]);
-  }
+  for_each_state_field(state, [&](auto& field) { read_state_field(decoder, field); });
   if (!decoder.is_valid()) {
     throw CorruptionError("the log's state is malformed");
   }

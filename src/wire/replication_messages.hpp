@@ -30,6 +30,8 @@ struct LogRequest {
   LogPosition position;
   /// If true, the receiver answers only once its log has entries after `position`.
   bool is_long_poll = false;
+  /// The latest window start for which the requester awaits a complete answer. The receiver treats it as a nonce.
+  Tick awaited_tick;
   /// The partly received batch to which `missing_fragments` refers.
   std::uint64_t batch_hash = 0;
   StaticVector<std::uint16_t, 500> missing_fragments;
@@ -38,7 +40,7 @@ struct LogRequest {
 /// One part of an encoded batch of durable entries.
 struct LogFragment {
   static constexpr std::uint8_t kTypeCode = 65;
-  /// Hash of the `incarnation`, `position` and `is_long_poll` of the request that the batch answers.
+  /// Hash of the first four fields of the request that the batch answers.
   std::uint64_t request_hash = 0;
   std::uint64_t batch_hash = 0;
   std::uint16_t fragment_index = 0;

@@ -16,7 +16,10 @@ inline AreaConfig make_log_area() {
   return {.masters = {kPrimary, kStandby}, .witnesses = {kSubstation}, .substations = {kSubstation}};
 }
 
-inline MasterConfig make_log_master(NodeId id) { return {.id = id, .area = make_log_area()}; }
+inline MasterConfig make_log_master(NodeId id) {
+  return {
+      .id = id, .area = make_log_area(), .zones = {{.id = kLoggedZone, .breakers = {{TerminalId{1}, kSubstation}}}}};
+}
 
 inline SubstationConfig make_log_substation() {
   return {.id = kSubstation, .areas = {make_log_area()}, .zones = {{.id = kLoggedZone}}};
