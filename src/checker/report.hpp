@@ -20,6 +20,16 @@ struct Violation {
 enum class FaultOutcome : std::uint8_t { on_time, late, refused, undetectable, unreported };
 BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreported)
 
+enum class DemandKind : std::uint8_t { fault, reclose, breaker_failure };
+BOOST_DESCRIBE_ENUM(DemandKind, fault, reclose, breaker_failure)
+
+/// The judgement of a reclose onto a fault, or of its breaker-failure stage.
+struct StageReport {
+  DemandKind kind = DemandKind::reclose;
+  FaultOutcome outcome = FaultOutcome::unreported;
+  std::optional<Duration> latency;
+};
+
 /// The judgement of one injected fault. docs/reports.md defines the fields.
 struct FaultReport {
   AreaId area{};
@@ -42,6 +52,7 @@ struct FaultReport {
   std::vector<TerminalId> tripped_breakers;
   /// For a late or refused fault: the injected condition that did not allow it on time. Empty if there was none.
   std::string miss_cause;
+  std::vector<StageReport> later_stages;
 };
 
 struct Handover {
@@ -65,6 +76,7 @@ struct Report {
   std::vector<std::string> notes;
   std::size_t process_count = 0;
   std::uint64_t peak_frames_per_second = 0;
+  std::vector<std::pair<NodeId, std::uint64_t>> master_peak_frames;
   /// Decisions that only one of an area's two final logs holds.
   std::size_t unsaved_decision_count = 0;
 };

@@ -1,0 +1,29 @@
+#include "apps/cli/command.hpp"
+#include "checker/checker.hpp"
+#include "record/run_directory.hpp"
+
+namespace wabp {
+namespace {
+
+struct CheckArguments {
+  std::string run_directory;
+  CheckOptions options;
+};
+
+CommandHandler configure_check_parser(CLI::App& parser) {
+  const auto arguments = std::make_shared<CheckArguments>();
+  parser.add_option("DIR", arguments->run_directory, "A run's output directory, or one that holds those of all its hosts")
+      ->required();
+  parser.add_flag("--strict", arguments->options.is_strict,
+                  "A late or refused fault violates P4 if the injected conditions allowed it on time");
+  return [arguments] {
+    const RunRecord record = read_run_record(arguments->run_directory);
+    return static_cast<ExitStatus>(check_and_report(arguments->run_directory, record, arguments->options));
+  };
+}
+
+const CommandRegistration kCheckCommand("check", "Judge a recorded run again and rewrite its reports",
+                                        configure_check_parser);
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,1 @@
+wabp_add_library(checker wabp_record wabp_replication nlohmann_json::nlohmann_json)

@@ -1,0 +1,80 @@
+#include <algorithm>
+
+#include "checker/evidence_times.hpp"
+#include "checker/promise_checks.hpp"
+
+namespace wabp {
+namespace {
+
+void check_execution_times(const RunAnalysis& analysis, const IndexedWindow& window, Report& report) {
+  const ZoneConfig& zone = analysis.get_zone(window.first.zone);
+  const Timestamp closed_at =
+      window.first.start + zone.settings.trip_delay + analysis.get_area(zone.area).timing.window_length;
+  for (const CommandResult& execution : window.second.executions) {
+    if (execution.logged && execution.result.time > execution.logged->deadline) {
+      add_violation(report, Promise::p4, "{}, past its deadline of {}", analysis.format_execution(window.first, execution),
+                    analysis.format_time(execution.logged->deadline));
+    } else if (execution.result.time > closed_at) {
+      add_violation(report, Promise::p4, "{}, after the window had closed", analysis.format_execution(window.first, execution));
+    }
+  }
+}
+
+/// A master must derive each deadline from the delivery of the frames that its decision rests on.
+void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& window, Report& report) {
+  const Duration command_deadline = analysis.get_area(window.first.zone).timing.command_deadline;
+  for (const CommandTraffic* command : window.second.commands) {
+    const NodeTimeline& timeline = analysis.get_timeline(command->master);
+    const TimeSpan span{command->evidence_tick, command->first_sent_at};
+    if (timeline.is_down(span)) {
+      continue;
+    }
+    Timestamp latest = *find_stated_evidence_time(analysis, window, command->master);
+    // Between machines the real network adds a delay that no record holds.
+    const auto delivery = find_evidence_delivery(analysis, window.first.zone, command->master, command->evidence_tick);
+    if (delivery && analysis.record.hosts.size() <= 1) {
+      latest = std::min(latest, *delivery + analysis.get_delivery_tolerance());
+    }
+    const Timestamp stated = timeline.to_true_time(command->deadline - command_deadline, command->evidence_tick);
+    if (stated > latest + timeline.get_clock_error(span)) {
+      add_violation(report, Promise::p4, "{} counted the deadline for {} from {}, but held the last required frame by {}",
+                    analysis.get_node_name(command->master), analysis.format_window(window.first),
+                    analysis.format_time(stated), analysis.format_time(latest));
+      return;
+    }
+  }
+}
+
+void check_reported_outcome(const RunAnalysis& analysis, const WindowHistory& history, const OutcomeEntry& outcome,
+                            Report& report) {
+  for (const NodeId substation : get_substations(analysis.get_zone(outcome.window.zone).breakers)) {
+    const auto result = std::find_if(outcome.results.begin(), outcome.results.end(), [&](const TargetResult& candidate) {
+      return candidate.substation == substation && candidate.verdict == Verdict::executed;
+    });
+    const bool is_correct = result != outcome.results.end()
+                                ? std::ranges::count(history.executions, *result, &CommandResult::result) > 0
+                                : outcome.outcome != Outcome::on_time || history.find_execution(substation) != nullptr;
+    if (!is_correct && analysis.is_observed(substation)) {
+      add_violation(report, Promise::p4, "{} reported {} as {} with an execution by {} that did not take place",
+                    analysis.get_node_name(outcome.master), analysis.format_window(outcome.window),
+                    get_name(outcome.outcome), analysis.get_node_name(substation));
+    }
+  }
+}
+
+}  // namespace
+
+void check_deadlines(const RunAnalysis& analysis, Report& report) {
+  for (const IndexedWindow& window : analysis.windows) {
+    check_execution_times(analysis, window, report);
+    check_stated_deadlines(analysis, window, report);
+    for (const OutcomeEntry& outcome : window.second.outcomes) {
+      check_reported_outcome(analysis, window.second, outcome, report);
+    }
+  }
+  for (const std::string& message : analysis.record.unexpected_exits) {
+    report.violations.push_back({Promise::p4, message});
+  }
+}
+
+}  // namespace wabp

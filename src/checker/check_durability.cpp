@@ -1,0 +1,157 @@
+#include <algorithm>
+
+#include "checker/feasibility.hpp"
+#include "checker/log_images.hpp"
+#include "checker/promise_checks.hpp"
+
+namespace wabp {
+namespace {
+
+/// A running node with a working disk has synced an entry after this time.
+constexpr Duration kSyncTimeout = 1s;
+/// Two connected masters have merged their logs after this time, plus kMergeTimePerEntry for each entry.
+constexpr Duration kMergeTimeout = 3s;
+constexpr Duration kMergeTimePerEntry = 60us;
+
+std::string format_entry(const RunAnalysis& analysis, const LogImage::Entry& entry) {
+  return entry.window ? "an entry for " + analysis.format_window(*entry.window) : "an entry without a window";
+}
+
+void check_restarts(const RunAnalysis& analysis, NodeId node, const std::vector<LogImage>& images, Report& report) {
+  const NodeTimeline& timeline = analysis.get_timeline(node);
+  for (std::size_t index = 1; index < images.size(); ++index) {
+    const LogImage& before = images[index - 1];
+    if (timeline.is_disk_replaced_near(before.taken_at)) {
+      continue;
+    }
+    if (const auto* entry = before.find_missing_entry(before.entries.size(), images[index], false)) {
+      add_violation(report, Promise::p3, "the log of {} lost {} in the restart at {}", analysis.get_node_name(node),
+                    format_entry(analysis, *entry), analysis.format_time(before.taken_at));
+    }
+  }
+}
+
+/// What a master confirmed must be on its disk at its next crash, or at the end of the run.
+void check_confirmations(const RunAnalysis& analysis, LogImages& images, Report& report) {
+  // For each confirming master, image of its log and image of its peer's log: the longest confirmed prefix.
+  std::map<std::tuple<NodeId, std::size_t, std::size_t>, const ReplicationConfirmation*> longest;
+  for (const ReplicationConfirmation& confirmation : analysis.record.traffic.confirmations) {
+    const std::vector<LogImage>& copies = images[confirmation.master];
+    const std::vector<LogImage>& sources = images[confirmation.peer];
+    const auto copy = std::ranges::lower_bound(copies, confirmation.sent_at, {}, &LogImage::taken_at);
+    const auto source =
+        std::ranges::find_if(sources, [&](const LogImage& image) { return image.has_prefix(confirmation.position); });
+    if (copy != copies.end() && source != sources.end()) {
+      const auto*& entry = longest[{confirmation.master, copy - copies.begin(), source - sources.begin()}];
+      if (entry == nullptr || entry->position.entry_count < confirmation.position.entry_count) {
+        entry = &confirmation;
+      }
+    }
+  }
+  for (const auto& [key, confirmation] : longest) {
+    const auto [master, copy_index, source_index] = key;
+    const LogImage& source = images[confirmation->peer][source_index];
+    if (const auto* entry = source.find_missing_entry(confirmation->position.entry_count, images[master][copy_index], true)) {
+      add_violation(report, Promise::p3, "{} confirmed {} by {}, but its disk does not hold it",
+                    analysis.get_node_name(master), format_entry(analysis, *entry),
+                    analysis.format_time(confirmation->sent_at));
+    }
+  }
+}
+
+void check_saved_marks(const RunAnalysis& analysis, NodeId master, NodeId peer, LogImages& images, Report& report) {
+  const std::vector<LogImage>& copies = images[peer];
+  for (const LogImage& image : images[master]) {
+    const auto holds_saved_entries = [&](const LogImage& copy) {
+      return image.find_missing_entry(image.log->saved_entry_count, copy, true) == nullptr;
+    };
+    if (!copies.empty() && std::none_of(copies.rbegin(), copies.rend(), holds_saved_entries)) {
+      add_violation(report, Promise::p3, "{} marked {} as saved, but no log of {} holds it",
+                    analysis.get_node_name(master),
+                    format_entry(analysis, *image.find_missing_entry(image.log->saved_entry_count, copies.back(), true)),
+                    analysis.get_node_name(peer));
+    }
+  }
+}
+
+bool was_able_to_log(const RunAnalysis& analysis, NodeId node, Timestamp time) {
+  const NodeTimeline& timeline = analysis.get_timeline(node);
+  const TimeSpan span{time, time + kSyncTimeout};
+  return analysis.is_observed(node) && !timeline.is_disrupted(span) && !timeline.is_disk_impaired(span);
+}
+
+void check_window(const RunAnalysis& analysis, const Window& window, const WindowHistory& history, Report& report) {
+  std::vector<BreakerSet> sets;
+  for (const LoggedDecision& decision : history.decisions) {
+    sets.push_back(decision.breakers);
+  }
+  std::map<NodeId, Timestamp> first_send_times;
+  for (const CommandTraffic* command : history.commands) {
+    sets.push_back(make_breaker_set(command->breakers));
+    first_send_times.emplace(command->master, command->first_sent_at);
+  }
+  if (!history.decisions.empty() && std::ranges::count(sets, sets.front()) != std::ssize(sets)) {
+    add_violation(report, Promise::p3, "the logged decision for {} was reissued with different breakers",
+                  analysis.format_window(window));
+  }
+  for (const auto& [master, sent_at] : first_send_times) {
+    if (std::ranges::count(history.decisions, master, &LoggedDecision::master) == 0 &&
+        was_able_to_log(analysis, master, sent_at)) {
+      add_violation(report, Promise::p3, "{} sent the decision for {} and never logged it",
+                    analysis.get_node_name(master), analysis.format_window(window));
+    }
+  }
+  for (const CommandResult& execution : history.executions) {
+    if (!execution.logged && was_able_to_log(analysis, execution.result.substation, execution.true_time)) {
+      add_violation(report, Promise::p3, "{} and never logged it", analysis.format_execution(window, execution));
+    }
+  }
+}
+
+/// Returns the time before which every decision of `area` must be in both final logs.
+Timestamp find_merge_horizon(const RunAnalysis& analysis, const AreaConfig& area, LogImages& images) {
+  Duration timeout = kMergeTimeout;
+  for (const NodeId master : area.masters) {
+    timeout += images[master].empty() ? 0s : kMergeTimePerEntry * std::ssize(images[master].back().entries);
+  }
+  const TimeSpan span{analysis.description.ended_at - timeout, analysis.description.ended_at};
+  const auto was_able_to_merge = [&](NodeId master) {
+    const NodeTimeline& timeline = analysis.get_timeline(master);
+    return analysis.is_observed(master) && !timeline.is_disrupted(span) && !timeline.is_disk_impaired(span) &&
+           timeline.get_clock_error(span) <= area.authority.clock_error_bound &&
+           is_usable(analysis.get_worst_conditions(master, get_peer_master(area, master), span));
+  };
+  return std::ranges::all_of(area.masters, was_able_to_merge) ? span.from : Timestamp{};
+}
+
+}  // namespace
+
+void check_durability(const RunAnalysis& analysis, Report& report) {
+  LogImages images = build_log_images(analysis.record);
+  for (const auto& [node, node_images] : images) {
+    check_restarts(analysis, node, node_images, report);
+  }
+  check_confirmations(analysis, images, report);
+  std::vector<Timestamp> merge_horizons;
+  for (const AreaConfig& area : analysis.description.topology.areas) {
+    for (const NodeId master : area.masters) {
+      check_saved_marks(analysis, master, get_peer_master(area, master), images, report);
+    }
+    merge_horizons.push_back(find_merge_horizon(analysis, area, images));
+  }
+  for (const auto& [window, history] : analysis.windows) {
+    check_window(analysis, window, history, report);
+    if (history.is_in_final_log[0] == history.is_in_final_log[1]) {
+      continue;
+    }
+    ++report.unsaved_decision_count;
+    const AreaConfig& area = analysis.get_area(window.zone);
+    if (!history.decisions.empty() && window.start < merge_horizons[to_underlying(area.id)]) {
+      add_violation(report, Promise::p3, "the decision for {} never reached the log of {}, although both masters ran",
+                    analysis.format_window(window),
+                    analysis.get_node_name(area.masters[history.is_in_final_log[0] ? 1 : 0]));
+    }
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,130 @@
+#include <algorithm>
+
+#include "checker/promise_checks.hpp"
+
+namespace wabp {
+namespace {
+
+/// Largest time between an execution and the grid simulator's receipt of its trip.
+constexpr Duration kTripTransferTime = 100ms;
+
+using Defect = std::optional<std::string>;
+
+Defect find_epoch_defect(const RunAnalysis& analysis, const AreaConfig& area, const CommandResult& execution) {
+  const Epoch epoch = execution.result.epoch;
+  if (execution.logged && epoch != execution.logged->current_epoch) {
+    return fmt::format("under epoch {}, while its current epoch was {}", to_underlying(epoch),
+                       to_underlying(execution.logged->current_epoch));
+  }
+  if (!analysis.tenures.contains({area.id, epoch}) && analysis.are_witnesses_observed(area)) {
+    return fmt::format("under epoch {}, which no majority of witnesses granted", to_underlying(epoch));
+  }
+  return std::nullopt;
+}
+
+Defect find_command_defect(const RunAnalysis& analysis, const IndexedWindow& window, const CommandResult& execution) {
+  const NodeId master = get_epoch_master(analysis.get_area(window.first.zone), execution.result.epoch);
+  const auto is_cause = [&](const CommandTraffic* command) {
+    return command->master == master && command->substation == execution.result.substation &&
+           command->epoch == execution.result.epoch &&
+           command->first_delivered_at.value_or(kNever) <= execution.true_time + analysis.get_ordering_tolerance();
+  };
+  if (analysis.is_observed(master) && std::ranges::none_of(window.second.commands, is_cause)) {
+    return fmt::format("although no command of {} for epoch {} had reached it", analysis.get_node_name(master),
+                       to_underlying(execution.result.epoch));
+  }
+  return std::nullopt;
+}
+
+Defect find_evidence_defect(const RunAnalysis& analysis, const IndexedWindow& window, const CommandResult& execution) {
+  if (!execution.logged) {
+    return std::nullopt;
+  }
+  const LoggedCommand& command = *execution.logged;
+  for (const ZoneTerminal& required : analysis.get_zone(window.first.zone).terminals) {
+    if (std::ranges::count(command.records, required.terminal, &TerminalRecord::terminal) == 0) {
+      return fmt::format("without a record of {}", analysis.get_terminal_name(required.terminal));
+    }
+    const auto lacks_frame = [&](NodeId master) {
+      return analysis.frames.find_delivery(required.substation, master, command.evidence_tick).value_or(Timestamp{}) >
+             execution.true_time + analysis.get_ordering_tolerance();
+    };
+    const NodeTimeline& source = analysis.get_timeline(required.substation);
+    if (std::ranges::all_of(analysis.get_area(window.first.zone).masters, lacks_frame) ||
+        source.is_down_throughout(TimeSpan{source.to_true_time(command.evidence_tick), execution.true_time}.widen_by(
+            analysis.get_delivery_tolerance() + analysis.get_host_clock_tolerance(), 0s))) {
+      return fmt::format("although no master had the frame of {} for the tick at {}",
+                         analysis.get_node_name(required.substation), analysis.format_time(command.evidence_tick));
+    }
+  }
+  for (const CommandResult& other : window.second.executions) {
+    if (other.logged && other.logged->evidence_tick == command.evidence_tick && other.logged->records != command.records) {
+      return fmt::format("on records that differ from those that {} verified for the same tick",
+                         analysis.get_node_name(other.result.substation));
+    }
+  }
+  return std::nullopt;
+}
+
+/// Returns when each breaker may have been tripped by a command.
+std::map<TerminalId, std::vector<TimeSpan>> find_commanded_trips(const RunAnalysis& analysis) {
+  const Duration tolerance = kTripTransferTime + analysis.get_delivery_tolerance();
+  std::map<TerminalId, std::vector<TimeSpan>> trips;
+  const auto add_trips = [&](NodeId substation, const std::vector<TerminalId>& breakers, Timestamp time) {
+    for (const TerminalId breaker : breakers) {
+      if (analysis.get_substation(breaker) == substation) {
+        trips[breaker].push_back({time - tolerance, time + tolerance});
+      }
+    }
+  };
+  for (const auto& [window, history] : analysis.windows) {
+    for (const CommandResult& execution : history.executions) {
+      if (execution.logged) {
+        add_trips(execution.result.substation, execution.logged->breakers, execution.true_time);
+      }
+    }
+    for (const CommandTraffic* command : history.commands) {
+      // A substation that is killed just after a trip may have neither logged nor acknowledged it.
+      const NodeId substation = command->substation;
+      const std::optional<Timestamp> time = command->first_delivered_at;
+      if (time && (history.find_execution(substation) != nullptr || !analysis.is_observed(substation) ||
+                   analysis.get_timeline(substation).find_kill({*time, *time + tolerance}))) {
+        add_trips(substation, command->breakers, *time);
+      }
+    }
+  }
+  return trips;
+}
+
+void check_breaker_operations(const RunAnalysis& analysis, Report& report) {
+  std::map<TerminalId, TimeSet> trips;
+  for (const auto& [breaker, spans] : find_commanded_trips(analysis)) {
+    trips.emplace(breaker, spans);
+  }
+  for (const BreakerOperation& operation : analysis.record.grid.breaker_operations) {
+    if (operation.origin == TripOrigin::wabp &&
+        !trips[operation.breaker].intersects({operation.tripped_at, operation.tripped_at})) {
+      add_violation(report, Promise::p1, "breaker {} was tripped at {} without an executed command",
+                    analysis.get_terminal_name(operation.breaker), analysis.format_time(operation.tripped_at));
+    }
+  }
+}
+
+}  // namespace
+
+void check_executions(const RunAnalysis& analysis, Report& report) {
+  for (const IndexedWindow& window : analysis.windows) {
+    for (const CommandResult& execution : window.second.executions) {
+      for (const Defect& defect :
+           {find_epoch_defect(analysis, analysis.get_area(window.first.zone), execution),
+            find_command_defect(analysis, window, execution), find_evidence_defect(analysis, window, execution)}) {
+        if (defect) {
+          add_violation(report, Promise::p1, "{} {}", analysis.format_execution(window.first, execution), *defect);
+        }
+      }
+    }
+  }
+  check_breaker_operations(analysis, report);
+}
+
+}  // namespace wabp

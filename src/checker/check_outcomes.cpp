@@ -1,0 +1,195 @@
+#include <algorithm>
+
+#include "checker/evidence_times.hpp"
+#include "checker/feasibility.hpp"
+#include "checker/promise_checks.hpp"
+#include "checker/refusal_index.hpp"
+
+namespace wabp {
+namespace {
+
+/// A refusal is on disk this long after its window has closed.
+constexpr Duration kReportTime = 60ms;
+
+class OutcomeCheck {
+ public:
+  OutcomeCheck(const RunAnalysis& analysis, Report& report)
+      : analysis_(analysis), report_(report), feasibility_(analysis), refusals_(analysis) {}
+
+  void judge_demand(const Demand& demand) {
+    FaultReport& fault = report_.faults[demand.fault_index];
+    FaultReport result = compute_result(demand);
+    if (demand.kind == DemandKind::breaker_failure && result.outcome == FaultOutcome::unreported &&
+        !is_breaker_failure_due(demand, fault)) {
+      return;
+    }
+    check_result(demand, result);
+    if (demand.kind == DemandKind::fault) {
+      fault = std::move(result);
+      return;
+    }
+    fault.later_stages.push_back({demand.kind, result.outcome, result.latency});
+    for (const TerminalId breaker : result.tripped_breakers) {
+      if (std::ranges::count(fault.tripped_breakers, breaker) == 0) {
+        fault.tripped_breakers.push_back(breaker);
+      }
+    }
+  }
+
+ private:
+  /// The stage is due if wabp tripped the stuck breaker, the fault outlasted its timer, and nothing else had failed.
+  bool is_breaker_failure_due(const Demand& demand, const FaultReport& fault) const {
+    const Duration due_after = MeasurementSettings{}.breaker_failure_timeout + kReportTime;
+    return fault.inception_latency && demand.span.until > demand.span.from + *fault.inception_latency + due_after &&
+           feasibility_.find_miss_cause(demand).empty();
+  }
+
+  FaultReport compute_result(const Demand& demand) const {
+    FaultReport result{.area = analysis_.get_zone(demand.zone).area};
+    const auto window = std::ranges::max_element(demand.windows, {}, [](const IndexedWindow* candidate) {
+      return std::pair(candidate->second.executions.size(), candidate->second.decisions.size());
+    });
+    if (window != demand.windows.end()) {
+      add_decision(demand, **window, result);
+    }
+    if (result.outcome == FaultOutcome::on_time) {
+      return result;
+    }
+    add_refusal(demand, result);
+    if (result.outcome != FaultOutcome::late && !analysis_.record.grid.faults[demand.fault_index].is_detectable) {
+      result.outcome = FaultOutcome::undetectable;
+    } else {
+      result.miss_cause = feasibility_.find_miss_cause(demand);
+    }
+    return result;
+  }
+
+  void add_refusal(const Demand& demand, FaultReport& result) const {
+    const std::vector<NodeId> silent_substations = feasibility_.find_silent_substations(demand);
+    const RefusalEntry* entry = refusals_.find_refusal(demand, silent_substations);
+    if (entry == nullptr) {
+      return;
+    }
+    result.refusal_reason = entry->refusal.reason;
+    result.missing_substations.assign(entry->refusal.substations.begin(), entry->refusal.substations.end());
+    if (result.outcome == FaultOutcome::unreported) {
+      result.outcome = FaultOutcome::refused;
+    }
+  }
+
+  void add_decision(const Demand& demand, const IndexedWindow& window, FaultReport& result) const {
+    const WindowHistory& history = window.second;
+    const AreaConfig& area = analysis_.get_area(demand.zone);
+    if (history.decisions.empty() && history.executions.empty() && history.rejections.empty()) {
+      return;
+    }
+    result.outcome = FaultOutcome::late;
+    result.is_saved = history.is_in_final_log[0] && history.is_in_final_log[1];
+    const CommandResult* last_execution = nullptr;
+    std::size_t accepted_count = 0;
+    for (const ZoneTerminal& breaker : analysis_.get_zone(demand.zone).breakers) {
+      const CommandResult* execution = history.find_execution(breaker.substation);
+      if (execution == nullptr ||
+          (execution->logged && !std::ranges::binary_search(execution->logged->breakers, breaker.terminal))) {
+        continue;
+      }
+      result.tripped_breakers.push_back(breaker.terminal);
+      const bool is_necessary = std::ranges::count(demand.necessary_breakers, breaker.terminal) > 0;
+      accepted_count += is_necessary ? 1 : 0;
+      if ((is_necessary || demand.necessary_breakers.empty()) &&
+          (last_execution == nullptr || execution->true_time > last_execution->true_time)) {
+        last_execution = execution;
+      }
+    }
+    if (last_execution != nullptr) {
+      result.epoch = last_execution->result.epoch;
+      result.master = get_epoch_master(area, *result.epoch);
+      result.was_staged = last_execution->logged && last_execution->logged->was_staged;
+    } else if (!history.commands.empty()) {
+      result.master = std::ranges::min(history.commands, {}, &CommandTraffic::is_staged)->master;
+    }
+    if (result.master) {
+      add_latencies(demand, window, accepted_count == demand.necessary_breakers.size() ? last_execution : nullptr, result);
+    }
+  }
+
+  /// `last_execution` is nullptr unless every necessary breaker accepted.
+  void add_latencies(const Demand& demand, const IndexedWindow& window, const CommandResult* last_execution,
+                     FaultReport& result) const {
+    const NodeId master = *result.master;
+    const std::optional<Timestamp> first_evidence_at = find_first_evidence_time(analysis_, window);
+    const Timestamp evidence_at =
+        find_stated_evidence_time(analysis_, window, master).value_or(first_evidence_at.value_or(demand.span.from));
+    if (last_execution != nullptr) {
+      result.latency = last_execution->true_time - evidence_at;
+      result.first_evidence_latency = last_execution->true_time - first_evidence_at.value_or(evidence_at);
+      result.inception_latency = last_execution->true_time - demand.span.from;
+      if (*result.latency <= analysis_.get_area(demand.zone).timing.command_deadline) {
+        result.outcome = FaultOutcome::on_time;
+      }
+    }
+    const auto decision = std::ranges::find(window.second.decisions, master, &LoggedDecision::master);
+    if (decision != window.second.decisions.end()) {
+      result.master_latency = decision->sent_at - decision->evidence_at;
+    }
+    for (const TerminalId breaker : demand.necessary_breakers) {
+      const NodeId substation = analysis_.get_substation(breaker);
+      const CommandResult* execution = window.second.find_execution(substation);
+      if (execution == nullptr || get_epoch_master(analysis_.get_area(demand.zone), execution->result.epoch) == master) {
+        const Duration delay = compute_command_path_delay(demand, master, substation,
+                                                          {evidence_at, execution != nullptr ? execution->true_time : kNever});
+        result.path_delay = std::max(result.path_delay.value_or(delay), delay);
+      }
+    }
+    for (const NodeId substation : get_substations(analysis_.get_zone(demand.zone).terminals)) {
+      const Duration delay = analysis_.get_conditions(substation, master, demand.span.from).delay;
+      result.frame_path_delay = std::max(result.frame_path_delay.value_or(delay), delay);
+    }
+  }
+
+  /// Returns the direct path's delay, unless the command can only have travelled through the peer master in `span`.
+  Duration compute_command_path_delay(const Demand& demand, NodeId master, NodeId substation, TimeSpan span) const {
+    const NodeId peer = get_peer_master(analysis_.get_area(demand.zone), master);
+    const InjectedConditions direct = analysis_.get_conditions(master, substation, span.from);
+    const InjectedConditions first_hop = analysis_.get_conditions(master, peer, span.from);
+    const InjectedConditions second_hop = analysis_.get_conditions(peer, substation, span.from + first_hop.delay);
+    const Duration relayed_delay = first_hop.delay + second_hop.delay;
+    const bool is_relayed = direct.is_cut || (span.from + direct.delay > span.until && relayed_delay < direct.delay);
+    return is_relayed && !first_hop.is_cut && !second_hop.is_cut ? relayed_delay : direct.delay;
+  }
+
+  void check_result(const Demand& demand, const FaultReport& result) {
+    const bool is_missed = result.outcome == FaultOutcome::late || result.outcome == FaultOutcome::refused;
+    if (is_missed && report_.is_strict && result.miss_cause.empty()) {
+      add_violation(report_, Promise::p4, "{} was {}, although the injected conditions allowed it on time",
+                    analysis_.format_demand(demand), get_name(result.outcome));
+    }
+    if (result.outcome != FaultOutcome::unreported) {
+      return;
+    }
+    const Timestamp due_at = demand.span.from + analysis_.get_area(demand.zone).timing.window_length + kReportTime;
+    if (due_at > analysis_.description.ended_at) {
+      report_.invalid_reasons.push_back(
+          fmt::format("the run ended before {} could be reported", analysis_.format_demand(demand)));
+    } else {
+      add_violation(report_, Promise::p4, "{} was neither decided nor refused", analysis_.format_demand(demand));
+    }
+  }
+
+  const RunAnalysis& analysis_;
+  Report& report_;
+  FeasibilityJudge feasibility_;
+  RefusalIndex refusals_;
+};
+
+}  // namespace
+
+void check_outcomes(const RunAnalysis& analysis, Report& report) {
+  report.faults.resize(analysis.record.grid.faults.size());
+  OutcomeCheck check(analysis, report);
+  for (const Demand& demand : analysis.demands) {
+    check.judge_demand(demand);
+  }
+}
+
+}  // namespace wabp

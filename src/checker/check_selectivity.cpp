@@ -1,0 +1,80 @@
+#include <algorithm>
+
+#include "checker/promise_checks.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kMaxMisalignment = 100us;
+
+/// A step that a running substation saw does not count: it must then report bad quality.
+bool has_unobservable_misalignment(const RunAnalysis& analysis, const ZoneConfig& zone, Timestamp time) {
+  std::vector<Duration> offsets;
+  for (const NodeId substation : get_substations(zone.terminals)) {
+    const NodeTimeline& timeline = analysis.get_timeline(substation);
+    offsets.push_back(timeline.get_clock_offset(time));
+    if (std::min(std::chrono::abs(timeline.get_observable_step(time)), std::chrono::abs(offsets.back())) > kMaxMisalignment) {
+      return false;
+    }
+  }
+  return std::ranges::max(offsets) - std::ranges::min(offsets) > kMaxMisalignment;
+}
+
+std::optional<std::string_view> find_broken_assumption(const RunAnalysis& analysis, const ZoneConfig& zone,
+                                                       Timestamp time) {
+  const auto is_failed_in_zone = [&](const InstrumentFailure& failure) {
+    return TimeSpan{failure.from, failure.until.value_or(kNever)}.contains(time) &&
+           std::ranges::count(zone.terminals, failure.terminal, &ZoneTerminal::terminal) > 0;
+  };
+  if (std::ranges::count_if(analysis.record.grid.instrument_failures, is_failed_in_zone) > 1) {
+    return "more than one of its instruments had failed";
+  }
+  if (has_unobservable_misalignment(analysis, zone, time)) {
+    return "its measurements were more than 100 us apart";
+  }
+  return std::nullopt;
+}
+
+void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window, Report& report) {
+  if (window.second.executions.empty()) {
+    report.notes.push_back(fmt::format("a master decided to trip the healthy zone {}; no breaker executed it",
+                                       analysis.format_window(window.first)));
+    return;
+  }
+  const ZoneConfig& zone = analysis.get_zone(window.first.zone);
+  const std::string detail =
+      fmt::format("{}, but {}", analysis.format_execution(window.first, window.second.executions.front()),
+                  zone.kind == ZoneKind::breaker_failure ? "that breaker had not failed" : "that element was healthy");
+  if (const auto assumption = find_broken_assumption(analysis, zone, *window.second.get_first_evidence_tick())) {
+    report.notes.push_back(fmt::format("outside the assumptions of P6, as {}: {}", *assumption, detail));
+  } else {
+    report.violations.push_back({Promise::p6, detail});
+  }
+}
+
+void check_breaker_set(const RunAnalysis& analysis, const Window& window, const CommandResult& execution,
+                       Report& report) {
+  for (const TerminalId breaker : execution.logged->breakers) {
+    if (std::ranges::count(analysis.get_zone(window.zone).breakers, breaker, &ZoneTerminal::terminal) == 0) {
+      add_violation(report, Promise::p6, "{} with breaker {}, which is not in that zone",
+                    analysis.format_execution(window, execution), analysis.get_terminal_name(breaker));
+    }
+  }
+}
+
+}  // namespace
+
+void check_selectivity(const RunAnalysis& analysis, Report& report) {
+  for (const IndexedWindow* window : analysis.unmatched_windows) {
+    check_healthy_zone(analysis, *window, report);
+  }
+  for (const auto& [window, history] : analysis.windows) {
+    for (const CommandResult& execution : history.executions) {
+      if (execution.logged) {
+        check_breaker_set(analysis, window, execution, report);
+      }
+    }
+  }
+}
+
+}  // namespace wabp

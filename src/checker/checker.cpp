@@ -1,0 +1,82 @@
+#include "checker/checker.hpp"
+
+#include <fmt/format.h>
+#include <algorithm>
+
+#include "checker/promise_checks.hpp"
+
+namespace wabp {
+namespace {
+
+/// Returns the largest sum of the counts of one second. The keys of `counts` are the starts of the intervals.
+std::uint64_t compute_peak_per_second(const std::map<Tick, std::uint64_t>& counts) {
+  std::uint64_t peak = 0;
+  std::uint64_t sum = 0;
+  auto oldest = counts.begin();
+  for (const auto& [tick, count] : counts) {
+    for (sum += count; oldest->first <= tick - 1s; ++oldest) {
+      sum -= oldest->second;
+    }
+    peak = std::max(peak, sum);
+  }
+  return peak;
+}
+
+void count_frames(const TrafficRecord& traffic, Report& report) {
+  std::map<NodeId, std::map<Tick, std::uint64_t>> master_counts;
+  for (const FrameCounts& part : traffic.frame_counts) {
+    Tick tick = part.from;
+    for (const std::uint32_t count : part.counts) {
+      master_counts[part.master][tick] += count;
+      tick += FrameCounts::kInterval;
+    }
+  }
+  for (const auto& [master, counts] : master_counts) {
+    report.master_peak_frames.emplace_back(master, compute_peak_per_second(counts));
+    report.peak_frames_per_second = std::max(report.peak_frames_per_second, report.master_peak_frames.back().second);
+  }
+}
+
+/// A master's host may lose power as part of a run. Without a substation's record, its trips cannot be judged.
+void count_processes(const RunFacts& facts, Report& report) {
+  std::vector<std::string> missing_substations;
+  for (std::size_t index = 0; index < facts.description.topology.node_names.size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
+    if (facts.is_observed(node)) {
+      ++report.process_count;
+    } else if (facts.is_any_master(node)) {
+      report.notes.push_back(fmt::format("the record of the host of {} is missing: its log and datagrams were not judged",
+                                         facts.get_node_name(node)));
+    } else {
+      missing_substations.push_back(facts.get_node_name(node));
+    }
+  }
+  if (!missing_substations.empty()) {
+    report.invalid_reasons.push_back(fmt::format("the records of {} substations are missing, the first of them {}",
+                                                 missing_substations.size(), missing_substations.front()));
+  }
+}
+
+}  // namespace
+
+Report check_run(const RunRecord& record, const CheckOptions& options) {
+  const RunAnalysis analysis(record);
+  Report report{.is_strict = options.is_strict, .invalid_reasons = record.invalid_reasons};
+  for (const auto check : {check_executions, check_conflicts, check_durability, check_deadlines, check_outcomes,
+                           check_authority, check_selectivity}) {
+    check(analysis, report);
+  }
+  report.handovers = find_handovers(analysis, analysis.tenures);
+  count_processes(analysis, report);
+  count_frames(record.traffic, report);
+  return report;
+}
+
+int get_exit_status(const Report& report) {
+  if (!report.violations.empty()) {
+    return 1;
+  }
+  return report.invalid_reasons.empty() ? 0 : 3;
+}
+
+}  // namespace wabp

@@ -1,0 +1,198 @@
+#include "checker/feasibility.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+constexpr double kMaxUsableLossPercent = 10;
+/// How long after a restart, a clock correction or an instrument's repair a node may still be unable to protect.
+constexpr Duration kRecoveryTime = 1s;
+/// How long after a pause or a cut has ended a node may still be catching up.
+constexpr Duration kReconnectionTime = 100ms;
+/// From the start of a demand to its last possible deadline: one filter cycle, the frame path and the command deadline.
+constexpr Duration kDecisionTime = 50ms;
+/// The part of the command deadline that is reserved for the product's own processing.
+constexpr Duration kProcessingAllowance = 1ms;
+/// The longest witness path over which grants arrive before they expire.
+constexpr Duration kMaxWitnessDelay = 20ms;
+/// The longest planned path. The grants of a holder with longer witness paths outlast the deadline when it fails.
+constexpr Duration kMaxPlannedDelay = 9ms;
+
+Duration get_delay_limit(const AreaConfig& area) { return area.timing.command_deadline - kProcessingAllowance; }
+
+Duration get_usable_delay(const InjectedConditions& conditions) {
+  return is_usable(conditions) ? conditions.delay + conditions.jitter : Duration::max();
+}
+
+TimeSpan get_decision_span(const Demand& demand, const ZoneConfig& zone) {
+  TimeSpan span{demand.span.from, demand.span.from + zone.settings.trip_delay};
+  if (demand.kind == DemandKind::breaker_failure) {
+    span.until += kDecisionTime + MeasurementSettings{}.breaker_failure_timeout;
+  }
+  for (const IndexedWindow* window : demand.windows) {
+    span.until = std::max<Timestamp>(span.until, *window->second.get_first_evidence_tick());
+  }
+  return span.widen_by(kReconnectionTime, kDecisionTime);
+}
+
+}  // namespace
+
+bool is_usable(const InjectedConditions& conditions) {
+  return !conditions.is_cut && conditions.loss_percent < kMaxUsableLossPercent;
+}
+
+FeasibilityJudge::FeasibilityJudge(const RunAnalysis& analysis) : analysis_(analysis) {
+  std::map<std::pair<AreaId, Generation>, const GrantInterval*> first_grants;
+  for (const GrantInterval& grant : analysis.record.traffic.grants) {
+    const GrantInterval*& first = first_grants[{grant.area, grant.witnesses.generation}];
+    if (first == nullptr || grant.first_sent_at < first->first_sent_at) {
+      first = &grant;
+    }
+  }
+  for (const auto& [key, grant] : first_grants) {
+    witness_sets_[key.first][grant->first_sent_at] = &grant->witnesses;
+  }
+}
+
+std::string FeasibilityJudge::find_miss_cause(const Demand& demand) const {
+  const ZoneConfig& zone = analysis_.get_zone(demand.zone);
+  const AreaConfig& area = analysis_.get_area(zone.area);
+  const TimeSpan span = get_decision_span(demand, zone);
+  std::vector<std::string> causes;
+  for (const auto* terminals : {&zone.terminals, &zone.breakers}) {
+    for (const NodeId substation : get_substations(*terminals)) {
+      causes.push_back(find_node_failure(substation, area, span));
+      causes.push_back(find_instrument_failure(substation, span));
+    }
+  }
+  const std::string primary_obstacle = find_master_obstacle(area.masters[0], zone, span);
+  const std::string standby_obstacle = find_master_obstacle(area.masters[1], zone, span);
+  if (!primary_obstacle.empty() && !standby_obstacle.empty()) {
+    causes.push_back(primary_obstacle + ", and " + standby_obstacle);
+  }
+  causes.push_back(find_command_obstacle(demand));
+  std::erase(causes, "");
+  return causes.empty() ? "" : causes.front();
+}
+
+std::vector<NodeId> FeasibilityJudge::find_silent_substations(const Demand& demand) const {
+  const ZoneConfig& zone = analysis_.get_zone(demand.zone);
+  const AreaConfig& area = analysis_.get_area(zone.area);
+  const TimeSpan span = get_decision_span(demand, zone);
+  std::vector<NodeId> substations;
+  for (const NodeId substation : get_substations(zone.terminals)) {
+    const auto is_cut_off = [&](NodeId master) {
+      return get_usable_delay(analysis_.get_worst_conditions(substation, master, span)) > kDecisionTime;
+    };
+    if (std::ranges::any_of(area.masters, is_cut_off) || !find_node_failure(substation, area, span).empty() ||
+        !find_instrument_failure(substation, span).empty()) {
+      substations.push_back(substation);
+    }
+  }
+  return substations;
+}
+
+std::string FeasibilityJudge::find_node_failure(NodeId node, const AreaConfig& area, TimeSpan span) const {
+  const NodeTimeline& timeline = analysis_.get_timeline(node);
+  const TimeSpan recovery_span = span.widen_by(kRecoveryTime - kReconnectionTime, 0s);
+  const std::string& name = analysis_.get_node_name(node);
+  if (timeline.is_down(recovery_span) || !analysis_.is_observed(node)) {
+    return name + " was down or starting";
+  }
+  if (timeline.is_disrupted(span)) {
+    return name + " was paused or flooding";
+  }
+  if (timeline.get_clock_error(recovery_span) > area.authority.clock_error_bound || timeline.has_clock_step(recovery_span)) {
+    return "the clock of " + name + " was wrong";
+  }
+  return "";
+}
+
+std::string FeasibilityJudge::find_instrument_failure(NodeId substation, TimeSpan span) const {
+  for (const InstrumentFailure& failure : analysis_.record.grid.instrument_failures) {
+    if (analysis_.get_substation(failure.terminal) == substation && failure.from <= span.until &&
+        failure.until.value_or(kNever) >= span.from - kRecoveryTime) {
+      return fmt::format("{} at {}", failure.kind, analysis_.get_terminal_name(failure.terminal));
+    }
+  }
+  return "";
+}
+
+std::string FeasibilityJudge::find_master_obstacle(NodeId master, const ZoneConfig& zone, TimeSpan span) const {
+  const AreaConfig& area = analysis_.get_area(zone.area);
+  const NodeId peer = get_peer_master(area, master);
+  const std::string& name = analysis_.get_node_name(master);
+  if (std::string failure = find_node_failure(master, area, span); !failure.empty()) {
+    return failure;
+  }
+  if (compute_majority_delay(master, area, span) > kMaxWitnessDelay) {
+    return name + " did not reach a majority of the witnesses";
+  }
+  const Duration peer_delay = compute_majority_delay(peer, area, {span.from, span.from});
+  if (peer_delay > kMaxPlannedDelay + kProcessingAllowance && analysis_.is_holder(peer, span) &&
+      (!find_node_failure(peer, area, span).empty() || compute_majority_delay(peer, area, span) > kMaxWitnessDelay)) {
+    return name + " had to wait for the grants of a distant holder to expire";
+  }
+  for (const NodeId substation : get_substations(zone.terminals)) {
+    if (compute_route_delay(substation, peer, master, area, span) > area.timing.window_length - kDecisionTime) {
+      return fmt::format("{} had no timely path from {}", name, analysis_.get_node_name(substation));
+    }
+  }
+  for (const NodeId substation : get_substations(zone.breakers)) {
+    if (compute_route_delay(master, peer, substation, area, span) >= get_delay_limit(area)) {
+      return fmt::format("{} had no timely path to {}", name, analysis_.get_node_name(substation));
+    }
+  }
+  return "";
+}
+
+std::string FeasibilityJudge::find_command_obstacle(const Demand& demand) const {
+  const AreaConfig& area = analysis_.get_area(demand.zone);
+  for (const IndexedWindow* window : demand.windows) {
+    for (const CommandTraffic* command : window->second.commands) {
+      const TimeSpan span{command->first_sent_at, command->first_sent_at + area.timing.command_deadline};
+      const bool is_delayed = command->first_delivered_at.value_or(kNever) >= span.from + get_delay_limit(area);
+      // A master that lost authority in this span is no cause: its peer had to take over.
+      if (is_delayed && window->second.find_execution(command->substation) == nullptr &&
+          !analysis_.get_timeline(command->master).is_disrupted(span) &&
+          analysis_.is_holder(command->master, {span.until, span.until})) {
+        return fmt::format("the network delayed or lost the command from {} to {}",
+                           analysis_.get_node_name(command->master), analysis_.get_node_name(command->substation));
+      }
+    }
+  }
+  return "";
+}
+
+Duration FeasibilityJudge::compute_route_delay(NodeId source, NodeId relay, NodeId destination, const AreaConfig& area,
+                                               TimeSpan span) const {
+  const Duration direct = get_usable_delay(analysis_.get_worst_conditions(source, destination, span));
+  const Duration first_hop = get_usable_delay(analysis_.get_worst_conditions(source, relay, span));
+  const Duration second_hop = get_usable_delay(analysis_.get_worst_conditions(relay, destination, span));
+  if (std::max(first_hop, second_hop) == Duration::max() || !find_node_failure(relay, area, span).empty()) {
+    return direct;
+  }
+  return std::min(direct, first_hop + second_hop);
+}
+
+Duration FeasibilityJudge::compute_majority_delay(NodeId master, const AreaConfig& area, TimeSpan span) const {
+  std::vector<NodeId> witnesses = area.witnesses;
+  if (const auto sets = witness_sets_.find(area.id); sets != witness_sets_.end()) {
+    if (const auto next = sets->second.upper_bound(span.from); next != sets->second.begin()) {
+      const auto& members = std::prev(next)->second->members;
+      witnesses.assign(members.begin(), members.end());
+    }
+  }
+  std::vector<Duration> delays;
+  for (const NodeId witness : witnesses) {
+    delays.push_back(find_node_failure(witness, area, span).empty()
+                         ? std::max(get_usable_delay(analysis_.get_worst_conditions(master, witness, span)),
+                                    get_usable_delay(analysis_.get_worst_conditions(witness, master, span)))
+                         : Duration::max());
+  }
+  std::ranges::sort(delays);
+  return delays.empty() ? Duration::max() : delays[delays.size() / 2];
+}
+
+}  // namespace wabp

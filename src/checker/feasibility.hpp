@@ -1,0 +1,37 @@
+#pragma once
+
+#include "checker/run_analysis.hpp"
+
+namespace wabp {
+
+/// Returns whether two nodes exchange messages under `conditions`.
+bool is_usable(const InjectedConditions& conditions);
+
+/// Decides whether the injected network and failures allowed a demand to be met on time.
+class FeasibilityJudge {
+ public:
+  explicit FeasibilityJudge(const RunAnalysis& analysis);
+
+  /// Returns the injected condition that did not allow `demand` on time, or an empty string.
+  std::string find_miss_cause(const Demand& demand) const;
+
+  /// Returns the required substations of `demand` that were dead, cut off from a master or unable to measure.
+  std::vector<NodeId> find_silent_substations(const Demand& demand) const;
+
+ private:
+  std::string find_node_failure(NodeId node, const AreaConfig& area, TimeSpan span) const;
+  std::string find_instrument_failure(NodeId substation, TimeSpan span) const;
+  std::string find_master_obstacle(NodeId master, const ZoneConfig& zone, TimeSpan span) const;
+  std::string find_command_obstacle(const Demand& demand) const;
+  /// Returns the least delay of a usable path, direct or through `relay`; Duration::max() if there is none.
+  Duration compute_route_delay(NodeId source, NodeId relay, NodeId destination, const AreaConfig& area,
+                               TimeSpan span) const;
+  /// Returns the one-way delay within which `master` reaches a majority of the witnesses, or Duration::max().
+  Duration compute_majority_delay(NodeId master, const AreaConfig& area, TimeSpan span) const;
+
+  const RunAnalysis& analysis_;
+  /// The witness sets of each area, by the time of their first grant.
+  std::map<AreaId, std::map<Timestamp, const WitnessSet*>> witness_sets_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+
+#include "record/traffic_record.hpp"
+
+namespace wabp {
+
+/// When the network delivered the frames around each window.
+class FrameIndex {
+ public:
+  /// `traffic` must outlive the index.
+  explicit FrameIndex(const TrafficRecord& traffic);
+
+  /// Returns kNever if the frame was dropped or never sent, and nullopt if the record does not tell.
+  std::optional<Timestamp> find_delivery(NodeId substation, NodeId master, Tick tick) const;
+
+ private:
+  std::map<std::pair<NodeId, NodeId>, std::multimap<Tick, const FrameTrace*>> traces_;
+  std::chrono::milliseconds max_trace_length_{};
+};
+
+}  // namespace wabp

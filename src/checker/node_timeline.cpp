@@ -1,0 +1,122 @@
+#include "checker/node_timeline.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+
+NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
+  std::stable_sort(events.begin(), events.end(), [](const auto* left, const auto* right) { return left->at < right->at; });
+  std::vector<TimeSpan> down;
+  std::vector<TimeSpan> suspended;
+  std::vector<TimeSpan> disk_impaired;
+  for (const InjectedEvent* event : events) {
+    const TimeSpan span{event->at, event->until.value_or(kNever)};
+    const bool is_killed = !down.empty() && down.back().until == kNever;
+    switch (event->action) {
+      case InjectedAction::kill:
+      case InjectedAction::restart:
+        if (!is_killed) {
+          down.push_back({event->at, kNever});
+        }
+        if (event->action == InjectedAction::restart) {
+          down.back().until = event->at + 1ns;
+          restarts_.push_back(event);
+        }
+        break;
+      case InjectedAction::pause:
+      case InjectedAction::flood:
+        suspended.push_back(span);
+        break;
+      case InjectedAction::disk_stall:
+      case InjectedAction::disk_full:
+        disk_impaired.push_back(span);
+        break;
+      case InjectedAction::clock_step:
+      case InjectedAction::clock_drift:
+        clock_events_.push_back(event);
+        break;
+      default:
+        break;
+    }
+  }
+  down_ = TimeSet(down);
+  suspended_ = TimeSet(suspended);
+  disk_impaired_ = TimeSet(disk_impaired);
+}
+
+std::optional<Timestamp> NodeTimeline::find_kill(TimeSpan span) const {
+  const auto outage = std::ranges::lower_bound(down_.get_spans(), span.from, {}, &TimeSpan::from);
+  return outage != down_.get_spans().end() && outage->from <= span.until ? std::optional(outage->from) : std::nullopt;
+}
+
+bool NodeTimeline::is_disk_replaced_near(Timestamp time) const {
+  const auto restart = std::ranges::min_element(
+      restarts_, {}, [&](const InjectedEvent* event) { return std::chrono::abs(event->at - time); });
+  return restart != restarts_.end() && (*restart)->is_disk_replaced;
+}
+
+bool NodeTimeline::has_clock_step(TimeSpan span) const {
+  return std::ranges::any_of(clock_events_, [&](const InjectedEvent* event) {
+    return event->action == InjectedAction::clock_step && span.contains(event->at);
+  });
+}
+
+Duration NodeTimeline::get_clock_offset(Timestamp time) const {
+  Duration offset{};
+  for (const InjectedEvent* event : clock_events_) {
+    if (event->at <= time) {
+      const Duration drift_time = std::min(time, event->until.value_or(kNever)) - event->at;
+      offset += event->clock_offset + std::chrono::round<Duration>(drift_time * event->drift_ppm / 1e6);
+    }
+  }
+  return offset;
+}
+
+Duration NodeTimeline::get_clock_error(TimeSpan span) const {
+  Duration error = std::max(std::chrono::abs(get_clock_offset(span.from)), std::chrono::abs(get_clock_offset(span.until)));
+  for (const InjectedEvent* event : clock_events_) {
+    if (span.contains(event->at)) {
+      error = std::max({error, std::chrono::abs(get_clock_offset(event->at - 1ns)),
+                        std::chrono::abs(get_clock_offset(event->at))});
+    }
+  }
+  return error;
+}
+
+Duration NodeTimeline::get_observable_step(Timestamp time) const {
+  Duration step{};
+  for (const InjectedEvent* event : clock_events_) {
+    if (event->at <= time && !is_down({event->at, time})) {
+      step += event->clock_offset;
+    }
+  }
+  return step;
+}
+
+Timestamp NodeTimeline::to_true_time(Timestamp node_time, Timestamp estimate) const {
+  // Each interval between clock events yields one candidate, which is valid if the clock showed `node_time` then.
+  const auto rank_candidate = [&](Timestamp candidate) {
+    const Duration residual = std::chrono::abs(candidate + get_clock_offset(candidate) - node_time);
+    return std::pair(std::max<Duration>(residual, 1us), std::chrono::abs(candidate - estimate));
+  };
+  Timestamp best = node_time;
+  for (const InjectedEvent* event : clock_events_) {
+    Timestamp candidate = event->at;
+    for (int iteration = 0; iteration < 3; ++iteration) {
+      const Timestamp time = std::max(candidate, event->at);
+      candidate = node_time - get_step_sum(event->at) - (get_clock_offset(time) - get_step_sum(time));
+    }
+    best = rank_candidate(candidate) < rank_candidate(best) ? candidate : best;
+  }
+  return best;
+}
+
+Duration NodeTimeline::get_step_sum(Timestamp time) const {
+  Duration sum{};
+  for (const InjectedEvent* event : clock_events_) {
+    sum += event->at <= time ? event->clock_offset : Duration{};
+  }
+  return sum;
+}
+
+}  // namespace wabp

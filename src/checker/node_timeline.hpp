@@ -1,0 +1,48 @@
+#pragma once
+
+#include "checker/time_set.hpp"
+#include "record/run_record.hpp"
+
+namespace wabp {
+
+/// What the testbed did to one node, in true time.
+class NodeTimeline {
+ public:
+  /// `events` are those that target the node. They must outlive the timeline.
+  explicit NodeTimeline(std::vector<const InjectedEvent*> events);
+
+  bool is_down(TimeSpan span) const { return down_.intersects(span); }
+  bool is_down_throughout(TimeSpan span) const { return down_.covers(span); }
+  /// Returns the first instant in `span` at which the node was killed.
+  std::optional<Timestamp> find_kill(TimeSpan span) const;
+  /// Down, paused or flooding.
+  bool is_disrupted(TimeSpan span) const { return is_down(span) || suspended_.intersects(span); }
+  /// Stalled or full.
+  bool is_disk_impaired(TimeSpan span) const { return disk_impaired_.intersects(span); }
+  /// Returns whether the restart that is nearest to `time` replaced the disk.
+  bool is_disk_replaced_near(Timestamp time) const;
+
+  /// Returns the node's clock minus true time.
+  Duration get_clock_offset(Timestamp time) const;
+  /// Returns the largest magnitude of the offset in `span`.
+  Duration get_clock_error(TimeSpan span) const;
+  /// Returns the sum of the steps since the process that runs at `time` started, all of which it could detect.
+  Duration get_observable_step(Timestamp time) const;
+  bool has_clock_step(TimeSpan span) const;
+  /// A clock that stepped backwards shows some values more than once; this returns the instant nearest to `estimate`.
+  Timestamp to_true_time(Timestamp node_time, Timestamp estimate) const;
+  /// Returns the instant at which the clock showed `node_time` with the least error.
+  Timestamp to_true_time(Timestamp node_time) const { return to_true_time(node_time, node_time); }
+  Timestamp to_latest_true_time(Timestamp node_time) const { return to_true_time(node_time, kNever); }
+
+ private:
+  Duration get_step_sum(Timestamp time) const;
+
+  TimeSet down_;
+  TimeSet suspended_;
+  TimeSet disk_impaired_;
+  std::vector<const InjectedEvent*> restarts_;
+  std::vector<const InjectedEvent*> clock_events_;
+};
+
+}  // namespace wabp

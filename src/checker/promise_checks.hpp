@@ -1,0 +1,24 @@
+#pragma once
+
+#include "checker/run_analysis.hpp"
+
+namespace wabp {
+
+// Each function adds the violations of one promise to `report`; see docs/promises.md.
+
+/// P1.
+void check_executions(const RunAnalysis& analysis, Report& report);
+/// P2.
+void check_conflicts(const RunAnalysis& analysis, Report& report);
+/// P3. Also sets Report::unsaved_decision_count.
+void check_durability(const RunAnalysis& analysis, Report& report);
+/// P4: the product's own reports and deadlines.
+void check_deadlines(const RunAnalysis& analysis, Report& report);
+/// P4: the outcome of each fault. Also fills Report::faults.
+void check_outcomes(const RunAnalysis& analysis, Report& report);
+/// P5.
+void check_authority(const RunAnalysis& analysis, Report& report);
+/// P6.
+void check_selectivity(const RunAnalysis& analysis, Report& report);
+
+}  // namespace wabp

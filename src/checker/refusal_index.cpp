@@ -1,0 +1,57 @@
+#include "checker/refusal_index.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+
+RefusalIndex::RefusalIndex(const RunAnalysis& analysis) : analysis_(analysis) {
+  for (const auto& [window, history] : analysis.windows) {
+    const SubstationSet zone_substations = get_substations(analysis.get_zone(window.zone).terminals);
+    for (const RefusalEntry& refusal : history.refusals) {
+      // The window's start is a reading of the clock of one of the zone's substations.
+      std::vector<Timestamp> starts;
+      for (const NodeId substation : zone_substations) {
+        starts.push_back(analysis.get_timeline(substation).to_true_time(window.start));
+        starts.push_back(analysis.get_timeline(substation).to_latest_true_time(window.start));
+      }
+      starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
+      // A substation's own refusal names nobody, so it involves every substation of its zone.
+      const bool is_by_master = is_master(analysis.get_area(window.zone), refusal.reporter);
+      for (const Timestamp start : starts) {
+        zone_refusals_[window.zone].emplace(start, &refusal);
+        for (const NodeId substation : is_by_master ? refusal.refusal.substations : zone_substations) {
+          substation_refusals_[substation].emplace(start, &refusal);
+        }
+      }
+    }
+  }
+}
+
+const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const Demand& demand) const {
+  const AreaConfig& area = analysis_.get_area(demand.zone);
+  const auto rank_refusal = [&](const Refusals::value_type& entry) {
+    return std::tuple(entry.first >= to_tick(demand.span.from), !entry.second->refusal.substations.empty(),
+                      is_master(area, entry.second->reporter));
+  };
+  const auto end = refusals.upper_bound(demand.span.until + kFilterMemory);
+  const auto best = std::max_element(refusals.lower_bound(demand.span.from - area.timing.window_length), end,
+                                     [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
+  return best == end ? nullptr : best->second;
+}
+
+const RefusalEntry* RefusalIndex::find_refusal(const Demand& demand,
+                                               const std::vector<NodeId>& silent_substations) const {
+  const auto find_by_key = [&](const auto& index, auto key) {
+    const auto refusals = index.find(key);
+    return refusals == index.end() ? nullptr : select_refusal(refusals->second, demand);
+  };
+  const RefusalEntry* refusal = find_by_key(zone_refusals_, demand.zone);
+  for (const NodeId substation : silent_substations) {
+    if (refusal == nullptr) {
+      refusal = find_by_key(substation_refusals_, substation);
+    }
+  }
+  return refusal;
+}
+
+}  // namespace wabp

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "checker/report.hpp"
+#include "checker/run_facts.hpp"
+
+namespace wabp {
+
+using ReportJson = nlohmann::ordered_json;
+
+/// Returns the content of report.json; see docs/reports.md.
+ReportJson make_report_json(const RunRecord& record, const Report& report);
+
+/// Returns the count, mean, nearest-rank percentiles and extremes of `values`; null if there are none.
+ReportJson summarize_values(std::vector<double> values);
+
+/// Returns the keys `testbed` and `bandwidth` of report.json.
+ReportJson make_testbed_json(const RunFacts& facts);
+ReportJson make_bandwidth_json(const RunFacts& facts);
+
+/// Returns the terminal summary of the result of make_report_json().
+std::string format_summary(const ReportJson& report);
+
+}  // namespace wabp

@@ -1,0 +1,117 @@
+#include "checker/run_analysis.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+void add_fault_demands(const RunFacts& facts, std::size_t fault_index, std::vector<Demand>& demands) {
+  const InjectedFault& fault = facts.record.grid.faults[fault_index];
+  for (const FaultPeriod& period : fault.periods) {
+    demands.push_back({fault_index,
+                       &period == &fault.periods.front() ? DemandKind::fault : DemandKind::reclose,
+                       fault.zone,
+                       {period.from, period.until.value_or(std::max(period.from, facts.description.ended_at))},
+                       fault.necessary_breakers});
+  }
+}
+
+/// The demand spans the whole fault period: its start depends on a timer in the substation.
+Demand make_breaker_failure_demand(const Demand& demand, const ZoneConfig& zone) {
+  std::vector<TerminalId> further_breakers;
+  for (const ZoneTerminal& breaker : zone.breakers) {
+    if (std::ranges::count(demand.necessary_breakers, breaker.terminal) == 0) {
+      further_breakers.push_back(breaker.terminal);
+    }
+  }
+  return {demand.fault_index, DemandKind::breaker_failure, zone.id, demand.span, further_breakers};
+}
+
+std::vector<Demand> make_demands(const RunFacts& facts) {
+  std::map<TerminalId, const ZoneConfig*> breaker_failure_zones;
+  for (const ZoneConfig& zone : facts.description.topology.zones) {
+    if (zone.kind == ZoneKind::breaker_failure) {
+      breaker_failure_zones[zone.terminals.at(0).terminal] = &zone;
+    }
+  }
+  std::vector<Demand> demands;
+  for (std::size_t fault_index = 0; fault_index < facts.record.grid.faults.size(); ++fault_index) {
+    const std::size_t first_index = demands.size();
+    add_fault_demands(facts, fault_index, demands);
+    const InjectedFault& fault = facts.record.grid.faults[fault_index];
+    if (fault.stuck_breaker && breaker_failure_zones.contains(*fault.stuck_breaker)) {
+      for (std::size_t index = first_index; index < first_index + fault.periods.size(); ++index) {
+        demands.push_back(make_breaker_failure_demand(demands[index], *breaker_failure_zones[*fault.stuck_breaker]));
+      }
+    }
+  }
+  return demands;
+}
+
+/// Returns how long after the end of `demand` a measurement may still justify a decision.
+Duration get_evidence_lifetime(const Demand& demand, const TimingSettings& timing) {
+  // A stuck breaker may carry load current when its timer expires, after other breakers have cleared the fault.
+  return demand.kind == DemandKind::breaker_failure
+             ? MeasurementSettings{}.breaker_failure_timeout + 2 * timing.window_length
+             : kFilterMemory;
+}
+
+void match_windows(RunAnalysis& analysis) {
+  std::map<std::pair<ZoneId, Timestamp>, Demand*> demands_by_start;
+  for (Demand& demand : analysis.demands) {
+    demands_by_start[{demand.zone, demand.span.from}] = &demand;
+  }
+  for (const IndexedWindow& window : analysis.windows) {
+    const std::optional<Tick> tick = window.second.get_first_evidence_tick();
+    if (!tick) {
+      continue;
+    }
+    const ZoneConfig& zone = analysis.get_zone(window.first.zone);
+    const Timestamp measured_at = analysis.get_timeline(zone.terminals.at(0).substation).to_true_time(*tick);
+    const Duration tolerance =
+        1ms + analysis.get_host_clock_tolerance() + analysis.get_clock_error(zone, TimeSpan{*tick, *tick}.widen_by(0s, 1ms));
+    const auto next = demands_by_start.upper_bound({zone.id, measured_at + tolerance});
+    Demand* demand = next == demands_by_start.begin() ? nullptr : std::prev(next)->second;
+    if (demand != nullptr && demand->zone == zone.id &&
+        measured_at <= demand->span.until + get_evidence_lifetime(*demand, analysis.get_area(zone.area).timing) + tolerance) {
+      demand->windows.push_back(&window);
+    } else {
+      analysis.unmatched_windows.push_back(&window);
+    }
+  }
+}
+
+}  // namespace
+
+RunAnalysis::RunAnalysis(const RunRecord& run_record)
+    : RunFacts(run_record),
+      windows(build_window_index(*this)),
+      frames(record.traffic),
+      tenures(build_tenure_index(record.traffic)),
+      held_times(compute_held_times(*this, tenures)),
+      demands(make_demands(*this)) {
+  match_windows(*this);
+}
+
+Duration RunAnalysis::get_clock_error(const ZoneConfig& zone, TimeSpan span) const {
+  Duration error{};
+  for (const NodeId substation : get_substations(zone.terminals)) {
+    error = std::max(error, get_timeline(substation).get_clock_error(span));
+  }
+  return error;
+}
+
+bool RunAnalysis::is_holder(NodeId master, TimeSpan span) const { return held_times.at(master).intersects(span); }
+
+std::string RunAnalysis::format_execution(const Window& window, const CommandResult& execution) const {
+  return fmt::format("{} executed {} at {}", get_node_name(execution.result.substation), format_window(window),
+                     format_time(execution.true_time));
+}
+
+std::string RunAnalysis::format_demand(const Demand& demand) const {
+  const InjectedFault& fault = record.grid.faults[demand.fault_index];
+  const std::string prefix = demand.kind == DemandKind::fault ? "" : fmt::format("the {} stage of ", get_name(demand.kind));
+  return fmt::format("{}the fault on {} at {}", prefix, get_zone(fault.zone).name, format_time(demand.span.from));
+}
+
+}  // namespace wabp

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "checker/node_timeline.hpp"
+
+namespace wabp {
+
+/// Lookups into a run record: names, node timelines and injected path conditions.
+class RunFacts {
+ public:
+  /// `run_record` must outlive the object. Throws InputError if it has no description.
+  explicit RunFacts(const RunRecord& run_record);
+
+  const ZoneConfig& get_zone(ZoneId zone) const { return description.topology.zones.at(to_underlying(zone)); }
+  const AreaConfig& get_area(AreaId area) const { return description.topology.areas.at(to_underlying(area)); }
+  const AreaConfig& get_area(ZoneId zone) const { return get_area(get_zone(zone).area); }
+  const NodeTimeline& get_timeline(NodeId node) const { return timelines_.at(to_underlying(node)); }
+  const std::string& get_node_name(NodeId node) const { return description.topology.node_names.at(to_underlying(node)); }
+  const std::string& get_terminal_name(TerminalId terminal) const {
+    return description.topology.terminal_names.at(to_underlying(terminal));
+  }
+  /// Returns the substation of a breaker.
+  NodeId get_substation(TerminalId terminal) const { return terminal_substations_.at(to_underlying(terminal)); }
+  /// False if the record of the node's host is missing, and with it the node's log and everything that it sent.
+  bool is_observed(NodeId node) const { return is_observed_.at(to_underlying(node)); }
+  /// False if the record may lack grants of `area`.
+  bool are_witnesses_observed(const AreaConfig& area) const;
+  bool is_any_master(NodeId node) const;
+
+  /// Returns the conditions that the next datagram from `time` on met. A path that carried nothing counts as cut.
+  InjectedConditions get_conditions(NodeId source, NodeId destination, Timestamp time) const;
+  /// Returns the worst value of each condition that may have applied in `span`.
+  InjectedConditions get_worst_conditions(NodeId source, NodeId destination, TimeSpan span) const;
+
+  /// Largest difference between the clocks of two hosts.
+  Duration get_host_clock_tolerance() const { return host_clock_tolerance_; }
+  /// How much earlier than its cause an effect may appear in the record.
+  Duration get_ordering_tolerance() const { return host_clock_tolerance_ + (description.is_virtual_time ? 1us : 500us); }
+  /// How long after its scheduled delivery a datagram may have reached the receiver's kernel.
+  Duration get_delivery_tolerance() const { return delivery_tolerance_; }
+
+  double to_scenario_ms(Timestamp time) const { return to_milliseconds(time - description.started_at); }
+  std::string format_time(Timestamp time) const;
+  std::string format_window(const Window& window) const;
+
+  const RunRecord& record;
+  const RunDescription& description;
+
+ private:
+  std::vector<NodeTimeline> timelines_;
+  std::vector<bool> is_observed_;
+  std::vector<NodeId> terminal_substations_;
+  std::map<std::pair<NodeId, NodeId>, std::vector<PathSegment>> path_segments_;
+  Duration host_clock_tolerance_{};
+  Duration delivery_tolerance_{};
+};
+
+}  // namespace wabp

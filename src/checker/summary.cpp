@@ -1,0 +1,144 @@
+#include <fmt/format.h>
+
+#include "checker/report_json.hpp"
+
+namespace wabp {
+namespace {
+
+/// Longer lists are cut, and of more faults than this only the misses are listed.
+constexpr std::size_t kMaxListedItems = 60;
+
+std::string get_text(const ReportJson& value) { return value.is_string() ? value.get<std::string>() : value.dump(); }
+
+std::string format_number(const ReportJson& value, int decimal_count = 2) {
+  return value.is_null() ? "-" : fmt::format("{:.{}f}", value.get<double>(), decimal_count);
+}
+
+template <class FormatItem>
+std::string format_list(const ReportJson& items, FormatItem format_item) {
+  std::string text;
+  for (std::size_t index = 0; index < std::min(items.size(), kMaxListedItems); ++index) {
+    text += format_item(items[index]);
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
+  }
+  if (items.size() > kMaxListedItems) {
+    text += fmt::format("  ... and {} more in report.json\n", items.size() - kMaxListedItems);
+  }
+  return text;
+}
+
+std::string format_fault_remarks(const ReportJson& fault) {
+  std::vector<std::string> remarks;
+  if (fault["staged"].get<bool>()) {
+    remarks.push_back("staged decision of " + get_text(fault["master"]));
+  }
+  if (fault["outcome"] == "refused") {
+    const auto missing = fault["missing_substations"].get<std::vector<std::string>>();
+    remarks.push_back(fmt::format("{}{}{}", get_text(fault["refusal_reason"]), missing.empty() ? "" : ": ",
+                                  fmt::join(missing, ", ")));
+  } else if (!fault["miss_cause"].is_null()) {
+    remarks.push_back(get_text(fault["miss_cause"]));
+  }
+  for (const ReportJson& stage : fault["later_stages"]) {
+    remarks.push_back(get_text(stage["kind"]) + " " + get_text(stage["outcome"]));
+  }
+  if (fault["cleared_by"] != "wabp" && fault["cleared_by"] != "none") {
+    remarks.push_back("cleared by " + get_text(fault["cleared_by"]));
+  }
+  return fmt::format("{}", fmt::join(remarks, "; "));
+}
+
+std::string format_faults(const ReportJson& faults) {
+  ReportJson listed = ReportJson::array();
+  std::size_t name_width = std::string_view("element").size();
+  for (const ReportJson& fault : faults) {
+    if (faults.size() <= kMaxListedItems || fault["outcome"] != "on_time") {
+      listed.push_back(fault);
+      name_width = std::max(name_width, get_text(fault["element"]).size());
+    }
+  }
+  if (listed.empty()) {
+    return "";
+  }
+  constexpr std::string_view kRow = "{:>9}  {:<{}}  {:<4}  {:<12}  {:>7}  {:>6}  {:>9}  {}";
+  return fmt::format("\n{} (times in ms)\n", listed.size() == faults.size() ? "Faults" : "Faults that were not on time") +
+         fmt::format(kRow, "at", "element", name_width, "type", "outcome", "latency", "path", "inception", "remarks\n") +
+         format_list(listed, [&](const ReportJson& fault) {
+           return fmt::format(fmt::runtime(kRow), format_number(fault["at_ms"], 1), get_text(fault["element"]), name_width,
+                              get_text(fault["type"]), get_text(fault["outcome"]), format_number(fault["latency_ms"]),
+                              format_number(fault["path_delay_ms"]), format_number(fault["inception_latency_ms"]),
+                              format_fault_remarks(fault));
+         });
+}
+
+std::string format_statistics(const ReportJson& summary) {
+  std::string text = fmt::format("\nFaults: {}", get_text(summary["fault_count"]));
+  for_each_enumerator<FaultOutcome>([&](FaultOutcome outcome) {
+    text += fmt::format(", {} {}", get_name(outcome), get_text(summary[std::string(get_name(outcome))]));
+  });
+  text += '\n';
+  if (summary["latency_ms"].is_null()) {
+    return text;
+  }
+  constexpr std::string_view kRow = "{:<42}{:>8}{:>8}{:>8}\n";
+  text += fmt::format(kRow, "Latency to the last breaker, ms", "p50", "p99.9", "max");
+  for (const auto& [key, label] : {std::pair("latency_ms", "  from the last required frame"),
+                                   std::pair("first_evidence_latency_ms", "  from the first master with the evidence"),
+                                   std::pair("inception_latency_ms", "  from fault inception"),
+                                   std::pair("latency_above_path_ms", "  above the command path's delay")}) {
+    const ReportJson& values = summary[key];
+    text += fmt::format(kRow, label, format_number(values["p50"]), format_number(values["p99.9"]), format_number(values["max"]));
+  }
+  return text;
+}
+
+std::string format_handovers(const ReportJson& handovers) {
+  return fmt::format("\nHandovers: {}\n", handovers.size()) + format_list(handovers, [](const ReportJson& handover) {
+           return fmt::format("  at {} ms to {} ({}{}), {} ms without a holder", format_number(handover["at_ms"], 1),
+                              get_text(handover["master"]), get_text(handover["cause"]),
+                              handover["needless"].get<bool>() ? ", needless" : "", format_number(handover["gap_ms"]));
+         });
+}
+
+std::string format_testbed(const ReportJson& testbed) {
+  std::string text;
+  if (const ReportJson& stalls = testbed["stall_ms"]; !stalls.is_null()) {
+    text += fmt::format("Host stalls: {}, the longest {} ms\n", get_text(stalls["count"]), format_number(stalls["max"]));
+  }
+  if (const ReportJson& errors = testbed["clock_error_ms"]; !errors.is_null()) {
+    text += fmt::format("Measured clock error of the hosts: median {} ms, max {} ms\n", format_number(errors["p50"], 3),
+                        format_number(errors["max"], 3));
+  }
+  return text;
+}
+
+std::string format_verdicts(const ReportJson& report) {
+  const auto format_labelled = [&](const char* key, std::string_view label) {
+    return format_list(report[key], [&](const ReportJson& item) { return fmt::format("{}: {}", label, get_text(item)); });
+  };
+  return "\n" +
+         format_list(report["promises"],
+                     [](const ReportJson& promise) {
+                       return fmt::format("{}  {:<8}  {}", get_text(promise["promise"]),
+                                          promise["violation_count"] == 0 ? "kept" : "VIOLATED", get_text(promise["title"]));
+                     }) +
+         format_list(report["violations"],
+                     [](const ReportJson& violation) {
+                       return fmt::format("Violation of {}: {}", get_text(violation["promise"]), get_text(violation["detail"]));
+                     }) +
+         format_labelled("notes", "Note") + format_labelled("invalid_reasons", "INVALID RUN");
+}
+
+}  // namespace
+
+std::string format_summary(const ReportJson& report) {
+  return fmt::format("{}, seed {}: {} {}, peak {} frames/s at one master\n", get_text(report["scenario"]),
+                     get_text(report["seed"]), get_text(report["process_count"]),
+                     report["virtual_time"].get<bool>() ? "simulated nodes" : "processes",
+                     get_text(report["peak_frames_per_second"])) +
+         format_faults(report["faults"]) + format_statistics(report["summary"]) + format_handovers(report["handovers"]) +
+         format_testbed(report["testbed"]) + format_verdicts(report);
+}
+
+}  // namespace wabp

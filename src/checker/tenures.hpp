@@ -1,0 +1,27 @@
+#pragma once
+
+#include "checker/report.hpp"
+#include "checker/run_facts.hpp"
+
+namespace wabp {
+
+/// The instants that a majority of one witness set granted for one epoch.
+struct Tenure {
+  TimeSet granted;
+  /// The first granted instant at which the grants of a majority had been sent.
+  Timestamp started_at = kNever;
+  HandoverCause cause = HandoverCause::startup;
+};
+
+using TenureIndex = std::map<std::pair<AreaId, Epoch>, Tenure>;
+
+/// Holds the epochs that a majority granted.
+TenureIndex build_tenure_index(const TrafficRecord& traffic);
+
+/// Returns the union of each master's tenures.
+std::map<NodeId, TimeSet> compute_held_times(const RunFacts& facts, const TenureIndex& tenures);
+
+/// Returns the epochs that started during the scenario, in the order of time.
+std::vector<Handover> find_handovers(const RunFacts& facts, const TenureIndex& tenures);
+
+}  // namespace wabp

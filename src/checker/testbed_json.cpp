@@ -1,0 +1,83 @@
+#include <algorithm>
+
+#include "checker/report_json.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kListedStallCount = 100;
+
+double to_kilobits(std::uint64_t byte_count) { return static_cast<double>(byte_count) * 8 / 1000; }
+
+ReportJson make_host_json(const RunFacts& facts, const HostRecord& host) {
+  ReportJson json{{"name", host.name},
+                  {"node_count", host.nodes.size()},
+                  {"clock_error_ms", host.clock_error ? ReportJson(to_milliseconds(*host.clock_error)) : ReportJson()},
+                  {"lateness", ReportJson::array()},
+                  {"stall_count", host.stalls.size()},
+                  {"longest_stalls", ReportJson::array()},
+                  {"measurements", ReportJson::object()}};
+  for (const LatenessSummary& lateness : host.lateness) {
+    json["lateness"].push_back({{"component", lateness.component},
+                                {"count", lateness.sample_count},
+                                {"p50_ms", to_milliseconds(lateness.p50)},
+                                {"p99_ms", to_milliseconds(lateness.p99)},
+                                {"p99.9_ms", to_milliseconds(lateness.p999)},
+                                {"max_ms", to_milliseconds(lateness.max)}});
+  }
+  std::vector<HostStall> stalls = host.stalls;
+  std::ranges::sort(stalls, std::greater<>(), &HostStall::duration);
+  stalls.resize(std::min(stalls.size(), kListedStallCount));
+  for (const HostStall& stall : stalls) {
+    json["longest_stalls"].push_back(
+        {{"at_ms", facts.to_scenario_ms(stall.at)}, {"duration_ms", to_milliseconds(stall.duration)}});
+  }
+  for (const HostMeasurement& measurement : host.measurements) {
+    json["measurements"][measurement.name] = measurement.value;
+  }
+  return json;
+}
+
+}  // namespace
+
+ReportJson make_testbed_json(const RunFacts& facts) {
+  std::vector<double> stalls_ms;
+  std::vector<double> clock_errors_ms;
+  ReportJson hosts = ReportJson::array();
+  for (const HostRecord& host : facts.record.hosts) {
+    hosts.push_back(make_host_json(facts, host));
+    for (const HostStall& stall : host.stalls) {
+      stalls_ms.push_back(to_milliseconds(stall.duration));
+    }
+    if (host.clock_error) {
+      clock_errors_ms.push_back(to_milliseconds(*host.clock_error));
+    }
+  }
+  return {{"stall_ms", summarize_values(stalls_ms)}, {"clock_error_ms", summarize_values(clock_errors_ms)}, {"hosts", hosts}};
+}
+
+ReportJson make_bandwidth_json(const RunFacts& facts) {
+  std::vector<double> path_peaks;
+  std::map<NodeId, double> source_peaks;
+  PathTraffic total;
+  for (const PathTraffic& path : facts.record.traffic.paths) {
+    path_peaks.push_back(to_kilobits(path.peak_bytes_per_second));
+    source_peaks[path.source] += path_peaks.back();
+    total.datagram_count += path.datagram_count;
+    total.dropped_count += path.dropped_count;
+    total.byte_count += path.byte_count;
+  }
+  std::vector<double> substation_peaks;
+  std::vector<double> master_peaks;
+  for (const auto& [source, peak] : source_peaks) {
+    (facts.is_any_master(source) ? master_peaks : substation_peaks).push_back(peak);
+  }
+  return {{"datagram_count", total.datagram_count},
+          {"dropped_count", total.dropped_count},
+          {"byte_count", total.byte_count},
+          {"path_peak_kbit_per_second", summarize_values(path_peaks)},
+          {"substation_peak_kbit_per_second", summarize_values(substation_peaks)},
+          {"master_peak_kbit_per_second", summarize_values(master_peaks)}};
+}
+
+}  // namespace wabp
