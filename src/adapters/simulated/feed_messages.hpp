@@ -16,6 +16,8 @@ inline constexpr std::size_t kMaxFeedDatagramSize = 6500;
 /// Followed, to the end of the datagram, by the StationUpdates from `first_sequence` on.
 struct FeedBatch {
   static constexpr std::uint8_t kTypeCode = 1;
+  /// The NodeId of a substation, or the AreaId of a distributor.
+  std::uint16_t stream = 0;
   std::uint64_t first_sequence = 0;
   /// The stream from `first_sequence` on holds the complete state, so the receiver needs no earlier update.
   bool is_restart = false;
@@ -26,12 +28,11 @@ struct FeedBatch {
 /// Subscribes its sender's address to a stream, and asks for the updates from `next_sequence` on.
 struct FeedRequest {
   static constexpr std::uint8_t kTypeCode = 2;
-  /// The NodeId of a substation, or the AreaId of a distributor.
   std::uint16_t stream = 0;
   std::uint64_t next_sequence = 0;
 };
 
-/// Retransmitted by a substation until the grid service has echoed it.
+/// Retransmitted by a substation until the grid service has acknowledged it.
 struct FeedTrip {
   static constexpr std::uint8_t kTypeCode = 3;
   NodeId substation{};
@@ -42,6 +43,11 @@ struct FeedTrip {
   bool operator==(const FeedTrip&) const = default;
 };
 
-using FeedMessage = std::variant<FeedBatch, FeedRequest, FeedTrip>;
+struct FeedTripAcknowledgement {
+  static constexpr std::uint8_t kTypeCode = 4;
+  FeedTrip trip;
+};
+
+using FeedMessage = std::variant<FeedBatch, FeedRequest, FeedTrip, FeedTripAcknowledgement>;
 
 }  // namespace wabp

@@ -10,6 +10,9 @@ namespace wabp {
 /// The receiving end of a feed stream: delivers each update once and in order, and requests what is missing.
 class FeedReceiver {
  public:
+  /// Between two requests for a gap.
+  static constexpr Duration kRequestInterval = 5ms;
+
   explicit FeedReceiver(std::uint16_t stream) : stream_(stream) {}
 
   /// Calls `handle_update(StationUpdate)` for each new update of `payload`. Drops a batch that follows a gap.
@@ -33,6 +36,7 @@ class FeedReceiver {
   }
 
   Tick get_horizon() const { return horizon_; }
+  bool has_gap() const { return highest_first_sequence_ > next_sequence_; }
 
   /// Returns a request to send if there is a gap or the horizon has passed, at a limited rate.
   std::optional<FeedRequest> take_request(Timestamp now);

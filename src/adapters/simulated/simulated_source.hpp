@@ -36,6 +36,9 @@ class SimulatedSource final : public MeasurementSource {
   void set_horizon(Tick horizon) { horizon_ = horizon; }
   /// `offset` is the substation's clock minus the true time.
   void set_clock_offset(Duration offset);
+  Duration get_clock_offset() const { return clock_offset_; }
+  /// On the substation's clock.
+  Tick get_first_tick_past_horizon() const;
   /// Discards the unread ticks, as a restart of the reader does.
   void discard_backlog() { next_tick_.reset(); }
 
@@ -55,7 +58,6 @@ class SimulatedSource final : public MeasurementSource {
     double weight = 0;
   };
 
-  Tick get_first_tick_past_horizon() const;
   void select_taps(Timestamp true_time);
   ThreePhase compute_phasors(std::size_t channel_index, double noise_deviation, const Phasor* noise) const;
   void fill_measurement(bool is_valid);
@@ -63,6 +65,7 @@ class SimulatedSource final : public MeasurementSource {
   double frequency_hz_;
   Duration filter_length_;
   Random random_;
+  std::span<const Phasor> noise_table_;
   /// Ratio and angle error of each channel and phase.
   std::vector<ThreePhase> instrument_gains_;
   /// `instrument_gains_`, rotated by the clock offset.

@@ -19,8 +19,7 @@ class Distributor final : public Pollable {
   Timestamp get_next_deadline() const override { return next_deadline_; }
 
  private:
-  void on_service_datagram(const FeedDatagram& datagram);
-  void on_substation_datagram(const FeedDatagram& datagram, const SocketAddress& source);
+  void on_datagram(const FeedDatagram& datagram, const SocketAddress& source);
 
   UdpSocket socket_;
   SocketAddress service_address_;

@@ -14,11 +14,11 @@ namespace wabp {
 class FeedSender {
  public:
   void append_update(const StationUpdate& update);
-  /// Answers at once with every update that the receiver lacks.
-  void on_request(const FeedRequest& request, const SocketAddress& source, const UdpSocket& socket, Tick horizon);
-  /// Sends the unsent updates and `horizon`, if that is at least `min_advance` past the last one sent. Without updates,
-  /// a horizon far ahead of `now` is sent less often.
-  void send_if_due(const UdpSocket& socket, Tick horizon, Duration min_advance, Timestamp now);
+  /// Makes the next send_if_due() send every update that the receiver lacks.
+  void on_request(const FeedRequest& request, const SocketAddress& source);
+  bool has_unsent_updates() const { return next_send_sequence_ < get_end_sequence(); }
+  /// Sends the unsent updates and `horizon`, if that is at least `min_advance` past the last one sent.
+  void send_if_due(const UdpSocket& socket, Tick horizon, Duration min_advance);
 
  private:
   struct EncodedUpdate {
@@ -33,6 +33,7 @@ class FeedSender {
   void send_batches(const UdpSocket& socket, Tick horizon);
 
   std::optional<SocketAddress> receiver_;
+  std::uint16_t stream_ = 0;
   /// The last update of each substation that was removed from `log_`.
   std::map<NodeId, EncodedUpdate> snapshot_;
   std::deque<EncodedUpdate> log_;

@@ -1,0 +1,2 @@
+wabp_add_subdirectories(.)
+wabp_add_library(adapters wabp_simulated_equipment)

@@ -1,0 +1,68 @@
+#include "adapters/simulated/simulated_equipment.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kPollInterval = 3ms;
+
+SocketAddress select_local_address(const SocketAddress& distributor_address) {
+  return {distributor_address.host == INADDR_LOOPBACK ? INADDR_LOOPBACK : INADDR_ANY, 0};
+}
+
+}  // namespace
+
+SimulatedEquipment::SimulatedEquipment(const SubstationConfig& substation, const SimulatedEquipmentConfig& config)
+    : substation_(substation.id),
+      distributor_address_(resolve_address(config.distributor_address)),
+      socket_(select_local_address(distributor_address_), kFeedSocketOptions),
+      receiver_(to_underlying(substation.id)),
+      source_({substation.id, substation.buses.size(), substation.terminals.size(), substation.frequency_hz,
+               static_cast<std::uint64_t>(config.seed)}) {
+  unacknowledged_trips_.reserve(substation.terminals.size());
+}
+
+const Measurement* SimulatedEquipment::read_measurement(Timestamp now) {
+  const bool is_past_horizon = now >= source_.get_first_tick_past_horizon();
+  if (std::chrono::abs(now - last_poll_at_) >= (is_past_horizon ? 500us : kPollInterval)) {
+    process_events(now);
+  }
+  return source_.read_measurement(now);
+}
+
+void SimulatedEquipment::trip_breaker(TerminalId breaker, Timestamp now) {
+  std::erase_if(unacknowledged_trips_, [&](const FeedTrip& trip) { return trip.breaker == breaker; });
+  unacknowledged_trips_.push_back({substation_, breaker, now});
+  send_feed_datagram(socket_, distributor_address_, {unacknowledged_trips_.back()});
+}
+
+void SimulatedEquipment::process_events(Timestamp now) {
+  last_poll_at_ = now;
+  receive_feed_datagrams(socket_,
+                         [this](const FeedDatagram& datagram, const auto& /*received*/) { on_datagram(datagram); });
+  if (const std::optional<FeedRequest> request = receiver_.take_request(now - source_.get_clock_offset())) {
+    send_feed_datagram(socket_, distributor_address_, {*request});
+  }
+  for (const FeedTrip& trip : unacknowledged_trips_) {
+    send_feed_datagram(socket_, distributor_address_, {trip});
+  }
+}
+
+void SimulatedEquipment::on_datagram(const FeedDatagram& datagram) {
+  if (const auto* batch = std::get_if<FeedBatch>(&datagram.message)) {
+    receiver_.on_batch(*batch, datagram.payload, [this](const StationUpdate& update) {
+      source_.add_update(update);
+      source_.set_clock_offset(update.clock_offset);
+    });
+    source_.set_horizon(receiver_.get_horizon());
+  } else if (const auto* acknowledgement = std::get_if<FeedTripAcknowledgement>(&datagram.message)) {
+    std::erase(unacknowledged_trips_, acknowledgement->trip);
+  }
+}
+
+Timestamp SimulatedEquipment::get_next_deadline() const {
+  const bool is_first_poll = last_poll_at_ == Timestamp{};
+  return is_first_poll || receiver_.has_gap() || !unacknowledged_trips_.empty() ? last_poll_at_ + kPollInterval
+                                                                                : kNever;
+}
+
+}  // namespace wabp

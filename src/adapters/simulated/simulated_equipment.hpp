@@ -1,0 +1,39 @@
+#pragma once
+
+#include "adapters/simulated/feed_datagram.hpp"
+#include "adapters/simulated/feed_receiver.hpp"
+#include "adapters/simulated/simulated_source.hpp"
+#include "config/equipment_config.hpp"
+#include "core/config.hpp"
+#include "runtime/pollable.hpp"
+
+namespace wabp {
+
+/// A substation's instruments and breakers in a real-time grid simulator, reached through its area's distributor.
+class SimulatedEquipment final : public MeasurementSource, public BreakerDriver, public Pollable {
+ public:
+  SimulatedEquipment(const SubstationConfig& substation, const SimulatedEquipmentConfig& config);
+
+  const Measurement* read_measurement(Timestamp now) override;
+  Timestamp get_wakeup_time(Tick required_tick) const override { return source_.get_wakeup_time(required_tick); }
+  void trip_breaker(TerminalId breaker, Timestamp now) override;
+
+  /// The feed runs ahead of the measurements, so it is read when the substation wakes, and never wakes it.
+  int get_descriptor() const override { return -1; }
+  void process_events(Timestamp now) override;
+  Timestamp get_next_deadline() const override;
+
+ private:
+  void on_datagram(const FeedDatagram& datagram);
+
+  NodeId substation_;
+  SocketAddress distributor_address_;
+  UdpSocket socket_;
+  FeedReceiver receiver_;
+  SimulatedSource source_;
+  /// At most one for each breaker.
+  std::vector<FeedTrip> unacknowledged_trips_;
+  Timestamp last_poll_at_;
+};
+
+}  // namespace wabp

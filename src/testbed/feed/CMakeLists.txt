@@ -1,0 +1,1 @@
+wabp_add_library(feed wabp_power wabp_runtime)

@@ -1,0 +1,86 @@
+#include "testbed/feed/feed_sender.hpp"
+
+#include <algorithm>
+
+#include "wire/codec.hpp"
+
+namespace wabp {
+namespace {
+
+/// How far behind the horizon updates are kept. Covers the lookahead and a source's backlog.
+constexpr Duration kRetention = 500ms;
+/// A batch fits one Ethernet frame, unless a single update is larger.
+constexpr std::size_t kMaxPayloadSize = 1400;
+
+}  // namespace
+
+void FeedSender::append_update(const StationUpdate& update) {
+  std::array<std::uint8_t, kMaxFeedDatagramSize> buffer;
+  Encoder encoder(buffer);
+  encoder.write(update);
+  const ByteSpan bytes = encoder.get_bytes();
+  log_.push_back({update.substation, update.effective_tick, {bytes.begin(), bytes.end()}});
+}
+
+void FeedSender::on_request(const FeedRequest& request, const SocketAddress& source) {
+  receiver_ = source;
+  stream_ = request.stream;
+  if (request.next_sequence < first_sequence_) {
+    restart_stream();
+  }
+  next_send_sequence_ = std::clamp(request.next_sequence, first_sequence_, get_end_sequence());
+  sent_horizon_ = Tick{};
+}
+
+void FeedSender::restart_stream() {
+  if (snapshot_.empty()) {
+    return;
+  }
+  // Unused sequence numbers keep a receiver from taking the snapshot for updates that it already has.
+  first_sequence_ = restart_sequence_ = get_end_sequence() + 1;
+  for (auto& [substation, update] : snapshot_) {
+    log_.push_front(std::move(update));
+  }
+  snapshot_.clear();
+}
+
+void FeedSender::send_if_due(const UdpSocket& socket, Tick horizon, Duration min_advance) {
+  if (horizon - sent_horizon_ >= min_advance) {
+    send_batches(socket, horizon);
+    trim_log(horizon);
+  }
+}
+
+void FeedSender::trim_log(Tick horizon) {
+  while (!log_.empty() && log_.front().effective_tick + kRetention < horizon) {
+    EncodedUpdate& latest = snapshot_[log_.front().substation];
+    latest = std::move(log_.front());
+    log_.pop_front();
+    ++first_sequence_;
+  }
+}
+
+void FeedSender::send_batches(const UdpSocket& socket, Tick horizon) {
+  sent_horizon_ = horizon;
+  if (!receiver_) {
+    return;
+  }
+  StaticVector<std::uint8_t, kMaxFeedDatagramSize> payload;
+  do {
+    FeedBatch batch{stream_, next_send_sequence_, next_send_sequence_ == restart_sequence_};
+    payload.clear();
+    for (; has_unsent_updates(); ++next_send_sequence_) {
+      const std::vector<std::uint8_t>& bytes = log_[next_send_sequence_ - first_sequence_].bytes;
+      if (!payload.empty() && payload.size() + bytes.size() > kMaxPayloadSize) {
+        break;
+      }
+      payload.insert(payload.end(), bytes.data(), bytes.data() + bytes.size());
+    }
+    if (!has_unsent_updates()) {
+      batch.horizon = horizon;
+    }
+    send_feed_datagram(socket, *receiver_, {batch, as_span(payload)});
+  } while (has_unsent_updates());
+}
+
+}  // namespace wabp

@@ -1,0 +1,2 @@
+find_package(Eigen3 REQUIRED NO_MODULE)
+wabp_add_library(power wabp_planner wabp_simulated_equipment Eigen3::Eigen)

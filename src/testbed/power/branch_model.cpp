@@ -1,0 +1,126 @@
+#include "testbed/power/branch_model.hpp"
+
+#include <boost/math/constants/constants.hpp>
+
+namespace wabp {
+namespace {
+
+Complex compute_turns(const Branch& branch, Sequence sequence) {
+  if (sequence == Sequence::zero) {
+    // Clock numbers 2, 6 and 10 reverse the polarity of the windings; 4 and 8 only relabel the phases.
+    return (branch.clock_number % 4 == 2 ? -1 : 1) / branch.ratio;
+  }
+  const double shift = get_total_shift_degrees(branch) * boost::math::double_constants::degree;
+  return std::polar(1 / branch.ratio, sequence == Sequence::positive ? -shift : shift);
+}
+
+}  // namespace
+
+BranchModel::BranchModel(const Branch& branch, Sequence sequence) {
+  const bool is_zero_sequence = sequence == Sequence::zero;
+  const bool is_tapped = branch.buses.size() > 2;
+  for (std::size_t end_index = 0; end_index < branch.buses.size(); ++end_index) {
+    const BranchSection& section = branch.sections[is_tapped ? end_index : 0];
+    const Complex impedance = is_zero_sequence ? section.zero_sequence_impedance_pu : section.impedance_pu;
+    const Complex shunt{0, (is_zero_sequence ? section.zero_sequence_susceptance_pu : section.susceptance_pu) / 2};
+    arms_.push_back({branch.buses[end_index], is_tapped ? impedance : impedance / 2.0, shunt});
+    if (is_tapped) {
+      junction_shunt_ += shunt;
+    }
+  }
+  arms_[0].turns = compute_turns(branch, sequence);
+  if (is_zero_sequence) {
+    arms_[0].winding = branch.from_winding;
+    arms_[1].winding = branch.to_winding;
+  }
+  for (std::size_t end_index = 0; end_index < arms_.size(); ++end_index) {
+    set_end_closed(end_index, true);
+  }
+}
+
+void BranchModel::set_end_closed(std::size_t end_index, bool is_closed) {
+  Arm& arm = arms_[end_index];
+  arm.coupling = is_closed && arm.winding == Winding::grounded_wye ? arm.turns : 0.0;
+  if (arm.winding == Winding::wye) {
+    arm.admittance = 0;
+  } else if (is_closed || arm.winding == Winding::delta) {
+    arm.admittance = 1.0 / arm.impedance;
+  } else {
+    arm.admittance = arm.shunt / (1.0 + arm.shunt * arm.impedance);
+  }
+  Complex junction_admittance = junction_shunt_;
+  for (const Arm& other : arms_) {
+    junction_admittance += other.admittance;
+  }
+  junction_impedance_ = 1.0 / junction_admittance;
+}
+
+Complex BranchModel::compute_admittance(std::size_t row, std::size_t column) const {
+  Complex admittance = -arms_[row].admittance * arms_[column].admittance * junction_impedance_;
+  if (row == column) {
+    admittance += arms_[row].admittance + arms_[row].shunt;
+  }
+  return std::conj(arms_[row].coupling) * admittance * arms_[column].coupling;
+}
+
+void BranchModel::add_to_matrix(SparseLdu& matrix, double scale) const {
+  for (std::size_t row = 0; row < arms_.size(); ++row) {
+    for (std::size_t column = 0; column < arms_.size(); ++column) {
+      matrix.add_to_entry(arms_[row].bus, arms_[column].bus, scale * compute_admittance(row, column));
+    }
+  }
+}
+
+Complex BranchModel::compute_end_share(const BranchPoint& point) const {
+  const Arm& arm = arms_[point.end_index];
+  return point.distance * arm.impedance * arm.admittance;
+}
+
+BusTerms BranchModel::compute_arm_weights(const BranchPoint& point) const {
+  const Complex end_share = compute_end_share(point);
+  BusTerms weights;
+  for (const Arm& arm : arms_) {
+    weights.push_back({arm.bus, (1.0 - end_share) * arm.admittance * junction_impedance_});
+  }
+  weights[point.end_index].value += end_share;
+  return weights;
+}
+
+BusTerms BranchModel::compute_voltage_weights(const BranchPoint& point) const {
+  BusTerms weights = compute_arm_weights(point);
+  for (std::size_t end_index = 0; end_index < arms_.size(); ++end_index) {
+    weights[end_index].value *= arms_[end_index].coupling;
+  }
+  return weights;
+}
+
+BusTerms BranchModel::compute_current_shares(const BranchPoint& point) const {
+  BusTerms shares = compute_arm_weights(point);
+  for (std::size_t end_index = 0; end_index < arms_.size(); ++end_index) {
+    shares[end_index].value *= std::conj(arms_[end_index].coupling);
+  }
+  return shares;
+}
+
+Complex BranchModel::compute_internal_impedance(const BranchPoint& first, const BranchPoint& second) const {
+  Complex impedance = (1.0 - compute_end_share(first)) * (1.0 - compute_end_share(second)) * junction_impedance_;
+  if (first.end_index == second.end_index) {
+    const auto [inner, outer] = std::minmax(first.distance, second.distance);
+    impedance += inner * arms_[first.end_index].impedance * (1.0 - compute_end_share({first.end_index, outer}));
+  }
+  return impedance;
+}
+
+SparseLdu make_bus_matrix(const GridModel& grid) {
+  std::vector<SparseLdu::Edge> edges;
+  for (const Branch& branch : grid.branches) {
+    for (std::size_t first = 1; first < branch.buses.size(); ++first) {
+      for (std::size_t second = 0; second < first; ++second) {
+        edges.emplace_back(branch.buses[first], branch.buses[second]);
+      }
+    }
+  }
+  return {grid.buses.size(), edges};
+}
+
+}  // namespace wabp

@@ -1,0 +1,155 @@
+#include "testbed/power/disturbances.hpp"
+
+#include <algorithm>
+#include <boost/math/constants/constants.hpp>
+#include <memory>
+
+namespace wabp {
+namespace {
+
+using boost::math::double_constants::degree;
+using boost::math::double_constants::two_pi;
+
+constexpr double kSwingAmplitude = 60 * degree;
+constexpr double kSwingPeriodMs = 1000;
+constexpr double kOverloadScale = 1.8;
+constexpr double kEnvelopeRampMs = 250;
+
+constexpr Duration kTimeToSaturate = 4ms;
+constexpr Duration kSaturationLength = 150ms;
+constexpr double kSaturationDecayMs = 50;
+constexpr double kSaturationRatioError = 0.55;
+constexpr double kSaturationLead = 35 * degree;
+
+using StepHandler = std::function<void(Duration elapsed)>;
+
+/// Calls `apply_step` now, then once a cycle, and at the end of `duration`. The sources' one-cycle filter turns these
+/// steps into a piecewise-linear trajectory.
+void run_steps(PowerSystem& system, Duration duration, StepHandler apply_step, Duration elapsed = {}) {
+  apply_step(elapsed);
+  const Duration interval = std::min<Duration>(get_filter_length(system.plan.grid.frequency_hz), duration - elapsed);
+  if (interval > Duration::zero()) {
+    system.timeline.schedule_after(interval, [=, &system, handler = std::move(apply_step)] {
+      run_steps(system, duration, handler, elapsed + interval);
+    });
+  }
+}
+
+/// Rises from 0 to at most 1, and is 0 again at the end.
+double compute_envelope(Duration elapsed, Duration duration) {
+  return std::min(1.0, to_milliseconds(std::min(elapsed, duration - elapsed)) / kEnvelopeRampMs);
+}
+
+bool is_bus_in_area(const Plan& plan, BusIndex bus, AreaId area) { return get_bus_zone(plan, bus).area == area; }
+
+ThreePhase draw_failure_gain(InstrumentFailureKind kind, Random& random) {
+  const Phasor failed_gain = kind == InstrumentFailureKind::ct_reversed ? -1 : 0;
+  ThreePhase gain = StatePublisher::kUnitGain;
+  if (random.draw_bernoulli(0.5)) {
+    gain.fill(failed_gain);
+  } else {
+    gain[random.draw_index(gain.size())] = failed_gain;
+  }
+  return gain;
+}
+
+/// Saturates the phases of `terminal` that carry at least half of its largest phase current.
+void saturate_terminal(PowerSystem& system, TerminalId terminal) {
+  const ThreePhase current = to_phase_values(system.solver.get_current(terminal));
+  const double threshold = get_max_magnitude(current) / 2;
+  run_steps(system, kSaturationLength, [=, &system, distortion = system.next_distortion++](Duration elapsed) {
+    const double severity = elapsed < kSaturationLength ? std::exp(-to_milliseconds(elapsed) / kSaturationDecayMs) : 0;
+    ThreePhase gain = StatePublisher::kUnitGain;
+    for (std::size_t phase = 0; phase < gain.size(); ++phase) {
+      if (std::abs(current[phase]) >= threshold) {
+        gain[phase] = std::polar(1 - kSaturationRatioError * severity, kSaturationLead * severity);
+      }
+    }
+    system.publisher.set_current_gain(terminal, distortion, gain);
+  });
+}
+
+}  // namespace
+
+void start_power_swing(PowerSystem& system, AreaId area, Duration duration) {
+  const GridModel& grid = system.plan.grid;
+  std::vector<BusIndex> buses;
+  for (const Source& source : grid.sources) {
+    if (is_bus_in_area(system.plan, source.bus, area)) {
+      buses.push_back(source.bus);
+    }
+  }
+  std::ranges::stable_sort(buses, {},
+                           [&](BusIndex bus) { return grid.substations[grid.buses[bus].substation].position.x_km; });
+  buses.resize((buses.size() + 1) / 2);
+  run_steps(system, duration, [=, &system](Duration elapsed) {
+    const double angle = kSwingAmplitude * compute_envelope(elapsed, duration) *
+                         std::sin(two_pi * to_milliseconds(elapsed) / kSwingPeriodMs);
+    for (const BusIndex bus : buses) {
+      system.solver.set_source_angle(bus, angle);
+    }
+  });
+}
+
+void start_overload(PowerSystem& system, AreaId area, Duration duration) {
+  run_steps(system, duration, [=, &system](Duration elapsed) {
+    const double scale = std::lerp(1.0, kOverloadScale, compute_envelope(elapsed, duration));
+    for (BusIndex bus = 0; bus < system.plan.grid.buses.size(); ++bus) {
+      if (is_bus_in_area(system.plan, bus, area)) {
+        system.solver.set_load_scale(bus, scale);
+      }
+    }
+  });
+}
+
+void start_instrument_failure(PowerSystem& system, TerminalId terminal, const InstrumentFailureAction& action) {
+  const auto set_gain = [&system, terminal, kind = action.kind,
+                         distortion = system.next_distortion++](const ThreePhase& gain) {
+    if (kind == InstrumentFailureKind::vt_fuse) {
+      system.publisher.set_voltage_gain(to_underlying(get_terminal(system.plan, terminal).config.bus), distortion,
+                                        gain);
+    } else {
+      system.publisher.set_current_gain(terminal, distortion, gain);
+    }
+  };
+  set_gain(draw_failure_gain(action.kind, system.random));
+  InstrumentFailure failure{terminal, std::string(get_name(action.kind)), system.timeline.get_present()};
+  if (action.duration) {
+    failure.until = failure.from + *action.duration;
+    system.timeline.schedule_after(*action.duration, [set_gain] { set_gain(StatePublisher::kUnitGain); });
+  }
+  system.record.instrument_failures.push_back(failure);
+}
+
+void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Duration> duration) {
+  system.switchgear.set_condition(terminal, BreakerCondition::locked_open, true);
+  system.switchgear.open_breaker(terminal);
+  if (duration) {
+    system.timeline.schedule_after(*duration, [&system, terminal] {
+      system.switchgear.set_condition(terminal, BreakerCondition::locked_open, false);
+    });
+  }
+}
+
+void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement) {
+  system.timeline.schedule_after(kTimeToSaturate, [&system, placement] {
+    const BusId bus = get_terminal(system.plan, placement.terminal).config.bus;
+    const ZoneConfig& bus_zone = get_bus_zone(system.plan, to_underlying(bus));
+    const bool is_branch_fault = placement.zone != bus_zone.id;
+    if (is_branch_fault) {
+      saturate_terminal(system, placement.terminal);
+    }
+    std::vector<ZoneTerminal> healthy_ends = bus_zone.terminals;
+    std::erase_if(healthy_ends, [&](const ZoneTerminal& end) {
+      return !get_terminal(system.plan, end.terminal).branch || (is_branch_fault && end.terminal == placement.terminal);
+    });
+    const auto strongest = std::ranges::max_element(healthy_ends, {}, [&](const ZoneTerminal& end) {
+      return get_max_magnitude(to_phase_values(system.solver.get_current(end.terminal)));
+    });
+    if (strongest != healthy_ends.end()) {
+      saturate_terminal(system, strongest->terminal);
+    }
+  });
+}
+
+}  // namespace wabp

@@ -1,0 +1,164 @@
+#include "testbed/power/fault_injector.hpp"
+
+#include "testbed/power/disturbances.hpp"
+
+namespace wabp {
+namespace {
+
+/// From clearance until disconnectors isolate a stuck breaker.
+constexpr Duration kStuckBreakerIsolationDelay = 50ms;
+
+ShortCircuit make_short_circuit(const Plan& plan, const FaultAction& action, const FaultPlacement& placement) {
+  const FaultSite site = plan.zones[to_underlying(placement.zone)].kind == ZoneKind::bus
+                             ? FaultSite{to_underlying(get_terminal(plan, placement.terminal).config.bus)}
+                             : make_branch_site(plan, placement.terminal, action.position.value());
+  const double base_kv = plan.grid.buses[site.bus].base_kv;
+  return {site, action.type.value(), action.resistance_ohm * kBaseMva / (base_kv * base_kv)};
+}
+
+}  // namespace
+
+void FaultInjector::inject_fault(const PlannedFault& planned, const FaultPlacement& placement) {
+  const FaultAction& action = planned.action;
+  ActiveFault fault{&action, placement, make_short_circuit(system_.plan, action, placement),
+                    system_.record.faults.size()};
+  InjectedFault record{.event_index = planned.event_index,
+                       .zone = placement.zone,
+                       .name = action.name,
+                       .type = std::string(get_name(fault.short_circuit.type)),
+                       .position = action.position.value(),
+                       .resistance_ohm = action.resistance_ohm,
+                       .is_detectable = false};
+  for (const ZoneTerminal& breaker : system_.plan.zones[to_underlying(placement.zone)].breakers) {
+    fault.isolating_breakers.push_back(breaker.terminal);
+    if (system_.solver.is_breaker_closed(breaker.terminal)) {
+      record.necessary_breakers.push_back(breaker.terminal);
+    }
+  }
+  if (action.stuck_breaker) {
+    record.stuck_breaker = placement.terminal;
+    system_.switchgear.set_condition(placement.terminal, BreakerCondition::stuck, true);
+    for (const ZoneTerminal& breaker : get_breaker_failure_zone(system_.plan, placement.terminal).breakers) {
+      fault.isolating_breakers.push_back(breaker.terminal);
+    }
+  }
+  system_.record.faults.push_back(std::move(record));
+  begin_period(fault);
+}
+
+void FaultInjector::begin_period(const ActiveFault& fault) {
+  const std::shared_ptr<ActiveFault>& period = active_faults_.emplace_back(std::make_shared<ActiveFault>(fault));
+  system_.record.faults[fault.record_index].periods.push_back({system_.timeline.get_present()});
+  set_isolating(fault, true);
+  schedule_local_relays(period);
+  if (fault.action->ct_saturation) {
+    start_ct_saturation(system_, fault.placement);
+  }
+  if (fault.action->evolve_to) {
+    schedule_while_active(period, fault.action->evolve_after,
+                          [](ActiveFault& evolving) { evolving.short_circuit.type = *evolving.action->evolve_to; });
+  }
+}
+
+void FaultInjector::schedule_local_relays(const std::shared_ptr<ActiveFault>& fault) {
+  const ZoneConfig& zone = system_.plan.zones[to_underlying(fault->placement.zone)];
+  if (const std::optional<Duration> local_clear = fault->action->local_clear) {
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      // The relays trip together, so that even the slowest breaker is open at `local_clear`.
+      const Duration relay_time = std::max<Duration>(*local_clear - Switchgear::kMaxOpeningTime, 1ms);
+      const Duration opening_time =
+          std::min(system_.switchgear.get_opening_time(breaker.terminal), *local_clear - relay_time);
+      schedule_while_active(fault, relay_time, [this, breaker, opening_time](ActiveFault& /*fault*/) {
+        system_.switchgear.trip_breaker(breaker.terminal, TripOrigin::primary_relay, system_.timeline.get_present(),
+                                        opening_time);
+      });
+    }
+  }
+  schedule_while_active(fault, kZone2Delay, [this, &zone](ActiveFault& /*fault*/) { trip_by_backup_relay(zone); });
+  schedule_while_active(fault, kLocalBreakerFailureDelay, [this, &zone](ActiveFault& /*fault*/) {
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      if (system_.solver.is_breaker_closed(breaker.terminal)) {
+        trip_by_backup_relay(get_breaker_failure_zone(system_.plan, breaker.terminal));
+      }
+    }
+  });
+  schedule_while_active(fault, kMaxFaultLength, [](ActiveFault& persisting) { persisting.is_extinguished = true; });
+}
+
+void FaultInjector::schedule_while_active(const std::shared_ptr<ActiveFault>& fault, Duration delay,
+                                          std::function<void(ActiveFault&)> action) {
+  system_.timeline.schedule_after(delay, [weak_fault = std::weak_ptr(fault), handler = std::move(action)] {
+    if (const std::shared_ptr<ActiveFault> active_fault = weak_fault.lock()) {
+      handler(*active_fault);
+    }
+  });
+}
+
+void FaultInjector::trip_by_backup_relay(const ZoneConfig& zone) {
+  for (const ZoneTerminal& breaker : zone.breakers) {
+    if (system_.solver.is_breaker_closed(breaker.terminal)) {
+      system_.switchgear.trip_breaker(breaker.terminal, TripOrigin::backup_relay, system_.timeline.get_present());
+    }
+  }
+}
+
+void FaultInjector::solve_network() {
+  end_extinguished_periods();
+  std::vector<ShortCircuit> short_circuits(active_faults_.size());
+  std::ranges::transform(active_faults_, short_circuits.begin(), &ActiveFault::short_circuit);
+  const std::vector<ShortCircuitResult>& results = system_.solver.solve_network(short_circuits);
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    InjectedFault& record = system_.record.faults[active_faults_[index]->record_index];
+    const ZoneSettings& settings = system_.plan.zones[to_underlying(record.zone)].settings;
+    record.is_detectable |= get_max_magnitude(results[index].current) >= get_detectable_current_pu(settings);
+    active_faults_[index]->is_extinguished = !results[index].is_energized;
+  }
+  end_extinguished_periods();
+}
+
+void FaultInjector::end_extinguished_periods() {
+  for (const std::shared_ptr<ActiveFault>& fault : active_faults_) {
+    if (fault->is_extinguished) {
+      end_period(*fault);
+    }
+  }
+  std::erase_if(active_faults_, std::mem_fn(&ActiveFault::is_extinguished));
+}
+
+void FaultInjector::end_period(const ActiveFault& fault) {
+  InjectedFault& record = system_.record.faults[fault.record_index];
+  record.periods.back().until = system_.timeline.get_present();
+  record.periods.back().cleared_by = system_.switchgear.find_opening_origin(fault.isolating_breakers);
+  const bool is_first_period = record.periods.size() == 1;
+  if (is_first_period && record.stuck_breaker) {
+    system_.timeline.schedule_after(kStuckBreakerIsolationDelay, [this, terminal = *record.stuck_breaker] {
+      system_.switchgear.set_condition(terminal, BreakerCondition::stuck, false);
+      system_.switchgear.open_breaker(terminal);
+    });
+  }
+  if (is_first_period && fault.action->reclose_after) {
+    system_.timeline.schedule_after(*fault.action->reclose_after, [this, fault] { reclose_element(fault); });
+  } else {
+    set_isolating(fault, false);
+  }
+}
+
+void FaultInjector::reclose_element(const ActiveFault& fault) {
+  set_isolating(fault, false);
+  for (const TerminalId breaker : system_.record.faults[fault.record_index].necessary_breakers) {
+    system_.switchgear.close_breaker(breaker);
+  }
+  if (fault.action->permanent) {
+    ActiveFault next_period = fault;
+    next_period.is_extinguished = false;
+    begin_period(next_period);
+  }
+}
+
+void FaultInjector::set_isolating(const ActiveFault& fault, bool is_isolating) {
+  for (const TerminalId breaker : fault.isolating_breakers) {
+    system_.switchgear.set_condition(breaker, BreakerCondition::isolating, is_isolating);
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "testbed/power/planned_fault.hpp"
+#include "testbed/power/power_system.hpp"
+
+namespace wabp {
+
+/// Takes each fault from inception to clearance, acts as the local relays, and records the ground truth.
+class FaultInjector {
+ public:
+  static constexpr Duration kZone2Delay = 333ms;
+  /// From inception until local relays trip the breakers around a stuck one.
+  static constexpr Duration kLocalBreakerFailureDelay = kZone2Delay + 120ms;
+  /// A fault that two stuck breakers keep alive ends after this time.
+  static constexpr Duration kMaxFaultLength = 650ms;
+
+  explicit FaultInjector(PowerSystem& system) : system_(system) {}
+
+  /// `planned` must outlive the injector.
+  void inject_fault(const PlannedFault& planned, const FaultPlacement& placement);
+  /// Solves the network with the active faults, and ends those that are no longer energized.
+  void solve_network();
+  bool has_active_faults() const { return !active_faults_.empty(); }
+
+ private:
+  /// One period of a fault.
+  struct ActiveFault {
+    const FaultAction* action = nullptr;
+    FaultPlacement placement;
+    ShortCircuit short_circuit;
+    std::size_t record_index = 0;
+    /// The zone's breakers, and those around a stuck breaker.
+    std::vector<TerminalId> isolating_breakers;
+    bool is_extinguished = false;
+  };
+
+  void begin_period(const ActiveFault& fault);
+  void schedule_local_relays(const std::shared_ptr<ActiveFault>& fault);
+  /// Calls `action` after `delay`, unless the period has ended.
+  void schedule_while_active(const std::shared_ptr<ActiveFault>& fault, Duration delay,
+                             std::function<void(ActiveFault&)> action);
+  void trip_by_backup_relay(const ZoneConfig& zone);
+  void end_extinguished_periods();
+  void end_period(const ActiveFault& fault);
+  void reclose_element(const ActiveFault& fault);
+  void set_isolating(const ActiveFault& fault, bool is_isolating);
+
+  PowerSystem& system_;
+  std::vector<std::shared_ptr<ActiveFault>> active_faults_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,219 @@
+#include "testbed/power/grid_simulator.hpp"
+
+#include <fmt/format.h>
+#include <algorithm>
+
+#include "testbed/power/disturbances.hpp"
+#include "testbed/power/fault_injector.hpp"
+#include "testbed/power/fault_schedule.hpp"
+
+namespace wabp {
+namespace {
+
+/// After this long without a fault or a change, the horizon runs this far ahead, up to the next scheduled change.
+constexpr Duration kIdleLookahead = 150ms;
+
+/// Larger changes are sent on their own tick. The error that this leaves is a tenth of the line pickup.
+constexpr ChangeTolerance kImmediateTolerance{.voltage_pu = 0.002, .current_pu = 0.02, .current_fraction = 0.01};
+/// Larger changes are sent within kRefreshInterval.
+constexpr ChangeTolerance kRefreshTolerance{.voltage_pu = 0.0002, .current_pu = 0.002};
+constexpr Duration kRefreshInterval = 20ms;
+
+}  // namespace
+
+class GridSimulator::Implementation {
+ public:
+  Implementation(const Plan& plan, std::vector<GridEvent> events, std::uint64_t seed, Duration lookahead)
+      : events_(std::move(events)),
+        lookahead_(lookahead),
+        system_(plan, seed),
+        elements_(plan, system_.random.draw_bits()),
+        schedule_(events_, elements_, system_.random),
+        injector_(system_) {}
+
+ private:
+  friend class GridSimulator;
+
+  struct EventProgress {
+    std::size_t pending_count = 0;
+    std::size_t unplaced_count = 0;
+    std::string first_cause;
+  };
+
+  void schedule_occurrence(std::size_t event_index, Timestamp at, Timeline::Action action) {
+    EventProgress& progress = progress_[event_index];
+    ++progress.pending_count;
+    system_.timeline.schedule_at(at, [&progress, handler = std::move(action)] {
+      --progress.pending_count;
+      handler();
+    });
+  }
+
+  void report_unplaced(std::size_t event_index, Duration at, const std::string& cause) {
+    EventProgress& progress = progress_[event_index];
+    if (progress.unplaced_count++ == 0) {
+      progress.first_cause = fmt::format("at {} ms, {}", to_milliseconds(at), cause);
+    }
+  }
+
+  std::optional<FaultPlacement> draw_settled_placement(const PlannedFault& fault) {
+    return schedule_.draw_placement(fault, [this](TerminalId end) { return system_.switchgear.is_settled(end); });
+  }
+
+  void start_fault(const PlannedFault& fault) {
+    const FaultAction& action = fault.action;
+    const auto placement = fault.is_placed_in_advance() ? fault.placement : draw_settled_placement(fault);
+    const auto is_closed = [this](TerminalId end) { return system_.solver.is_breaker_closed(end); };
+    if (!placement) {
+      report_unplaced(fault.event_index, fault.at,
+                      action.relative_to.empty()
+                          ? fmt::format("area {} has no energized, unfaulted {}", to_underlying(fault.area),
+                                        get_name(action.element))
+                          : fmt::format("no {} has the relation '{}' to fault '{}'", get_name(action.element),
+                                        get_name(action.relation), action.relative_to));
+    } else if (!elements_.find_supply_path(placement->zone, is_closed)) {
+      report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is de-energized");
+    } else {
+      injector_.inject_fault(fault, *placement);
+    }
+  }
+
+  std::optional<TerminalId> find_terminal(const GridEvent& event, const std::string& target) {
+    if (target.starts_with(kFaultTerminalPrefix)) {
+      return schedule_.find_fault_terminal(target.substr(kFaultTerminalPrefix.size()), event.at);
+    }
+    if (target.empty()) {
+      const auto placement = draw_settled_placement({.at = event.at, .area = event.area});
+      return placement ? std::optional(placement->terminal) : std::nullopt;
+    }
+    const std::optional<NodeId> substation = find_node(system_.plan, target);
+    std::vector<TerminalId> matches;
+    for (const PlanTerminal& terminal : system_.plan.terminals) {
+      if (terminal.config.name == target || (terminal.substation == substation && terminal.branch)) {
+        matches.push_back(terminal.config.id);
+      }
+    }
+    return matches.empty() ? std::nullopt : std::optional(matches[system_.random.draw_index(matches.size())]);
+  }
+
+  std::optional<TerminalId> resolve_target(const GridEvent& event, const std::string& target) {
+    const std::optional<TerminalId> terminal = find_terminal(event, target);
+    if (!terminal) {
+      report_unplaced(event.event_index, event.at, fmt::format("target '{}' denotes no terminal", target));
+    }
+    return terminal;
+  }
+
+  void start_disturbance(const GridEvent& event) {
+    if (const auto* swing = std::get_if<PowerSwingAction>(&event.action)) {
+      start_power_swing(system_, event.area, swing->duration);
+    } else if (const auto* overload = std::get_if<OverloadAction>(&event.action)) {
+      start_overload(system_, event.area, overload->duration);
+    } else if (const auto* failure = std::get_if<InstrumentFailureAction>(&event.action)) {
+      if (const std::optional<TerminalId> terminal = resolve_target(event, failure->target)) {
+        start_instrument_failure(system_, *terminal, *failure);
+      }
+    } else if (const auto* open_end = std::get_if<OpenEndAction>(&event.action)) {
+      if (const std::optional<TerminalId> terminal = resolve_target(event, open_end->target)) {
+        start_open_end(system_, *terminal, open_end->duration);
+      }
+    }
+  }
+
+  void simulate_tick(Tick tick, const UpdateHandler& handle_update) {
+    system_.timeline.advance_to(tick);
+    const std::uint64_t solution_count = system_.solver.get_solution_count();
+    injector_.solve_network();
+    const bool has_new_solution = system_.solver.get_solution_count() != solution_count;
+    if (tick == refresh_tick_) {
+      system_.publisher.publish_changes(tick, kRefreshTolerance, handle_update);
+    } else if (has_new_solution || system_.publisher.has_forced_update()) {
+      system_.publisher.publish_changes(tick, kImmediateTolerance, handle_update);
+    }
+    if (has_new_solution && tick > refresh_tick_) {
+      refresh_tick_ = to_tick(tick + kRefreshInterval);
+      system_.timeline.schedule_at(refresh_tick_, [] {});
+    }
+  }
+
+  std::vector<GridEvent> events_;
+  Duration lookahead_;
+  PowerSystem system_;
+  ElementIndex elements_;
+  FaultSchedule schedule_;
+  FaultInjector injector_;
+  std::map<std::size_t, EventProgress> progress_;
+  Tick refresh_tick_;
+  bool is_started_ = false;
+};
+
+GridSimulator::GridSimulator(const Plan& plan, const std::vector<GridEvent>& events, std::uint64_t seed,
+                             Duration lookahead)
+    : implementation_(std::make_unique<Implementation>(plan, events, seed, lookahead)) {}
+
+GridSimulator::~GridSimulator() = default;
+
+void GridSimulator::start_scenario(Timestamp time_zero) {
+  Implementation& self = *implementation_;
+  self.is_started_ = true;
+  for (const GridEvent& event : self.events_) {
+    if (!std::holds_alternative<FaultAction>(event.action) && !std::holds_alternative<StormAction>(event.action)) {
+      self.schedule_occurrence(event.event_index, time_zero + event.at, [&] { self.start_disturbance(event); });
+    }
+  }
+  for (const PlannedFault& fault : self.schedule_.get_faults()) {
+    self.schedule_occurrence(fault.event_index, time_zero + fault.at, [&] { self.start_fault(fault); });
+  }
+}
+
+void GridSimulator::advance_to(Timestamp now, const UpdateHandler& handle_update) {
+  Implementation& self = *implementation_;
+  Timeline& timeline = self.system_.timeline;
+  if (self.system_.solver.get_solution_count() == 0) {
+    self.simulate_tick(Tick{}, handle_update);
+  }
+  Tick horizon = to_tick(now + self.lookahead_);
+  while (timeline.get_next_tick() <= horizon) {
+    self.simulate_tick(timeline.get_next_tick(), handle_update);
+  }
+  if (self.is_started_ && !self.injector_.has_active_faults() && now > self.refresh_tick_ + kIdleLookahead) {
+    horizon = std::max(horizon, std::min(to_tick(now + kIdleLookahead), timeline.get_next_tick() - 1ms));
+  }
+  timeline.advance_to(std::max(horizon, timeline.get_present()));
+  if (self.system_.publisher.has_forced_update()) {
+    self.system_.publisher.publish_changes(timeline.get_present() + 1ms, kImmediateTolerance, handle_update);
+  }
+}
+
+Tick GridSimulator::get_horizon() const { return implementation_->system_.timeline.get_present(); }
+
+void GridSimulator::trip_breaker(TerminalId breaker, Timestamp now) {
+  implementation_->system_.switchgear.trip_breaker(breaker, TripOrigin::wabp, now);
+}
+
+void GridSimulator::set_clock_offset(NodeId substation, Duration offset) {
+  implementation_->system_.publisher.set_clock_offset(substation, offset);
+}
+
+std::optional<TerminalId> GridSimulator::find_fault_terminal(std::string_view fault_name, Duration at) const {
+  return implementation_->schedule_.find_fault_terminal(fault_name, at);
+}
+
+const GridRecord& GridSimulator::get_record() const { return implementation_->system_.record; }
+
+std::vector<std::string> GridSimulator::get_invalid_reasons() const {
+  std::vector<std::string> reasons;
+  for (const auto& [event_index, progress] : implementation_->progress_) {
+    if (progress.unplaced_count > 0) {
+      reasons.push_back(fmt::format("event {}: {} occurrence(s) could not be placed; {}", event_index,
+                                    progress.unplaced_count, progress.first_cause));
+    }
+    if (progress.pending_count > 0) {
+      reasons.push_back(
+          fmt::format("event {}: {} occurrence(s) did not fire before the end", event_index, progress.pending_count));
+    }
+  }
+  return reasons;
+}
+
+}  // namespace wabp

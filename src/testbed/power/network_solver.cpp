@@ -1,0 +1,198 @@
+#include "testbed/power/network_solver.hpp"
+
+#include <Eigen/LU>
+#include <numbers>
+
+namespace wabp {
+namespace {
+
+/// Keeps two bolted faults at one site solvable.
+constexpr double kMinFaultResistancePu = 1e-7;
+
+/// One unknown of the fault equations: a current that is distributed over the phases in fixed proportions.
+struct FaultLoop {
+  std::size_t site_index = 0;
+  /// The loop's voltage as weights of the sequence voltages. A unit loop current has the sequence components
+  /// conj(weight) / 3.
+  SequenceValues weights{};
+  double resistance_pu = 0;
+};
+
+std::vector<FaultLoop> make_fault_loops(const std::vector<ShortCircuit>& short_circuits) {
+  std::vector<FaultLoop> loops;
+  for (std::size_t site_index = 0; site_index < short_circuits.size(); ++site_index) {
+    // The symmetrical-component matrix is symmetric, so it also maps phase weights to sequence weights.
+    const auto add_loop = [&](const ThreePhase& phase_weights, double resistance_pu) {
+      loops.push_back({site_index, to_phase_values(phase_weights), resistance_pu + kMinFaultResistancePu});
+    };
+    const double resistance = short_circuits[site_index].resistance_pu;
+    switch (short_circuits[site_index].type) {
+      case FaultType::abc:
+        add_loop({0, 1, 0}, resistance);
+        add_loop({0, 0, 1}, resistance);
+        [[fallthrough]];
+      case FaultType::ag:
+        add_loop({1, 0, 0}, resistance);
+        break;
+      case FaultType::bc:
+        add_loop({0, 1, -1}, resistance);
+        break;
+      case FaultType::bcg:
+        add_loop({0, 1, -1}, 0);
+        add_loop({0, 0.5, 0.5}, resistance);
+        break;
+    }
+  }
+  return loops;
+}
+
+Eigen::VectorXcd solve_loop_currents(const std::array<SequenceNetwork, 3>& networks,
+                                     const std::vector<FaultLoop>& loops, std::size_t site_count) {
+  const auto loop_count = std::ssize(loops);
+  Eigen::MatrixXcd impedances = Eigen::MatrixXcd::Zero(loop_count, loop_count);
+  Eigen::VectorXcd voltages = Eigen::VectorXcd::Zero(loop_count);
+  std::vector<Complex> site_impedances(site_count * site_count);
+  for (std::size_t sequence = 0; sequence < networks.size(); ++sequence) {
+    for (std::size_t index = 0; index < site_impedances.size(); ++index) {
+      site_impedances[index] = networks[sequence].compute_transfer_impedance(index / site_count, index % site_count);
+    }
+    for (Eigen::Index row = 0; row < loop_count; ++row) {
+      const Complex weight = loops[row].weights[sequence];
+      voltages(row) += weight * networks[sequence].compute_open_circuit_voltage(loops[row].site_index);
+      for (Eigen::Index column = 0; column < loop_count; ++column) {
+        const Complex impedance = site_impedances[loops[row].site_index * site_count + loops[column].site_index];
+        impedances(row, column) += weight * impedance * std::conj(loops[column].weights[sequence]) / 3.0;
+      }
+    }
+  }
+  for (Eigen::Index row = 0; row < loop_count; ++row) {
+    impedances(row, row) += loops[row].resistance_pu;
+  }
+  return loops.empty() ? voltages : impedances.partialPivLu().solve(voltages).eval();
+}
+
+}  // namespace
+
+ThreePhase to_phase_values(const SequenceValues& values) {
+  const Complex sum = values[1] + values[2];
+  const Complex difference = (values[1] - values[2]) * (std::numbers::sqrt3 / 2);
+  const Complex quadrature{-difference.imag(), difference.real()};
+  const Complex common = values[0] - 0.5 * sum;
+  return {values[0] + sum, common - quadrature, common + quadrature};
+}
+
+double get_max_magnitude(const ThreePhase& phasors) {
+  return std::max({std::abs(phasors[0]), std::abs(phasors[1]), std::abs(phasors[2])});
+}
+
+FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double position) {
+  const PlanTerminal& end = get_terminal(plan, terminal);
+  const std::vector<BusIndex>& buses = plan.grid.branches[end.branch.value()].buses;
+  const std::size_t end_index = position <= 0.5 ? end.end_index : (end.end_index + 1) % buses.size();
+  return {buses[end_index], end.branch, {end_index, std::abs(1 - 2 * position)}};
+}
+
+NetworkSolver::NetworkSolver(const Plan& plan, OperatingPoint operating_point)
+    : plan_(plan),
+      operating_point_(std::move(operating_point)),
+      networks_{{{plan, Sequence::zero}, {plan, Sequence::positive}, {plan, Sequence::negative}}},
+      feeders_(plan.grid.buses.size()),
+      is_closed_(plan.terminals.size(), true) {
+  for (std::size_t source_index = 0; source_index < plan.grid.sources.size(); ++source_index) {
+    feeders_[plan.grid.sources[source_index].bus].source_index = source_index;
+  }
+  for (const PlanTerminal& terminal : plan.terminals) {
+    if (!terminal.branch) {
+      feeders_[to_underlying(terminal.config.bus)].terminal = terminal.config.id;
+      update_feeder(to_underlying(terminal.config.bus));
+    }
+  }
+}
+
+void NetworkSolver::set_breaker_closed(TerminalId terminal, bool is_closed) {
+  is_closed_[to_underlying(terminal)] = is_closed;
+  solved_short_circuits_.reset();
+  const PlanTerminal& end = get_terminal(plan_, terminal);
+  if (!end.branch) {
+    update_feeder(to_underlying(end.config.bus));
+    return;
+  }
+  for (SequenceNetwork& network : networks_) {
+    network.set_end_closed(*end.branch, end.end_index, is_closed);
+  }
+}
+
+void NetworkSolver::set_source_angle(BusIndex bus, double angle) {
+  feeders_[bus].source_angle = angle;
+  update_feeder(bus);
+}
+
+void NetworkSolver::set_load_scale(BusIndex bus, double scale) {
+  feeders_[bus].load_scale = scale;
+  update_feeder(bus);
+}
+
+void NetworkSolver::update_feeder(BusIndex bus) {
+  const Feeder& feeder = feeders_[bus];
+  if (!feeder.terminal) {
+    return;
+  }
+  solved_short_circuits_.reset();
+  std::array<FeederModel, 3> models{};
+  auto& [zero, positive, negative] = models;
+  if (is_breaker_closed(*feeder.terminal)) {
+    positive.admittance =
+        feeder.load_scale * operating_point_.load_admittances[bus] + operating_point_.shunt_admittances[bus];
+    if (feeder.source_index) {
+      const Source& source = plan_.grid.sources[*feeder.source_index];
+      const Complex emf = operating_point_.source_emfs[*feeder.source_index] * std::polar(1.0, feeder.source_angle);
+      positive.admittance += 1.0 / source.subtransient_impedance_pu;
+      positive.injection = emf / source.subtransient_impedance_pu;
+      zero.admittance = 1.0 / source.zero_sequence_impedance_pu;
+    }
+    negative.admittance = positive.admittance;
+  }
+  for (std::size_t sequence = 0; sequence < networks_.size(); ++sequence) {
+    networks_[sequence].set_feeder(*feeder.terminal, models[sequence]);
+  }
+}
+
+const std::vector<ShortCircuitResult>& NetworkSolver::solve_network(const std::vector<ShortCircuit>& short_circuits) {
+  if (solved_short_circuits_ != short_circuits) {
+    results_ = compute_solution(short_circuits);
+    solved_short_circuits_ = short_circuits;
+    ++solution_count_;
+  }
+  return results_;
+}
+
+std::vector<ShortCircuitResult> NetworkSolver::compute_solution(const std::vector<ShortCircuit>& short_circuits) {
+  std::vector<FaultSite> sites(short_circuits.size());
+  std::ranges::transform(short_circuits, sites.begin(), &ShortCircuit::site);
+  for (SequenceNetwork& network : networks_) {
+    network.reduce_to_sites(sites);
+  }
+  std::vector<ShortCircuitResult> results(sites.size());
+  for (std::size_t site_index = 0; site_index < sites.size(); ++site_index) {
+    const Complex voltage = networks_[to_underlying(Sequence::positive)].compute_open_circuit_voltage(site_index);
+    results[site_index].is_energized = std::abs(voltage) > 1e-3;
+  }
+
+  const std::vector<FaultLoop> loops = make_fault_loops(short_circuits);
+  const Eigen::VectorXcd loop_currents = solve_loop_currents(networks_, loops, sites.size());
+  std::array<std::vector<Complex>, 3> currents;
+  for (std::size_t sequence = 0; sequence < networks_.size(); ++sequence) {
+    currents[sequence].resize(sites.size());
+    for (Eigen::Index index = 0; index < loop_currents.size(); ++index) {
+      currents[sequence][loops[index].site_index] +=
+          loop_currents(index) * std::conj(loops[index].weights[sequence]) / 3.0;
+    }
+    networks_[sequence].apply_fault_currents(currents[sequence]);
+  }
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    results[index].current = to_phase_values({currents[0][index], currents[1][index], currents[2][index]});
+  }
+  return results;
+}
+
+}  // namespace wabp

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "core/measurement.hpp"
+#include "testbed/power/grid_events.hpp"
+#include "testbed/power/operating_point.hpp"
+#include "testbed/power/sequence_network.hpp"
+
+namespace wabp {
+
+/// Indexed by Sequence.
+using SequenceValues = std::array<Complex, 3>;
+
+ThreePhase to_phase_values(const SequenceValues& values);
+double get_max_magnitude(const ThreePhase& phasors);
+
+struct ShortCircuit {
+  FaultSite site;
+  FaultType type = FaultType::abc;
+  /// In each phase for `abc`, between the phases for `bc`, and to ground for `ag` and `bcg`.
+  double resistance_pu = 0;
+
+  bool operator==(const ShortCircuit&) const = default;
+};
+
+struct ShortCircuitResult {
+  /// Into the fault.
+  ThreePhase current{};
+  /// Whether a source is connected to the site.
+  bool is_energized = false;
+};
+
+/// Returns the site at `position`, from 0 at `terminal` to 1 at the next end of its branch.
+FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double position);
+
+/// Solves a grid's steady state with any number of simultaneous short circuits and open breakers.
+class NetworkSolver {
+ public:
+  /// `plan` must outlive the solver.
+  NetworkSolver(const Plan& plan, OperatingPoint operating_point);
+
+  void set_breaker_closed(TerminalId terminal, bool is_closed);
+  bool is_breaker_closed(TerminalId terminal) const { return is_closed_[to_underlying(terminal)]; }
+  /// Advances the source at `bus` by `angle` radians from its operating point.
+  void set_source_angle(BusIndex bus, double angle);
+  void set_load_scale(BusIndex bus, double scale);
+
+  /// Reuses the last solution if neither the network nor `short_circuits` has changed.
+  const std::vector<ShortCircuitResult>& solve_network(const std::vector<ShortCircuit>& short_circuits);
+  std::uint64_t get_solution_count() const { return solution_count_; }
+
+  SequenceValues get_voltage(BusIndex bus) const {
+    return {networks_[0].get_voltage(bus), networks_[1].get_voltage(bus), networks_[2].get_voltage(bus)};
+  }
+  SequenceValues get_current(TerminalId terminal) const {
+    return {networks_[0].get_current(terminal), networks_[1].get_current(terminal), networks_[2].get_current(terminal)};
+  }
+
+ private:
+  struct Feeder {
+    std::optional<TerminalId> terminal;
+    std::optional<std::size_t> source_index;
+    double source_angle = 0;
+    double load_scale = 1;
+  };
+
+  void update_feeder(BusIndex bus);
+  std::vector<ShortCircuitResult> compute_solution(const std::vector<ShortCircuit>& short_circuits);
+
+  const Plan& plan_;
+  OperatingPoint operating_point_;
+  /// Indexed by Sequence.
+  std::array<SequenceNetwork, 3> networks_;
+  std::vector<Feeder> feeders_;
+  std::vector<bool> is_closed_;
+  /// The input of `results_`; empty after a change of the network.
+  std::optional<std::vector<ShortCircuit>> solved_short_circuits_;
+  std::vector<ShortCircuitResult> results_;
+  std::uint64_t solution_count_ = 0;
+};
+
+}  // namespace wabp

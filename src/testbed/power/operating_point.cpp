@@ -1,0 +1,73 @@
+#include "testbed/power/operating_point.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "testbed/power/branch_model.hpp"
+#include "testbed/power/dc_power_flow.hpp"
+
+namespace wabp {
+namespace {
+
+/// Connects a bus to an ideal voltage source.
+constexpr double kIdealSourceAdmittancePu = 1e8;
+constexpr double kMinLoadVoltagePu = 0.94;
+constexpr double kMaxLoadVoltagePu = 1.08;
+
+using FixedVoltages = std::map<BusIndex, Complex>;
+
+std::vector<Complex> solve_voltages(const GridModel& grid, const OperatingPoint& point, const FixedVoltages& fixed) {
+  SparseLdu matrix = make_bus_matrix(grid);
+  for (const Branch& branch : grid.branches) {
+    BranchModel(branch, Sequence::positive).add_to_matrix(matrix, 1);
+  }
+  for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
+    matrix.add_to_entry(bus, bus, kLeakagePu + point.load_admittances[bus] + point.shunt_admittances[bus]);
+  }
+  std::vector<Complex> injections(grid.buses.size());
+  for (const auto& [bus, voltage] : fixed) {
+    matrix.add_to_entry(bus, bus, kIdealSourceAdmittancePu);
+    injections[bus] = kIdealSourceAdmittancePu * voltage;
+  }
+  matrix.refactor_columns();
+  return matrix.solve_backward(matrix.solve_forward(injections));
+}
+
+void add_voltage_support(const GridModel& grid, const std::vector<Complex>& voltages, FixedVoltages& fixed) {
+  for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
+    const double magnitude = std::abs(voltages[bus]);
+    const double target = std::clamp(magnitude, kMinLoadVoltagePu, kMaxLoadVoltagePu);
+    if (target != magnitude && grid.buses[bus].load_pu != Complex{}) {
+      fixed.emplace(bus, std::polar(target, std::arg(voltages[bus])));
+    }
+  }
+}
+
+}  // namespace
+
+OperatingPoint compute_operating_point(const GridModel& grid) {
+  const DcPowerFlow flow = solve_dc_power_flow(grid);
+  OperatingPoint point;
+  for (const Bus& bus : grid.buses) {
+    point.load_admittances.push_back(flow.load_scale * std::conj(bus.load_pu));
+    point.shunt_admittances.push_back(bus.shunt_pu);
+  }
+  FixedVoltages fixed;
+  for (const Source& source : grid.sources) {
+    fixed[source.bus] = std::polar(source.voltage_setpoint_pu, flow.angles[source.bus]);
+  }
+  add_voltage_support(grid, solve_voltages(grid, point, fixed), fixed);
+
+  const std::vector<Complex> voltages = solve_voltages(grid, point, fixed);
+  const auto get_injection = [&](BusIndex bus) { return kIdealSourceAdmittancePu * (fixed.at(bus) - voltages[bus]); };
+  for (const Source& source : grid.sources) {
+    point.source_emfs.push_back(voltages[source.bus] + source.subtransient_impedance_pu * get_injection(source.bus));
+    fixed.erase(source.bus);
+  }
+  for (const auto& [bus, voltage] : fixed) {
+    point.shunt_admittances[bus] -= get_injection(bus) / voltage;
+  }
+  return point;
+}
+
+}  // namespace wabp

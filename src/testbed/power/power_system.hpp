@@ -1,0 +1,29 @@
+#pragma once
+
+#include "testbed/power/state_publisher.hpp"
+#include "testbed/power/switchgear.hpp"
+
+namespace wabp {
+
+/// The state on which the scenario's faults and disturbances act.
+struct PowerSystem {
+  PowerSystem(const Plan& grid_plan, std::uint64_t seed)
+      : plan(grid_plan),
+        random(seed, kRandomStream),
+        solver(plan, compute_operating_point(plan.grid)),
+        switchgear(plan, timeline, solver, record.breaker_operations, random),
+        publisher(plan, solver) {}
+
+  static constexpr std::uint64_t kRandomStream = 0x67726964;
+
+  const Plan& plan;
+  Random random;
+  Timeline timeline;
+  GridRecord record;
+  NetworkSolver solver;
+  Switchgear switchgear;
+  StatePublisher publisher;
+  StatePublisher::DistortionId next_distortion = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "testbed/power/grid_simulator.hpp"
+#include "testbed/power/network_solver.hpp"
+
+namespace wabp {
+
+/// The largest change of a sequence component that is not sent to a substation.
+struct ChangeTolerance {
+  double voltage_pu = 0;
+  double current_pu = 0;
+  /// Of the current itself.
+  double current_fraction = 0;
+};
+
+/// Turns solutions into the updates of the substations whose instrument readings have changed.
+class StatePublisher {
+ public:
+  /// Identifies one cause of an instrument's error. The gains of several causes multiply.
+  using DistortionId = std::size_t;
+  static constexpr ThreePhase kUnitGain{1, 1, 1};
+
+  /// Throws InputError if a substation has more than kMaxChannelCount channels.
+  StatePublisher(const Plan& plan, const NetworkSolver& solver);
+
+  void set_voltage_gain(BusIndex bus, DistortionId distortion, const ThreePhase& gain);
+  void set_current_gain(TerminalId terminal, DistortionId distortion, const ThreePhase& gain);
+  void set_clock_offset(NodeId substation, Duration offset);
+
+  /// Returns whether a gain or a clock offset has changed since publish_changes().
+  bool has_forced_update() const { return std::ranges::any_of(stations_, &Station::is_update_forced); }
+  void publish_changes(Tick effective_tick, const ChangeTolerance& tolerance, const UpdateHandler& handle_update);
+
+ private:
+  struct Channel {
+    SequenceValues published{};
+    bool is_breaker_closed = true;
+    std::vector<std::pair<DistortionId, ThreePhase>> gains;
+
+    void set_gain(DistortionId distortion, const ThreePhase& gain);
+    ChannelState encode_state() const;
+  };
+  struct Station {
+    Duration clock_offset{};
+    bool is_update_forced = true;
+  };
+
+  bool has_changed(std::size_t station_index, const ChangeTolerance& tolerance) const;
+  void fill_channels(std::size_t station_index);
+
+  const Plan& plan_;
+  const NetworkSolver& solver_;
+  std::vector<Channel> voltages_;
+  std::vector<Channel> currents_;
+  std::vector<Station> stations_;
+  StationUpdate update_;
+};
+
+}  // namespace wabp

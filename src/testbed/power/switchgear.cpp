@@ -1,0 +1,116 @@
+#include "testbed/power/switchgear.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+/// Elements return to service on multiples of this interval, so that one solution covers several.
+using ReturnInterval = std::chrono::duration<std::int64_t, std::ratio<1, 20>>;
+
+}  // namespace
+
+Switchgear::Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solver,
+                       std::vector<BreakerOperation>& operations, Random& random)
+    : plan_(plan), timeline_(timeline), solver_(solver), operations_(operations), breakers_(plan.terminals.size()) {
+  for (Breaker& breaker : breakers_) {
+    // The opening is rounded up to a tick.
+    breaker.opening_time = from_milliseconds(
+        random.draw_uniform(to_milliseconds(kMinOpeningTime), to_milliseconds(kMaxOpeningTime - 1ms)));
+  }
+}
+
+void Switchgear::trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp now,
+                              std::optional<Duration> opening_time) {
+  const std::size_t operation_index = operations_.size();
+  operations_.push_back({terminal, origin, now});
+  Breaker& breaker = breakers_[to_underlying(terminal)];
+  if (!solver_.is_breaker_closed(terminal) || breaker.has_condition(BreakerCondition::stuck)) {
+    return;
+  }
+  breaker.is_opening = true;
+  timeline_.schedule_at(now + opening_time.value_or(breaker.opening_time),
+                        [this, &breaker, operation_index, change_count = breaker.change_count] {
+                          if (breaker.change_count == change_count) {
+                            complete_trip(operation_index);
+                          }
+                        });
+}
+
+void Switchgear::complete_trip(std::size_t operation_index) {
+  BreakerOperation& operation = operations_[operation_index];
+  operation.opened_at = timeline_.get_present();
+  std::erase_if(last_openings_, [&](const auto& opening) { return opening.opened_at != operation.opened_at; });
+  last_openings_.push_back(operation);
+  open_breaker(operation.breaker);
+}
+
+void Switchgear::open_breaker(TerminalId terminal) {
+  if (solver_.is_breaker_closed(terminal)) {
+    move_breaker(terminal, false);
+    schedule_return(terminal, kDeadTime);
+  }
+}
+
+void Switchgear::close_breaker(TerminalId terminal) {
+  if (!solver_.is_breaker_closed(terminal) &&
+      !breakers_[to_underlying(terminal)].has_condition(BreakerCondition::locked_open)) {
+    move_breaker(terminal, true);
+  }
+}
+
+void Switchgear::move_breaker(TerminalId terminal, bool is_closed) {
+  Breaker& breaker = breakers_[to_underlying(terminal)];
+  breaker.changed_at = timeline_.get_present();
+  breaker.is_opening = false;
+  ++breaker.change_count;
+  solver_.set_breaker_closed(terminal, is_closed);
+}
+
+void Switchgear::set_condition(TerminalId terminal, BreakerCondition condition, bool is_present) {
+  breakers_[to_underlying(terminal)].condition_counts[to_underlying(condition)] += is_present ? 1 : -1;
+  if (condition == BreakerCondition::locked_open && !is_present) {
+    return_to_service(terminal);
+  }
+}
+
+bool Switchgear::is_settled(TerminalId terminal) const {
+  const Breaker& breaker = breakers_[to_underlying(terminal)];
+  return solver_.is_breaker_closed(terminal) && !breaker.is_opening &&
+         !breaker.has_condition(BreakerCondition::isolating) &&
+         (breaker.change_count == 0 || breaker.changed_at + kSettlingTime <= timeline_.get_present());
+}
+
+TripOrigin Switchgear::find_opening_origin(const std::vector<TerminalId>& preferred_breakers) const {
+  if (last_openings_.empty() || last_openings_.front().opened_at != timeline_.get_present()) {
+    return TripOrigin::none;
+  }
+  const auto preferred = std::ranges::find_first_of(last_openings_, preferred_breakers, {}, &BreakerOperation::breaker);
+  return preferred != last_openings_.end() ? preferred->origin : last_openings_.front().origin;
+}
+
+void Switchgear::schedule_return(TerminalId terminal, Duration delay) {
+  timeline_.schedule_at(std::chrono::ceil<ReturnInterval>(timeline_.get_present() + delay),
+                        [this, terminal] { return_to_service(terminal); });
+}
+
+void Switchgear::return_to_service(TerminalId terminal) {
+  std::vector<ZoneTerminal> ends{{terminal}};
+  if (const std::optional<BranchIndex> branch = get_terminal(plan_, terminal).branch) {
+    ends = get_branch_zone(plan_, *branch).terminals;
+  }
+  const bool is_blocked = std::ranges::any_of(ends, [this](const ZoneTerminal& end) {
+    const Breaker& breaker = breakers_[to_underlying(end.terminal)];
+    return !solver_.is_breaker_closed(end.terminal) && (breaker.has_condition(BreakerCondition::isolating) ||
+                                                        breaker.changed_at + kDeadTime > timeline_.get_present());
+  });
+  if (is_blocked) {
+    schedule_return(terminal, 1ms);
+    return;
+  }
+  for (const ZoneTerminal& end : ends) {
+    close_breaker(end.terminal);
+  }
+}
+
+}  // namespace wabp

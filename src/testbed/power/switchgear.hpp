@@ -1,0 +1,74 @@
+#pragma once
+
+#include <vector>
+
+#include "core/random.hpp"
+#include "record/grid_record.hpp"
+#include "testbed/power/network_solver.hpp"
+#include "testbed/power/timeline.hpp"
+
+namespace wabp {
+
+/// A condition that the scenario puts on a breaker. Conditions are counted, so they may overlap.
+enum class BreakerCondition : std::uint8_t {
+  /// Ignores trips.
+  stuck,
+  /// Isolates a fault, so its element does not return to service.
+  isolating,
+  /// Stays open while the other ends of its element return to service.
+  locked_open
+};
+
+/// The breakers of a grid: their opening times, and the return of tripped elements to service.
+class Switchgear {
+ public:
+  static constexpr Duration kMinOpeningTime = 33ms;
+  static constexpr Duration kMaxOpeningTime = 50ms;
+  static constexpr Duration kDeadTime = 250ms;
+  /// Time after closing until an element may be drawn for a fault.
+  static constexpr Duration kSettlingTime = 100ms;
+
+  Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solver, std::vector<BreakerOperation>& operations,
+             Random& random);
+
+  /// Records the trip signal, and opens the breaker after `opening_time`, which defaults to its own.
+  void trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp now,
+                    std::optional<Duration> opening_time = std::nullopt);
+  void open_breaker(TerminalId terminal);
+  /// Has no effect on a breaker that is locked open.
+  void close_breaker(TerminalId terminal);
+  void set_condition(TerminalId terminal, BreakerCondition condition, bool is_present);
+
+  /// Returns whether the breaker has been closed for kSettlingTime, and is neither opening nor next to a fault.
+  bool is_settled(TerminalId terminal) const;
+  Duration get_opening_time(TerminalId terminal) const { return breakers_[to_underlying(terminal)].opening_time; }
+  /// Returns what tripped a breaker that opened on the present tick, preferring one of `preferred_breakers`.
+  TripOrigin find_opening_origin(const std::vector<TerminalId>& preferred_breakers) const;
+
+ private:
+  struct Breaker {
+    Duration opening_time{};
+    Tick changed_at;
+    /// Invalidates a trip that was pending when the breaker last moved.
+    std::uint32_t change_count = 0;
+    bool is_opening = false;
+    std::array<int, 3> condition_counts{};
+
+    bool has_condition(BreakerCondition condition) const { return condition_counts[to_underlying(condition)] > 0; }
+  };
+
+  void complete_trip(std::size_t operation_index);
+  void move_breaker(TerminalId terminal, bool is_closed);
+  void schedule_return(TerminalId terminal, Duration delay);
+  void return_to_service(TerminalId terminal);
+
+  const Plan& plan_;
+  Timeline& timeline_;
+  NetworkSolver& solver_;
+  std::vector<BreakerOperation>& operations_;
+  std::vector<Breaker> breakers_;
+  /// The trips that opened a breaker on the last tick on which any did.
+  std::vector<BreakerOperation> last_openings_;
+};
+
+}  // namespace wabp
