@@ -204,6 +204,19 @@ void add_assumption(GridModel& grid, std::size_t count, std::size_t total, std::
   }
 }
 
+void add_omission_count(GridModel& grid, std::size_t in_service_count, std::size_t total, std::string_view noun) {
+  add_assumption(grid, total - in_service_count, total, fmt::format("{} are out of service and were left out", noun));
+}
+
+BranchKind classify_branch(const GridModel& grid, const Branch& branch) {
+  // Operators give one voltage level slightly different nominal values, such as 380 and 400 kV.
+  constexpr double kLevelTolerance = 1.1;
+  const auto [low_kv, high_kv] = std::minmax(grid.buses[branch.buses[0]].base_kv, grid.buses[branch.buses[1]].base_kv);
+  const bool joins_levels = low_kv > 0 && high_kv > kLevelTolerance * low_kv;
+  return joins_levels || branch.ratio != 1 || get_total_shift_degrees(branch) != 0 ? BranchKind::transformer
+                                                                                   : BranchKind::line;
+}
+
 GridModel complete_grid(GridDraft draft) {
   GridModel& grid = draft.grid;
   check_count(draft, grid.buses.size(), kMaxBusCount, "buses in service");

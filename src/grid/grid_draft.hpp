@@ -10,6 +10,8 @@ namespace wabp {
 
 inline constexpr std::size_t kMaxSubstationCount = 40'000;
 inline constexpr std::size_t kMaxBusCount = 200'000;
+/// Replaces an impedance that the input gives as exactly zero.
+inline constexpr Impedance kBusTieImpedance{0, 1e-4};
 
 /// What the input says about a bus's location. An empty name is unknown.
 struct BusLocation {
@@ -27,6 +29,10 @@ struct GridDraft {
   std::vector<BusLocation> bus_locations;
   /// Whether the input gives vector groups.
   bool has_vector_groups = false;
+  /// Communication sites that are not substations.
+  std::vector<GridSubstation> repeaters;
+  /// Pairs of another identifier by which the link table may refer to a substation or repeater, and its name.
+  std::vector<std::pair<std::string, std::string>> site_aliases;
 };
 
 /// Groups the buses into substations, derives all unknown data, and records each derivation in
@@ -35,5 +41,11 @@ GridModel complete_grid(GridDraft draft);
 
 /// Records "<count> of <total> <description>" as an assumption of `grid`, unless `count` is 0.
 void add_assumption(GridModel& grid, std::size_t count, std::size_t total, std::string_view description);
+
+/// Records how many of `total` elements were left out because they are out of service.
+void add_omission_count(GridModel& grid, std::size_t in_service_count, std::size_t total, std::string_view noun);
+
+/// Returns `transformer` if `branch` has an off-nominal ratio or a phase shift, or joins different voltage levels.
+BranchKind classify_branch(const GridModel& grid, const Branch& branch);
 
 }  // namespace wabp

@@ -39,8 +39,8 @@ class PathModel {
 
   const Plan* plan_;
   Router router_;
-  /// For each area, the largest sum of link delays between one of its substations and one of its masters.
-  std::vector<double> area_radii_ms_;
+  /// For each area, the range of the sums of link delays between its substations and its masters.
+  std::vector<DelayRange> area_spans_;
 };
 
 }  // namespace wabp

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -94,6 +95,11 @@ inline const ZoneConfig& get_breaker_failure_zone(const Plan& plan, TerminalId t
 }
 
 std::optional<NodeId> find_node(const Plan& plan, std::string_view name);
+
+/// Returns the substations that send frames to the masters of `area`: its own, then its tie substations.
+std::vector<NodeId> get_served_substations(const AreaConfig& area);
+
+std::vector<SiteIndex> get_sites(const Plan& plan, std::span<const NodeId> nodes);
 
 /// Returns whether `branch` has ends in more than one area.
 bool is_tie_line(const Plan& plan, BranchIndex branch);

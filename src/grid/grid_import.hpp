@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "grid/communication_graph.hpp"
+#include "grid/table_set.hpp"
+
+namespace wabp {
+
+struct ImportOptions {
+  /// Overrides the input's frequency.
+  std::optional<double> frequency_hz;
+  /// A table of communication links, which replaces the input's own.
+  std::optional<std::filesystem::path> links_path;
+};
+
+/// Reads a MATPOWER case file, or a directory of PyPSA or plain CSV tables, and derives the missing data. Throws
+/// InputError.
+GridInput import_grid(const std::filesystem::path& path, const ImportOptions& options = {});
+
+GridInput import_tables(const TableSet& tables, const ImportOptions& options = {});
+
+}  // namespace wabp

@@ -1,0 +1,187 @@
+#include "grid/plain_table_reader.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <regex>
+
+#include "core/errors.hpp"
+#include "core/measurement.hpp"
+#include "grid/station_tables.hpp"
+#include "grid/typical_equipment.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr ColumnNames kLinesFile = "lines|line|branches|branch";
+constexpr ColumnNames kBranchNameColumn = "name|line name|line|transformer|id|line id|uid";
+constexpr ColumnNames kThirdEndColumn = "third|third end|third substation|third terminal|tap substation|tee|to 2|end c|end 3";
+constexpr ColumnNames kVectorGroupColumn = "vector_group";
+constexpr ColumnNames kRatingColumn = "rating_mva|mva|rating|cont rating|capacity mva|s nom";
+constexpr ColumnNames kGeneratorBusColumn = "bus|bus id|substation|substation id|station";
+
+Winding parse_winding(const std::string& letters) {
+  if (letters == "d") {
+    return Winding::delta;
+  }
+  return letters == "y" ? Winding::wye : Winding::grounded_wye;
+}
+
+class PlainTableReader {
+ public:
+  explicit PlainTableReader(const TableSet& tables)
+      : tables_(tables), draft_{.origin = tables.origin, .grid = {.frequency_hz = 0}}, stations_(tables, draft_) {}
+
+  GridDraft read_draft() {
+    GridModel& grid = draft_.grid;
+    tables_.read_rows(kLinesFile, kFromColumn, grid, [&](const CsvRow& row) { read_line(row); });
+    tables_.read_rows("transformers|transformer", fmt::format("{}|{}", kSubstationColumn, kFromColumn), grid,
+                      [&](const CsvRow& row) { read_transformer(row); });
+    tables_.read_rows("generators|generator|gen", kGeneratorBusColumn, grid, [&](const CsvRow& row) { read_generator(row); });
+    add_assumption(grid, unitless_count_, grid.branches.size(),
+                   "branches have r, x and b columns with no unit: assumed as per unit on 100 MVA (for ohms, name the "
+                   "columns r_ohm, x_ohm and b_us)");
+    stations_.finish_substations();
+    return std::move(draft_);
+  }
+
+ private:
+  /// Reads the electrical data of a whole branch, referred to `base_kv`.
+  BranchSection read_section(const CsvRow& row, double base_kv) {
+    const std::optional<double> length_km = row.get_number("length_km|km|distance km", 0, 5000);
+    const double length_miles = row.get_number("length_miles|length mi|miles", 0, 3000).value_or(0);
+    BranchSection section{.impedance_pu = get_complex(row, "r_pu|r1 pu|r", "x_pu|x1 pu|x"),
+                          .zero_sequence_impedance_pu = get_complex(row, "r0_pu", "x0_pu"),
+                          .length_km = length_km.value_or(1.609344 * length_miles)};
+    if (section.impedance_pu != 0.0) {
+      section.susceptance_pu = row.get_number("b_pu|b1 pu|b").value_or(0);
+      unitless_count_ += row.table->find_column("x_pu|x1 pu") ? 0 : 1;
+      return section;
+    }
+    const Impedance impedance_ohm = get_complex(row, "r_ohm|r1 ohm|r ohms|resistance ohm", "x_ohm|x1 ohm|x ohms|reactance ohm");
+    const Impedance per_km_ohm = get_complex(row, "r_ohm_per_km|r ohm km", "x_ohm_per_km|x ohm km");
+    if (base_kv > 0) {
+      const double base_ohm = get_base_impedance_ohm(base_kv);
+      section.impedance_pu = (impedance_ohm != 0.0 ? impedance_ohm : per_km_ohm * section.length_km) / base_ohm;
+      section.zero_sequence_impedance_pu = get_complex(row, "r0_ohm", "x0_ohm") / base_ohm;
+      section.susceptance_pu = row.get_number("b_us|b1 us").value_or(0) * 1e-6 * base_ohm;
+    } else if (impedance_ohm != 0.0 || per_km_ohm != 0.0) {
+      row.throw_error(kVoltageColumn, "is required for an impedance in ohms");
+    }
+    return section;
+  }
+
+  void add_end(Branch& branch, const CsvRow& row, ColumnNames column, ColumnNames voltage_column) {
+    const BusIndex bus = stations_.resolve_bus(row, column, voltage_column);
+    if (std::ranges::count(branch.buses, bus) > 0) {
+      row.throw_error(column, "is the same bus as another end of the branch");
+    }
+    branch.buses.push_back(bus);
+  }
+
+  /// Reads what lines and transformers have in common into a branch that has its ends.
+  void read_branch(const CsvRow& row, Branch& branch) {
+    const std::vector<Bus>& buses = draft_.grid.buses;
+    branch.name = row.get_text(kBranchNameColumn);
+    if (branch.name.empty()) {
+      branch.name = fmt::format("{} - {}", buses[branch.buses[0]].name, buses[branch.buses[1]].name);
+    }
+    branch.sections = {read_section(row, buses[branch.buses[0]].base_kv)};
+    branch.rating_mva = row.get_number(kRatingColumn, 0).value_or(0);
+    const double ratio = row.get_number("ratio|tap ratio|tr ratio", 0, 2).value_or(0);
+    branch.ratio = ratio == 0 ? 1 : ratio;
+    branch.phase_shift_degrees = row.get_number("phase_shift_degrees|phase shift", -360, 360).value_or(0);
+  }
+
+  /// Divides the one section of a tapped line equally among its ends.
+  static void split_section(Branch& line) {
+    const auto end_count = static_cast<double>(line.buses.size());
+    const BranchSection total = line.sections[0];
+    line.sections.assign(line.buses.size(), {total.impedance_pu / end_count, total.zero_sequence_impedance_pu / end_count,
+                                             total.susceptance_pu / end_count, 0, total.length_km / end_count});
+  }
+
+  void read_line(const CsvRow& row) {
+    Branch line;
+    add_end(line, row, kFromColumn, fmt::format("from_kv|{}", kVoltageColumn));
+    add_end(line, row, kToColumn, fmt::format("to_kv|{}", kVoltageColumn));
+    for (const ColumnNames column : {kThirdEndColumn, ColumnNames("tap"), ColumnNames("fourth")}) {
+      if (!row.get_text(column).empty() && line.buses.size() < 4) {
+        add_end(line, row, column, kVoltageColumn);
+      }
+    }
+    read_branch(row, line);
+    if (line.buses.size() > 2) {
+      split_section(line);
+    } else {
+      line.kind = classify_branch(draft_.grid, line);
+    }
+    const double circuit_count = row.get_number("circuits|circuit count|num parallel", 1, 16).value_or(1);
+    draft_.grid.branches.insert(draft_.grid.branches.end(), std::lround(circuit_count), line);
+  }
+
+  void read_vector_group(const CsvRow& row, Branch& transformer) {
+    static const std::regex kPattern("(yn|y|d)(yn|y|d|a)(1[01]|[0-9])");
+    const std::string text = normalize_label(row.get_text(kVectorGroupColumn));
+    std::smatch match;
+    if (text.empty()) {
+      return;
+    }
+    if (text.size() > 8 || !std::regex_match(text, match, kPattern)) {
+      row.throw_error(kVectorGroupColumn, "is not a two-winding vector group such as YNyn0, YNd11 or Dyn5");
+    }
+    transformer.from_winding = parse_winding(match[1]);
+    transformer.to_winding = parse_winding(match[2]);
+    transformer.clock_number = std::stoi(match[3]);
+    // A vector group names the high-voltage winding first.
+    if (draft_.grid.buses[transformer.buses[0]].base_kv < draft_.grid.buses[transformer.buses[1]].base_kv) {
+      std::swap(transformer.from_winding, transformer.to_winding);
+      transformer.clock_number = (12 - transformer.clock_number) % 12;
+    }
+    draft_.has_vector_groups = true;
+  }
+
+  void read_transformer(const CsvRow& row) {
+    Branch transformer{.kind = BranchKind::transformer};
+    const bool names_ends = !row.get_text(kFromColumn).empty();
+    add_end(transformer, row, names_ends ? kFromColumn : kSubstationColumn, "from_kv|hv kv|high kv|primary kv");
+    add_end(transformer, row, names_ends ? kToColumn : kSubstationColumn, "to_kv|lv kv|low kv|secondary kv");
+    read_branch(row, transformer);
+    const std::optional<double> impedance_percent = row.get_number("impedance_percent|uk percent|vk percent", 0, 100);
+    if (impedance_percent && transformer.rating_mva > 0) {
+      transformer.sections[0].impedance_pu = {0, *impedance_percent / 100 * kBaseMva / transformer.rating_mva};
+    }
+    read_vector_group(row, transformer);
+    draft_.grid.branches.push_back(std::move(transformer));
+  }
+
+  void read_generator(const CsvRow& row) {
+    Source source{.bus = stations_.resolve_bus(row, kGeneratorBusColumn, kVoltageColumn),
+                  .rating_mva = row.get_number("rating_mva|mva|capacity mw|pmax mw", 0).value_or(0),
+                  .active_power_pu = row.get_number("output_mw|mw inj|p mw|mw").value_or(0) / kBaseMva,
+                  .voltage_setpoint_pu = row.get_number("voltage_pu|v setpoint pu", 0.5, 1.5).value_or(1)};
+    if (source.rating_mva > 0) {
+      const double to_system_base = kBaseMva / source.rating_mva;
+      source.subtransient_impedance_pu = {0, row.get_number("subtransient_x_pu", 0).value_or(0) * to_system_base};
+      source.zero_sequence_impedance_pu = {0, row.get_number("x0_pu", 0).value_or(0) * to_system_base};
+    }
+    draft_.grid.sources.push_back(source);
+  }
+
+  const TableSet& tables_;
+  GridDraft draft_;
+  StationTables stations_;
+};
+
+}  // namespace
+
+GridDraft read_plain_tables(const TableSet& tables) {
+  if (!tables.find_file(kSubstationsFile) && !tables.find_file(kBusesFile)) {
+    throw InputError(fmt::format("{}: the directory has neither substations.csv nor buses.csv", tables.origin));
+  }
+  if (!tables.find_file(kLinesFile)) {
+    throw InputError(fmt::format("{}: the directory has no lines.csv", tables.origin));
+  }
+  return PlainTableReader(tables).read_draft();
+}
+
+}  // namespace wabp

@@ -1,0 +1,186 @@
+#include "grid/pypsa_reader.hpp"
+
+#include "core/measurement.hpp"
+#include "grid/name_index.hpp"
+#include "grid/typical_equipment.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr ColumnNames kNameColumn = "name";
+/// The frequency of all of PyPSA's standard line types.
+constexpr double kDefaultFrequencyHz = 50;
+
+class PypsaReader {
+ public:
+  explicit PypsaReader(const TableSet& tables) : tables_(tables), draft_{.origin = tables.origin} {}
+
+  GridDraft read_draft() {
+    GridModel& grid = draft_.grid;
+    grid.frequency_hz = 0;
+    read_table("buses", &PypsaReader::read_bus);
+    if (grid.frequency_hz == 0) {
+      grid.frequency_hz = kDefaultFrequencyHz;
+      grid.assumptions.emplace_back("The input has no frequency: assumed as PyPSA's 50 Hz unless --frequency is given.");
+    }
+    add_assumption(grid, buses_.size() - grid.buses.size(), buses_.size(), "buses are not AC and were left out");
+    read_table("line_types", &PypsaReader::read_line_type);
+    read_table("lines", &PypsaReader::read_line);
+    add_assumption(grid, multi_circuit_count_, grid.branches.size(),
+                   "lines have a num_parallel above 1: each is assumed to be one zone with one breaker at each end");
+    read_table("transformers", &PypsaReader::read_transformer);
+    read_table("generators", &PypsaReader::read_generator);
+    read_table("storage_units", &PypsaReader::read_generator);
+    read_table("loads", &PypsaReader::read_load);
+    read_table("shunt_impedances", &PypsaReader::read_shunt);
+    return std::move(draft_);
+  }
+
+ private:
+  void read_table(ColumnNames name, void (PypsaReader::*read_row)(const CsvRow&)) {
+    tables_.read_rows(name, kNameColumn, draft_.grid, [&](const CsvRow& row) { (this->*read_row)(row); });
+  }
+
+  /// Returns nothing for a bus that is not AC.
+  [[nodiscard]] std::optional<BusIndex> find_bus(const CsvRow& row, ColumnNames column) const {
+    return buses_[bus_names_.resolve_cell(row, column, "a bus of buses.csv")];
+  }
+
+  void read_bus(const CsvRow& row) {
+    const std::string name = row.get_required_text(kNameColumn);
+    if (!bus_names_.add_name(name, buses_.size())) {
+      row.throw_error(kNameColumn, "is a duplicate");
+    }
+    if (!matches_label(row.get_text("carrier"), "|AC|electricity")) {
+      buses_.emplace_back();
+      return;
+    }
+    buses_.emplace_back(draft_.grid.buses.size());
+    draft_.grid.buses.push_back({.name = name, .base_kv = row.get_number("v_nom", 1e-3).value_or(1)});
+    const double longitude = row.get_number("x", -360, 360).value_or(0);
+    const double latitude = row.get_number("y", -90, 90).value_or(0);
+    BusLocation& location = draft_.bus_locations.emplace_back();
+    if (longitude != 0 || latitude != 0) {
+      location.position = projection_.project_point(latitude, longitude);
+    }
+    // SciGRID's column may list several frequencies, such as "50;16.7" where a railway shares the site.
+    if (matches_label(row.get_text("frequency"), "50|50.0|60|60.0")) {
+      draft_.grid.frequency_hz = row.get_number("frequency", 50, 60).value_or(0);
+    }
+  }
+
+  void read_line_type(const CsvRow& row) {
+    line_types_[row.get_required_text(kNameColumn)] = {
+        {row.get_number("r_per_length", 0).value_or(0), row.get_number("x_per_length").value_or(0)},
+        row.get_number("c_per_length", 0).value_or(0)};
+  }
+
+  /// Returns nothing for a branch that is not AC or has no circuit.
+  [[nodiscard]] std::optional<Branch> read_branch(const CsvRow& row, BranchKind kind) const {
+    const std::optional<BusIndex> first = find_bus(row, "bus0");
+    const std::optional<BusIndex> second = find_bus(row, "bus1");
+    if (!first || !second || get_circuit_count(row) == 0) {
+      return std::nullopt;
+    }
+    if (first == second) {
+      row.throw_error("bus1", "is also bus0");
+    }
+    return Branch{.name = std::string(get_name(kind)) + " " + row.get_required_text(kNameColumn),
+                  .kind = kind,
+                  .buses = {*first, *second},
+                  .sections = {{}},
+                  .rating_mva = row.get_number("s_nom", 0).value_or(0)};
+  }
+
+  /// PyPSA ignores num_parallel unless the row has a type.
+  static double get_circuit_count(const CsvRow& row) {
+    return row.get_text("type").empty() ? 1 : row.get_number("num_parallel", 0).value_or(1);
+  }
+
+  void read_line(const CsvRow& row) {
+    std::optional<Branch> line = read_branch(row, BranchKind::line);
+    if (!line) {
+      return;
+    }
+    const double base_kv = draft_.grid.buses[line->buses[0]].base_kv;
+    const std::string type = row.get_text("type");
+    BranchSection& section = line->sections[0];
+    section.length_km = row.get_number("length", 0).value_or(0);
+    if (line_types_.contains(type)) {
+      section = make_line_section(line_types_.at(type), section.length_km, base_kv, draft_.grid.frequency_hz);
+      section.impedance_pu /= get_circuit_count(row);
+      section.susceptance_pu *= get_circuit_count(row);
+    } else if (type.empty()) {
+      section.impedance_pu = get_complex(row, "r", "x") / get_base_impedance_ohm(base_kv);
+      section.susceptance_pu = row.get_number("b").value_or(0) * get_base_impedance_ohm(base_kv);
+    }
+    multi_circuit_count_ += get_circuit_count(row) > 1 ? 1 : 0;
+    draft_.grid.branches.push_back(std::move(*line));
+  }
+
+  void read_transformer(const CsvRow& row) {
+    std::optional<Branch> transformer = read_branch(row, BranchKind::transformer);
+    if (!transformer) {
+      return;
+    }
+    if (row.get_text("type").empty() && transformer->rating_mva > 0) {
+      transformer->sections[0].impedance_pu = get_complex(row, "r", "x") * kBaseMva / transformer->rating_mva;
+      transformer->ratio = row.get_number("tap_ratio", 0.1, 10).value_or(1);
+      transformer->phase_shift_degrees = row.get_number("phase_shift", -360, 360).value_or(0);
+      if (row.get_number("tap_side", 0, 1) == 1) {
+        std::swap(transformer->buses[0], transformer->buses[1]);
+        transformer->phase_shift_degrees *= -1;
+      }
+    }
+    draft_.grid.branches.push_back(std::move(*transformer));
+  }
+
+  void read_generator(const CsvRow& row) {
+    const std::optional<BusIndex> bus = find_bus(row, "bus");
+    const double rating_mw = row.get_number("p_nom", 0).value_or(0);
+    const double output_mw = row.get_number("p_set").value_or(0);
+    const bool is_slack = matches_label(row.get_text("control"), "Slack");
+    if (bus && (rating_mw > 0 || output_mw != 0 || is_slack)) {
+      draft_.grid.sources.push_back({.bus = *bus,
+                                     .rating_mva = std::max(rating_mw, is_slack ? kBaseMva : 0),
+                                     .active_power_pu = output_mw / kBaseMva,
+                                     .is_slack = is_slack});
+    }
+  }
+
+  void read_load(const CsvRow& row) {
+    if (const std::optional<BusIndex> bus = find_bus(row, "bus")) {
+      draft_.grid.buses[*bus].load_pu += get_complex(row, "p_set", "q_set") / kBaseMva;
+    }
+  }
+
+  void read_shunt(const CsvRow& row) {
+    if (const std::optional<BusIndex> index = find_bus(row, "bus")) {
+      Bus& bus = draft_.grid.buses[*index];
+      bus.shunt_pu += get_complex(row, "g", "b") * get_base_impedance_ohm(bus.base_kv);
+    }
+  }
+
+  const TableSet& tables_;
+  GridDraft draft_;
+  MapProjection projection_;
+  NameIndex bus_names_;
+  /// For each row of buses.csv.
+  std::vector<std::optional<BusIndex>> buses_;
+  /// The two standard types of transmission grids (Oeding and Oswald, as in PyPSA), which exports do not repeat.
+  std::map<std::string, LineParameters> line_types_{{"Al/St 240/40 2-bundle 220.0", {{0.06, 0.301}, 12.5}},
+                                                    {"Al/St 240/40 4-bundle 380.0", {{0.03, 0.246}, 13.8}}};
+  std::size_t multi_circuit_count_ = 0;
+};
+
+}  // namespace
+
+bool is_pypsa_network(const TableSet& tables) {
+  const std::optional<std::filesystem::path> lines = tables.find_file("lines");
+  return lines && tables.find_file("buses") &&
+         CsvTable(tables.read_file(*lines), lines->string(), "bus0|" + std::string(kFromColumn)).find_column("bus0");
+}
+
+GridDraft read_pypsa_network(const TableSet& tables) { return PypsaReader(tables).read_draft(); }
+
+}  // namespace wabp

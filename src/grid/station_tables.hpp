@@ -1,0 +1,52 @@
+#pragma once
+
+#include "grid/grid_draft.hpp"
+#include "grid/name_index.hpp"
+#include "grid/table_set.hpp"
+#include "grid/unique_names.hpp"
+
+namespace wabp {
+
+inline constexpr ColumnNames kSubstationsFile = "substations|substation|stations|sites|nodes";
+inline constexpr ColumnNames kBusesFile = "buses|bus";
+inline constexpr ColumnNames kVoltageColumn = "kv|voltage kv|base kv|nominal kv|v nom|vn kv|voltage level|voltage";
+inline constexpr ColumnNames kSubstationColumn = "substation|substation id|substation name|station|site";
+
+/// Reads the substations and buses of a set of plain tables into a draft, and resolves references to them.
+class StationTables {
+ public:
+  /// Throws InputError.
+  StationTables(const TableSet& tables, GridDraft& draft);
+
+  /// Resolves a cell that names a bus, or a substation; then `voltage_column` selects, or creates, one of its buses.
+  BusIndex resolve_bus(const CsvRow& row, ColumnNames column, ColumnNames voltage_column);
+
+  /// Call after the last branch is in the draft. Gives every substation a bus, and joins the voltage levels of each
+  /// substation that has no transformer.
+  void finish_substations();
+
+ private:
+  struct Station {
+    BusLocation location;
+    std::vector<BusIndex> buses;
+    /// "<file>:<line>".
+    std::string origin;
+  };
+
+  std::optional<Position> read_position(const CsvRow& row);
+  void read_frequency(const CsvRow& row);
+  void read_substation(const CsvRow& row);
+  void read_bus(const CsvRow& row);
+  void read_injections(const CsvRow& row, const std::function<BusIndex()>& get_bus);
+  BusIndex add_bus(std::string name, double base_kv, BusLocation location);
+  BusIndex get_station_bus(Station& station, std::optional<double> base_kv);
+
+  GridDraft& draft_;
+  MapProjection projection_;
+  std::vector<Station> stations_;
+  UniqueNames unique_names_;
+  NameIndex station_names_;
+  NameIndex bus_names_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,169 @@
+#include "planner/master_siting.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "planner/plan_assembly.hpp"
+#include "planner/storm_traffic.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kMaxCandidateCount = 160;
+/// Ranks a host that cannot reach a substation behind every host that can.
+constexpr double kUnreachableCostMs = 1e6;
+
+struct HostCandidate {
+  SubstationIndex substation = 0;
+  /// Index into the area's served substations, as for `delays_ms`.
+  std::size_t served_index = 0;
+  std::vector<double> delays_ms;
+  double worst_delay_ms = 0;
+  double total_delay_ms = 0;
+  /// Computed on first use.
+  std::optional<std::vector<DirectedLoad>> loads;
+};
+
+/// Compared in order of the members.
+struct PairCost {
+  double distance_deficit_km = 0;
+  double excess_delay_ms = 0;
+  /// Whether some cut separates a substation from both hosts.
+  bool allows_isolation = false;
+  double overload_mbit_s = 0;
+  double worst_delay_ms = 0;
+  /// Masters that are close in delay have close witnesses, which shortens a handover.
+  double tie_break_ms = 0;
+
+  auto operator<=>(const PairCost&) const = default;  // NOLINT(modernize-use-nullptr): false positive on <=>
+};
+
+struct CandidatePair {
+  std::array<HostCandidate*, 2> hosts{};
+  PairCost cost;
+};
+
+class AreaSiting {
+ public:
+  /// `loads_mbit_s` has the storm load of all areas, and is kept up to date.
+  AreaSiting(Plan& plan, const AreaConfig& area, Router& router, std::vector<double>& loads_mbit_s)
+      : plan_(plan),
+        area_(area),
+        router_(router),
+        loads_mbit_s_(loads_mbit_s),
+        sites_(get_sites(plan, get_served_substations(area))),
+        rates_mbit_s_(compute_storm_rates_mbit_s(plan, area)) {}
+
+  void select_hosts(const CutAnalysis& cuts) {
+    for (const NodeId master : area_.masters) {
+      HostCandidate current{get_node(plan_, master).substation};
+      add_loads(current, -1);
+    }
+    std::vector<HostCandidate> candidates = list_candidates();
+    CandidatePair best = find_best_pair(list_pairs(candidates), cuts.find_splitting_cuts(sites_));
+    std::ranges::stable_sort(best.hosts, {}, &HostCandidate::total_delay_ms);
+    for (const std::size_t index : {0, 1}) {
+      add_loads(*best.hosts[index], 1);
+      set_master_host(plan_, area_.masters[index], best.hosts[index]->substation);
+    }
+  }
+
+ private:
+  /// Returns the area's most central substations and the present hosts.
+  std::vector<HostCandidate> list_candidates() {
+    const std::array present{get_node(plan_, area_.masters[0]).substation, get_node(plan_, area_.masters[1]).substation};
+    const std::vector<double> center_delays_ms = router_.compute_delays(present[0], sites_);
+    std::vector<std::size_t> indices(area_.substations.size());
+    std::iota(indices.begin(), indices.end(), 0);
+    std::ranges::stable_sort(indices, {},
+                             [&](std::size_t index) { return sites_[index] == present[1] ? 0 : center_delays_ms[index]; });
+    indices.resize(std::min(indices.size(), kMaxCandidateCount));
+    std::vector<HostCandidate> candidates;
+    for (const std::size_t index : indices) {
+      HostCandidate candidate{sites_[index], index, router_.compute_delays(sites_[index], sites_)};
+      const auto unreachable_count = static_cast<double>(std::ranges::count(candidate.delays_ms, kUnreachableMs));
+      std::ranges::replace(candidate.delays_ms, kUnreachableMs, 0);
+      candidate.worst_delay_ms = std::ranges::max(candidate.delays_ms) + unreachable_count * kUnreachableCostMs;
+      candidate.total_delay_ms = std::reduce(candidate.delays_ms.begin(), candidate.delays_ms.end());
+      candidates.push_back(std::move(candidate));
+    }
+    return candidates;
+  }
+
+  /// Returns all pairs in order of cost, which so far excludes isolation and overload.
+  std::vector<CandidatePair> list_pairs(std::vector<HostCandidate>& candidates) const {
+    const PlanConstraints& limits = plan_.constraints;
+    std::vector<CandidatePair> pairs;
+    for (auto first = candidates.begin(); first != candidates.end(); ++first) {
+      for (auto second = candidates.begin(); second != first; ++second) {
+        const double distance_km = compute_distance_km(plan_.grid.substations[first->substation].position,
+                                                       plan_.grid.substations[second->substation].position);
+        const auto [better_ms, worse_ms] = std::minmax(first->worst_delay_ms, second->worst_delay_ms);
+        pairs.push_back({{&*first, &*second},
+                         {.distance_deficit_km = std::max(0.0, limits.min_master_distance_km - distance_km),
+                          .excess_delay_ms = std::max(0.0, worse_ms + kLanDelaysMs[0] - limits.max_path_delay_ms),
+                          .worst_delay_ms = worse_ms,
+                          .tie_break_ms = better_ms + first->delays_ms[second->served_index]}});
+      }
+    }
+    std::stable_sort(pairs.begin(), pairs.end(), [](const auto& left, const auto& right) { return left.cost < right.cost; });
+    return pairs;
+  }
+
+  CandidatePair find_best_pair(const std::vector<CandidatePair>& pairs, const std::vector<const SplittingCut*>& splits) {
+    CandidatePair best{pairs[0].hosts, {.distance_deficit_km = kUnreachableMs}};
+    for (CandidatePair pair : pairs) {
+      if (pair.cost >= best.cost) {
+        break;
+      }
+      const std::array hosts{pair.hosts[0]->substation, pair.hosts[1]->substation};
+      pair.cost.allows_isolation = std::ranges::any_of(splits, [&](const SplittingCut* split) {
+        return split->get_component(hosts[0]) == split->get_component(hosts[1]) ||
+               !split->find_isolated_sites(sites_, hosts).empty();
+      });
+      pair.cost.overload_mbit_s = std::round(1000 * (add_loads(*pair.hosts[0], 1) + add_loads(*pair.hosts[1], 1))) / 1000;
+      add_loads(*pair.hosts[0], -1);
+      add_loads(*pair.hosts[1], -1);
+      if (pair.cost < best.cost) {
+        best = pair;
+      }
+    }
+    return best;
+  }
+
+  /// Adds `factor` times the traffic to `host` to the loads. Returns the increase of the load above the links' limits.
+  double add_loads(HostCandidate& host, double factor) {
+    if (!host.loads) {
+      host.loads = route_traffic(plan_.communication, router_, host.substation, sites_, rates_mbit_s_);
+    }
+    double overload_mbit_s = 0;
+    for (const DirectedLoad& load : *host.loads) {
+      const double limit_mbit_s =
+          plan_.communication.links[load.direction / 2].bandwidth_mbit_s * plan_.constraints.max_link_load_percent / 100;
+      double& total_mbit_s = loads_mbit_s_[load.direction];
+      overload_mbit_s -= std::max(0.0, total_mbit_s - limit_mbit_s);
+      total_mbit_s += factor * load.load_mbit_s;
+      overload_mbit_s += std::max(0.0, total_mbit_s - limit_mbit_s);
+    }
+    return overload_mbit_s;
+  }
+
+  Plan& plan_;
+  const AreaConfig& area_;
+  Router& router_;
+  std::vector<double>& loads_mbit_s_;
+  std::vector<SiteIndex> sites_;
+  std::vector<double> rates_mbit_s_;
+};
+
+}  // namespace
+
+void select_master_hosts(Plan& plan, const CutAnalysis& cuts) {
+  Router router(plan.communication);
+  std::vector<double> loads_mbit_s = compute_storm_loads_mbit_s(plan);
+  for (const AreaConfig& area : plan.areas) {
+    AreaSiting(plan, area, router, loads_mbit_s).select_hosts(cuts);
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,172 @@
+#include <algorithm>
+#include <set>
+
+#include "grid/grid_draft.hpp"
+#include "grid/input_file.hpp"
+#include "grid/sort_unique.hpp"
+#include "planner/described_json.hpp"
+#include "planner/plan_assembly.hpp"
+#include "planner/plan_file.hpp"
+
+namespace wabp {
+namespace {
+
+/// Resolves names to indices in the order in which they were added.
+class NameTable {
+ public:
+  explicit NameTable(std::string_view noun) : expected_(fmt::format("the name of a {}", noun)) {}
+
+  /// Adds the "name" of each element of `array`.
+  void add_names(const JsonReader& array) {
+    for (const JsonReader& element : array.get_elements()) {
+      const JsonReader name = element.get_member("name");
+      name.check_value(indices_.emplace(name.decode_value<std::string>(), indices_.size()).second, "a unique name");
+    }
+  }
+
+  [[nodiscard]] std::vector<std::uint32_t> resolve_names(const JsonReader& array) const {
+    std::vector<std::uint32_t> indices;
+    for (const JsonReader& element : array.get_elements()) {
+      const auto entry = indices_.find(element.decode_value<std::string>());
+      element.check_value(entry != indices_.end(), expected_);
+      indices.push_back(entry->second);
+    }
+    return indices;
+  }
+
+  [[nodiscard]] std::array<std::uint32_t, 2> resolve_pair(const JsonReader& array) const {
+    const std::vector<std::uint32_t> indices = resolve_names(array);
+    array.check_value(indices.size() == 2, "two names");
+    return {indices[0], indices[1]};
+  }
+
+ private:
+  std::string expected_;
+  std::unordered_map<std::string, std::uint32_t> indices_;
+};
+
+void check_branch(const JsonReader& json, const Branch& branch, std::size_t bus_count) {
+  const std::set<BusIndex> ends(branch.buses.begin(), branch.buses.end());
+  json.check_value(ends.size() == branch.buses.size() && ends.size() >= 2 && ends.size() <= kMaxZoneSubstations &&
+                       *ends.rbegin() < bus_count,
+                   "two to four distinct indices into the buses");
+  json.check_value(branch.sections.size() == (ends.size() == 2 ? 1 : ends.size()),
+                   "one section, or one for each end of a tapped line");
+  json.check_value(branch.ratio > 0, "a positive ratio");
+  for (const BranchSection& section : branch.sections) {
+    json.check_value(section.impedance_pu != 0.0 && section.zero_sequence_impedance_pu != 0.0, "nonzero impedances");
+  }
+}
+
+GridModel read_grid(const JsonReader& json) {
+  auto grid = json.decode_value<GridModel>();
+  json.get_member("substations").check_value(grid.substations.size() >= 2 && grid.substations.size() <= kMaxSubstationCount,
+                                             fmt::format("2 to {} substations", kMaxSubstationCount));
+  json.get_member("frequency_hz").check_value(grid.frequency_hz == 50 || grid.frequency_hz == 60, "50 or 60");
+  std::size_t index = 0;
+  for (const JsonReader& bus : json.get_member("buses").get_elements()) {
+    bus.get_member("base_kv").check_value(grid.buses[index].base_kv > 0, "a positive voltage");
+    bus.get_member("substation").check_value(grid.buses[index++].substation < grid.substations.size(), "an index into the substations");
+  }
+  index = 0;
+  for (const JsonReader& branch : json.get_member("branches").get_elements()) {
+    check_branch(branch, grid.branches[index++], grid.buses.size());
+  }
+  index = 0;
+  for (const JsonReader& source : json.get_member("sources").get_elements()) {
+    source.get_member("bus").check_value(grid.sources[index++].bus < grid.buses.size(), "an index into the buses");
+  }
+  return grid;
+}
+
+CommunicationLink read_link(const JsonReader& json, const NameTable& sites) {
+  const JsonReader delay = json.get_member("delay_ms");
+  const JsonReader bandwidth = json.get_member("bandwidth_mbit_s");
+  CommunicationLink link{json.get_member("name").decode_value<std::string>(),
+                         sites.resolve_pair(json.get_member("sites")),
+                         json.get_member("medium").decode_value<LinkMedium>(),
+                         delay.decode_value<double>(),
+                         bandwidth.decode_value<double>(),
+                         json.get_member("risk_groups").decode_value<std::vector<std::string>>()};
+  delay.check_value(link.delay_ms >= 0, "a delay of 0 or more");
+  bandwidth.check_value(link.bandwidth_mbit_s > 0, "a positive bandwidth");
+  sort_unique(link.risk_groups);
+  return link;
+}
+
+CommunicationGraph read_communication(const JsonReader& root, NameTable sites, std::size_t substation_count) {
+  CommunicationGraph graph{.repeaters = root.get_member("repeaters").decode_value<std::vector<GridSubstation>>()};
+  graph.site_count = substation_count + graph.repeaters.size();
+  sites.add_names(root.get_member("repeaters"));
+  for (const JsonReader& link : root.get_member("links").get_elements()) {
+    graph.links.push_back(read_link(link, sites));
+  }
+  return graph;
+}
+
+AreaLayout read_layout(const JsonReader& area, const NameTable& substations, const NameTable& branches) {
+  AreaLayout layout{substations.resolve_pair(area.get_member("masters")),
+                    substations.resolve_names(area.get_member("witnesses")),
+                    substations.resolve_names(area.get_member("substations")),
+                    branches.resolve_names(area.get_member("tie_lines"))};
+  area.get_member("witnesses").check_value(!layout.witnesses.empty(), "at least one name");
+  return layout;
+}
+
+void read_settings(const JsonReader& root, Plan& plan) {
+  plan.constraints = root.get_member("constraints").decode_value<PlanConstraints>();
+  root.get_member("constraints").check_value(plan.constraints.max_link_load_percent > 0, "a positive max_link_load_percent");
+  if (root.has_member("delay_range")) {
+    plan.delay_range = root.get_member("delay_range").decode_value<DelayRange>();
+  }
+  const std::vector<JsonReader> areas = root.get_member("areas").get_elements();
+  for (AreaConfig& area : plan.areas) {
+    area.timing = areas[to_underlying(area.id)].get_member("timing").decode_value<TimingSettings>();
+    area.authority = areas[to_underlying(area.id)].get_member("authority").decode_value<AuthoritySettings>();
+  }
+  for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
+    const JsonReader name = entry.get_member("zone");
+    const auto zone = std::ranges::find(plan.zones, name.decode_value<std::string>(), &ZoneConfig::name);
+    name.check_value(zone != plan.zones.end(), "the name of a zone");
+    zone->settings = entry.get_member("settings").decode_value(zone->settings);
+  }
+}
+
+Plan read_plan(const JsonReader& root) {
+  const JsonReader version = root.get_member("version");
+  version.check_value(version.decode_value<int>() == kPlanFormatVersion, fmt::format("version {}", kPlanFormatVersion));
+  GridInput input{read_grid(root.get_member("grid")), {}};
+  NameTable substations("substation");
+  substations.add_names(root.get_member("grid").get_member("substations"));
+  NameTable branches("branch");
+  branches.add_names(root.get_member("grid").get_member("branches"));
+  input.communication = read_communication(root, substations, input.grid.substations.size());
+  std::vector<AreaLayout> layouts;
+  for (const JsonReader& area : root.get_member("areas").get_elements()) {
+    layouts.push_back(read_layout(area, substations, branches));
+  }
+  root.get_member("areas").check_value(layouts.size() <= kMaxAreaCount, fmt::format("at most {} areas", kMaxAreaCount));
+  Plan plan = assemble_plan(std::move(input), layouts);
+  read_settings(root, plan);
+  return plan;
+}
+
+}  // namespace
+
+Plan parse_plan(std::string_view text, const std::string& file_name) {
+  try {
+    return read_plan({OrderedJson::parse(text), file_name + ": "});
+  } catch (const OrderedJson::exception& error) {
+    const std::string_view message = error.what();
+    throw InputError(fmt::format("{}:{}", file_name, message.substr(message.find(']') + 1)));
+  } catch (const LayoutError& error) {
+    throw LayoutError(fmt::format("{}: {}", file_name, error.what()));
+  }
+}
+
+Plan read_plan_file(const std::filesystem::path& path) {
+  const std::filesystem::path file = std::filesystem::is_directory(path) ? path / "plan.json" : path;
+  return parse_plan(read_input_file(file), file.string());
+}
+
+}  // namespace wabp

@@ -1,0 +1,85 @@
+#include <fmt/os.h>
+
+#include "planner/described_json.hpp"
+#include "planner/plan_assembly.hpp"
+#include "planner/plan_file.hpp"
+#include "planner/zone_builder.hpp"
+
+namespace wabp {
+namespace {
+
+template <class Element>
+OrderedJson encode_names(const std::vector<Element>& elements, std::span<const std::uint32_t> indices) {
+  OrderedJson names = OrderedJson::array();
+  for (const std::uint32_t index : indices) {
+    names.push_back(elements[index].name);
+  }
+  return names;
+}
+
+OrderedJson encode_areas(const Plan& plan) {
+  OrderedJson areas = OrderedJson::array();
+  for (const AreaLayout& layout : get_area_layouts(plan)) {
+    const AreaConfig& area = plan.areas[areas.size()];
+    areas.push_back({{"masters", encode_names(plan.grid.substations, layout.master_hosts)},
+                     {"witnesses", encode_names(plan.grid.substations, layout.witnesses)},
+                     {"substations", encode_names(plan.grid.substations, layout.substations)},
+                     {"tie_lines", encode_names(plan.grid.branches, layout.tie_lines)},
+                     {"timing", encode_json(area.timing)},
+                     {"authority", encode_json(area.authority)}});
+  }
+  return areas;
+}
+
+OrderedJson encode_zone_overrides(const Plan& plan) {
+  OrderedJson overrides = OrderedJson::array();
+  for (const ZoneConfig& zone : plan.zones) {
+    if (zone.settings != get_planned_settings(plan, zone)) {
+      overrides.push_back({{"zone", zone.name}, {"settings", encode_json(zone.settings)}});
+    }
+  }
+  return overrides;
+}
+
+/// Formats `json` for editing: one line for each substation, branch or link.
+std::string format_json(const OrderedJson& json, std::size_t depth) {
+  if (depth > 2 || json.is_primitive() || json.empty()) {
+    return json.dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
+  }
+  std::string text = json.is_object() ? "{" : "[";
+  for (const auto& item : json.items()) {
+    const std::string key = json.is_object() ? fmt::format("\"{}\": ", item.key()) : "";
+    text += fmt::format("\n{:{}}{}{},", "", 2 * depth + 2, key, format_json(item.value(), depth + 1));
+  }
+  text.back() = '\n';
+  return text + std::string(2 * depth, ' ') + (json.is_object() ? "}" : "]");
+}
+
+}  // namespace
+
+void write_plan_file(const Plan& plan, const OrderedJson& results, const std::filesystem::path& path) {
+  const CommunicationGraph graph = get_wide_area_graph(plan);
+  OrderedJson document = {{"version", kPlanFormatVersion},
+                          {"constraints", encode_json(plan.constraints)},
+                          {"areas", encode_areas(plan)},
+                          {"zone_overrides", encode_zone_overrides(plan)},
+                          {"links", encode_json(graph.links)},
+                          {"repeaters", encode_json(graph.repeaters)},
+                          {"grid", encode_json(plan.grid)}};
+  std::vector<GridSubstation> sites = plan.grid.substations;
+  sites.insert(sites.end(), graph.repeaters.begin(), graph.repeaters.end());
+  for (LinkIndex link = 0; link < graph.links.size(); ++link) {
+    document["links"][link]["sites"] = encode_names(sites, graph.links[link].sites);
+  }
+  if (plan.delay_range) {
+    document["delay_range"] = encode_json(*plan.delay_range);
+  }
+  document.update(results);
+  fmt::output_file(path.string()).print("{}\n", format_json(document, 0));
+}
+
+void write_plan_file(const Plan& plan, const std::filesystem::path& path) {
+  write_plan_file(plan, OrderedJson::object(), path);
+}
+
+}  // namespace wabp

@@ -1,0 +1,91 @@
+#include "planner/planner.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "planner/master_siting.hpp"
+#include "planner/partition/baseline_partitions.hpp"
+#include "planner/partition/tie_refinement.hpp"
+#include "planner/plan_assembly.hpp"
+#include "planner/witness_selection.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr double kSearchStepsPerSubstation = 3;
+constexpr double kAnnealingSweepCount = 1500;
+
+std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
+
+Partition find_partition(const PartitionProblem& problem, const PlannerOptions& options) {
+  if (options.method == PartitionMethod::hubs) {
+    return partition_by_hubs(problem);
+  }
+  Partition partition = partition_with_metis(problem);
+  if (options.method == PartitionMethod::metis || problem.limits.area_count == 1) {
+    return partition;
+  }
+  const double step_count = options.search_effort * kSearchStepsPerSubstation * static_cast<double>(partition.areas.size());
+  const HostSearchResult hosts =
+      search_hosts(problem, partition.hosts, static_cast<std::size_t>(step_count), options.report_progress);
+  options.report_progress(fmt::format("minimizing tie lines at a worst path of {:.2f} ms", hosts.radius_us / 1000.0));
+  return minimize_tie_lines(problem, hosts, static_cast<std::size_t>(options.search_effort * kAnnealingSweepCount));
+}
+
+std::vector<AreaLayout> find_layouts(const GridInput& input, const PlannerOptions& options) {
+  const PartitionLimits limits = get_partition_limits(options, input.grid.substations.size());
+  options.report_progress(fmt::format("computing path delays between {} substations", input.grid.substations.size()));
+  const PartitionProblem problem = make_partition_problem(input, limits);
+  const Partition partition = find_partition(problem, options);
+  const auto members = get_area_members(partition.areas, limits.area_count);
+  const auto tie_lines = assign_tie_lines(problem, partition);
+  std::vector<AreaLayout> layouts;
+  for (std::size_t area = 0; area < limits.area_count; ++area) {
+    layouts.push_back({partition.hosts[area], {}, members[area], tie_lines[area]});
+  }
+  return layouts;
+}
+
+}  // namespace
+
+PlanConstraints fit_size_limits(PlanConstraints constraints, std::size_t substation_count, std::size_t area_count) {
+  if (area_count > 0 && (substation_count < area_count * constraints.min_area_size ||
+                         substation_count > area_count * constraints.max_area_size)) {
+    constraints.min_area_size = divide_rounding_up(2 * substation_count, 3 * area_count);
+    constraints.max_area_size = divide_rounding_up(4 * substation_count, 3 * area_count);
+  }
+  return constraints;
+}
+
+PartitionLimits get_partition_limits(const PlannerOptions& options, std::size_t substation_count) {
+  const PlanConstraints& constraints = options.constraints;
+  const std::size_t size_sum = constraints.min_area_size + constraints.max_area_size;
+  const std::size_t centered_count =
+      std::min((2 * substation_count + size_sum / 2) / size_sum, substation_count / constraints.min_area_size);
+  const std::size_t area_count = options.area_count.value_or(
+      std::max(centered_count, divide_rounding_up(substation_count, constraints.max_area_size)));
+  const std::size_t max_area_count = std::min(kMaxAreaCount, substation_count / 2);
+  if (area_count == 0 || area_count > max_area_count) {
+    throw InputError(fmt::format("cannot divide {} substations into {} areas; expected 1 to {} areas", substation_count,
+                                 area_count, max_area_count));
+  }
+  return {area_count, std::clamp<std::size_t>(constraints.min_area_size, 2, substation_count / area_count),
+          std::max(constraints.max_area_size, divide_rounding_up(substation_count, area_count)),
+          constraints.min_master_distance_km};
+}
+
+Plan make_plan(GridInput input, const PlannerOptions& options) {
+  const std::vector<AreaLayout> layouts = find_layouts(input, options);
+  Plan plan = assemble_plan(std::move(input), layouts);
+  plan.constraints = options.constraints;
+  plan.delay_range = options.delay_range;
+  options.report_progress("selecting master hosts and witnesses");
+  const CutAnalysis cuts(plan.communication);
+  if (options.method != PartitionMethod::hubs) {
+    select_master_hosts(plan, cuts);
+  }
+  select_witnesses(plan, cuts);
+  return plan;
+}
+
+}  // namespace wabp

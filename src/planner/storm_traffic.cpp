@@ -1,0 +1,76 @@
+#include "planner/storm_traffic.hpp"
+
+#include <boost/container/flat_map.hpp>
+
+#include "wire/datagram.hpp"
+
+namespace wabp {
+namespace {
+
+/// Ethernet with preamble, VLAN tag and interframe gap, then IPv4 and UDP.
+constexpr std::size_t kPacketOverheadBytes = 42 + 20 + 8;
+constexpr double kFramesPerSecond = 1000;
+
+double compute_storm_rate_mbit_s(const Plan& plan, const PlanNode& substation, AreaId area) {
+  std::size_t record_bytes = 0;
+  for (const TerminalId terminal : plan.substation_terminals[substation.substation]) {
+    if (substation.area == area || get_breaker_failure_zone(plan, terminal).area == area) {
+      const std::size_t tag_count = get_terminal(plan, terminal).config.remote_substations.size();
+      record_bytes += get_encoded_size(TaggedRecord{}) + tag_count * sizeof(Tag);
+    }
+  }
+  static const std::size_t kFrameHeaderBytes = sizeof Frame::kTypeCode + get_encoded_size(Frame{});
+  const std::size_t datagram_count = record_bytes / (kMaxPayloadSize - kFrameHeaderBytes) + 1;
+  const std::size_t byte_count =
+      record_bytes + datagram_count * (kPacketOverheadBytes + kHeaderSize + kFrameHeaderBytes + kMacSize);
+  return static_cast<double>(byte_count) * 8 * kFramesPerSecond / 1e6;
+}
+
+}  // namespace
+
+std::vector<double> compute_storm_rates_mbit_s(const Plan& plan, const AreaConfig& area) {
+  std::vector<double> rates_mbit_s;
+  for (const NodeId substation : get_served_substations(area)) {
+    rates_mbit_s.push_back(compute_storm_rate_mbit_s(plan, get_node(plan, substation), area.id));
+  }
+  return rates_mbit_s;
+}
+
+std::vector<DirectedLoad> route_traffic(const CommunicationGraph& graph, Router& router, SiteIndex root,
+                                        std::span<const SiteIndex> sites, std::span<const double> rates_mbit_s) {
+  const std::vector<double> delays_ms = router.compute_delays(root, sites);
+  boost::container::flat_map<LinkDirection, double> totals_mbit_s;
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    if (delays_ms[index] == kUnreachableMs) {
+      continue;
+    }
+    SiteIndex receiver = root;
+    for (const LinkIndex link : router.get_route_links(sites[index])) {
+      const std::uint32_t sender_end = graph.links[link].sites[0] == receiver ? 1 : 0;
+      totals_mbit_s[2 * link + sender_end] += rates_mbit_s[index];
+      receiver = graph.links[link].sites[sender_end];
+    }
+  }
+  std::vector<DirectedLoad> loads;
+  for (const auto& [direction, load_mbit_s] : totals_mbit_s) {
+    loads.push_back({direction, load_mbit_s});
+  }
+  return loads;
+}
+
+std::vector<double> compute_storm_loads_mbit_s(const Plan& plan) {
+  Router router(plan.communication);
+  std::vector<double> loads_mbit_s(2 * plan.communication.links.size());
+  for (const AreaConfig& area : plan.areas) {
+    const std::vector<SiteIndex> sites = get_sites(plan, get_served_substations(area));
+    const std::vector<double> rates_mbit_s = compute_storm_rates_mbit_s(plan, area);
+    for (const SiteIndex master : get_sites(plan, area.masters)) {
+      for (const DirectedLoad& load : route_traffic(plan.communication, router, master, sites, rates_mbit_s)) {
+        loads_mbit_s[load.direction] += load.load_mbit_s;
+      }
+    }
+  }
+  return loads_mbit_s;
+}
+
+}  // namespace wabp

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "grid/router.hpp"
+#include "planner/plan.hpp"
+
+namespace wabp {
+
+/// 2 * LinkIndex for the direction from the link's sites[0], plus 1 for the opposite direction.
+using LinkDirection = std::uint32_t;
+
+struct DirectedLoad {
+  LinkDirection direction = 0;
+  double load_mbit_s = 0;
+};
+
+/// Returns what each of get_served_substations(area) sends to one master in a storm: 1,000 frames a second, each in
+/// its own datagrams, with the Ethernet, IP and UDP headers.
+std::vector<double> compute_storm_rates_mbit_s(const Plan& plan, const AreaConfig& area);
+
+/// Returns the loads, in order of direction, when each of `sites` sends its rate to the site `root`.
+std::vector<DirectedLoad> route_traffic(const CommunicationGraph& graph, Router& router, SiteIndex root,
+                                        std::span<const SiteIndex> sites, std::span<const double> rates_mbit_s);
+
+/// Returns the load of each LinkDirection with all areas in a storm at once.
+std::vector<double> compute_storm_loads_mbit_s(const Plan& plan);
+
+}  // namespace wabp

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "planner/cut_analysis.hpp"
+
+namespace wabp {
+
+/// Returns five, or the largest odd number that a smaller area allows.
+constexpr std::size_t get_witness_count(std::size_t substation_count) {
+  return std::min<std::size_t>(5, (substation_count - 1) | 1U);
+}
+
+/// Selects each area's witnesses: first so that no cut takes a majority, then for the shortest worst-case handover.
+/// Orders AreaConfig::substations by their merit as witnesses.
+void select_witnesses(Plan& plan, const CutAnalysis& cuts);
+
+}  // namespace wabp

@@ -1,0 +1,137 @@
+#include "planner/zone_builder.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+void add_terminal(Plan& plan, PlanTerminal terminal) {
+  const SubstationIndex substation = plan.grid.buses[to_underlying(terminal.config.bus)].substation;
+  terminal.config.id = static_cast<TerminalId>(plan.terminals.size());
+  terminal.substation = static_cast<NodeId>(substation);
+  plan.substation_terminals[substation].push_back(terminal.config.id);
+  plan.terminals.push_back(std::move(terminal));
+}
+
+TerminalConfig make_branch_terminal(const GridModel& grid, const Branch& branch, std::size_t end_index) {
+  const Bus& bus = grid.buses[branch.buses[end_index]];
+  const bool is_transformer = branch.kind == BranchKind::transformer;
+  TerminalConfig terminal{.name = fmt::format("{} at {}", branch.name, bus.name),
+                          .kind = is_transformer ? TerminalKind::transformer : TerminalKind::line,
+                          .bus = BusId{branch.buses[end_index]}};
+  for (const SubstationIndex substation : get_branch_substations(grid, branch)) {
+    if (substation != bus.substation) {
+      terminal.remote_substations.push_back(static_cast<NodeId>(substation));
+    }
+  }
+  const auto end_count = static_cast<double>(branch.buses.size());
+  for (const BranchSection& section : branch.sections) {
+    terminal.charging_susceptance_pu += section.susceptance_pu / end_count;
+    terminal.zero_sequence_susceptance_pu += section.zero_sequence_susceptance_pu / end_count;
+  }
+  if (end_index == 0) {
+    terminal.ratio = branch.ratio;
+    terminal.phase_shift_degrees = get_total_shift_degrees(branch);
+  }
+  terminal.removes_zero_sequence = branch.from_winding != Winding::grounded_wye ||
+                                   branch.to_winding != Winding::grounded_wye || get_total_shift_degrees(branch) != 0;
+  return terminal;
+}
+
+void add_terminals(Plan& plan) {
+  const GridModel& grid = plan.grid;
+  plan.substation_terminals.resize(grid.substations.size());
+  plan.substation_buses.resize(grid.substations.size());
+  for (BranchIndex branch = 0; branch < grid.branches.size(); ++branch) {
+    for (std::uint32_t end_index = 0; end_index < grid.branches[branch].buses.size(); ++end_index) {
+      add_terminal(plan, {make_branch_terminal(grid, grid.branches[branch], end_index), {}, branch, end_index});
+    }
+  }
+  std::vector<bool> has_source(grid.buses.size());
+  for (const Source& source : grid.sources) {
+    has_source[source.bus] = true;
+  }
+  for (BusIndex index = 0; index < grid.buses.size(); ++index) {
+    const Bus& bus = grid.buses[index];
+    plan.substation_buses[bus.substation].push_back(BusId{index});
+    if (has_source[index] || bus.load_pu != 0.0 || bus.shunt_pu != 0.0) {
+      add_terminal(plan, {{.name = "feeder at " + bus.name, .kind = TerminalKind::feeder, .bus = BusId{index}}});
+    }
+  }
+}
+
+void add_zone(Plan& plan, ZoneConfig zone) {
+  zone.id = static_cast<ZoneId>(plan.zones.size());
+  plan.zones.push_back(std::move(zone));
+}
+
+void add_zone_terminal(ZoneConfig& zone, const PlanTerminal& terminal) {
+  if (zone.terminals.size() == kMaxZoneTerminals) {
+    throw InputError(
+        fmt::format("bus \"{}\" has more than {} terminals; split it into sections", zone.name, kMaxZoneTerminals));
+  }
+  zone.terminals.push_back({terminal.config.id, terminal.substation});
+  zone.breakers.push_back(zone.terminals.back());
+}
+
+ZoneConfig make_breaker_failure_zone(const Plan& plan, const PlanTerminal& terminal) {
+  const ZoneConfig& bus_zone = get_bus_zone(plan, to_underlying(terminal.config.bus));
+  ZoneConfig zone{.name = "breaker of " + terminal.config.name,
+                  .kind = ZoneKind::breaker_failure,
+                  .area = bus_zone.area,
+                  .terminals = {{terminal.config.id, terminal.substation}},
+                  .breakers = bus_zone.terminals};
+  if (terminal.branch) {
+    const ZoneConfig& branch_zone = get_branch_zone(plan, *terminal.branch);
+    zone.area = branch_zone.area;
+    zone.breakers.insert(zone.breakers.end(), branch_zone.terminals.begin(), branch_zone.terminals.end());
+  }
+  std::erase(zone.breakers, zone.terminals[0]);
+  std::ranges::sort(zone.breakers, {}, &ZoneTerminal::terminal);
+  return zone;
+}
+
+}  // namespace
+
+void add_terminals_and_zones(Plan& plan, const std::vector<AreaId>& branch_owners) {
+  add_terminals(plan);
+  for (const Branch& branch : plan.grid.branches) {
+    const ZoneKind kind = branch.kind == BranchKind::line ? ZoneKind::line : ZoneKind::transformer;
+    add_zone(plan, {.name = branch.name, .kind = kind, .area = branch_owners[plan.zones.size()]});
+  }
+  for (const Bus& bus : plan.grid.buses) {
+    add_zone(plan, {.name = bus.name, .kind = ZoneKind::bus, .area = plan.nodes[bus.substation].area});
+  }
+  for (const PlanTerminal& terminal : plan.terminals) {
+    if (terminal.branch) {
+      add_zone_terminal(plan.zones[*terminal.branch], terminal);
+    }
+    add_zone_terminal(plan.zones[plan.grid.branches.size() + to_underlying(terminal.config.bus)], terminal);
+  }
+  for (const PlanTerminal& terminal : plan.terminals) {
+    add_zone(plan, make_breaker_failure_zone(plan, terminal));
+  }
+  for (ZoneConfig& zone : plan.zones) {
+    zone.settings = get_planned_settings(plan, zone);
+  }
+}
+
+ZoneSettings get_planned_settings(const Plan& plan, const ZoneConfig& zone) {
+  if (zone.kind == ZoneKind::bus || zone.kind == ZoneKind::breaker_failure) {
+    return kDefaultBusSettings;
+  }
+  // With charging compensation, the pickup is at least 1.5 times the charging current.
+  double charging_pu = 0;
+  for (const ZoneTerminal& terminal : zone.terminals) {
+    charging_pu += get_terminal(plan, terminal.terminal).config.charging_susceptance_pu;
+  }
+  ZoneSettings settings = zone.kind == ZoneKind::line ? kDefaultLineSettings : kDefaultTransformerSettings;
+  settings.pickup_milli_pu =
+      static_cast<std::int32_t>(std::clamp<double>(1500 * charging_pu, settings.pickup_milli_pu, 100'000));
+  return settings;
+}
+
+}  // namespace wabp
