@@ -14,7 +14,8 @@ namespace {
 
 constexpr ColumnNames kLinesFile = "lines|line|branches|branch";
 constexpr ColumnNames kBranchNameColumn = "name|line name|line|transformer|id|line id|uid";
-constexpr ColumnNames kThirdEndColumn = "third|third end|third substation|third terminal|tap substation|tee|to 2|end c|end 3";
+constexpr ColumnNames kThirdEndColumn =
+    "third|third end|third substation|third terminal|tap substation|tee|to 2|end c|end 3";
 constexpr ColumnNames kVectorGroupColumn = "vector_group";
 constexpr ColumnNames kRatingColumn = "rating_mva|mva|rating|cont rating|capacity mva|s nom";
 constexpr ColumnNames kGeneratorBusColumn = "bus|bus id|substation|substation id|station";
@@ -36,7 +37,8 @@ class PlainTableReader {
     tables_.read_rows(kLinesFile, kFromColumn, grid, [&](const CsvRow& row) { read_line(row); });
     tables_.read_rows("transformers|transformer", fmt::format("{}|{}", kSubstationColumn, kFromColumn), grid,
                       [&](const CsvRow& row) { read_transformer(row); });
-    tables_.read_rows("generators|generator|gen", kGeneratorBusColumn, grid, [&](const CsvRow& row) { read_generator(row); });
+    tables_.read_rows("generators|generator|gen", kGeneratorBusColumn, grid,
+                      [&](const CsvRow& row) { read_generator(row); });
     add_assumption(grid, unitless_count_, grid.branches.size(),
                    "branches have r, x and b columns with no unit: assumed as per unit on 100 MVA (for ohms, name the "
                    "columns r_ohm, x_ohm and b_us)");
@@ -57,7 +59,8 @@ class PlainTableReader {
       unitless_count_ += row.table->find_column("x_pu|x1 pu") ? 0 : 1;
       return section;
     }
-    const Impedance impedance_ohm = get_complex(row, "r_ohm|r1 ohm|r ohms|resistance ohm", "x_ohm|x1 ohm|x ohms|reactance ohm");
+    const Impedance impedance_ohm =
+        get_complex(row, "r_ohm|r1 ohm|r ohms|resistance ohm", "x_ohm|x1 ohm|x ohms|reactance ohm");
     const Impedance per_km_ohm = get_complex(row, "r_ohm_per_km|r ohm km", "x_ohm_per_km|x ohm km");
     if (base_kv > 0) {
       const double base_ohm = get_base_impedance_ohm(base_kv);
@@ -96,8 +99,9 @@ class PlainTableReader {
   static void split_section(Branch& line) {
     const auto end_count = static_cast<double>(line.buses.size());
     const BranchSection total = line.sections[0];
-    line.sections.assign(line.buses.size(), {total.impedance_pu / end_count, total.zero_sequence_impedance_pu / end_count,
-                                             total.susceptance_pu / end_count, 0, total.length_km / end_count});
+    line.sections.assign(line.buses.size(),
+                         {total.impedance_pu / end_count, total.zero_sequence_impedance_pu / end_count,
+                          total.susceptance_pu / end_count, 0, total.length_km / end_count});
   }
 
   void read_line(const CsvRow& row) {
@@ -170,6 +174,7 @@ class PlainTableReader {
   const TableSet& tables_;
   GridDraft draft_;
   StationTables stations_;
+  std::size_t unitless_count_ = 0;
 };
 
 }  // namespace

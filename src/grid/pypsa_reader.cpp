@@ -1,6 +1,7 @@
 #include "grid/pypsa_reader.hpp"
 
 #include "core/measurement.hpp"
+#include "grid/decimal_number.hpp"
 #include "grid/name_index.hpp"
 #include "grid/typical_equipment.hpp"
 
@@ -21,7 +22,8 @@ class PypsaReader {
     read_table("buses", &PypsaReader::read_bus);
     if (grid.frequency_hz == 0) {
       grid.frequency_hz = kDefaultFrequencyHz;
-      grid.assumptions.emplace_back("The input has no frequency: assumed as PyPSA's 50 Hz unless --frequency is given.");
+      grid.assumptions.emplace_back(
+          "The input has no frequency: assumed as PyPSA's 50 Hz unless --frequency is given.");
     }
     add_assumption(grid, buses_.size() - grid.buses.size(), buses_.size(), "buses are not AC and were left out");
     read_table("line_types", &PypsaReader::read_line_type);
@@ -64,8 +66,9 @@ class PypsaReader {
       location.position = projection_.project_point(latitude, longitude);
     }
     // SciGRID's column may list several frequencies, such as "50;16.7" where a railway shares the site.
-    if (matches_label(row.get_text("frequency"), "50|50.0|60|60.0")) {
-      draft_.grid.frequency_hz = row.get_number("frequency", 50, 60).value_or(0);
+    const double frequency_hz = parse_decimal_number(row.get_text("frequency"), '.').value_or(0);
+    if (frequency_hz == 50 || frequency_hz == 60) {
+      draft_.grid.frequency_hz = frequency_hz;
     }
   }
 

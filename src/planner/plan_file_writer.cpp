@@ -34,7 +34,7 @@ OrderedJson encode_areas(const Plan& plan) {
 OrderedJson encode_zone_overrides(const Plan& plan) {
   OrderedJson overrides = OrderedJson::array();
   for (const ZoneConfig& zone : plan.zones) {
-    if (zone.settings != get_planned_settings(plan, zone)) {
+    if (zone.settings != get_default_settings(zone.kind)) {
       overrides.push_back({{"zone", zone.name}, {"settings", encode_json(zone.settings)}});
     }
   }
@@ -59,12 +59,9 @@ std::string format_json(const OrderedJson& json, std::size_t depth) {
 
 void write_plan_file(const Plan& plan, const OrderedJson& results, const std::filesystem::path& path) {
   const CommunicationGraph graph = get_wide_area_graph(plan);
-  OrderedJson document = {{"version", kPlanFormatVersion},
-                          {"constraints", encode_json(plan.constraints)},
-                          {"areas", encode_areas(plan)},
-                          {"zone_overrides", encode_zone_overrides(plan)},
-                          {"links", encode_json(graph.links)},
-                          {"repeaters", encode_json(graph.repeaters)},
+  OrderedJson document = {{"version", kPlanFormatVersion},     {"constraints", encode_json(plan.constraints)},
+                          {"areas", encode_areas(plan)},       {"zone_overrides", encode_zone_overrides(plan)},
+                          {"links", encode_json(graph.links)}, {"repeaters", encode_json(graph.repeaters)},
                           {"grid", encode_json(plan.grid)}};
   std::vector<GridSubstation> sites = plan.grid.substations;
   sites.insert(sites.end(), graph.repeaters.begin(), graph.repeaters.end());

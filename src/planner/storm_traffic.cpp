@@ -11,12 +11,17 @@ namespace {
 constexpr std::size_t kPacketOverheadBytes = 42 + 20 + 8;
 constexpr double kFramesPerSecond = 1000;
 
+std::size_t get_record_size(const TerminalConfig& terminal) {
+  const std::size_t checkpoint_count = terminal.kind == TerminalKind::feeder ? 0 : kMaxCheckpoints;
+  return get_encoded_size(TaggedRecord{}) + checkpoint_count * get_encoded_size(Checkpoint{}) +
+         terminal.remote_substations.size() * sizeof(Tag);
+}
+
 double compute_storm_rate_mbit_s(const Plan& plan, const PlanNode& substation, AreaId area) {
   std::size_t record_bytes = 0;
   for (const TerminalId terminal : plan.substation_terminals[substation.substation]) {
     if (substation.area == area || get_breaker_failure_zone(plan, terminal).area == area) {
-      const std::size_t tag_count = get_terminal(plan, terminal).config.remote_substations.size();
-      record_bytes += get_encoded_size(TaggedRecord{}) + tag_count * sizeof(Tag);
+      record_bytes += get_record_size(get_terminal(plan, terminal).config);
     }
   }
   static const std::size_t kFrameHeaderBytes = sizeof Frame::kTypeCode + get_encoded_size(Frame{});

@@ -65,6 +65,7 @@ void add_terminals(Plan& plan) {
 
 void add_zone(Plan& plan, ZoneConfig zone) {
   zone.id = static_cast<ZoneId>(plan.zones.size());
+  zone.settings = get_default_settings(zone.kind);
   plan.zones.push_back(std::move(zone));
 }
 
@@ -114,24 +115,13 @@ void add_terminals_and_zones(Plan& plan, const std::vector<AreaId>& branch_owner
   for (const PlanTerminal& terminal : plan.terminals) {
     add_zone(plan, make_breaker_failure_zone(plan, terminal));
   }
-  for (ZoneConfig& zone : plan.zones) {
-    zone.settings = get_planned_settings(plan, zone);
-  }
 }
 
-ZoneSettings get_planned_settings(const Plan& plan, const ZoneConfig& zone) {
-  if (zone.kind == ZoneKind::bus || zone.kind == ZoneKind::breaker_failure) {
-    return kDefaultBusSettings;
+ZoneSettings get_default_settings(ZoneKind kind) {
+  if (kind == ZoneKind::line) {
+    return kDefaultLineSettings;
   }
-  // With charging compensation, the pickup is at least 1.5 times the charging current.
-  double charging_pu = 0;
-  for (const ZoneTerminal& terminal : zone.terminals) {
-    charging_pu += get_terminal(plan, terminal.terminal).config.charging_susceptance_pu;
-  }
-  ZoneSettings settings = zone.kind == ZoneKind::line ? kDefaultLineSettings : kDefaultTransformerSettings;
-  settings.pickup_milli_pu =
-      static_cast<std::int32_t>(std::clamp<double>(1500 * charging_pu, settings.pickup_milli_pu, 100'000));
-  return settings;
+  return kind == ZoneKind::transformer ? kDefaultTransformerSettings : kDefaultBusSettings;
 }
 
 }  // namespace wabp
