@@ -160,6 +160,12 @@ void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Timestamp
   }
 }
 
+const TerminalRecord* DecisionEngine::find_record(TerminalId terminal, Tick tick) const {
+  const std::optional<std::uint32_t> index = store_.find_index(terminal);
+  const TaggedRecord* tagged = index ? store_.find_record(*index, tick) : nullptr;
+  return tagged == nullptr ? nullptr : &tagged->record;
+}
+
 std::optional<ZoneImpairment> DecisionEngine::get_zone_impairment(std::size_t zone_index, Timestamp now) const {
   ZoneImpairment missing{.reason = RefusalReason::missing_frames};
   ZoneImpairment degraded{.reason = RefusalReason::bad_quality};

@@ -55,6 +55,9 @@ class DecisionEngine {
   /// Returns nullopt if MasterConfig::zones[`zone_index`] is protected at `now`.
   std::optional<ZoneImpairment> get_zone_impairment(std::size_t zone_index, Timestamp now) const;
 
+  /// Returns nullptr if the record never arrived or is older than the store keeps; see RecordStore.
+  const TerminalRecord* find_record(TerminalId terminal, Tick tick) const;
+
   const DecisionCounters& get_counters() const { return counters_; }
 
  private:

@@ -7,7 +7,8 @@
 
 namespace wabp {
 
-/// The recent records of every terminal of one area's zones, by dense terminal index.
+/// The recent records of every terminal of one area's zones, by dense terminal index: 64 ticks for the
+/// terminals of a zone that spans substations, and 8 for the others.
 class RecordStore {
  public:
   explicit RecordStore(const std::vector<ZoneConfig>& zones);

@@ -49,6 +49,9 @@ IntegerPhasor compute_zero_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPha
   return {(a.real + b.real + c.real) / 3, (a.imaginary + b.imaginary + c.imaginary) / 3};
 }
 
+constexpr std::size_t kPhaseCount = 3;
+/// Unequal CT errors turn at most this share of a balanced current into negative or zero sequence.
+constexpr std::int64_t kFalseSequencePercent = 2;
 /// Above any sum of one zone's currents, and small enough to square.
 constexpr std::int64_t kMaxThreshold = std::int64_t{1} << 30;
 
@@ -95,18 +98,37 @@ void Differential::add_checkpoint(const Checkpoint& checkpoint) {
   has_reverse_terminal_ |= checkpoint.direction == Direction::reverse;
 }
 
-std::int64_t Differential::compute_threshold(const Element& element, std::int64_t error_bound) const {
+Differential::Thresholds Differential::compute_thresholds(int level_percent, std::int64_t error_bound) const {
   const std::int64_t pickup = get_pickup(settings_);
   const std::int64_t slope_percent = has_reverse_terminal_ ? settings_.slope2_percent : settings_.slope1_percent;
-  const std::int64_t restraint = compute_square_root(element.restraint_squared);
-  return std::min(std::max({pickup, restraint * slope_percent / 100, pickup / 2 + error_bound}), kMaxThreshold);
+  const std::int64_t phase_pickup = std::min(std::max(pickup, pickup / 2 + error_bound), kMaxThreshold);
+  bool is_phase_picked_up = false;
+  std::int64_t phase_restraint_squared = 0;
+  for (const Element& phase : std::span(elements_).first(kPhaseCount)) {
+    is_phase_picked_up |= exceeds_magnitude({phase.real_sum, phase.imaginary_sum}, phase_pickup * level_percent / 100);
+    phase_restraint_squared = std::max(phase_restraint_squared, phase.restraint_squared);
+  }
+  // Load does not restrain the sequence elements, so they become sensitive only once a phase has picked up.
+  const std::int64_t sequence_pickup =
+      is_phase_picked_up ? pickup / 4 + compute_square_root(phase_restraint_squared) * kFalseSequencePercent / 100
+                         : phase_pickup;
+  Thresholds thresholds;
+  for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
+    const std::int64_t restrained = compute_square_root(elements_[index].restraint_squared) * slope_percent / 100;
+    thresholds[index] = std::clamp(restrained, index < kPhaseCount ? phase_pickup : sequence_pickup, kMaxThreshold) *
+                        level_percent / 100;
+  }
+  return thresholds;
 }
 
 bool Differential::exceeds_level(int level_percent, std::int64_t error_bound) const {
-  return std::any_of(elements_.begin(), elements_.end(), [&](const Element& element) {
-    return exceeds_magnitude({element.real_sum, element.imaginary_sum},
-                             compute_threshold(element, error_bound) * level_percent / 100);
-  });
+  const Thresholds thresholds = compute_thresholds(level_percent, error_bound);
+  for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
+    if (exceeds_magnitude({elements_[index].real_sum, elements_[index].imaginary_sum}, thresholds[index])) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool Differential::exceeds_characteristic(int level_percent) const { return exceeds_level(level_percent, 0); }
@@ -115,13 +137,14 @@ bool Differential::exceeds_threshold(int level_percent) const { return exceeds_l
 
 std::array<DifferentialValues, kDifferentialElementCount> Differential::get_values() const {
   std::array<DifferentialValues, kDifferentialElementCount> values;
+  const Thresholds thresholds = compute_thresholds(100, error_bound_);
   for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
     const Element& element = elements_[index];
     values[index] = {
         .element = static_cast<DifferentialElement>(index),
         .operate_milli_pu = to_milli_pu(compute_square_root(compute_norm({element.real_sum, element.imaginary_sum}))),
         .restraint_milli_pu = to_milli_pu(compute_square_root(element.restraint_squared)),
-        .threshold_milli_pu = to_milli_pu(compute_threshold(element, error_bound_))};
+        .threshold_milli_pu = to_milli_pu(thresholds[index])};
   }
   return values;
 }

@@ -41,6 +41,8 @@ class Differential {
   std::array<DifferentialValues, kDifferentialElementCount> get_values() const;
 
  private:
+  using Thresholds = std::array<std::int64_t, kDifferentialElementCount>;
+
   struct Element {
     std::int64_t real_sum = 0;
     std::int64_t imaginary_sum = 0;
@@ -49,7 +51,7 @@ class Differential {
 
   template <class Mantissa>
   void add_currents(const BlockCurrents<Mantissa>& currents);
-  std::int64_t compute_threshold(const Element& element, std::int64_t error_bound) const;
+  Thresholds compute_thresholds(int level_percent, std::int64_t error_bound) const;
   bool exceeds_level(int level_percent, std::int64_t error_bound) const;
 
   ZoneSettings settings_;

@@ -20,6 +20,13 @@ bool has_open_breaker(ZoneRecords records) {
                      [](const TerminalRecord* record) { return !record->has_flag(TerminalFlag::breaker_closed); });
 }
 
+/// Returns whether `records` hold a pickup and everything that the fault rule needs to judge it.
+bool is_pickup_answered(ZoneRecords records) {
+  return std::find(records.begin(), records.end(), nullptr) == records.end() &&
+         std::any_of(records.begin(), records.end(),
+                     [](const TerminalRecord* record) { return is_towards_element(record->direction); });
+}
+
 bool has_tripped_terminal(ZoneRecords records) {
   return std::any_of(records.begin(), records.end(), [](const TerminalRecord* record) {
     return record != nullptr && record->has_flag(TerminalFlag::tripped);
@@ -38,8 +45,10 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
     decision = on_trip(*result.window, tick, records, received_at);
   } else if (result.window) {
     add_candidate({*result.window, result.reason, find_deficient_substations(records)}, tick, received_at);
-  } else if (result.is_healthy) {
-    on_healthy(tick, records, received_at);
+  } else if (result.is_healthy || is_pickup_answered(records)) {
+    const bool is_isolated =
+        result.is_healthy && (zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records));
+    on_answer(tick, is_isolated, received_at);
   }
   const bool is_branch = zone_.kind == ZoneKind::line || zone_.kind == ZoneKind::transformer;
   if (candidate_ && is_branch && tick >= candidate_->first_tick && has_tripped_terminal(records)) {
@@ -76,9 +85,8 @@ std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& win
   return std::nullopt;
 }
 
-void WindowTracker::on_healthy(Tick tick, ZoneRecords records, Timestamp received_at) {
-  last_healthy_tick_ = std::max(last_healthy_tick_, tick);
-  const bool is_isolated = zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records);
+void WindowTracker::on_answer(Tick tick, bool is_isolated, Timestamp received_at) {
+  last_answered_tick_ = std::max(last_answered_tick_, tick);
   if (is_isolated && tick > last_fault_tick_) {
     locked_until_ = {};
   }
@@ -99,13 +107,13 @@ void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp r
   const bool is_refused = refusal.window.start <= last_refusal_tick_ && tick < last_refusal_tick_ + kDropoutTime;
   const bool is_decided =
       tick <= last_fault_tick_ || (tick < locked_until_ && tick < last_fault_tick_ + timing_.window_length);
-  if (tick <= last_healthy_tick_ || is_refused || is_decided) {
+  if (tick <= last_answered_tick_ || is_refused || is_decided) {
     return;
   }
   if (!candidate_) {
     candidate_ = Candidate{refusal, tick, tick, received_at};
     candidate_->refusal.window.start =
-        std::max({refusal.window.start, last_healthy_tick_ + 1ms, last_refusal_tick_ + 1ms});
+        std::max({refusal.window.start, last_answered_tick_ + 1ms, last_refusal_tick_ + 1ms});
     return;
   }
   candidate_->last_tick = std::max(candidate_->last_tick, tick);

@@ -36,7 +36,8 @@ class WindowTracker {
   };
 
   std::optional<Window> on_trip(const Window& window, Tick tick, ZoneRecords records, Timestamp received_at);
-  void on_healthy(Tick tick, ZoneRecords records, Timestamp received_at);
+  /// Notes that the complete records of `tick` call for neither a trip nor a refusal.
+  void on_answer(Tick tick, bool is_isolated, Timestamp received_at);
   std::optional<RefusalReason> find_trip_obstacle(const Window& window, Timestamp received_at) const;
   SubstationSet find_deficient_substations(ZoneRecords records) const;
 
@@ -45,7 +46,7 @@ class WindowTracker {
   Timestamp started_at_;
   /// Until then, or until the zone is seen isolated, fault current belongs to the last fault.
   Timestamp locked_until_;
-  Tick last_healthy_tick_;
+  Tick last_answered_tick_;
   Tick last_fault_tick_;
   Tick last_refusal_tick_;
   /// The start of the latest window that the fault rule tripped, whether it was decided or refused.

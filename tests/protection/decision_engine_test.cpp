@@ -1,0 +1,149 @@
+#include "decision/decision_engine.hpp"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "protection/line_model.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class DecisionEngineTest : public testing::Test, public DecisionListener {
+ public:
+  void on_decision(const ZoneConfig&, const Window& window, const Evidence& evidence, Timestamp evidence_at) override {
+    decisions.push_back(window);
+    last_evidence = evidence;
+    last_evidence_at = evidence_at;
+  }
+
+  void on_refusal(const Refusal& refusal) override { refusals.push_back(refusal); }
+
+ protected:
+  void deliver_frame(const LineRecords& records, std::size_t end, std::optional<NodeId> source, Timestamp received_at) {
+    const std::array frame{TaggedRecord{records.records[end]}, TaggedRecord{records.records[end + 2]}};
+    engine.on_records(source, records.tick, frame, received_at);
+  }
+
+  /// Delivers each tick of the first `end_count` ends: end 0 after 2 ms, and end 1 after 2.5 ms.
+  void run_engine(std::chrono::milliseconds duration, std::size_t end_count = 2) {
+    for (const LineRecords& records : model.advance_time(duration)) {
+      for (std::size_t end = 0; end < end_count; ++end) {
+        deliver_frame(records, end, static_cast<NodeId>(end), records.tick + 2ms + 500us * static_cast<int>(end));
+      }
+      engine.on_timer(records.tick + 2500us);
+    }
+  }
+
+  Window apply_line_fault() {
+    model.state.line_fault_pu = kBoltedGroundFault;
+    return {kLineZone, 1, model.get_next_tick()};
+  }
+
+  LineModel model;
+  DecisionEngine engine{model.get_config(), model.get_next_tick() + 5ms, *this};
+  std::vector<Window> decisions;
+  std::vector<Refusal> refusals;
+  Evidence last_evidence;
+  Timestamp last_evidence_at;
+};
+
+TEST_F(DecisionEngineTest, DecidesOnceWhenTheLastRequiredRecordArrives) {
+  run_engine(10ms);
+  const Window window = apply_line_fault();
+  run_engine(333ms);
+  EXPECT_THAT(decisions, ElementsAre(window));
+  EXPECT_THAT(refusals, IsEmpty());
+  EXPECT_EQ(last_evidence.tick, window.start);
+  EXPECT_THAT(last_evidence.records, SizeIs(2));
+  EXPECT_EQ(last_evidence_at, window.start + 2500us);
+  EXPECT_GT(engine.get_last_fault_tick(), window.start + 60ms);
+}
+
+TEST_F(DecisionEngineTest, ReportsNothingForAnExternalFault) {
+  model.state.external_fault_pu = kBoltedThreePhaseFault;
+  run_engine(333ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_THAT(refusals, IsEmpty());
+  EXPECT_EQ(engine.get_last_fault_tick(), Tick{});
+}
+
+TEST_F(DecisionEngineTest, RefusesEachZoneOfAMissingSubstationOnceAndNeverTripsAfterwards) {
+  run_engine(10ms);
+  const Window window = apply_line_fault();
+  run_engine(95ms, 1);
+  EXPECT_THAT(refusals,
+              ElementsAre(Refusal{window, RefusalReason::missing_frames, {NodeId{1}}},
+                          Refusal{{kBusZones[1], 1, window.start}, RefusalReason::missing_frames, {NodeId{1}}}));
+  run_engine(60ms, 1);
+  EXPECT_THAT(refusals, SizeIs(2));
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  run_engine(200ms);
+  EXPECT_THAT(decisions, IsEmpty());
+}
+
+TEST_F(DecisionEngineTest, NamesTheSubstationWithBadQuality) {
+  model.is_clock_good = false;
+  run_engine(10ms);
+  const Window window = apply_line_fault();
+  run_engine(200ms);
+  EXPECT_THAT(refusals, testing::Contains(Refusal{window, RefusalReason::bad_quality, {NodeId{0}}}));
+  EXPECT_THAT(decisions, IsEmpty());
+}
+
+TEST_F(DecisionEngineTest, RefusesAWindowThatBeganBeforeTheMasterStarted) {
+  const Window window = apply_line_fault();
+  model.advance_time(5ms);
+  run_engine(300ms);
+  EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::before_start}));
+  EXPECT_THAT(decisions, IsEmpty());
+}
+
+TEST_F(DecisionEngineTest, AcceptsForwardedRecordsButNotThoseOfAnotherSubstation) {
+  run_engine(10ms);
+  const Window window = apply_line_fault();
+  const LineRecords records = model.advance_time(5ms).back();
+  deliver_frame(records, 0, NodeId{0}, records.tick);
+  deliver_frame(records, 1, NodeId{0}, records.tick);
+  deliver_frame(records, 1, NodeId{1}, records.tick - 1s);
+  deliver_frame(records, 1, NodeId{1}, records.tick + 2s);
+  engine.on_records(NodeId{1}, records.tick, std::array{TaggedRecord{{.terminal = TerminalId{99}}}}, records.tick);
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_EQ(engine.get_counters().foreign_record_count, 3);
+  EXPECT_EQ(engine.get_counters().implausible_tick_count, 2);
+  EXPECT_EQ(engine.find_record(TerminalId{1}, records.tick), nullptr);
+  deliver_frame(records, 1, std::nullopt, records.tick);
+  EXPECT_THAT(engine.find_record(TerminalId{1}, records.tick), testing::Pointee(records.records[1]));
+  EXPECT_THAT(decisions, ElementsAre(window));
+}
+
+TEST_F(DecisionEngineTest, ReportsWhyAZoneIsUnprotected) {
+  run_engine(10ms);
+  EXPECT_FALSE(engine.get_zone_impairment(0, model.get_next_tick()));
+  model.is_clock_good = false;
+  run_engine(100ms, 1);
+  const ZoneImpairment line = engine.get_zone_impairment(0, model.get_next_tick()).value();
+  EXPECT_EQ(line.reason, RefusalReason::missing_frames);
+  EXPECT_THAT(line.substations, ElementsAre(NodeId{1}));
+  EXPECT_EQ(engine.get_zone_impairment(1, model.get_next_tick()).value().reason, RefusalReason::bad_quality);
+}
+
+RC_GTEST_FIXTURE_PROP(DecisionEngineTest, AnySufficientFramesInAnyOrderGiveTheSameDecision, ()) {
+  run_engine(1ms * *rc::gen::inRange(6, 70));
+  const Window window = apply_line_fault();
+  const std::vector<LineRecords> history = model.advance_time(60ms);
+  const auto frame_generator = rc::gen::resize(rc::kNominalSize, rc::gen::inRange<std::size_t>(0, 2 * history.size()));
+  std::vector<unsigned> delivered_ends(history.size());
+  for (const std::size_t frame : *rc::gen::container<std::vector<std::size_t>>(frame_generator)) {
+    deliver_frame(history[frame / 2], frame % 2, static_cast<NodeId>(frame % 2), model.get_next_tick());
+    delivered_ends[frame / 2] |= 1U << frame % 2;
+    const bool is_sufficient = std::count(delivered_ends.begin(), delivered_ends.end(), 3U) > 0;
+    RC_ASSERT(decisions == std::vector<Window>(is_sufficient ? 1 : 0, window));
+  }
+}
+
+}  // namespace
+}  // namespace wabp

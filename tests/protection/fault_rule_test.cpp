@@ -1,0 +1,178 @@
+#include <gmock/gmock.h>
+
+#include "protection/config_hash.hpp"
+#include "protection/line_model.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+auto repeats_window(const Window& window, std::size_t min_count) { return AllOf(SizeIs(Ge(min_count)), Each(window)); }
+
+class FaultRuleTest : public testing::Test {
+ protected:
+  Window make_next_window(ZoneId zone) const { return {zone, 1, model.get_next_tick()}; }
+
+  void trip_line(const Window& window) {
+    model.get_monitor(0).on_trip(TerminalId{0}, window, model.get_next_tick());
+    model.get_monitor(1).on_trip(TerminalId{1}, window, model.get_next_tick());
+  }
+
+  void apply_and_trip_line_fault() {
+    model.state.line_fault_pu = kBoltedGroundFault;
+    trip_line(model.collect_trips(kLineZone, 10ms).at(0));
+  }
+
+  LineModel model;
+};
+
+TEST_F(FaultRuleTest, TripsBoltedLineFaultAtItsFirstTickAndForAtLeast64Ticks) {
+  model.advance_time(31ms);
+  const Window expected = make_next_window(kLineZone);
+  model.state.line_fault_pu = kBoltedGroundFault;
+  EXPECT_THAT(model.collect_trips(kLineZone, 1ms), repeats_window(expected, 1));
+  EXPECT_THAT(model.collect_trips(kLineZone, 400ms), repeats_window(expected, 63));
+}
+
+TEST_F(FaultRuleTest, TripsGroundFaultAtTheDocumentedPickupUnderHeavyLoad) {
+  model.state.load_angle_radians = 0.6;
+  model.advance_time(200ms);
+  model.state.line_fault_pu = {get_detectable_current_pu(kDefaultLineSettings), 0, 0};
+  EXPECT_THAT(model.collect_trips(kLineZone, 60ms), SizeIs(Ge(30)));
+}
+
+TEST_F(FaultRuleTest, TripsLineWithoutInfeedAtOneEnd) {
+  model = LineModel(kDefaultLineSettings, {.far_source_voltage = 0, .far_source_impedance = 1e3});
+  const Window expected = make_next_window(kLineZone);
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  EXPECT_THAT(model.collect_trips(kLineZone, 20ms), repeats_window(expected, 19));
+  EXPECT_EQ(model.advance_time(1ms)[0].records[1].direction, Direction::weak_infeed);
+}
+
+TEST_F(FaultRuleTest, IgnoresExternalFaultAndTheCurrentReversalAtItsClearance) {
+  model.state.external_fault_pu = kBoltedThreePhaseFault;
+  EXPECT_FALSE(model.has_any_trip(50ms));
+  const LineRecords during = model.advance_time(1ms)[0];
+  EXPECT_EQ(during.records[0].direction, Direction::reverse);
+  EXPECT_EQ(during.records[1].direction, Direction::forward);
+  model.state.external_fault_pu = {};
+  EXPECT_FALSE(model.has_any_trip(200ms));
+}
+
+TEST_F(FaultRuleTest, IgnoresTwoSaturatedCtsWhoseErrorsCancelInTheBusSum) {
+  model.state.external_fault_pu = kBoltedGroundFault;
+  model.advance_time(4ms);
+  model.state.line_ct_gain = model.state.feeder_ct_gain = std::polar(0.45, 0.6);
+  EXPECT_FALSE(model.has_any_trip(80ms));
+}
+
+TEST_F(FaultRuleTest, IgnoresThroughCurrentWithAnUndetectedClockErrorOf800Microseconds) {
+  const Phasor rotation = std::polar(1.0, 0.302);
+  model = LineModel(kDefaultLineSettings, {.line_ct_gain = rotation, .feeder_ct_gain = rotation, .vt_gain = rotation});
+  model.state.external_fault_pu = kBoltedThreePhaseFault;
+  EXPECT_FALSE(model.has_any_trip(300ms));
+}
+
+TEST_F(FaultRuleTest, IgnoresPoleSlip) {
+  for (int step = 0; step < 1000; ++step) {
+    model.state.load_angle_radians += 0.0063;
+    ASSERT_FALSE(model.has_any_trip(1ms)) << "step " << step;
+  }
+}
+
+TEST_F(FaultRuleTest, IgnoresFailedCtUnderLoadAndDuringAnExternalFault) {
+  for (const double gain : {0.0, -1.0}) {
+    model.state.line_ct_gain = gain;
+    EXPECT_FALSE(model.has_any_trip(200ms)) << "gain " << gain;
+    EXPECT_TRUE(model.get_monitor(0).has_bad_quality());
+    model.state.external_fault_pu = kBoltedThreePhaseFault;
+    EXPECT_FALSE(model.has_any_trip(80ms)) << "gain " << gain;
+    model.state = {};
+    EXPECT_FALSE(model.has_any_trip(300ms)) << "gain " << gain;
+    EXPECT_FALSE(model.get_monitor(0).has_bad_quality());
+  }
+}
+
+TEST_F(FaultRuleTest, FailedVtRaisesAnAlarmAndLeavesTheLineProtected) {
+  model.state.vt_gain = 0;
+  EXPECT_FALSE(model.has_any_trip(200ms));
+  EXPECT_TRUE(model.get_monitor(0).has_bad_quality());
+  const Window expected = make_next_window(kLineZone);
+  model.state.line_fault_pu = kBoltedGroundFault;
+  EXPECT_THAT(model.collect_trips(kLineZone, 20ms), repeats_window(expected, 18));
+}
+
+TEST_F(FaultRuleTest, TripsBoltedAndResistiveBusFaults) {
+  for (const double conductance_pu : {1e4, 2.0}) {
+    const Window expected = make_next_window(kBusZones[0]);
+    model.state.bus_fault_pu = {conductance_pu, 0, 0};
+    EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 60ms), IsEmpty());
+    EXPECT_THAT(model.collect_trips(kBusZones[0], 60ms), repeats_window(expected, 30));
+    model.state = {};
+    model.advance_time(200ms);
+  }
+}
+
+TEST_F(FaultRuleTest, BadClockGivesACandidateWindowAndNoTrip) {
+  model.is_clock_good = false;
+  const Window expected = make_next_window(kLineZone);
+  model.state.line_fault_pu = kBoltedGroundFault;
+  EXPECT_EQ(model.evaluate_rule(kLineZone, model.advance_time(20ms).back()),
+            (RuleResult{.window = expected, .reason = RefusalReason::bad_quality}));
+  model.advance_time(100ms);
+  model.is_clock_good = true;
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  EXPECT_FALSE(model.has_any_trip(200ms));
+}
+
+TEST_F(FaultRuleTest, TripDelayPostponesTheTripAndTheWindowClose) {
+  const ZoneSettings settings{.trip_delay = 200ms};
+  model = LineModel(settings);
+  const Window expected = make_next_window(kLineZone);
+  model.state.line_fault_pu = kBoltedGroundFault;
+  EXPECT_FALSE(model.has_any_trip(200ms));
+  EXPECT_THAT(model.collect_trips(kLineZone, 200ms), repeats_window(expected, 64));
+  EXPECT_EQ(get_window_close_time(expected, settings, {}), expected.start + 290ms);
+}
+
+TEST_F(FaultRuleTest, StuckBreakerStartsAStage2WindowAtTheTimerExpiry) {
+  apply_and_trip_line_fault();
+  const Window expected{kBreakerFailureZone, 2, model.get_next_tick() + 120ms};
+  EXPECT_THAT(model.collect_trips(kBreakerFailureZone, 120ms), IsEmpty());
+  EXPECT_THAT(model.collect_trips(kBreakerFailureZone, 90ms), repeats_window(expected, 90));
+  EXPECT_TRUE(model.get_monitor(0).is_picked_up());
+}
+
+TEST_F(FaultRuleTest, RecloseOntoAFaultStartsANewWindowAndNoBreakerFailure) {
+  apply_and_trip_line_fault();
+  model.advance_time(40ms);
+  model.state.is_closed = false;
+  EXPECT_THAT(model.collect_trips(kBreakerFailureZone, 150ms), IsEmpty());
+  const Window expected = make_next_window(kLineZone);
+  model.state.is_closed = true;
+  EXPECT_THAT(LineModel(model).collect_trips(kBreakerFailureZone, 100ms), IsEmpty());
+  EXPECT_THAT(model.collect_trips(kLineZone, 60ms), repeats_window(expected, 58));
+}
+
+TEST(ConfigHashTest, DependsOnEveryDecisionInputAndNotOnTheName) {
+  const ZoneConfig zone = make_line_master_config().zones[0];
+  const auto compute_changed_hash = [&](auto change_zone) {
+    ZoneConfig changed = zone;
+    change_zone(changed);
+    return compute_config_hash(changed, changed.settings);
+  };
+  const ConfigHash original = compute_config_hash(zone, zone.settings);
+  EXPECT_EQ(original, compute_changed_hash([](ZoneConfig& changed) { changed.name = "renamed"; }));
+  EXPECT_NE(original, compute_changed_hash([](ZoneConfig& changed) { changed.settings.trip_delay = 1ms; }));
+  EXPECT_NE(original, compute_changed_hash([](ZoneConfig& changed) { changed.kind = ZoneKind::bus; }));
+  EXPECT_NE(original, compute_changed_hash([](ZoneConfig& changed) { changed.breakers.pop_back(); }));
+  EXPECT_NE(original, compute_changed_hash([](ZoneConfig& changed) { changed.terminals[1].substation = NodeId{9}; }));
+}
+
+}  // namespace
+}  // namespace wabp

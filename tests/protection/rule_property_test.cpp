@@ -1,0 +1,94 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+#include <set>
+
+#include "protection/line_model.hpp"
+
+namespace wabp {
+namespace {
+
+int draw_integer(int low, int high) { return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange(low, high + 1)); }
+
+template <class Mantissa>
+BlockCurrents<Mantissa> draw_currents() {
+  return {*rc::gen::arbitrary<std::uint8_t>(), *rc::gen::arbitrary<std::array<Mantissa, 6>>(),
+          draw_integer(0, 1) == 0 ? Mantissa{} : *rc::gen::arbitrary<Mantissa>()};
+}
+
+/// Returns any record that the wire format can carry, biased towards those that can trip.
+TerminalRecord draw_record() {
+  const auto draw_direction = [] { return static_cast<Direction>(draw_integer(0, 5)); };
+  TerminalRecord record{.direction = draw_direction(),
+                        .flags = *rc::gen::weightedOneOf<std::uint8_t>(
+                            {{3, rc::gen::element<std::uint8_t>(0x01, 0x61)}, {1, rc::gen::arbitrary<std::uint8_t>()}}),
+                        .since_age_ms = *rc::gen::arbitrary<std::uint16_t>(),
+                        .bus_age_ms = *rc::gen::arbitrary<std::uint16_t>(),
+                        .currents = draw_currents<std::int16_t>()};
+  record.checkpoints.resize(draw_integer(0, kMaxCheckpoints));
+  for (Checkpoint& checkpoint : record.checkpoints) {
+    checkpoint = {*rc::gen::arbitrary<std::uint8_t>(), draw_direction(),
+                  draw_integer(0, 3) == 0 ? draw_currents<std::int8_t>() : BlockCurrents<std::int8_t>{}};
+  }
+  return record;
+}
+
+std::array<double, 3> draw_fault(int min_conductance_pu) {
+  const double conductance_pu = min_conductance_pu * std::pow(10, draw_integer(0, 300) / 100.0);
+  const int phase_mask = draw_integer(1, 7);
+  return {conductance_pu * (phase_mask & 1), conductance_pu * (phase_mask >> 1 & 1),
+          conductance_pu * (phase_mask >> 2)};
+}
+
+RC_GTEST_PROP(RuleProperty, NoProperSubsetOrBadQualityRecordSetTrips, ()) {
+  std::vector<TerminalRecord> records(draw_integer(1, 4));
+  std::generate(records.begin(), records.end(), draw_record);
+  const std::size_t complete_mask = (1U << records.size()) - 1;
+  const bool is_usable = std::all_of(records.begin(), records.end(), std::mem_fn(&TerminalRecord::is_usable));
+  for_each_enumerator<ZoneKind>([&](ZoneKind kind) {
+    for (std::size_t mask = 0; mask <= complete_mask; ++mask) {
+      std::vector<const TerminalRecord*> subset(records.size());
+      for (std::size_t index = 0; index < records.size(); ++index) {
+        subset[index] = (mask >> index & 1U) != 0 ? &records[index] : nullptr;
+      }
+      const RuleResult result = evaluate_zone(kLineZone, kind, {}, Tick{1'000'000ms}, subset);
+      RC_ASSERT(!result.is_trip || (mask == complete_mask && is_usable && result.window && !result.is_healthy));
+    }
+  });
+}
+
+RC_GTEST_PROP(RuleProperty, EveryTickOfOneFaultGivesOneWindow, ()) {
+  LineModel model(kDefaultLineSettings,
+                  {.fault_position = draw_integer(1, 99) / 100.0, .load_angle_radians = draw_integer(-40, 40) / 100.0});
+  const int external_start = draw_integer(0, 150);
+  const int external_end = external_start + draw_integer(40, 80);
+  const int inception = draw_integer(60, 100);
+  const int evolution = inception + draw_integer(1, 300);
+  std::set<Window> windows;
+  for (int elapsed = 0; elapsed < inception + 333; ++elapsed) {
+    if (elapsed == external_start || elapsed == external_end) {
+      model.state.external_fault_pu = elapsed == external_start ? draw_fault(1) : std::array<double, 3>{};
+    }
+    if (elapsed == inception || elapsed == evolution) {
+      model.state.line_fault_pu = elapsed == inception ? draw_fault(50) : kBoltedThreePhaseFault;
+    }
+    for (const Window& window : model.collect_trips(kLineZone, 1ms)) {
+      windows.insert(window);
+    }
+  }
+  RC_ASSERT(windows.size() == 1U);
+}
+
+RC_GTEST_PROP(RuleProperty, NoSequenceOfExternalFaultsTripsTheLineWithOneFailedCt, ()) {
+  LineModel model(kDefaultLineSettings, {.load_angle_radians = draw_integer(-60, 60) / 100.0});
+  for (int step = 0; step < 8; ++step) {
+    if (draw_integer(0, 2) == 0) {
+      model.state.line_ct_gain = std::polar(draw_integer(0, 100) / 100.0, draw_integer(0, 314) / 100.0);
+    } else {
+      model.state.external_fault_pu = draw_fault(draw_integer(0, 1));
+    }
+    RC_ASSERT(model.collect_trips(kLineZone, 1ms * draw_integer(0, 70)).empty());
+  }
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,121 @@
+#include <gtest/gtest.h>
+#include <numbers>
+
+#include "measurement/record_encoding.hpp"
+#include "protection/line_model.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Tick kStartTick{1'000'001ms};
+
+Measurement make_load_measurement(Phasor current) {
+  return {kStartTick,
+          {{make_balanced(1), true}},
+          {{make_balanced(current), true, true}, {make_balanced(-current), true, true}}};
+}
+
+/// Returns the line terminal's last record.
+TerminalRecord repeat_measurement(StationMonitor& monitor, Measurement& measurement, int tick_count) {
+  TerminalRecord record;
+  for (int index = 0; index < tick_count; ++index, measurement.tick += 1ms) {
+    record = monitor.process_measurement(measurement, true)[0];
+  }
+  return record;
+}
+
+TEST(StationMonitorTest, ReportsBadQualityUntilItsFirstCheckpointAndAfterALongGap) {
+  StationMonitor monitor(make_line_substation_config(0));
+  Measurement measurement = make_load_measurement(1);
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_FALSE(repeat_measurement(monitor, measurement, 31).is_usable());
+    EXPECT_FALSE(monitor.has_reference());
+    EXPECT_TRUE(repeat_measurement(monitor, measurement, 1).is_usable());
+    EXPECT_TRUE(monitor.has_reference());
+    EXPECT_FALSE(monitor.is_picked_up());
+    measurement.tick += 10 * kCheckpointInterval;
+  }
+}
+
+TEST(StationMonitorTest, ReportsBadQualityOnlyForTheTicksWithAnInvalidReading) {
+  StationMonitor monitor(make_line_substation_config(0));
+  Measurement valid = make_load_measurement(1);
+  repeat_measurement(monitor, valid, 100);
+  std::vector<Measurement> invalid(4, valid);
+  invalid[0].terminals[1].is_valid = false;
+  invalid[1].terminals[1].current[2] = std::numeric_limits<double>::quiet_NaN();
+  invalid[2].buses[0].voltage[1] = std::numeric_limits<double>::infinity();
+  invalid[3].terminals.clear();
+  for (Measurement& measurement : invalid) {
+    measurement.tick = valid.tick;
+    EXPECT_FALSE(repeat_measurement(monitor, measurement, 1).is_usable());
+    valid.tick = measurement.tick;
+    EXPECT_TRUE(repeat_measurement(monitor, valid, 1).is_usable());
+    EXPECT_FALSE(monitor.is_picked_up());
+  }
+}
+
+TEST(StationMonitorTest, DoesNotPickUpAtAnOffNominalFrequency) {
+  LineModel model;
+  model.frequency_deviation_hz = 0.5;
+  EXPECT_FALSE(model.has_any_trip(300ms));
+  for (const LineRecords& records : model.advance_time(200ms)) {
+    ASSERT_FALSE(records.records[0].is_picked_up());
+  }
+  model.state.line_fault_pu = kBoltedGroundFault;
+  EXPECT_TRUE(model.has_any_trip(2ms));
+}
+
+TEST(StationMonitorTest, SecondHarmonicRestrainsTransformerInrush) {
+  SubstationConfig config = make_line_substation_config(0);
+  config.terminals[0].kind = TerminalKind::transformer;
+  for (const double harmonic_ratio : {0.02, 0.16}) {
+    StationMonitor monitor(config);
+    Measurement idle = make_load_measurement(0);
+    const TerminalRecord unloaded_side = repeat_measurement(monitor, idle, 100);
+    Measurement energized = make_load_measurement({0, -5});
+    energized.tick = idle.tick;
+    energized.terminals[0].second_harmonic_pu = 5 * harmonic_ratio;
+    const TerminalRecord energized_side = repeat_measurement(monitor, energized, 5);
+    const std::array records{&energized_side, &unloaded_side};
+    EXPECT_EQ(evaluate_zone(kLineZone, ZoneKind::transformer, {}, energized.tick - 1ms, records).is_trip,
+              harmonic_ratio < 0.15);
+  }
+}
+
+TEST(CurrentCompensatorTest, ShiftsTheSequencesInOppositeDirectionsAndRemovesZeroSequence) {
+  const CurrentCompensator compensator({.ratio = 1.05, .phase_shift_degrees = 30, .removes_zero_sequence = true});
+  const Phasor factor = std::polar(1.05, -std::numbers::pi / 6);
+  const ThreePhase positive = make_balanced({1, 2});
+  const ThreePhase negative{positive[0], positive[2], positive[1]};
+  for (const auto& [current, expected_factor] :
+       {std::pair(positive, factor), {negative, std::conj(factor)}, {{1, 1, 1}, 0}}) {
+    const ThreePhase actual = compensator.compensate_current(current, {});
+    EXPECT_LT(get_max_magnitude(subtract_phasors(actual, scale_phasors(current, expected_factor))), 1e-12);
+  }
+}
+
+TEST(CurrentCompensatorTest, RemovesChargingCurrentOfEachSequence) {
+  const CurrentCompensator compensator({.charging_susceptance_pu = 0.5, .zero_sequence_susceptance_pu = 0.3});
+  const Phasor zero_sequence_current{0, 0.3};
+  EXPECT_LT(get_max_magnitude(compensator.compensate_current(make_balanced({0, 0.5}), make_balanced(1))), 1e-12);
+  EXPECT_LT(
+      get_max_magnitude(compensator.compensate_current(scale_phasors({1, 1, 1}, zero_sequence_current), {1, 1, 1})),
+      1e-12);
+}
+
+TEST(RecordEncodingTest, PreservesMagnitudesAndSaturatesBeyondTheRange) {
+  for (const double current_pu : {0.0, 0.25, 7.9999, 8.0, 300.0, 1e5}) {
+    const ThreePhase positive = make_balanced(current_pu);
+    const TerminalRecord record{.currents = encode_currents<std::int16_t>({positive[0], positive[2], positive[1]}, 0)};
+    const auto values = compute_differential({}, std::array{&record});
+    const double expected_milli_pu = std::min(current_pu, 2048.0) * 1000;
+    EXPECT_NEAR(values[0].operate_milli_pu, expected_milli_pu, 1 + expected_milli_pu * 1e-4);
+    if (current_pu < 2048) {
+      EXPECT_NEAR(values[3].operate_milli_pu, expected_milli_pu, 1 + expected_milli_pu * 3e-4);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace wabp
