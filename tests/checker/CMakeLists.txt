@@ -1,0 +1,1 @@
+wabp_add_tests(checker wabp_checker)

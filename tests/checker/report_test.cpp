@@ -1,0 +1,106 @@
+#include <nlohmann/json.hpp>
+
+#include "checker/scripted_run.hpp"
+#include "support/browser.hpp"
+
+namespace wabp {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+class Reports : public ScriptedRun {
+ protected:
+  json read_report_json() {
+    write_reports(directory.get_path(), record, expect_no_violation());
+    return json::parse(directory.read_file("report.json"));
+  }
+
+  /// Compares the keys that `expected` has.
+  static void expect_fields(const json& actual, std::string_view expected) {
+    const json fields = json::parse(expected);
+    for (const auto& field : fields.items()) {
+      EXPECT_EQ(actual.at(field.key()), field.value()) << field.key();
+    }
+  }
+
+  TemporaryDirectory directory;
+};
+
+TEST_F(Reports, FaultOnTime) {
+  add_tenure();
+  add_trip();
+  const json report = read_report_json();
+  expect_fields(report, R"({"violations": [], "handovers": [], "process_count": 5, "peak_frames_per_second": 2})");
+  expect_fields(report["faults"][0], R"({"event_index": 0, "area": 0, "element": "west-line", "at_ms": 2000,
+      "outcome": "on_time", "latency_ms": 4.02, "first_evidence_latency_ms": 4.02, "inception_latency_ms": 11.02,
+      "path_delay_ms": 4, "master_latency_us": 20, "epoch": 10, "saved": true})");
+  EXPECT_THAT(format_summary(record, check_record()), testing::ContainsRegex("west-line +ag +on_time +4.02"));
+}
+
+TEST_F(Reports, CrashMidDecisionHasThreeDistinctLatencyOrigins) {
+  add_tenure(kPrimaryEpoch, kStart - 1s, kEvidenceTime + 8ms);
+  add_tenure(kStandbyEpoch, kEvidenceTime + 8ms);
+  add_trip({.targets = {}});
+  add_event(InjectedAction::kill, kPrimary, kEvidenceTime);
+  add_trip({.epoch = kStandbyEpoch, .evidence_tick = kEvidenceTick + 6ms, .command_delay = 10ms, .is_staged = true});
+  const json report = read_report_json();
+  expect_fields(report["faults"][0], R"({"outcome": "on_time", "latency_ms": 10.02, "first_evidence_latency_ms": 16.02,
+      "inception_latency_ms": 23.02, "path_delay_ms": 10, "epoch": 13, "master": "standby", "staged": true})");
+  ASSERT_EQ(report["handovers"].size(), 1);
+  expect_fields(report["handovers"][0],
+                R"({"area": 0, "at_ms": 2015, "epoch": 13, "gap_ms": 8, "cause": "holder_silent", "needless": false})");
+}
+
+TEST_F(Reports, LateFaultNamesTheBreakersThatAccepted) {
+  add_tenure();
+  add_trip({.targets = {kWest}});
+  add_trip({.targets = {kMiddle}, .command_delay = 20ms, .verdict = Verdict::past_deadline});
+  expect_fields(read_report_json()["faults"][0],
+                R"({"outcome": "late", "latency_ms": null, "path_delay_ms": 20, "tripped_breakers": ["t0"]})");
+}
+
+TEST_F(Reports, FaultOfDeadSubstationsIsRefusedThroughANeighbouringZone) {
+  add_event(InjectedAction::kill, kWest, kStart).targets.push_back(kMiddle);
+  add_refusal(kPrimary, {{kEastLine, 1, kInception}, RefusalReason::missing_frames, {kMiddle}});
+  expect_fields(read_report_json()["faults"][0], R"({"outcome": "refused", "refusal_reason": "missing_frames",
+      "missing_substations": ["middle"], "cleared_by": "backup_relay", "epoch": null, "saved": false})");
+}
+
+TEST_F(Reports, RefusalOnASteppedClockIsMatchedInTrueTime) {
+  add_event(InjectedAction::clock_step, kWest, kStart).clock_offset = 5s;
+  add_refusal(kWest, {{kWestLine, 1, kInception + 5s}, RefusalReason::no_holder}, kInception + 5090ms);
+  expect_fields(read_report_json()["faults"][0], R"({"outcome": "refused"})");
+}
+
+TEST_F(Reports, UndetectableFaultStaysInTheDenominator) {
+  add_tenure();
+  add_trip();
+  record.grid.faults.push_back({.zone = kEastLine, .periods = {{kInception}}, .is_detectable = false});
+  expect_fields(read_report_json()["summary"], R"({"fault_count": 2, "undetectable": 1, "on_time_share": 0.5})");
+}
+
+TEST_F(Reports, RunIsInvalidIfItEndedEarlyOrLacksASubstation) {
+  record.description->ended_at = kInception + 10ms;
+  record.hosts[0].nodes.erase(record.hosts[0].nodes.begin());
+  const Report report = expect_no_violation();
+  EXPECT_THAT(report.invalid_reasons, testing::ElementsAre(HasSubstr("ended before"), HasSubstr("west")));
+  EXPECT_EQ(get_exit_status(report), 3);
+}
+
+TEST_F(Reports, PageShowsUsersTextAsText) {
+  if (!is_browser_installed()) {
+    GTEST_SKIP() << "chromium is not on PATH";
+  }
+  add_tenure();
+  add_trip();
+  record.grid.faults[0].name = "</script><img src=x>\xff";
+  read_report_json();
+  const std::string document = render_page("file://" + (directory.get_path() / "report.html").string());
+  EXPECT_THAT(document, HasSubstr("west-line (&lt;/script&gt;&lt;img src=x&gt;"));
+  EXPECT_THAT(document, HasSubstr(">No violation<"));
+  EXPECT_THAT(document, testing::Not(HasSubstr("<img")));
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,138 @@
+#include <gmock/gmock.h>
+
+#include "core/errors.hpp"
+#include "record/recorded_network.hpp"
+#include "record/run_directory.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(TrafficRecorder, CompressesBidsAndGrantsIntoIntervals) {
+  RecordedNetwork network;
+  for (const Timestamp start : {kStart, kStart + 2s}) {
+    for (Timestamp now = start; now <= start + 1s; now += 500us) {
+      network.send_claim(kPrimary, kPrimaryEpoch, now, now + 4ms);
+      network.send_grant(kWest, kPrimaryEpoch, now, now + 8ms);
+    }
+  }
+  network.send_message(kPrimary, kWest, Bid{.epoch = kPrimaryEpoch}, kStart + 3001ms);
+  const TrafficRecord record = network.recorder.take_record();
+  ASSERT_EQ(record.claims.size(), 2);
+  EXPECT_EQ(record.claims[0].until, kStart + 1004ms);
+  EXPECT_EQ(record.claims[1].until, kStart + 3001ms);
+  ASSERT_EQ(record.grants.size(), 2);
+  EXPECT_EQ(record.grants[1].from, kStart + 2s);
+  EXPECT_EQ(record.grants[1].until, kStart + 3008ms);
+}
+
+TEST(TrafficRecorder, MergesRetransmissionsAndSplitsPathsByConditions) {
+  RecordedNetwork network;
+  const Command command{.content = {.decision = {.window = {kWestLine, 1, kStart}}, .epoch = kPrimaryEpoch}};
+  network.send_message(kPrimary, kWest, command, kStart, {.is_cut = true});
+  network.send_message(kPrimary, kWest, command, kStart + 1ms);
+  network.send_message(kPrimary, kWest, command, kStart + 2ms);
+  const TrafficRecord record = network.recorder.take_record();
+  ASSERT_EQ(record.commands.size(), 1);
+  EXPECT_EQ(record.commands[0].first_delivered_at, kStart + 1ms + kPathDelay);
+  EXPECT_EQ(record.commands[0].last_issued_at, kStart + 2ms);
+  EXPECT_EQ(record.paths.at(0).dropped_count, 1);
+  EXPECT_EQ(record.paths.at(0).segments.size(), 2);
+}
+
+TEST(TrafficRecorder, TracesOnlyTheFramesOfAcknowledgedWindowsAndCountsRepeatsOnce) {
+  RecordedNetwork network;
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart);
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart + 10ms}, kStart + 10ms);
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart + 10ms}, kStart + 11ms);
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart + 12ms}, kStart + 12ms, {.is_cut = true});
+  network.send_message(kWest, kPrimary,
+                       Acknowledgement{{kWestLine, 1, kStart + 10ms}, {.substation = kWest, .time = kStart + 12ms}},
+                       kStart + 12ms);
+  const TrafficRecord record = network.recorder.take_record();
+  ASSERT_EQ(record.frame_traces.size(), 1);
+  EXPECT_THAT(record.frame_traces[0].delivery_offsets_us,
+              ElementsAre(4000, FrameTrace::kNotSent, FrameTrace::kDropped));
+  EXPECT_THAT(record.frame_counts.at(0).counts, ElementsAre(2));
+}
+
+TEST(TrafficRecorder, ReportsProtectionAcrossShardsOnlyWithStandbyAndGoodFrames) {
+  RecordedNetwork masters;
+  RecordedNetwork substations;
+  const AreaConfig& area = masters.topology.areas[0];
+  const auto get_activity = [&] {
+    AreaActivity activity = substations.recorder.get_area_activity(area.id, kStart);
+    merge_area_activity(activity, masters.recorder.get_area_activity(area.id, kStart));
+    return activity;
+  };
+  EXPECT_EQ(get_holder(area, get_activity()), std::nullopt);
+  masters.send_claim(kStandby, kStandbyEpoch, kStart, kStart + 4ms);
+  Frame frame{.tick = kStart, .epoch = kStandbyEpoch};
+  for (const NodeId substation : area.substations) {
+    substations.send_message(substation, kPrimary, frame, kStart);
+    substations.send_message(substation, kStandby, frame, kStart);
+  }
+  EXPECT_EQ(get_holder(area, get_activity()), kStandby);
+  EXPECT_FALSE(is_protected(area, get_activity(), kStart));
+  masters.send_message(kPrimary, kWest, Bid{}, kStart);
+  EXPECT_TRUE(is_protected(area, get_activity(), kStart));
+  EXPECT_FALSE(is_protected(area, get_activity(), kStart + 1s));
+  frame.records.push_back({.record = {.flags = to_underlying(TerminalFlag::bad_quality)}});
+  substations.send_message(kEast, kPrimary, frame, kStart);
+  EXPECT_FALSE(is_protected(area, get_activity(), kStart));
+}
+
+class RunDirectory : public testing::Test {
+ protected:
+  void expect_input_error(const std::string& text) const {
+    EXPECT_THAT([&] { read_run_record(directory.get_path()); }, ThrowsMessage<InputError>(HasSubstr(text)));
+  }
+
+  TemporaryDirectory directory;
+  RunRecord coordinator{.description = RunDescription{.seed = 7, .topology = make_test_topology()},
+                        .hosts = {{.name = "a", .clock_error = 20us}}};
+};
+
+TEST_F(RunDirectory, MergesTheRecordsOfAllHosts) {
+  const LogContents log{.entries = {EpochEntry{kWest, AreaId{}, kPrimaryEpoch, kStart}}};
+  write_run_record(directory.get_path() / "a", "a", coordinator);
+  write_run_record(directory.get_path() / "b" / "output", "b",
+                   {.hosts = {{.name = "b"}}, .final_logs = {make_node_log(kWest, log)}});
+  const RunRecord record = read_run_record(directory.get_path());
+  EXPECT_EQ(record.description->topology.zones.at(1).name, "east-line");
+  ASSERT_EQ(record.hosts.size(), 2);
+  EXPECT_EQ(record.hosts[0].clock_error, 20us);
+  std::vector<LogEntry> entries;
+  record.final_logs.at(0).for_each_entry([&](const LogEntry& entry, ByteSpan) { entries.push_back(entry); });
+  EXPECT_EQ(entries, log.entries);
+}
+
+TEST_F(RunDirectory, RejectsIncompleteAndMixedRuns) {
+  expect_input_error("no .record file");
+  write_run_record(directory.get_path(), "shard", {});
+  expect_input_error("grid simulator is missing");
+  write_run_record(directory.get_path() / "first", "a", coordinator);
+  write_run_record(directory.get_path() / "second", "a", coordinator);
+  expect_input_error("expected the records of one run");
+}
+
+TEST_F(RunDirectory, NamesADamagedFile) {
+  write_run_record(directory.get_path(), "a", coordinator);
+  std::string bytes = directory.read_file("record/a.record");
+  directory.write_file("record/a.record", bytes.substr(0, bytes.size() / 2));
+  expect_input_error("a.record");
+  bytes[bytes.size() / 2] ^= 1;
+  directory.write_file("record/a.record", bytes);
+  expect_input_error("a.record");
+  directory.write_file("record/a.record", "seed = 7\nduration_ms = 100\n");
+  expect_input_error("not a wabp run record");
+  directory.write_file("record/a.record", std::string("wabp-run\x63\0\0\0", 12));
+  expect_input_error("version 99");
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "support/temporary_directory.hpp"
+
+namespace wabp {
+
+inline bool is_browser_installed() { return std::system("command -v chromium >/dev/null") == 0; }
+
+/// Returns the document at `url` after its scripts have run in headless Chromium.
+inline std::string render_page(const std::string& url) {
+  const TemporaryDirectory directory;
+  const std::string command = fmt::format(
+      "cd '{}' && timeout 120 chromium --headless {} --disable-gpu --disable-quic --no-first-run --disable-sync "
+      "--disable-background-networking --disable-component-update --user-data-dir=profile --virtual-time-budget=2000 "
+      "--dump-dom '{}' >document.html 2>errors.txt",
+      directory.get_path().string(), ::geteuid() == 0 ? "--no-sandbox" : "", url);
+  if (std::system(command.c_str()) != 0) {
+    throw std::runtime_error("chromium failed: " + directory.read_file("errors.txt"));
+  }
+  return directory.read_file("document.html");
+}
+
+}  // namespace wabp
