@@ -2,8 +2,9 @@
 
 #include <optional>
 
-#include "core/config.hpp"
-#include "wire/message.hpp"
+#include "authority/membership.hpp"
+#include "authority/proof_store.hpp"
+#include "authority/tenure.hpp"
 
 namespace wabp {
 
@@ -25,11 +26,14 @@ struct MasterAuthorityStatus {
 class MasterAuthority {
  public:
   MasterAuthority(const AreaConfig& area, NodeId self, MessageSender& sender, Timestamp start);
+  MasterAuthority(const MasterAuthority&) = delete;
 
   /// Takes messages from substations and from the peer master.
   void on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   /// Called once for each datagram of frames.
   void on_frame(const Envelope& envelope, Epoch reported_epoch);
+  /// Called after each StagedDecision sent to `target`. Until `deadline`, witnesses apply the short failure timeout.
+  void on_decision_staged(NodeId target, Timestamp deadline, Timestamp now);
   /// `is_fit` means no backlog and a good clock.
   void on_timer(Timestamp now, bool is_fit);
   /// Drops authority and every stored time.
@@ -37,12 +41,60 @@ class MasterAuthority {
   /// Returns false if this master does not hold authority or its peer is not fit.
   bool request_handover(Timestamp now);
 
-  Timestamp get_next_deadline() const;
+  Timestamp get_next_deadline() const { return std::min(next_bid_at_, tenure_.get_next_deadline()); }
   std::optional<Epoch> get_held_epoch(Timestamp now) const;
-  /// Returns the epoch for staged decisions, or Epoch{} while this master does not bid.
-  Epoch get_bid_epoch() const;
+  /// Returns the epoch for staged decisions, or Epoch{} while this master has none.
+  Epoch get_bid_epoch() const { return tenure_.get_epoch(); }
   EpochProof get_proof(NodeId target, Timestamp now) const;
   MasterAuthorityStatus get_status(Timestamp now) const;
+
+ private:
+  struct StagedTarget {
+    NodeId node{};
+    Timestamp deadline;
+  };
+
+  void on_grant(const Envelope& envelope, const Grant& grant, Timestamp now);
+  void review_membership(Timestamp now);
+  void review_handover(Timestamp now);
+  void update_epoch(Timestamp now);
+  void abandon_epoch();
+  void send_bids(Timestamp now);
+  void send_nominations(Timestamp now);
+  Bid make_bid(Timestamp now) const;
+  Nomination make_nomination(Timestamp now) const;
+  bool is_holding(Timestamp now) const { return now < tenure_.get_held_until(); }
+  bool is_peer_fit(Timestamp now) const;
+  bool is_granted_by_any(Timestamp now) const;
+  bool is_epoch_obsolete(Timestamp now) const;
+
+  const AreaConfig& area_;
+  NodeId self_;
+  MessageSender& sender_;
+  SubstationLinks substations_;
+  WitnessLinks witness_links_;
+  Membership membership_;
+  Tenure tenure_;
+  ProofStore proofs_;
+  Connectivity connectivity_;
+  StaticVector<StagedTarget, kMaxStagedTargets> staged_targets_;
+  Epoch highest_epoch_{};
+  Epoch started_epoch_{};
+  bool is_fit_ = false;
+  bool is_bidding_ = false;
+  std::size_t nomination_index_ = 0;
+  Timestamp next_bid_at_;
+
+  struct Timers {
+    Timestamp frames_arriving_until;
+    Timestamp bid_sent_at;
+    /// Up to this time, missing answers are explained by a pause of this master.
+    Timestamp answers_excused_until;
+    Timestamp next_review_at;
+    Timestamp next_nomination_at;
+    Timestamp next_peer_nomination_at;
+    Timestamp peer_better_since = kNever;
+  } timers_;
 };
 
 }  // namespace wabp

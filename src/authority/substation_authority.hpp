@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/config.hpp"
-#include "wire/authenticator.hpp"
-#include "wire/message.hpp"
+#include "authority/grant_tally.hpp"
+#include "authority/voter.hpp"
+#include "authority/witness.hpp"
 
 namespace wabp {
 
@@ -17,16 +17,40 @@ class SubstationAuthority {
   void on_timer(Timestamp now, Timestamp drained_until, bool is_clock_good);
   /// Drops every stored time.
   void on_clock_fault(Timestamp now);
-  /// Called on each tick at which a local terminal points into a zone, and while a staged decision waits.
-  void on_trip_expected(Timestamp now);
-  /// Adopts `epoch` on success.
+  void on_trip_expected(Timestamp /*now*/) {}
+  /// Returns true if `epoch` is the current epoch, or a higher one that `proof` shows to have started, and adopts it.
   bool verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now);
 
   Timestamp get_next_deadline() const;
-  Epoch get_current_epoch() const;
+  Epoch get_current_epoch() const { return current_epoch_; }
   /// True only for the current epoch.
   bool is_epoch_held(Epoch epoch, Timestamp now) const;
   bool is_witness() const;
+
+ private:
+  void on_nomination(const Envelope& envelope, const Nomination& nomination, Timestamp now);
+  void on_grant(NodeId witness, const Grant& grant, Timestamp now);
+  void restart_at(Timestamp now);
+  void adopt_granted_epoch(Timestamp now);
+  void adopt_epoch(Epoch epoch);
+  std::optional<Epoch> find_granted_epoch(const GrantTally& tally, Timestamp now) const;
+  bool is_authentic(Epoch epoch, const TaggedGrant& grant) const;
+
+  const AreaConfig& area_;
+  NodeId self_;
+  const TagAuthenticator& authenticator_;
+  MessageSender& sender_;
+  Voter voter_;
+  Witness witness_;
+  Epoch current_epoch_{};
+  bool is_clock_good_ = true;
+  /// The leases that this substation issued before its restart or clock fault have ended by this time.
+  Timestamp voting_from_;
+  Timestamp next_grant_start_ = kNever;
+  Timestamp own_grant_until_;
+  // Indexed like AreaConfig::masters.
+  std::array<GrantTally, 2> tallies_;
+  std::array<Timestamp, 2> claimed_until_;
 };
 
 }  // namespace wabp

@@ -14,13 +14,19 @@ namespace wabp {
 // Type codes 32 to 63. docs/authority.md describes the protocol.
 
 inline constexpr std::size_t kMaxWitnesses = 5;
+inline constexpr std::size_t kMaxStagedTargets = 16;
+inline constexpr std::size_t kMaxTagsPerMessage = 110;
+
+using WitnessList = StaticVector<NodeId, kMaxWitnesses>;
 
 /// Orders the witness sets of one area. 0 is AreaConfig::witnesses.
 enum class Generation : std::uint64_t {};
 
+/// A quorum is a majority of `members` and, unless that list is empty, also a majority of `previous_members`.
 struct WitnessSet {
   Generation generation{};
-  StaticVector<NodeId, kMaxWitnesses> members;
+  WitnessList members;
+  WitnessList previous_members;
 
   bool operator==(const WitnessSet&) const = default;
 };
@@ -29,38 +35,124 @@ struct WitnessSet {
 enum class HandoverCause : std::uint8_t { startup, holder_silent, no_holder, planned, lease_lapsed };
 BOOST_DESCRIBE_ENUM(HandoverCause, startup, holder_silent, no_holder, planned, lease_lapsed)
 
-/// From a fit master to each witness.
+/// The substations that exchange messages with one master, and their one-way delays to it.
+struct Connectivity {
+  std::uint16_t substation_count = 0;
+  Duration mean_delay{};
+  Duration max_delay{};
+};
+
+/// From a fit master to each witness: it requests `epoch` from the datagram's send time to `until`.
 struct Bid {
   static constexpr std::uint8_t kTypeCode = 32;
   AreaId area{};
   Epoch epoch{};
-  Timestamp from;
   Timestamp until;
   /// True if the sender held `epoch` when it sent the datagram.
   bool holds_authority = false;
   /// With `holds_authority`: the end of the sender's authority if no further grant reaches it.
   Timestamp held_until;
+  /// The sender hands over to its peer at `until`.
+  bool is_final = false;
+  /// Requests GrantTags.
+  bool needs_tags = false;
+  /// From the receiver to the sender.
   Duration witness_delay{};
+  Connectivity connectivity;
+  /// The sender has appointments for this set up to `until`.
+  WitnessSet witnesses;
+  /// The substations at which a staged decision of the sender awaits release.
+  StaticVector<NodeId, kMaxStagedTargets> staged_targets;
 };
 
-/// From a witness to a master or a substation: the master of `epoch` may hold it in [from, until).
+/// What a witness tells one master of the other's current bid.
+struct PeerBid {
+  Duration witness_delay{};
+  Connectivity connectivity;
+};
+
+/// From a witness to a master or a substation: the master of `epoch` may hold it in [from, until), which can be empty.
 struct Grant {
   static constexpr std::uint8_t kTypeCode = 33;
   AreaId area{};
-  /// Only grants of one witness set add up to a majority.
+  /// Copied from the bid.
   WitnessSet witnesses;
   Epoch epoch{};
   Timestamp from;
   Timestamp until;
   HandoverCause cause = HandoverCause::startup;
+  /// The witness has granted no epoch above this one.
+  Epoch highest_epoch{};
+  /// Present in an answer to a master whose peer is bidding.
+  std::optional<PeerBid> peer_bid;
 };
 
-/// Shows a substation that a master holds an epoch.
+/// From a master that cannot bid. A witness answers with its latest Grant.
+struct Probe {
+  static constexpr std::uint8_t kTypeCode = 34;
+  AreaId area{};
+};
+
+struct VerifierTag {
+  NodeId verifier{};
+  Tag tag{};
+};
+
+/// From a witness to the master of `epoch`: one tag on (area, epoch, from, until) for each substation.
+struct GrantTags {
+  static constexpr std::uint8_t kTypeCode = 35;
+  AreaId area{};
+  Epoch epoch{};
+  Timestamp from;
+  Timestamp until;
+  /// The number of messages with this interval.
+  std::uint16_t part_count = 0;
+  StaticVector<VerifierTag, kMaxTagsPerMessage> tags;
+};
+
+struct TaggedGrant {
+  NodeId witness{};
+  Timestamp from;
+  Timestamp until;
+  Tag tag{};
+};
+
+/// Shows one substation that an epoch has started.
 struct EpochProof {
-  StaticVector<Tag, kMaxWitnesses> tags;
+  StaticVector<TaggedGrant, kMaxWitnesses> grants;
+};
+
+/// From a master to each substation and to its peer: it proposes a witness set and requests an Appointment.
+struct Nomination {
+  static constexpr std::uint8_t kTypeCode = 36;
+  AreaId area{};
+  Generation generation{};
+  WitnessList members;
+  Timestamp until;
+  /// The epoch that the sender holds, or 0.
+  Epoch held_epoch{};
+  /// Empty if the receiver's frames report `held_epoch`.
+  EpochProof proof;
+};
+
+/// Up to `until`, the voter supports authority only with a majority of `witnesses.members`, and up to
+/// `previous_until` only with a majority of `witnesses.previous_members` as well.
+struct WitnessLease {
+  WitnessSet witnesses;
+  Timestamp previous_until;
+  Timestamp until;
+};
+
+/// The answer to a Nomination.
+struct Appointment {
+  static constexpr std::uint8_t kTypeCode = 37;
+  AreaId area{};
+  WitnessLease lease;
+  /// The receiver's peer has recently claimed authority.
+  bool is_peer_holding = false;
 };
 
 /// Every alternative has the field `area`.
-using AuthorityMessage = std::variant<Bid, Grant>;
+using AuthorityMessage = std::variant<Bid, Grant, Probe, GrantTags, Nomination, Appointment>;
 
 }  // namespace wabp

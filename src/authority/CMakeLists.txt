@@ -1,0 +1,1 @@
+wabp_add_library(authority wabp_wire)

@@ -1,0 +1,84 @@
+#include "authority/bid_arbiter.hpp"
+
+#include "authority/quorum.hpp"
+#include "authority/timing.hpp"
+
+namespace wabp {
+namespace {
+
+/// With no claim for this time plus a round trip, every witness grants the primary, which ends a split vote.
+constexpr Duration kVacancyTimeout = 40ms;
+/// A difference of the masters' mean delays up to this value leaves no slack for substations near the standby.
+constexpr Duration kSiteDelaySpread = 3ms;
+
+}  // namespace
+
+void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
+  const std::size_t master_index = get_master_index(bid.epoch);
+  Bidder& bidder = bidders_[master_index];
+  if (envelope.sent_at < bidder.sent_at && is_bidding(master_index, envelope.received_at)) {
+    return;
+  }
+  bidder = {bid, envelope.sent_at, envelope.received_at, bid.holds_authority ? envelope.received_at : bidder.claimed_at,
+            bidder.unopposed_bid_count + 1};
+  bidders_[1 - master_index].unopposed_bid_count = 0;
+}
+
+bool BidArbiter::is_bidding(std::size_t master_index, Timestamp drained_until) const {
+  const Bidder& bidder = bidders_[master_index];
+  const AuthoritySettings& settings = area_.authority;
+  const Duration timeout =
+      std::max({settings.idle_failure_timeout, settings.failure_timeout, 2 * get_idle_bid_interval(settings)});
+  return bidder.bid.epoch != Epoch{} && drained_until < bidder.received_at + timeout;
+}
+
+BidArbiter::Selection BidArbiter::select_master(const GrantRun& run, Timestamp drained_until) const {
+  const std::size_t grantee_index = get_master_index(run.grant.epoch);
+  const std::size_t standby_index = 1 - grantee_index;
+  const Bidder& grantee = bidders_[grantee_index];
+  const Bidder& standby = bidders_[standby_index];
+  if (!is_bidding(standby_index, drained_until)) {
+    return {grantee_index};
+  }
+  if (grantee.bid.is_final && grantee.bid.until <= run.grant.until) {
+    return {standby_index, HandoverCause::planned};
+  }
+  const bool has_standby_quorum = standby.bid.holds_authority && standby.sent_at > run.grant.from &&
+                                  standby.claimed_at > grantee.claimed_at &&
+                                  drained_until < standby.claimed_at + area_.authority.failure_timeout;
+  if (has_standby_quorum || drained_until >= get_failure_deadline(run) ||
+      has_idle_timeout_expired(run, drained_until)) {
+    return {standby_index, HandoverCause::holder_silent};
+  }
+  const Timestamp vacant_since = std::max({grantee.claimed_at, standby.claimed_at, run.started_at});
+  if (standby_index == 0 && drained_until >= vacant_since + kVacancyTimeout + 2 * grantee.bid.witness_delay) {
+    return {standby_index, HandoverCause::no_holder};
+  }
+  return {grantee_index};
+}
+
+Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
+  const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
+  const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
+  const Duration timeout = area_.authority.failure_timeout;
+  const bool is_urgent = !standby.bid.staged_targets.empty() ||
+                         !can_request_in_time(area_, standby.bid.witness_delay, standby.bid.connectivity);
+  // Silence of both masters indicates a failure of this witness's own links.
+  const bool is_standby_heard = standby.received_at >= holder.claimed_at + timeout / 2;
+  if (!run.is_claimed || !is_urgent || !is_standby_heard) {
+    return kNever;
+  }
+  const Duration slack = standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay - kSiteDelaySpread;
+  return holder.claimed_at + timeout + std::max(slack, Duration{});
+}
+
+bool BidArbiter::has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const {
+  // Counting the standby's bids excludes time in which neither master was heard. At startup it favors the primary.
+  const Duration unopposed_time =
+      run.grant.epoch == Epoch{} ? kVacancyTimeout : area_.authority.idle_failure_timeout / 2;
+  const std::size_t grantee_index = get_master_index(run.grant.epoch);
+  return !is_bidding(grantee_index, drained_until) &&
+         bidders_[1 - grantee_index].unopposed_bid_count * get_idle_bid_interval(area_.authority) >= unopposed_time;
+}
+
+}  // namespace wabp

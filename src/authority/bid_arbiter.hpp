@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+
+#include "core/config.hpp"
+#include "wire/message.hpp"
+
+namespace wabp {
+
+/// A witness's unbroken sequence of grants for one epoch.
+struct GrantRun {
+  Grant grant;
+  Timestamp started_at;
+  /// The master has claimed authority in a bid that this run answered.
+  bool is_claimed = false;
+};
+
+/// Keeps the latest bid of each master, and selects the master that a witness grants next.
+class BidArbiter {
+ public:
+  struct Bidder {
+    Bid bid;
+    Timestamp sent_at;
+    Timestamp received_at;
+    /// The receive time of the latest bid that claimed authority.
+    Timestamp claimed_at;
+    /// Bids received since the other master's latest.
+    std::int64_t unopposed_bid_count = 0;
+  };
+
+  struct Selection {
+    std::size_t master_index = 0;
+    /// Applies if the selection starts a run.
+    HandoverCause cause = HandoverCause::lease_lapsed;
+  };
+
+  explicit BidArbiter(const AreaConfig& area) : area_(area) {}
+
+  void record_bid(const Envelope& envelope, const Bid& bid);
+  void clear_bids() { bidders_ = {}; }
+
+  const Bidder& get_bidder(std::size_t master_index) const { return bidders_[master_index]; }
+  bool is_bidding(std::size_t master_index, Timestamp drained_until) const;
+  Selection select_master(const GrantRun& run, Timestamp drained_until) const;
+  /// Returns when the master of `run` loses this witness under AuthoritySettings::failure_timeout, or kNever.
+  Timestamp get_failure_deadline(const GrantRun& run) const;
+
+ private:
+  bool has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const;
+
+  const AreaConfig& area_;
+  std::array<Bidder, 2> bidders_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,52 @@
+#include "authority/grant_tally.hpp"
+
+#include <tuple>
+
+namespace wabp {
+
+void GrantTally::add_grant(NodeId witness, const Grant& grant) {
+  Entry& entry = find_or_replace_entry(entries_, witness);
+  if (std::tie(grant.epoch, grant.until) >= std::tie(entry.epoch, entry.until)) {
+    entry = {witness, grant.epoch, grant.from, grant.until, grant.highest_epoch <= grant.epoch, grant.witnesses};
+  }
+}
+
+Timestamp GrantTally::compute_granted_until(Epoch epoch, Timestamp instant, Purpose purpose) const {
+  const auto get_until = [&](const Entry& entry) {
+    const bool is_eligible = entry.can_start_tenure || purpose == Purpose::continue_tenure;
+    return entry.epoch == epoch && entry.from <= instant && is_eligible ? entry.until : Timestamp{};
+  };
+  // The witness set of the longest grant is appointed for the whole result.
+  const auto longest = std::max_element(entries_.begin(), entries_.end(), [&](const Entry& left, const Entry& right) {
+    return get_until(left) < get_until(right);
+  });
+  if (longest == entries_.end() || get_until(*longest) <= instant) {
+    return Timestamp::min();
+  }
+  return compute_quorum_value(longest->witnesses, [&](NodeId witness) {
+    const auto entry =
+        std::find_if(entries_.begin(), entries_.end(), [&](const Entry& other) { return other.witness == witness; });
+    return entry == entries_.end() ? Timestamp{} : get_until(*entry);
+  });
+}
+
+std::optional<Epoch> GrantTally::find_granted_epoch(Timestamp from, Timestamp until) const {
+  for (const Entry& entry : entries_) {
+    if (entry.until > until && compute_granted_until(entry.epoch, from, Purpose::start_tenure) > until) {
+      return entry.epoch;
+    }
+  }
+  return std::nullopt;
+}
+
+Timestamp GrantTally::find_next_start(Timestamp now, Duration clock_error_bound) const {
+  Timestamp next_start = kNever;
+  for (const Entry& entry : entries_) {
+    if (entry.from + clock_error_bound > now) {
+      next_start = std::min(next_start, entry.from + clock_error_bound);
+    }
+  }
+  return next_start;
+}
+
+}  // namespace wabp

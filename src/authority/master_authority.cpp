@@ -1,0 +1,305 @@
+#include "authority/master_authority.hpp"
+
+#include <boost/range/join.hpp>
+
+namespace wabp {
+namespace {
+
+/// A master with no frame from any substation for this time is unfit.
+constexpr Duration kAllFramesTimeout = 100ms;
+constexpr Duration kReviewInterval = 5ms;
+/// Each substation is considered for a nomination once in this time.
+constexpr Duration kNominationRoundLength = 25ms;
+constexpr std::size_t kMaxNominationBatchSize = 16;
+/// The holder hands over to a peer that has been better connected for this time.
+constexpr Duration kHandoverHoldTime = 50ms;
+constexpr Duration kMinDelayAdvantage = 2ms;
+
+bool is_better_connected(const Connectivity& peer, const Connectivity& own) {
+  return peer.substation_count == own.substation_count ? peer.mean_delay + kMinDelayAdvantage <= own.mean_delay
+                                                       : peer.substation_count > own.substation_count;
+}
+
+}  // namespace
+
+MasterAuthority::MasterAuthority(const AreaConfig& area, NodeId self, MessageSender& sender, Timestamp start)
+    : area_(area),
+      self_(self),
+      sender_(sender),
+      substations_(area),
+      membership_(area, self, substations_),
+      proofs_(area),
+      next_bid_at_(start) {}
+
+void MasterAuthority::on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
+  if (!membership_.is_voting()) {
+    return;
+  }
+  if (const auto* appointment = std::get_if<Appointment>(&message)) {
+    membership_.on_appointment(envelope, *appointment, now);
+  } else if (is_master(area_, envelope.sender)) {
+    if (const auto* nomination = std::get_if<Nomination>(&message)) {
+      const WitnessLease& lease = membership_.answer_nomination(*nomination, now);
+      sender_.send_message(envelope.sender, Appointment{area_.id, lease, is_holding(now)}, now);
+    }
+  } else if (const auto* grant = std::get_if<Grant>(&message)) {
+    on_grant(envelope, *grant, now);
+  } else if (const auto* tags = std::get_if<GrantTags>(&message); tags != nullptr && tags->epoch == get_bid_epoch()) {
+    proofs_.add_tags(envelope.sender, *tags);
+  }
+}
+
+void MasterAuthority::on_frame(const Envelope& envelope, Epoch reported_epoch) {
+  SubstationLink* link = substations_.find_link(envelope.sender);
+  if (link == nullptr || !membership_.is_voting()) {
+    return;
+  }
+  link->delay.add_sample(envelope);
+  link->reported_epoch = reported_epoch;
+  link->frame_received_at = envelope.received_at;
+  timers_.frames_arriving_until = envelope.received_at + kAllFramesTimeout;
+  if (reported_epoch > started_epoch_) {
+    started_epoch_ = reported_epoch;
+    highest_epoch_ = std::max(highest_epoch_, reported_epoch);
+    update_epoch(envelope.received_at);
+  }
+}
+
+void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Timestamp now) {
+  const auto entry = std::find_if(staged_targets_.begin(), staged_targets_.end(),
+                                  [&](const StagedTarget& other) { return other.node == target; });
+  if (entry != staged_targets_.end()) {
+    entry->deadline = std::max(entry->deadline, deadline);
+  } else if (now < deadline && staged_targets_.size() < kMaxStagedTargets) {
+    staged_targets_.push_back({target, deadline});
+    next_bid_at_ = now;
+  }
+}
+
+void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
+  if (is_fit && !membership_.is_voting()) {
+    membership_.resume_at(now);
+  }
+  if (now >= tenure_.get_next_deadline()) {
+    tenure_.count_grants(now);
+  }
+  const bool was_fit = std::exchange(is_fit_, is_fit && now < timers_.frames_arriving_until);
+  if (now < next_bid_at_ && (is_bidding_ || was_fit || !is_fit_)) {
+    return;
+  }
+  if (!membership_.is_voting()) {
+    next_bid_at_ = now + kReviewInterval;
+    return;
+  }
+  if (now >= timers_.next_review_at) {
+    timers_.next_review_at = now + kReviewInterval;
+    review_membership(now);
+    review_handover(now);
+  }
+  if (now > timers_.bid_sent_at + 2 * get_idle_bid_interval(area_.authority) && is_bidding_) {
+    timers_.answers_excused_until = now + 2 * kMaxWitnessDelay;
+  }
+  const bool is_quorum_heard =
+      now < timers_.answers_excused_until ||
+      witness_links_.has_quorum(membership_.get_witnesses(), now, [](const WitnessLink& /*link*/) { return true; });
+  is_bidding_ = is_fit_ && is_quorum_heard && now < membership_.get_appointed_until();
+  update_epoch(now);
+  send_bids(now);
+  send_nominations(now);
+}
+
+void MasterAuthority::on_clock_fault(Timestamp now) {
+  abandon_epoch();
+  membership_.suspend_voting();
+  substations_.reset_links();
+  witness_links_ = {};
+  staged_targets_.clear();
+  is_fit_ = is_bidding_ = false;
+  next_bid_at_ = now;
+  timers_ = {};
+}
+
+bool MasterAuthority::request_handover(Timestamp now) {
+  if (!is_holding(now) || !is_peer_fit(now)) {
+    return false;
+  }
+  // The peer must have received its grants by the agreed instant.
+  const Duration notice_delay = witness_links_.compute_max_value(now, [](const WitnessLink& link) {
+    return link.delay.get_delay() + std::min(link.answer.peer_bid.value_or(PeerBid{}).witness_delay, kMaxWitnessDelay);
+  });
+  tenure_.plan_end(now + notice_delay + area_.authority.grant_margin);
+  next_bid_at_ = now;
+  return true;
+}
+
+std::optional<Epoch> MasterAuthority::get_held_epoch(Timestamp now) const {
+  return is_holding(now) ? std::optional(get_bid_epoch()) : std::nullopt;
+}
+
+EpochProof MasterAuthority::get_proof(NodeId target, Timestamp now) const {
+  return is_holding(now) ? proofs_.get_proof(target) : EpochProof{};
+}
+
+MasterAuthorityStatus MasterAuthority::get_status(Timestamp now) const {
+  MasterAuthorityStatus status{is_holding(now), get_held_epoch(now).value_or(started_epoch_), is_bidding_,
+                               is_peer_fit(now)};
+  for (const NodeId witness : membership_.get_witnesses().members) {
+    status.witnesses.push_back({witness, witness_links_.find_heard_link(witness, now) != nullptr});
+  }
+  return status;
+}
+
+void MasterAuthority::on_grant(const Envelope& envelope, const Grant& grant, Timestamp now) {
+  if (has_witness(membership_.get_witnesses(), envelope.sender)) {
+    highest_epoch_ = std::max(highest_epoch_, grant.highest_epoch);
+    witness_links_.record_answer(envelope, grant);
+    tenure_.add_grant(envelope.sender, grant, now);
+  }
+}
+
+void MasterAuthority::review_membership(Timestamp now) {
+  const WitnessSet old_witnesses = membership_.get_witnesses();
+  const bool was_appointed = now < membership_.get_appointed_until();
+  membership_.count_appointments(now);
+  // Witnesses order only the epochs that were bid under their own appointment; a fresh epoch exceeds all others.
+  if (!is_holding(now) && (!was_appointed || membership_.get_witnesses() != old_witnesses)) {
+    abandon_epoch();
+  }
+  if (is_fit_) {
+    membership_.review_witnesses(witness_links_, is_holding(now), now);
+  }
+}
+
+void MasterAuthority::review_handover(Timestamp now) {
+  connectivity_ = substations_.compute_connectivity(now);
+  const bool is_peer_better = witness_links_.has_quorum(membership_.get_witnesses(), now, [&](const WitnessLink& link) {
+    return link.answer.peer_bid && is_better_connected(link.answer.peer_bid->connectivity, connectivity_);
+  });
+  timers_.peer_better_since = is_peer_better ? std::min(timers_.peer_better_since, now) : kNever;
+  if (now - kHandoverHoldTime >= timers_.peer_better_since) {
+    request_handover(now);
+  }
+}
+
+void MasterAuthority::update_epoch(Timestamp now) {
+  if (get_bid_epoch() != Epoch{} && is_epoch_obsolete(now)) {
+    abandon_epoch();
+  }
+  if (get_bid_epoch() == Epoch{} && is_bidding_) {
+    highest_epoch_ = compute_next_serial(highest_epoch_, now, get_master_index(area_, self_));
+    tenure_ = Tenure(highest_epoch_, area_.authority.clock_error_bound);
+  }
+  if (is_holding(now)) {
+    started_epoch_ = get_bid_epoch();
+    proofs_.renew_proofs(now);
+  }
+}
+
+void MasterAuthority::abandon_epoch() {
+  tenure_ = {};
+  proofs_.clear_proofs();
+}
+
+void MasterAuthority::send_bids(Timestamp now) {
+  staged_targets_.erase(std::remove_if(staged_targets_.begin(), staged_targets_.end(),
+                                       [&](const StagedTarget& target) { return target.deadline <= now; }),
+                        staged_targets_.end());
+  Message message = is_bidding_ ? Message(make_bid(now)) : Message(Probe{area_.id});
+  bool is_urgent = !staged_targets_.empty() || is_holding(now) || is_granted_by_any(now);
+  const WitnessSet& witnesses = membership_.get_witnesses();
+  StaticVector<NodeId, kMaxJointWitnesses> receivers;
+  for (const NodeId witness : boost::join(witnesses.members, witnesses.previous_members)) {
+    if (any_of_equal(receivers, witness)) {
+      continue;
+    }
+    receivers.push_back(witness);
+    if (auto* bid = std::get_if<Bid>(&message)) {
+      bid->witness_delay = witness_links_.get_delay(witness);
+      bid->needs_tags = proofs_.needs_tags(witness);
+      is_urgent |= !can_request_in_time(area_, bid->witness_delay, connectivity_);
+    }
+    sender_.send_message(witness, message, now);
+  }
+  timers_.bid_sent_at = now;
+  next_bid_at_ = now + (is_urgent ? area_.authority.bid_interval : get_idle_bid_interval(area_.authority));
+}
+
+void MasterAuthority::send_nominations(Timestamp now) {
+  if (now >= timers_.next_peer_nomination_at) {
+    timers_.next_peer_nomination_at = now + kNominationRoundLength;
+    sender_.send_message(get_peer_master(area_, self_), make_nomination(now), now);
+  }
+  const auto links = substations_.get_links();
+  timers_.next_nomination_at = std::max(timers_.next_nomination_at, now - kNominationRoundLength / 2);
+  for (std::size_t sent_count = 0; timers_.next_nomination_at <= now && sent_count < kMaxNominationBatchSize;) {
+    timers_.next_nomination_at += kNominationRoundLength / std::ssize(links);
+    const SubstationLink& link = links[nomination_index_++ % links.size()];
+    Nomination nomination = make_nomination(now);
+    if (link.reported_epoch < nomination.held_epoch) {
+      nomination.proof = proofs_.get_proof(link.node);
+    }
+    if (now >= link.appointment_received_at + kNominationInterval || !nomination.proof.grants.empty() ||
+        link.lease.witnesses.generation < nomination.generation) {
+      sender_.send_message(link.node, nomination, now);
+      ++sent_count;
+    }
+  }
+}
+
+Bid MasterAuthority::make_bid(Timestamp now) const {
+  const Timestamp until = std::min({now + 2 * kMaxWitnessDelay + get_max_grant_length(area_),
+                                    membership_.get_appointed_until(), tenure_.get_planned_end()});
+  Bid bid{.area = area_.id,
+          .epoch = get_bid_epoch(),
+          .until = until,
+          .holds_authority = is_holding(now),
+          .is_final = until == tenure_.get_planned_end(),
+          .connectivity = connectivity_,
+          .witnesses = membership_.get_witnesses()};
+  if (bid.holds_authority) {
+    bid.held_until = tenure_.get_held_until();
+  } else {
+    for (const StagedTarget& target : staged_targets_) {
+      bid.staged_targets.push_back(target.node);
+    }
+  }
+  return bid;
+}
+
+Nomination MasterAuthority::make_nomination(Timestamp now) const {
+  const WitnessSet& witnesses = membership_.get_witnesses();
+  return {area_.id, witnesses.generation, witnesses.members, now + kWitnessLeaseLength,
+          get_held_epoch(now).value_or(Epoch{})};
+}
+
+bool MasterAuthority::is_peer_fit(Timestamp now) const {
+  return witness_links_.has_quorum(membership_.get_witnesses(), now,
+                                   [](const WitnessLink& link) { return link.answer.peer_bid.has_value(); });
+}
+
+bool MasterAuthority::is_granted_by_any(Timestamp now) const {
+  return get_bid_epoch() != Epoch{} && witness_links_.compute_max_value(now, [&](const WitnessLink& link) {
+    return link.answer.epoch == get_bid_epoch();
+  });
+}
+
+bool MasterAuthority::is_epoch_obsolete(Timestamp now) const {
+  const Epoch epoch = get_bid_epoch();
+  if (started_epoch_ > epoch || now >= tenure_.get_planned_end()) {
+    return true;
+  }
+  const auto get_highest_epoch = [](const WitnessLink& link) { return link.answer.highest_epoch; };
+  if (is_holding(now) || witness_links_.compute_max_value(now, get_highest_epoch) <= epoch) {
+    return false;
+  }
+  // A new epoch invalidates staged decisions and pending grants, so keep this one while a quorum can still grant it.
+  const WitnessSet& witnesses = membership_.get_witnesses();
+  const bool can_start = witness_links_.has_quorum(
+      witnesses, now, [&](const WitnessLink& link) { return get_highest_epoch(link) <= epoch; });
+  const bool can_continue = witness_links_.has_quorum(witnesses, now, [&](const WitnessLink& link) {
+    return link.answer.epoch == epoch && link.answer.from <= tenure_.get_granted_until();
+  });
+  return !is_granted_by_any(now) || !(can_start || can_continue);
+}
+
+}  // namespace wabp

@@ -1,0 +1,120 @@
+#include "authority/membership.hpp"
+
+namespace wabp {
+namespace {
+
+/// How long a witness must have been unheard to be replaced.
+constexpr Duration kReplacementTimeout = 75ms;
+/// Reviews are counted, not timed, so that a pause of this master replaces no witness. The primary acts first.
+constexpr std::array<std::size_t, 2> kRequiredReviewCounts{20, 32};
+
+}  // namespace
+
+Membership::Membership(const AreaConfig& area, NodeId self, SubstationLinks& substations)
+    : area_(area),
+      master_index_(get_master_index(area, self)),
+      substations_(substations),
+      voter_(area),
+      witnesses_(voter_.get_lease().witnesses),
+      lease_ends_(substations.get_voters().size()) {}
+
+void Membership::suspend_voting() {
+  voter_.reset_times();
+  peer_lease_ = {};
+  appointed_until_ = peer_claimed_until_ = {};
+  resumed_at_ = kNever;
+  review_count_ = 0;
+}
+
+void Membership::resume_at(Timestamp now) { resumed_at_ = now; }
+
+const WitnessLease& Membership::answer_nomination(const Nomination& nomination, Timestamp now) {
+  voter_.adopt_witnesses(nomination.generation, nomination.members, now);
+  return voter_.extend_lease(nomination.until, now);
+}
+
+void Membership::on_appointment(const Envelope& envelope, const Appointment& appointment, Timestamp now) {
+  if (envelope.sent_at < resumed_at_) {
+    return;
+  }
+  WitnessLease* lease = &peer_lease_;
+  if (SubstationLink* link = substations_.find_link(envelope.sender)) {
+    link->appointment_received_at = envelope.received_at;
+    lease = &link->lease;
+  } else if (!is_master(area_, envelope.sender)) {
+    return;
+  }
+  if (appointment.lease.until >= lease->until || now >= lease->until) {
+    *lease = appointment.lease;
+  }
+  if (appointment.is_peer_holding) {
+    peer_claimed_until_ = now + 2 * kNominationInterval;
+  }
+  voter_.adopt_witnesses(appointment.lease.witnesses.generation, appointment.lease.witnesses.members, now);
+}
+
+void Membership::count_appointments(Timestamp now) {
+  const WitnessSet& joint_set = voter_.extend_lease(kNever, now).witnesses;
+  witnesses_ = WitnessSet{joint_set.generation, joint_set.members};
+  appointed_until_ = compute_appointed_until(witnesses_, now);
+  if (appointed_until_ < now + kNominationInterval && !joint_set.previous_members.empty()) {
+    if (const Timestamp until = compute_appointed_until(joint_set, now); until > appointed_until_) {
+      witnesses_ = joint_set;
+      appointed_until_ = until;
+    }
+  }
+}
+
+void Membership::review_witnesses(const WitnessLinks& links, bool holds_authority, Timestamp now) {
+  const WitnessList members = select_members(links, now);
+  review_count_ = members == witnesses_.members ? 0 : review_count_ + 1;
+  if (review_count_ >= kRequiredReviewCounts[holds_authority ? 0 : master_index_] &&
+      (holds_authority || now >= peer_claimed_until_)) {
+    voter_.adopt_witnesses(compute_next_serial(witnesses_.generation, now, master_index_), members, now);
+    review_count_ = 0;
+  }
+}
+
+Timestamp Membership::compute_appointed_until(const WitnessSet& witnesses, Timestamp now) {
+  const Duration error_bound = area_.authority.clock_error_bound;
+  const auto get_end = [&](const WitnessLease& lease) {
+    return get_supported_until(lease, witnesses, now - error_bound);
+  };
+  Timestamp until = get_end(peer_lease_);
+  // The peer may still rely on a lease that this master issued before its restart.
+  if (now - resumed_at_ >= kWitnessLeaseLength + 2 * error_bound) {
+    const auto voters = substations_.get_voters();
+    std::transform(voters.begin(), voters.end(), lease_ends_.begin(),
+                   [&](const SubstationLink& link) { return get_end(link.lease); });
+    until = std::max(until, select_majority_value(lease_ends_));
+  }
+  return std::min(until, get_end(voter_.get_lease()));
+}
+
+WitnessList Membership::select_members(const WitnessLinks& links, Timestamp now) const {
+  WitnessList members = witnesses_.members;
+  if (now >= appointed_until_ || !witnesses_.previous_members.empty()) {
+    return members;
+  }
+  const auto replace_member = [&](NodeId& member, std::span<const SubstationLink> candidates) {
+    const auto candidate = std::find_if(candidates.begin(), candidates.end(), [&](const SubstationLink& link) {
+      return link.is_connected(now) && now < link.lease.until && !any_of_equal(members, link.node) &&
+             !any_of_equal(witnesses_.members, link.node);
+    });
+    member = candidate == candidates.end() ? member : candidate->node;
+  };
+  for (NodeId& member : members) {
+    if (links.find_heard_link(member, now - kReplacementTimeout) == nullptr) {
+      replace_member(member, substations_.get_voters());
+    }
+  }
+  // Working members change one at a time, so that the others remain a quorum and authority has no gap.
+  for (NodeId& member : members) {
+    if (members == witnesses_.members && !any_of_equal(area_.witnesses, member)) {
+      replace_member(member, substations_.get_voters().first(members.size()));
+    }
+  }
+  return members;
+}
+
+}  // namespace wabp

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "authority/substation_links.hpp"
+#include "authority/voter.hpp"
+#include "authority/witness_links.hpp"
+
+namespace wabp {
+
+/// A master's view of the witness set. A set is appointed by both masters, or by one and most of the substations.
+class Membership {
+ public:
+  Membership(const AreaConfig& area, NodeId self, SubstationLinks& substations);
+
+  /// Forgets every lease, and accepts none until resume_at().
+  void suspend_voting();
+  void resume_at(Timestamp now);
+  /// Returns this master's lease for its peer.
+  const WitnessLease& answer_nomination(const Nomination& nomination, Timestamp now);
+  void on_appointment(const Envelope& envelope, const Appointment& appointment, Timestamp now);
+  /// Recomputes get_witnesses() and get_appointed_until().
+  void count_appointments(Timestamp now);
+  /// Called periodically. Replaces silent witnesses, and reinstates the planned ones when they return.
+  void review_witnesses(const WitnessLinks& links, bool holds_authority, Timestamp now);
+
+  bool is_voting() const { return resumed_at_ != kNever; }
+  const WitnessSet& get_witnesses() const { return witnesses_; }
+  Timestamp get_appointed_until() const { return appointed_until_; }
+
+ private:
+  Timestamp compute_appointed_until(const WitnessSet& witnesses, Timestamp now);
+  WitnessList select_members(const WitnessLinks& links, Timestamp now) const;
+
+  const AreaConfig& area_;
+  std::size_t master_index_;
+  SubstationLinks& substations_;
+  Voter voter_;
+  WitnessLease peer_lease_;
+  WitnessSet witnesses_;
+  Timestamp appointed_until_;
+  Timestamp resumed_at_ = kNever;
+  Timestamp peer_claimed_until_;
+  /// Consecutive reviews that found better members.
+  std::size_t review_count_ = 0;
+  /// Scratch space, one element for each voter.
+  std::vector<Timestamp> lease_ends_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,150 @@
+#include "authority/substation_authority.hpp"
+
+#include "authority/proof_store.hpp"
+#include "authority/timing.hpp"
+
+namespace wabp {
+
+SubstationAuthority::SubstationAuthority(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator,
+                                         MessageSender& sender, Timestamp start)
+    : area_(area),
+      self_(self),
+      authenticator_(authenticator),
+      sender_(sender),
+      voter_(area),
+      witness_(area, self, authenticator, sender) {
+  restart_at(start);
+}
+
+void SubstationAuthority::on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
+  if (!is_clock_good_) {
+    return;
+  }
+  if (!is_master(area_, envelope.sender)) {
+    if (const auto* grant = std::get_if<Grant>(&message)) {
+      on_grant(envelope.sender, *grant, now);
+    }
+  } else if (const auto* nomination = std::get_if<Nomination>(&message)) {
+    on_nomination(envelope, *nomination, now);
+  } else if (has_witness(voter_.get_lease().witnesses, self_)) {
+    if (const auto* bid = std::get_if<Bid>(&message)) {
+      witness_.on_bid(envelope, *bid);
+    } else if (std::holds_alternative<Probe>(message)) {
+      witness_.on_probe(envelope.sender);
+    }
+  }
+}
+
+void SubstationAuthority::on_timer(Timestamp now, Timestamp drained_until, bool is_clock_good) {
+  if (std::exchange(is_clock_good_, is_clock_good) != is_clock_good) {
+    restart_at(now);
+  }
+  if (!is_clock_good) {
+    return;
+  }
+  witness_.on_timer(now, drained_until);
+  if (const Grant& grant = witness_.get_latest_grant(); std::exchange(own_grant_until_, grant.until) < grant.until) {
+    on_grant(self_, grant, now);
+  }
+  if (now >= next_grant_start_) {
+    adopt_granted_epoch(now);
+  }
+}
+
+void SubstationAuthority::on_clock_fault(Timestamp now) {
+  is_clock_good_ = false;
+  restart_at(now);
+}
+
+bool SubstationAuthority::verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now) {
+  if (epoch <= current_epoch_) {
+    return epoch == current_epoch_ && epoch != Epoch{};
+  }
+  StaticVector<TaggedGrant, kMaxWitnesses> grants;
+  for (const TaggedGrant& grant : proof.grants) {
+    if (grant.until + kMaxProofAge > now && is_authentic(epoch, grant)) {
+      find_or_replace_entry(grants, grant.witness) = grant;
+    }
+  }
+  const Timestamp latest_start = std::min(issued_at, now + area_.authority.clock_error_bound);
+  const bool has_started = std::any_of(grants.begin(), grants.end(), [&](const TaggedGrant& last) {
+    const auto covering_count = std::count_if(grants.begin(), grants.end(), [&](const TaggedGrant& grant) {
+      return grant.from <= last.from && last.from < grant.until;
+    });
+    return last.from <= latest_start && 2 * covering_count > std::ssize(area_.witnesses);
+  });
+  if (has_started) {
+    adopt_epoch(epoch);
+  }
+  return has_started;
+}
+
+Timestamp SubstationAuthority::get_next_deadline() const {
+  return std::min(next_grant_start_, witness_.get_next_deadline());
+}
+
+bool SubstationAuthority::is_epoch_held(Epoch epoch, Timestamp now) const {
+  return epoch == current_epoch_ && find_granted_epoch(tallies_[get_master_index(epoch)], now) == epoch;
+}
+
+bool SubstationAuthority::is_witness() const { return any_of_equal(voter_.get_lease().witnesses.members, self_); }
+
+void SubstationAuthority::on_nomination(const Envelope& envelope, const Nomination& nomination, Timestamp now) {
+  const std::size_t master_index = get_master_index(area_, envelope.sender);
+  const bool is_holding = verify_proof(nomination.held_epoch, nomination.proof, envelope.sent_at, now) &&
+                          get_master_index(nomination.held_epoch) == master_index;
+  claimed_until_[master_index] = is_holding ? now + 2 * kNominationInterval : Timestamp{};
+  const bool is_peer_holding = !is_holding && now < claimed_until_[1 - master_index];
+  if (!is_peer_holding) {
+    voter_.adopt_witnesses(nomination.generation, nomination.members, now);
+  }
+  const WitnessLease& lease = voter_.extend_lease(now >= voting_from_ ? nomination.until : Timestamp{}, now);
+  sender_.send_message(envelope.sender, Appointment{area_.id, lease, is_peer_holding}, now);
+}
+
+void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp now) {
+  if (grant.epoch >= current_epoch_ && voter_.are_valid_members(grant.witnesses.members)) {
+    tallies_[get_master_index(grant.epoch)].add_grant(witness, grant);
+    adopt_granted_epoch(now);
+  }
+}
+
+void SubstationAuthority::restart_at(Timestamp now) {
+  witness_.restart_at(now);
+  voter_.reset_times();
+  voting_from_ = now + kWitnessLeaseLength + 2 * area_.authority.clock_error_bound;
+  next_grant_start_ = kNever;
+  tallies_ = {};
+  claimed_until_ = {};
+}
+
+void SubstationAuthority::adopt_granted_epoch(Timestamp now) {
+  next_grant_start_ = kNever;
+  for (const GrantTally& tally : tallies_) {
+    if (const std::optional<Epoch> epoch = find_granted_epoch(tally, now)) {
+      adopt_epoch(*epoch);
+    }
+    next_grant_start_ = std::min(next_grant_start_, tally.find_next_start(now, area_.authority.clock_error_bound));
+  }
+}
+
+void SubstationAuthority::adopt_epoch(Epoch epoch) {
+  current_epoch_ = std::max(current_epoch_, epoch);
+  witness_.on_epoch_adopted(epoch);
+}
+
+std::optional<Epoch> SubstationAuthority::find_granted_epoch(const GrantTally& tally, Timestamp now) const {
+  return tally.find_granted_epoch(now - area_.authority.clock_error_bound, now + area_.authority.clock_error_bound);
+}
+
+bool SubstationAuthority::is_authentic(Epoch epoch, const TaggedGrant& grant) const {
+  if (grant.witness == self_) {
+    const Grant& own_grant = witness_.get_latest_grant();
+    return own_grant.epoch == epoch && own_grant.from <= grant.from && grant.until <= own_grant.until;
+  }
+  return any_of_equal(area_.substations, grant.witness) &&
+         authenticator_.verify_tag(grant.tag, TagDomain::grant, grant.witness, area_.id, epoch, grant.from,
+                                   grant.until);
+}
+
+}  // namespace wabp

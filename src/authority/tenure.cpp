@@ -1,0 +1,22 @@
+#include "authority/tenure.hpp"
+
+namespace wabp {
+
+void Tenure::add_grant(NodeId witness, const Grant& grant, Timestamp now) {
+  if (grant.epoch == epoch_ && epoch_ != Epoch{}) {
+    tally_.add_grant(witness, grant);
+    count_grants(now);
+  }
+}
+
+void Tenure::count_grants(Timestamp now) {
+  Timestamp until = std::max(granted_until_, tally_.compute_granted_until(epoch_, now - clock_error_bound_,
+                                                                          GrantTally::Purpose::start_tenure));
+  do {
+    granted_until_ = until;
+    until = tally_.compute_granted_until(epoch_, granted_until_, GrantTally::Purpose::continue_tenure);
+  } while (until > granted_until_);
+  next_grant_start_ = tally_.find_next_start(now, clock_error_bound_);
+}
+
+}  // namespace wabp

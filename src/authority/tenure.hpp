@@ -1,0 +1,36 @@
+#pragma once
+
+#include "authority/grant_tally.hpp"
+
+namespace wabp {
+
+/// The time for which a master holds one epoch.
+class Tenure {
+ public:
+  Tenure() = default;
+  Tenure(Epoch epoch, Duration clock_error_bound) : epoch_(epoch), clock_error_bound_(clock_error_bound) {}
+
+  void add_grant(NodeId witness, const Grant& grant, Timestamp now);
+  void count_grants(Timestamp now);
+  /// Ends the tenure at `instant` at the latest.
+  void plan_end(Timestamp instant) { planned_end_ = std::min(planned_end_, std::max(instant, granted_until_)); }
+
+  Epoch get_epoch() const { return epoch_; }
+  /// The end of the unbroken interval that quorums have granted; zero before the tenure starts.
+  Timestamp get_granted_until() const { return granted_until_; }
+  /// The end of authority on this master's clock.
+  Timestamp get_held_until() const { return std::min(granted_until_, planned_end_) - clock_error_bound_; }
+  Timestamp get_planned_end() const { return planned_end_; }
+  /// Returns when count_grants() is next due.
+  Timestamp get_next_deadline() const { return next_grant_start_; }
+
+ private:
+  Epoch epoch_{};
+  Duration clock_error_bound_{};
+  GrantTally tally_;
+  Timestamp granted_until_;
+  Timestamp planned_end_ = kNever;
+  Timestamp next_grant_start_ = kNever;
+};
+
+}  // namespace wabp

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/config.hpp"
+#include "wire/message.hpp"
+
+namespace wabp {
+
+/// Longest one-way delay over which a master can hold authority.
+inline constexpr Duration kMaxWitnessDelay = 20ms;
+inline constexpr Duration kWitnessLeaseLength = 300ms;
+/// A master renews each appointment after this time.
+inline constexpr Duration kNominationInterval = 70ms;
+
+inline Duration get_max_grant_length(const AreaConfig& area) {
+  return kMaxWitnessDelay + area.timing.command_deadline + area.authority.grant_margin;
+}
+
+inline Duration get_idle_bid_interval(const AuthoritySettings& settings) { return 4 * settings.bid_interval; }
+
+/// Returns whether a standby can request a handover after it has decided and still meet the command deadline.
+inline bool can_request_in_time(const AreaConfig& area, Duration witness_delay, const Connectivity& connectivity) {
+  return witness_delay + connectivity.max_delay <= area.timing.command_deadline;
+}
+
+/// Returns an Epoch or Generation that exceeds `highest` and twice the current tick, with the parity `master_index`.
+template <class Serial>
+Serial compute_next_serial(Serial highest, Timestamp now, std::size_t master_index) {
+  const auto tick = static_cast<std::uint64_t>(to_tick(std::max(now, Timestamp{})).time_since_epoch().count());
+  const std::uint64_t lowest = std::max(to_underlying(highest), 2 * tick) + 1;
+  return Serial{lowest + (lowest + master_index) % 2};
+}
+
+/// Tracks the lower envelope of a path's one-way delay, so that one late datagram has little effect.
+class DelayEstimator {
+ public:
+  void add_sample(const Envelope& envelope) {
+    delay_ = std::clamp(envelope.received_at - envelope.sent_at, Duration{}, delay_ + kMaxRisePerSample);
+  }
+
+  Duration get_delay() const { return delay_; }
+
+ private:
+  static constexpr Duration kMaxRisePerSample = 500us;
+  Duration delay_ = kMaxWitnessDelay;
+};
+
+}  // namespace wabp

@@ -1,0 +1,173 @@
+#include "authority/witness.hpp"
+
+#include "authority/quorum.hpp"
+#include "authority/timing.hpp"
+
+namespace wabp {
+namespace {
+
+/// At 5 us a send, one batch delays the substation's other work by 0.1 ms.
+constexpr std::size_t kBroadcastBatchSize = 20;
+constexpr Duration kBroadcastBatchInterval = 400us;
+constexpr Duration kMinTagsInterval = 4ms;
+
+bool has_valid_delays(const Bid& bid) {
+  const auto delays = {bid.witness_delay, bid.connectivity.mean_delay, bid.connectivity.max_delay};
+  return std::min(delays) >= Duration{} && std::max(delays) <= kMaxWitnessDelay;
+}
+
+}  // namespace
+
+Witness::Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator, MessageSender& sender)
+    : area_(area),
+      self_(self),
+      authenticator_(authenticator),
+      sender_(sender),
+      substations_(area.substations),
+      arbiter_(area) {
+  substations_.insert(substations_.end(), area.tie_substations.begin(), area.tie_substations.end());
+}
+
+void Witness::restart_at(Timestamp now) {
+  quarantined_until_ = now + get_max_grant_length(area_) + 2 * area_.authority.clock_error_bound;
+  // Epochs follow the clock, so this one exceeds every forgotten epoch.
+  run_ = {{.area = area_.id, .highest_epoch = compute_next_serial(run_.grant.highest_epoch, quarantined_until_, 0)}};
+  arbiter_.clear_bids();
+  failure_deadline_ = next_broadcast_at_ = kNever;
+  next_tags_at_ = {};
+}
+
+void Witness::on_bid(const Envelope& envelope, const Bid& bid) {
+  if (get_epoch_master(area_, bid.epoch) == envelope.sender && has_valid_delays(bid)) {
+    arbiter_.record_bid(envelope, bid);
+    on_probe(envelope.sender);
+  }
+}
+
+void Witness::on_probe(NodeId master) { is_answer_due_[get_master_index(area_, master)] = true; }
+
+void Witness::on_epoch_adopted(Epoch epoch) {
+  has_adopted_epoch_ = true;
+  run_.grant.highest_epoch = std::max(run_.grant.highest_epoch, epoch);
+}
+
+void Witness::on_timer(Timestamp now, Timestamp drained_until) {
+  if (now < quarantined_until_) {
+    return;
+  }
+  if (is_answer_due_[0] || is_answer_due_[1] || now >= failure_deadline_) {
+    update_grant(now, drained_until);
+    const std::size_t grantee_index = get_master_index(run_.grant.epoch);
+    send_answer(grantee_index, now, drained_until);
+    send_answer(1 - grantee_index, now, drained_until);
+    const Timestamp deadline = arbiter_.get_failure_deadline(run_);
+    failure_deadline_ = deadline > drained_until ? deadline : kNever;
+  }
+  if (now >= next_broadcast_at_) {
+    continue_broadcast(now);
+  }
+}
+
+void Witness::update_grant(Timestamp now, Timestamp drained_until) {
+  const BidArbiter::Selection selection = arbiter_.select_master(run_, drained_until);
+  if (!arbiter_.is_bidding(selection.master_index, drained_until)) {
+    return;
+  }
+  const BidArbiter::Bidder& bidder = arbiter_.get_bidder(selection.master_index);
+  if (bidder.bid.epoch != run_.grant.epoch) {
+    start_run(selection, now);
+  } else if (is_answer_due_[selection.master_index]) {
+    extend_run(bidder, now);
+  }
+}
+
+void Witness::extend_run(const BidArbiter::Bidder& bidder, Timestamp now) {
+  const Bid& bid = bidder.bid;
+  const Timestamp until = bid.staged_targets.empty()
+                              ? bidder.received_at + bid.witness_delay + area_.authority.grant_margin
+                              : compute_release_horizon(bid, run_.grant.from, now);
+  const Timestamp limit = std::min(bid.until, now + get_max_grant_length(area_));
+  if (limit >= run_.grant.until) {
+    run_.grant.until = bid.is_final ? limit : std::clamp(until, run_.grant.until, limit);
+    run_.grant.witnesses = bid.witnesses;
+  }
+  run_.is_claimed |= bid.holds_authority;
+  send_to_substations(as_span(bid.staged_targets), now);
+  if (bid.needs_tags && now >= next_tags_at_) {
+    send_tags(now);
+  }
+}
+
+void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
+  const Bid& bid = arbiter_.get_bidder(selection.master_index).bid;
+  const Timestamp from = std::max(run_.grant.until, now);
+  const Timestamp horizon = bid.holds_authority ? now + bid.witness_delay + area_.authority.grant_margin
+                                                : compute_release_horizon(bid, from, now);
+  const Timestamp until = std::min({horizon, bid.until, now + get_max_grant_length(area_)});
+  if (until <= from || (bid.epoch < run_.grant.highest_epoch && !bid.holds_authority)) {
+    return;
+  }
+  HandoverCause cause = selection.cause;
+  if (run_.grant.epoch == Epoch{}) {
+    cause = has_adopted_epoch_ ? HandoverCause::no_holder : HandoverCause::startup;
+  }
+  const Epoch highest_epoch = std::max(run_.grant.highest_epoch, bid.epoch);
+  run_ = {{area_.id, bid.witnesses, bid.epoch, from, until, cause, highest_epoch}, now, bid.holds_authority};
+  is_answer_due_[selection.master_index] = true;
+  next_broadcast_at_ = bid.holds_authority ? kNever : now;
+  broadcast_index_ = 0;
+  if (!bid.holds_authority) {
+    send_to_substations(as_span(bid.staged_targets), now);
+    send_tags(now);
+  }
+}
+
+/// Substations need a valid grant until the master has learned of it and its own commands arrive.
+Timestamp Witness::compute_release_horizon(const Bid& bid, Timestamp from, Timestamp now) const {
+  return std::max(from, now + bid.witness_delay) + std::min(bid.connectivity.max_delay, area_.timing.command_deadline) +
+         area_.authority.grant_margin;
+}
+
+void Witness::send_to_substations(std::span<const NodeId> substations, Timestamp now) {
+  for (const NodeId substation : substations) {
+    if (substation != self_) {
+      now = sender_.send_message(substation, run_.grant, now);
+    }
+  }
+}
+
+void Witness::send_answer(std::size_t master_index, Timestamp now, Timestamp drained_until) {
+  if (!std::exchange(is_answer_due_[master_index], false)) {
+    return;
+  }
+  Grant answer = run_.grant;
+  if (arbiter_.is_bidding(1 - master_index, drained_until)) {
+    const Bid& bid = arbiter_.get_bidder(1 - master_index).bid;
+    answer.peer_bid = PeerBid{bid.witness_delay, bid.connectivity};
+  }
+  sender_.send_message(area_.masters[master_index], answer, now);
+}
+
+void Witness::send_tags(Timestamp now) {
+  const Grant& grant = run_.grant;
+  const auto part_count = static_cast<std::uint16_t>((substations_.size() - 1) / kMaxTagsPerMessage + 1);
+  GrantTags message{area_.id, grant.epoch, grant.from, grant.until, part_count};
+  for (const NodeId verifier : substations_) {
+    message.tags.push_back({verifier, authenticator_.compute_tag(TagDomain::grant, verifier, area_.id, grant.epoch,
+                                                                 grant.from, grant.until)});
+    if (message.tags.size() == kMaxTagsPerMessage || verifier == substations_.back()) {
+      sender_.send_message(get_epoch_master(area_, grant.epoch), message, now);
+      message.tags.clear();
+    }
+  }
+  next_tags_at_ = now + kMinTagsInterval;
+}
+
+void Witness::continue_broadcast(Timestamp now) {
+  const std::size_t count = std::min(kBroadcastBatchSize, substations_.size() - broadcast_index_);
+  send_to_substations(std::span(substations_).subspan(broadcast_index_, count), now);
+  broadcast_index_ += count;
+  next_broadcast_at_ = broadcast_index_ < substations_.size() ? now + kBroadcastBatchInterval : kNever;
+}
+
+}  // namespace wabp

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "authority/bid_arbiter.hpp"
+#include "wire/authenticator.hpp"
+
+namespace wabp {
+
+/// Grants each instant to at most one master.
+class Witness {
+ public:
+  Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator, MessageSender& sender);
+
+  /// Forgets all bids and grants, and grants nothing until any forgotten grant has ended.
+  void restart_at(Timestamp now);
+  void on_bid(const Envelope& envelope, const Bid& bid);
+  void on_probe(NodeId master);
+  void on_epoch_adopted(Epoch epoch);
+  void on_timer(Timestamp now, Timestamp drained_until);
+
+  Timestamp get_next_deadline() const { return std::min(failure_deadline_, next_broadcast_at_); }
+  const Grant& get_latest_grant() const { return run_.grant; }
+
+ private:
+  void update_grant(Timestamp now, Timestamp drained_until);
+  void extend_run(const BidArbiter::Bidder& bidder, Timestamp now);
+  void start_run(const BidArbiter::Selection& selection, Timestamp now);
+  Timestamp compute_release_horizon(const Bid& bid, Timestamp from, Timestamp now) const;
+  void send_to_substations(std::span<const NodeId> substations, Timestamp now);
+  void send_answer(std::size_t master_index, Timestamp now, Timestamp drained_until);
+  void send_tags(Timestamp now);
+  void continue_broadcast(Timestamp now);
+
+  const AreaConfig& area_;
+  NodeId self_;
+  const TagAuthenticator& authenticator_;
+  MessageSender& sender_;
+  std::vector<NodeId> substations_;
+  BidArbiter arbiter_;
+  GrantRun run_;
+  bool has_adopted_epoch_ = false;
+  std::array<bool, 2> is_answer_due_{};
+  Timestamp quarantined_until_ = kNever;
+  Timestamp failure_deadline_ = kNever;
+  Timestamp next_tags_at_;
+  Timestamp next_broadcast_at_ = kNever;
+  std::size_t broadcast_index_ = 0;
+};
+
+}  // namespace wabp
