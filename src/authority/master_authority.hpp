@@ -71,7 +71,7 @@ class MasterAuthority {
   const AreaConfig& area_;
   NodeId self_;
   MessageSender& sender_;
-  SubstationLinks substations_;
+  ConnectivityTable substations_;
   WitnessLinks witness_links_;
   Membership membership_;
   Tenure tenure_;

@@ -10,7 +10,7 @@ constexpr std::array<std::size_t, 2> kRequiredReviewCounts{20, 32};
 
 }  // namespace
 
-Membership::Membership(const AreaConfig& area, NodeId self, SubstationLinks& substations)
+Membership::Membership(const AreaConfig& area, NodeId self, ConnectivityTable& substations)
     : area_(area),
       master_index_(get_master_index(area, self)),
       substations_(substations),

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "authority/substation_links.hpp"
+#include "authority/connectivity_table.hpp"
 #include "authority/voter.hpp"
 #include "authority/witness_links.hpp"
 
@@ -9,7 +9,7 @@ namespace wabp {
 /// A master's view of the witness set. A set is appointed by both masters, or by one and most of the substations.
 class Membership {
  public:
-  Membership(const AreaConfig& area, NodeId self, SubstationLinks& substations);
+  Membership(const AreaConfig& area, NodeId self, ConnectivityTable& substations);
 
   /// Forgets every lease, and accepts none until resume_at().
   void suspend_voting();
@@ -32,7 +32,7 @@ class Membership {
 
   const AreaConfig& area_;
   std::size_t master_index_;
-  SubstationLinks& substations_;
+  ConnectivityTable& substations_;
   Voter voter_;
   WitnessLease peer_lease_;
   WitnessSet witnesses_;

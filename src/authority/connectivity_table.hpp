@@ -20,9 +20,9 @@ struct SubstationLink {
 };
 
 /// A master's records of its area's own substations, best witness candidate first, and then of its tie substations.
-class SubstationLinks {
+class ConnectivityTable {
  public:
-  explicit SubstationLinks(const AreaConfig& area);
+  explicit ConnectivityTable(const AreaConfig& area);
 
   void reset_links();
 

@@ -1,4 +1,4 @@
-#include "authority/substation_links.hpp"
+#include "authority/connectivity_table.hpp"
 
 #include <limits>
 
@@ -14,20 +14,20 @@ bool SubstationLink::is_connected(Timestamp now) const {
   return now < frame_received_at + kFrameTimeout && now < appointment_received_at + kWitnessLeaseLength;
 }
 
-SubstationLinks::SubstationLinks(const AreaConfig& area) {
+ConnectivityTable::ConnectivityTable(const AreaConfig& area) {
   add_links(area.witnesses);
   add_links(area.substations);
   voter_count_ = links_.size();
   add_links(area.tie_substations);
 }
 
-void SubstationLinks::reset_links() {
+void ConnectivityTable::reset_links() {
   for (SubstationLink& link : links_) {
     link = {link.node};
   }
 }
 
-Connectivity SubstationLinks::compute_connectivity(Timestamp now) const {
+Connectivity ConnectivityTable::compute_connectivity(Timestamp now) const {
   Connectivity connectivity;
   Duration total_delay{};
   for (const SubstationLink& link : links_) {
@@ -42,7 +42,7 @@ Connectivity SubstationLinks::compute_connectivity(Timestamp now) const {
   return connectivity;
 }
 
-void SubstationLinks::add_links(const std::vector<NodeId>& nodes) {
+void ConnectivityTable::add_links(const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     if (find_link(node) == nullptr) {
       const std::size_t node_index = to_underlying(node);
