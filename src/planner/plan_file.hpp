@@ -18,6 +18,7 @@ void write_plan_file(const Plan& plan, const nlohmann::ordered_json& results, co
 /// Reads a plan.json, or the one in the directory `path`. Throws InputError.
 Plan read_plan_file(const std::filesystem::path& path);
 
+std::string format_plan(const Plan& plan);
 Plan parse_plan(std::string_view text, const std::string& file_name);
 
 }  // namespace wabp

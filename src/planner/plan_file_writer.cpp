@@ -55,9 +55,7 @@ std::string format_json(const OrderedJson& json, std::size_t depth) {
   return text + std::string(2 * depth, ' ') + (json.is_object() ? "}" : "]");
 }
 
-}  // namespace
-
-void write_plan_file(const Plan& plan, const OrderedJson& results, const std::filesystem::path& path) {
+OrderedJson encode_plan(const Plan& plan) {
   const CommunicationGraph graph = get_wide_area_graph(plan);
   OrderedJson document = {{"version", kPlanFormatVersion},     {"constraints", encode_json(plan.constraints)},
                           {"areas", encode_areas(plan)},       {"zone_overrides", encode_zone_overrides(plan)},
@@ -71,6 +69,15 @@ void write_plan_file(const Plan& plan, const OrderedJson& results, const std::fi
   if (plan.delay_range) {
     document["delay_range"] = encode_json(*plan.delay_range);
   }
+  return document;
+}
+
+}  // namespace
+
+std::string format_plan(const Plan& plan) { return format_json(encode_plan(plan), 0); }
+
+void write_plan_file(const Plan& plan, const OrderedJson& results, const std::filesystem::path& path) {
+  OrderedJson document = encode_plan(plan);
   document.update(results);
   fmt::output_file(path.string()).print("{}\n", format_json(document, 0));
 }

@@ -11,17 +11,18 @@ namespace {
 constexpr std::size_t kPacketOverheadBytes = 42 + 20 + 8;
 constexpr double kFramesPerSecond = 1000;
 
-std::size_t get_record_size(const TerminalConfig& terminal) {
-  const std::size_t checkpoint_count = terminal.kind == TerminalKind::feeder ? 0 : kMaxCheckpoints;
+std::size_t get_record_size(const Plan& plan, const PlanTerminal& terminal) {
+  const std::size_t checkpoint_count =
+      terminal.branch ? get_checkpoint_count(get_branch_zone(plan, *terminal.branch).settings) : 0;
   return get_encoded_size(TaggedRecord{}) + checkpoint_count * get_encoded_size(Checkpoint{}) +
-         terminal.remote_substations.size() * sizeof(Tag);
+         terminal.config.remote_substations.size() * sizeof(Tag);
 }
 
 double compute_storm_rate_mbit_s(const Plan& plan, const PlanNode& substation, AreaId area) {
   std::size_t record_bytes = 0;
   for (const TerminalId terminal : plan.substation_terminals[substation.substation]) {
     if (substation.area == area || get_breaker_failure_zone(plan, terminal).area == area) {
-      record_bytes += get_record_size(get_terminal(plan, terminal).config);
+      record_bytes += get_record_size(plan, get_terminal(plan, terminal));
     }
   }
   static const std::size_t kFrameHeaderBytes = sizeof Frame::kTypeCode + get_encoded_size(Frame{});
@@ -76,6 +77,16 @@ std::vector<double> compute_storm_loads_mbit_s(const Plan& plan) {
     }
   }
   return loads_mbit_s;
+}
+
+std::vector<double> compute_link_loads_percent(const Plan& plan) {
+  const std::vector<double> loads_mbit_s = compute_storm_loads_mbit_s(plan);
+  std::vector<double> loads_percent(plan.communication.links.size());
+  for (std::size_t link = 0; link < loads_percent.size(); ++link) {
+    loads_percent[link] = 100 * std::max(loads_mbit_s[2 * link], loads_mbit_s[2 * link + 1]) /
+                          plan.communication.links[link].bandwidth_mbit_s;
+  }
+  return loads_percent;
 }
 
 }  // namespace wabp

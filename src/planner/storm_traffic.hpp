@@ -24,4 +24,7 @@ std::vector<DirectedLoad> route_traffic(const CommunicationGraph& graph, Router&
 /// Returns the load of each LinkDirection with all areas in a storm at once.
 std::vector<double> compute_storm_loads_mbit_s(const Plan& plan);
 
+/// Returns the storm load of each link's busier direction, as a percentage of its bandwidth.
+std::vector<double> compute_link_loads_percent(const Plan& plan);
+
 }  // namespace wabp

@@ -58,15 +58,7 @@ HostPair find_central_hosts(const PartitionProblem& problem, const std::vector<S
   std::ranges::set_intersection(members, free_hosts, std::back_inserter(candidates));
   std::vector<HostPair> pairs;
   for (const SubstationIndex host : candidates.empty() ? free_hosts : candidates) {
-    const std::span<const DelayUs> delays_us = problem.delays.get_row(host);
-    std::tuple best_partner(std::numeric_limits<double>::max(), kMaxDelayUs, host);
-    for (const SubstationIndex partner : free_hosts) {
-      if (partner != host && (std::get<0>(best_partner) > 0 || delays_us[partner] < std::get<1>(best_partner))) {
-        best_partner =
-            std::min(best_partner, {get_distance_deficit_km(problem, {host, partner}), delays_us[partner], partner});
-      }
-    }
-    pairs.push_back({host, std::get<2>(best_partner)});
+    pairs.push_back({host, find_nearest_partner(problem, host, free_hosts)});
   }
   return std::ranges::min(pairs, {}, [&](const HostPair& hosts) {
     // The sum of squares still ranks the pairs where one member is beyond the matrix's horizon.

@@ -11,7 +11,7 @@ DelayMatrix::DelayMatrix(const CommunicationGraph& graph, std::size_t substation
     std::size_t visited_count = 0;
     router.visit_sites(source, {}, [&](SiteIndex site, double delay_ms) {
       if (site < size_) {
-        const auto delay_us = static_cast<DelayUs>(std::min<double>(std::round(delay_ms * 1000), kMaxDelayUs));
+        const DelayUs delay_us = convert_to_delay_us(delay_ms);
         delays_us_[source * size_ + site] = delay_us;
         delays_us_[site * size_ + source] = delay_us;
         ++visited_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <span>
@@ -12,6 +13,10 @@ namespace wabp {
 using DelayUs = std::uint16_t;
 /// Stands for every delay that is longer, or between substations that are too far apart to share an area.
 inline constexpr DelayUs kMaxDelayUs = std::numeric_limits<DelayUs>::max();
+
+inline DelayUs convert_to_delay_us(double delay_ms) {
+  return static_cast<DelayUs>(std::clamp<double>(std::round(delay_ms * 1000), 0, kMaxDelayUs));
+}
 
 /// The symmetric matrix of least delays between substations.
 class DelayMatrix {

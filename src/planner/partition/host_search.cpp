@@ -94,15 +94,9 @@ class HostSearch {
     for (const CorridorIndex corridor : covered_corridors_[area]) {
       --cover_counts_[corridor];
     }
-    covered_corridors_[area].clear();
-    for (const SubstationIndex substation : assignment_.get_coverage(area)) {
-      for (const CorridorIndex corridor : problem_.substation_corridors[substation]) {
-        const std::vector<SubstationIndex>& ends = problem_.corridors[corridor].substations;
-        if (ends[0] == substation && problem_.delays.get_max_delay(hosts, ends) <= radius_us_) {
-          covered_corridors_[area].push_back(corridor);
-          ++cover_counts_[corridor];
-        }
-      }
+    covered_corridors_[area] = find_covered_corridors(problem_, assignment_.get_coverage(area));
+    for (const CorridorIndex corridor : covered_corridors_[area]) {
+      ++cover_counts_[corridor];
     }
   }
 
@@ -126,7 +120,8 @@ class HostSearch {
     }
     const auto range_us = static_cast<DelayUs>(std::min<double>(kMaxDelayUs, radius_us_ * random_.draw_uniform(1, 2)));
     const SubstationIndex center = hosts_[draw_element(areas)][0];
-    return draw_element(problem_.substation_corridors[draw_element(problem_.delays.find_within({&center, 1}, range_us))]);
+    return draw_element(
+        problem_.substation_corridors[draw_element(problem_.delays.find_within({&center, 1}, range_us))]);
   }
 
   /// Returns the nearest areas that do not cover `focus`, and a random one, which may be redundant where it is.
@@ -160,7 +155,8 @@ class HostSearch {
     }
     std::shuffle(query.hosts.begin(), query.hosts.end(), random_.get_engine());
     const auto add_corridor = [&](CorridorIndex corridor) {
-      if (problem_.delays.get_max_delay(focus.substations, problem_.corridors[corridor].substations) <= 2 * radius_us_) {
+      if (problem_.delays.get_max_delay(focus.substations, problem_.corridors[corridor].substations) <=
+          2 * radius_us_) {
         query.corridors.push_back({corridor, weights_[corridor]});
       }
     };

@@ -69,6 +69,33 @@ std::vector<std::vector<SubstationIndex>> get_area_members(const std::vector<Are
   return members;
 }
 
+SubstationIndex find_nearest_partner(const PartitionProblem& problem, SubstationIndex host,
+                                     const std::vector<SubstationIndex>& candidates) {
+  const std::span<const DelayUs> delays_us = problem.delays.get_row(host);
+  std::tuple best(std::numeric_limits<double>::max(), kMaxDelayUs, host);
+  const auto& [best_deficit_km, best_delay_us, best_partner] = best;
+  for (const SubstationIndex partner : candidates) {
+    if (partner != host && (best_deficit_km > 0 || delays_us[partner] < best_delay_us)) {
+      best = std::min(best, {get_distance_deficit_km(problem, {host, partner}), delays_us[partner], partner});
+    }
+  }
+  return best_partner;
+}
+
+std::vector<CorridorIndex> find_covered_corridors(const PartitionProblem& problem,
+                                                  const std::vector<SubstationIndex>& substations) {
+  std::vector<CorridorIndex> corridors;
+  std::vector<std::uint8_t> end_counts(problem.corridors.size());
+  for (const SubstationIndex substation : substations) {
+    for (const CorridorIndex corridor : problem.substation_corridors[substation]) {
+      if (++end_counts[corridor] == problem.corridors[corridor].substations.size()) {
+        corridors.push_back(corridor);
+      }
+    }
+  }
+  return corridors;
+}
+
 std::pair<DelayUs, AreaIndex> find_best_owner(const PartitionProblem& problem, const Partition& partition,
                                               const Corridor& corridor) {
   std::pair best(kMaxDelayUs, std::numeric_limits<AreaIndex>::max());

@@ -53,6 +53,15 @@ inline double get_distance_deficit_km(const PartitionProblem& problem, const Hos
   return std::max(0.0, problem.limits.min_master_distance_km - distance_km);
 }
 
+/// Returns the one of `candidates` with the least delay to `host` among those at the minimum distance, else the
+/// farthest one, else `host`.
+SubstationIndex find_nearest_partner(const PartitionProblem& problem, SubstationIndex host,
+                                     const std::vector<SubstationIndex>& candidates);
+
+/// Returns the corridors whose ends are all among `substations`.
+std::vector<CorridorIndex> find_covered_corridors(const PartitionProblem& problem,
+                                                  const std::vector<SubstationIndex>& substations);
+
 /// Returns the largest path delay of `corridor` under the best of the areas at its ends, and that area.
 std::pair<DelayUs, AreaIndex> find_best_owner(const PartitionProblem& problem, const Partition& partition,
                                               const Corridor& corridor);

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "planner/assessment/constraint_check.hpp"
+#include "planner/assessment/latency_prediction.hpp"
+#include "planner/assessment/plan_metrics.hpp"
+#include "planner/planner.hpp"
+
+namespace wabp {
+
+struct MethodResult {
+  PartitionMethod method = PartitionMethod::optimized;
+  PlanMetrics metrics;
+  std::size_t violation_count = 0;
+};
+BOOST_DESCRIBE_STRUCT(MethodResult, (), (method, metrics, violation_count))
+
+struct PlanAssessment {
+  PlanMetrics summary;
+  std::vector<ConstraintViolation> violations;
+  std::vector<std::string> advice;
+  std::vector<std::string> warnings;
+  /// The zones that miss their area's command deadline in at least one of the predicted cases.
+  std::size_t late_zone_count = 0;
+  /// Worst first.
+  std::vector<ZonePrediction> zones;
+  /// Empty and 0 unless compare_with_baselines ran.
+  std::vector<MethodResult> comparison;
+  double lower_bound_ms = 0;
+};
+BOOST_DESCRIBE_STRUCT(PlanAssessment, (),
+                      (summary, violations, advice, warnings, late_zone_count, zones, comparison, lower_bound_ms))
+
+PlanAssessment assess_plan(const Plan& plan);
+
+/// Like make_plan, but without PlannerOptions::area_count it tries more areas while paths or link loads exceed their
+/// limits.
+Plan find_best_plan(const GridInput& input, PlannerOptions options);
+
+/// Plans the same grid with the same number of areas by the two baseline methods, and computes a lower bound of the
+/// worst path delay.
+void compare_with_baselines(const Plan& plan, const ProgressCallback& report_progress, PlanAssessment& assessment);
+
+}  // namespace wabp
