@@ -1,0 +1,7 @@
+add_executable(protection_study protection_study.cpp)
+find_package(CLI11 REQUIRED)
+target_link_libraries(protection_study PRIVATE wabp_closed_loop CLI11::CLI11)
+
+add_executable(protection_benchmark protection_benchmark.cpp)
+find_package(benchmark REQUIRED)
+target_link_libraries(protection_benchmark PRIVATE wabp_closed_loop benchmark::benchmark)

@@ -1,0 +1,67 @@
+// Runs closed-loop workloads over many seeds and prints how each fault ended.
+
+#include <fmt/core.h>
+#include <CLI/CLI.hpp>
+
+#include "closed_loop/harness/assessment.hpp"
+#include "closed_loop/harness/workloads.hpp"
+#include "core/errors.hpp"
+#include "planner/scenario_plan.hpp"
+
+namespace wabp {
+namespace {
+
+struct StudyOptions {
+  std::string workload_name;
+  GridSpecification grid;
+  std::uint64_t first_seed = 1;
+  std::uint64_t seed_count = 1;
+  int duration_s = 20;
+  std::optional<ZoneId> traced_zone;
+};
+
+void run_study(const StudyOptions& options) {
+  const std::optional<WorkloadKind> kind = parse_enum<WorkloadKind>(options.workload_name);
+  if (!kind) {
+    throw InputError(fmt::format("unknown workload '{}'", options.workload_name));
+  }
+  Assessment assessment;
+  for (std::uint64_t seed = options.first_seed; seed < options.first_seed + options.seed_count; ++seed) {
+    const Plan plan = make_scenario_plan(options.grid, seed, std::nullopt);
+    Workload workload = make_workload(*kind, plan, 1s * options.duration_s, seed);
+    workload.traced_zone = options.traced_zone;
+    assessment.add_history(plan, run_closed_loop(plan, workload, seed));
+    if (!assessment.details.empty()) {
+      fmt::print("seed {}\n{}", seed, std::exchange(assessment.details, {}));
+    }
+  }
+  fmt::print("{}:", options.workload_name);
+  for (const auto& [finding, count] : assessment.counts) {
+    fmt::print(" {}={}", get_name(finding), count);
+  }
+  fmt::print("\nbolted line faults by pickup time:");
+  for (const auto& [pickup_ms, count] : assessment.bolted_pickup_counts) {
+    fmt::print(" {}ms={}", pickup_ms, count);
+  }
+  fmt::print("\n");
+}
+
+}  // namespace
+}  // namespace wabp
+
+int main(int argc, char** argv) try {
+  wabp::StudyOptions options;
+  CLI::App app("Closed-loop study of the fault rule");
+  app.add_option("workload", options.workload_name, "A WorkloadKind, such as storm")->required();
+  app.add_option("--substations", options.grid.substation_count, "Size of the generated grid");
+  app.add_option("--case", options.grid.case_path, "Grid file or directory, in place of a generated grid");
+  app.add_option("--first-seed", options.first_seed);
+  app.add_option("--seeds", options.seed_count, "Number of runs");
+  app.add_option("--seconds", options.duration_s, "Simulated length of each run");
+  app.add_option("--trace-zone", options.traced_zone, "Print this zone's records at each tick");
+  CLI11_PARSE(app, argc, argv);
+  wabp::run_study(options);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
+}

@@ -1,0 +1,2 @@
+add_subdirectory(harness)
+wabp_add_tests(closed_loop wabp_closed_loop)

@@ -1,0 +1,216 @@
+#include "closed_loop/harness/closed_loop.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <numbers>
+#include <set>
+
+#include "decision/decision_engine.hpp"
+#include "measurement/station_monitor.hpp"
+#include "planner/node_config.hpp"
+#include "testbed/power/virtual_equipment.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Tick kTimeZero{1'000'000ms};
+constexpr auto kWarmUpTime = 300ms;
+constexpr auto kIdleFrameInterval = 17ms;
+constexpr std::size_t kFrameHistoryLength = 16;
+
+struct StationFrame {
+  std::vector<TaggedRecord> records;
+  bool is_sent = false;
+};
+
+struct Station {
+  NodeId id{};
+  StationMonitor monitor;
+  std::chrono::milliseconds path_delay{};
+  bool is_dead = false;
+  bool is_clock_good = true;
+  /// The effect of the clock offset on every phasor.
+  Phasor clock_rotation = 1;
+  std::vector<AreaId> areas;
+  std::array<StationFrame, kFrameHistoryLength> frames;
+
+  StationFrame& get_frame(Tick tick) { return frames[tick.time_since_epoch().count() % kFrameHistoryLength]; }
+};
+
+class ClosedLoop final : public DecisionListener {
+ public:
+  ClosedLoop(const Plan& plan, const Workload& workload, std::uint64_t seed)
+      : plan_(plan),
+        workload_(workload),
+        random_(seed),
+        simulator_(plan, workload.events, seed),
+        equipment_(plan, simulator_, seed),
+        current_records_(plan.terminals.size()) {
+    for (const PlanNode& node : plan.nodes) {
+      if (node.is_master) {
+        engines_.emplace_back(master_configs_.emplace_back(make_master_config(plan, node.id)), now_, *this);
+      } else {
+        add_station(make_substation_config(plan, node.id));
+      }
+    }
+  }
+
+  LoopHistory run_workload() {
+    equipment_.advance_to(now_);
+    simulator_.start_scenario(kTimeZero);
+    for (; now_ < kTimeZero + workload_.duration; now_ += 1ms) {
+      apply_clock_steps();
+      execute_trips();
+      equipment_.advance_to(now_);
+      for (Station& station : stations_) {
+        measure_station(station);
+        deliver_frame(station);
+      }
+      for (DecisionEngine& engine : engines_) {
+        engine.on_timer(now_);
+      }
+      evaluate_all_zones();
+    }
+    history_.grid = simulator_.get_record();
+    return history_;
+  }
+
+  void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp) override {
+    history_.decisions.push_back({window, evidence.tick});
+    if (workload_.executes_trips && commanded_windows_.insert(window).second) {
+      for (const ZoneTerminal& breaker : zone.breakers) {
+        trips_.emplace(now_ + stations_[to_underlying(breaker.substation)].path_delay, std::pair(breaker, window));
+      }
+    }
+  }
+
+  void on_refusal(const Refusal& refusal) override { history_.refusals.push_back({refusal, now_}); }
+
+ private:
+  void add_station(const SubstationConfig& config) {
+    const auto& dead = workload_.dead_substations;
+    stations_.push_back({.id = config.id,
+                         .monitor = StationMonitor(config),
+                         .path_delay = 2ms + 1ms * static_cast<int>(random_.draw_index(8)),
+                         .is_dead = std::find(dead.begin(), dead.end(), config.id) != dead.end()});
+    for (const AreaConfig& area : config.areas) {
+      stations_.back().areas.push_back(area.id);
+    }
+  }
+
+  void apply_clock_steps() {
+    for (const ClockStep& step : workload_.clock_steps) {
+      if (kTimeZero + step.at == now_) {
+        Station& station = stations_[to_underlying(step.substation)];
+        station.clock_rotation =
+            std::polar(1.0, -2 * std::numbers::pi * plan_.grid.frequency_hz * to_milliseconds(step.offset) / 1000);
+        station.is_clock_good = !step.is_detected;
+      }
+    }
+  }
+
+  void execute_trips() {
+    for (; !trips_.empty() && trips_.begin()->first <= now_; trips_.erase(trips_.begin())) {
+      const auto& [breaker, window] = trips_.begin()->second;
+      if (Station& station = stations_[to_underlying(breaker.substation)]; !station.is_dead) {
+        station.monitor.on_trip(breaker.terminal, window, now_);
+        simulator_.trip_breaker(breaker.terminal, now_);
+      }
+    }
+  }
+
+  void measure_station(Station& station) {
+    while (const Measurement* measurement = equipment_.get_source(station.id).read_measurement(now_)) {
+      measurement_ = *measurement;
+      for (BusMeasurement& bus : measurement_.buses) {
+        bus.voltage = scale_phasors(bus.voltage, station.clock_rotation);
+      }
+      for (TerminalMeasurement& terminal : measurement_.terminals) {
+        terminal.current = scale_phasors(terminal.current, station.clock_rotation);
+      }
+      StationFrame& frame = station.get_frame(measurement_.tick);
+      frame.records.clear();
+      for (const TerminalRecord& record : station.monitor.process_measurement(measurement_, station.is_clock_good)) {
+        frame.records.push_back({record});
+        current_records_[to_underlying(record.terminal)] = &record;
+      }
+      frame.is_sent = !station.is_dead && (station.monitor.is_picked_up() || is_area_streaming(station.areas[0]) ||
+                                           now_.time_since_epoch() % kIdleFrameInterval == 0ms);
+    }
+  }
+
+  DecisionEngine& get_engine(AreaId area, std::size_t master_index) {
+    return engines_[std::size_t{2} * to_underlying(area) + master_index];
+  }
+
+  bool is_area_streaming(AreaId area) {
+    return now_ < get_engine(area, 0).get_last_fault_tick() + get_area(plan_, area).timing.stream_hold;
+  }
+
+  void deliver_frame(Station& station) {
+    const Tick tick = now_ - station.path_delay;
+    const StationFrame& frame = station.get_frame(tick);
+    for (const AreaId area : station.areas) {
+      for (const std::size_t master_index : {0, 1}) {
+        if (frame.is_sent && !random_.draw_bernoulli(workload_.loss_probability)) {
+          get_engine(area, master_index).on_records(station.id, tick, frame.records, now_);
+        }
+      }
+    }
+  }
+
+  void evaluate_all_zones() {
+    for (const ZoneConfig& zone : plan_.zones) {
+      StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
+      for (const ZoneTerminal& member : zone.terminals) {
+        records.push_back(current_records_[to_underlying(member.terminal)]);
+      }
+      const RuleResult result = evaluate_zone(zone.id, zone.kind, zone.settings, now_, as_span(records));
+      if (result.is_trip && rule_windows_.insert(*result.window).second) {
+        history_.rule_windows.push_back({*result.window, now_});
+      }
+      if (zone.id == workload_.traced_zone && now_ >= kTimeZero) {
+        print_zone(zone, as_span(records), result);
+      }
+    }
+  }
+
+  void print_zone(const ZoneConfig& zone, ZoneRecords records, const RuleResult& result) const {
+    fmt::print("{} trip={:d} start={}", now_.time_since_epoch().count(), result.is_trip,
+               result.window.value_or(Window{}).start.time_since_epoch().count());
+    for (const TerminalRecord* record : records) {
+      fmt::print(" {}:{:02x}", get_name(record->direction), record->flags);
+    }
+    for (const DifferentialValues& values : compute_differential(zone.settings, records)) {
+      fmt::print(" {}/{}/{}", values.operate_milli_pu, values.threshold_milli_pu, values.restraint_milli_pu);
+    }
+    fmt::print("\n");
+  }
+
+  const Plan& plan_;
+  const Workload& workload_;
+  Random random_;
+  GridSimulator simulator_;
+  VirtualEquipment equipment_;
+  Tick now_ = kTimeZero - kWarmUpTime;
+  Measurement measurement_;
+  std::deque<Station> stations_;
+  std::deque<MasterConfig> master_configs_;
+  std::deque<DecisionEngine> engines_;
+  /// By TerminalId.
+  std::vector<const TerminalRecord*> current_records_;
+  std::multimap<Tick, std::pair<ZoneTerminal, Window>> trips_;
+  std::set<Window> commanded_windows_;
+  std::set<Window> rule_windows_;
+  LoopHistory history_;
+};
+
+}  // namespace
+
+LoopHistory run_closed_loop(const Plan& plan, const Workload& workload, std::uint64_t seed) {
+  return ClosedLoop(plan, workload, seed).run_workload();
+}
+
+}  // namespace wabp

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "core/refusal.hpp"
+#include "planner/plan.hpp"
+#include "record/grid_record.hpp"
+#include "testbed/power/grid_events.hpp"
+
+namespace wabp {
+
+struct ClockStep {
+  Duration at{};
+  NodeId substation{};
+  Duration offset{};
+  /// Whether the substation's clock supervision reports the offset.
+  bool is_detected = true;
+};
+
+struct Workload {
+  std::vector<GridEvent> events;
+  Duration duration = 1s;
+  /// Of each frame, independently for each master.
+  double loss_probability = 0;
+  /// Substations that neither send nor trip.
+  std::vector<NodeId> dead_substations;
+  std::vector<ClockStep> clock_steps;
+  /// If false, no decision reaches a breaker.
+  bool executes_trips = true;
+  /// Prints this zone's records at each tick.
+  std::optional<ZoneId> traced_zone;
+};
+
+struct TimedWindow {
+  Window window;
+  Tick tick;
+};
+
+struct TimedRefusal {
+  Refusal refusal;
+  Tick tick;
+};
+
+struct LoopHistory {
+  GridRecord grid;
+  /// Of both masters, with the evidence tick.
+  std::vector<TimedWindow> decisions;
+  /// Of both masters, with the report time.
+  std::vector<TimedRefusal> refusals;
+  /// Every window that the fault rule trips on the complete records of any tick, with the first such tick.
+  std::vector<TimedWindow> rule_windows;
+};
+
+/// Runs the grid simulator, every station monitor and each area's two decision engines, with fixed path delays in
+/// place of a network and without authority.
+LoopHistory run_closed_loop(const Plan& plan, const Workload& workload, std::uint64_t seed);
+
+}  // namespace wabp
