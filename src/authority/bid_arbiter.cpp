@@ -50,7 +50,7 @@ BidArbiter::Selection BidArbiter::select_master(const GrantRun& run, Timestamp d
       has_idle_timeout_expired(run, drained_until)) {
     return {standby_index, HandoverCause::holder_silent};
   }
-  const Timestamp vacant_since = std::max({grantee.claimed_at, standby.claimed_at, run.started_at});
+  const Timestamp vacant_since = std::max({grantee.claimed_at, standby.claimed_at, run.switched_at});
   if (standby_index == 0 && drained_until >= vacant_since + kVacancyTimeout + 2 * grantee.bid.witness_delay) {
     return {standby_index, HandoverCause::no_holder};
   }

@@ -10,8 +10,9 @@ namespace wabp {
 /// A witness's unbroken sequence of grants for one epoch.
 struct GrantRun {
   Grant grant;
-  Timestamp started_at;
-  /// The master has claimed authority in a bid that this run answered.
+  /// When the witness switched to this master, possibly under an earlier epoch.
+  Timestamp switched_at;
+  /// The master has claimed authority since `switched_at`.
   bool is_claimed = false;
 };
 

@@ -175,7 +175,7 @@ void MasterAuthority::review_handover(Timestamp now) {
   const bool is_peer_better = witness_links_.has_quorum(membership_.get_witnesses(), now, [&](const WitnessLink& link) {
     return link.answer.peer_bid && is_better_connected(link.answer.peer_bid->connectivity, connectivity_);
   });
-  timers_.peer_better_since = is_peer_better ? std::min(timers_.peer_better_since, now) : kNever;
+  timers_.peer_better_since = is_peer_better && is_holding(now) ? std::min(timers_.peer_better_since, now) : kNever;
   if (now - kHandoverHoldTime >= timers_.peer_better_since) {
     request_handover(now);
   }

@@ -112,7 +112,11 @@ void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
     cause = has_adopted_epoch_ ? HandoverCause::no_holder : HandoverCause::startup;
   }
   const Epoch highest_epoch = std::max(run_.grant.highest_epoch, bid.epoch);
-  run_ = {{area_.id, bid.witnesses, bid.epoch, from, until, cause, highest_epoch}, now, bid.holds_authority};
+  if (cause != HandoverCause::lease_lapsed) {
+    run_.switched_at = now;
+    run_.is_claimed = bid.holds_authority;
+  }
+  run_.grant = {area_.id, bid.witnesses, bid.epoch, from, until, cause, highest_epoch};
   is_answer_due_[selection.master_index] = true;
   next_broadcast_at_ = bid.holds_authority ? kNever : now;
   broadcast_index_ = 0;

@@ -1,0 +1,240 @@
+#include "authority/area_fixture.hpp"
+
+namespace wabp {
+namespace {
+
+using Handover = AreaFixture;
+
+TEST_F(Handover, CrashDuringDecisionReleasesTheStagedCopy) {
+  area.kill_node(kPrimary);
+  // The last bid's path, the last grant's path and the margin. A command of the secondary would take 3 ms more.
+  EXPECT_LE(area.run_decision(kTarget).value(), 10500us);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+  EXPECT_EQ(get_last_start().cause, HandoverCause::holder_silent);
+  EXPECT_LT(get_last_start().gap, 7ms);
+}
+
+TEST_F(Handover, DecisionIsOnTimeAtAnyInstantAfterACrash) {
+  for (Duration lead{}; lead < 30ms; lead += 700us) {
+    const std::size_t holder = area.find_holder().value();
+    area.kill_node(holder);
+    area.run_for(lead);
+    EXPECT_TRUE(area.run_decision(kTarget)) << "decision " << to_milliseconds(lead) << " ms after the crash";
+    area.restart_node(holder);
+    area.run_for(100ms);
+  }
+}
+
+TEST_F(Handover, DecisionIsOnTimeAroundAPauseOfAnyLength) {
+  for (Duration pause = 1ms; pause < 30ms; pause += 1900us) {
+    for (Duration lead{}; lead < pause + 10ms; lead += 2300us) {
+      area.pause_node(area.find_holder().value(), pause);
+      area.run_for(lead);
+      EXPECT_TRUE(area.run_decision(kTarget)) << to_milliseconds(pause) << " ms pause, " << to_milliseconds(lead);
+      area.run_for(70ms);
+    }
+  }
+}
+
+TEST_F(Handover, ShortPauseWithoutDecisionKeepsTheEpoch) {
+  for (Duration pause = 1ms; pause <= 12ms; pause += 1ms) {
+    area.pause_node(kPrimary, pause);
+    area.run_for(50ms);
+  }
+  EXPECT_EQ(count_handovers(), 0);
+  EXPECT_EQ(area.find_holder(), kPrimary);
+}
+
+TEST_F(Handover, PauseOfBothMastersKeepsTheHolder) {
+  area.pause_node(kPrimary, 32ms);
+  area.pause_node(kSecondary, 30ms);
+  area.run_for(200ms);
+  EXPECT_EQ(count_handovers(), 0);
+}
+
+TEST_F(Handover, WitnessesThatSwitchAloneInTurnStartNoEpoch) {
+  const Epoch epoch = get_last_start().epoch;
+  for (std::size_t witness = 0; witness < kMaxWitnesses; ++witness) {
+    area.set_paths({kPrimary}, {witness}, kCutPath);
+    EXPECT_EQ(measure_vacancy(40ms), Duration{});
+    area.set_paths({kPrimary}, {witness}, kNormalPath);
+    EXPECT_EQ(measure_vacancy(40ms), Duration{});
+  }
+  EXPECT_EQ(area.get_substation(kTarget).get_current_epoch(), epoch);
+  EXPECT_EQ(area.run_decision(kTarget), 3ms);
+}
+
+TEST_F(Handover, HolderThatReceivesNoGrantsIsReplaced) {
+  area.set_paths({0, 1, 2, 3, 4}, {kPrimary}, kCutPath);
+  EXPECT_LT(measure_vacancy(1s), 60ms);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+}
+
+TEST_F(Handover, DecisionsAreOnTimeWhileTheHolderReceivesNoGrants) {
+  area.set_paths({0, 1, 2, 3, 4}, {kPrimary}, kCutPath);
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_TRUE(area.run_decision(kTarget)) << "decision " << index;
+  }
+}
+
+TEST_F(Handover, EvenSplitBesideADeadWitnessEnds) {
+  for (int round = 0; round < 2; ++round) {
+    const std::size_t holder = area.find_holder().value();
+    area.kill_node(4);
+    area.set_paths({holder}, {0, 1}, kCutPath);
+    area.run_for(22ms);
+    area.set_paths({holder}, {0, 1}, kNormalPath);
+    const Duration vacancy = measure_vacancy(100ms);
+    EXPECT_GT(vacancy, Duration{});
+    EXPECT_LT(vacancy, 70ms);
+    area.restart_node(4);
+    area.run_for(1s);
+    area.get_master(kPrimary).request_handover(area.get_time());
+    area.run_for(100ms);
+    ASSERT_EQ(area.find_holder(), kSecondary);
+  }
+}
+
+TEST_F(Handover, StagedDecisionThatArrivesAfterTheGrantsIsReleased) {
+  set_node_paths(kSecondary, {9ms});
+  area.set_both_directions({kSecondary}, {kTarget}, {14ms});
+  area.run_for(1s);
+  area.kill_node(kPrimary);
+  area.run_for(6ms);
+  EXPECT_EQ(area.run_decision(kTarget), 14ms);
+}
+
+TEST_F(Handover, GrantsReachASlowedStandbyBeforeTheyExpire) {
+  set_node_paths(kSecondary, {kMaxWitnessDelay});
+  area.run_for(200ms);
+  area.kill_node(kPrimary);
+  area.run_for(100ms);
+  EXPECT_EQ(measure_vacancy(1s), Duration{});
+  EXPECT_EQ(count_handovers(), 1);
+}
+
+TEST_F(Handover, LateGrantsDoNotEndALoneMastersEpoch) {
+  area.kill_node(kSecondary);
+  for (Duration pause = 5ms; pause <= 50ms; pause += 5ms) {
+    for (const std::size_t witness : {0, 1, 2}) {
+      area.pause_node(witness, pause);
+    }
+    EXPECT_LE(measure_vacancy(100ms), pause + kNormalPath.delay);
+    area.pause_node(kPrimary, pause);
+    EXPECT_LE(measure_vacancy(100ms), pause + kNormalPath.delay);
+  }
+  EXPECT_EQ(count_handovers(), 0);
+}
+
+TEST_F(Handover, AuthorityReturnsFromTheSlowMaster) {
+  set_node_paths(kSecondary, {9ms});
+  area.run_for(500ms);
+  area.pause_node(kPrimary, 20ms);
+  area.run_for(40ms);
+  ASSERT_EQ(area.find_holder(), kSecondary);
+  EXPECT_LE(measure_vacancy(500ms), 500us);
+  EXPECT_EQ(area.find_holder(), kPrimary);
+  EXPECT_EQ(get_last_start().cause, HandoverCause::planned);
+  EXPECT_EQ(count_handovers(), 2);
+}
+
+TEST_F(Handover, HolderCutFromASubstationAndFromItsPeerHandsOver) {
+  area.set_both_directions({kPrimary}, {kTarget, kSecondary}, kCutPath);
+  EXPECT_LE(measure_vacancy(250ms), 500us);
+  EXPECT_EQ(area.run_decision(kTarget), 3ms);
+  area.run_for(1s);
+  EXPECT_EQ(count_handovers(), 1);
+}
+
+TEST_F(Handover, HolderThatCannotSendToASubstationHandsOver) {
+  area.set_paths({kPrimary}, {kTarget}, kCutPath);
+  EXPECT_LE(measure_vacancy(400ms), 500us);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+}
+
+TEST_F(Handover, PlannedHandoverLeavesOnlyTheClockErrorAsGap) {
+  EXPECT_FALSE(area.get_master(kSecondary).request_handover(area.get_time()));
+  EXPECT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));
+  EXPECT_LE(measure_vacancy(200ms), 4 * area.get_config().authority.clock_error_bound);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+  EXPECT_EQ(count_handovers(), 1);
+}
+
+TEST_F(Handover, DecisionIsOnTimeAtAnyInstantOfAPlannedHandover) {
+  for (Duration lead{}; lead < 15ms; lead += 700us) {
+    ASSERT_TRUE(area.get_master(area.find_holder().value()).request_handover(area.get_time()));
+    area.run_for(lead);
+    EXPECT_LE(area.run_decision(kTarget).value(), 3500us);
+    area.run_for(50ms);
+  }
+}
+
+TEST_F(Handover, PlannedHandoverToAPeerThatCrashesIsReverted) {
+  area.kill_node(kSecondary);
+  ASSERT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));
+  EXPECT_LT(measure_vacancy(200ms), 30ms);
+  EXPECT_EQ(area.find_holder(), kPrimary);
+  EXPECT_FALSE(area.get_master(kPrimary).request_handover(area.get_time()));
+}
+
+TEST_F(Handover, HolderWithAClockStepGivesUpAtOnce) {
+  for (const Duration offset : {Duration{1h}, Duration{-500s}, Duration{-2ms}}) {
+    const std::size_t holder = area.find_holder().value();
+    area.set_clock_offset(holder, offset);
+    EXPECT_FALSE(area.find_holder());
+    EXPECT_TRUE(area.run_decision(kTarget));
+    area.set_clock_offset(holder, {});
+    area.run_for(100ms);
+  }
+  EXPECT_EQ(count_handovers(), 3);
+}
+
+TEST_F(Handover, CutBetweenTheMastersChangesNothing) {
+  area.set_both_directions({kPrimary}, {kSecondary}, kCutPath);
+  EXPECT_EQ(measure_vacancy(1s), Duration{});
+  EXPECT_TRUE(area.get_master(kPrimary).get_status(area.get_time()).is_peer_fit);
+  EXPECT_EQ(count_handovers(), 0);
+}
+
+TEST_F(Handover, RestartOfEveryNodeReusesNoEpoch) {
+  for (const std::size_t node : area.get_nodes()) {
+    area.restart_node(node);
+  }
+  EXPECT_LT(measure_vacancy(500ms), 100ms);
+  EXPECT_EQ(count_handovers(), 1);
+}
+
+TEST(ColdStart, SucceedsWithOneMasterAndTwoDeadWitnesses) {
+  TestArea area;
+  for (const std::size_t node : NodeIndexes{0, 1, area.get_primary()}) {
+    area.kill_node(node);
+  }
+  area.run_for(600ms);
+  EXPECT_EQ(area.find_holder(), area.get_secondary());
+}
+
+TEST(ColdStart, GivesThePrimaryOneEpochForAnySizeAndDelay) {
+  for (const std::size_t substation_count : {1, 3, 4, 5, 130}) {
+    for (const Duration delay : {0ms, 2ms, 9ms, 20ms}) {
+      SCOPED_TRACE(testing::Message() << substation_count << " substations, " << to_milliseconds(delay) << " ms");
+      TestArea area(substation_count, delay);
+      area.run_for(1s);
+      EXPECT_EQ(area.find_holder(), area.get_primary());
+      area.kill_node(area.get_primary());
+      area.run_for(500ms);
+      EXPECT_EQ(area.find_holder(), area.get_secondary());
+      EXPECT_EQ(area.get_epoch_starts().size(), 2);
+    }
+  }
+}
+
+TEST(IdleTraffic, StaysUnder50000MessagesASecondFor120Substations) {
+  TestArea area(120);
+  area.run_for(500ms);
+  const std::size_t start_count = area.get_message_count();
+  area.run_for(1s);
+  EXPECT_LT(area.get_message_count() - start_count, 50'000);
+}
+
+}  // namespace
+}  // namespace wabp

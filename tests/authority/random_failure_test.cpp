@@ -1,0 +1,89 @@
+#include <gtest/gtest.h>
+
+#include "authority/test_area.hpp"
+
+namespace wabp {
+namespace {
+
+/// Log-uniform from 0.2 ms to `max_milliseconds`.
+Duration draw_duration(Random& random, double max_milliseconds) {
+  return from_milliseconds(0.2 * std::pow(max_milliseconds / 0.2, random.draw_uniform()));
+}
+
+NodeIndexes draw_nodes(const TestArea& area, Random& random) {
+  NodeIndexes nodes = area.get_nodes();
+  std::shuffle(nodes.begin(), nodes.end(), random.get_engine());
+  nodes.resize(1 + random.draw_index(nodes.size()));
+  return nodes;
+}
+
+void inject_failure(TestArea& area, Random& random) {
+  const std::size_t master = area.get_primary() + random.draw_index(2);
+  const std::size_t node = random.draw_bernoulli(0.5) ? master : random.draw_index(area.get_primary());
+  const NodeIndexes group = draw_nodes(area, random);
+  NodeIndexes others = area.get_nodes();
+  std::erase_if(others, [&](std::size_t other) { return any_of_equal(group, other); });
+  const std::vector<std::function<void()>> actions{
+      [&] { area.kill_node(node); },
+      [&] { area.restart_node(node); },
+      [&] { std::for_each(group.begin(), group.end(), [&](std::size_t member) { area.restart_node(member); }); },
+      [&] { area.pause_node(node, draw_duration(random, 500)); },
+      [&] { area.set_paths({node}, group, kCutPath); },
+      [&] { area.set_paths(group, {node}, kCutPath); },
+      [&] { area.set_both_directions(group, others, kCutPath); },
+      [&] {
+        area.set_both_directions({node}, group,
+                                 {draw_duration(random, 40), draw_duration(random, 20), random.draw_uniform(0, 0.5)});
+      },
+      [&] {
+        area.set_paths(area.get_nodes(), area.get_nodes(), {draw_duration(random, 9), 200us});
+      },
+      [&] { area.set_both_directions({master}, area.get_nodes(), {draw_duration(random, 9)}); },
+      [&] { area.run_decision(random.draw_index(area.get_primary())); },
+      [&] {
+        area.set_clock_offset(node, from_milliseconds(random.draw_uniform(-1000, 1000)));
+        area.run_for(draw_duration(random, 100));
+        area.set_clock_offset(node, {});
+      },
+      [&] {
+        if (area.is_running(master)) {
+          area.get_master(master).request_handover(area.get_time());
+        }
+      },
+  };
+  actions[random.draw_index(actions.size())]();
+}
+
+void heal_area(TestArea& area) {
+  area.set_paths(area.get_nodes(), area.get_nodes(), {3ms, 200us});
+  for (const std::size_t node : area.get_nodes()) {
+    area.pause_node(node, {});
+    if (!area.is_running(node)) {
+      area.restart_node(node);
+    }
+  }
+}
+
+class RandomFailures : public testing::TestWithParam<int> {};
+
+// --gtest_random_seed=N selects other histories.
+TEST_P(RandomFailures, NeverGiveTwoHoldersAndEndWithFullProtection) {
+  Random random(GetParam(), GTEST_FLAG_GET(random_seed));
+  TestArea area(3 + random.draw_index(11), draw_duration(random, 9), random.draw_bits());
+  for (int index = 0; index < 50; ++index) {
+    area.run_for(draw_duration(random, 900));
+    inject_failure(area, random);
+  }
+  heal_area(area);
+  area.run_for(1s);
+  EXPECT_TRUE(area.run_decision(0));
+  area.run_for(3s);
+  ASSERT_TRUE(area.find_holder());
+  area.kill_node(*area.find_holder());
+  EXPECT_TRUE(area.run_decision(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFailures, testing::Range(0, 40));
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,282 @@
+#include "authority/test_area.hpp"
+
+#include <gtest/gtest.h>
+
+namespace wabp {
+namespace {
+
+NodeId to_node_id(std::size_t node) { return static_cast<NodeId>(node); }
+
+KeyRing make_pairwise_keys(std::size_t node, const NodeIndexes& peers) {
+  KeyRing keys;
+  for (const std::size_t peer : peers) {
+    if (peer != node) {
+      keys.push_back({to_node_id(peer), std::bit_cast<Key>(std::array{std::min(node, peer), std::max(node, peer)})});
+    }
+  }
+  return keys;
+}
+
+}  // namespace
+
+struct TestArea::TestNode : MessageSender {
+  TestNode(TestArea& test_area, std::size_t node)
+      : area(test_area), index(node), authenticator(to_node_id(node), make_pairwise_keys(node, area.get_nodes())) {}
+
+  Timestamp send_message(NodeId destination, const Message& message, Timestamp now) override {
+    EXPECT_LE(get_encoded_size(message), kMaxPayloadSize);
+    if (const auto* grant = std::get_if<Grant>(&message)) {
+      area.causes_.emplace(grant->epoch, grant->cause);
+    } else if (const auto* bid = std::get_if<Bid>(&message); bid != nullptr && bid->holds_authority) {
+      area.claim_ends_[bid->epoch] = bid->held_until - clock_error;
+    }
+    std::visit([&](const auto& alternative) { send_alternative(destination, alternative); }, message);
+    return now;
+  }
+
+  template <class T>
+  void send_alternative(NodeId destination, const T& message) {
+    if constexpr (AlternativeOf<T, AuthorityMessage>) {
+      area.send_delivery(*this, to_underlying(destination), [message](TestNode& receiver, const Envelope& envelope) {
+        receiver.visit_role([&](auto& role) { role.on_message(envelope, message, receiver.read_clock()); });
+      });
+    }
+  }
+
+  template <class Visitor>
+  void visit_role(Visitor visitor) {
+    if (master) {
+      visitor(*master);
+    } else if (substation) {
+      visitor(*substation);
+    }
+  }
+
+  Timestamp read_clock() const { return area.now_ + clock_error + clock_offset; }
+
+  std::optional<Epoch> find_held_epoch() const {
+    if (substation && substation->is_epoch_held(substation->get_current_epoch(), read_clock())) {
+      return substation->get_current_epoch();
+    }
+    return master ? master->get_held_epoch(read_clock()) : std::nullopt;
+  }
+
+  TestArea& area;
+  std::size_t index;
+  TagAuthenticator authenticator;
+  std::optional<MasterAuthority> master;
+  std::optional<SubstationAuthority> substation;
+  std::vector<std::pair<Envelope, Delivery>> receive_queue;
+  std::map<NodeId, Epoch> staged_epochs;
+  Duration clock_error{};
+  Duration clock_offset{};
+  Timestamp paused_until;
+  Timestamp timer_at = kNever;
+};
+
+TestArea::TestArea(std::size_t substation_count, Duration delay, std::uint64_t seed) : random_(seed) {
+  const std::size_t witness_count = std::min(kMaxWitnesses, (substation_count - 1) | 1U);
+  config_.masters = {to_node_id(substation_count), to_node_id(substation_count + 1)};
+  for (std::size_t node = 0; node < substation_count + 2; ++node) {
+    node_indexes_.push_back(node);
+    config_.substations.push_back(to_node_id(node));
+  }
+  config_.substations.resize(substation_count);
+  config_.witnesses = config_.substations;
+  config_.witnesses.resize(witness_count);
+  paths_.assign(node_indexes_.size(), std::vector(node_indexes_.size(), Path{delay}));
+  for (const std::size_t node : node_indexes_) {
+    nodes_.push_back(std::make_unique<TestNode>(*this, node));
+    restart_node(node);
+  }
+}
+
+TestArea::~TestArea() = default;
+
+void TestArea::run_for(Duration duration) {
+  const Timestamp end = now_ + duration;
+  while (!events_.empty() && events_.begin()->first <= end && !testing::Test::HasFatalFailure()) {
+    const auto event = events_.extract(events_.begin());
+    now_ = event.key();
+    event.mapped()();
+  }
+  now_ = end;
+}
+
+void TestArea::restart_node(std::size_t node) {
+  kill_node(node);
+  TestNode& target = *nodes_[node];
+  target.clock_error =
+      from_milliseconds(to_milliseconds(config_.authority.clock_error_bound) * random_.draw_uniform(-1));
+  if (node < get_primary()) {
+    target.substation.emplace(config_, to_node_id(node), target.authenticator, target, target.read_clock());
+  } else {
+    target.master.emplace(config_, to_node_id(node), target, target.read_clock());
+  }
+  pause_node(node, {});
+}
+
+void TestArea::kill_node(std::size_t node) {
+  nodes_[node]->master.reset();
+  nodes_[node]->substation.reset();
+  nodes_[node]->receive_queue.clear();
+}
+
+void TestArea::pause_node(std::size_t node, Duration duration) {
+  nodes_[node]->paused_until = now_ + duration;
+  events_.emplace(now_ + duration, [this, node] { run_node(*nodes_[node]); });
+}
+
+void TestArea::set_clock_offset(std::size_t node, Duration offset) {
+  TestNode& target = *nodes_[node];
+  if (std::exchange(target.clock_offset, offset) != offset) {
+    target.visit_role([&](auto& role) { role.on_clock_fault(target.read_clock()); });
+    run_node(target);
+  }
+}
+
+void TestArea::set_paths(const NodeIndexes& senders, const NodeIndexes& receivers, const Path& path) {
+  for (const std::size_t sender : senders) {
+    for (const std::size_t receiver : receivers) {
+      paths_[sender][receiver] = path;
+    }
+  }
+}
+
+void TestArea::set_both_directions(const NodeIndexes& first, const NodeIndexes& second, const Path& path) {
+  set_paths(first, second, path);
+  set_paths(second, first, path);
+}
+
+std::optional<Duration> TestArea::run_decision(std::size_t target) {
+  const Timestamp start = now_;
+  const Timestamp deadline = start + config_.timing.command_deadline;
+  executed_at_.reset();
+  while (now_ < deadline) {
+    send_decision(*nodes_[get_primary()], target, deadline);
+    send_decision(*nodes_[get_secondary()], target, deadline);
+    run_for(config_.timing.retransmit_interval);
+  }
+  nodes_[target]->staged_epochs.clear();
+  return executed_at_ ? std::optional(*executed_at_ - start) : std::nullopt;
+}
+
+MasterAuthority& TestArea::get_master(std::size_t node) { return nodes_[node]->master.value(); }
+
+SubstationAuthority& TestArea::get_substation(std::size_t node) { return nodes_[node]->substation.value(); }
+
+bool TestArea::is_running(std::size_t node) const { return nodes_[node]->master || nodes_[node]->substation; }
+
+std::optional<std::size_t> TestArea::find_holder() const {
+  for (const std::size_t master : {get_primary(), get_secondary()}) {
+    if (nodes_[master]->find_held_epoch()) {
+      return master;
+    }
+  }
+  return std::nullopt;
+}
+
+void TestArea::send_delivery(TestNode& sender, std::size_t receiver, const Delivery& delivery) {
+  ++message_count_;
+  const Path& path = paths_[sender.index][receiver];
+  if (random_.draw_bernoulli(path.loss_probability)) {
+    return;
+  }
+  const Duration delay = path.delay + from_milliseconds(random_.draw_uniform(0, to_milliseconds(path.jitter)));
+  Envelope envelope{to_node_id(sender.index), sender.read_clock()};
+  events_.emplace(now_ + delay, [this, receiver, delivery, envelope]() mutable {
+    if (TestNode& node = *nodes_[receiver]; is_running(receiver)) {
+      envelope.received_at = node.read_clock();
+      node.receive_queue.emplace_back(envelope, delivery);
+      run_node(node);
+    }
+  });
+}
+
+void TestArea::run_node(TestNode& node) {
+  if (now_ < node.paused_until || !is_running(node.index)) {
+    return;
+  }
+  for (const auto& [envelope, delivery] : std::exchange(node.receive_queue, {})) {
+    delivery(node, envelope);
+  }
+  const Timestamp time = node.read_clock();
+  const bool is_clock_good = node.clock_offset == Duration{};
+  Duration timeout = 16ms - now_.time_since_epoch() % 16ms;
+  if (node.master) {
+    node.master->on_timer(time, is_clock_good);
+  } else {
+    node.substation->on_timer(time, time, is_clock_good);
+    release_decision(node);
+    if (timeout == 16ms && node.timer_at == now_) {
+      send_frames(node);
+    }
+  }
+  check_epochs(node);
+  node.visit_role([&](const auto& role) { timeout = std::min(timeout, role.get_next_deadline() - time); });
+  ASSERT_GT(timeout, Duration{}) << "node " << node.index << " has a deadline in the past";
+  if (std::exchange(node.timer_at, now_ + timeout) != now_ + timeout) {
+    events_.emplace(node.timer_at, [this, &node] {
+      if (node.timer_at == now_) {
+        run_node(node);
+      }
+    });
+  }
+}
+
+void TestArea::send_frames(TestNode& substation) {
+  const Epoch epoch = substation.substation->get_current_epoch();
+  for (const std::size_t master : {get_primary(), get_secondary()}) {
+    send_delivery(substation, master,
+                  [epoch](TestNode& node, const Envelope& envelope) { node.master->on_frame(envelope, epoch); });
+  }
+}
+
+void TestArea::send_decision(TestNode& master, std::size_t target, Timestamp deadline) {
+  if (!master.master || now_ < master.paused_until) {
+    return;
+  }
+  const Timestamp time = master.read_clock();
+  const Epoch epoch = master.master->get_bid_epoch();
+  const bool is_command = master.find_held_epoch().has_value();
+  const EpochProof proof = master.master->get_proof(to_node_id(target), time);
+  send_delivery(master, target, [=, this](TestNode& node, const Envelope& envelope) {
+    if (now_ > deadline || executed_at_) {
+      return;
+    }
+    if (!is_command) {
+      node.staged_epochs[envelope.sender] = epoch;
+    } else if (node.substation->verify_proof(epoch, proof, envelope.sent_at, node.read_clock())) {
+      executed_at_ = now_;
+    }
+  });
+  if (!is_command) {
+    master.master->on_decision_staged(to_node_id(target), deadline, time);
+    run_node(master);
+  }
+}
+
+void TestArea::release_decision(const TestNode& substation) {
+  for (const auto& [master, epoch] : substation.staged_epochs) {
+    if (!executed_at_ && substation.substation->is_epoch_held(epoch, substation.read_clock())) {
+      executed_at_ = now_;
+    }
+  }
+}
+
+void TestArea::check_epochs(const TestNode& node) {
+  const std::optional<Epoch> epoch = node.find_held_epoch();
+  const Epoch highest_epoch = epoch_starts_.empty() ? Epoch{} : epoch_starts_.back().epoch;
+  if (!epoch || epoch == highest_epoch) {
+    return;
+  }
+  ASSERT_GT(*epoch, highest_epoch) << "at node " << node.index;
+  const Duration gap = now_ - claim_ends_[highest_epoch];
+  ASSERT_GE(gap, Duration{}) << "at node " << node.index;
+  for (const auto& other : nodes_) {
+    ASSERT_GE(other->find_held_epoch().value_or(*epoch), *epoch) << "at node " << other->index;
+  }
+  epoch_starts_.push_back({*epoch, now_, gap, causes_[*epoch]});
+}
+
+}  // namespace wabp

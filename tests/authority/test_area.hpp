@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "authority/master_authority.hpp"
+#include "authority/substation_authority.hpp"
+#include "core/random.hpp"
+
+namespace wabp {
+
+using NodeIndexes = std::vector<std::size_t>;
+
+/// The authority state machines of one area in virtual time. Substations have the lowest node indexes, and the first
+/// of them are witnesses. Adds a test failure if any node regards an epoch as held after a higher one has been held,
+/// which covers two holders at one instant.
+class TestArea {
+ public:
+  struct Path {
+    Duration delay{};
+    Duration jitter{};
+    double loss_probability = 0;
+  };
+
+  struct EpochStart {
+    Epoch epoch{};
+    Timestamp time;
+    /// The time since the end of the previous epoch's last claim.
+    Duration gap{};
+    HandoverCause cause{};
+  };
+
+  explicit TestArea(std::size_t substation_count = 12, Duration delay = 3ms, std::uint64_t seed = 1);
+  ~TestArea();
+
+  void run_for(Duration duration);
+  /// Starts the node with no state. Its clock has a random offset within the error bound.
+  void restart_node(std::size_t node);
+  void kill_node(std::size_t node);
+  void pause_node(std::size_t node, Duration duration);
+  /// The node knows that its clock is bad while `offset` is not zero.
+  void set_clock_offset(std::size_t node, Duration offset);
+  void set_paths(const NodeIndexes& senders, const NodeIndexes& receivers, const Path& path);
+  void set_both_directions(const NodeIndexes& first, const NodeIndexes& second, const Path& path);
+  /// Gives each running master a decision for `target` now and runs to its deadline. Returns the time to execution.
+  std::optional<Duration> run_decision(std::size_t target);
+
+  Timestamp get_time() const { return now_; }
+  const AreaConfig& get_config() const { return config_; }
+  const NodeIndexes& get_nodes() const { return node_indexes_; }
+  std::size_t get_primary() const { return config_.substations.size(); }
+  std::size_t get_secondary() const { return get_primary() + 1; }
+  MasterAuthority& get_master(std::size_t node);
+  SubstationAuthority& get_substation(std::size_t node);
+  bool is_running(std::size_t node) const;
+  std::optional<std::size_t> find_holder() const;
+  const std::vector<EpochStart>& get_epoch_starts() const { return epoch_starts_; }
+  std::size_t get_message_count() const { return message_count_; }
+
+ private:
+  struct TestNode;
+  using Delivery = std::function<void(TestNode&, const Envelope&)>;
+
+  void send_delivery(TestNode& sender, std::size_t receiver, const Delivery& delivery);
+  void run_node(TestNode& node);
+  void send_frames(TestNode& substation);
+  void send_decision(TestNode& master, std::size_t target, Timestamp deadline);
+  void release_decision(const TestNode& substation);
+  void check_epochs(const TestNode& node);
+
+  AreaConfig config_;
+  Random random_;
+  Timestamp now_{1000s};
+  NodeIndexes node_indexes_;
+  std::vector<std::unique_ptr<TestNode>> nodes_;
+  std::vector<std::vector<Path>> paths_;
+  std::multimap<Timestamp, std::function<void()>> events_;
+  std::vector<EpochStart> epoch_starts_;
+  std::map<Epoch, HandoverCause> causes_;
+  std::map<Epoch, Timestamp> claim_ends_;
+  std::optional<Timestamp> executed_at_;
+  std::size_t message_count_ = 0;
+};
+
+inline constexpr TestArea::Path kCutPath{.loss_probability = 1};
+
+}  // namespace wabp
