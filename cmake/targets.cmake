@@ -16,6 +16,7 @@ function(wabp_add_library name)
   add_library(wabp_${name} STATIC ${sources})
   target_include_directories(wabp_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(wabp_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY WABP_LIBRARIES wabp_${name})
 endfunction()
 
 # Builds the current directory's sources as the installed program `name`. Further arguments are its dependencies.

@@ -25,8 +25,10 @@ SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals) {
 
 bool is_master(const AreaConfig& area, NodeId node) { return area.masters[0] == node || area.masters[1] == node; }
 
+std::size_t get_master_index(const AreaConfig& area, NodeId master) { return area.masters[0] == master ? 0 : 1; }
+
 NodeId get_peer_master(const AreaConfig& area, NodeId master) {
-  return area.masters[area.masters[0] == master ? 1 : 0];
+  return area.masters[1 - get_master_index(area, master)];
 }
 
 NodeId get_epoch_master(const AreaConfig& area, Epoch epoch) { return area.masters[to_underlying(epoch) % 2]; }

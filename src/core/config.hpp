@@ -8,6 +8,7 @@
 
 #include "core/authority_settings.hpp"
 #include "core/decision.hpp"
+#include "core/operator_order.hpp"
 #include "core/protection_settings.hpp"
 #include "core/station_layout.hpp"
 
@@ -65,8 +66,14 @@ struct AreaConfig {
   std::vector<NodeId> tie_substations;
   TimingSettings timing;
   AuthoritySettings authority;
+  /// Those whose orders the area's nodes accept.
+  std::vector<OperatorConfig> operators;
+  /// Holds until an operator first turns shadow mode on or off.
+  bool starts_in_shadow_mode = false;
 };
-BOOST_DESCRIBE_STRUCT(AreaConfig, (), (id, masters, witnesses, substations, tie_substations, timing, authority))
+BOOST_DESCRIBE_STRUCT(AreaConfig, (),
+                      (id, masters, witnesses, substations, tie_substations, timing, authority, operators,
+                       starts_in_shadow_mode))
 
 struct MasterConfig {
   NodeId id{};
@@ -97,6 +104,9 @@ using SubstationSet = StaticVector<NodeId, kMaxZoneSubstations>;
 SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals);
 
 bool is_master(const AreaConfig& area, NodeId node);
+
+/// Returns the index of `master` in AreaConfig::masters.
+std::size_t get_master_index(const AreaConfig& area, NodeId master);
 
 /// Returns the master of `area` that is not `master`.
 NodeId get_peer_master(const AreaConfig& area, NodeId master);

@@ -63,8 +63,18 @@ enum class Verdict : std::uint8_t {
   forged_evidence,
   rule_not_satisfied,
   bad_clock,
+  /// The command was valid, but an operator has blocked all or some of the substation's breakers in it.
+  blocked,
+  partly_blocked,
+  /// The command was valid, but the area is in shadow mode.
+  shadow,
 };
 BOOST_DESCRIBE_ENUM(Verdict, executed, duplicate, past_deadline, window_closed, stale_epoch, unproven_epoch,
-                    config_mismatch, incomplete_evidence, forged_evidence, rule_not_satisfied, bad_clock)
+                    config_mismatch, incomplete_evidence, forged_evidence, rule_not_satisfied, bad_clock, blocked,
+                    partly_blocked, shadow)
+
+constexpr bool is_inhibited(Verdict verdict) {
+  return verdict == Verdict::blocked || verdict == Verdict::partly_blocked || verdict == Verdict::shadow;
+}
 
 }  // namespace wabp

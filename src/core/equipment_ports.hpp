@@ -20,6 +20,8 @@ class BreakerDriver {
   virtual ~BreakerDriver() = default;
   /// Never blocks.
   virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
+  /// Exercises the trip output without opening the breaker, if the equipment has a test mode. Never blocks.
+  virtual void test_breaker(TerminalId /*breaker*/, Timestamp /*now*/) {}
 };
 
 }  // namespace wabp

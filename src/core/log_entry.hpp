@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "core/decision.hpp"
+#include "core/operator_order.hpp"
 #include "core/refusal.hpp"
 
 namespace wabp {
@@ -27,8 +28,9 @@ struct DecisionEntry {
   bool operator==(const DecisionEntry&) const = default;
 };
 
-enum class Outcome : std::uint8_t { on_time, late, unconfirmed };
-BOOST_DESCRIBE_ENUM(Outcome, on_time, late, unconfirmed)
+/// `inhibited`: a block or shadow mode kept at least one breaker closed.
+enum class Outcome : std::uint8_t { on_time, late, unconfirmed, inhibited };
+BOOST_DESCRIBE_ENUM(Outcome, on_time, late, unconfirmed, inhibited)
 
 /// A substation's answer to a decision. With Verdict::executed, `epoch` and `time` are those of the execution.
 struct TargetResult {
@@ -86,7 +88,7 @@ struct CommandEntry {
   bool operator==(const CommandEntry&) const = default;
 };
 
-/// A master began a tenure, or a substation adopted an epoch.
+/// A master began a tenure.
 struct EpochEntry {
   static constexpr std::uint8_t kTypeCode = 5;
   NodeId node{};
@@ -97,6 +99,52 @@ struct EpochEntry {
   bool operator==(const EpochEntry&) const = default;
 };
 
-using LogEntry = std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry>;
+/// Audit trail: an operator's order. Every node that applied it logs an identical entry.
+struct OrderEntry {
+  static constexpr std::uint8_t kTypeCode = 6;
+  static constexpr bool kIsReplayed = true;
+  SignedOrder signed_order;
+
+  bool operator==(const OrderEntry&) const = default;
+};
+
+/// Audit trail: the test of the trip path from one master to one substation. Verdict::executed means that it passed.
+struct TripTestEntry {
+  static constexpr std::uint8_t kTypeCode = 7;
+  NodeId master{};
+  NodeId substation{};
+  Timestamp order_issued_at;
+  Verdict verdict = Verdict::executed;
+  Duration latency{};
+
+  bool operator==(const TripTestEntry&) const = default;
+};
+
+inline constexpr std::size_t kMaxTraceSamples = 48;
+
+struct TraceSample {
+  /// Ticks after TraceEntry::first_tick.
+  std::uint8_t offset_ms = 0;
+  Direction direction = Direction::none;
+  std::uint8_t flags = 0;
+  PhaseCurrents currents;
+
+  bool operator==(const TraceSample&) const = default;
+};
+
+/// The records that a master received from one terminal around a decision.
+struct TraceEntry {
+  static constexpr std::uint8_t kTypeCode = 8;
+  static constexpr bool kIsLocal = true;
+  Window window;
+  TerminalId terminal{};
+  Tick first_tick;
+  StaticVector<TraceSample, kMaxTraceSamples> samples;
+
+  bool operator==(const TraceEntry&) const = default;
+};
+
+using LogEntry = std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry, OrderEntry,
+                              TripTestEntry, TraceEntry>;
 
 }  // namespace wabp

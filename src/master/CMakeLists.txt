@@ -1,1 +1,1 @@
-wabp_add_library(master wabp_authority wabp_decision wabp_protection wabp_timing wabp_wire)
+wabp_add_library(master wabp_authority wabp_control wabp_decision wabp_protection wabp_timing wabp_wire)

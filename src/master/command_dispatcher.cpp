@@ -18,6 +18,20 @@ bool CommandDispatcher::Target::has_final_result() const {
   return result && result->verdict != Verdict::stale_epoch && result->verdict != Verdict::unproven_epoch;
 }
 
+Outcome CommandDispatcher::OpenDecision::get_outcome() const {
+  Outcome outcome = Outcome::on_time;
+  for (const Target& target : targets) {
+    if (!target.result) {
+      outcome = outcome == Outcome::late ? outcome : Outcome::unconfirmed;
+    } else if (is_inhibited(target.result->verdict)) {
+      return Outcome::inhibited;
+    } else if (!target.has_accepted()) {
+      outcome = Outcome::late;
+    }
+  }
+  return outcome;
+}
+
 CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, const MasterAuthority& authority,
                                      LogService& log)
     : config_(config),
@@ -127,7 +141,7 @@ bool CommandDispatcher::on_acknowledgement(const Acknowledgement& acknowledgemen
     return false;
   }
   for (Target& target : decision->targets) {
-    if (target.substation == acknowledgement.result.substation && !target.has_executed()) {
+    if (target.substation == acknowledgement.result.substation && !target.has_accepted()) {
       const bool is_new = !target.result || target.result->verdict != acknowledgement.result.verdict;
       target.result = acknowledgement.result;
       return is_new;
@@ -143,7 +157,7 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
   for (std::size_t index = open_decisions_.size(); index-- > 0;) {
     OpenDecision& decision = open_decisions_[index];
     if (drained_until >= decision.close_at + kAcknowledgementTimeout ||
-        std::all_of(decision.targets.begin(), decision.targets.end(), std::mem_fn(&Target::has_executed))) {
+        std::all_of(decision.targets.begin(), decision.targets.end(), std::mem_fn(&Target::has_accepted))) {
       close_decision(index);
       continue;
     }
@@ -162,16 +176,15 @@ void CommandDispatcher::on_clock_fault() {
 
 void CommandDispatcher::close_decision(std::size_t index) {
   const OpenDecision& decision = open_decisions_[index];
-  OutcomeEntry entry{.master = config_.id, .window = decision.content.decision.window, .outcome = Outcome::on_time};
+  OutcomeEntry entry{
+      .master = config_.id, .window = decision.content.decision.window, .outcome = decision.get_outcome()};
   Duration latency{};
   for (const Target& target : decision.targets) {
     if (target.result) {
       entry.results.push_back(*target.result);
-      entry.outcome = target.has_executed() ? entry.outcome : Outcome::late;
+
       latency =
           std::max(latency, target.result->time - decision.content.deadline + config_.area.timing.command_deadline);
-    } else if (entry.outcome == Outcome::on_time) {
-      entry.outcome = Outcome::unconfirmed;
     }
   }
   ++counters_.outcome_counts[to_underlying(entry.outcome)];

@@ -37,7 +37,10 @@ class CommandDispatcher {
     decltype(ProvenDecision::remote_records) remote_records;
     std::optional<TargetResult> result;
 
-    bool has_executed() const { return result && result->verdict == Verdict::executed; }
+    /// The substation accepted the command, whether or not an operator inhibits it.
+    bool has_accepted() const {
+      return result && (result->verdict == Verdict::executed || is_inhibited(result->verdict));
+    }
     bool has_final_result() const;
   };
 
@@ -47,6 +50,8 @@ class CommandDispatcher {
     StaticVector<Target, kMaxZoneSubstations> targets;
     Timestamp close_at;
     Timestamp next_send_at;
+
+    Outcome get_outcome() const;
   };
 
   Role get_role(Timestamp now) const;

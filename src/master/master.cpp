@@ -22,7 +22,10 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       authority_(config.area, config.id, endpoint_, start.time),
       engine_(config, start.time, *this),
       dispatcher_(config, endpoint_, authority_, log),
-      links_(config, endpoint_, clock_monitor_),
+      trace_recorder_(engine_, log),
+      orders_(config.area, config.zones, log),
+      links_(config, endpoint_, clock_monitor_, orders_),
+      order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       now_(start.time) {}
 
 void Master::update_clock(const ClockReading& clock) {
@@ -76,10 +79,19 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
     links_.on_heartbeat(link_index, heartbeat);
     clock_monitor_.on_peer_report(link_index, heartbeat.inbound_delay);
+    order_dispatcher_.on_heartbeat(envelope.sender, link_index, heartbeat, now_);
+    return true;
+  };
+  const auto on_order_update = [&](const OrderUpdate& update) {
+    orders_.submit_order(update.signed_order);
+    return true;
+  };
+  const auto on_test_result = [&](const TripTestResult& result) {
+    order_dispatcher_.on_test_result(envelope.sender, link_index, result);
     return true;
   };
   endpoint_.dispatch_messages(
-      datagram, Overloaded{on_frame, on_heartbeat,
+      datagram, Overloaded{on_frame, on_heartbeat, on_order_update, on_test_result,
                            [&](const Acknowledgement& message) { return on_acknowledgement(envelope, message); },
                            [&](const auto& message) { return on_common_message(envelope, message); }});
   if (reported_epoch) {
@@ -124,6 +136,7 @@ bool Master::on_relay_request(const RelayRequest& request) {
 void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                          Timestamp evidence_at) {
   dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
+  trace_recorder_.request_trace(zone, window, evidence.tick);
 }
 
 void Master::on_refusal(const Refusal& refusal) {
@@ -137,7 +150,19 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   dispatcher_.on_timer(now_, drained_until);
   engine_.on_timer(drained_until);
   send_heartbeats(drained_until);
+  trace_recorder_.on_timer(drained_until);
+  process_log();
+}
+
+void Master::process_log() {
+  if (const std::optional<Epoch> epoch = authority_.get_held_epoch(now_); epoch && *epoch != logged_epoch_) {
+    logged_epoch_ = *epoch;
+    log_.append_entry(EpochEntry{.node = config_.id, .area = config_.area.id, .epoch = *epoch, .time = now_});
+  }
   log_.on_timer(now_, endpoint_);
+  while (const auto* entry = std::get_if<OrderEntry>(log_.read_replayed_entry())) {
+    orders_.replay_order(entry->signed_order);
+  }
 }
 
 void Master::send_heartbeats(Timestamp drained_until) {
@@ -180,6 +205,7 @@ void Master::fill_status(MasterStatus& status) const {
   }
 
   AlarmSet& alarms = status.alarms = get_log_alarms(status.log);
+  order_dispatcher_.add_status(status);
   alarms.raise_if(Alarm::clock_fault, !clock_monitor_.is_good());
   alarms.raise_if(Alarm::history_incomplete, !status.log.is_history_complete);
   alarms.raise_if(Alarm::datagrams_rejected, now_ < endpoint_.get_last_rejection_time() + kAlarmHoldTime);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "master/command_dispatcher.hpp"
+#include "master/order_dispatcher.hpp"
 #include "master/substation_links.hpp"
+#include "master/trace_recorder.hpp"
 
 namespace wabp {
 
@@ -18,6 +20,10 @@ class Master final : public Node, private DecisionListener {
   void on_timer(const ClockReading& clock, Timestamp drained_until) override;
   Timestamp get_next_deadline() const override;
 
+  OrderResult submit_order(const SignedOrder& signed_order) {
+    return order_dispatcher_.submit_order(signed_order, now_);
+  }
+
   /// Describes the state at the latest event. Allocates only on the first call for each `status`.
   void fill_status(MasterStatus& status) const;
 
@@ -31,6 +37,7 @@ class Master final : public Node, private DecisionListener {
   bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);
   bool on_relay_request(const RelayRequest& request);
   void send_heartbeats(Timestamp drained_until);
+  void process_log();
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                    Timestamp evidence_at) override;
@@ -45,10 +52,14 @@ class Master final : public Node, private DecisionListener {
   MasterAuthority authority_;
   DecisionEngine engine_;
   CommandDispatcher dispatcher_;
+  TraceRecorder trace_recorder_;
+  OrderTable orders_;
   SubstationLinks links_;
+  OrderDispatcher order_dispatcher_;
 
   Timestamp now_;
   Tick stream_until_;
+  Epoch logged_epoch_{};
   /// The log's entry count at `checkpoint_time_`. Once that many are synced, that time becomes `durable_until_`.
   std::uint64_t checkpoint_entry_count_ = 0;
   Timestamp checkpoint_time_;

@@ -18,6 +18,10 @@ struct SubstationLinkStatus {
   /// The alarms that the substation last reported.
   AlarmSet alarms;
   std::optional<Duration> path_delay;
+  /// The substation has applied every block and shadow order that concerns it.
+  bool has_current_orders = false;
+  /// Its answer to the latest trip test.
+  std::optional<TripTestResult> trip_test;
 };
 
 /// Upper bounds of the buckets of OutcomeCounters::latency_counts, whose last bucket is unbounded.
@@ -26,7 +30,7 @@ inline constexpr std::array<Duration, 8> kLatencyBucketBounds{1ms, 2ms, 4ms, 6ms
 struct OutcomeCounters {
   std::uint64_t decision_count = 0;
   /// Indexed by Outcome.
-  std::array<std::uint64_t, 3> outcome_counts{};
+  std::array<std::uint64_t, kEnumeratorCount<Outcome>> outcome_counts{};
   /// From this master's last required frame to the last execution, for each decision that was on time.
   std::array<std::uint64_t, kLatencyBucketBounds.size() + 1> latency_counts{};
   Duration latency_sum{};
@@ -46,6 +50,8 @@ struct MasterStatus {
   std::vector<SubstationLinkStatus> substations;
   /// In the order of MasterConfig::zones; nullopt for a zone whose measurements are complete.
   std::vector<std::optional<ZoneImpairment>> zones;
+  /// The `block` and `shadow_on` orders in force.
+  std::vector<OperatorOrder> active_orders;
 };
 
 }  // namespace wabp

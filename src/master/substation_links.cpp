@@ -14,8 +14,9 @@ constexpr Duration kReachabilityTimeout = 150ms;
 
 }  // namespace
 
-SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor)
-    : sender_(sender), clock_monitor_(clock_monitor) {
+SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor,
+                                 const OrderTable& orders)
+    : sender_(sender), clock_monitor_(clock_monitor), orders_(orders) {
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
     for (const NodeId substation : *substations) {
       indices_.emplace(substation, links_.size());
@@ -63,6 +64,7 @@ void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, Tick durable_un
     const Link& link = links_[next_index_];
     heartbeat.reported_from = link.first_tick;
     heartbeat.reported_until = std::min(link.last_tick, durable_until);
+    heartbeat.order_digest = orders_.get_digest(link.substation);
     heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);
     sender_.send_message(link.substation, heartbeat, now);
     next_index_ = (next_index_ + 1) % links_.size();

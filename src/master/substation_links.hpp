@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
+#include "control/order_table.hpp"
 #include "master/master_status.hpp"
 #include "timing/clock_monitor.hpp"
 
@@ -11,7 +12,11 @@ namespace wabp {
 /// Tracks what a master hears from each substation, and sends each its heartbeat.
 class SubstationLinks {
  public:
-  SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor);
+  SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor,
+                  const OrderTable& orders);
+
+  std::size_t get_link_count() const { return links_.size(); }
+  std::uint64_t get_zone_digest(std::size_t index) const { return links_[index].zone_digest; }
 
   /// The index also identifies the substation in the ClockMonitor.
   std::optional<std::size_t> find_index(NodeId substation) const {
@@ -44,6 +49,7 @@ class SubstationLinks {
 
   MessageSender& sender_;
   const ClockMonitor& clock_monitor_;
+  const OrderTable& orders_;
   boost::unordered_flat_map<NodeId, std::size_t> indices_;
   std::vector<Link> links_;
   std::size_t next_index_ = 0;

@@ -1,1 +1,1 @@
-wabp_add_library(substation wabp_authority wabp_measurement wabp_protection wabp_timing wabp_wire)
+wabp_add_library(substation wabp_authority wabp_control wabp_measurement wabp_protection wabp_timing wabp_wire)

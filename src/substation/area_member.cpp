@@ -8,7 +8,8 @@ AreaMember::AreaMember(StationServices& station, std::size_t area_index, Timesta
       area_(station.config.areas[area_index]),
       zones_(make_local_zones(station.config, area_.id)),
       authority_(area_, station.config.id, station.authenticator, station.endpoint, started_at),
-      executor_(station, area_, zones_, authority_, started_at),
+      order_receiver_(station, area_, zones_),
+      executor_(station, area_, zones_, authority_, order_receiver_, started_at),
       refusal_reporter_(station, area_, zones_, executor_),
       frame_sender_(station, area_, zones_) {}
 
@@ -25,6 +26,17 @@ void AreaMember::on_master_message(const Envelope& envelope, const MasterHeartbe
                                         heartbeat.is_clock_good ? heartbeat.inbound_delay : std::nullopt);
   frame_sender_.extend_streaming(std::min(heartbeat.stream_until, to_tick(now + area_.timing.stream_hold)));
   refusal_reporter_.on_heartbeat(envelope, heartbeat);
+  order_receiver_.on_heartbeat(envelope.sender, heartbeat, now);
+}
+
+void AreaMember::on_master_message(const Envelope& /*envelope*/, const OrderUpdate& update, Timestamp /*now*/) {
+  order_receiver_.get_orders().submit_order(update.signed_order);
+}
+
+void AreaMember::on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now) {
+  const std::optional<Verdict> epoch_error =
+      test.epoch == Epoch{} ? std::nullopt : executor_.find_epoch_error(envelope, test.epoch, test.proof, now);
+  order_receiver_.on_trip_test(envelope, test, epoch_error, now);
 }
 
 void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
@@ -47,11 +59,9 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
 }
 
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
-  SubstationHeartbeat heartbeat{.alarms = alarms};
-  for (const LocalZone& zone : zones_) {
-    heartbeat.zone_digests[0] ^= to_underlying(zone.hash);
-    heartbeat.zone_digests[1] ^= to_underlying(zone.alternate_hash);
-  }
+  SubstationHeartbeat heartbeat{.alarms = alarms,
+                                .zone_digests = compute_zone_digests(zones_),
+                                .order_digest = order_receiver_.get_orders().get_digest(station_.config.id)};
   for (const NodeId master : area_.masters) {
     heartbeat.inbound_delay = station_.clock_monitor.get_inbound_delay(get_clock_peer_index(master));
     station_.endpoint.send_message(master, heartbeat, now);
@@ -60,6 +70,7 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
 
 void AreaMember::add_status(SubstationStatus& status) const {
   executor_.add_status(status);
+  order_receiver_.get_orders().raise_alarms(status.alarms);
   if (area_index_ == 0) {
     status.alarms.raise_if(Alarm::no_holder, refusal_reporter_.is_holder_silent(status.time));
     status.epoch = authority_.get_current_epoch();

@@ -15,13 +15,14 @@ class AreaMember {
   AreaMember& operator=(const AreaMember&) = delete;
 
   const AreaConfig& get_area() const { return area_; }
-  std::size_t get_clock_peer_index(NodeId master) const {
-    return 2 * area_index_ + (master == area_.masters[0] ? 0 : 1);
-  }
+  std::size_t get_clock_peer_index(NodeId master) const { return 2 * area_index_ + get_master_index(area_, master); }
 
   void on_master_message(const Envelope& envelope, const Command& command, Timestamp now);
   void on_master_message(const Envelope& envelope, const StagedDecision& staged, Timestamp now);
   void on_master_message(const Envelope& envelope, const MasterHeartbeat& heartbeat, Timestamp now);
+  void on_master_message(const Envelope& envelope, const OrderUpdate& update, Timestamp now);
+  void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
+  void replay_order(const SignedOrder& signed_order) { order_receiver_.get_orders().replay_order(signed_order); }
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_records(Tick tick, std::span<const TerminalRecord> records, Timestamp now);
   void on_timer(Timestamp now, Timestamp drained_until);
@@ -38,6 +39,7 @@ class AreaMember {
   const AreaConfig& area_;
   std::vector<LocalZone> zones_;
   SubstationAuthority authority_;
+  OrderReceiver order_receiver_;
   CommandExecutor executor_;
   RefusalReporter refusal_reporter_;
   FrameSender frame_sender_;

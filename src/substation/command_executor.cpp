@@ -5,11 +5,13 @@
 namespace wabp {
 
 CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
-                                 SubstationAuthority& authority, Timestamp started_at)
+                                 SubstationAuthority& authority, const OrderReceiver& order_receiver,
+                                 Timestamp started_at)
     : station_(station),
       area_(area),
       zones_(zones),
       authority_(authority),
+      order_receiver_(order_receiver),
       started_at_(started_at),
       executions_(zones.size()) {
   staged_decisions_.reserve(zones.size() * area.masters.size());
@@ -31,21 +33,20 @@ const TargetResult* CommandExecutor::find_execution(const Window& window) const 
   return nullptr;
 }
 
-std::optional<Verdict> CommandExecutor::find_epoch_error(const Envelope& envelope, const Command& command,
+std::optional<Verdict> CommandExecutor::find_epoch_error(const Envelope& envelope, Epoch epoch, const EpochProof& proof,
                                                          Timestamp now) {
-  const Epoch epoch = command.content.epoch;
   if (epoch < authority_.get_current_epoch()) {
     return Verdict::stale_epoch;
   }
   if (epoch == Epoch{} || get_epoch_master(area_, epoch) != envelope.sender ||
-      !authority_.verify_proof(epoch, command.proof, envelope.sent_at, now)) {
+      !authority_.verify_proof(epoch, proof, envelope.sent_at, now)) {
     return Verdict::unproven_epoch;
   }
   return std::nullopt;
 }
 
 void CommandExecutor::on_command(const Envelope& envelope, const Command& command, Timestamp now) {
-  const std::optional<Verdict> epoch_error = find_epoch_error(envelope, command, now);
+  const std::optional<Verdict> epoch_error = find_epoch_error(envelope, command.content.epoch, command.proof, now);
   CommandEntry entry = make_entry(envelope.sender, command.content, envelope.sent_at, now);
   entry.verdict = epoch_error ? *epoch_error : execute_decision(command.content, now, entry.evidence);
   report_command(entry);
@@ -121,16 +122,35 @@ Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timesta
       verdict != Verdict::executed) {
     return verdict;
   }
-  for (const ZoneTerminal& breaker : zone.config->breakers) {
-    if (breaker.substation == station_.config.id) {
+  const Verdict verdict = trip_breakers(*zone.config, window, now);
+  ExecutionHistory& history = executions_[*zone_index];
+  std::shift_right(history.begin(), history.end(), 1);
+  history.front() = {window, {station_.config.id, verdict, content.epoch, now}};
+  return verdict;
+}
+
+Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const Window& window, Timestamp now) {
+  if (order_receiver_.get_orders().is_shadow_mode()) {
+    return Verdict::shadow;
+  }
+  bool has_blocked = false;
+  bool has_tripped = false;
+  for (const ZoneTerminal& breaker : zone.breakers) {
+    if (breaker.substation != station_.config.id) {
+      continue;
+    }
+    if (order_receiver_.is_blocked(zone.id, breaker.terminal)) {
+      has_blocked = true;
+    } else {
+      has_tripped = true;
       station_.breaker_driver.trip_breaker(breaker.terminal, now);
       station_.monitor.on_trip(breaker.terminal, window, now);
     }
   }
-  ExecutionHistory& history = executions_[*zone_index];
-  std::shift_right(history.begin(), history.end(), 1);
-  history.front() = {window, {station_.config.id, Verdict::executed, content.epoch, now}};
-  return Verdict::executed;
+  if (!has_blocked) {
+    return Verdict::executed;
+  }
+  return has_tripped ? Verdict::partly_blocked : Verdict::blocked;
 }
 
 void CommandExecutor::report_command(const CommandEntry& entry) {

@@ -2,6 +2,7 @@
 
 #include "authority/substation_authority.hpp"
 #include "substation/local_zone.hpp"
+#include "substation/order_receiver.hpp"
 #include "substation/station_services.hpp"
 #include "substation/substation_status.hpp"
 
@@ -11,8 +12,11 @@ namespace wabp {
 class CommandExecutor {
  public:
   CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
-                  SubstationAuthority& authority, Timestamp started_at);
+                  SubstationAuthority& authority, const OrderReceiver& order_receiver, Timestamp started_at);
 
+  /// Adopts `epoch` if the sender proves that it held it.
+  std::optional<Verdict> find_epoch_error(const Envelope& envelope, Epoch epoch, const EpochProof& proof,
+                                          Timestamp now);
   void on_command(const Envelope& envelope, const Command& command, Timestamp now);
   void on_staged_decision(NodeId master, const ProvenDecision& content, Timestamp now);
   /// Releases the staged decisions whose epoch is held at `now`, and drops those that are executed or expired.
@@ -35,13 +39,13 @@ class CommandExecutor {
 
   std::optional<std::size_t> find_zone_index(ZoneId zone) const;
   const TargetResult* find_execution(const Window& window) const;
-  std::optional<Verdict> find_epoch_error(const Envelope& envelope, const Command& command, Timestamp now);
   /// Returns true if the staged decision is no longer needed.
   bool try_release(const ProvenDecision& content, Timestamp now);
 
   CommandEntry make_entry(NodeId master, const ProvenDecision& content, Timestamp issued_at, Timestamp now) const;
   /// Verifies a decision whose epoch is valid, and trips its breakers.
   Verdict execute_decision(const ProvenDecision& content, Timestamp now, Evidence& evidence);
+  Verdict trip_breakers(const ZoneConfig& zone, const Window& window, Timestamp now);
   void report_command(const CommandEntry& entry);
   /// Reports the window's execution if there was one, and otherwise `verdict`.
   void send_acknowledgement(NodeId master, const Window& window, Verdict verdict, Timestamp now);
@@ -50,6 +54,7 @@ class CommandExecutor {
   const AreaConfig& area_;
   const std::vector<LocalZone>& zones_;
   SubstationAuthority& authority_;
+  const OrderReceiver& order_receiver_;
   Timestamp started_at_;
   /// In the order of `zones_`.
   std::vector<ExecutionHistory> executions_;

@@ -13,6 +13,15 @@ const ZoneSettings* LocalZone::find_settings(ConfigHash config_hash) const {
   return config_hash == alternate_hash ? &*config->alternate_settings : nullptr;
 }
 
+std::array<std::uint64_t, 2> compute_zone_digests(const std::vector<LocalZone>& zones) {
+  std::array<std::uint64_t, 2> digests{};
+  for (const LocalZone& zone : zones) {
+    digests[0] ^= to_underlying(zone.hash);
+    digests[1] ^= to_underlying(zone.alternate_hash);
+  }
+  return digests;
+}
+
 std::vector<LocalZone> make_local_zones(const SubstationConfig& config, AreaId area) {
   std::vector<LocalZone> zones;
   for (const ZoneConfig& zone : config.zones) {

@@ -20,6 +20,9 @@ struct LocalZone {
   const ZoneSettings* find_settings(ConfigHash config_hash) const;
 };
 
+/// Returns SubstationHeartbeat::zone_digests.
+std::array<std::uint64_t, 2> compute_zone_digests(const std::vector<LocalZone>& zones);
+
 /// Returns the zones of `config` that `area` owns.
 std::vector<LocalZone> make_local_zones(const SubstationConfig& config, AreaId area);
 

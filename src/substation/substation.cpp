@@ -88,6 +88,11 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
     }
   }
   station_.log.on_timer(now_, station_.endpoint);
+  while (const auto* entry = std::get_if<OrderEntry>(station_.log.read_replayed_entry())) {
+    for (const auto& member : members_) {
+      member->replay_order(entry->signed_order);
+    }
+  }
 }
 
 void Substation::process_measurement(const Measurement& measurement) {

@@ -3,12 +3,13 @@
 #include <boost/mp11/algorithm.hpp>
 
 #include "wire/authority_messages.hpp"
+#include "wire/control_messages.hpp"
 #include "wire/protection_messages.hpp"
 #include "wire/replication_messages.hpp"
 
 namespace wabp {
 
-using Message = boost::mp11::mp_append<ProtectionMessage, AuthorityMessage, ReplicationMessage>;
+using Message = boost::mp11::mp_append<ProtectionMessage, AuthorityMessage, ReplicationMessage, ControlMessage>;
 
 template <class T, class Variant>
 concept AlternativeOf = boost::mp11::mp_contains<Variant, T>::value;

@@ -82,6 +82,8 @@ struct MasterHeartbeat {
   /// lies inside it.
   Tick reported_from;
   Tick reported_until;
+  /// Digest of the operator orders that should be in force at the receiver.
+  std::uint64_t order_digest = 0;
   /// Recent minimum of receive time minus send time of the substation's datagrams.
   std::optional<Duration> inbound_delay;
 };
@@ -93,6 +95,8 @@ struct SubstationHeartbeat {
   /// Exclusive or of the hashes of the sender's zones in the receiver's area: with their settings, then with their
   /// alternate settings.
   std::array<std::uint64_t, 2> zone_digests{};
+  /// Digest of the operator orders that are in force at the sender.
+  std::uint64_t order_digest = 0;
   /// Recent minimum of receive time minus send time of the master's datagrams.
   std::optional<Duration> inbound_delay;
 };

@@ -1,0 +1,1 @@
+wabp_add_library(control wabp_wire)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <boost/describe/class.hpp>
+#include <string>
+
+#include "core/enum_names.hpp"
+#include "core/identifiers.hpp"
+#include "core/static_vector.hpp"
+#include "core/time.hpp"
+
+namespace wabp {
+
+struct OperatorConfig {
+  std::string name;
+  /// An Ed25519 public key in hexadecimal.
+  std::string public_key;
+};
+BOOST_DESCRIBE_STRUCT(OperatorConfig, (), (name, public_key))
+
+BOOST_DEFINE_FIXED_ENUM_CLASS(OrderAction, std::uint8_t, block, unblock, shadow_on, shadow_off, handover, trip_test)
+BOOST_DEFINE_FIXED_ENUM_CLASS(OrderScope, std::uint8_t, area, zone, breaker)
+
+/// A master's answer to an order.
+BOOST_DEFINE_FIXED_ENUM_CLASS(OrderResult, std::uint8_t, accepted, unknown_operator, expired, unknown_target,
+                              superseded, not_holder, standby_unavailable)
+
+/// A master takes an order from an operator only within this time of its issue.
+inline constexpr Duration kOrderLifetime = 10s;
+
+struct OperatorOrder {
+  AreaId area{};
+  OrderAction action = OrderAction::block;
+  OrderScope scope = OrderScope::area;
+  /// The ZoneId or TerminalId of the scope, or 0. For a handover, the NodeId of the master that gives up authority.
+  std::uint32_t target = 0;
+  /// Of two orders on one setting, the later one holds.
+  Timestamp issued_at;
+  StaticVector<char, 32> operator_name;
+  StaticVector<char, 120> reason;
+
+  bool operator==(const OperatorOrder&) const = default;
+};
+
+struct SignedOrder {
+  OperatorOrder order;
+  /// Ed25519 signature of the encoded order.
+  std::array<std::uint8_t, 64> signature{};
+
+  bool operator==(const SignedOrder&) const = default;
+};
+
+}  // namespace wabp

@@ -1,0 +1,93 @@
+#include "master/order_dispatcher.hpp"
+
+#include "control/order_signature.hpp"
+
+namespace wabp {
+
+OrderDispatcher::OrderDispatcher(const MasterConfig& config, OrderTable& orders, const SubstationLinks& links,
+                                 MasterAuthority& authority, MessageSender& sender, LogService& log,
+                                 Timestamp started_at)
+    : config_(config),
+      orders_(orders),
+      links_(links),
+      authority_(authority),
+      sender_(sender),
+      log_(log),
+      link_states_(links.get_link_count()),
+      last_action_issued_at_(started_at) {}
+
+OrderResult OrderDispatcher::submit_order(const SignedOrder& signed_order, Timestamp now) {
+  const OperatorOrder& order = signed_order.order;
+  if (!verify_order(signed_order, config_.area.operators)) {
+    return OrderResult::unknown_operator;
+  }
+  if (std::chrono::abs(now - order.issued_at) > kOrderLifetime) {
+    return OrderResult::expired;
+  }
+  if (!orders_.concerns_substation(order, std::nullopt)) {
+    return OrderResult::unknown_target;
+  }
+  if (order.action == OrderAction::handover || order.action == OrderAction::trip_test) {
+    return run_action(signed_order, now);
+  }
+  return orders_.submit_order(signed_order) ? OrderResult::accepted : OrderResult::superseded;
+}
+
+OrderResult OrderDispatcher::run_action(const SignedOrder& signed_order, Timestamp now) {
+  const OperatorOrder& order = signed_order.order;
+  if (order.issued_at <= last_action_issued_at_) {
+    return OrderResult::superseded;
+  }
+  last_action_issued_at_ = order.issued_at;
+  if (order.action == OrderAction::trip_test) {
+    trip_test_ = signed_order;
+    for (LinkState& state : link_states_) {
+      state.test_result.reset();
+    }
+  } else if (order.target != to_underlying(config_.id) || !authority_.get_held_epoch(now)) {
+    return OrderResult::not_holder;
+  } else if (!authority_.request_handover(now)) {
+    return OrderResult::standby_unavailable;
+  }
+  log_.append_entry(OrderEntry{signed_order});
+  return OrderResult::accepted;
+}
+
+void OrderDispatcher::on_heartbeat(NodeId substation, std::size_t link_index, const SubstationHeartbeat& heartbeat,
+                                   Timestamp now) {
+  LinkState& state = link_states_[link_index];
+  state.order_digest = heartbeat.order_digest;
+  if (state.order_digest != orders_.get_digest(substation)) {
+    orders_.send_orders(substation, substation, state.order_cursor, sender_, now);
+  }
+  if (trip_test_ && now > trip_test_->order.issued_at + kOrderLifetime) {
+    trip_test_.reset();
+  }
+  if (trip_test_ && !state.test_result && orders_.concerns_substation(trip_test_->order, substation)) {
+    const TripTest test{.signed_order = *trip_test_,
+                        .zone_digest = links_.get_zone_digest(link_index),
+                        .epoch = authority_.get_held_epoch(now).value_or(Epoch{}),
+                        .proof = authority_.get_proof(substation, now)};
+    sender_.send_message(substation, test, now);
+  }
+}
+
+void OrderDispatcher::on_test_result(NodeId substation, std::size_t link_index, const TripTestResult& result) {
+  std::optional<TripTestResult>& stored_result = link_states_[link_index].test_result;
+  if (trip_test_ && result.order_issued_at == trip_test_->order.issued_at && !stored_result) {
+    stored_result = result;
+    log_.append_entry(TripTestEntry{config_.id, substation, result.order_issued_at, result.verdict, result.latency});
+  }
+}
+
+void OrderDispatcher::add_status(MasterStatus& status) const {
+  orders_.raise_alarms(status.alarms);
+  orders_.fill_active_orders(status.active_orders);
+  for (std::size_t index = 0; index < link_states_.size(); ++index) {
+    SubstationLinkStatus& link = status.substations[index];
+    link.has_current_orders = link_states_[index].order_digest == orders_.get_digest(link.substation);
+    link.trip_test = link_states_[index].test_result;
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,117 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <set>
+
+#include "wire/authenticator.hpp"
+
+namespace wabp {
+namespace {
+
+std::vector<std::uint8_t> encode_message(const Message& message) {
+  std::vector<std::uint8_t> bytes(get_encoded_size(message));
+  Encoder(bytes).write(message);
+  return bytes;
+}
+
+bool is_decodable(ByteSpan bytes) {
+  Decoder decoder(bytes);
+  decoder.read_value<Message>();
+  return decoder.is_valid() && decoder.is_at_end();
+}
+
+/// Fills every list to its capacity and sets every optional field.
+template <class T>
+void maximize_size(T& value) {
+  if constexpr (requires { T::static_capacity; }) {
+    value.resize(T::static_capacity);
+  }
+  if constexpr (requires { value.has_value(); }) {
+    maximize_size(value.emplace());
+  } else if constexpr (requires { value.begin(); }) {
+    for (auto& item : value) {
+      maximize_size(item);
+    }
+  } else if constexpr (std::is_aggregate_v<T>) {
+    boost::pfr::for_each_field(value, [](auto& field) { maximize_size(field); });
+  }
+}
+
+template <class T>
+T make_largest() {
+  T value{};
+  maximize_size(value);
+  return value;
+}
+
+const Acknowledgement kAcknowledgement{{ZoneId{0x01020304}, 2, Tick{0x0A0B0C0D0Ems}},
+                                       {NodeId{0x1122}, Verdict::past_deadline, Epoch{0x33}, Timestamp{0x4455ns}}};
+
+TEST(CodecTest, EncodesTheDocumentedLayout) {
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_message(kAcknowledgement), "")),
+            "04"
+            "04030201"
+            "02"
+            "0e0d0c0b0a00"
+            "2211"
+            "02"
+            "3300000000000000"
+            "5544000000000000");
+  EXPECT_EQ(get_encoded_size(DatagramHeader{}), kHeaderSize);
+}
+
+TEST(CodecTest, RejectsValuesOutOfRange) {
+  constexpr std::size_t kTypeOffset = 0;
+  constexpr std::size_t kTickTopOffset = 11;
+  constexpr std::size_t kVerdictOffset = 14;
+  constexpr std::size_t kTimeTopOffset = 30;
+  for (const std::size_t offset : {kTypeOffset, kTickTopOffset, kVerdictOffset, kTimeTopOffset}) {
+    auto bytes = encode_message(kAcknowledgement);
+    bytes.at(offset) = 0xFF;
+    EXPECT_FALSE(is_decodable(bytes)) << "offset " << offset;
+  }
+}
+
+TEST(CodecTest, DecodesEveryMessageTypeButNoPrefixOfIt) {
+  std::set<std::uint8_t> type_codes;
+  boost::mp11::mp_for_each<Message>([&](auto message) {
+    maximize_size(message);
+    const auto bytes = encode_message(message);
+    type_codes.insert(bytes.front());
+    EXPECT_TRUE(is_decodable(bytes));
+    EXPECT_EQ(encode_message(Decoder(bytes).read_value<Message>()), bytes);
+    EXPECT_FALSE(is_decodable(ByteSpan(bytes).first(bytes.size() - 1)));
+  });
+  EXPECT_EQ(type_codes.size(), std::variant_size_v<Message>);
+}
+
+TEST(CodecTest, LargestCommandFitsARelayRequest) {
+  const auto request = make_largest<RelayRequest>();
+  EXPECT_LE(encode_message(request).size(), kMaxPayloadSize);
+  EXPECT_LE(kHeaderSize + encode_message(make_largest<Command>()).size() + kMacSize, request.datagram.size());
+}
+
+TEST(CodecTest, SplitsManyRecordsIntoFramesThatFit) {
+  const std::vector<TaggedRecord> records(100, make_largest<TaggedRecord>());
+  std::size_t record_count = 0;
+  for (std::span<const TaggedRecord> remaining = records; !remaining.empty();) {
+    Frame frame;
+    remaining = fill_records(frame, remaining);
+    ASSERT_FALSE(frame.records.empty());
+    EXPECT_LE(encode_message(frame).size(), kMaxPayloadSize);
+    record_count += frame.records.size();
+  }
+  EXPECT_EQ(record_count, records.size());
+}
+
+TEST(TagTest, BindsDomainAuthorAndValues) {
+  const TagAuthenticator author(NodeId{1}, {{NodeId{2}, Key{5}}});
+  const TagAuthenticator verifier(NodeId{2}, {{NodeId{1}, Key{5}}});
+  const Tag tag = author.compute_tag(TagDomain::terminal_record, NodeId{2}, Tick{7ms});
+  EXPECT_TRUE(verifier.verify_tag(tag, TagDomain::terminal_record, NodeId{1}, Tick{7ms}));
+  EXPECT_FALSE(verifier.verify_tag(tag, TagDomain::terminal_record, NodeId{1}, Tick{8ms}));
+  EXPECT_FALSE(verifier.verify_tag(tag, TagDomain::grant, NodeId{1}, Tick{7ms}));
+  EXPECT_FALSE(author.verify_tag(tag, TagDomain::terminal_record, NodeId{2}, Tick{7ms}));
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,118 @@
+#include "wire/endpoint.hpp"
+
+#include <gtest/gtest.h>
+
+#include "support/recording_transport.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr NodeId kSender{1};
+constexpr NodeId kReceiver{2};
+constexpr Key kKey{1, 2, 3};
+constexpr Key kOtherKey{9};
+constexpr Timestamp kStart{1'800'000'000s};
+constexpr Timestamp kNow = kStart + 10s;
+
+class EndpointTest : public testing::Test {
+ protected:
+  std::vector<std::uint8_t> make_datagram(Endpoint& source, Timestamp now = kNow, NodeId destination = kReceiver) {
+    source.send_message(destination, Acknowledgement{.window = {.zone = ZoneId{7}}}, now);
+    return transport.datagrams.back();
+  }
+  std::uint64_t get_drop_count(DropCause cause) const { return receiver.get_counters().get_drop_count(cause); }
+
+  RecordingTransport transport;
+  Endpoint sender{kSender, {{kReceiver, kKey}, {NodeId{3}, kKey}}, transport, kStart};
+  Endpoint receiver{kReceiver, {{kSender, kKey}}, transport, kStart};
+};
+
+TEST_F(EndpointTest, DeliversAnAuthenticMessage) {
+  const auto datagram = make_datagram(sender);
+  const std::optional<Envelope> envelope = receiver.accept_datagram(datagram, kNow + 3ms);
+  ASSERT_TRUE(envelope);
+  EXPECT_EQ(envelope->sender, kSender);
+  EXPECT_EQ(envelope->sent_at, kNow);
+  std::vector<Message> messages;
+  receiver.dispatch_messages(datagram, [&](const auto& message) {
+    messages.emplace_back(message);
+    return true;
+  });
+  ASSERT_EQ(messages.size(), 1);
+  EXPECT_EQ(std::get<Acknowledgement>(messages[0]).window.zone, ZoneId{7});
+}
+
+TEST_F(EndpointTest, RejectsEveryFlippedBitAndEveryTruncation) {
+  const auto datagram = make_datagram(sender);
+  for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
+    auto altered = datagram;
+    altered[bit / 8] ^= 1U << (bit % 8);
+    EXPECT_FALSE(receiver.accept_datagram(altered, kNow)) << "bit " << bit;
+    EXPECT_FALSE(receiver.accept_datagram(ByteSpan(datagram).first(bit / 8), kNow));
+  }
+  EXPECT_EQ(get_drop_count(DropCause::unknown_version), 8);
+  EXPECT_EQ(get_drop_count(DropCause::foreign), 32);
+  EXPECT_GT(get_drop_count(DropCause::forged), 8 * kMacSize);
+  EXPECT_GT(get_drop_count(DropCause::malformed), 8 * kHeaderSize);
+  EXPECT_TRUE(receiver.accept_datagram(datagram, kNow));
+}
+
+TEST_F(EndpointTest, RejectsADatagramForAnotherNodeAndAReflectedOne) {
+  EXPECT_FALSE(receiver.accept_datagram(make_datagram(sender, kNow, NodeId{3}), kNow));
+  EXPECT_FALSE(receiver.accept_datagram(make_datagram(receiver, kNow, kSender), kNow));
+  EXPECT_EQ(get_drop_count(DropCause::foreign), 2);
+}
+
+TEST_F(EndpointTest, AcceptsReorderedDatagramsOnce) {
+  const auto first = make_datagram(sender);
+  const auto second = make_datagram(sender);
+  EXPECT_TRUE(receiver.accept_datagram(second, kNow));
+  EXPECT_TRUE(receiver.accept_datagram(first, kNow));
+  EXPECT_FALSE(receiver.accept_datagram(first, kNow));
+  EXPECT_FALSE(receiver.accept_datagram(second, kNow + 900ms));
+  EXPECT_FALSE(receiver.accept_datagram(second, kNow + 1h));
+  EXPECT_EQ(get_drop_count(DropCause::replayed), 2);
+  EXPECT_EQ(get_drop_count(DropCause::stale), 1);
+}
+
+TEST_F(EndpointTest, RejectsAReplayToARestartedReceiver) {
+  const auto datagram = make_datagram(sender);
+  Endpoint restarted(kReceiver, {{kSender, kKey}}, transport, kNow + 100ms);
+  EXPECT_FALSE(restarted.accept_datagram(datagram, kNow + 200ms));
+}
+
+TEST_F(EndpointTest, AcceptsARestartedSenderAtOnceAndNotItsOldDatagrams) {
+  const auto old_datagram = make_datagram(sender);
+  ASSERT_TRUE(receiver.accept_datagram(old_datagram, kNow));
+  Endpoint restarted(kSender, {{kReceiver, kKey}}, transport, kNow + 1ms);
+  EXPECT_TRUE(receiver.accept_datagram(make_datagram(restarted, kNow + 1ms), kNow + 2ms));
+  EXPECT_FALSE(receiver.accept_datagram(old_datagram, kNow + 3ms));
+}
+
+TEST_F(EndpointTest, AcceptsBothKeysDuringARotation) {
+  Endpoint rotated(kSender, {{kReceiver, kOtherKey}}, transport, kStart + 1s);
+  Endpoint rotating(kReceiver, {{kSender, kKey, kOtherKey}}, transport, kStart);
+  EXPECT_TRUE(rotating.accept_datagram(make_datagram(sender), kNow));
+  EXPECT_TRUE(rotating.accept_datagram(make_datagram(rotated), kNow));
+  EXPECT_FALSE(receiver.accept_datagram(make_datagram(rotated), kNow));
+}
+
+TEST_F(EndpointTest, LimitsAFloodingPeerAndRecovers) {
+  for (int count = 0; count < 3 * kMaxBurstLength; ++count) {
+    receiver.accept_datagram(make_datagram(sender), kNow);
+  }
+  EXPECT_EQ(receiver.get_counters().accepted_datagrams, kMaxBurstLength + 1);
+  EXPECT_EQ(get_drop_count(DropCause::rate_limited), 2 * kMaxBurstLength - 1);
+  EXPECT_TRUE(receiver.accept_datagram(make_datagram(sender), kNow + 1ms));
+}
+
+TEST_F(EndpointTest, CountsAMessageThatExceedsADatagram) {
+  Frame frame;
+  frame.records.resize(kMaxFrameRecords, {.tags = {Tag{}}});
+  sender.send_message(kReceiver, frame, kNow);
+  EXPECT_TRUE(transport.datagrams.empty());
+  EXPECT_EQ(sender.get_counters().unsendable_messages, 1);
+}
+
+}  // namespace
+}  // namespace wabp
