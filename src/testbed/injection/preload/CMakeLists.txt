@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(wabp-injection MODULE ${sources})
-target_link_libraries(wabp-injection PRIVATE wabp_injection wabp_wire ${CMAKE_DL_LIBS})
+target_link_libraries(wabp-injection PRIVATE wabp_injection wabp_scenario ${CMAKE_DL_LIBS})
 target_link_options(wabp-injection PRIVATE LINKER:--exclude-libs,ALL)
 # Fortified headers define some of the interposed functions inline.
 target_compile_options(wabp-injection PRIVATE -U_FORTIFY_SOURCE)

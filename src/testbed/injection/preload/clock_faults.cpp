@@ -10,9 +10,8 @@ namespace {
 
 Duration get_clock_offset(clockid_t clock) {
   const ClockError error = get_injection_page().clock_error.load();
-  const Duration drift_offset =
-      error.drift_rate == 0 ? error.drift_offset : error.get_drift_offset(read_true_clock(CLOCK_MONOTONIC));
-  return clock == CLOCK_REALTIME ? drift_offset + error.step_offset : drift_offset;
+  const Duration offset = error.drift_ppm == 0 ? error.offset : error.get_offset(read_true_time());
+  return clock == CLOCK_REALTIME ? offset : offset - error.step_sum;
 }
 
 void shift_receive_time(msghdr& header, Duration offset) {
@@ -28,10 +27,10 @@ void shift_receive_time(msghdr& header, Duration offset) {
 
 }  // namespace
 
-Duration read_true_clock(clockid_t clock) {
+Timestamp read_true_time() {
   timespec time{};
-  WABP_ORIGINAL(clock_gettime)(clock, &time);
-  return from_timespec(time);
+  WABP_ORIGINAL(clock_gettime)(CLOCK_REALTIME, &time);
+  return Timestamp{from_timespec(time)};
 }
 
 WABP_INTERPOSED int clock_gettime(clockid_t clock, timespec* time) noexcept {
@@ -55,7 +54,7 @@ WABP_INTERPOSED int recvmmsg(int descriptor, mmsghdr* headers, unsigned int capa
 }
 
 WABP_INTERPOSED int ppoll(pollfd* descriptors, nfds_t count, const timespec* timeout, const sigset_t* signal_mask) {
-  const double drift_rate = get_injection_page().clock_error.load().drift_rate;
+  const double drift_rate = get_injection_page().clock_error.load().drift_ppm * 1e-6;
   timespec true_timeout{};
   if (timeout != nullptr && drift_rate != 0) {
     true_timeout = to_timespec(std::chrono::ceil<Duration>(from_timespec(*timeout) / (1 + drift_rate)));

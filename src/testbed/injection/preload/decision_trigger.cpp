@@ -1,47 +1,44 @@
 #include <sys/socket.h>
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "testbed/injection/preload/interposition.hpp"
-#include "wire/datagram.hpp"
 
 namespace wabp {
 namespace {
 
-const ProvenDecision* find_decision(const Message& message) {
-  if (const auto* command = std::get_if<Command>(&message)) {
-    return &command->content;
+void fire_trigger(InjectionPage& page, ByteSpan datagram) {
+  TriggerSlot& slot = page.trigger;
+  const TriggerEffect effect = slot.effect;
+  slot.fired_at = read_true_time();
+  slot.datagram_size = std::min(datagram.size(), slot.datagram.size());
+  std::copy_n(datagram.begin(), slot.datagram_size, slot.datagram.begin());
+  page.is_send_paused = effect == TriggerEffect::pause;
+  slot.state = TriggerSlot::State::fired;
+  if (effect == TriggerEffect::kill) {
+    std::raise(SIGKILL);
   }
-  const auto* staged = std::get_if<StagedDecision>(&message);
-  return staged != nullptr ? &staged->content : nullptr;
-}
-
-bool should_fire(DecisionTrigger& trigger, ByteSpan datagram) {
-  MessageReader reader(datagram);
-  Message message;
-  while (reader.read_message(message)) {
-    const ProvenDecision* proven = find_decision(message);
-    if (proven != nullptr && proven->decision.window.stage == 1 &&
-        proven->decision.window.start >= trigger.earliest_window_start) {
-      const bool has_several_targets = !proven->remote_records.empty();
-      return !(std::exchange(trigger.fires_between_sends, false) && has_several_targets);
-    }
+  while (page.is_send_paused) {
+    std::this_thread::sleep_for(100us);
   }
-  return false;
 }
 
 void check_trigger(const void* bytes, std::size_t size) {
-  DecisionTrigger& trigger = get_injection_page().trigger;
-  const ByteSpan datagram(static_cast<const std::uint8_t*>(bytes), size);
-  if (trigger.state != DecisionTrigger::State::armed || !should_fire(trigger, datagram)) {
+  InjectionPage& page = get_injection_page();
+  if (page.trigger.state != TriggerSlot::State::armed) {
     return;
   }
-  const int signal_number = trigger.signal_number;
-  trigger.fired_at = Timestamp{read_true_clock(CLOCK_REALTIME)};
-  trigger.datagram_size = size;
-  std::copy(datagram.begin(), datagram.end(), trigger.datagram.begin());
-  trigger.state = DecisionTrigger::State::fired;
-  std::raise(signal_number);
+  thread_local std::optional<DecisionDetector> detector;
+  if (!detector) {
+    detector.emplace(DecisionTrigger{.master = page.trigger.master,
+                                     .earliest_window_start = page.trigger.earliest_window_start,
+                                     .sent_count = page.trigger.sent_count});
+  }
+  if (detector->observe_datagram({static_cast<const std::uint8_t*>(bytes), size})) {
+    detector.reset();
+    fire_trigger(page, {static_cast<const std::uint8_t*>(bytes), size});
+  }
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ const UndoJournal* find_undo_journal() {
 }
 
 void wait_while_stalled() {
-  while (get_injection_page().disk_stall_count > 0) {
+  while (get_injection_page().is_disk_stalled) {
     std::this_thread::sleep_for(1ms);
   }
 }
@@ -44,7 +44,8 @@ int sync_file(int descriptor, int (*sync_function)(int)) {
 }  // namespace
 
 WABP_INTERPOSED ssize_t pwrite64(int descriptor, const void* bytes, size_t size, off64_t offset) {
-  if (get_injection_page().disk_full_count > 0) {
+  wait_while_stalled();
+  if (get_injection_page().is_disk_full) {
     errno = ENOSPC;
     return -1;
   }

@@ -8,10 +8,10 @@
 #define WABP_INTERPOSED extern "C" [[gnu::visibility("default")]]
 
 /// The C library's definition of `function`.
-#define WABP_ORIGINAL(function)                                                                       \
-  ([] {                                                                                               \
+#define WABP_ORIGINAL(function)                                                                          \
+  ([] {                                                                                                  \
     static const auto original = reinterpret_cast<decltype(&::function)>(::dlsym(RTLD_NEXT, #function)); \
-    return original;                                                                                  \
+    return original;                                                                                     \
   }())
 
 namespace wabp {
@@ -19,7 +19,7 @@ namespace wabp {
 /// Returns the page that the environment names, or an idle page if it names none.
 InjectionPage& get_injection_page();
 
-/// Reads `clock` without the injected error.
-Duration read_true_clock(clockid_t clock);
+/// Reads CLOCK_REALTIME without the injected error.
+Timestamp read_true_time();
 
 }  // namespace wabp

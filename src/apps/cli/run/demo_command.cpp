@@ -1,0 +1,51 @@
+#include <fmt/core.h>
+
+#include "apps/cli/command.hpp"
+#include "runtime/file_descriptor.hpp"
+#include "runtime/scheduling.hpp"
+#include "testbed/launcher/launcher.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr const char* kDemoScenario =
+#include "demo.toml.inc"
+    ;
+
+constexpr std::size_t kSubstationsPerCore = 12;
+constexpr std::size_t kMinSubstationCount = 20;
+
+Scenario make_demo_scenario() {
+  Scenario scenario = parse_scenario(kDemoScenario, "demo.toml");
+  const int core_count = count_available_cores();
+  const std::size_t supported_count = std::max(kMinSubstationCount, kSubstationsPerCore * core_count);
+  if (supported_count < scenario.grid.substation_count) {
+    fmt::print("This machine offers {} core{}, so the demo runs a smaller area: {} substations instead of {}.\n",
+               core_count, core_count == 1 ? "" : "s", supported_count, scenario.grid.substation_count);
+    scenario.grid.substation_count = supported_count;
+  }
+  return scenario;
+}
+
+std::filesystem::path create_temporary_directory() {
+  std::string path = std::filesystem::temp_directory_path() / "wabp-demo-XXXXXX";
+  check_system_call(::mkdtemp(path.data()) != nullptr ? 0 : -1, "cannot create " + path);
+  return path;
+}
+
+CommandHandler configure_demo(CLI::App& parser) {
+  const auto options = std::make_shared<LaunchOptions>();
+  parser.add_option("-o,--output", options->output_directory, "Output directory (default: a new temporary directory)");
+  return [options] {
+    fmt::print("Demo: a storm of 20 faults in one second, with the commanding master killed in mid-decision.\n");
+    if (options->output_directory.empty()) {
+      options->output_directory = create_temporary_directory();
+    }
+    return ExitStatus{launch_scenario(make_demo_scenario(), *options)};
+  };
+}
+
+const CommandRegistration registration("demo", "Run one storm with a master crash on real processes", configure_demo);
+
+}  // namespace
+}  // namespace wabp

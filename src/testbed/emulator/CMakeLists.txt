@@ -1,0 +1,1 @@
+wabp_add_library(emulator wabp_network wabp_process wabp_record wabp_scenario)

@@ -1,0 +1,253 @@
+#include "testbed/launcher/coordinator.hpp"
+
+#include <fmt/format.h>
+#include <random>
+
+#include "record/run_directory.hpp"
+#include "runtime/clock.hpp"
+#include "testbed/feed/grid_service.hpp"
+#include "testbed/launcher/host_connections.hpp"
+#include "testbed/launcher/scheduling_policy.hpp"
+#include "testbed/scenario/scenario_executor.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::chrono::seconds kProtectionTimeout{90};
+constexpr std::chrono::seconds kFinishTimeout{300};
+/// A larger error would consume the witnesses' grant margin.
+constexpr Duration kMaxClockError = 2ms;
+/// After a longer stall of the grid simulator, the substations report bad quality.
+constexpr Duration kMaxGridStall = 200ms;
+
+/// Margins that are larger between machines.
+struct CoordinationTiming {
+  Duration grid_lookahead;
+  /// From the announcement of time 0, and of the end, to that instant.
+  Duration start_notice;
+  Duration stop_notice;
+};
+
+constexpr CoordinationTiming kLocalTiming{kDefaultLookahead, 50ms, 0ms};
+constexpr CoordinationTiming kDistributedTiming{45ms, 500ms, 500ms};
+
+class Coordinator final : Testbed {
+ public:
+  Coordinator(RunSetup& setup, ControlChannel local_agent)
+      : setup_(setup),
+        timing_(setup.is_distributed() ? kDistributedTiming : kLocalTiming),
+        grid_(setup.plan, make_grid_events(setup.scenario), setup.scenario.seed, timing_.grid_lookahead),
+        service_(setup.plan, grid_,
+                 UdpSocket(setup.placement.get_bind_address(setup.placement.grid_service.address), kFeedSocketOptions)),
+        hosts_(setup, std::move(local_agent), [this](const HostReport& report) { handle_report(report); }) {}
+
+  void run_scenario() {
+    apply_priority(Priority::grid);
+    try {
+      start_nodes();
+    } catch (const std::exception& error) {
+      hosts_.broadcast_request(AbortRun{error.what()});
+      throw;
+    }
+    const Timestamp time_zero = to_tick(read_system_time() + timing_.start_notice);
+    grid_.start_scenario(time_zero);
+    executor_.emplace(setup_.scenario, setup_.plan, static_cast<Testbed&>(*this), time_zero);
+    hosts_.broadcast_request(BeginScenario{});
+    grid_lateness_ = {};
+    while (read_system_time() < executor_->get_end_time() && hosts_.get_failures().empty()) {
+      process_events(executor_->get_next_deadline());
+      executor_->advance_to(read_system_time());
+    }
+    const Timestamp ended_at = read_system_time() + timing_.stop_notice;
+    hosts_.send_request(setup_.host_index, grid_lateness_.make_summary("grid simulator"));
+    hosts_.broadcast_request(StopRun{ended_at});
+    process_until([] { return false; }, timing_.stop_notice);
+    RunRecord record = make_record(time_zero, ended_at);
+    if (!process_until([this] { return hosts_.have_all_reached(HostPhase::finished); }, kFinishTimeout)) {
+      record.invalid_reasons.push_back(hosts_.describe_hosts_before(HostPhase::finished) + " did not finish");
+    }
+    std::ranges::copy(hosts_.get_failures(), std::back_inserter(record.invalid_reasons));
+    restore_default_priority();
+    write_run_record(setup_.output_directory, "scenario@" + setup_.get_host().name, record);
+    throw_if_host_failed();
+  }
+
+ private:
+  void start_nodes() {
+    if (setup_.is_distributed()) {
+      fmt::print(stderr, "Waiting for {} hosts\n", setup_.placement.hosts.size());
+    }
+    if (!await_startup_step([this] { return hosts_.have_all_reached(HostPhase::clock_measured); }, kJoinTimeout)) {
+      throw std::runtime_error(fmt::format("{} did not reach {} over both TCP and UDP within {} s",
+                                           hosts_.describe_hosts_before(HostPhase::clock_measured),
+                                           to_string(setup_.get_host().address), kJoinTimeout.count()));
+    }
+    const auto [clock_error, host_name] = hosts_.get_largest_clock_error();
+    if (clock_error > kMaxClockError) {
+      throw std::runtime_error(fmt::format(
+          "the clock of host \"{}\" may differ from the coordinator's by {:.3f} ms; expected at most {} ms. "
+          "Synchronize the hosts with chrony",
+          host_name, to_milliseconds(clock_error), to_milliseconds(kMaxClockError)));
+    }
+    setup_.apply_clock_error(clock_error);
+    StartNodes request{.clock_error = clock_error};
+    if (std::random_device source; setup_.is_distributed()) {
+      request.key_seed = std::uniform_int_distribution<std::uint64_t>()(source);
+      fmt::print(stderr, "The clocks agree within {:.3f} ms\n", to_milliseconds(clock_error));
+    }
+    const std::size_t master_count = 2 * setup_.plan.areas.size();
+    fmt::print(stderr, "Starting {} substations and {} masters\n", setup_.plan.nodes.size() - master_count,
+               master_count);
+    const Duration started_at = read_monotonic_time();
+    hosts_.broadcast_request(request);
+    if (!await_startup_step([this] { return !describe_unprotected_area(); }, kProtectionTimeout)) {
+      throw std::runtime_error(fmt::format("after {} s, {}; see the nodes' output.log files in {}",
+                                           kProtectionTimeout.count(), describe_unprotected_area().value_or(""),
+                                           setup_.output_directory.string()));
+    }
+    fmt::print(stderr, "Every area is protected after {:.1f} s; running the scenario for {:g} s\n",
+               to_milliseconds(read_monotonic_time() - started_at) / 1000,
+               to_milliseconds(setup_.scenario.duration) / 1000);
+  }
+
+  /// Like process_until(), but throws at the first failure of a host.
+  bool await_startup_step(const std::function<bool()>& is_done, Duration timeout) {
+    const bool has_ended = process_until([&] { return !hosts_.get_failures().empty() || is_done(); }, timeout);
+    throw_if_host_failed();
+    return has_ended;
+  }
+
+  void throw_if_host_failed() const {
+    if (!hosts_.get_failures().empty()) {
+      throw std::runtime_error(hosts_.get_failures().front());
+    }
+  }
+
+  /// Returns false if `timeout` passes first.
+  bool process_until(const std::function<bool()>& is_done, Duration timeout) {
+    const Duration deadline = read_monotonic_time() + timeout;
+    while (!is_done()) {
+      if (read_monotonic_time() >= deadline) {
+        return false;
+      }
+      process_events(kNever);
+    }
+    return true;
+  }
+
+  void process_events(Timestamp deadline) {
+    std::vector<pollfd> entries;
+    hosts_.append_poll_entries(entries);
+    entries.push_back({.fd = service_.get_descriptor(), .events = POLLIN});
+    const Timestamp grid_deadline = service_.get_next_deadline();
+    wait_for_events(entries, std::min(deadline, grid_deadline) - read_system_time());
+    hosts_.process_events(entries);
+    const Timestamp now = read_system_time();
+    if (now >= grid_deadline) {
+      grid_lateness_.record_action(grid_deadline, now);
+    }
+    if (now >= grid_deadline || entries.back().revents != 0) {
+      service_.process_events(now);
+    }
+  }
+
+  void handle_report(const HostReport& report) {
+    if (const auto* activity = std::get_if<ActivityReport>(&report)) {
+      activities_[activity->area][activity->first_source] = activity->activity;
+    } else if (const auto* firing = std::get_if<TriggerFiring>(&report); firing != nullptr && executor_) {
+      executor_->fire_trigger(firing->trigger_id, firing->at);
+    }
+  }
+
+  AreaActivity get_activity(AreaId area) {
+    AreaActivity total;
+    for (const auto& [shard, activity] : activities_[area]) {
+      merge_area_activity(total, activity);
+    }
+    return total;
+  }
+
+  std::optional<std::string> describe_unprotected_area() {
+    for (const AreaConfig& area : setup_.plan.areas) {
+      if (const AreaActivity activity = get_activity(area.id); !is_protected(area, activity, read_system_time())) {
+        return fmt::format("area {} is not protected: it has {} holder, and {} of its {} substations are ready",
+                           to_underlying(area.id), get_holder(area, activity) ? "a" : "no",
+                           activity.ready_substation_count, area.substations.size() + area.tie_substations.size());
+      }
+    }
+    return std::nullopt;
+  }
+
+  RunRecord make_record(Timestamp time_zero, Timestamp ended_at) const {
+    RunRecord record{.description = RunDescription{.scenario_name = setup_.scenario.name,
+                                                   .seed = setup_.scenario.seed,
+                                                   .started_at = time_zero,
+                                                   .ended_at = ended_at,
+                                                   .topology = setup_.topology},
+                     .grid = grid_.get_record(),
+                     .events = executor_->get_injected_events(),
+                     .invalid_reasons = grid_.get_invalid_reasons()};
+    std::ranges::copy(executor_->get_invalid_reasons(), std::back_inserter(record.invalid_reasons));
+    if (grid_lateness_.maximum > kMaxGridStall) {
+      record.invalid_reasons.push_back(
+          fmt::format("the grid simulator fell {:.0f} ms behind real time; the limit is {} ms",
+                      to_milliseconds(grid_lateness_.maximum), to_milliseconds(kMaxGridStall)));
+    }
+    return record;
+  }
+
+  void send_to_host_of(NodeId node, const HostRequest& request) {
+    hosts_.send_request(setup_.placement.get_location(node).host_index, request);
+  }
+
+  std::optional<NodeId> find_holder(AreaId area) override {
+    return get_holder(get_area(setup_.plan, area), get_activity(area));
+  }
+  std::optional<TerminalId> find_fault_terminal(std::string_view fault_name, Duration at) override {
+    return grid_.find_fault_terminal(fault_name, at);
+  }
+  std::optional<Timestamp> find_fault_inception(AreaId area, Timestamp not_before) override {
+    return find_first_inception(setup_.plan, grid_.get_record(), area, not_before);
+  }
+
+  void kill_node(NodeId node) override { send_to_host_of(node, KillNode{node}); }
+  void restart_node(NodeId node, DiskMode disk) override { send_to_host_of(node, RestartNode{node, disk}); }
+  void set_paused(NodeId node, bool is_paused) override {
+    send_to_host_of(node, SetNodeCondition{node, NodeCondition::paused, is_paused});
+  }
+  void set_disk_stalled(NodeId node, bool is_stalled) override {
+    send_to_host_of(node, SetNodeCondition{node, NodeCondition::disk_stalled, is_stalled});
+  }
+  void set_disk_full(NodeId node, bool is_full) override {
+    send_to_host_of(node, SetNodeCondition{node, NodeCondition::disk_full, is_full});
+  }
+  void set_clock_error(NodeId node, const ClockError& error) override {
+    send_to_host_of(node, SetClockError{node, error});
+    if (!get_node(setup_.plan, node).is_master) {
+      grid_.set_clock_offset(node, error.get_offset(read_system_time()));
+    }
+  }
+  void set_flood_rate(NodeId node, double datagrams_per_second) override {
+    send_to_host_of(node, SetFloodRate{node, datagrams_per_second});
+  }
+  void change_network(const NetworkChange& change) override { hosts_.broadcast_request(change); }
+  void arm_trigger(const DecisionTrigger& trigger) override { send_to_host_of(trigger.master, trigger); }
+
+  RunSetup& setup_;
+  CoordinationTiming timing_;
+  GridSimulator grid_;
+  GridService service_;
+  LatenessRecorder grid_lateness_;
+  HostConnections hosts_;
+  /// By area and then by shard.
+  std::map<AreaId, std::map<NodeId, AreaActivity>> activities_;
+  std::optional<ScenarioExecutor> executor_;
+};
+
+}  // namespace
+
+void run_coordinator(RunSetup& setup, ControlChannel local_agent) {
+  Coordinator(setup, std::move(local_agent)).run_scenario();
+}
+
+}  // namespace wabp

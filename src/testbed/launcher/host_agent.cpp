@@ -1,0 +1,263 @@
+#include "testbed/launcher/host_agent.hpp"
+
+#include <fmt/core.h>
+
+#include "core/errors.hpp"
+#include "record/run_directory.hpp"
+#include "runtime/clock.hpp"
+#include "testbed/feed/distributor.hpp"
+#include "testbed/launcher/link_emulator.hpp"
+#include "testbed/launcher/node_deployment.hpp"
+#include "testbed/launcher/node_process.hpp"
+#include "testbed/launcher/scheduling_policy.hpp"
+#include "testbed/launcher/udp_probe.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kNodePollInterval = 200us;
+constexpr Duration kExitCheckInterval = 100ms;
+constexpr Duration kStopTimeout = 30s;
+
+[[noreturn]] int run_distributor(const RunSetup& setup, AreaId area) {
+  const SocketAddress& address = setup.placement.distributors[to_underlying(area)].address;
+  Distributor distributor(area, UdpSocket(setup.placement.get_bind_address(address), kFeedSocketOptions),
+                          setup.placement.grid_service.address);
+  apply_priority(Priority::grid);
+  while (true) {
+    distributor.process_events(read_system_time());
+    pollfd descriptor{.fd = distributor.get_descriptor(), .events = POLLIN};
+    wait_for_events({&descriptor, 1}, distributor.get_next_deadline() - read_system_time());
+  }
+}
+
+class HostAgent {
+ public:
+  HostAgent(RunSetup& setup, ControlChannel& coordinator)
+      : setup_(setup), coordinator_(coordinator), emulator_(coordinator) {}
+
+  void run_until_stopped() {
+    coordinator_.send_message(
+        HostReport{JoinRequest{.host_name = setup_.get_host().name, .fingerprint = setup_.compute_fingerprint()}});
+    while (!stop_request_) {
+      if (coordinator_.is_closed()) {
+        throw std::runtime_error("the connection to the coordinator was lost");
+      }
+      wait_and_receive();
+      poll_nodes();
+      check_for_exits();
+    }
+    stop_processes(*stop_request_);
+    write_run_record(setup_.output_directory, setup_.get_host().name, record_);
+    coordinator_.send_message(HostReport{HostFinished{}});
+  }
+
+ private:
+  void wait_and_receive() {
+    std::vector<pollfd> entries;
+    emulator_.append_poll_entries(entries);
+    const auto shard_count = std::ssize(entries);
+    entries.push_back(coordinator_.make_poll_entry());
+    wait_for_events(entries, polled_nodes_.empty() ? kExitCheckInterval : kNodePollInterval);
+    coordinator_.receive_messages<HostRequest>([this](const auto& request) { this->handle_request(request); });
+    if (std::any_of(entries.begin(), entries.begin() + shard_count, std::mem_fn(&pollfd::revents))) {
+      emulator_.receive_reports();
+    }
+    receive_probe_reports();
+  }
+
+  void receive_probe_reports() {
+    if (!probe_) {
+      return;
+    }
+    probe_->channel.receive_messages<ProbeReport>([this]<class Report>(const Report& report) {
+      if constexpr (std::is_same_v<Report, HostRecord>) {
+        host_record_.clock_error = report.clock_error;
+        host_record_.measurements = report.measurements;
+        std::ranges::copy(report.lateness, std::back_inserter(host_record_.lateness));
+      } else {
+        coordinator_.send_message(HostReport{report});
+      }
+    });
+    if (probe_->channel.is_closed() && probe_->process.wait_for_exit() != 0) {
+      throw std::runtime_error("the UDP probe " + describe_wait_status(probe_->process.wait_for_exit()));
+    }
+  }
+
+  static void handle_request(const AbortRun& request) {
+    if (request.is_input_error) {
+      throw InputError(request.reason);
+    }
+    throw std::runtime_error(request.reason);
+  }
+
+  void handle_request(const JoinAccepted& /*request*/) {
+    if (!setup_.is_distributed()) {
+      coordinator_.send_message(HostReport{ClockMeasurement{}});
+      return;
+    }
+    probe_ = WorkerProcess::fork_worker("wabp-probe", [this](ControlChannel& channel) {
+      UdpProbe probe(setup_, channel);
+      apply_priority(Priority::emulator);
+      probe.run_until_stopped();
+      return EXIT_SUCCESS;
+    });
+  }
+
+  void handle_request(const StartNodes& request) {
+    setup_.apply_clock_error(request.clock_error);
+    for (const AreaConfig& area : setup_.plan.areas) {
+      if (setup_.placement.distributors[to_underlying(area.id)].host_index == setup_.host_index) {
+        distributors_.push_back(
+            ChildProcess::fork_function("wabp-distributor", [&] { return run_distributor(setup_, area.id); }));
+      }
+    }
+    const std::map<NodeId, SocketAddress> shard_addresses = emulator_.start_shards(setup_);
+    const bool is_realtime_permitted = apply_priority(Priority::agent);
+    restore_default_priority();
+    write_node_files(setup_, shard_addresses, request.key_seed, is_realtime_permitted);
+    for (const NodeId node : node_ids_) {
+      const std::size_t page_index = nodes_.size();
+      nodes_.try_emplace(node, setup_, node, pages_, page_index, record_).first->second.start_daemon();
+    }
+    apply_priority(Priority::agent);
+  }
+
+  void handle_request(const BeginScenario& request) {
+    is_starting_ = false;
+    emulator_.broadcast_request(request);
+    if (probe_) {
+      probe_->channel.send_message(ProbeRequest{request});
+    }
+  }
+
+  void handle_request(const StopRun& request) { stop_request_ = request; }
+  void handle_request(const LatenessSummary& lateness) { host_record_.lateness.push_back(lateness); }
+
+  void handle_request(const KillNode& request) {
+    nodes_.at(request.node).check_for_exit();
+    nodes_.at(request.node).kill_daemon();
+  }
+
+  void handle_request(const RestartNode& request) {
+    nodes_.at(request.node).begin_restart(request.disk);
+    polled_nodes_.insert(request.node);
+  }
+
+  void handle_request(const SetNodeCondition& request) {
+    nodes_.at(request.node).set_condition(request.condition, request.is_active);
+  }
+
+  void handle_request(const SetClockError& request) { nodes_.at(request.node).set_clock_error(request.error); }
+  void handle_request(const SetFloodRate& request) { emulator_.send_request(request.node, request); }
+  void handle_request(const NetworkChange& change) { emulator_.broadcast_request(change); }
+
+  void handle_request(const DecisionTrigger& trigger) {
+    if (trigger.effect == TriggerEffect::none) {
+      emulator_.send_request(trigger.master, trigger);
+    } else {
+      nodes_.at(trigger.master).arm_trigger(trigger);
+      polled_nodes_.insert(trigger.master);
+    }
+  }
+
+  void poll_nodes() {
+    for (const NodeId node : polled_nodes_) {
+      nodes_.at(node).poll_restart();
+      if (const std::optional<FiredTrigger> fired = nodes_.at(node).poll_trigger()) {
+        coordinator_.send_message(HostReport{fired->firing});
+        if (fired->unsent_datagram) {
+          emulator_.send_request(node, *fired->unsent_datagram);
+        }
+      }
+    }
+    std::erase_if(polled_nodes_, [this](NodeId node) { return !nodes_.at(node).needs_polling(); });
+  }
+
+  void check_for_exits() {
+    if (read_monotonic_time() < next_exit_check_) {
+      return;
+    }
+    next_exit_check_ = read_monotonic_time() + kExitCheckInterval;
+    for (auto& [id, node] : nodes_) {
+      node.check_for_exit();
+    }
+    if (is_starting_ && !record_.unexpected_exits.empty()) {
+      throw std::runtime_error(record_.unexpected_exits.front());
+    }
+    for (ChildProcess& distributor : distributors_) {
+      if (const std::optional<int> wait_status = distributor.poll_exit()) {
+        throw std::runtime_error("a distributor " + describe_wait_status(*wait_status));
+      }
+    }
+  }
+
+  void record_peak_memory() {
+    std::map<std::string, double> peaks_mb;
+    for (const auto& [id, node] : nodes_) {
+      double& peak_mb = peaks_mb[get_node(setup_.plan, id).is_master ? "master_peak_rss_mb" : "substation_peak_rss_mb"];
+      peak_mb = std::max(peak_mb, node.read_peak_memory_mb());
+    }
+    for (const auto& [name, peak_mb] : peaks_mb) {
+      host_record_.measurements.push_back({name, peak_mb});
+    }
+  }
+
+  /// The network stops first, so that the nodes' exits cause no handover.
+  void stop_processes(const StopRun& request) {
+    emulator_.broadcast_request(request);
+    if (probe_) {
+      probe_->channel.send_message(ProbeRequest{request});
+      while (!probe_->channel.is_closed()) {
+        probe_->channel.wait_for_input(1s);
+        receive_probe_reports();
+      }
+    }
+    std::this_thread::sleep_until(request.at);
+    record_peak_memory();
+    for (auto& [id, node] : nodes_) {
+      node.request_stop();
+    }
+    restore_default_priority();
+    if (const std::optional<std::string> overload = emulator_.wait_for_shards(host_record_)) {
+      record_.invalid_reasons.push_back(*overload);
+    }
+    record_.hosts = {host_record_};
+    const Timestamp deadline = read_system_time() + kStopTimeout;
+    for (auto& [id, node] : nodes_) {
+      node.finish_stop(deadline);
+    }
+  }
+
+  RunSetup& setup_;
+  ControlChannel& coordinator_;
+  std::vector<NodeId> node_ids_ = setup_.placement.get_host_nodes(setup_.host_index);
+  SharedArray<InjectionPage> pages_{node_ids_.size()};
+  RunRecord record_;
+  HostRecord host_record_{.name = setup_.get_host().name, .nodes = node_ids_};
+  std::optional<WorkerProcess> probe_;
+  std::vector<ChildProcess> distributors_;
+  LinkEmulator emulator_;
+  std::map<NodeId, NodeProcess> nodes_;
+  std::set<NodeId> polled_nodes_;
+  Duration next_exit_check_{};
+  bool is_starting_ = true;
+  std::optional<StopRun> stop_request_;
+};
+
+}  // namespace
+
+AgentStatus run_host_agent(RunSetup& setup, ControlChannel& coordinator) {
+  try {
+    HostAgent(setup, coordinator).run_until_stopped();
+    return AgentStatus::finished;
+  } catch (const std::exception& error) {
+    coordinator.send_message(HostReport{HostFailure{error.what()}});
+    if (!setup.is_coordinator()) {
+      fmt::print(stderr, "wabp: {}\n", error.what());
+    }
+    return dynamic_cast<const InputError*>(&error) != nullptr ? AgentStatus::bad_input : AgentStatus::failed;
+  }
+}
+
+}  // namespace wabp

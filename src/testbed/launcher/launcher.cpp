@@ -1,0 +1,112 @@
+#include "testbed/launcher/launcher.hpp"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "core/errors.hpp"
+#include "planner/plan_file.hpp"
+#include "record/run_directory.hpp"
+#include "runtime/clock.hpp"
+#include "runtime/udp_socket.hpp"
+#include "testbed/launcher/coordinator.hpp"
+#include "testbed/launcher/host_agent.hpp"
+#include "testbed/launcher/output_directory.hpp"
+#include "testbed/process/worker_process.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kConnectTimeout = 10s;
+constexpr Duration kConnectRetryInterval = 200ms;
+
+std::size_t find_host_index(const std::vector<Host>& hosts, const LaunchOptions& options) {
+  const auto host = std::ranges::find(hosts, options.host_name, &Host::name);
+  if (host == hosts.end()) {
+    throw InputError(fmt::format("{}: no host is named \"{}\"", options.hosts_file.string(), options.host_name));
+  }
+  return host - hosts.begin();
+}
+
+/// The coordinator needs one descriptor for each host.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+ControlChannel connect_to_coordinator(const Host& coordinator) {
+  for (const Duration deadline = read_monotonic_time() + kJoinTimeout; read_monotonic_time() < deadline;) {
+    if (std::optional<ControlChannel> channel = ControlChannel::connect_to(coordinator.address, kConnectTimeout)) {
+      return std::move(*channel);
+    }
+    std::this_thread::sleep_for(kConnectRetryInterval);
+  }
+  throw std::runtime_error(fmt::format("the coordinator \"{}\" accepted no connection at {} within {} s",
+                                       coordinator.name, to_string(coordinator.address), kJoinTimeout.count()));
+}
+
+/// The agent leads a process group with all its descendants, which a terminal's signals do not reach.
+WorkerProcess start_agent(RunSetup& setup) {
+  WorkerProcess agent = WorkerProcess::fork_worker("wabp-agent", [&](ControlChannel& coordinator) {
+    ::setpgid(0, 0);
+    std::signal(SIGTTOU, SIG_IGN);
+    if (!setup.is_coordinator()) {
+      coordinator = connect_to_coordinator(setup.get_coordinator());
+    }
+    return to_underlying(run_host_agent(setup, coordinator));
+  });
+  ::setpgid(agent.process.get_id(), 0);
+  return agent;
+}
+
+AgentStatus run_processes(RunSetup& setup) {
+  raise_descriptor_limit();
+  WorkerProcess agent = start_agent(setup);
+  const ProcessGroupGuard group_guard(agent.process);
+  if (setup.is_coordinator()) {
+    run_coordinator(setup, std::move(agent.channel));
+  }
+  const int wait_status = agent.process.wait_for_exit();
+  if (WIFSIGNALED(wait_status) || WEXITSTATUS(wait_status) == EXIT_FAILURE) {
+    throw std::runtime_error("the host agent " + describe_wait_status(wait_status));
+  }
+  return AgentStatus{WEXITSTATUS(wait_status)};
+}
+
+}  // namespace
+
+int launch_scenario(Scenario scenario, const LaunchOptions& options) {
+  RunSetup setup{.scenario = std::move(scenario), .output_directory = options.output_directory};
+  setup.plan = make_plan(setup.scenario);
+  setup.topology = make_topology(setup.plan);
+  setup.programs = find_programs();
+  std::optional<UdpSocket> port_reservation;
+  if (options.hosts_file.empty()) {
+    setup.placement =
+        place_on_one_machine(setup.plan, port_reservation.emplace(SocketAddress{}).get_local_address().port);
+  } else {
+    setup.placement = place_on_hosts(setup.plan, read_hosts_file(options.hosts_file));
+    setup.host_index = find_host_index(setup.placement.hosts, options);
+  }
+  const FileDescriptor directory_lock = claim_output_directory(setup.output_directory, setup.is_distributed());
+  if (setup.is_coordinator()) {
+    write_plan_file(setup.plan, setup.output_directory / "plan.json");
+  }
+
+  if (const AgentStatus status = run_processes(setup); status != AgentStatus::finished) {
+    return to_underlying(status);
+  }
+  if (setup.is_distributed()) {
+    fmt::print("Host \"{}\" has finished. Collect {} from every host into one directory, and run `wabp check` on it.\n",
+               options.host_name, (setup.output_directory / "record").string());
+    return EXIT_SUCCESS;
+  }
+  return check_and_report(setup.output_directory, read_run_record(setup.output_directory), options.check);
+}
+
+}  // namespace wabp

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "checker/checker.hpp"
+#include "testbed/scenario/scenario.hpp"
+
+namespace wabp {
+
+struct LaunchOptions {
+  std::filesystem::path output_directory;
+  /// Both are empty for a run on one machine.
+  std::filesystem::path hosts_file;
+  std::string host_name;
+  CheckOptions check;
+};
+
+/// Runs `scenario`, or this host's share of it, on real processes. A run on one machine is then judged and reported.
+/// Returns the exit status. The calling process must have one thread; SIGINT and SIGTERM end it with all its children.
+int launch_scenario(Scenario scenario, const LaunchOptions& options);
+
+}  // namespace wabp

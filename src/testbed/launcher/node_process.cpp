@@ -1,0 +1,204 @@
+#include "testbed/launcher/node_process.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+#include "planner/deployment.hpp"
+#include "runtime/clock.hpp"
+
+namespace wabp {
+namespace {
+
+bool uses_power_loss(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.events, [](const ScenarioEvent& event) {
+    const auto* action = std::get_if<NodeAction>(&event.action);
+    return action != nullptr && action->disk == DiskMode::power_loss;
+  });
+}
+
+/// Returns an environment entry that adds `item` to the front of the colon-separated list `variable`.
+std::string prepend_to_variable(const char* variable, const std::string& item) {
+  const char* items = std::getenv(variable);
+  return items != nullptr && *items != '\0' ? fmt::format("{}={}:{}", variable, item, items)
+                                            : fmt::format("{}={}", variable, item);
+}
+
+std::string read_last_line(const std::filesystem::path& file) {
+  std::ifstream stream(file);
+  std::string last_line;
+  for (std::string line; std::getline(stream, line);) {
+    last_line = line;
+  }
+  return last_line;
+}
+
+}  // namespace
+
+NodeProcess::NodeProcess(const RunSetup& setup, NodeId node, const SharedArray<InjectionPage>& pages,
+                         std::size_t page_index, RunRecord& record)
+    : node_(get_node(setup.plan, node)),
+      page_(pages[page_index]),
+      record_(record),
+      disk_(node, get_node_directory(setup.output_directory, node_)),
+      journals_writes_(uses_power_loss(setup.scenario)),
+      next_damage_seed_(setup.scenario.seed) {
+  const std::filesystem::path& library = setup.programs.injection_library;
+  invocation_ = {.arguments = {node_.is_master ? setup.programs.master : setup.programs.substation, "--config",
+                               get_node_config_path(setup.output_directory, node_)},
+                 // LD_PRELOAD cannot hold a path with spaces, so the library's directory goes into LD_LIBRARY_PATH.
+                 .environment = {prepend_to_variable("LD_PRELOAD", library.filename()),
+                                 prepend_to_variable("LD_LIBRARY_PATH", library.parent_path()),
+                                 prepend_to_variable("ASAN_OPTIONS", "verify_asan_link_order=0"),
+                                 fmt::format("{}={}", kPageDescriptorVariable, pages.get_descriptor()),
+                                 fmt::format("{}={}", kPageIndexVariable, page_index)},
+                 .output_file = get_node_directory(setup.output_directory, node_) / "output.log",
+                 .inherited_descriptor = pages.get_descriptor()};
+  if (journals_writes_) {
+    invocation_.environment.push_back(
+        fmt::format("{}={}", kUndoDirectoryVariable, disk_.get_undo_directory().string()));
+  }
+}
+
+void NodeProcess::start_daemon() {
+  if (journals_writes_) {
+    std::filesystem::create_directories(disk_.get_undo_directory());
+  }
+  page_.is_send_paused = false;
+  process_ = ChildProcess::spawn_program(invocation_);
+  if (is_paused_) {
+    process_->send_signal(SIGSTOP);
+  }
+}
+
+void NodeProcess::kill_daemon() {
+  if (process_) {
+    process_->send_signal(SIGKILL);
+    killed_process_ = std::exchange(process_, std::nullopt);
+  }
+  is_paused_ = false;
+  finish_disk_preparation();
+}
+
+void NodeProcess::begin_restart(DiskMode disk) {
+  kill_daemon();
+  pending_restart_ = std::async(std::launch::async, [this, disk, seed = next_damage_seed_++, at = read_system_time()] {
+    killed_process_.reset();
+    return ArchivedLog{at, disk_.prepare_restart(disk, seed)};
+  });
+}
+
+void NodeProcess::poll_restart() {
+  if (pending_restart_.valid() && pending_restart_.wait_for(0s) == std::future_status::ready) {
+    finish_disk_preparation();
+    start_daemon();
+  }
+}
+
+void NodeProcess::finish_disk_preparation() {
+  if (pending_restart_.valid()) {
+    record_.archived_logs.push_back(pending_restart_.get());
+  }
+}
+
+void NodeProcess::set_condition(NodeCondition condition, bool is_active) {
+  if (condition == NodeCondition::paused) {
+    is_paused_ = is_active;
+    page_.is_send_paused = is_active;
+    if (process_) {
+      process_->send_signal(is_active ? SIGSTOP : SIGCONT);
+    }
+  } else {
+    (condition == NodeCondition::disk_stalled ? page_.is_disk_stalled : page_.is_disk_full) = is_active;
+  }
+}
+
+void NodeProcess::arm_trigger(const DecisionTrigger& trigger) {
+  triggers_.push_back(trigger);
+  if (triggers_.size() == 1) {
+    publish_first_trigger();
+  }
+}
+
+void NodeProcess::publish_first_trigger() {
+  TriggerSlot& slot = page_.trigger;
+  if (!triggers_.empty()) {
+    slot.master = node_.id;
+    slot.earliest_window_start = triggers_.front().earliest_window_start;
+    slot.sent_count = triggers_.front().sent_count;
+    slot.effect = triggers_.front().effect;
+  }
+  slot.state = triggers_.empty() ? TriggerSlot::State::idle : TriggerSlot::State::armed;
+}
+
+std::optional<FiredTrigger> NodeProcess::poll_trigger() {
+  const TriggerSlot& slot = page_.trigger;
+  if (slot.state != TriggerSlot::State::fired) {
+    return std::nullopt;
+  }
+  FiredTrigger fired{.firing = {triggers_.front().id, slot.fired_at}};
+  if (slot.effect == TriggerEffect::kill) {
+    fired.unsent_datagram = {
+        node_.id, slot.fired_at, {slot.datagram.begin(), slot.datagram.begin() + slot.datagram_size}};
+    kill_daemon();
+  }
+  triggers_.pop_front();
+  publish_first_trigger();
+  return fired;
+}
+
+std::string NodeProcess::describe_exit(int wait_status) const {
+  return fmt::format("{} {}; the last line of {} is: {}", node_.name, describe_wait_status(wait_status),
+                     invocation_.output_file.string(), read_last_line(invocation_.output_file));
+}
+
+void NodeProcess::check_for_exit() {
+  const std::optional<int> wait_status = process_ ? process_->poll_exit() : std::nullopt;
+  if (wait_status && page_.trigger.state != TriggerSlot::State::fired) {
+    record_.unexpected_exits.push_back(describe_exit(*wait_status));
+    process_.reset();
+  }
+}
+
+double NodeProcess::read_peak_memory_mb() const {
+  double kibibytes = 0;
+  if (process_) {
+    std::ifstream status(fmt::format("/proc/{}/status", process_->get_id()));
+    for (std::string word; status >> word && word != "VmHWM:";) {
+    }
+    status >> kibibytes;
+  }
+  return kibibytes * 1024 / 1e6;
+}
+
+void NodeProcess::request_stop() {
+  finish_disk_preparation();
+  poll_trigger();
+  check_for_exit();
+  triggers_.clear();
+  publish_first_trigger();
+  if (process_) {
+    process_->send_signal(SIGTERM);
+  }
+  for (const NodeCondition condition : {NodeCondition::paused, NodeCondition::disk_stalled, NodeCondition::disk_full}) {
+    set_condition(condition, false);
+  }
+}
+
+void NodeProcess::finish_stop(Timestamp deadline) {
+  killed_process_.reset();
+  if (process_) {
+    while (!process_->poll_exit() && read_system_time() < deadline) {
+      std::this_thread::sleep_for(2ms);
+    }
+    process_->send_signal(SIGKILL);
+    // A daemon that was only just restarted has no signal handler yet, and ends by the signal.
+    if (const int wait_status = process_->wait_for_exit(); wait_status != 0 && wait_status != SIGTERM) {
+      record_.unexpected_exits.push_back("after SIGTERM, " + describe_exit(wait_status));
+    }
+  }
+  record_.final_logs.push_back(disk_.read_node_log());
+}
+
+}  // namespace wabp

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/file_descriptor.hpp"
+
+namespace wabp {
+
+/// Creates `directory`, or removes an earlier run's output from it, and returns a lock that excludes other runs. With
+/// `is_shared`, the hosts of one run may use the directory together. Throws InputError if the directory is in use, or
+/// if the run would overwrite files that no run wrote.
+FileDescriptor claim_output_directory(const std::filesystem::path& directory, bool is_shared);
+
+}  // namespace wabp

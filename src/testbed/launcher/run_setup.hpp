@@ -1,0 +1,39 @@
+#pragma once
+
+#include "testbed/launcher/placement.hpp"
+#include "testbed/scenario/scenario.hpp"
+
+namespace wabp {
+
+struct ProgramPaths {
+  std::filesystem::path master;
+  std::filesystem::path substation;
+  std::filesystem::path injection_library;
+};
+
+/// Finds the files relative to the running executable. Throws std::runtime_error if one is missing.
+ProgramPaths find_programs();
+
+/// What every process of one host knows about the run.
+struct RunSetup {
+  Scenario scenario;
+  Plan plan;
+  Topology topology;
+  Placement placement;
+  std::size_t host_index = 0;
+  std::filesystem::path output_directory;
+  ProgramPaths programs;
+
+  const Host& get_host() const { return placement.hosts[host_index]; }
+  const Host& get_coordinator() const { return placement.hosts[placement.grid_service.host_index]; }
+  bool is_coordinator() const { return host_index == placement.grid_service.host_index; }
+  bool is_distributed() const { return placement.hosts.size() > 1; }
+
+  /// Returns a hash that differs between hosts whose scenarios, plans or placements differ.
+  std::uint64_t compute_fingerprint() const;
+
+  /// Raises each area's clock bounds so that they cover `clock_error`, the largest error of any host's clock.
+  void apply_clock_error(Duration clock_error);
+};
+
+}  // namespace wabp

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "runtime/udp_socket.hpp"
+#include "testbed/launcher/control_messages.hpp"
+#include "testbed/launcher/run_setup.hpp"
+#include "testbed/process/control_channel.hpp"
+
+namespace wabp {
+
+using ProbeRequest = std::variant<BeginScenario, StopRun>;
+/// The HostRecord holds the probe's results only.
+using ProbeReport = std::variant<ClockMeasurement, HostRecord>;
+
+/// Measures the real network with bare UDP datagrams that bypass the daemons and the link emulator: this host's clock
+/// against the coordinator's, and the paths from this host's masters to their substations. Echoes other hosts' probes.
+class UdpProbe {
+ public:
+  /// The arguments must outlive the probe.
+  UdpProbe(const RunSetup& setup, ControlChannel& channel);
+
+  /// Sends the first ClockMeasurement once it is known, and the results at the time of a StopRun.
+  void run_until_stopped();
+
+ private:
+  struct ProbeDatagram;
+
+  struct CommandPath {
+    SocketAddress address;
+    /// The command deadline minus the injected path delay: the time that the real network may add.
+    Duration slack{};
+  };
+
+  /// The fastest probe in each direction among consecutive clock probes; each includes the clock offset.
+  struct ClockWindow {
+    std::size_t sample_count = 0;
+    Duration min_outbound = Duration::max();
+    Duration min_inbound = Duration::max();
+  };
+
+  struct PathStatistics {
+    std::uint64_t sent_count = 0;
+    std::uint64_t late_count = 0;
+    LatenessRecorder one_way;
+    LatenessRecorder round_trip;
+  };
+
+  void add_command_paths(NodeId master);
+  void send_due_probes(Timestamp now);
+  void send_probe(const SocketAddress& destination, const ProbeDatagram& probe) const;
+  void receive_probes();
+  void record_clock_sample(Duration outbound, Duration inbound);
+  HostRecord make_results() const;
+
+  const RunSetup& setup_;
+  ControlChannel& channel_;
+  UdpSocket socket_;
+  std::vector<CommandPath> paths_;
+  Timestamp next_clock_probe_at_;
+  Timestamp next_path_probe_at_ = kNever;
+  Timestamp stop_at_ = kNever;
+  ClockWindow clock_window_;
+  /// The largest magnitudes over all windows.
+  std::optional<ClockMeasurement> worst_clock_;
+  PathStatistics statistics_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,107 @@
+#include "testbed/process/control_channel.hpp"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include "runtime/clock.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::uint32_t kMaxPayloadBytes = 16 << 20;
+/// A silent peer counts as lost after this time. It exceeds any partition that a run should survive.
+constexpr int kPeerTimeoutMs = 120'000;
+constexpr int kKeepaliveIdleSeconds = 30;
+
+void set_option(const FileDescriptor& socket, int level, int option, int value) {
+  check_system_call(::setsockopt(socket.get(), level, option, &value, sizeof value), "setsockopt");
+}
+
+/// A socket that a listener accepts inherits these options.
+FileDescriptor create_tcp_socket() {
+  FileDescriptor socket(check_system_call(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kPeerTimeoutMs);
+  return socket;
+}
+
+}  // namespace
+
+std::pair<ControlChannel, ControlChannel> ControlChannel::create_pair() {
+  std::array<int, 2> ends{};
+  check_system_call(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  return {ControlChannel(FileDescriptor(ends[0])), ControlChannel(FileDescriptor(ends[1]))};
+}
+
+std::optional<ControlChannel> ControlChannel::connect_to(const SocketAddress& address, Duration timeout) {
+  FileDescriptor socket = create_tcp_socket();
+  const sockaddr_in native = to_native_address(address);
+  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0 && errno != EINPROGRESS) {
+    return std::nullopt;
+  }
+  pollfd descriptor{.fd = socket.get(), .events = POLLOUT};
+  wait_for_events({&descriptor, 1}, timeout);
+  return descriptor.revents == POLLOUT ? std::optional(ControlChannel(std::move(socket))) : std::nullopt;
+}
+
+void ControlChannel::wait_until_sent() {
+  while (!output_.empty()) {
+    pollfd descriptor{.fd = socket_.get(), .events = POLLOUT};
+    wait_for_events({&descriptor, 1}, 100ms);
+    flush_output();
+  }
+}
+
+void ControlChannel::wait_for_input(Duration timeout) const {
+  pollfd descriptor = make_poll_entry();
+  wait_for_events({&descriptor, 1}, timeout);
+}
+
+void ControlChannel::flush_output() {
+  if (!output_.empty()) {
+    const ssize_t size = ::send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
+    const bool has_failed = size < 0 && errno != EAGAIN;
+    output_.erase(output_.begin(), has_failed ? output_.end() : output_.begin() + std::max<ssize_t>(size, 0));
+  }
+}
+
+std::vector<std::vector<std::uint8_t>> ControlChannel::read_payloads() {
+  std::array<std::uint8_t, 16384> buffer;
+  ssize_t size = 0;
+  while (input_.size() <= kMaxPayloadBytes && (size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0)) > 0) {
+    input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
+  }
+  const bool has_ended = size == 0 || (size < 0 && errno != EAGAIN);
+
+  std::vector<std::vector<std::uint8_t>> payloads;
+  ByteSpan remaining = input_;
+  for (std::uint32_t payload_size = 0; remaining.size() >= sizeof payload_size;) {
+    std::memcpy(&payload_size, remaining.data(), sizeof payload_size);
+    if (remaining.size() - sizeof payload_size < payload_size) {
+      break;
+    }
+    decode_record_value(remaining, payloads.emplace_back());
+  }
+  input_.erase(input_.begin(), input_.end() - std::ssize(remaining));
+  if (has_ended || input_.size() > kMaxPayloadBytes) {
+    socket_ = FileDescriptor();
+  }
+  return payloads;
+}
+
+ControlListener::ControlListener(const SocketAddress& address) : socket_(create_tcp_socket()) {
+  const sockaddr_in native = to_native_address(address);
+  const std::string operation = "cannot listen on TCP address " + to_string(address);
+  check_system_call(::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&native), sizeof native), operation);
+  check_system_call(::listen(socket_.get(), SOMAXCONN), operation);
+}
+
+std::optional<ControlChannel> ControlListener::accept_channel() const {
+  FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  return socket.get() >= 0 ? std::optional(ControlChannel(std::move(socket))) : std::nullopt;
+}
+
+}  // namespace wabp

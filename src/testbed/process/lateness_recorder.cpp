@@ -1,0 +1,42 @@
+#include "testbed/process/lateness_recorder.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace wabp {
+
+void LatenessRecorder::record_action(Timestamp due_at, Timestamp performed_at) {
+  const Duration lateness = std::max(performed_at - due_at, 1ns);
+  const auto bucket = static_cast<std::size_t>(std::log2(static_cast<float>(lateness.count())) * kBucketsPerOctave);
+  ++counts[std::min(bucket, counts.size() - 1)];
+  maximum = std::max(maximum, lateness);
+  if (lateness <= kStallThreshold) {
+    return;
+  }
+  if (!stalls.empty() && due_at <= stalls.back().at + stalls.back().duration) {
+    stalls.back().duration = performed_at - stalls.back().at;
+  } else {
+    stalls.push_back({due_at, lateness});
+  }
+}
+
+void LatenessRecorder::add_samples(const LatenessRecorder& other) {
+  std::transform(counts.begin(), counts.end(), other.counts.begin(), counts.begin(), std::plus<>());
+  maximum = std::max(maximum, other.maximum);
+  stalls.insert(stalls.end(), other.stalls.begin(), other.stalls.end());
+}
+
+LatenessSummary LatenessRecorder::make_summary(std::string component) const {
+  auto cumulative_counts = counts;
+  std::partial_sum(counts.begin(), counts.end(), cumulative_counts.begin());
+  const std::uint64_t sample_count = cumulative_counts.back();
+  const auto get_quantile = [&](double fraction) {
+    const auto rank = static_cast<std::uint64_t>(std::ceil(fraction * static_cast<double>(sample_count)));
+    const auto bucket = std::ranges::lower_bound(cumulative_counts, rank) - cumulative_counts.begin();
+    return std::min(maximum, Duration{std::llround(std::exp2(static_cast<double>(bucket + 1) / kBucketsPerOctave))});
+  };
+  return {std::move(component), sample_count, get_quantile(0.5), get_quantile(0.99), get_quantile(0.999), maximum};
+}
+
+}  // namespace wabp

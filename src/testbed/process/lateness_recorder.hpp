@@ -1,0 +1,28 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "record/run_record.hpp"
+
+namespace wabp {
+
+/// The distribution of the lateness of a testbed component's actions, and its stalls.
+struct LatenessRecorder {
+  /// Quantiles are rounded up by at most 4.5%.
+  static constexpr std::size_t kBucketsPerOctave = 16;
+  /// An action that is later than this is a stall.
+  static constexpr Duration kStallThreshold = 1ms;
+
+  void record_action(Timestamp due_at, Timestamp performed_at);
+  void add_samples(const LatenessRecorder& other);
+  LatenessSummary make_summary(std::string component) const;
+
+  /// Logarithmic buckets of nanoseconds.
+  std::array<std::uint64_t, 40 * kBucketsPerOctave> counts{};
+  Duration maximum{};
+  std::vector<HostStall> stalls;
+};
+
+}  // namespace wabp
