@@ -123,9 +123,10 @@ bool MasterAuthority::request_handover(Timestamp now) {
   if (!is_holding(now) || !is_peer_fit(now)) {
     return false;
   }
-  // The peer must have received its grants by the agreed instant.
+  // By the agreed instant, the grants for bids in flight have ended and the peer has received its own.
   const Duration notice_delay = witness_links_.compute_max_value(now, [](const WitnessLink& link) {
-    return link.delay.get_delay() + std::min(link.answer.peer_bid.value_or(PeerBid{}).witness_delay, kMaxWitnessDelay);
+    const Duration peer_delay = std::min(link.answer.peer_bid.value_or(PeerBid{}).witness_delay, kMaxWitnessDelay);
+    return link.delay.get_delay() + std::max(link.delay.get_delay(), peer_delay);
   });
   tenure_.plan_end(now + notice_delay + area_.authority.grant_margin);
   next_bid_at_ = now;

@@ -13,7 +13,7 @@ SubstationAuthority::SubstationAuthority(const AreaConfig& area, NodeId self, co
       sender_(sender),
       voter_(area),
       witness_(area, self, authenticator, sender) {
-  restart_at(start);
+  resume_at(start);
 }
 
 void SubstationAuthority::on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
@@ -36,11 +36,12 @@ void SubstationAuthority::on_message(const Envelope& envelope, const AuthorityMe
 }
 
 void SubstationAuthority::on_timer(Timestamp now, Timestamp drained_until, bool is_clock_good) {
-  if (std::exchange(is_clock_good_, is_clock_good) != is_clock_good) {
-    restart_at(now);
-  }
   if (!is_clock_good) {
+    on_clock_fault(now);
     return;
+  }
+  if (!is_clock_good_) {
+    resume_at(now);
   }
   witness_.on_timer(now, drained_until);
   if (const Grant& grant = witness_.get_latest_grant(); std::exchange(own_grant_until_, grant.until) < grant.until) {
@@ -51,9 +52,13 @@ void SubstationAuthority::on_timer(Timestamp now, Timestamp drained_until, bool 
   }
 }
 
-void SubstationAuthority::on_clock_fault(Timestamp now) {
+void SubstationAuthority::on_clock_fault(Timestamp /*now*/) {
   is_clock_good_ = false;
-  restart_at(now);
+  witness_.suspend_granting();
+  voter_.reset_times();
+  next_grant_start_ = kNever;
+  tallies_ = {};
+  claimed_until_ = {};
 }
 
 bool SubstationAuthority::verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now) {
@@ -109,13 +114,10 @@ void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp
   }
 }
 
-void SubstationAuthority::restart_at(Timestamp now) {
-  witness_.restart_at(now);
-  voter_.reset_times();
+void SubstationAuthority::resume_at(Timestamp now) {
+  is_clock_good_ = true;
+  witness_.resume_at(now);
   voting_from_ = now + kWitnessLeaseLength + 2 * area_.authority.clock_error_bound;
-  next_grant_start_ = kNever;
-  tallies_ = {};
-  claimed_until_ = {};
 }
 
 void SubstationAuthority::adopt_granted_epoch(Timestamp now) {

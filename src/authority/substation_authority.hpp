@@ -30,7 +30,7 @@ class SubstationAuthority {
  private:
   void on_nomination(const Envelope& envelope, const Nomination& nomination, Timestamp now);
   void on_grant(NodeId witness, const Grant& grant, Timestamp now);
-  void restart_at(Timestamp now);
+  void resume_at(Timestamp now);
   void adopt_granted_epoch(Timestamp now);
   void adopt_epoch(Epoch epoch);
   std::optional<Epoch> find_granted_epoch(const GrantTally& tally, Timestamp now) const;

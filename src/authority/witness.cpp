@@ -28,13 +28,18 @@ Witness::Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& au
   substations_.insert(substations_.end(), area.tie_substations.begin(), area.tie_substations.end());
 }
 
-void Witness::restart_at(Timestamp now) {
-  quarantined_until_ = now + get_max_grant_length(area_) + 2 * area_.authority.clock_error_bound;
-  // Epochs follow the clock, so this one exceeds every forgotten epoch.
-  run_ = {{.area = area_.id, .highest_epoch = compute_next_serial(run_.grant.highest_epoch, quarantined_until_, 0)}};
+void Witness::suspend_granting() {
+  run_ = {{.highest_epoch = run_.grant.highest_epoch}};
   arbiter_.clear_bids();
-  failure_deadline_ = next_broadcast_at_ = kNever;
+  quarantined_until_ = failure_deadline_ = next_broadcast_at_ = kNever;
   next_tags_at_ = {};
+}
+
+void Witness::resume_at(Timestamp now) {
+  quarantined_until_ = now + get_max_grant_length(area_) + 2 * area_.authority.clock_error_bound;
+  run_.grant.area = area_.id;
+  // Epochs follow the clock, so this one exceeds every forgotten epoch.
+  run_.grant.highest_epoch = compute_next_serial(run_.grant.highest_epoch, quarantined_until_, 0);
 }
 
 void Witness::on_bid(const Envelope& envelope, const Bid& bid) {

@@ -12,8 +12,10 @@ class Witness {
  public:
   Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator, MessageSender& sender);
 
-  /// Forgets all bids and grants, and grants nothing until any forgotten grant has ended.
-  void restart_at(Timestamp now);
+  /// Forgets all bids and grants, and grants nothing until resume_at().
+  void suspend_granting();
+  /// Starts granting once any forgotten grant has ended. `now` must come from a good clock.
+  void resume_at(Timestamp now);
   void on_bid(const Envelope& envelope, const Bid& bid);
   void on_probe(NodeId master);
   void on_epoch_adopted(Epoch epoch);
