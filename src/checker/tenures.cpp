@@ -1,6 +1,7 @@
 #include "checker/tenures.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace wabp {
 namespace {
@@ -8,28 +9,57 @@ namespace {
 /// A handover this soon after the start or the end of an injected event is attributed to it.
 constexpr Duration kEventEffectTime = 1s;
 
-/// `grants` are those of one epoch and one witness set.
-Tenure compute_tenure(std::vector<const GrantInterval*> grants) {
-  std::ranges::sort(grants, {}, &GrantInterval::first_sent_at);
-  const std::size_t majority = grants.front()->witnesses.members.size() / 2 + 1;
-  Tenure tenure;
-  std::map<NodeId, std::vector<TimeSpan>> witness_spans;
-  for (const GrantInterval* grant : grants) {
-    const auto& members = grant->witnesses.members;
-    if (std::find(members.begin(), members.end(), grant->witness) != members.end()) {
-      witness_spans[grant->witness].push_back({grant->from, grant->until});
+TimeSet compute_majority_times(const std::vector<const GrantInterval*>& grants, const WitnessList& members) {
+  std::vector<TimeSpan> spans;
+  for (const NodeId witness : members) {
+    std::vector<TimeSpan> witness_spans;
+    for (const GrantInterval* grant : grants) {
+      if (grant->witness == witness) {
+        witness_spans.push_back({grant->from, grant->until});
+      }
     }
-    if (witness_spans.size() == majority && tenure.started_at == kNever) {
+    TimeSet(witness_spans).append_spans_to(spans);
+  }
+  return TimeSet(spans, members.size() / 2 + 1);
+}
+
+/// A witness set counts from its first grant until the last grant that names it expires.
+TimeSet compute_quorum_times(const std::vector<const GrantInterval*>& grants, const GrantInterval& first_of_set) {
+  const WitnessSet& witnesses = first_of_set.witnesses;
+  TimeSpan validity{&first_of_set == grants.front() ? Timestamp{} : first_of_set.first_sent_at, Timestamp{}};
+  for (const GrantInterval* grant : grants) {
+    if (grant->witnesses == witnesses) {
+      validity.until = std::max(validity.until, grant->until);
+    }
+  }
+  const TimeSet times = compute_majority_times(grants, witnesses.members).compute_intersection(TimeSet({validity}));
+  return witnesses.previous_members.empty()
+             ? times
+             : times.compute_intersection(compute_majority_times(grants, witnesses.previous_members));
+}
+
+/// `grants` are those of one epoch.
+std::optional<Tenure> compute_tenure(std::vector<const GrantInterval*> grants) {
+  std::ranges::sort(grants, {}, &GrantInterval::first_sent_at);
+  Tenure tenure;
+  std::vector<TimeSpan> spans;
+  std::vector<WitnessSet> witness_sets;
+  std::set<NodeId> witnesses;
+  for (const GrantInterval* grant : grants) {
+    if (std::ranges::count(witness_sets, grant->witnesses) == 0) {
+      witness_sets.push_back(grant->witnesses);
+      compute_quorum_times(grants, *grant).append_spans_to(spans);
+    }
+    if (witnesses.insert(grant->witness).second && witnesses.size() <= grant->witnesses.members.size() / 2 + 1) {
       tenure.started_at = grant->first_sent_at;
       tenure.cause = grant->cause;
     }
   }
-  std::vector<TimeSpan> spans;
-  for (const auto& [witness, own_spans] : witness_spans) {
-    const TimeSet granted(own_spans);
-    spans.insert(spans.end(), granted.get_spans().begin(), granted.get_spans().end());
+  if (spans.empty()) {
+    return std::nullopt;
   }
-  tenure.granted = TimeSet(spans, majority);
+  tenure.granted = TimeSet(spans);
+  tenure.started_at = std::max(tenure.started_at, tenure.granted.get_spans().front().from);
   return tenure;
 }
 
@@ -53,24 +83,20 @@ std::map<AreaId, TimeSet> find_event_effects(const RunRecord& record) {
 }  // namespace
 
 TenureIndex build_tenure_index(const TrafficRecord& traffic) {
-  std::map<std::tuple<AreaId, Epoch, Generation>, std::vector<const GrantInterval*>> groups;
+  std::map<std::pair<AreaId, Epoch>, std::vector<const GrantInterval*>> epoch_grants;
   for (const GrantInterval& grant : traffic.grants) {
-    groups[{grant.area, grant.epoch, grant.witnesses.generation}].push_back(&grant);
+    epoch_grants[{grant.area, grant.epoch}].push_back(&grant);
   }
   TenureIndex tenures;
-  for (const auto& [key, grants] : groups) {
-    const Tenure part = compute_tenure(grants);
-    std::vector<TimeSpan> spans = part.granted.get_spans();
-    if (spans.empty()) {
-      continue;
+  for (const auto& [key, grants] : epoch_grants) {
+    if (std::optional<Tenure> tenure = compute_tenure(grants)) {
+      tenures.emplace(key, std::move(*tenure));
     }
-    Tenure& tenure = tenures[{std::get<AreaId>(key), std::get<Epoch>(key)}];
-    if (const Timestamp started_at = std::max(part.started_at, spans.front().from); started_at < tenure.started_at) {
-      tenure.started_at = started_at;
-      tenure.cause = part.cause;
+  }
+  for (const AuthorityClaim& claim : traffic.claims) {
+    if (const auto tenure = tenures.find({claim.area, claim.epoch}); tenure != tenures.end()) {
+      tenure->second.is_claimed = true;
     }
-    spans.insert(spans.end(), tenure.granted.get_spans().begin(), tenure.granted.get_spans().end());
-    tenure.granted = TimeSet(spans);
   }
   return tenures;
 }
@@ -78,8 +104,7 @@ TenureIndex build_tenure_index(const TrafficRecord& traffic) {
 std::map<NodeId, TimeSet> compute_held_times(const RunFacts& facts, const TenureIndex& tenures) {
   std::map<NodeId, std::vector<TimeSpan>> master_spans;
   for (const auto& [key, tenure] : tenures) {
-    std::vector<TimeSpan>& spans = master_spans[get_epoch_master(facts.get_area(key.first), key.second)];
-    spans.insert(spans.end(), tenure.granted.get_spans().begin(), tenure.granted.get_spans().end());
+    tenure.granted.append_spans_to(master_spans[get_epoch_master(facts.get_area(key.first), key.second)]);
   }
   std::map<NodeId, TimeSet> held_times;
   for (const AreaConfig& area : facts.description.topology.areas) {
@@ -97,6 +122,10 @@ std::vector<Handover> find_handovers(const RunFacts& facts, const TenureIndex& t
   std::vector<Handover> handovers;
   for (const auto& [key, tenure] : tenures) {
     const auto [area, epoch] = key;
+    const NodeId master = get_epoch_master(facts.get_area(area), epoch);
+    if (!tenure.is_claimed && facts.is_observed(master)) {
+      continue;
+    }
     const Timestamp at = tenure.started_at;
     if (held_until.contains(area) && scenario.contains(at)) {
       handovers.push_back({area, at, epoch, std::max(at - held_until[area], Duration{}), tenure.cause,
@@ -104,8 +133,7 @@ std::vector<Handover> find_handovers(const RunFacts& facts, const TenureIndex& t
     }
     // A killed master holds nothing, although its grants have not expired.
     const TimeSpan granted{at, std::max(at, tenure.granted.get_spans().back().until)};
-    const NodeTimeline& holder = facts.get_timeline(get_epoch_master(facts.get_area(area), epoch));
-    held_until[area] = holder.find_kill(granted).value_or(granted.until);
+    held_until[area] = facts.get_timeline(master).find_kill(granted).value_or(granted.until);
   }
   std::ranges::sort(handovers, {}, [](const Handover& handover) { return std::pair(handover.at, handover.area); });
   return handovers;

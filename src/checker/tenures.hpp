@@ -5,12 +5,14 @@
 
 namespace wabp {
 
-/// The instants that a majority of one witness set granted for one epoch.
+/// The instants that a quorum of witnesses granted for one epoch.
 struct Tenure {
   TimeSet granted;
   /// The first granted instant at which the grants of a majority had been sent.
   Timestamp started_at = kNever;
   HandoverCause cause = HandoverCause::startup;
+  /// False if its master never learned of it.
+  bool is_claimed = false;
 };
 
 using TenureIndex = std::map<std::pair<AreaId, Epoch>, Tenure>;
@@ -21,7 +23,7 @@ TenureIndex build_tenure_index(const TrafficRecord& traffic);
 /// Returns the union of each master's tenures.
 std::map<NodeId, TimeSet> compute_held_times(const RunFacts& facts, const TenureIndex& tenures);
 
-/// Returns the epochs that started during the scenario, in the order of time.
+/// Returns the epochs that a master took up during the scenario, in the order of time.
 std::vector<Handover> find_handovers(const RunFacts& facts, const TenureIndex& tenures);
 
 }  // namespace wabp

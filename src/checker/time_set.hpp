@@ -24,6 +24,7 @@ class TimeSet {
 
   /// Disjoint and ascending.
   const std::vector<TimeSpan>& get_spans() const { return spans_; }
+  void append_spans_to(std::vector<TimeSpan>& spans) const { spans.insert(spans.end(), spans_.begin(), spans_.end()); }
 
   bool intersects(TimeSpan span) const;
   bool covers(TimeSpan span) const;

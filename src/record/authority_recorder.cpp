@@ -33,8 +33,9 @@ void AuthorityRecorder::record_grant(const DatagramHeader& header, Timestamp sen
   if (grant.from >= grant.until) {
     return;
   }
-  GrantInterval*& interval = open_grants_[{grant.epoch, header.sender, grant.area, grant.witnesses.generation}];
-  if (interval == nullptr || grant.from > interval->until || grant.until < interval->from) {
+  GrantInterval*& interval = open_grants_[{grant.epoch, header.sender, grant.area}];
+  if (interval == nullptr || grant.from > interval->until || grant.until < interval->from ||
+      grant.witnesses != interval->witnesses) {
     interval = &record_.grants.emplace_back(GrantInterval{grant.area, header.sender, grant.witnesses, grant.epoch,
                                                           grant.from, grant.until, sent_at, grant.cause});
   }

@@ -25,7 +25,7 @@ class AuthorityRecorder {
 
   TrafficRecord& record_;
   std::map<NodeId, MasterState> masters_;
-  std::map<std::tuple<Epoch, NodeId, AreaId, Generation>, GrantInterval*> open_grants_;
+  std::map<std::tuple<Epoch, NodeId, AreaId>, GrantInterval*> open_grants_;
 };
 
 }  // namespace wabp

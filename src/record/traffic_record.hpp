@@ -95,7 +95,7 @@ struct AuthorityClaim {
   Timestamp last_sent_at;
 };
 
-/// The union of one witness's overlapping grants for one epoch.
+/// The union of one witness's overlapping grants for one epoch and one witness set.
 struct GrantInterval {
   AreaId area{};
   NodeId witness{};

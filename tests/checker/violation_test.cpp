@@ -215,6 +215,19 @@ TEST_F(Violations, P5OverlappingTenuresUnlessAClockWasWrong) {
   EXPECT_THAT(expect_no_violation().notes, testing::Contains(testing::HasSubstr("assumptions of P5")));
 }
 
+TEST_F(Violations, P5ClaimWithoutThePreviousWitnessesDuringReplacement) {
+  add_trip();
+  const Grant grant{.witnesses = {Generation{1}, {kEast}, {kWest, kMiddle, kEast}},
+                    .epoch = kPrimaryEpoch,
+                    .from = kEnd,
+                    .until = kEnd + 5ms};
+  send_message(kEast, kPrimary, grant, kEnd);
+  send_claim(kPrimary, kPrimaryEpoch, kEnd, grant.until);
+  expect_violation(Promise::p5, "without the grants of a majority");
+  send_message(kWest, kPrimary, grant, kEnd);
+  expect_no_violation();
+}
+
 TEST_F(Violations, P5ClaimWithoutGrants) {
   add_trip();
   send_claim(kPrimary, kPrimaryEpoch, kEnd - 1ms, kEnd + 1ms);
