@@ -13,6 +13,11 @@ const ProvenDecision* find_decision(const Message& message) {
   return staged != nullptr ? &staged->content : nullptr;
 }
 
+bool is_awaited(const DecisionTrigger& trigger, const Window& window) {
+  return window.stage == 1 && window.start >= trigger.earliest_window_start &&
+         window.start <= trigger.latest_window_start.value_or(Tick::max());
+}
+
 }  // namespace
 
 bool DecisionDetector::observe_datagram(ByteSpan datagram) {
@@ -30,8 +35,7 @@ bool DecisionDetector::has_new_decision(ByteSpan datagram) const {
   MessageReader reader(datagram);
   for (Message message; reader.read_message(message);) {
     const ProvenDecision* content = find_decision(message);
-    if (content != nullptr && content->decision.window.stage == 1 &&
-        content->decision.window.start >= trigger_.earliest_window_start) {
+    if (content != nullptr && is_awaited(trigger_, content->decision.window)) {
       return true;
     }
   }

@@ -16,8 +16,9 @@ BOOST_DESCRIBE_ENUM(TriggerEffect, none, kill, pause)
 struct DecisionTrigger {
   std::uint32_t id = 0;
   NodeId master{};
-  /// Decisions for windows that start earlier are ignored.
+  /// Decisions for windows that start outside this range are ignored.
   Tick earliest_window_start;
+  std::optional<Tick> latest_window_start;
   /// How many datagrams pass, counted from the first one of the decision.
   std::uint32_t sent_count = 0;
   TriggerEffect effect = TriggerEffect::none;
@@ -25,7 +26,8 @@ struct DecisionTrigger {
   /// firing time, before transmitting the datagram. The executor adds it again, which has no further effect.
   std::optional<NetworkChange> cut;
 };
-BOOST_DESCRIBE_STRUCT(DecisionTrigger, (), (id, master, earliest_window_start, sent_count, effect, cut))
+BOOST_DESCRIBE_STRUCT(DecisionTrigger, (),
+                      (id, master, earliest_window_start, latest_window_start, sent_count, effect, cut))
 
 /// Finds the datagram at which a trigger fires.
 class DecisionDetector {

@@ -153,6 +153,9 @@ class EventReader {
 
   void read_start_condition(NodeAction& action) {
     reader_.read_optional("on", action.start_condition);
+    if (read_bounded(reader_, "timeout_ms", action.start_timeout, kTimeBounds)) {
+      require_key(action.start_condition != StartCondition::time, "timeout_ms", "on");
+    }
     if (const auto range = read_delay_range(reader_, "after_ms")) {
       require_key(action.start_condition == StartCondition::fault, "after_ms", "on = \"fault\"");
       action.delay_after_fault = *range;

@@ -52,6 +52,8 @@ struct NodeAction {
   /// Lasts to the end of the run if absent.
   std::optional<Duration> duration;
   StartCondition start_condition = StartCondition::time;
+  /// If set, only a fault within this time meets the start condition, and the run is valid even if none does.
+  std::optional<Duration> start_timeout;
   /// For StartCondition::fault: the range of the uniform random time from inception to the action.
   std::array<Duration, 2> delay_after_fault{};
   /// For StartCondition::decision: how many datagrams of the decision are sent before the action.

@@ -76,6 +76,9 @@ class ScenarioExecutor::Implementation {
   std::vector<std::string> get_invalid_reasons() const {
     std::vector<std::string> reasons = invalid_reasons_;
     for (const auto& [trigger_id, occurrence] : armed_occurrences_) {
+      if (occurrence.action->start_timeout) {
+        continue;
+      }
       const std::string_view condition = get_name(occurrence.action->start_condition);
       reasons.push_back(
           format_reason(occurrence.event_index, occurrence.at, fmt::format("never fired: no {} followed", condition)));
@@ -141,9 +144,17 @@ class ScenarioExecutor::Implementation {
     }
   }
 
+  std::optional<Tick> get_expiry_tick(const Occurrence& occurrence) const {
+    const std::optional<Duration>& timeout = occurrence.action->start_timeout;
+    return timeout ? std::optional(to_tick(time_zero_ + occurrence.at + *timeout)) : std::nullopt;
+  }
+
   void poll_fault(std::uint32_t trigger_id, Timestamp now) {
     const Occurrence& occurrence = armed_occurrences_.at(trigger_id);
     const auto inception = testbed_.find_fault_inception(occurrence.area, to_tick(time_zero_ + occurrence.at));
+    if (inception.value_or(now) > get_expiry_tick(occurrence).value_or(to_tick(kNever))) {
+      return;
+    }
     if (!inception) {
       tasks_.emplace(now + kFaultPollInterval, [this, trigger_id](Timestamp time) { poll_fault(trigger_id, time); });
       return;
@@ -161,6 +172,7 @@ class ScenarioExecutor::Implementation {
     DecisionTrigger trigger{.id = trigger_id,
                             .master = is_single_master ? targets.front() : resolver_.get_holder(occurrence.area),
                             .earliest_window_start = to_tick(time_zero_ + occurrence.at),
+                            .latest_window_start = get_expiry_tick(occurrence),
                             .sent_count = occurrence.action->sent_count};
     const InjectedAction kind = occurrence.action->kind;
     if (kind == InjectedAction::cut) {

@@ -1,0 +1,121 @@
+#include <fmt/format.h>
+#include <fmt/os.h>
+#include <nlohmann/json.hpp>
+
+#include "apps/cli/command.hpp"
+#include "core/errors.hpp"
+#include "runtime/scheduling.hpp"
+#include "testbed/campaign/campaign.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr int kCampaignFormatVersion = 1;
+constexpr std::size_t kProgressRunInterval = 500;
+
+struct CampaignCommandOptions {
+  CampaignOptions campaign{.thread_count = static_cast<std::size_t>(count_available_cores())};
+  std::optional<std::size_t> run_count;
+  std::vector<std::string> class_names{"mixed"};
+  std::filesystem::path output_directory;
+  bool reports_misses = false;
+};
+
+void report_run(const CampaignCommandOptions& options, FailureClass failure_class, const CampaignRun& run) {
+  std::vector<std::string> findings = run.failures;
+  if (options.reports_misses) {
+    findings.insert(findings.end(), run.misses.begin(), run.misses.end());
+  }
+  if (findings.empty()) {
+    return;
+  }
+  const std::string file = options.output_directory / fmt::format("{}-{}.toml", get_name(failure_class), run.seed);
+  fmt::output_file(file).print("# {}\n\n{}", fmt::join(findings, "\n# "), run.scenario_text);
+  fmt::print("{}: {} (1 of {})\n", file, findings.front(), findings.size());
+}
+
+std::string format_latency(const nlohmann::ordered_json& summary) {
+  return summary.is_null() ? "none"
+                           : fmt::format("{:.2f} / {:.2f} / {:.2f}", summary["p50"].get<double>(),
+                                         summary["p99"].get<double>(), summary["max"].get<double>());
+}
+
+void print_summary(std::string_view class_name, const CampaignStatistics& statistics,
+                   const nlohmann::ordered_json& json) {
+  fmt::print("{}: {} runs, {} failed; {} faults, {} handovers\n  outcomes: {}\n", class_name, statistics.run_count,
+             statistics.failed_seeds.size(), statistics.fault_count, statistics.handover_count,
+             json["outcomes"].dump());
+  fmt::print("  on time: {} of {} eligible faults ({:.3f}%), {:.3f}% of all, {:.1f}% in the worst area\n",
+             statistics.eligible_on_time_count, statistics.eligible_count,
+             json["eligible_on_time_percent"].get<double>(), json["on_time_percent"].get<double>(),
+             statistics.worst_area_on_time_percent);
+  for (const char* key : {"latency_ms", "first_evidence_latency_ms", "inception_latency_ms"}) {
+    fmt::print("  {} p50 / p99 / max: {}\n", key, format_latency(json[key]));
+  }
+}
+
+CampaignStatistics run_class(const CampaignCommandOptions& options, FailureClass failure_class) {
+  constexpr std::size_t kDefaultRunCount = 100;
+  CampaignOptions campaign = options.campaign;
+  campaign.failure_class = failure_class;
+  const bool has_other_minimum = campaign.min_fault_count > 0 || campaign.min_handover_count > 0;
+  campaign.min_run_count = options.run_count.value_or(has_other_minimum ? 1 : kDefaultRunCount);
+  return run_campaign(campaign, [&](const CampaignRun& run, const CampaignStatistics& statistics) {
+    report_run(options, failure_class, run);
+    std::fflush(stdout);
+    if (statistics.run_count % kProgressRunInterval == 0) {
+      fmt::print(stderr, "{} runs, {} faults, {} handovers\n", statistics.run_count, statistics.fault_count,
+                 statistics.handover_count);
+    }
+  });
+}
+
+ExitStatus run_classes(const CampaignCommandOptions& options) {
+  std::error_code error;
+  std::filesystem::create_directories(options.output_directory, error);
+  if (error) {
+    throw InputError(fmt::format("{}: {}", options.output_directory.string(), error.message()));
+  }
+  nlohmann::ordered_json json{{"version", kCampaignFormatVersion}, {"first_seed", options.campaign.first_seed}};
+  ExitStatus status = ExitStatus::success;
+  for (const std::string& name : options.class_names) {
+    const CampaignStatistics statistics = run_class(options, parse_enum<FailureClass>(name).value());
+    json["classes"][name] = make_campaign_json(statistics);
+    print_summary(name, statistics, json["classes"][name]);
+    fmt::output_file((options.output_directory / "campaign.json").string()).print("{}\n", json.dump(2));
+    if (!statistics.failed_seeds.empty()) {
+      status = ExitStatus::violation;
+    }
+  }
+  return status;
+}
+
+CommandHandler configure_parser(CLI::App& parser) {
+  const auto options = std::make_shared<CampaignCommandOptions>();
+  CampaignOptions& campaign = options->campaign;
+  std::vector<std::string> class_names;
+  for_each_enumerator<FailureClass>([&](FailureClass value) { class_names.emplace_back(get_name(value)); });
+  parser.add_option("-o,--output", options->output_directory, "Directory for campaign.json and the failed scenarios")
+      ->required();
+  parser.add_option("--class", options->class_names, "Failure classes, each a campaign of its own")
+      ->delimiter(',')
+      ->check(CLI::IsMember(class_names))
+      ->capture_default_str();
+  parser.add_option("--seed", campaign.first_seed, "Seed of the first run (default: 1)")->check(CLI::NonNegativeNumber);
+  const auto add_count = [&](const char* name, auto& count, const char* description) {
+    parser.add_option(name, count, description)->check(CLI::PositiveNumber);
+  };
+  add_count("--runs", options->run_count, "Least number of runs (default: 100, without --faults and --handovers)");
+  add_count("--faults", campaign.min_fault_count, "Least number of faults");
+  add_count("--handovers", campaign.min_handover_count, "Least number of handovers");
+  add_count("--max-failures", campaign.max_failure_count, "Stop after this many failed runs (default: 100)");
+  add_count("--threads", campaign.thread_count, "Default: one for each core");
+  parser.add_flag("--strict", campaign.check.is_strict, "As for `wabp simulate`");
+  parser.add_flag("--misses", options->reports_misses, "Also write each scenario with an eligible fault not on time");
+  return [options] { return run_classes(*options); };
+}
+
+const CommandRegistration registration("campaign", "Simulate and check many random scenarios", configure_parser);
+
+}  // namespace
+}  // namespace wabp

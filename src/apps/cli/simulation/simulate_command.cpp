@@ -1,0 +1,39 @@
+#include "apps/cli/command.hpp"
+#include "checker/checker.hpp"
+#include "testbed/simulation/simulation.hpp"
+#include "testbed/simulation/simulation_output.hpp"
+
+namespace wabp {
+namespace {
+
+struct SimulateOptions {
+  std::string scenario_file;
+  std::string output_directory;
+  std::optional<std::uint64_t> seed;
+  CheckOptions check;
+};
+
+ExitStatus run_simulate(const SimulateOptions& options) {
+  Scenario scenario = read_scenario(options.scenario_file);
+  scenario.seed = options.seed.value_or(scenario.seed);
+  const Plan plan = make_plan(scenario);
+  prepare_simulation_output(options.output_directory);
+  const RunRecord record = simulate_scenario(scenario, plan).record;
+  write_simulation_output(options.output_directory, plan, record);
+  return static_cast<ExitStatus>(check_and_report(options.output_directory, record, options.check));
+}
+
+CommandHandler configure_parser(CLI::App& parser) {
+  const auto options = std::make_shared<SimulateOptions>();
+  parser.add_option("scenario", options->scenario_file, "Scenario file")->required();
+  parser.add_option("-o,--output", options->output_directory, "Directory for the record and the reports")->required();
+  parser.add_option("--seed", options->seed, "Overrides the scenario's seed")->check(CLI::NonNegativeNumber);
+  parser.add_flag("--strict", options->check.is_strict,
+                  "A late or refused fault violates P4 if the injected failures allowed it on time");
+  return [options] { return run_simulate(*options); };
+}
+
+const CommandRegistration registration("simulate", "Run a scenario in virtual time", configure_parser);
+
+}  // namespace
+}  // namespace wabp

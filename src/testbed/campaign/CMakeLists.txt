@@ -1,0 +1,1 @@
+wabp_add_library(campaign wabp_checker wabp_simulation Threads::Threads)

@@ -1,0 +1,107 @@
+#include "testbed/campaign/campaign.hpp"
+
+#include <fmt/core.h>
+#include <future>
+#include <mutex>
+
+#include "testbed/simulation/simulation.hpp"
+
+namespace wabp {
+namespace {
+
+/// METIS keeps its random state in a global variable.
+Plan make_plan_exclusively(const Scenario& scenario) {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  return make_plan(scenario);
+}
+
+std::string format_miss(const RunRecord& record, std::size_t fault_index, const FaultReport& fault) {
+  const Duration at = record.grid.faults[fault_index].periods.front().from - record.description->started_at;
+  return fmt::format("fault {} at {} ms is {} (path delay {:.2f} ms, refusal reason: {}, injected cause: {})",
+                     fault_index, to_milliseconds(at), get_name(fault.outcome),
+                     to_milliseconds(fault.path_delay.value_or(Duration{})),
+                     fault.refusal_reason ? get_name(*fault.refusal_reason) : "none",
+                     fault.miss_cause.empty() ? "none" : fault.miss_cause);
+}
+
+void judge_run(const SimulationResult& result, FailureClass failure_class, CampaignRun& run) {
+  for (const Violation& violation : run.report.violations) {
+    run.failures.push_back(fmt::format("P{}: {}", to_underlying(violation.promise), violation.detail));
+  }
+  for (std::size_t index = 0; index < run.report.faults.size(); ++index) {
+    const FaultReport& fault = run.report.faults[index];
+    if (!is_eligible(fault) || fault.outcome == FaultOutcome::on_time) {
+      continue;
+    }
+    run.misses.push_back(format_miss(result.record, index, fault));
+    if (result.record.grid.faults[index].name == kProbeFaultName && fault.miss_cause.empty()) {
+      run.failures.push_back("recovery: " + run.misses.back());
+    }
+  }
+  if (run.report.faults.empty()) {
+    run.failures.emplace_back("start-up: no fault was injected");
+  }
+  if (failure_class != FailureClass::mixed) {
+    return;
+  }
+  for (const std::string& degradation : result.degradations) {
+    run.failures.push_back("recovery: " + degradation);
+  }
+  if (run.report.unsaved_decision_count > 0) {
+    run.failures.push_back(
+        fmt::format("recovery: {} decisions are in one master's log only", run.report.unsaved_decision_count));
+  }
+}
+
+bool is_complete(const CampaignOptions& options, const CampaignStatistics& statistics) {
+  return statistics.failed_seeds.size() >= options.max_failure_count ||
+         (statistics.run_count >= options.min_run_count && statistics.fault_count >= options.min_fault_count &&
+          statistics.handover_count >= options.min_handover_count);
+}
+
+}  // namespace
+
+CampaignRun execute_campaign_run(FailureClass failure_class, std::uint64_t seed, const CheckOptions& check) {
+  CampaignRun run{.seed = seed, .scenario_text = generate_scenario(failure_class, seed)};
+  try {
+    const Scenario scenario = parse_scenario(run.scenario_text, fmt::format("{}-{}", get_name(failure_class), seed));
+    const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario));
+    run.report = check_run(result.record, check);
+    judge_run(result, failure_class, run);
+  } catch (const std::exception& error) {
+    run.failures.push_back(fmt::format("exception: {}", error.what()));
+  }
+  return run;
+}
+
+CampaignStatistics run_campaign(const CampaignOptions& options, const CampaignObserver& observer) {
+  std::mutex mutex;
+  CampaignStatistics statistics;
+  std::size_t started_count = 0;
+  std::map<std::size_t, CampaignRun> finished_runs;
+  const bool has_fixed_run_count = options.min_fault_count == 0 && options.min_handover_count == 0;
+  const auto execute_runs = [&] {
+    std::unique_lock lock(mutex);
+    while (!is_complete(options, statistics) && !(has_fixed_run_count && started_count == options.min_run_count)) {
+      const std::size_t run_index = started_count++;
+      lock.unlock();
+      CampaignRun run = execute_campaign_run(options.failure_class, options.first_seed + run_index, options.check);
+      lock.lock();
+      finished_runs.emplace(run_index, std::move(run));
+      while (!is_complete(options, statistics) && finished_runs.contains(statistics.run_count)) {
+        const auto entry = finished_runs.extract(statistics.run_count);
+        add_campaign_run(statistics, entry.mapped());
+        observer(entry.mapped(), statistics);
+      }
+    }
+  };
+  std::vector<std::future<void>> workers(options.thread_count);
+  std::generate(workers.begin(), workers.end(), [&] { return std::async(std::launch::async, execute_runs); });
+  for (std::future<void>& worker : workers) {
+    worker.get();
+  }
+  return statistics;
+}
+
+}  // namespace wabp

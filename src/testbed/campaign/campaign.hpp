@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+
+#include "checker/checker.hpp"
+#include "testbed/campaign/campaign_scenarios.hpp"
+
+namespace wabp {
+
+struct CampaignOptions {
+  FailureClass failure_class = FailureClass::mixed;
+  /// The runs take consecutive seeds until all three minimums are reached, or `max_failure_count` runs have failed.
+  std::uint64_t first_seed = 1;
+  std::size_t min_run_count = 1;
+  std::size_t min_fault_count = 0;
+  std::size_t min_handover_count = 0;
+  std::size_t max_failure_count = 100;
+  std::size_t thread_count = 1;
+  CheckOptions check;
+};
+
+struct CampaignRun {
+  std::uint64_t seed = 0;
+  /// Reproduces the run.
+  std::string scenario_text;
+  Report report;
+  /// Each violation, and in a mixed scenario whatever had not recovered at the end.
+  std::vector<std::string> failures;
+  /// Describes each eligible fault that was not on time.
+  std::vector<std::string> misses;
+};
+
+struct CampaignStatistics {
+  std::size_t run_count = 0;
+  std::size_t fault_count = 0;
+  std::size_t handover_count = 0;
+  std::size_t needless_handover_count = 0;
+  /// Random events for which there was no target, such as the kill of a master that was down.
+  std::size_t unplaced_event_count = 0;
+  std::map<FaultOutcome, std::size_t> outcome_counts;
+  /// Detectable faults, except those with a command path of 14 ms or more.
+  std::size_t eligible_count = 0;
+  std::size_t eligible_on_time_count = 0;
+  /// The lowest share of on-time faults among all faults of one area in one run.
+  double worst_area_on_time_percent = 100;
+  std::vector<double> latencies_ms;
+  std::vector<double> first_evidence_latencies_ms;
+  std::vector<double> inception_latencies_ms;
+  std::vector<std::uint64_t> failed_seeds;
+};
+
+bool is_eligible(const FaultReport& fault);
+
+CampaignRun execute_campaign_run(FailureClass failure_class, std::uint64_t seed, const CheckOptions& check);
+
+void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run);
+nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics);
+
+using CampaignObserver = std::function<void(const CampaignRun& run, const CampaignStatistics& statistics)>;
+
+/// Calls `observer` after each run, in order of seeds. The result does not depend on `options.thread_count`.
+CampaignStatistics run_campaign(const CampaignOptions& options, const CampaignObserver& observer);
+
+}  // namespace wabp

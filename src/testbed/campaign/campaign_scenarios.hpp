@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "core/enum_names.hpp"
+
+namespace wabp {
+
+/// The families of random scenarios; docs/simulation.md describes them.
+enum class FailureClass : std::uint8_t {
+  mixed,
+  storm,
+  holder_crash,
+  holder_pause,
+  holder_isolation,
+  holder_crash_slow_standby,
+  holder_pause_slow_standby,
+  holder_isolation_slow_standby,
+  standby_crash,
+  masters_cut,
+  end_cut
+};
+BOOST_DESCRIBE_ENUM(FailureClass, mixed, storm, holder_crash, holder_pause, holder_isolation, holder_crash_slow_standby,
+                    holder_pause_slow_standby, holder_isolation_slow_standby, standby_crash, masters_cut, end_cut)
+
+/// The name of the faults that a mixed scenario injects after every failure has been repaired.
+inline constexpr std::string_view kProbeFaultName = "probe";
+
+/// Both return the text of a scenario file, which depends only on their arguments.
+std::string generate_scenario(FailureClass failure_class, std::uint64_t seed);
+std::string generate_mixed_scenario(std::uint64_t seed);
+
+}  // namespace wabp

@@ -1,0 +1,82 @@
+#include "checker/report_json.hpp"
+#include "testbed/campaign/campaign.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kEligiblePathDelayLimit = 14ms;
+
+double compute_percent(std::size_t part, std::size_t total) {
+  return 100.0 * static_cast<double>(part) / static_cast<double>(total);
+}
+
+void add_latency(std::vector<double>& latencies_ms, std::optional<Duration> latency) {
+  if (latency) {
+    latencies_ms.push_back(to_milliseconds(*latency));
+  }
+}
+
+void add_fault(CampaignStatistics& statistics, const FaultReport& fault) {
+  ++statistics.fault_count;
+  ++statistics.outcome_counts[fault.outcome];
+  if (is_eligible(fault)) {
+    ++statistics.eligible_count;
+    statistics.eligible_on_time_count += fault.outcome == FaultOutcome::on_time ? 1 : 0;
+  }
+  add_latency(statistics.latencies_ms, fault.latency);
+  add_latency(statistics.first_evidence_latencies_ms, fault.first_evidence_latency);
+  add_latency(statistics.inception_latencies_ms, fault.inception_latency);
+}
+
+}  // namespace
+
+bool is_eligible(const FaultReport& fault) {
+  return fault.outcome != FaultOutcome::undetectable && fault.path_delay.value_or(Duration{}) < kEligiblePathDelayLimit;
+}
+
+void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
+  const Report& report = run.report;
+  ++statistics.run_count;
+  statistics.handover_count += report.handovers.size();
+  statistics.needless_handover_count +=
+      static_cast<std::size_t>(std::ranges::count_if(report.handovers, &Handover::is_needless));
+  statistics.unplaced_event_count += report.invalid_reasons.size();
+  if (!run.failures.empty()) {
+    statistics.failed_seeds.push_back(run.seed);
+  }
+  std::map<AreaId, std::vector<FaultOutcome>> outcomes_by_area;
+  for (const FaultReport& fault : report.faults) {
+    add_fault(statistics, fault);
+    outcomes_by_area[fault.area].push_back(fault.outcome);
+  }
+  for (const auto& [area, outcomes] : outcomes_by_area) {
+    const auto on_time_count = static_cast<std::size_t>(std::ranges::count(outcomes, FaultOutcome::on_time));
+    statistics.worst_area_on_time_percent =
+        std::min(statistics.worst_area_on_time_percent, compute_percent(on_time_count, outcomes.size()));
+  }
+}
+
+nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) {
+  nlohmann::ordered_json outcomes;
+  for_each_enumerator<FaultOutcome>([&](FaultOutcome outcome) {
+    const auto entry = statistics.outcome_counts.find(outcome);
+    outcomes[std::string(get_name(outcome))] = entry == statistics.outcome_counts.end() ? 0 : entry->second;
+  });
+  return {{"run_count", statistics.run_count},
+          {"failed_seeds", statistics.failed_seeds},
+          {"fault_count", statistics.fault_count},
+          {"handover_count", statistics.handover_count},
+          {"needless_handover_count", statistics.needless_handover_count},
+          {"unplaced_event_count", statistics.unplaced_event_count},
+          {"outcomes", outcomes},
+          {"on_time_percent", compute_percent(outcomes["on_time"], statistics.fault_count)},
+          {"eligible_count", statistics.eligible_count},
+          {"eligible_on_time_count", statistics.eligible_on_time_count},
+          {"eligible_on_time_percent", compute_percent(statistics.eligible_on_time_count, statistics.eligible_count)},
+          {"worst_area_on_time_percent", statistics.worst_area_on_time_percent},
+          {"latency_ms", summarize_values(statistics.latencies_ms)},
+          {"first_evidence_latency_ms", summarize_values(statistics.first_evidence_latencies_ms)},
+          {"inception_latency_ms", summarize_values(statistics.inception_latencies_ms)}};
+}
+
+}  // namespace wabp

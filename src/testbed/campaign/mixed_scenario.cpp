@@ -1,0 +1,250 @@
+#include <fmt/core.h>
+#include <array>
+
+#include "testbed/campaign/campaign_scenarios.hpp"
+#include "testbed/campaign/scenario_builder.hpp"
+
+// A mixed scenario is a storm with random episodes, each a few related events. All are then repaired, and after a
+// recovery time each area gets one more fault, which must be cleared on time.
+
+namespace wabp {
+namespace {
+
+constexpr int kMaxEpisodeMs = 800;
+constexpr int kRecoveryMs = 2500;
+
+int draw_duration_ms(ScenarioBuilder& builder) { return builder.draw_log_uniform(2, kMaxEpisodeMs - 200); }
+
+std::string draw_master(ScenarioBuilder& builder) { return builder.draw_choice({"holder", "holder", "standby"}); }
+
+std::string draw_substations(ScenarioBuilder& builder) {
+  const std::string_view group = builder.draw_choice({"random_substations", "witnesses"});
+  return fmt::format("{}:{}", group, builder.draw_choice({1, 1, 1, 2, 2, 3}));
+}
+
+std::string draw_nodes(ScenarioBuilder& builder) {
+  return builder.draw_bernoulli(0.6) ? draw_master(builder) : draw_substations(builder);
+}
+
+toml::table draw_target_and_duration(ScenarioBuilder& builder) {
+  return toml::table{{"target", draw_nodes(builder)}, {"duration_ms", draw_duration_ms(builder)}};
+}
+
+toml::table draw_path_keys(ScenarioBuilder& builder) {
+  toml::table keys = draw_target_and_duration(builder);
+  keys.insert("peer", builder.draw_choice<std::string>({"all", "substations", "masters", draw_nodes(builder)}));
+  keys.insert("one_way", builder.draw_bernoulli(0.4));
+  return keys;
+}
+
+void add_restart(ScenarioBuilder& builder, int at_ms, int node_count) {
+  const char* disk = builder.draw_choice({"keep", "power_loss", "power_loss", "empty", "old", "corrupt"});
+  builder.add_event(
+      at_ms, "restart",
+      toml::table{
+          {"target", "killed"}, {"disk", disk}, {"repeat", node_count}, {"every_ms", builder.draw_integer(0, 30)}});
+}
+
+void add_crash(ScenarioBuilder& builder, int at_ms) {
+  const auto [target, node_count] = builder.draw_choice<std::pair<const char*, int>>({{"holder", 1},
+                                                                                      {"standby", 1},
+                                                                                      {"masters", 2},
+                                                                                      {"random_substations:1", 1},
+                                                                                      {"witnesses:2", 2},
+                                                                                      {"witnesses:3", 3}});
+  builder.add_event(at_ms, "kill", toml::table{{"target", target}});
+  add_restart(builder, at_ms + draw_duration_ms(builder), node_count);
+}
+
+void add_crash_at_decision(ScenarioBuilder& builder, int at_ms) {
+  const std::string terminal = "terminal:" + builder.add_fault(at_ms);
+  builder.add_event_at_decision(at_ms, "kill",
+                                toml::table{{"target", builder.draw_bernoulli(0.8) ? draw_master(builder) : terminal}});
+  add_restart(builder, at_ms + 60 + draw_duration_ms(builder), 1);
+}
+
+void add_outage_at_decision(ScenarioBuilder& builder, int at_ms) {
+  const std::string terminal = "terminal:" + builder.add_fault(at_ms);
+  const toml::table keys{{"target", builder.draw_bernoulli(0.8) ? draw_master(builder) : terminal},
+                         {"duration_ms", builder.draw_log_uniform(2, 150)}};
+  builder.add_event_at_decision(at_ms, builder.draw_choice({"pause", "cut"}), keys);
+}
+
+/// Each short outage of the holder forces a handover.
+void add_repeated_holder_outage(ScenarioBuilder& builder, int at_ms) {
+  const toml::table keys{{"target", "holder"},
+                         {"duration_ms", builder.draw_log_uniform(2, 25)},
+                         {"repeat", builder.draw_integer(3, 12)},
+                         {"every_ms", builder.draw_integer(5, 60)}};
+  builder.add_event(at_ms, builder.draw_choice({"pause", "cut"}), keys);
+}
+
+void add_pause(ScenarioBuilder& builder, int at_ms) {
+  builder.add_event(at_ms, "pause", draw_target_and_duration(builder));
+}
+
+void add_cut(ScenarioBuilder& builder, int at_ms) { builder.add_event(at_ms, "cut", draw_path_keys(builder)); }
+
+void add_end_cut(ScenarioBuilder& builder, int at_ms) {
+  const int lead_ms = builder.draw_log_uniform(1, 200);
+  toml::table keys{{"target", "terminal:" + builder.add_fault(at_ms + lead_ms)},
+                   {"duration_ms", lead_ms + draw_duration_ms(builder)}};
+  if (builder.draw_bernoulli(0.3)) {
+    builder.add_event(at_ms, "cut_link", keys);
+    return;
+  }
+  keys.insert("peer", builder.draw_choice({"all", "holder", "standby"}));
+  keys.insert("one_way", builder.draw_bernoulli(0.3));
+  builder.add_event(at_ms, "cut", keys);
+}
+
+void add_impairment(ScenarioBuilder& builder, int at_ms) {
+  toml::table keys = draw_path_keys(builder);
+  keys.insert("extra_delay_ms", builder.draw_choice({0, 1, 3, 6, 6, 12, 30}));
+  keys.insert("loss_percent", builder.draw_choice({0, 0, 2, 20, 60}));
+  builder.add_event(at_ms, "impair", keys);
+}
+
+void add_link_cut(ScenarioBuilder& builder, int at_ms) {
+  builder.add_event(at_ms, "cut_link", draw_target_and_duration(builder));
+}
+
+void add_clock_error(ScenarioBuilder& builder, int at_ms) {
+  toml::table keys = draw_target_and_duration(builder);
+  const int sign = builder.draw_choice({-1, 1});
+  if (builder.draw_bernoulli(0.7)) {
+    keys.insert("offset_ms", sign * builder.draw_log_uniform(1, 64'000) / 32.0);
+    builder.add_event(at_ms, "clock_step", keys);
+  } else {
+    keys.insert("drift_ppm", sign * builder.draw_log_uniform(10, 5000));
+    builder.add_event(at_ms, "clock_drift", keys);
+  }
+}
+
+void add_disk_failure(ScenarioBuilder& builder, int at_ms) {
+  const toml::table keys = draw_target_and_duration(builder);
+  builder.add_event(at_ms, builder.draw_choice({"disk_stall", "disk_full"}), keys);
+}
+
+void add_power_loss_during_stall(ScenarioBuilder& builder, int at_ms) {
+  const std::string target = draw_master(builder);
+  const int stall_ms = builder.draw_integer(60, 300);
+  builder.add_fault(at_ms);
+  builder.add_event(at_ms, "disk_stall", toml::table{{"target", target}, {"duration_ms", stall_ms + 1}});
+  builder.add_event(at_ms + stall_ms, "restart", toml::table{{"target", target}, {"disk", "power_loss"}});
+}
+
+void add_flood(ScenarioBuilder& builder, int at_ms) {
+  builder.add_event(at_ms, "flood",
+                    toml::table{{"target", "random_substations:1"},
+                                {"datagrams_per_second", builder.draw_log_uniform(1000, 100'000)},
+                                {"duration_ms", draw_duration_ms(builder)}});
+}
+
+void add_load_disturbance(ScenarioBuilder& builder, int at_ms) {
+  const toml::table keys{{"duration_ms", builder.draw_integer(300, kMaxEpisodeMs)}};
+  builder.add_event(at_ms, builder.draw_choice({"power_swing", "overload"}), keys);
+}
+
+void add_terminal_failure(ScenarioBuilder& builder, int at_ms) {
+  toml::table keys{{"duration_ms", builder.draw_integer(100, kMaxEpisodeMs)}};
+  if (builder.draw_bernoulli(0.5)) {
+    keys.insert("target", "terminal:" + builder.add_fault(at_ms + builder.draw_integer(0, 300)));
+  }
+  if (builder.draw_bernoulli(0.25)) {
+    builder.add_event(at_ms, "open_end", keys);
+    return;
+  }
+  keys.insert("kind", builder.draw_choice({"vt_fuse", "ct_open", "ct_reversed"}));
+  builder.add_event(at_ms, "instrument_failure", keys);
+}
+
+void add_complex_fault(ScenarioBuilder& builder, int at_ms) {
+  toml::table keys{
+      {"element", builder.draw_choice({"line", "bus", "tie_line", "parallel_line", "radial_line", "transformer"})},
+      {"stuck_breaker", builder.draw_bernoulli(0.25)},
+      {"ct_saturation", builder.draw_bernoulli(0.25)}};
+  if (builder.draw_bernoulli(0.25)) {
+    keys.insert("local_clear_ms", builder.draw_integer(35, 100));
+  }
+  if (builder.draw_bernoulli(0.25)) {
+    keys.insert("reclose_after_ms", builder.draw_integer(200, 500));
+    keys.insert("permanent", builder.draw_bernoulli(0.6));
+  }
+  if (builder.draw_bernoulli(0.25)) {
+    keys.insert("evolve_to", builder.draw_choice({"abc", "bcg"}));
+    keys.insert("evolve_after_ms", builder.draw_integer(2, 60));
+  }
+  builder.add_fault(at_ms, keys);
+}
+
+void add_simultaneous_faults(ScenarioBuilder& builder, int at_ms) {
+  const bool is_parallel = builder.draw_bernoulli(0.4);
+  const std::string first = builder.add_fault(at_ms, toml::table{{"element", is_parallel ? "parallel_line" : "line"}});
+  builder.add_fault(at_ms + builder.draw_integer(0, 80),
+                    toml::table{{"relative_to", first}, {"relation", is_parallel ? "parallel" : "adjacent"}});
+}
+
+struct EpisodeKind {
+  void (*add_episode)(ScenarioBuilder& builder, int at_ms);
+  /// The share of scenarios that have this kind. Omitting kinds lets the others reach states that they would mask.
+  double probability = 0;
+  int max_count = 0;
+};
+
+constexpr std::array<EpisodeKind, 17> kEpisodeKinds{{{add_crash, 0.4, 3},
+                                                     {add_crash_at_decision, 0.4, 4},
+                                                     {add_outage_at_decision, 0.6, 12},
+                                                     {add_repeated_holder_outage, 0.7, 6},
+                                                     {add_pause, 0.4, 6},
+                                                     {add_cut, 0.5, 8},
+                                                     {add_end_cut, 0.4, 4},
+                                                     {add_impairment, 0.4, 6},
+                                                     {add_link_cut, 0.3, 4},
+                                                     {add_clock_error, 0.25, 3},
+                                                     {add_disk_failure, 0.3, 4},
+                                                     {add_power_loss_during_stall, 0.2, 2},
+                                                     {add_flood, 0.1, 2},
+                                                     {add_load_disturbance, 0.25, 2},
+                                                     {add_terminal_failure, 0.3, 3},
+                                                     {add_complex_fault, 0.5, 8},
+                                                     {add_simultaneous_faults, 0.4, 4}}};
+
+void add_area_events(ScenarioBuilder& builder, int substation_count, int storm_ms) {
+  const int fault_count = std::min(substation_count, 40) * storm_ms / builder.draw_integer(1000, 2000);
+  builder.add_event(
+      0, "storm",
+      toml::table{
+          {"count", fault_count}, {"duration_ms", storm_ms}, {"zipf_exponent", builder.draw_choice({0.0, 1.25})}});
+  for (const EpisodeKind& kind : kEpisodeKinds) {
+    const int episode_count = builder.draw_bernoulli(kind.probability) ? builder.draw_integer(1, kind.max_count) : 0;
+    for (int index = 0; index < episode_count; ++index) {
+      kind.add_episode(builder, builder.draw_integer(0, storm_ms - kMaxEpisodeMs));
+    }
+  }
+  builder.add_event(storm_ms + 100, "restore_nodes");
+  builder.add_event(storm_ms + kRecoveryMs, "fault", toml::table{{"name", kProbeFaultName}, {"type", "abc"}});
+}
+
+}  // namespace
+
+std::string generate_mixed_scenario(std::uint64_t seed) {
+  ScenarioBuilder builder(seed);
+  const int area_count = builder.draw_choice({1, 1, 1, 1, 2, 3});
+  const int area_size = builder.draw_bernoulli(0.03) ? builder.draw_integer(60, 120) : builder.draw_log_uniform(7, 40);
+  builder.set_table("grid", toml::table{{"substations", area_count * area_size}, {"areas", area_count}});
+  builder.set_table(
+      "network", toml::table{{"delay_ms", toml::array{builder.draw_integer(1, 2), builder.draw_choice({3, 6, 9, 9})}},
+                             {"jitter_ms", builder.draw_choice({0.0, 0.25, 0.25, 0.5})},
+                             {"loss_percent", builder.draw_choice({0.0, 0.125, 0.125, 1.0})},
+                             {"loss_burst_length", builder.draw_integer(1, 3)},
+                             {"duplicate_percent", builder.draw_choice({0, 0, 2})}});
+  const int storm_ms = builder.draw_integer(3000, 8000);
+  for (int area = 0; area < area_count; ++area) {
+    builder.select_area(area);
+    add_area_events(builder, area_size, storm_ms);
+  }
+  return builder.format_scenario(storm_ms + kRecoveryMs);
+}
+
+}  // namespace wabp

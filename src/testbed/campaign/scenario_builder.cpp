@@ -1,0 +1,63 @@
+#include "testbed/campaign/scenario_builder.hpp"
+
+#include <fmt/core.h>
+#include <cmath>
+#include <sstream>
+
+namespace wabp {
+namespace {
+
+constexpr std::uint64_t kRandomStream = 0x6361'6D00;
+/// From inception until the slowest command has arrived.
+constexpr int kDecisionSpanMs = 22;
+constexpr int kTriggerTimeoutMs = 50;
+
+}  // namespace
+
+ScenarioBuilder::ScenarioBuilder(std::uint64_t seed)
+    : random_(seed, kRandomStream), document_{{"seed", static_cast<std::int64_t>(seed)}} {}
+
+int ScenarioBuilder::draw_integer(int low, int high) {
+  return std::uniform_int_distribution(low, high)(random_.get_engine());
+}
+
+int ScenarioBuilder::draw_log_uniform(int low, int high) {
+  return static_cast<int>(std::lround(std::exp(random_.draw_uniform(std::log(low), std::log(high)))));
+}
+
+void ScenarioBuilder::add_event(int at_ms, std::string_view action, toml::table keys) {
+  keys.insert("at_ms", at_ms);
+  keys.insert("action", action);
+  keys.insert("area", area_);
+  events_.push_back(std::move(keys));
+}
+
+void ScenarioBuilder::add_event_at_decision(int at_ms, std::string_view action, toml::table keys) {
+  keys.insert("timeout_ms", kTriggerTimeoutMs);
+  if (draw_bernoulli(0.5)) {
+    keys.insert("on", "decision");
+    keys.insert("sent_count", draw_integer(0, 1));
+  } else {
+    keys.insert("on", "fault");
+    keys.insert("after_ms", toml::array{0, kDecisionSpanMs});
+  }
+  add_event(at_ms, action, std::move(keys));
+}
+
+std::string ScenarioBuilder::add_fault(int at_ms, toml::table keys) {
+  std::string name = fmt::format("f{}", events_.size());
+  keys.insert("name", name);
+  keys.insert("resistance_ohm", draw_bernoulli(0.5) ? 0 : draw_log_uniform(1, 50));
+  add_event(at_ms, "fault", std::move(keys));
+  return name;
+}
+
+std::string ScenarioBuilder::format_scenario(int duration_ms) const {
+  toml::table document = document_;
+  document.insert("duration_ms", duration_ms);
+  std::ostringstream text;
+  text << document << "\n\n" << toml::table{{"event", events_}} << '\n';
+  return text.str();
+}
+
+}  // namespace wabp

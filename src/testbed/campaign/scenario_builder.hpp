@@ -1,0 +1,44 @@
+#pragma once
+
+#include <toml++/toml.h>
+#include <string>
+
+#include "core/random.hpp"
+
+namespace wabp {
+
+/// Assembles the text of a random scenario file. Times are whole milliseconds.
+class ScenarioBuilder {
+ public:
+  explicit ScenarioBuilder(std::uint64_t seed);
+
+  /// Uniform in [low, high].
+  int draw_integer(int low, int high);
+  /// Log-uniform in [low, high]; `low` must be positive.
+  int draw_log_uniform(int low, int high);
+  bool draw_bernoulli(double probability) { return random_.draw_bernoulli(probability); }
+
+  template <class T>
+  T draw_choice(std::initializer_list<T> choices) {
+    return std::data(choices)[random_.draw_index(choices.size())];
+  }
+
+  void set_table(std::string_view name, toml::table table) { document_.insert_or_assign(name, std::move(table)); }
+  /// Sets the area of the events that are added from now on.
+  void select_area(int area) { area_ = area; }
+  void add_event(int at_ms, std::string_view action, toml::table keys = {});
+  /// Adds an event that occurs at a random instant of the decision on a fault at `at_ms`.
+  void add_event_at_decision(int at_ms, std::string_view action, toml::table keys);
+  /// Gives the fault a random resistance unless `keys` has one. Returns its generated name.
+  std::string add_fault(int at_ms, toml::table keys = {});
+
+  std::string format_scenario(int duration_ms) const;
+
+ private:
+  Random random_;
+  toml::table document_;
+  toml::array events_;
+  int area_ = 0;
+};
+
+}  // namespace wabp

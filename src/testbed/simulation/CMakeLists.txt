@@ -1,0 +1,1 @@
+wabp_add_library(simulation wabp_master wabp_power wabp_record wabp_scenario wabp_storage wabp_substation)

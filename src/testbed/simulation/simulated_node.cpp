@@ -1,0 +1,185 @@
+#include "testbed/simulation/simulated_node.hpp"
+
+#include "master/master.hpp"
+#include "planner/node_config.hpp"
+#include "substation/substation.hpp"
+
+namespace wabp {
+namespace {
+
+// The modelled processing times; see docs/simulation.md.
+constexpr Duration kWakeupLatency = 10us;
+constexpr Duration kReceiveTime = 1us;
+constexpr Duration kSendTime = 5us;
+constexpr Duration kTimerTime = 1us;
+
+// As in the daemons.
+constexpr std::size_t kBatchSize = 32;
+constexpr Duration kMaxSleep = 20ms;
+
+std::variant<MasterConfig, SubstationConfig> make_node_config(const Plan& plan, NodeId node) {
+  if (get_node(plan, node).is_master) {
+    return make_master_config(plan, node);
+  }
+  return make_substation_config(plan, node);
+}
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(const Plan& plan, NodeId id, KeyRing keys, SimulatedSource* source,
+                             NodeEnvironment& environment, DatagramPool& pool)
+    : id_(id),
+      config_(make_node_config(plan, id)),
+      keys_(std::move(keys)),
+      source_(source),
+      environment_(environment),
+      queue_(pool),
+      disk_(id) {}
+
+void SimulatedNode::start_process(Timestamp now, Incarnation incarnation) {
+  process_.reset();
+  log_.reset();
+  queue_.discard_until(now);
+  executed_until_ = std::max(executed_until_, now);
+  timer_deadline_ = now;
+  is_running_ = true;
+  log_ = std::visit(
+      [&](const auto& config) { return make_deterministic_log_service(config, disk_.get_store(), incarnation); },
+      config_);
+  Transport& transport = *this;
+  if (const auto* master = std::get_if<MasterConfig>(&config_)) {
+    process_ = std::make_unique<Master>(*master, keys_, transport, *log_, read_clock());
+    return;
+  }
+  BreakerDriver& breaker_driver = *this;
+  source_->discard_backlog();
+  process_ = std::make_unique<Substation>(std::get<SubstationConfig>(config_), keys_, transport, *log_, *source_,
+                                          breaker_driver, read_clock());
+}
+
+void SimulatedNode::kill_process() {
+  // `process_` may be on the call stack, so it is destroyed only at the next start.
+  is_running_ = false;
+  is_paused_ = false;
+  pending_sends_.clear();
+}
+
+void SimulatedNode::stop_process() {
+  if (is_running_) {
+    log_->flush_entries();
+  }
+  kill_process();
+}
+
+void SimulatedNode::set_paused(bool is_paused, Timestamp now) {
+  is_paused_ = is_paused;
+  if (is_paused) {
+    return;
+  }
+  for (PendingSend& send : pending_sends_) {
+    now += kSendTime;
+    send.time = std::max(send.time, now);
+  }
+  executed_until_ = std::max(executed_until_, now);
+}
+
+void SimulatedNode::set_clock_error(const ClockError& error, Timestamp now) {
+  clock_error_ = error;
+  if (source_ != nullptr) {
+    source_->set_clock_offset(error.get_offset(now));
+  }
+}
+
+Timestamp SimulatedNode::get_wakeup_time() const {
+  if (!is_runnable()) {
+    return kNever;
+  }
+  if (!pending_sends_.empty()) {
+    return pending_sends_.front().time;
+  }
+  const Timestamp ready_at = std::min(timer_deadline_, queue_.get_next_arrival());
+  return ready_at <= executed_until_ ? executed_until_ : ready_at + kWakeupLatency;
+}
+
+void SimulatedNode::run_iteration(Timestamp now, Timestamp send_limit) {
+  if (!pending_sends_.empty()) {
+    flush_pending_sends(now, send_limit);
+    return;
+  }
+  executed_until_ = now;
+  send_limit_ = send_limit;
+  if (clock_error_.drift_ppm != 0) {
+    set_clock_error(clock_error_, now);
+  }
+  const Timestamp drained_until = deliver_datagrams();
+  timer_deadline_ = executed_until_;
+  if (!is_runnable()) {
+    return;
+  }
+  executed_until_ += kTimerTime;
+  process_->on_timer(read_clock(), to_local_time(drained_until));
+  const Timestamp local_now = to_local_time(executed_until_);
+  const Duration sleep = std::clamp(process_->get_next_deadline(), local_now, local_now + kMaxSleep) - local_now;
+  timer_deadline_ = executed_until_ + sleep;
+}
+
+void SimulatedNode::trim_queue(Timestamp now) {
+  if (is_running_) {
+    queue_.receive_until(now);
+  } else {
+    queue_.discard_until(now);
+  }
+}
+
+std::optional<LogStatus> SimulatedNode::get_log_status() const {
+  return is_running_ ? std::optional(log_->get_status()) : std::nullopt;
+}
+
+Timestamp SimulatedNode::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass /*traffic_class*/) {
+  executed_until_ += kSendTime;
+  const bool is_sent = is_runnable() && executed_until_ < send_limit_ &&
+                       environment_.transmit_datagram(id_, destination, datagram, executed_until_);
+  if (!is_sent && is_running_) {
+    pending_sends_.push_back({executed_until_, destination, {datagram.begin(), datagram.end()}});
+  }
+  return to_local_time(executed_until_);
+}
+
+void SimulatedNode::trip_breaker(TerminalId breaker, Timestamp /*now*/) {
+  environment_.trip_breaker(breaker, executed_until_);
+}
+
+ClockReading SimulatedNode::read_clock() const {
+  const Timestamp time = to_local_time(executed_until_);
+  return {.time = time, .monotonic = time.time_since_epoch() - clock_error_.step_sum};
+}
+
+Timestamp SimulatedNode::deliver_datagrams() {
+  const Timestamp before_receive = executed_until_;
+  queue_.receive_until(before_receive);
+  const ClockReading clock = read_clock();
+  for (std::size_t count = 0; count < kBatchSize && is_runnable(); ++count) {
+    const DatagramQueue::Entry* entry = queue_.peek_received();
+    if (entry == nullptr) {
+      break;
+    }
+    executed_until_ += kReceiveTime;
+    process_->on_datagram(entry->buffer->get_bytes(), to_local_time(entry->arrival), clock);
+    queue_.pop_received();
+  }
+  const DatagramQueue::Entry* unread = queue_.peek_received();
+  return unread != nullptr ? unread->arrival : before_receive;
+}
+
+void SimulatedNode::flush_pending_sends(Timestamp now, Timestamp send_limit) {
+  while (is_runnable() && !pending_sends_.empty() && pending_sends_.front().time < send_limit) {
+    PendingSend send = std::move(pending_sends_.front());
+    pending_sends_.pop_front();
+    if (!environment_.transmit_datagram(id_, send.destination, send.datagram, std::max(now, send.time)) &&
+        is_running_) {
+      pending_sends_.push_front(std::move(send));
+    }
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "adapters/simulated/simulated_source.hpp"
+#include "replication/deterministic_log_service.hpp"
+#include "testbed/scenario/testbed.hpp"
+#include "testbed/simulation/datagram_queue.hpp"
+#include "testbed/simulation/simulated_disk.hpp"
+
+namespace wabp {
+
+/// The rest of the simulation, as one node sees it. Times are true times.
+class NodeEnvironment {
+ public:
+  virtual ~NodeEnvironment() = default;
+  /// Returns false, without transmitting, if the datagram fired a trigger that killed or paused `source`.
+  virtual bool transmit_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) = 0;
+  virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
+};
+
+/// One master or substation process and its machine in virtual time. It mirrors the daemons' EventLoop.
+class SimulatedNode final : private Transport, private BreakerDriver {
+ public:
+  /// `source` is null for a master. The referenced objects must outlive the node.
+  SimulatedNode(const Plan& plan, NodeId id, KeyRing keys, SimulatedSource* source, NodeEnvironment& environment,
+                DatagramPool& pool);
+
+  void start_process(Timestamp now, Incarnation incarnation);
+  /// May be called from NodeEnvironment::transmit_datagram, as may set_paused().
+  void kill_process();
+  /// Flushes the log, as on SIGTERM.
+  void stop_process();
+  void set_paused(bool is_paused, Timestamp now);
+  void set_clock_error(const ClockError& error, Timestamp now);
+
+  /// Returns when to call run_iteration(), or kNever.
+  Timestamp get_wakeup_time() const;
+  /// Sends from `send_limit` on are left to a later iteration, so that an event at that time can prevent them.
+  void run_iteration(Timestamp now, Timestamp send_limit);
+  /// Bounds the memory of the datagrams that arrive while the process is down or paused.
+  void trim_queue(Timestamp now);
+
+  DatagramQueue& get_queue() { return queue_; }
+  SimulatedDisk& get_disk() { return disk_; }
+  /// Returns nullopt while the process is down.
+  std::optional<LogStatus> get_log_status() const;
+
+ private:
+  struct PendingSend {
+    Timestamp time;
+    NodeId destination{};
+    std::vector<std::uint8_t> datagram;
+  };
+
+  Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
+  void trip_breaker(TerminalId breaker, Timestamp now) override;
+
+  bool is_runnable() const { return is_running_ && !is_paused_; }
+  Timestamp to_local_time(Timestamp true_time) const { return true_time + clock_error_.get_offset(true_time); }
+  ClockReading read_clock() const;
+  Timestamp deliver_datagrams();
+  void flush_pending_sends(Timestamp now, Timestamp send_limit);
+
+  NodeId id_;
+  std::variant<MasterConfig, SubstationConfig> config_;
+  KeyRing keys_;
+  SimulatedSource* source_;
+  NodeEnvironment& environment_;
+  DatagramQueue queue_;
+  SimulatedDisk disk_;
+  std::unique_ptr<DeterministicLogService> log_;
+  std::unique_ptr<Node> process_;
+  bool is_running_ = false;
+  bool is_paused_ = false;
+  ClockError clock_error_;
+  /// The true time up to which the process has executed.
+  Timestamp executed_until_;
+  Timestamp timer_deadline_;
+  Timestamp send_limit_;
+  std::deque<PendingSend> pending_sends_;
+};
+
+}  // namespace wabp

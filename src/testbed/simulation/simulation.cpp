@@ -1,0 +1,312 @@
+#include "testbed/simulation/simulation.hpp"
+
+#include <fmt/core.h>
+#include <map>
+
+#include "planner/node_config.hpp"
+#include "record/traffic_recorder.hpp"
+#include "testbed/network/network_model.hpp"
+#include "testbed/power/virtual_equipment.hpp"
+#include "testbed/scenario/scenario_executor.hpp"
+#include "testbed/simulation/simulated_node.hpp"
+#include "testbed/simulation/wakeup_schedule.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::uint64_t kRandomStream = 0x7369'6D00;
+/// A simulation starts in the second that follows this instant.
+constexpr Timestamp kEarliestStart = std::chrono::sys_days{std::chrono::year{2027} / 1 / 1};
+constexpr Duration kStartupTimeout = 10s;
+
+/// A node that repeats its latest datagram to each master.
+struct Flood {
+  Duration interval{};
+  Timestamp next_send;
+  std::map<NodeId, std::vector<std::uint8_t>> latest_datagrams;
+};
+
+class Simulation final : private Testbed, private NodeEnvironment {
+ public:
+  Simulation(const Scenario& scenario, const Plan& plan)
+      : scenario_(scenario),
+        plan_(plan),
+        random_(scenario.seed, kRandomStream),
+        now_(kEarliestStart + std::chrono::milliseconds(random_.draw_index(1000))),
+        next_grid_advance_(now_),
+        topology_(make_topology(plan)),
+        recorder_(topology_),
+        network_(plan, scenario.network, scenario.seed),
+        grid_(plan, make_grid_events(scenario), scenario.seed),
+        equipment_(plan, grid_, scenario.seed),
+        schedule_(plan.nodes.size()),
+        needs_disk_snapshots_(uses_old_disk(scenario)) {
+    std::vector<KeyRing> key_rings = make_key_rings(plan, scenario.seed);
+    NodeEnvironment& environment = *this;
+    for (const PlanNode& node : plan.nodes) {
+      SimulatedSource* source = node.is_master ? nullptr : &equipment_.get_source(node.id);
+      nodes_.push_back(std::make_unique<SimulatedNode>(plan, node.id, std::move(key_rings[to_underlying(node.id)]),
+                                                       source, environment, pool_));
+    }
+  }
+
+  SimulationResult run_scenario() {
+    const bool is_started = start_nodes();
+    const Timestamp time_zero = to_tick(now_ + kDefaultLookahead + VirtualEquipment::kAdvanceInterval);
+    if (is_started) {
+      run_events(time_zero);
+    } else {
+      record_.invalid_reasons.push_back(
+          fmt::format("not every area was protected {} ms after the start", to_milliseconds(kStartupTimeout)));
+    }
+    std::vector<std::string> degradations = find_degradations();
+    complete_record(time_zero);
+    return {std::move(record_), std::move(degradations)};
+  }
+
+ private:
+  bool start_nodes() {
+    for (const PlanNode& node : plan_.nodes) {
+      start_process(node.id, now_ + from_milliseconds(random_.draw_uniform(0, 5)));
+    }
+    const auto is_ready = [this](const AreaConfig& area) { return is_area_protected(area); };
+    for (const Timestamp timeout = now_ + kStartupTimeout; now_ < timeout;) {
+      run_until(now_ + VirtualEquipment::kAdvanceInterval);
+      if (std::all_of(plan_.areas.begin(), plan_.areas.end(), is_ready)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void run_events(Timestamp time_zero) {
+    grid_.start_scenario(time_zero);
+    Testbed& testbed = *this;
+    ScenarioExecutor& executor = executor_.emplace(scenario_, plan_, testbed, time_zero);
+    while (now_ < executor.get_end_time()) {
+      run_until(executor.get_end_time());
+    }
+    record_.events = executor.get_injected_events();
+    record_.invalid_reasons = executor.get_invalid_reasons();
+    std::ranges::move(grid_.get_invalid_reasons(), std::back_inserter(record_.invalid_reasons));
+  }
+
+  void run_until(Timestamp end) {
+    while (now_ < end) {
+      next_event_ = executor_ ? executor_->get_next_deadline() : kNever;
+      Timestamp limit = std::min(end, next_grid_advance_);
+      for (const auto& [node, flood] : floods_) {
+        limit = std::min(limit, flood.next_send);
+      }
+      run_nodes_until(limit);
+      if (now_ >= next_grid_advance_) {
+        advance_grid();
+      }
+      if (executor_) {
+        executor_->advance_to(now_);
+      }
+      send_floods();
+    }
+  }
+
+  /// Returns earlier if a scenario event is due.
+  void run_nodes_until(Timestamp limit) {
+    while (schedule_.get_earliest().time < std::min(limit, next_event_)) {
+      const auto [time, node] = schedule_.get_earliest();
+      now_ = time;
+      get_simulated_node(node).run_iteration(time, next_event_);
+      update_schedule(node);
+    }
+    now_ = std::max(now_, std::min(limit, next_event_));
+  }
+
+  void advance_grid() {
+    next_grid_advance_ += VirtualEquipment::kAdvanceInterval;
+    equipment_.advance_to(now_);
+    for (const auto& node : nodes_) {
+      node->trim_queue(now_);
+      if (needs_disk_snapshots_) {
+        node->get_disk().take_snapshot();
+      }
+    }
+  }
+
+  void send_floods() {
+    for (auto& [source, flood] : floods_) {
+      for (; flood.next_send <= now_; flood.next_send += flood.interval) {
+        for (const auto& [destination, datagram] : flood.latest_datagrams) {
+          deliver_datagram(source, destination, datagram, now_);
+        }
+      }
+    }
+  }
+
+  bool is_area_protected(const AreaConfig& area) const {
+    return is_protected(area, recorder_.get_area_activity(area.id, now_), now_);
+  }
+
+  std::vector<std::string> find_degradations() {
+    std::vector<std::string> degradations;
+    for (const AreaConfig& area : plan_.areas) {
+      if (!is_area_protected(area)) {
+        degradations.push_back(fmt::format("area {} is not fully protected", to_underlying(area.id)));
+      }
+      for (const NodeId master : area.masters) {
+        const std::optional<LogStatus> status = get_simulated_node(master).get_log_status();
+        if (status && (status->unsaved_decision_count > 0 || !status->is_history_complete)) {
+          degradations.push_back(fmt::format("{} has unsaved_decision_count = {} and is_history_complete = {}",
+                                             get_node(plan_, master).name, status->unsaved_decision_count,
+                                             status->is_history_complete));
+        }
+      }
+    }
+    return degradations;
+  }
+
+  void complete_record(Timestamp time_zero) {
+    HostRecord& host = record_.hosts.emplace_back(HostRecord{.name = "simulation"});
+    for (const PlanNode& node : plan_.nodes) {
+      host.nodes.push_back(node.id);
+      get_simulated_node(node.id).stop_process();
+      record_.final_logs.push_back(get_disk(node.id).read_log());
+    }
+    record_.grid = grid_.get_record();
+    record_.traffic = recorder_.take_record();
+    record_.description = {.scenario_name = scenario_.name,
+                           .seed = scenario_.seed,
+                           .is_virtual_time = true,
+                           .started_at = time_zero,
+                           .ended_at = now_,
+                           .topology = topology_};
+  }
+
+  SimulatedNode& get_simulated_node(NodeId node) { return *nodes_[to_underlying(node)]; }
+  SimulatedDisk& get_disk(NodeId node) { return get_simulated_node(node).get_disk(); }
+
+  void update_schedule(NodeId node) {
+    if (const Timestamp time = get_simulated_node(node).get_wakeup_time(); time != schedule_.get_time(node)) {
+      schedule_.set_time(node, time);
+    }
+  }
+
+  void start_process(NodeId node, Timestamp time) {
+    get_simulated_node(node).start_process(time, Incarnation{random_.draw_bits()});
+    update_schedule(node);
+  }
+
+  Transmission deliver_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) {
+    Transmission transmission = network_.transmit_datagram(source, destination, datagram.size(), now);
+    for (const Timestamp arrival : transmission.delivery_times) {
+      get_simulated_node(destination).get_queue().add_datagram(datagram, arrival);
+      if (arrival < schedule_.get_time(destination)) {
+        update_schedule(destination);
+      }
+    }
+    return transmission;
+  }
+
+  /// Returns whether a trigger has killed or paused `source`.
+  bool fire_triggers(NodeId source, ByteSpan datagram, Timestamp now) {
+    bool is_source_stopped = false;
+    std::erase_if(detectors_, [&](DecisionDetector& detector) {
+      if (detector.get_trigger().master != source || !detector.observe_datagram(datagram)) {
+        return false;
+      }
+      executor_->fire_trigger(detector.get_trigger().id, now);
+      next_event_ = executor_->get_next_deadline();
+      is_source_stopped |= detector.get_trigger().effect != TriggerEffect::none;
+      return true;
+    });
+    return is_source_stopped;
+  }
+
+  bool transmit_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) override {
+    const bool is_source_stopped = fire_triggers(source, datagram, now);
+    const Transmission transmission =
+        is_source_stopped ? Transmission{.conditions = network_.get_conditions(source, destination, now)}
+                          : deliver_datagram(source, destination, datagram, now);
+    recorder_.record_datagram({source, datagram, now, transmission.get_first_delivery(), transmission.conditions});
+    const auto flood = floods_.find(source);
+    if (flood != floods_.end() && !is_source_stopped && get_node(plan_, destination).is_master) {
+      flood->second.latest_datagrams[destination].assign(datagram.begin(), datagram.end());
+    }
+    return !is_source_stopped;
+  }
+
+  void trip_breaker(TerminalId breaker, Timestamp now) override { grid_.trip_breaker(breaker, now); }
+
+  std::optional<NodeId> find_holder(AreaId area) override {
+    return get_holder(get_area(plan_, area), recorder_.get_area_activity(area, now_));
+  }
+
+  std::optional<TerminalId> find_fault_terminal(std::string_view fault_name, Duration at) override {
+    return grid_.find_fault_terminal(fault_name, at);
+  }
+
+  std::optional<Timestamp> find_fault_inception(AreaId area, Timestamp not_before) override {
+    return find_first_inception(plan_, grid_.get_record(), area, not_before);
+  }
+
+  void kill_node(NodeId node) override {
+    get_simulated_node(node).kill_process();
+    update_schedule(node);
+    if (floods_.contains(node)) {
+      floods_[node].latest_datagrams.clear();
+    }
+  }
+
+  void restart_node(NodeId node, DiskMode disk) override {
+    record_.archived_logs.push_back({now_, get_disk(node).prepare_restart(disk, random_.draw_bits())});
+    start_process(node, now_);
+  }
+
+  void set_paused(NodeId node, bool is_paused) override {
+    get_simulated_node(node).set_paused(is_paused, now_);
+    update_schedule(node);
+  }
+
+  void set_clock_error(NodeId node, const ClockError& error) override {
+    get_simulated_node(node).set_clock_error(error, now_);
+  }
+
+  void set_disk_stalled(NodeId node, bool is_stalled) override { get_disk(node).set_stalled(is_stalled); }
+  void set_disk_full(NodeId node, bool is_full) override { get_disk(node).set_full(is_full); }
+
+  void set_flood_rate(NodeId node, double datagrams_per_second) override {
+    floods_.erase(node);
+    if (datagrams_per_second > 0) {
+      floods_[node] = {.interval = from_milliseconds(1000 / datagrams_per_second), .next_send = now_};
+    }
+  }
+
+  void change_network(const NetworkChange& change) override { network_.add_change(change); }
+  void arm_trigger(const DecisionTrigger& trigger) override { detectors_.emplace_back(trigger); }
+
+  const Scenario& scenario_;
+  const Plan& plan_;
+  Random random_;
+  Timestamp now_;
+  Timestamp next_grid_advance_;
+  Timestamp next_event_ = kNever;
+  Topology topology_;
+  TrafficRecorder recorder_;
+  NetworkModel network_;
+  GridSimulator grid_;
+  VirtualEquipment equipment_;
+  DatagramPool pool_;
+  std::vector<std::unique_ptr<SimulatedNode>> nodes_;
+  WakeupSchedule schedule_;
+  bool needs_disk_snapshots_;
+  std::optional<ScenarioExecutor> executor_;
+  std::vector<DecisionDetector> detectors_;
+  std::map<NodeId, Flood> floods_;
+  RunRecord record_;
+};
+
+}  // namespace
+
+SimulationResult simulate_scenario(const Scenario& scenario, const Plan& plan) {
+  return Simulation(scenario, plan).run_scenario();
+}
+
+}  // namespace wabp

@@ -1,0 +1,1 @@
+wabp_add_tests(network wabp_network)
