@@ -4,7 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string.hpp>
 #include <cstring>
+#include <fstream>
 
 #include "config/config_validation.hpp"
 #include "config/toml_location.hpp"
@@ -15,6 +17,7 @@ namespace wabp {
 namespace {
 
 constexpr int kFileVersion = 1;
+constexpr std::size_t kMinTokenSize = 16;
 constexpr mode_t kPublicFileMode = 0644;
 constexpr mode_t kPrivateFileMode = 0600;
 
@@ -80,6 +83,14 @@ Config read_daemon_config(const std::filesystem::path& file) {
   return config;
 }
 
+void check_private_file(const std::filesystem::path& file) {
+  const auto mode = static_cast<mode_t>(std::filesystem::status(file).permissions());
+  if ((mode & S_IRWXO) != 0) {
+    throw InputError(
+        fmt::format("{}: mode {:04o} gives every user access to a secret; set it to 0600", file.string(), mode));
+  }
+}
+
 /// The error message omits `text`, which is secret.
 Key parse_key(const std::string& text, const toml::node& peer, std::string_view name) {
   Key key{};
@@ -115,11 +126,7 @@ void write_config_file(const std::filesystem::path& file, const SubstationDaemon
 
 KeyRing read_key_file(const std::filesystem::path& file) {
   const toml::table document = parse_toml_file(file);
-  const auto mode = static_cast<mode_t>(std::filesystem::status(file).permissions());
-  if ((mode & S_IRWXO) != 0) {
-    throw InputError(
-        fmt::format("{}: mode {:04o} gives every user access to the keys; set it to 0600", file.string(), mode));
-  }
+  check_private_file(file);
   const auto contents = read_document<KeyFile>(document);
   TomlLocation(document)["peers"].collect_unique_ids(contents.peers);
   KeyRing keys;
@@ -142,6 +149,26 @@ KeyRing read_peer_keys(const RuntimeConfig& runtime) {
     }
   }
   return keys;
+}
+
+std::string read_access_token(const AdminConfig& admin) {
+  if (!admin.token_file) {
+    return "";
+  }
+  std::ifstream stream(*admin.token_file);
+  if (!stream) {
+    throw InputError(fmt::format("{}: {}", admin.token_file->string(), std::strerror(errno)));
+  }
+  check_private_file(*admin.token_file);
+  std::string token;
+  std::getline(stream, token);
+  boost::algorithm::trim(token);
+  if (token.size() < kMinTokenSize || !boost::algorithm::all(token, boost::algorithm::is_from_range('!', '~'))) {
+    throw InputError(
+        fmt::format("{}:1: expected a token of at least {} ASCII characters, without spaces or a byte order mark",
+                    admin.token_file->string(), kMinTokenSize));
+  }
+  return token;
 }
 
 void write_key_file(const std::filesystem::path& file, const KeyRing& keys) {

@@ -23,6 +23,9 @@ KeyRing read_key_file(const std::filesystem::path& file);
 /// Reads `runtime.key_file` and checks that it has a key for each of `runtime.peers`.
 KeyRing read_peer_keys(const RuntimeConfig& runtime);
 
+/// Reads AdminConfig::token_file, to which the access rule of key files applies. Returns "" if it is not set.
+std::string read_access_token(const AdminConfig& admin);
+
 /// Creates `file` with mode 0600.
 void write_key_file(const std::filesystem::path& file, const KeyRing& keys);
 

@@ -38,17 +38,28 @@ struct RuntimeConfig {
 BOOST_DESCRIBE_STRUCT(RuntimeConfig, (),
                       (listen_address, peers, data_directory, key_file, polling, realtime_priority, cpu_index))
 
+/// A node's read-only HTTP API; see docs/monitoring.md.
+struct AdminConfig {
+  /// "host:port". With port 0 the system selects a free port.
+  std::string listen_address = "127.0.0.1:0";
+  /// Holds the token that clients must present. Required unless `listen_address` is a loopback address.
+  std::optional<std::filesystem::path> token_file;
+};
+BOOST_DESCRIBE_STRUCT(AdminConfig, (), (listen_address, token_file))
+
 struct MasterDaemonConfig {
   MasterConfig master;
   RuntimeConfig runtime;
+  AdminConfig admin;
 };
-BOOST_DESCRIBE_STRUCT(MasterDaemonConfig, (), (master, runtime))
+BOOST_DESCRIBE_STRUCT(MasterDaemonConfig, (), (master, runtime, admin))
 
 struct SubstationDaemonConfig {
   SubstationConfig substation;
   RuntimeConfig runtime;
   EquipmentConfig equipment;
+  std::optional<AdminConfig> admin;
 };
-BOOST_DESCRIBE_STRUCT(SubstationDaemonConfig, (), (substation, runtime, equipment))
+BOOST_DESCRIBE_STRUCT(SubstationDaemonConfig, (), (substation, runtime, equipment, admin))
 
 }  // namespace wabp

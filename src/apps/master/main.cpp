@@ -1,3 +1,4 @@
+#include "admin/admin_service.hpp"
 #include "config/config_file.hpp"
 #include "master/master.hpp"
 #include "runtime/clock.hpp"
@@ -17,7 +18,8 @@ void serve_master(const std::filesystem::path& config_file) {
   const std::unique_ptr<LogService> log = open_log_service(config.master, config.runtime.data_directory);
   UdpTransport transport(config.runtime, kSocketOptions);
   Master master(config.master, keys, transport, *log, SystemClock().read_clock());
-  run_node(master, transport.get_socket(), {}, config.runtime, /*prefers_busy_polling=*/true);
+  const auto admin = start_admin_service(config, [&](MasterStatus& status) { master.fill_status(status); });
+  run_node(master, transport.get_socket(), {admin}, config.runtime, /*prefers_busy_polling=*/true);
 }
 
 }  // namespace

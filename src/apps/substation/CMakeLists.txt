@@ -1,1 +1,1 @@
-wabp_add_program(wabp-substation wabp_adapters wabp_config wabp_runtime wabp_storage wabp_substation)
+wabp_add_program(wabp-substation wabp_adapters wabp_admin wabp_config wabp_runtime wabp_storage wabp_substation)

@@ -1,4 +1,5 @@
 #include "adapters/equipment.hpp"
+#include "admin/admin_service.hpp"
 #include "config/config_file.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/daemon.hpp"
@@ -19,7 +20,11 @@ void serve_substation(const std::filesystem::path& config_file) {
   UdpTransport transport(config.runtime, kSocketOptions);
   Substation substation(config.substation, keys, transport, *log, *equipment.measurement_source,
                         *equipment.breaker_driver, SystemClock().read_clock());
-  run_node(substation, transport.get_socket(), equipment.pollables, config.runtime, /*prefers_busy_polling=*/false);
+  auto pollables = equipment.pollables;
+  if (config.admin) {
+    pollables.push_back(start_admin_service(config, [&](SubstationStatus& status) { substation.fill_status(status); }));
+  }
+  run_node(substation, transport.get_socket(), pollables, config.runtime, /*prefers_busy_polling=*/false);
 }
 
 }  // namespace

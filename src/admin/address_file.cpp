@@ -1,0 +1,35 @@
+#include "admin/address_file.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <fstream>
+
+namespace wabp {
+namespace {
+
+constexpr const char* kFileName = "http.address";
+
+}  // namespace
+
+FileDescriptor publish_address(const std::filesystem::path& data_directory, const SocketAddress& address) {
+  const std::filesystem::path file = data_directory / kFileName;
+  FileDescriptor descriptor(check_system_call(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644), file));
+  // Overwriting before truncating keeps the file's block, so this succeeds on a full disk.
+  const std::string text = to_string(address) + "\n";
+  const auto size = check_system_call(::write(descriptor.get(), text.data(), text.size()), file);
+  check_system_call(::ftruncate(descriptor.get(), size), file);
+  check_system_call(::flock(descriptor.get(), LOCK_EX | LOCK_NB), file);
+  return descriptor;
+}
+
+std::optional<SocketAddress> read_published_address(const std::filesystem::path& data_directory) {
+  const std::filesystem::path file = data_directory / kFileName;
+  const FileDescriptor descriptor(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  if (descriptor.get() < 0 || ::flock(descriptor.get(), LOCK_SH | LOCK_NB) == 0 || !(std::ifstream(file) >> text)) {
+    return std::nullopt;
+  }
+  return resolve_address(text);
+}
+
+}  // namespace wabp

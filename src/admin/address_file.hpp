@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "runtime/file_descriptor.hpp"
+#include "runtime/socket_address.hpp"
+
+// A running node keeps its HTTP address in a locked file in its data directory, where local clients find it.
+
+namespace wabp {
+
+/// The address counts until the returned descriptor is closed. Throws std::system_error.
+FileDescriptor publish_address(const std::filesystem::path& data_directory, const SocketAddress& address);
+
+/// Returns nullopt unless a running process has published its address.
+std::optional<SocketAddress> read_published_address(const std::filesystem::path& data_directory);
+
+}  // namespace wabp

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "config/daemon_config.hpp"
+#include "master/master_status.hpp"
+#include "runtime/pollable.hpp"
+#include "substation/substation_status.hpp"
+
+namespace wabp {
+
+/// Starts the node's HTTP API. The returned object joins the node's event loop, from which it calls `fill_status`.
+/// `config` must outlive it. Throws InputError.
+std::shared_ptr<Pollable> start_admin_service(const MasterDaemonConfig& config,
+                                              std::function<void(MasterStatus&)> fill_status);
+
+/// Requires `config.admin`.
+std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& config,
+                                              std::function<void(SubstationStatus&)> fill_status);
+
+}  // namespace wabp

@@ -1,0 +1,143 @@
+#include "admin/area_summary.hpp"
+
+#include "admin/status_json.hpp"
+#include "history/text_formats.hpp"
+
+namespace wabp {
+namespace {
+
+/// The statuses of the masters that answered, the best informed first.
+using Statuses = std::vector<OrderedJson>;
+
+const OrderedJson* find_status(const Statuses& statuses, const std::string& name) {
+  const auto found =
+      std::ranges::find_if(statuses, [&](const OrderedJson& status) { return status.at("name") == name; });
+  return found == statuses.end() ? nullptr : &*found;
+}
+
+void add_authority(const AreaCatalog& catalog, const Statuses& statuses, OrderedJson& summary) {
+  const OrderedJson& best = statuses.front();
+  const Epoch epoch{best.at("epoch").get<std::uint64_t>()};
+  const NodeId owner = get_epoch_master(catalog.get_area(), epoch);
+  const std::string holder = catalog.get_node_name(owner);
+  const std::string standby = catalog.get_node_name(get_peer_master(catalog.get_area(), owner));
+  // A master whose HTTP API is out of reach is judged by what its peer hears of it.
+  const auto get_flag = [&](const std::string& master, const char* key) {
+    const OrderedJson* status = find_status(statuses, master);
+    return (status != nullptr ? status->at(key) : best.at("peer_fit")).get<bool>();
+  };
+  summary["epoch"] = to_underlying(epoch);
+  summary["witnesses"] = best.at("witnesses");
+  if (epoch != Epoch{} && get_flag(holder, "holds_authority")) {
+    summary["holder"] = holder;
+    summary["standby"] = standby;
+    summary["standby_fit"] = get_flag(standby, "fit");
+  }
+}
+
+OrderedJson collect_alarms(const Statuses& statuses) {
+  std::map<std::string, std::set<std::string>> alarm_nodes;
+  const auto add_alarms = [&](const OrderedJson& node) {
+    for (const OrderedJson& alarm : node.at("alarms")) {
+      alarm_nodes[alarm].insert(node.at("name").get<std::string>());
+    }
+  };
+  for (const OrderedJson& status : statuses) {
+    add_alarms(status);
+    for (const OrderedJson& substation : status.at("substations")) {
+      if (substation.at("reachable")) {
+        add_alarms(substation);
+      }
+    }
+  }
+  OrderedJson alarms = OrderedJson::array();
+  for (const auto& [alarm, nodes] : alarm_nodes) {
+    alarms.push_back({{"alarm", alarm}, {"nodes", nodes}});
+  }
+  return alarms;
+}
+
+OrderedJson collect_unreachable_substations(const Statuses& statuses) {
+  std::map<std::string, OrderedJson> substation_masters;
+  for (const OrderedJson& status : statuses) {
+    for (const OrderedJson& substation : status.at("substations")) {
+      if (!substation.at("reachable")) {
+        substation_masters[substation.at("name")].push_back(status.at("name"));
+      }
+    }
+  }
+  OrderedJson substations = OrderedJson::array();
+  for (const auto& [name, masters] : substation_masters) {
+    substations.push_back({{"name", name}, {"from", masters}});
+  }
+  return substations;
+}
+
+/// The masters forward evidence and relay commands, so a zone is protected while either of them can decide on it.
+OrderedJson intersect_unprotected_zones(const Statuses& statuses) {
+  std::set<std::uint32_t> other_zone_ids;
+  for (const OrderedJson& zone : statuses.back().at("unprotected_zones")) {
+    other_zone_ids.insert(zone.at("zone_id").get<std::uint32_t>());
+  }
+  OrderedJson zones = OrderedJson::array();
+  for (const OrderedJson& zone : statuses.front().at("unprotected_zones")) {
+    if (other_zone_ids.contains(zone.at("zone_id"))) {
+      zones.push_back(zone);
+    }
+  }
+  return zones;
+}
+
+std::string_view classify_area(const OrderedJson& summary) {
+  if (summary["holder"].is_null() || summary["unprotected_zones"].size() == summary["zone_count"]) {
+    return "unprotected";
+  }
+  return summary["unprotected_zones"].empty() && summary["alarms"].empty() ? "protected" : "degraded";
+}
+
+}  // namespace
+
+OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<OrderedJson>& masters) {
+  OrderedJson summary = {{"area", to_underlying(catalog.get_area().id)},
+                         {"state", "unknown"},
+                         {"holder", nullptr},
+                         {"epoch", nullptr},
+                         {"standby", nullptr},
+                         {"standby_fit", nullptr},
+                         {"unsaved_decisions", nullptr},
+                         {"command_deadline_ms", to_milliseconds(catalog.get_area().timing.command_deadline)},
+                         {"zone_count", catalog.get_master().zones.size()}};
+  for (const char* key : {"witnesses", "alarms", "unreachable_substations", "unprotected_zones", "errors"}) {
+    summary[key] = OrderedJson::array();
+  }
+  Statuses statuses;
+  std::partition_copy(masters.begin(), masters.end(), std::back_inserter(summary["errors"]),
+                      std::back_inserter(statuses), [](const OrderedJson& master) { return master.contains("error"); });
+  if (statuses.empty()) {
+    return summary;
+  }
+  std::ranges::sort(statuses, std::greater(), [](const OrderedJson& status) {
+    return std::pair(status.at("epoch").get<std::uint64_t>(), status.at("holds_authority").get<bool>());
+  });
+  add_authority(catalog, statuses, summary);
+  summary["unsaved_decisions"] =
+      std::max(statuses.front().at("unsaved_decisions"), statuses.back().at("unsaved_decisions"));
+  summary["alarms"] = collect_alarms(statuses);
+  summary["unreachable_substations"] = collect_unreachable_substations(statuses);
+  summary["unprotected_zones"] = intersect_unprotected_zones(statuses);
+  if (summary["holder"].is_null()) {
+    summary["unprotected_zones"].clear();
+    for (const ZoneConfig& zone : catalog.get_master().zones) {
+      summary["unprotected_zones"].push_back(
+          describe_unprotected_zone(catalog, {&zone, get_name(RefusalReason::no_holder)}));
+    }
+  }
+  summary["state"] = classify_area(summary);
+  return summary;
+}
+
+OrderedJson make_areas_json(const std::vector<OrderedJson>& area_summaries) {
+  return {{"version", 1}, {"time", format_time(std::chrono::system_clock::now())}, {"areas", area_summaries}};
+}
+
+}  // namespace wabp

@@ -1,0 +1,201 @@
+#include "admin/http_server.hpp"
+
+#include <fmt/core.h>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <thread>
+
+#include "admin/access_control.hpp"
+#include "config/config_file.hpp"
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+constexpr Duration kTransferTimeout = 5s;
+constexpr Duration kAcceptRetryInterval = 100ms;
+constexpr long kMaxConnectionCount = 64;
+constexpr std::size_t kMaxRequestSize = 8192;
+
+/// Shared by the listener and each open connection.
+struct Site {
+  HttpRoutes routes;
+  std::string token;
+  asio::thread_pool::executor_type blocking_executor;
+};
+
+HttpResponse call_route(const HttpRoute& route, const HttpRequest& request) {
+  try {
+    return route.handle_request(request);
+  } catch (const InputError& error) {
+    return make_error_response(HttpStatus::bad_request, error.what());
+  } catch (const std::exception& error) {
+    return make_error_response(HttpStatus::service_unavailable, error.what());
+  }
+}
+
+/// Answers one request.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(tcp::socket socket, std::shared_ptr<const Site> site)
+      : stream_(std::move(socket)), site_(std::move(site)) {}
+
+  void read_request() {
+    stream_.expires_after(kTransferTimeout);
+    http::async_read_header(stream_, buffer_, parser_, [self = shared_from_this()](ErrorCode error, std::size_t) {
+      if (!error) {
+        self->dispatch_request();
+      }
+    });
+  }
+
+ private:
+  void dispatch_request() {
+    const auto& header = parser_.get();
+    const HttpRequest request = parse_request_target(header.target());
+    const auto route = site_->routes.find(request.path);
+    if (auto rejection = check_access(site_->token, header[http::field::authorization], header[http::field::host])) {
+      write_response(std::move(*rejection));
+    } else if (header.method() != http::verb::get) {
+      response_.set(http::field::allow, "GET");
+      write_response(make_error_response(HttpStatus::method_not_allowed, "the API is read-only: use GET"));
+    } else if (route == site_->routes.end()) {
+      write_response(make_error_response(HttpStatus::not_found, "unknown path " + request.path));
+    } else if (!route->second.may_block) {
+      write_response(call_route(route->second, request));
+    } else {
+      asio::post(site_->blocking_executor, [self = shared_from_this(), route, request]() mutable {
+        const auto executor = self->stream_.get_executor();
+        asio::post(executor,
+                   std::bind_front(&Connection::write_response, std::move(self), call_route(route->second, request)));
+      });
+    }
+  }
+
+  void write_response(HttpResponse response) {
+    response_.result(to_underlying(response.status));
+    response_.set(http::field::content_type, response.content_type);
+    response_.set(http::field::cache_control, "no-store");
+    response_.set("Content-Security-Policy", "default-src 'unsafe-inline'; connect-src 'self'; img-src data:");
+    response_.set("X-Content-Type-Options", "nosniff");
+    if (response.status == HttpStatus::unauthorized) {
+      response_.set(http::field::www_authenticate, "Basic realm=\"wabp\"");
+    }
+    response_.keep_alive(false);
+    response_.body() = std::move(response.body);
+    response_.prepare_payload();
+    stream_.expires_after(kTransferTimeout);
+    http::async_write(stream_, response_, [self = shared_from_this()](ErrorCode, std::size_t) {});
+  }
+
+  boost::beast::tcp_stream stream_;
+  std::shared_ptr<const Site> site_;
+  boost::beast::flat_buffer buffer_{kMaxRequestSize};
+  http::request_parser<http::empty_body> parser_;
+  http::response<http::string_body> response_;
+};
+
+}  // namespace
+
+class HttpServer::Listener {
+ public:
+  Listener(const tcp::endpoint& endpoint, std::string token, HttpRoutes routes)
+      : acceptor_(context_, endpoint),
+        local_endpoint_(acceptor_.local_endpoint()),
+        site_(std::make_shared<Site>(Site{std::move(routes), std::move(token), blocking_pool_.get_executor()})) {
+    accept_connection();
+    thread_ = std::thread([this] { context_.run(); });
+  }
+
+  ~Listener() {
+    context_.stop();
+    thread_.join();
+  }
+
+  const tcp::endpoint& get_local_endpoint() const { return local_endpoint_; }
+
+  void retry_blocking_task(Duration interval, std::function<bool()> task) {
+    asio::post(blocking_pool_, [this, interval, task = std::move(task)] {
+      if (!task()) {
+        schedule_task(interval, [this, interval, task] { retry_blocking_task(interval, task); });
+      }
+    });
+  }
+
+  void schedule_periodic_task(Duration interval, std::function<void()> task) {
+    schedule_task(interval, [this, interval, task = std::move(task)] {
+      task();
+      schedule_periodic_task(interval, task);
+    });
+  }
+
+ private:
+  void schedule_task(Duration delay, std::function<void()> task) {
+    const auto timer = std::make_shared<asio::steady_timer>(context_, delay);
+    timer->async_wait([timer, task = std::move(task)](ErrorCode) { task(); });
+  }
+
+  void accept_connection() {
+    acceptor_.async_accept([this](ErrorCode error, tcp::socket socket) {
+      if (!error) {
+        std::make_shared<Connection>(std::move(socket), site_)->read_request();
+      }
+      accept_when_ready(error.failed());
+    });
+  }
+
+  void accept_when_ready(bool has_failed) {
+    if (has_failed || site_.use_count() > kMaxConnectionCount) {
+      schedule_task(kAcceptRetryInterval, [this] { accept_when_ready(false); });
+    } else {
+      accept_connection();
+    }
+  }
+
+  asio::io_context context_;
+  tcp::acceptor acceptor_;
+  tcp::endpoint local_endpoint_;
+  asio::thread_pool blocking_pool_{1};
+  std::shared_ptr<const Site> site_;
+  std::thread thread_;
+};
+
+HttpServer::HttpServer(const AdminConfig& config, HttpRoutes routes) {
+  const SocketAddress address = resolve_address(config.listen_address);
+  const tcp::endpoint endpoint(asio::ip::address_v4(address.host), address.port);
+  if (!endpoint.address().is_loopback() && !config.token_file) {
+    throw InputError(fmt::format("the HTTP address {} is not a loopback address, so a token file is required",
+                                 config.listen_address));
+  }
+  try {
+    listener_ = std::make_unique<Listener>(endpoint, read_access_token(config), std::move(routes));
+  } catch (const boost::system::system_error& error) {
+    throw InputError(fmt::format("cannot listen for HTTP on {}: {}", config.listen_address, error.code().message()));
+  }
+}
+
+HttpServer::~HttpServer() = default;
+
+SocketAddress HttpServer::get_local_address() const {
+  const tcp::endpoint& endpoint = listener_->get_local_endpoint();
+  return {endpoint.address().to_v4().to_uint(), endpoint.port()};
+}
+
+void HttpServer::schedule_periodic_task(Duration interval, std::function<void()> task) {
+  listener_->schedule_periodic_task(interval, std::move(task));
+}
+
+void HttpServer::retry_blocking_task(Duration interval, std::function<bool()> task) {
+  listener_->retry_blocking_task(interval, std::move(task));
+}
+
+}  // namespace wabp

@@ -1,0 +1,33 @@
+#include "admin/admin_service.hpp"
+#include "admin/area_summary.hpp"
+#include "admin/history_routes.hpp"
+#include "admin/metrics.hpp"
+#include "admin/node_admin.hpp"
+#include "admin/page_route.hpp"
+#include "admin/status_json.hpp"
+
+namespace wabp {
+
+std::shared_ptr<Pollable> start_admin_service(const MasterDaemonConfig& config,
+                                              std::function<void(MasterStatus&)> fill_status) {
+  const auto catalog = std::make_shared<const AreaCatalog>(config);
+  const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory)};
+  const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {
+    const auto get_status = [catalog, &sampler] { return make_status_json(*catalog, sampler.get_current_status()); };
+    HttpRoutes routes = make_history_routes({log});
+    routes["/"] = make_page_route(nullptr);
+    routes[kLogPath] = make_log_route(log);
+    routes[kStatusPath] = {[get_status](const HttpRequest&) { return make_json_response(get_status()); }};
+    routes[kAreasPath] = {[catalog, get_status](const HttpRequest&) {
+      return make_json_response(make_areas_json({summarize_area(*catalog, std::vector(1, get_status()))}));
+    }};
+    routes[kMetricsPath] = {[catalog, &sampler](const HttpRequest&) {
+      return make_metrics_response(*catalog, sampler.get_current_status());
+    }};
+    return routes;
+  };
+  return std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory, std::move(fill_status),
+                                                   make_routes);
+}
+
+}  // namespace wabp

@@ -1,0 +1,142 @@
+#include "admin/metrics.hpp"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+namespace wabp {
+namespace {
+
+using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+/// Collects the metrics of one node, each with the labels `node` and `area`.
+class MetricSet {
+ public:
+  MetricSet(const std::string& node, AreaId area)
+      : common_labels_{{"node", node}, {"area", std::to_string(to_underlying(area))}} {}
+
+  /// Starts a family, which is a counter if `name` ends in "_total" and otherwise a gauge.
+  MetricSet& add_family(const std::string& name, const char* help) {
+    families_.push_back({"wabp_" + name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
+    return *this;
+  }
+
+  template <class Number>
+  void add_value(Number value, const Labels& labels = {}) {
+    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = common_labels_;
+    metric.label.insert(metric.label.end(), labels.begin(), labels.end());
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+
+  template <class Enum, std::size_t Size>
+  void add_counts(const char* label, const std::array<std::uint64_t, Size>& counts) {
+    for (std::size_t index = 0; index < Size; ++index) {
+      add_value(counts[index], {{label, std::string(get_name(static_cast<Enum>(index)))}});
+    }
+  }
+
+  void add_latency_histogram(const OutcomeCounters& counters) {
+    families_.back().type = MetricType::Histogram;
+    add_value(0);
+    auto& histogram = families_.back().metric.back().histogram;
+    histogram.sample_sum = to_seconds(counters.latency_sum);
+    for (std::size_t index = 0; index < counters.latency_counts.size(); ++index) {
+      histogram.sample_count += counters.latency_counts[index];
+      const double bound = index < kLatencyBucketBounds.size() ? to_seconds(kLatencyBucketBounds[index])
+                                                               : std::numeric_limits<double>::infinity();
+      histogram.bucket.push_back({histogram.sample_count, bound});
+    }
+  }
+
+  HttpResponse make_response() const {
+    return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+            .body = prometheus::TextSerializer().Serialize(families_)};
+  }
+
+ private:
+  Labels common_labels_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+template <class Status>
+void add_node_metrics(MetricSet& metrics, const Status& status, Epoch epoch) {
+  metrics.add_family("alarm", "1 while the alarm is raised.");
+  for_each_enumerator<Alarm>([&](Alarm alarm) {
+    metrics.add_value(status.alarms.contains(alarm), {{"alarm", std::string(get_name(alarm))}});
+  });
+  metrics.add_family("epoch", "Highest epoch known to have started.").add_value(to_underlying(epoch));
+  const TrafficCounters& traffic = status.traffic;
+  metrics.add_family("datagrams_sent_total", "Datagrams sent.").add_value(traffic.sent_datagrams);
+  metrics.add_family("datagrams_accepted_total", "Datagrams accepted.").add_value(traffic.accepted_datagrams);
+  metrics.add_family("datagrams_dropped_total", "Datagrams and messages dropped.")
+      .add_counts<DropCause>("cause", traffic.drops);
+  const LogStatus& log = status.log;
+  metrics.add_family("log_decisions", "Distinct decisions in the log.").add_value(log.decision_count);
+  metrics.add_family("log_unsynced_entries", "Entries that wait for the disk.")
+      .add_value(log.appended_count - log.synced_count);
+  metrics.add_family("log_dropped_entries_total", "Entries lost to a full queue.").add_value(log.dropped_count);
+}
+
+void add_substation_links(MetricSet& metrics, const AreaCatalog& catalog, const MasterStatus& status) {
+  metrics.add_family("substation_reachable", "1 while the substation's frames arrive.");
+  for (const SubstationLinkStatus& link : status.substations) {
+    metrics.add_value(link.is_reachable, {{"substation", catalog.get_node_name(link.substation)}});
+  }
+  metrics.add_family("substation_path_delay_seconds", "Recent minimum one-way delay from the substation.");
+  for (const SubstationLinkStatus& link : status.substations) {
+    if (link.path_delay) {
+      metrics.add_value(to_seconds(*link.path_delay), {{"substation", catalog.get_node_name(link.substation)}});
+    }
+  }
+  metrics.add_family("substation_alarm", "Present while a reachable substation reports the alarm.");
+  for (const SubstationLinkStatus& link : status.substations) {
+    for_each_enumerator<Alarm>([&](Alarm alarm) {
+      if (link.is_reachable && link.alarms.contains(alarm)) {
+        metrics.add_value(
+            1, {{"substation", catalog.get_node_name(link.substation)}, {"alarm", std::string(get_name(alarm))}});
+      }
+    });
+  }
+}
+
+}  // namespace
+
+HttpResponse make_metrics_response(const AreaCatalog& catalog, const MasterStatus& status) {
+  MetricSet metrics(catalog.get_node_name(catalog.get_master().id), catalog.get_area().id);
+  const MasterAuthorityStatus& authority = status.authority;
+  add_node_metrics(metrics, status, authority.epoch);
+  metrics.add_family("holds_authority", "1 while this master is the holder.").add_value(authority.holds_authority);
+  metrics.add_family("fit", "1 while this master could hold authority.").add_value(authority.is_fit);
+  metrics.add_family("witnesses", "Appointed witnesses.").add_value(authority.witnesses.size());
+  metrics.add_family("witnesses_reachable", "Witnesses that answer.")
+      .add_value(
+          std::count_if(authority.witnesses.begin(), authority.witnesses.end(), std::mem_fn(&WitnessStatus::is_heard)));
+  metrics.add_family("unprotected_zones", "Zones that this master cannot trip.")
+      .add_value(find_unprotected_zones(catalog.get_master(), status).size());
+  metrics.add_family("frames_total", "Frames received.").add_value(status.frame_count);
+  metrics.add_family("decisions_total", "Decisions made.").add_value(status.outcomes.decision_count);
+  metrics.add_family("refusals_total", "Windows refused.").add_value(status.refusal_count);
+  metrics.add_family("outcomes_total", "Outcomes of this master's decisions.")
+      .add_counts<Outcome>("outcome", status.outcomes.outcome_counts);
+  metrics.add_family("decision_latency_seconds", "Last required frame to last execution, if on time.")
+      .add_latency_histogram(status.outcomes);
+  metrics.add_family("unsaved_decisions", "Decisions that the peer has not confirmed.")
+      .add_value(status.log.unsaved_decision_count);
+  metrics.add_family("log_conflicts", "Logged windows with differing breaker sets.")
+      .add_value(status.log.conflict_count);
+  add_substation_links(metrics, catalog, status);
+  return metrics.make_response();
+}
+
+HttpResponse make_metrics_response(const SubstationConfig& config, const SubstationStatus& status) {
+  MetricSet metrics(config.name, config.areas.front().id);
+  add_node_metrics(metrics, status, status.epoch);
+  metrics.add_family("is_witness", "1 while this substation is a witness.").add_value(status.is_witness);
+  metrics.add_family("commands_total", "Commands judged.").add_counts<Verdict>("verdict", status.verdict_counts);
+  return metrics.make_response();
+}
+
+}  // namespace wabp

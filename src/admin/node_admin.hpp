@@ -1,0 +1,64 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include "admin/address_file.hpp"
+#include "admin/http_server.hpp"
+#include "admin/status_sampler.hpp"
+#include "core/alarm.hpp"
+
+namespace wabp {
+
+/// A node's HTTP server, which also writes changes of its alarms to the text log.
+template <class Status>
+class NodeAdmin final : public StatusSampler<Status> {
+ public:
+  /// `make_routes` receives this sampler.
+  template <class RouteFactory>
+  NodeAdmin(const AdminConfig& config, std::filesystem::path data_directory, std::function<void(Status&)> fill_status,
+            RouteFactory make_routes)
+      : StatusSampler<Status>(std::move(fill_status)),
+        data_directory_(std::move(data_directory)),
+        server_(config, make_routes(*this)) {
+    const SocketAddress address = server_.get_local_address();
+    spdlog::info("HTTP on {}", to_string(address));
+    server_.schedule_periodic_task(kStatusInterval, [this] { log_alarm_changes(); });
+    server_.retry_blocking_task(kStatusInterval, [this, address] { return try_publish_address(address); });
+  }
+
+ private:
+  /// A starting node has heard no peer yet, so its first alarms carry no information.
+  static constexpr int kSkippedSampleCount = 10;
+
+  bool try_publish_address(const SocketAddress& address) {
+    try {
+      address_file_ = publish_address(data_directory_, address);
+      return true;
+    } catch (const std::system_error&) {
+      return false;  // The log thread reports the disk's failure.
+    }
+  }
+
+  void log_alarm_changes() {
+    const AlarmSet alarms = this->refresh_status().alarms;
+    if (++sample_count_ <= kSkippedSampleCount) {
+      return;
+    }
+    for_each_enumerator<Alarm>([&](Alarm alarm) {
+      if (alarms.contains(alarm) && !logged_alarms_.contains(alarm)) {
+        spdlog::warn("alarm {} raised", get_name(alarm));
+      } else if (!alarms.contains(alarm) && logged_alarms_.contains(alarm)) {
+        spdlog::info("alarm {} cleared", get_name(alarm));
+      }
+    });
+    logged_alarms_ = alarms;
+  }
+
+  std::filesystem::path data_directory_;
+  FileDescriptor address_file_;
+  AlarmSet logged_alarms_;
+  std::int64_t sample_count_ = 0;
+  HttpServer server_;
+};
+
+}  // namespace wabp

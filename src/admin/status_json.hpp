@@ -1,0 +1,24 @@
+#pragma once
+
+#include "history/decision_record.hpp"
+#include "master/master_status.hpp"
+#include "substation/substation_status.hpp"
+
+namespace wabp {
+
+inline constexpr const char* kStatusPath = "/api/v1/status";
+
+/// A zone that one master cannot trip at present.
+struct UnprotectedZone {
+  const ZoneConfig* zone = nullptr;
+  std::string_view reason;
+  SubstationSet substations;
+};
+
+std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status);
+OrderedJson describe_unprotected_zone(const AreaCatalog& catalog, const UnprotectedZone& unprotected);
+
+OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& status);
+OrderedJson make_status_json(const SubstationConfig& config, const SubstationStatus& status);
+
+}  // namespace wabp

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <stdexcept>
+
+#include "runtime/pollable.hpp"
+
+namespace wabp {
+
+inline constexpr Duration kStatusInterval = 100ms;
+
+/// Passes snapshots from the decision thread to one reader thread, without a lock or an allocation in the former.
+template <class Status>
+class StatusSampler : public Pollable {
+ public:
+  using FillFunction = std::function<void(Status&)>;
+
+  /// Calls `fill_status` once, so that the snapshot's vectors have their final size.
+  explicit StatusSampler(FillFunction fill_status) : fill_status_(std::move(fill_status)) { fill_status_(shared_); }
+
+  int get_descriptor() const final { return -1; }
+
+  /// After a backward clock step `next_sample_at_` is far ahead, so the reader marks the sample as overdue.
+  Timestamp get_next_deadline() const final {
+    return is_overdue_.load(std::memory_order_relaxed) ? Timestamp{} : next_sample_at_;
+  }
+
+  void process_events(Timestamp now) final {
+    next_sample_at_ = now + kStatusInterval;
+    is_overdue_ = false;
+    if (!is_filled_) {
+      fill_status_(shared_);
+      is_filled_ = true;
+    }
+  }
+
+  /// Reader: takes a new snapshot if there is one, and returns the latest.
+  const Status& refresh_status() {
+    const auto now = std::chrono::steady_clock::now();
+    if (is_filled_) {
+      latest_ = shared_;
+      refreshed_at_ = now;
+      is_filled_ = false;
+    } else if (now - refreshed_at_ > 2 * kStatusInterval) {
+      is_overdue_ = true;
+    }
+    return latest_;
+  }
+
+  /// Reader: throws instead of returning a snapshot that is out of date.
+  const Status& get_current_status() {
+    refresh_status();
+    if (std::chrono::steady_clock::now() - refreshed_at_ > 1s) {
+      throw std::runtime_error("the decision thread has not run for over 1 s");
+    }
+    return latest_;
+  }
+
+ private:
+  FillFunction fill_status_;
+  Timestamp next_sample_at_;
+  /// Owned by the reader while `is_filled_`, and otherwise by the decision thread.
+  Status shared_;
+  std::atomic<bool> is_filled_ = true;
+  std::atomic<bool> is_overdue_ = false;
+  Status latest_;
+  std::chrono::steady_clock::time_point refreshed_at_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "apps/cli/command.hpp"
+#include "monitor/master_discovery.hpp"
+
+namespace wabp {
+
+inline void add_deployment_option(CLI::App& parser, std::string& path) {
+  parser.add_option("path", path, "Output directory of plan, run or simulate, or a master's configuration file")
+      ->envname("WABP_DEPLOYMENT")
+      ->default_val(".");
+}
+
+inline std::string format_json(const OrderedJson& json, int indent) {
+  return json.dump(indent, ' ', false, OrderedJson::error_handler_t::replace);
+}
+
+inline void print_history_warnings(const MergedHistory& history) {
+  for (const std::string& error : history.get_errors()) {
+    fmt::print(stderr, "wabp: {}\n", error);
+  }
+  if (!history.is_complete()) {
+    fmt::print(stderr, "wabp: the history is incomplete: an area has no readable log that has merged its peer's\n");
+  }
+}
+
+}  // namespace wabp

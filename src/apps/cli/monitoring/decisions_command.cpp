@@ -1,0 +1,125 @@
+#include "apps/cli/monitoring/common_options.hpp"
+#include "core/errors.hpp"
+#include "history/text_formats.hpp"
+#include "monitor/text_output.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kDefaultTableLimit = 50;
+
+struct DecisionsOptions {
+  std::string path;
+  std::string format = "table";
+  std::optional<std::size_t> limit;
+  std::optional<std::uint16_t> area;
+  std::string zone;
+  std::string outcome;
+  std::string from;
+  std::string until;
+};
+
+using SummaryVisitor = std::function<void(const OrderedJson&)>;
+
+std::vector<HistorySource> select_sources(const MasterClients& masters, const DecisionsOptions& options) {
+  std::vector<HistorySource> sources = get_history_sources(masters);
+  std::erase_if(sources, [&](const HistorySource& source) {
+    return options.area && source.catalog->get_area().id != AreaId{*options.area};
+  });
+  if (sources.empty()) {
+    throw InputError(fmt::format("--area {}: {} has no master of that area", options.area.value_or(0), options.path));
+  }
+  std::erase_if(sources, [&](const HistorySource& source) {
+    return !options.zone.empty() &&
+           std::ranges::count(source.catalog->get_master().zones, options.zone, &ZoneConfig::name) == 0;
+  });
+  if (sources.empty()) {
+    throw InputError(fmt::format("--zone \"{}\": no zone of the selected areas has that name", options.zone));
+  }
+  return sources;
+}
+
+void for_each_summary(MergedHistory& history, const DecisionsOptions& options, const SummaryVisitor& visitor) {
+  std::size_t remaining_count = options.limit.value_or(options.format == "table" ? kDefaultTableLimit : SIZE_MAX);
+  for (std::optional<FaultHistory> fault; remaining_count > 0 && (fault = history.read_fault());) {
+    const OrderedJson summary = summarize_fault(*fault);
+    if ((options.zone.empty() || summary["zone"] == options.zone) &&
+        (options.outcome.empty() || summary["outcome"] == options.outcome)) {
+      visitor(summary);
+      --remaining_count;
+    }
+  }
+}
+
+void print_table(MergedHistory& history, const DecisionsOptions& options) {
+  OrderedJson rows = OrderedJson::array();
+  for_each_summary(history, options, [&](const OrderedJson& summary) { rows.push_back(summary); });
+  fmt::print("{}",
+             format_table(rows, {"id", "time", "area", "zone", "outcome", "latency_ms", "master", "saved", "reason"}));
+  if (!options.limit && rows.size() == kDefaultTableLimit) {
+    fmt::print("These are the latest {}; --limit, --csv and --json give more.\n", kDefaultTableLimit);
+  }
+}
+
+void print_json(MergedHistory& history, const DecisionsOptions& options) {
+  fmt::print(R"({{"version":1,"complete":{},"errors":{},"decisions":[)", history.is_complete(),
+             format_json(history.get_errors(), -1));
+  const char* separator = "";
+  for_each_summary(history, options, [&](const OrderedJson& summary) {
+    fmt::print("{}\n{}", std::exchange(separator, ","), format_json(summary, -1));
+  });
+  fmt::print("\n]}}\n");
+}
+
+void print_csv(MergedHistory& history, const DecisionsOptions& options, const AreaCatalog& catalog) {
+  const auto make_row = [&](OrderedJson summary) {
+    summary["history_complete"] = history.is_complete();
+    return summary;
+  };
+  fmt::print("{}", format_csv_row(get_keys(make_row(summarize_fault({&catalog})))));
+  for_each_summary(history, options,
+                   [&](const OrderedJson& summary) { fmt::print("{}", format_csv_row(make_row(summary))); });
+}
+
+ExitStatus print_decisions(const DecisionsOptions& options) {
+  PageQuery query{.order = SortOrder::descending};
+  query.first = options.from.empty() ? query.first : parse_time(options.from);
+  query.last = options.until.empty() ? query.last : parse_time(options.until) - 1ms;
+  const MasterClients masters = find_masters(options.path);
+  MergedHistory history(select_sources(masters, options), query);
+  if (options.format == "json") {
+    print_json(history, options);
+  } else if (options.format == "csv") {
+    print_csv(history, options, masters.front().get_catalog());
+  } else {
+    print_table(history, options);
+  }
+  print_history_warnings(history);
+  return ExitStatus::success;
+}
+
+CommandHandler configure_parser(CLI::App& parser) {
+  const auto options = std::make_shared<DecisionsOptions>();
+  std::vector<std::string> outcomes{"refused"};
+  for_each_enumerator<Outcome>([&](Outcome outcome) { outcomes.emplace_back(get_name(outcome)); });
+  add_deployment_option(parser, options->path);
+  parser.add_option("--format", options->format, "Output format")->check(CLI::IsMember({"table", "csv", "json"}));
+  parser.add_flag_callback(
+      "--csv", [options] { options->format = "csv"; }, "Same as --format csv");
+  parser.add_flag_callback(
+      "--json", [options] { options->format = "json"; }, "Same as --format json");
+  parser.add_option("--limit", options->limit, "Most rows; by default 50 in a table and all in an export")
+      ->check(CLI::PositiveNumber);
+  parser.add_option("--area", options->area, "Only this area");
+  parser.add_option("--zone", options->zone, "Only the zone with this name");
+  parser.add_option("--outcome", options->outcome, "Only this outcome")->check(CLI::IsMember(outcomes));
+  parser.add_option("--from", options->from, "Only faults at or after this UTC time, such as 2026-03-01T14:05");
+  parser.add_option("--until", options->until, "Only faults before this UTC time");
+  return [options] { return print_decisions(*options); };
+}
+
+const CommandRegistration registration("decisions", "List or export decisions and refusals, newest first",
+                                       configure_parser);
+
+}  // namespace
+}  // namespace wabp

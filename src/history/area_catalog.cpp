@@ -1,0 +1,37 @@
+#include "history/area_catalog.hpp"
+
+#include <fmt/core.h>
+
+namespace wabp {
+
+AreaCatalog::AreaCatalog(const MasterDaemonConfig& config) : config_(config) {
+  node_names_[config.master.id] = config.master.name;
+  for (const PeerAddress& peer : config.runtime.peers) {
+    node_names_[peer.id] = peer.name;
+  }
+  for (const ZoneConfig& zone : config.master.zones) {
+    zones_[zone.id] = &zone;
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      terminal_substations_[breaker.terminal] = breaker.substation;
+    }
+  }
+}
+
+const ZoneConfig* AreaCatalog::find_zone(ZoneId zone) const {
+  const auto found = zones_.find(zone);
+  return found == zones_.end() ? nullptr : found->second;
+}
+
+std::string AreaCatalog::get_node_name(NodeId node) const {
+  const auto found = node_names_.find(node);
+  return found == node_names_.end() || found->second.empty() ? fmt::format("node{}", to_underlying(node))
+                                                             : found->second;
+}
+
+std::string AreaCatalog::get_terminal_name(TerminalId terminal) const {
+  const auto found = terminal_substations_.find(terminal);
+  return fmt::format("{}/{}", found == terminal_substations_.end() ? "unknown" : get_node_name(found->second),
+                     to_underlying(terminal));
+}
+
+}  // namespace wabp

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "history/merged_history.hpp"
+
+// The JSON forms of the merged record; see docs/monitoring.md.
+
+namespace wabp {
+
+using OrderedJson = nlohmann::ordered_json;
+
+/// Returns the fault's merged outcome. A breaker's acknowledgement overrides what any master reported.
+OrderedJson summarize_fault(const FaultHistory& fault);
+
+/// Returns the logged steps in time order, with their offsets from the window's start.
+OrderedJson make_timeline(const FaultHistory& fault);
+
+/// Returns the summary with the timeline, the evidence and the values of the fault rule.
+OrderedJson explain_fault(const FaultHistory& fault);
+
+}  // namespace wabp

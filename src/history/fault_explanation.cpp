@@ -1,0 +1,140 @@
+#include <fmt/format.h>
+#include <boost/math/constants/constants.hpp>
+#include <complex>
+
+#include "history/decision_record.hpp"
+#include "history/record_values.hpp"
+#include "history/text_formats.hpp"
+#include "protection/config_hash.hpp"
+#include "protection/differential.hpp"
+
+namespace wabp {
+namespace {
+
+OrderedJson describe_record(const AreaCatalog& catalog, const TerminalRecord& record) {
+  OrderedJson description = {{"terminal", catalog.get_terminal_name(record.terminal)},
+                             {"direction", get_name(record.direction)},
+                             {"since_ms", record.since_age_ms}};
+  for (std::size_t phase = 0; phase < 3; ++phase) {
+    const std::complex<double> current = get_phase_current(record.currents, phase);
+    description[fmt::format("i{}_pu", "abc"[phase])] = std::abs(current);
+    description[fmt::format("i{}_degrees", "abc"[phase])] =
+        std::lround(std::arg(current) * boost::math::double_constants::radian);
+  }
+  description["flags"] = OrderedJson::array();
+  for (std::size_t bit = 0; bit < kFlagNames.size(); ++bit) {
+    if ((record.flags >> bit & 1U) != 0) {
+      description["flags"].push_back(kFlagNames[bit]);
+    }
+  }
+  return description;
+}
+
+/// Returns the configured settings under which a decision with `hash` was made, or nullptr.
+const ZoneSettings* find_settings(const ZoneConfig* zone, ConfigHash hash) {
+  if (zone == nullptr) {
+    return nullptr;
+  }
+  if (zone->alternate_settings && compute_config_hash(*zone, *zone->alternate_settings) == hash) {
+    return &*zone->alternate_settings;
+  }
+  return compute_config_hash(*zone, zone->settings) == hash ? &zone->settings : nullptr;
+}
+
+OrderedJson describe_rule(const ZoneSettings& settings, const Evidence& evidence) {
+  std::vector<const TerminalRecord*> records;
+  for (const TaggedRecord& tagged : evidence.records) {
+    records.push_back(&tagged.record);
+  }
+  const auto to_per_unit = [](std::int64_t milli_pu) { return static_cast<double>(milli_pu) / 1000; };
+  OrderedJson elements = OrderedJson::array();
+  for (const DifferentialValues& values : compute_differential(settings, records)) {
+    elements.push_back({{"element", get_name(values.element)},
+                        {"operate_pu", to_per_unit(values.operate_milli_pu)},
+                        {"restraint_pu", to_per_unit(values.restraint_milli_pu)},
+                        {"threshold_pu", to_per_unit(values.threshold_milli_pu)},
+                        {"operates", values.operate_milli_pu > values.threshold_milli_pu}});
+  }
+  return elements;
+}
+
+/// Prefers the evidence of the master whose command executed.
+template <class Entry>
+void add_evidence(const FaultHistory& fault, const std::vector<Entry>& entries, OrderedJson& explanation) {
+  for (const Entry& entry : entries) {
+    const bool is_commanding_master = explanation["master"] == fault.catalog->get_node_name(entry.master);
+    if (entry.evidence.records.empty() || !(explanation["frames"].empty() || is_commanding_master)) {
+      continue;
+    }
+    explanation["frame_time"] = format_time(entry.evidence.tick);
+    explanation["config_hash"] = fmt::format("{:016x}", to_underlying(entry.config_hash));
+    explanation["frames"].clear();
+    for (const TaggedRecord& tagged : entry.evidence.records) {
+      explanation["frames"].push_back(describe_record(*fault.catalog, tagged.record));
+    }
+    const ZoneSettings* settings = find_settings(fault.catalog->find_zone(fault.window.zone), entry.config_hash);
+    explanation["rule"] = settings != nullptr ? describe_rule(*settings, entry.evidence) : OrderedJson::array();
+  }
+}
+
+}  // namespace
+
+OrderedJson make_timeline(const FaultHistory& fault) {
+  std::multimap<Timestamp, OrderedJson> steps;
+  const auto add_step = [&](Timestamp time, NodeId node, std::string_view step, const std::string& detail) {
+    steps.emplace(time, OrderedJson{{"offset_ms", to_milliseconds(time - fault.window.start)},
+                                    {"node", fault.catalog->get_node_name(node)},
+                                    {"step", step},
+                                    {"detail", detail}});
+  };
+  const auto format_epoch = [](Epoch epoch) { return fmt::format("epoch {}", to_underlying(epoch)); };
+  for (const DecisionEntry& entry : fault.get_entries<DecisionEntry>()) {
+    add_step(entry.evidence_at, entry.master, "last_required_frame",
+             fmt::format("tick {:+} ms", (entry.evidence.tick - fault.window.start).count()));
+    if (entry.epoch != Epoch{}) {
+      add_step(entry.sent_at, entry.master, entry.was_holder ? "command_sent" : "decision_staged",
+               format_epoch(entry.epoch));
+    }
+  }
+  // Retransmissions and acknowledgements repeat a verdict, which is shown once.
+  std::set<std::pair<NodeId, Verdict>> shown_verdicts;
+  auto commands = fault.get_entries<CommandEntry>();
+  std::ranges::sort(commands, {}, &CommandEntry::time);
+  for (const CommandEntry& entry : commands) {
+    if (shown_verdicts.emplace(entry.substation, entry.verdict).second) {
+      add_step(entry.time, entry.substation, get_name(entry.verdict),
+               format_epoch(entry.epoch) + (entry.was_staged ? ", staged decision" : ""));
+    }
+  }
+  for (const OutcomeEntry& entry : fault.get_entries<OutcomeEntry>()) {
+    for (const TargetResult& result : entry.results) {
+      if (shown_verdicts.emplace(result.substation, result.verdict).second) {
+        add_step(result.time, result.substation, get_name(result.verdict), format_epoch(result.epoch));
+      }
+    }
+  }
+  for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+    const auto names = fault.catalog->get_node_names(entry.refusal.substations);
+    add_step(entry.time, entry.reporter, "refused",
+             fmt::format("{}{}{}", get_name(entry.refusal.reason), names.empty() ? "" : ": ", fmt::join(names, ", ")));
+  }
+  OrderedJson timeline = OrderedJson::array();
+  for (auto& [time, step] : steps) {
+    timeline.push_back(std::move(step));
+  }
+  return timeline;
+}
+
+OrderedJson explain_fault(const FaultHistory& fault) {
+  OrderedJson explanation = summarize_fault(fault);
+  explanation["config_hash"] = nullptr;
+  explanation["frame_time"] = nullptr;
+  explanation["frames"] = OrderedJson::array();
+  explanation["rule"] = OrderedJson::array();
+  explanation["timeline"] = make_timeline(fault);
+  add_evidence(fault, fault.get_entries<CommandEntry>(), explanation);
+  add_evidence(fault, fault.get_entries<DecisionEntry>(), explanation);
+  return explanation;
+}
+
+}  // namespace wabp

@@ -1,0 +1,137 @@
+#include "history/decision_record.hpp"
+#include "history/text_formats.hpp"
+
+namespace wabp {
+namespace {
+
+/// The facts about one fault that its outcome depends on.
+struct FaultFacts {
+  explicit FaultFacts(const FaultHistory& fault);
+
+  /// An execution overrides every other answer of its substation; otherwise the latest counts.
+  void add_result(const TargetResult& result) {
+    TargetResult& kept = results.try_emplace(result.substation, result).first->second;
+    if (kept.verdict != Verdict::executed && (result.verdict == Verdict::executed || result.time > kept.time)) {
+      kept = result;
+    }
+  }
+
+  void add_decision(const Decision& decision) {
+    breaker_sets.emplace(decision.breakers.begin(), decision.breakers.end());
+  }
+
+  std::set<std::set<TerminalId>> breaker_sets;
+  std::map<NodeId, TargetResult> results;
+  /// When each master received the last required frame.
+  std::map<NodeId, Timestamp> evidence_times;
+};
+
+FaultFacts::FaultFacts(const FaultHistory& fault) {
+  for (const DecisionEntry& entry : fault.get_entries<DecisionEntry>()) {
+    add_decision(entry.decision);
+    evidence_times[entry.master] = entry.evidence_at;
+  }
+  for (const CommandEntry& entry : fault.get_entries<CommandEntry>()) {
+    add_decision(entry.decision);
+    add_result({entry.substation, entry.verdict, entry.epoch, entry.time});
+    evidence_times.try_emplace(entry.master, entry.deadline - fault.catalog->get_area().timing.command_deadline);
+  }
+  for (const OutcomeEntry& entry : fault.get_entries<OutcomeEntry>()) {
+    for (const TargetResult& result : entry.results) {
+      add_result(result);
+    }
+  }
+}
+
+void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
+  summary["outcome"] = "refused";
+  std::set<NodeId> substations;
+  for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+    // A reason that names substations is the more specific one.
+    if (summary["reason"].is_null() || !entry.refusal.substations.empty()) {
+      summary["reason"] = get_name(entry.refusal.reason);
+    }
+    substations.insert(entry.refusal.substations.begin(), entry.refusal.substations.end());
+  }
+  summary["missing_substations"] = fault.catalog->get_node_names(substations);
+}
+
+std::set<NodeId> find_targets(const FaultHistory& fault, const FaultFacts& facts) {
+  std::set<NodeId> targets;
+  for (const auto& [substation, result] : facts.results) {
+    targets.insert(substation);
+  }
+  if (const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone)) {
+    for (const ZoneTerminal& breaker : zone->breakers) {
+      if (facts.breaker_sets.begin()->contains(breaker.terminal)) {
+        targets.insert(breaker.substation);
+      }
+    }
+  }
+  return targets;
+}
+
+void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJson& summary) {
+  const AreaCatalog& catalog = *fault.catalog;
+  for (const TerminalId breaker : *facts.breaker_sets.begin()) {
+    summary["breakers"].push_back(catalog.get_terminal_name(breaker));
+  }
+  TargetResult last_execution;
+  for (const NodeId target : find_targets(fault, facts)) {
+    const auto result = facts.results.find(target);
+    const bool has_answered = result != facts.results.end();
+    const bool has_executed = has_answered && result->second.verdict == Verdict::executed;
+    summary[has_executed ? "executed_substations" : "missing_substations"].push_back(catalog.get_node_name(target));
+    if (has_executed) {
+      last_execution = std::ranges::max(last_execution, result->second, {}, &TargetResult::time);
+    } else if (has_answered) {
+      summary["reason"] = get_name(result->second.verdict);
+    } else if (fault.merged_substations.contains(target) && summary["reason"].is_null()) {
+      summary["reason"] = "not_received";
+    }
+  }
+  const bool is_on_time = summary["missing_substations"].empty() && !summary["executed_substations"].empty();
+  const Outcome failure = summary["reason"].is_null() ? Outcome::unconfirmed : Outcome::late;
+  summary["outcome"] = get_name(is_on_time ? Outcome::on_time : failure);
+  if (summary["executed_substations"].empty()) {
+    return;
+  }
+  const NodeId master = get_epoch_master(catalog.get_area(), last_execution.epoch);
+  summary["epoch"] = to_underlying(last_execution.epoch);
+  summary["master"] = catalog.get_node_name(master);
+  if (is_on_time && facts.evidence_times.contains(master)) {
+    summary["latency_ms"] = to_milliseconds(last_execution.time - facts.evidence_times.at(master));
+  }
+}
+
+}  // namespace
+
+OrderedJson summarize_fault(const FaultHistory& fault) {
+  const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
+  const FaultFacts facts(fault);
+  OrderedJson summary = {{"id", format_decision_id(fault.window)},
+                         {"time", format_time(fault.window.start)},
+                         {"area", to_underlying(fault.catalog->get_area().id)},
+                         {"zone_id", to_underlying(fault.window.zone)},
+                         {"zone", zone != nullptr ? zone->name : "unknown"},
+                         {"kind", zone != nullptr ? get_name(zone->kind) : "unknown"},
+                         {"outcome", nullptr},
+                         {"reason", nullptr},
+                         {"latency_ms", nullptr},
+                         {"epoch", nullptr},
+                         {"master", nullptr},
+                         {"breakers", OrderedJson::array()},
+                         {"executed_substations", OrderedJson::array()},
+                         {"missing_substations", OrderedJson::array()},
+                         {"saved", fault.is_saved},
+                         {"conflict", facts.breaker_sets.size() > 1}};
+  if (facts.breaker_sets.empty()) {
+    summary["saved"] = nullptr;
+    add_refusal(fault, summary);
+  } else {
+    add_execution(fault, facts, summary);
+  }
+  return summary;
+}
+
+}  // namespace wabp

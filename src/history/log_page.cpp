@@ -1,0 +1,73 @@
+#include "history/log_page.hpp"
+
+#include "replication/log_batch.hpp"
+#include "replication/log_contents.hpp"
+#include "storage/stored_format.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kPageEntryCount = 1000;
+
+/// It is followed by the state, by one byte for each entry's `is_saved`, and by an EntryList.
+struct PageHeader {
+  std::optional<Tick> next_tick;
+  std::uint32_t state_size = 0;
+  std::uint32_t entry_count = 0;
+};
+
+}  // namespace
+
+LogPage read_log_page(const std::filesystem::path& data_directory, const PageQuery& query) {
+  SqliteLogStore store(data_directory, AccessMode::read_only);
+  LogPage page{.state = store.open_log()};
+  Tick previous_tick;
+  store.read_tick_range(query.first, query.last, query.order, [&](const LogRecord& record) {
+    if (std::exchange(previous_tick, record.key.tick) != record.key.tick && page.entries.size() >= kPageEntryCount) {
+      page.next_tick = record.key.tick;
+      return false;
+    }
+    if (is_replicated(decode_record(record)) || query.includes_local_entries) {
+      page.entries.push_back({record.position.entry_count <= page.state.saved_entry_count,
+                              ByteVector(record.entry_bytes.begin(), record.entry_bytes.end())});
+    }
+    return true;
+  });
+  return page;
+}
+
+std::string encode_log_page(const LogPage& page) {
+  const ByteVector state = encode_state_blob(page.state);
+  ByteVector header;
+  append_encoded(header, PageHeader{page.next_tick, static_cast<std::uint32_t>(state.size()),
+                                    static_cast<std::uint32_t>(page.entries.size())});
+  std::string bytes(header.begin(), header.end());
+  bytes.append(state.begin(), state.end());
+  EntryList entries;
+  for (const PageEntry& entry : page.entries) {
+    bytes.push_back(entry.is_saved ? 1 : 0);
+    entries.append_entry(entry.bytes);
+  }
+  return bytes.append(entries.get_bytes().begin(), entries.get_bytes().end());
+}
+
+LogPage decode_log_page(std::string_view bytes) {
+  ByteSpan rest(reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size());
+  const auto take_bytes = [&](std::size_t size) {
+    if (size > rest.size()) {
+      throw StoreError("the log page is truncated");
+    }
+    return std::exchange(rest, rest.subspan(size)).first(size);
+  };
+  const auto header = Decoder(rest).read_value<PageHeader>();
+  take_bytes(get_encoded_size(header));
+  LogPage page{.state = decode_state_blob(take_bytes(header.state_size)), .next_tick = header.next_tick};
+  const ByteSpan saved_flags = take_bytes(header.entry_count);
+  for (const std::uint8_t saved_flag : saved_flags) {
+    const ByteSpan entry = take_bytes(Decoder(take_bytes(sizeof(std::uint16_t))).read_value<std::uint16_t>());
+    page.entries.push_back({saved_flag != 0, ByteVector(entry.begin(), entry.end())});
+  }
+  return page;
+}
+
+}  // namespace wabp

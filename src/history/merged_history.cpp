@@ -1,0 +1,164 @@
+#include "history/merged_history.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "history/text_formats.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr auto kFaultSearchRadius = 500ms;
+
+void merge_history(FaultHistory& target, FaultHistory& source) {
+  if (target.decision_copy_count == 0 && (source.decision_copy_count > 0 || source.window < target.window)) {
+    target.window = source.window;
+  }
+  target.entries.merge(source.entries);
+  target.decision_copy_count += source.decision_copy_count;
+  target.is_saved |= source.is_saved;
+  target.merged_substations.merge(source.merged_substations);
+}
+
+std::set<NodeId> find_merged_substations(const FaultHistory& fault, const LogState& state) {
+  std::set<NodeId> substations;
+  if (const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone)) {
+    for (const ZoneTerminal& breaker : zone->breakers) {
+      const auto merged = state.merged_ticks.find(breaker.substation);
+      if (merged != state.merged_ticks.end() && merged->second >= fault.window.start) {
+        substations.insert(breaker.substation);
+      }
+    }
+  }
+  return substations;
+}
+
+}  // namespace
+
+MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const PageQuery& query) : query_(query) {
+  for (const HistorySource& source : sources) {
+    AreaCoverage& coverage = areas_[source.catalog->get_area().id];
+    try {
+      const LogPage page = source.read_page(query);
+      Cursor cursor{source};
+      load_page(cursor, page);
+      cursors_.push_back(std::move(cursor));
+      ++coverage.log_count;
+      coverage.is_complete |= page.state.is_history_complete;
+    } catch (const std::runtime_error& error) {
+      errors_.push_back(fmt::format("cannot read the log of {}: {}", source.catalog->get_master().name, error.what()));
+    }
+  }
+}
+
+bool MergedHistory::is_complete() const {
+  return std::all_of(areas_.begin(), areas_.end(), [](const auto& area) { return area.second.is_complete; });
+}
+
+std::optional<FaultHistory> MergedHistory::read_fault() {
+  if (lookahead_.empty() && !merge_next_window()) {
+    return std::nullopt;
+  }
+  FaultHistory fault = std::move(lookahead_.front());
+  lookahead_.pop_front();
+  // A refusal has only a candidate start, so it joins any window of its zone that overlaps its own.
+  const Tick start = fault.window.start;
+  for (std::size_t index = 0; index < lookahead_.size() || merge_next_window();) {
+    FaultHistory& other = lookahead_[index];
+    if (std::chrono::abs(other.window.start - start) > fault.catalog->get_area().timing.window_length) {
+      break;
+    }
+    if (other.window.zone == fault.window.zone && std::min(fault.decision_copy_count, other.decision_copy_count) == 0) {
+      merge_history(fault, other);
+      lookahead_.erase(lookahead_.begin() + static_cast<std::ptrdiff_t>(index));
+    } else {
+      ++index;
+    }
+  }
+  // A saved mark is out of date if the peer has lost its disk since, so it counts only if that log is unreadable.
+  if (areas_.at(fault.catalog->get_area().id).log_count > 1) {
+    fault.is_saved = fault.decision_copy_count > 1;
+  }
+  return fault;
+}
+
+bool MergedHistory::is_before(const Window& first, const Window& second) const {
+  const auto get_sort_key = [](const Window& window) { return std::tuple(window.start, window.zone, window.stage); };
+  return query_.order == SortOrder::ascending ? get_sort_key(first) < get_sort_key(second)
+                                              : get_sort_key(second) < get_sort_key(first);
+}
+
+void MergedHistory::load_page(Cursor& cursor, const LogPage& page) const {
+  const auto compare_windows = [this](const Window& first, const Window& second) { return is_before(first, second); };
+  std::map<Window, FaultHistory, decltype(compare_windows)> faults(compare_windows);
+  LogEntry entry;
+  for (const PageEntry& page_entry : page.entries) {
+    if (!decode_entry(page_entry.bytes, entry)) {
+      throw StoreError("the log has an entry format that this version cannot read");
+    }
+    if (const Window* window = get_window(entry)) {
+      FaultHistory& fault = faults.try_emplace(*window, FaultHistory{cursor.source.catalog, *window}).first->second;
+      fault.entries.insert(page_entry.bytes);
+      if (get_decision(entry) != nullptr) {
+        fault.decision_copy_count = 1;
+        fault.is_saved |= page_entry.is_saved;
+        fault.merged_substations = find_merged_substations(fault, page.state);
+      }
+    }
+  }
+  for (auto& [window, fault] : faults) {
+    cursor.windows.push_back(std::move(fault));
+  }
+  cursor.next_tick = page.next_tick;
+}
+
+bool MergedHistory::merge_next_window() {
+  const FaultHistory* next = nullptr;
+  for (Cursor& cursor : cursors_) {
+    while (cursor.windows.empty() && cursor.next_tick) {
+      PageQuery query = query_;
+      (query.order == SortOrder::ascending ? query.first : query.last) = *cursor.next_tick;
+      load_page(cursor, cursor.source.read_page(query));
+    }
+    if (!cursor.windows.empty() && (next == nullptr || is_before(cursor.windows.front().window, next->window))) {
+      next = &cursor.windows.front();
+    }
+  }
+  if (next == nullptr) {
+    return false;
+  }
+  FaultHistory& merged = lookahead_.emplace_back(FaultHistory{next->catalog, next->window});
+  for (Cursor& cursor : cursors_) {
+    if (!cursor.windows.empty() && cursor.windows.front().window == merged.window) {
+      merge_history(merged, cursor.windows.front());
+      cursor.windows.pop_front();
+    }
+  }
+  return true;
+}
+
+PageQuery make_fault_query(const Window& window) {
+  return {.first = window.start - kFaultSearchRadius,
+          .last = window.start + kFaultSearchRadius,
+          .includes_local_entries = true};
+}
+
+std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& window) {
+  LogEntry entry;
+  const auto is_match = [&](const ByteVector& bytes) {
+    return decode_entry(bytes, entry) && *get_window(entry) == window;
+  };
+  while (std::optional<FaultHistory> fault = history.read_fault()) {
+    if (std::any_of(fault->entries.begin(), fault->entries.end(), is_match)) {
+      return fault;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string describe_missing_fault(const MergedHistory& history, const Window& window) {
+  return fmt::format("no decision or refusal has the id {}{}", format_decision_id(window),
+                     history.is_complete() ? "" : ", but the history is incomplete");
+}
+
+}  // namespace wabp

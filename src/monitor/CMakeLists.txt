@@ -1,0 +1,2 @@
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+wabp_add_library(monitor wabp_admin wabp_planner PkgConfig::httplib)

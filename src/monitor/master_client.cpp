@@ -1,0 +1,103 @@
+#include "monitor/master_client.hpp"
+
+#include <fmt/core.h>
+#include <httplib.h>
+#include <future>
+
+#include "admin/address_file.hpp"
+#include "admin/area_summary.hpp"
+#include "admin/history_routes.hpp"
+#include "admin/status_json.hpp"
+#include "config/config_file.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr auto kRequestTimeout = 2s;
+
+SocketAddress find_http_address(const MasterDaemonConfig& config) {
+  const auto published = read_published_address(config.runtime.data_directory);
+  SocketAddress address = published ? *published : resolve_address(config.admin.listen_address);
+  if (address.port == 0) {
+    throw std::runtime_error("not running on this machine, and admin.listen_address has no fixed port");
+  }
+  if (address.host == INADDR_ANY) {
+    address.host = published ? INADDR_LOOPBACK : resolve_address(config.runtime.listen_address).host;
+  }
+  return address;
+}
+
+}  // namespace
+
+OrderedJson MasterClient::fetch_status() const {
+  try {
+    return fetch_verified_status();
+  } catch (const std::exception& error) {
+    return {{"name", catalog_.get_node_name(config_.master.id)}, {"error", error.what()}};
+  }
+}
+
+LogPage MasterClient::read_page(const PageQuery& query) const {
+  if (::access((config_.runtime.data_directory / kLogFileNames[0]).c_str(), R_OK) == 0) {
+    return read_log_page(config_.runtime.data_directory, query);
+  }
+  fetch_verified_status();
+  return decode_log_page(fetch_body(make_log_target(query)));
+}
+
+OrderedJson MasterClient::fetch_verified_status() const {
+  OrderedJson status = OrderedJson::parse(fetch_body(kStatusPath), nullptr, /*allow_exceptions=*/false);
+  if (!status.contains("name") || status["name"] != catalog_.get_node_name(config_.master.id)) {
+    throw std::runtime_error(fmt::format("another node answers at {}", to_string(find_http_address(config_))));
+  }
+  return status;
+}
+
+std::string MasterClient::fetch_body(const std::string& target) const {
+  const std::string url = "http://" + to_string(find_http_address(config_));
+  httplib::Client client(url);
+  client.set_connection_timeout(kRequestTimeout);
+  client.set_read_timeout(kRequestTimeout);
+  client.set_bearer_token_auth(read_access_token(config_.admin));
+  httplib::Result result = client.Get(target);
+  if (!result) {
+    throw std::runtime_error(fmt::format("no answer from {} ({} error)", url, httplib::to_string(result.error())));
+  }
+  if (result->status != to_underlying(HttpStatus::ok)) {
+    throw std::runtime_error(fmt::format("status {} from {}: {:.200}", result->status, url,
+                                         result->body.substr(0, result->body.find('\n'))));
+  }
+  return std::move(result->body);
+}
+
+OrderedJson fetch_areas(const MasterClients& masters) {
+  struct AreaQuery {
+    const AreaCatalog* catalog = nullptr;
+    std::vector<std::future<OrderedJson>> statuses;
+  };
+  std::map<AreaId, AreaQuery> queries;
+  for (const MasterClient& master : masters) {
+    AreaQuery& query = queries[master.get_catalog().get_area().id];
+    query.catalog = &master.get_catalog();
+    query.statuses.push_back(std::async(std::launch::async, &MasterClient::fetch_status, &master));
+  }
+  std::vector<OrderedJson> summaries;
+  for (auto& [area, query] : queries) {
+    std::vector<OrderedJson> statuses;
+    std::ranges::transform(query.statuses, std::back_inserter(statuses), [](auto& status) { return status.get(); });
+    summaries.push_back(summarize_area(*query.catalog, statuses));
+  }
+  return make_areas_json(summaries);
+}
+
+std::vector<HistorySource> get_history_sources(const MasterClients& masters, std::optional<ZoneId> zone) {
+  std::vector<HistorySource> sources;
+  for (const MasterClient& master : masters) {
+    if (!zone || master.get_catalog().find_zone(*zone) != nullptr) {
+      sources.push_back({&master.get_catalog(), std::bind_front(&MasterClient::read_page, &master)});
+    }
+  }
+  return zone && sources.empty() ? get_history_sources(masters) : sources;
+}
+
+}  // namespace wabp

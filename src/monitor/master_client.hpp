@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+
+#include "history/decision_record.hpp"
+
+namespace wabp {
+
+/// Reads one master's status and log, whether it runs on this machine, on another one or not at all.
+class MasterClient {
+ public:
+  explicit MasterClient(MasterDaemonConfig config) : config_(std::move(config)) {}
+  MasterClient(const MasterClient&) = delete;
+  MasterClient& operator=(const MasterClient&) = delete;
+
+  const AreaCatalog& get_catalog() const { return catalog_; }
+
+  /// Returns an element for summarize_area().
+  OrderedJson fetch_status() const;
+
+  /// Reads the log's files if this machine has them, and otherwise asks the master. Throws std::runtime_error.
+  LogPage read_page(const PageQuery& query) const;
+
+ private:
+  OrderedJson fetch_verified_status() const;
+  std::string fetch_body(const std::string& target) const;
+
+  MasterDaemonConfig config_;
+  AreaCatalog catalog_{config_};
+};
+
+using MasterClients = std::list<MasterClient>;
+
+/// Queries all masters concurrently and returns the result of make_areas_json().
+OrderedJson fetch_areas(const MasterClients& masters);
+
+/// With `zone`, selects only the masters of the area that owns it, unless no area does.
+std::vector<HistorySource> get_history_sources(const MasterClients& masters, std::optional<ZoneId> zone = std::nullopt);
+
+}  // namespace wabp

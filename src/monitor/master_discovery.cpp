@@ -1,0 +1,64 @@
+#include "monitor/master_discovery.hpp"
+
+#include <fmt/core.h>
+#include <future>
+
+#include "config/config_file.hpp"
+#include "core/errors.hpp"
+#include "planner/deployment.hpp"
+#include "planner/node_config.hpp"
+#include "planner/plan_file.hpp"
+
+namespace wabp {
+namespace {
+
+namespace fs = std::filesystem;
+
+MasterClients read_master_configs(const fs::path& nodes_directory) {
+  std::map<fs::path, std::future<MasterDaemonConfig>> configs;
+  std::error_code ignored;
+  for (const fs::directory_entry& node : fs::directory_iterator(nodes_directory, ignored)) {
+    const fs::path file = node.path() / "config.toml";
+    if ((node.path().native().ends_with("-primary") || node.path().native().ends_with("-standby")) &&
+        fs::exists(file)) {
+      configs[file] = std::async(std::launch::async, read_master_config, file);
+    }
+  }
+  MasterClients masters;
+  for (auto& [file, config] : configs) {
+    masters.emplace_back(config.get());
+  }
+  return masters;
+}
+
+MasterClients derive_master_configs(const fs::path& directory) {
+  const Plan plan = read_plan_file(directory);
+  MasterClients masters;
+  for (const PlanNode& node : plan.nodes) {
+    if (node.is_master) {
+      MasterDaemonConfig config{.master = make_master_config(plan, node.id)};
+      config.runtime.data_directory = get_node_directory(directory, node) / "data";
+      for (const NodeId peer : get_peers(plan, node.id)) {
+        config.runtime.peers.push_back({peer, get_node(plan, peer).name});
+      }
+      masters.emplace_back(std::move(config));
+    }
+  }
+  return masters;
+}
+
+}  // namespace
+
+MasterClients find_masters(const fs::path& path) {
+  MasterClients masters = read_master_configs(path / "nodes");
+  if (!fs::is_directory(path)) {
+    masters.emplace_back(read_master_config(path));
+  } else if (masters.empty() && fs::exists(path / "plan.json")) {
+    masters = derive_master_configs(path);
+  } else if (masters.empty()) {
+    throw InputError(fmt::format("{}: found neither plan.json nor nodes/<master>/config.toml", path.string()));
+  }
+  return masters;
+}
+
+}  // namespace wabp

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "monitor/master_client.hpp"
+
+namespace wabp {
+
+/// `path` is a master's configuration file, or the output directory of `wabp plan`, `run` or `simulate`.
+/// Throws InputError.
+MasterClients find_masters(const std::filesystem::path& path);
+
+}  // namespace wabp

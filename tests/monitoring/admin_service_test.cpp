@@ -1,0 +1,166 @@
+#include "admin/admin_service.hpp"
+
+#include <httplib.h>
+#include <boost/process.hpp>
+#include <thread>
+
+#include "admin/address_file.hpp"
+#include "core/errors.hpp"
+#include "monitor/text_output.hpp"
+#include "monitoring/logged_area.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::HasSubstr;
+
+class AdminService : public LoggedArea {
+ protected:
+  static MasterStatus make_status(bool holds_authority) {
+    MasterStatus status;
+    status.authority = {.holds_authority = holds_authority,
+                        .epoch = Epoch{8},
+                        .is_fit = true,
+                        .is_peer_fit = true,
+                        .witnesses = {{kSubstation, true}}};
+    status.substations = {{.substation = kSubstation, .is_reachable = true}};
+    status.zones.resize(1);
+    return status;
+  }
+
+  /// Serves `status` until the test ends, and returns the URL.
+  std::string start_master(const MasterDaemonConfig& config, const MasterStatus& status) {
+    std::filesystem::create_directories(config.runtime.data_directory);
+    const auto service = start_admin_service(config, [status](MasterStatus& snapshot) { snapshot = status; });
+    event_loops.emplace_back([this, service](const std::stop_token& stop_token) {
+      for (; !stop_token.stop_requested(); std::this_thread::sleep_for(5ms)) {
+        if (!is_paused) {
+          service->process_events(Timestamp{});
+        }
+      }
+    });
+    while (!read_published_address(config.runtime.data_directory)) {
+      std::this_thread::sleep_for(1ms);
+    }
+    return "http://" + to_string(*read_published_address(config.runtime.data_directory));
+  }
+
+  OrderedJson fetch_area() const { return fetch_areas(make_clients())["areas"][0]; }
+
+  std::atomic<bool> is_paused = false;
+  std::vector<std::jthread> event_loops;
+};
+
+TEST_F(AdminService, StatusCombinesBothMasters) {
+  MasterStatus holder_status = make_status(true);
+  holder_status.log.unsaved_decision_count = 3;
+  holder_status.zones[0] = ZoneImpairment{.substations = {kSubstation}};
+  holder_status.substations[0].alarms.raise_if(Alarm::disk_failed, true);
+  start_master(primary, holder_status);
+  EXPECT_EQ(fetch_area()["errors"][0]["name"], "standby");
+  EXPECT_THAT(format_areas(fetch_areas(make_clients()), 10), HasSubstr("missing_frames  alder"));
+
+  start_master(standby, make_status(false));
+  const OrderedJson area = fetch_area();
+  EXPECT_EQ(area["state"], "degraded");
+  EXPECT_EQ(area["holder"], "primary");
+  EXPECT_EQ(area["standby"], "standby");
+  EXPECT_EQ(area["unsaved_decisions"], 3);
+  EXPECT_EQ(area["alarms"].dump(), R"([{"alarm":"disk_failed","nodes":["alder"]}])");
+  EXPECT_TRUE(area["unprotected_zones"].empty());
+}
+
+TEST_F(AdminService, AreaWithoutHolderIsUnprotectedAndWithoutAnswerUnknown) {
+  start_master(primary, make_status(false));
+  EXPECT_EQ(fetch_area()["state"], "unprotected");
+  EXPECT_EQ(fetch_area()["unprotected_zones"][0]["reason"], "no_holder");
+  event_loops.clear();
+  EXPECT_EQ(fetch_area()["state"], "unknown");
+}
+
+TEST_F(AdminService, StoppedDecisionThreadIsAnErrorInsteadOfAnOldStatus) {
+  httplib::Client client(start_master(primary, make_status(true)));
+  is_paused = true;
+  while (client.Get("/metrics")->status == 200) {
+    std::this_thread::sleep_for(50ms);
+  }
+  EXPECT_THAT(fetch_area()["errors"][0]["error"].get<std::string>(), HasSubstr("the decision thread has not run"));
+}
+
+TEST_F(AdminService, MetricsHaveLabelsAndCumulativeBuckets) {
+  MasterStatus status = make_status(true);
+  status.outcomes.latency_counts = {1, 2};
+  status.alarms.raise_if(Alarm::clock_fault, true);
+  const std::string metrics = httplib::Client(start_master(primary, status)).Get("/metrics")->body;
+  EXPECT_THAT(metrics, HasSubstr(R"(wabp_alarm{node="primary",area="0",alarm="clock_fault"} 1)"));
+  EXPECT_THAT(metrics, HasSubstr(R"(wabp_decision_latency_seconds_bucket{node="primary",area="0",le="+Inf"} 3)"));
+}
+
+TEST_F(AdminService, InvalidRequestsGetErrorStatuses) {
+  httplib::Client client(start_master(primary, make_status(true)));
+  EXPECT_EQ(client.Get("/api/v1/decisions?limit=0")->status, 400);
+  EXPECT_EQ(client.Get("/api/v1/explain?id=x")->status, 400);
+  EXPECT_EQ(client.Get("/api/v1/explain?id=7-1-1")->status, 404);
+  EXPECT_EQ(client.Get("/absent")->status, 404);
+  EXPECT_EQ(client.Delete("/metrics")->status, 405);
+  EXPECT_EQ(client.Get("/metrics", httplib::Headers{{"Host", "example.invalid"}})->status, 403);
+}
+
+TEST_F(AdminService, AddressBeyondLoopbackRequiresAToken) {
+  primary.admin.listen_address = "0.0.0.0:0";
+  EXPECT_THROW(start_master(primary, make_status(true)), InputError);
+}
+
+TEST_F(AdminService, TokenGuardsStatusAndRemoteHistory) {
+  const std::string token = "0123456789abcdef";
+  primary.admin.token_file = directory.write_file("token", token + "\r\n");
+  std::filesystem::permissions(*primary.admin.token_file, std::filesystem::perms::owner_read);
+  write_log(primary.runtime.data_directory, {.entries = {make_command_entry(5)}, .saved_entry_count = 1});
+  const std::string url = start_master(primary, make_status(true));
+  httplib::Client client(url);
+  EXPECT_EQ(client.Get("/")->status, 401);
+  client.set_basic_auth("operator", "0123456789abcdeF");
+  EXPECT_EQ(client.Get("/")->status, 401);
+  client.set_basic_auth("operator", token);
+  EXPECT_EQ(client.Get("/")->status, 200);
+
+  primary.admin.listen_address = url.substr(url.rfind('/') + 1);
+  primary.runtime.data_directory = directory.get_path() / "on another machine";
+  EXPECT_EQ(fetch_area()["holder"], "primary");
+  EXPECT_EQ(list_faults()[0]["saved"], true);
+}
+
+TEST_F(AdminService, PageShowsLiveDataAsTextInChromium) {
+  const auto chromium = boost::process::search_path("chromium");
+  if (chromium.empty()) {
+    GTEST_SKIP() << "chromium is not installed";
+  }
+  write_log(primary.runtime.data_directory, {.entries = {make_decision_entry(kPrimary, 5), make_command_entry(5)}});
+  std::vector<std::string> arguments = {"--headless",
+                                        "--disable-gpu",
+                                        "--disable-quic",
+                                        "--no-first-run",
+                                        "--disable-background-networking",
+                                        "--disable-component-update",
+                                        "--disable-sync",
+                                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                                        "--user-data-dir=" + (directory.get_path() / "profile").string(),
+                                        "--virtual-time-budget=900",
+                                        "--dump-dom",
+                                        start_master(primary, make_status(true))};
+  if (::geteuid() == 0) {
+    arguments.emplace_back("--no-sandbox");
+  }
+  boost::process::system(chromium, boost::process::args(arguments),
+                         boost::process::std_out > (directory.get_path() / "page.html").string(),
+                         boost::process::std_err > boost::process::null);
+  const std::string page = directory.read_file("page.html");
+  const std::string body = page.substr(page.find("<h1>"));
+  for (const char* text :
+       {">protected<", ">primary<", "&lt;b&gt;Alder", "15 ms deadline", "wabp explain 7-1-5", "incomplete"}) {
+    EXPECT_THAT(body, HasSubstr(text));
+  }
+}
+
+}  // namespace
+}  // namespace wabp

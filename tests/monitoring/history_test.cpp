@@ -1,0 +1,122 @@
+#include "core/errors.hpp"
+#include "history/text_formats.hpp"
+#include "monitor/text_output.hpp"
+#include "monitoring/logged_area.hpp"
+#include "protection/config_hash.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::HasSubstr;
+
+class History : public LoggedArea {
+ protected:
+  void write_logs(const LogContents& primary_log, const LogContents& standby_log) const {
+    write_log(primary.runtime.data_directory, primary_log);
+    write_log(standby.runtime.data_directory, standby_log);
+  }
+};
+
+RefusalEntry make_refusal_entry(NodeId reporter, int number) {
+  return {.reporter = reporter,
+          .refusal = {.window = make_numbered_decision(number).window, .substations = {kSubstation}}};
+}
+
+TEST_F(History, BreakerLogOverridesUnconfirmedOutcomeAndPeerRefusal) {
+  DecisionEntry decision = make_decision_entry(kPrimary, 100);
+  decision.evidence_at = Timestamp{105ms};
+  CommandEntry command = make_command_entry(100);
+  command.epoch = Epoch{8};
+  command.time = Timestamp{111500us};
+  const OutcomeEntry outcome{.master = kPrimary, .window = decision.decision.window};
+  write_logs({.entries = {decision, outcome}}, {.entries = {make_refusal_entry(kStandby, 98), command}});
+  for (const SortOrder order : {SortOrder::ascending, SortOrder::descending}) {
+    const OrderedJson faults = list_faults({.order = order});
+    ASSERT_EQ(faults.size(), 1);
+    EXPECT_EQ(faults[0]["id"], "7-1-100");
+    EXPECT_EQ(faults[0]["outcome"], "on_time");
+    EXPECT_EQ(faults[0]["latency_ms"], 6.5);
+    EXPECT_EQ(faults[0]["epoch"], 8);
+    EXPECT_EQ(faults[0]["saved"], true);
+  }
+}
+
+TEST_F(History, MissingAcknowledgementIsUnconfirmedUntilTheBreakerLogIsMerged) {
+  LogContents log{.entries = {make_decision_entry(kPrimary, 100)}};
+  write_logs(log, {});
+  EXPECT_EQ(list_faults()[0]["outcome"], "unconfirmed");
+  log.merged_ticks[kSubstation] = Tick{100ms};
+  write_logs(log, {});
+  EXPECT_EQ(list_faults()[0]["outcome"], "late");
+  EXPECT_EQ(list_faults()[0]["reason"], "not_received");
+}
+
+TEST_F(History, RefusalsOfOneFaultAreOneRow) {
+  write_logs({.entries = {make_refusal_entry(kPrimary, 100), make_refusal_entry(kPrimary, 900)}},
+             {.entries = {make_refusal_entry(kStandby, 101)}});
+  const OrderedJson faults = list_faults();
+  ASSERT_EQ(faults.size(), 2);
+  EXPECT_EQ(faults[0]["outcome"], "refused");
+  EXPECT_EQ(faults[0]["missing_substations"], OrderedJson::array({"alder"}));
+  EXPECT_EQ(faults[0]["timeline"].size(), 2);
+}
+
+TEST_F(History, IsIncompleteUntilALogHasMergedItsPeer) {
+  write_logs({.entries = {make_decision_entry(kPrimary, 1)}}, {});
+  list_faults();
+  EXPECT_FALSE(is_complete);
+  write_logs({.entries = {make_decision_entry(kPrimary, 1)}, .is_history_complete = true}, {});
+  list_faults();
+  EXPECT_TRUE(is_complete);
+}
+
+TEST_F(History, SavedMarkDoesNotCountOnceThePeerLacksTheDecision) {
+  write_logs({.entries = {make_decision_entry(kPrimary, 1)}, .saved_entry_count = 1}, {.entries = {EpochEntry{}}});
+  EXPECT_EQ(list_faults()[0]["saved"], false);
+}
+
+TEST_F(History, PagesOfBothLogsMergeInOrder) {
+  std::array<LogContents, 2> logs;
+  for (int number = 1; number <= 2400; ++number) {
+    logs.at(number % 2).entries.emplace_back(make_decision_entry(kPrimary, number));
+  }
+  write_logs(logs[0], logs[1]);
+  const OrderedJson faults = list_faults({.first = Tick{11ms}, .order = SortOrder::descending});
+  ASSERT_EQ(faults.size(), 2390);
+  for (std::size_t index = 0; index < faults.size(); ++index) {
+    ASSERT_EQ(faults[index]["id"], "7-1-" + std::to_string(2400 - index));
+  }
+}
+
+TEST_F(History, ExplanationUsesOnlyTheSettingsOfTheDecision) {
+  ZoneConfig& zone = primary.master.zones.front();
+  DecisionEntry decision = make_decision_entry(kPrimary, 1);
+  decision.config_hash = compute_config_hash(zone, zone.settings);
+  decision.evidence.records.push_back(
+      {{.terminal = TerminalId{1}, .currents = {.exponent = 1, .mantissas = {0, -4096}}}});
+  write_logs({.entries = {decision}}, {});
+  const OrderedJson explanation = list_faults()[0];
+  EXPECT_EQ(explanation["frames"][0]["ia_pu"], 2.0);
+  EXPECT_EQ(explanation["frames"][0]["ia_degrees"], -90);
+  EXPECT_EQ(explanation["rule"][0]["operate_pu"], 2.0);
+  EXPECT_EQ(explanation["rule"][0]["operates"], true);
+  EXPECT_EQ(explanation["rule"][1]["operates"], false);
+  ++zone.settings.pickup_milli_pu;
+  EXPECT_THAT(format_explanation(list_faults()[0]), HasSubstr("settings have changed"));
+}
+
+TEST(TextFormats, CsvKeepsNamesAsText) {
+  EXPECT_EQ(format_csv_row({kZoneName, -1.5, nullptr, true}), "\"'=<b>Alder</b>, \"\"north\"\"\",-1.5,,true\r\n");
+}
+
+TEST(TextFormats, TimesAndIdsRoundTripOrAreRejected) {
+  EXPECT_EQ(format_time(parse_time("2026-03-01T14:05:09.25Z")), "2026-03-01T14:05:09.250Z");
+  EXPECT_EQ(parse_time("1970-01-02"), Tick{24h});
+  EXPECT_THROW(parse_time("2026-02-30"), InputError);
+  EXPECT_THROW(parse_time("01/02/2026"), InputError);
+  EXPECT_EQ(format_decision_id(parse_decision_id("17-2-1772373909250")), "17-2-1772373909250");
+  EXPECT_THROW(parse_decision_id("17-1-9999999999999"), InputError);
+}
+
+}  // namespace
+}  // namespace wabp
