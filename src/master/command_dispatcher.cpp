@@ -32,7 +32,7 @@ Outcome CommandDispatcher::OpenDecision::get_outcome() const {
   return outcome;
 }
 
-CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, const MasterAuthority& authority,
+CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
                                      LogService& log)
     : config_(config),
       peer_(get_peer_master(config.area, config.id)),
@@ -116,6 +116,7 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
       relay_requests.emplace_back().datagram.assign(datagram.data(), datagram.data() + datagram.size());
     } else {
       sent_at = endpoint_.send_message(target.substation, StagedDecision{content}, now);
+      authority_.on_decision_staged(target.substation, content.deadline, now);
     }
   }
   for (const RelayRequest& request : relay_requests) {

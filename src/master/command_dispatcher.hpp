@@ -10,7 +10,7 @@ namespace wabp {
 /// Sends each decision to its target substations until they answer, and logs the decision and its outcome.
 class CommandDispatcher {
  public:
-  CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, const MasterAuthority& authority, LogService& log);
+  CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority, LogService& log);
 
   void dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp evidence_at,
                          Timestamp now);
@@ -65,7 +65,7 @@ class CommandDispatcher {
   const MasterConfig& config_;
   NodeId peer_;
   Endpoint& endpoint_;
-  const MasterAuthority& authority_;
+  MasterAuthority& authority_;
   LogService& log_;
   /// In the order of MasterConfig::zones.
   std::vector<ConfigHash> zone_hashes_;

@@ -46,8 +46,8 @@ void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityM
 
 void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Timestamp now) {
   frame_sender_.on_tick(tick, authority_.get_current_epoch(), now);
-  if (station_.monitor.is_picked_up() && refusal_reporter_.on_records(tick, records)) {
-    authority_.on_trip_expected(now);
+  if (station_.monitor.is_picked_up()) {
+    refusal_reporter_.on_records(tick, records);
   }
 }
 

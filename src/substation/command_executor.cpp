@@ -71,9 +71,6 @@ void CommandExecutor::on_staged_decision(NodeId master, const ProvenDecision& co
 
 void CommandExecutor::process_staged_decisions(Timestamp now) {
   std::erase_if(staged_decisions_, [&](const ProvenDecision& content) { return try_release(content, now); });
-  if (!staged_decisions_.empty()) {
-    authority_.on_trip_expected(now);
-  }
 }
 
 bool CommandExecutor::try_release(const ProvenDecision& content, Timestamp now) {

@@ -19,8 +19,7 @@ RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& are
   suspects_.reserve(kSuspectsPerZone * zones.size());
 }
 
-bool RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> records) {
-  bool points_into_zone = false;
+void RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> records) {
   for (std::size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
     const ZoneConfig& zone = *zones_[zone_index].config;
     StaticVector<const TerminalRecord*, kMaxZoneTerminals> zone_records;
@@ -28,11 +27,9 @@ bool RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> reco
       zone_records.push_back(index ? &records[*index] : nullptr);
     }
     if (const auto window = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(zone_records)).window) {
-      points_into_zone = true;
       add_suspect(zone_index, *window, tick);
     }
   }
-  return points_into_zone;
 }
 
 void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {

@@ -10,8 +10,7 @@ class RefusalReporter {
   RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
                   const CommandExecutor& executor);
 
-  /// Returns true if the local records point into a zone.
-  bool on_records(Tick tick, std::span<const TerminalRecord> records);
+  void on_records(Tick tick, std::span<const TerminalRecord> records);
   void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
   void on_timer(Timestamp now, Timestamp drained_until);
   bool is_holder_silent(Timestamp now) const;
