@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/range/join.hpp>
 
 #include "checker/promise_checks.hpp"
 
@@ -58,7 +59,8 @@ Defect find_evidence_defect(const RunAnalysis& analysis, const IndexedWindow& wi
     }
   }
   for (const CommandResult& other : window.second.executions) {
-    if (other.logged && other.logged->evidence_tick == command.evidence_tick && other.logged->records != command.records) {
+    if (other.logged && other.logged->evidence_tick == command.evidence_tick &&
+        other.logged->records != command.records) {
       return fmt::format("on records that differ from those that {} verified for the same tick",
                          analysis.get_node_name(other.result.substation));
     }
@@ -78,9 +80,10 @@ std::map<TerminalId, std::vector<TimeSpan>> find_commanded_trips(const RunAnalys
     }
   };
   for (const auto& [window, history] : analysis.windows) {
-    for (const CommandResult& execution : history.executions) {
-      if (execution.logged) {
-        add_trips(execution.result.substation, execution.logged->breakers, execution.true_time);
+    for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
+      const Verdict verdict = command.result.verdict;
+      if (command.logged && (verdict == Verdict::executed || verdict == Verdict::partly_blocked)) {
+        add_trips(command.result.substation, command.logged->breakers, command.true_time);
       }
     }
     for (const CommandTraffic* command : history.commands) {

@@ -55,6 +55,11 @@ class OutcomeCheck {
     if (result.outcome == FaultOutcome::on_time) {
       return result;
     }
+    if (result.inhibition) {
+      result.outcome = FaultOutcome::refused;
+      result.miss_cause = "an operator inhibited the trip";
+      return result;
+    }
     add_refusal(demand, result);
     if (result.outcome != FaultOutcome::late && !analysis_.record.grid.faults[demand.fault_index].is_detectable) {
       result.outcome = FaultOutcome::undetectable;
@@ -85,6 +90,11 @@ class OutcomeCheck {
     }
     result.outcome = FaultOutcome::late;
     result.is_saved = history.is_in_final_log[0] && history.is_in_final_log[1];
+    for (const CommandResult& rejection : history.rejections) {
+      if (is_inhibited(rejection.result.verdict)) {
+        result.inhibition = rejection.result.verdict;
+      }
+    }
     const CommandResult* last_execution = nullptr;
     std::size_t accepted_count = 0;
     for (const ZoneTerminal& breaker : analysis_.get_zone(demand.zone).breakers) {
@@ -109,7 +119,8 @@ class OutcomeCheck {
       result.master = std::ranges::min(history.commands, {}, &CommandTraffic::is_staged)->master;
     }
     if (result.master) {
-      add_latencies(demand, window, accepted_count == demand.necessary_breakers.size() ? last_execution : nullptr, result);
+      add_latencies(demand, window, accepted_count == demand.necessary_breakers.size() ? last_execution : nullptr,
+                    result);
     }
   }
 
@@ -135,9 +146,10 @@ class OutcomeCheck {
     for (const TerminalId breaker : demand.necessary_breakers) {
       const NodeId substation = analysis_.get_substation(breaker);
       const CommandResult* execution = window.second.find_execution(substation);
-      if (execution == nullptr || get_epoch_master(analysis_.get_area(demand.zone), execution->result.epoch) == master) {
-        const Duration delay = compute_command_path_delay(demand, master, substation,
-                                                          {evidence_at, execution != nullptr ? execution->true_time : kNever});
+      if (execution == nullptr ||
+          get_epoch_master(analysis_.get_area(demand.zone), execution->result.epoch) == master) {
+        const Duration delay = compute_command_path_delay(
+            demand, master, substation, {evidence_at, execution != nullptr ? execution->true_time : kNever});
         result.path_delay = std::max(result.path_delay.value_or(delay), delay);
       }
     }

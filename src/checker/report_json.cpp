@@ -11,13 +11,12 @@ namespace {
 
 constexpr int kReportVersion = 1;
 
-constexpr std::array<std::string_view, 6> kPromiseTitles{
-    "a trip needs the current epoch and every required frame",
-    "breakers never receive conflicting decisions",
-    "logged decisions survive, unchanged",
-    "each fault is decided on time, or reported late or refused",
-    "only one master holds authority, and only it commands",
-    "no healthy element is tripped"};
+constexpr std::array<std::string_view, 6> kPromiseTitles{"a trip needs the current epoch and every required frame",
+                                                         "breakers never receive conflicting decisions",
+                                                         "logged decisions survive, unchanged",
+                                                         "each fault is decided on time, or reported late or refused",
+                                                         "only one master holds authority, and only it commands",
+                                                         "no healthy element is tripped"};
 
 std::string format_promise(Promise promise) { return fmt::format("P{}", to_underlying(promise)); }
 
@@ -42,39 +41,44 @@ ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, co
   const auto get_terminal_name = [&](TerminalId terminal) { return facts.get_terminal_name(terminal); };
   const ZoneConfig& zone = facts.get_zone(fault.zone);
   const FaultPeriod& period = fault.periods.at(0);
-  return {
-      {"event_index", fault.event_index},
-      {"area", to_underlying(result.area)},
-      {"element", zone.name},
-      {"at_ms", facts.to_scenario_ms(period.from)},
-      {"outcome", get_name(result.outcome)},
-      {"latency_ms", to_json_ms(result.latency)},
-      {"first_evidence_latency_ms", to_json_ms(result.first_evidence_latency)},
-      {"inception_latency_ms", to_json_ms(result.inception_latency)},
-      {"path_delay_ms", to_json_ms(result.path_delay)},
-      {"frame_path_delay_ms", to_json_ms(result.frame_path_delay)},
-      {"master_latency_us", convert_optional(result.master_latency, [](Duration latency) { return latency / std::chrono::duration<double, std::micro>(1); })},
-      {"epoch", convert_optional(result.epoch, to_underlying<Epoch>)},
-      {"saved", result.is_saved},
-      {"master", convert_optional(result.master, get_node_name)},
-      {"staged", result.was_staged},
-      {"name", fault.name},
-      {"element_kind", get_name(zone.kind)},
-      {"substations", convert_items(get_substations(zone.terminals), get_node_name)},
-      {"type", fault.type},
-      {"position", fault.position},
-      {"resistance_ohm", fault.resistance_ohm},
-      {"refusal_reason", convert_optional(result.refusal_reason, get_name<RefusalReason>)},
-      {"missing_substations", convert_items(result.missing_substations, get_node_name)},
-      {"miss_cause", result.miss_cause.empty() ? ReportJson() : ReportJson(result.miss_cause)},
-      {"necessary_breakers", convert_items(fault.necessary_breakers, get_terminal_name)},
-      {"tripped_breakers", convert_items(result.tripped_breakers, get_terminal_name)},
-      {"stuck_breaker", convert_optional(fault.stuck_breaker, get_terminal_name)},
-      {"cleared_by", get_name(period.cleared_by)},
-      {"clearing_time_ms", convert_optional(period.until, [&](Timestamp until) { return to_milliseconds(until - period.from); })},
-      {"later_stages", convert_items(result.later_stages, [](const StageReport& stage) {
-         return ReportJson{{"kind", get_name(stage.kind)}, {"outcome", get_name(stage.outcome)}, {"latency_ms", to_json_ms(stage.latency)}};
-       })}};
+  return {{"event_index", fault.event_index},
+          {"area", to_underlying(result.area)},
+          {"element", zone.name},
+          {"at_ms", facts.to_scenario_ms(period.from)},
+          {"outcome", get_name(result.outcome)},
+          {"latency_ms", to_json_ms(result.latency)},
+          {"first_evidence_latency_ms", to_json_ms(result.first_evidence_latency)},
+          {"inception_latency_ms", to_json_ms(result.inception_latency)},
+          {"path_delay_ms", to_json_ms(result.path_delay)},
+          {"frame_path_delay_ms", to_json_ms(result.frame_path_delay)},
+          {"master_latency_us",
+           convert_optional(result.master_latency,
+                            [](Duration latency) { return latency / std::chrono::duration<double, std::micro>(1); })},
+          {"epoch", convert_optional(result.epoch, to_underlying<Epoch>)},
+          {"saved", result.is_saved},
+          {"master", convert_optional(result.master, get_node_name)},
+          {"staged", result.was_staged},
+          {"name", fault.name},
+          {"element_kind", get_name(zone.kind)},
+          {"substations", convert_items(get_substations(zone.terminals), get_node_name)},
+          {"type", fault.type},
+          {"position", fault.position},
+          {"resistance_ohm", fault.resistance_ohm},
+          {"refusal_reason", result.inhibition ? ReportJson(get_name(*result.inhibition))
+                                               : convert_optional(result.refusal_reason, get_name<RefusalReason>)},
+          {"missing_substations", convert_items(result.missing_substations, get_node_name)},
+          {"miss_cause", result.miss_cause.empty() ? ReportJson() : ReportJson(result.miss_cause)},
+          {"necessary_breakers", convert_items(fault.necessary_breakers, get_terminal_name)},
+          {"tripped_breakers", convert_items(result.tripped_breakers, get_terminal_name)},
+          {"stuck_breaker", convert_optional(fault.stuck_breaker, get_terminal_name)},
+          {"cleared_by", get_name(period.cleared_by)},
+          {"clearing_time_ms",
+           convert_optional(period.until, [&](Timestamp until) { return to_milliseconds(until - period.from); })},
+          {"later_stages", convert_items(result.later_stages, [](const StageReport& stage) {
+             return ReportJson{{"kind", get_name(stage.kind)},
+                               {"outcome", get_name(stage.outcome)},
+                               {"latency_ms", to_json_ms(stage.latency)}};
+           })}};
 }
 
 ReportJson make_handover_json(const RunFacts& facts, const Handover& handover) {
@@ -113,10 +117,12 @@ ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
     summary["area"] = to_underlying(*area);
   }
   summary["fault_count"] = fault_count;
-  for_each_enumerator<FaultOutcome>([&](FaultOutcome outcome) { summary[std::string(get_name(outcome))] = outcome_counts[outcome]; });
+  for_each_enumerator<FaultOutcome>(
+      [&](FaultOutcome outcome) { summary[std::string(get_name(outcome))] = outcome_counts[outcome]; });
   summary["on_time_share"] =
-      fault_count == 0 ? ReportJson()
-                       : ReportJson(static_cast<double>(outcome_counts[FaultOutcome::on_time]) / static_cast<double>(fault_count));
+      fault_count == 0
+          ? ReportJson()
+          : ReportJson(static_cast<double>(outcome_counts[FaultOutcome::on_time]) / static_cast<double>(fault_count));
   for (const char* key : {"latency_ms", "first_evidence_latency_ms", "inception_latency_ms", "latency_above_path_ms",
                           "master_latency_us"}) {
     summary[key] = summarize_values(std::move(samples[key]));
@@ -141,13 +147,14 @@ ReportJson make_promises_json(const Report& report) {
 ReportJson make_events_json(const RunFacts& facts) {
   const auto get_node_name = [&](NodeId node) { return facts.get_node_name(node); };
   return convert_items(facts.record.events, [&](const InjectedEvent& event) {
-    return ReportJson{{"event_index", event.event_index},
-                      {"action", get_name(event.action)},
-                      {"area", to_underlying(event.area)},
-                      {"at_ms", facts.to_scenario_ms(event.at)},
-                      {"until_ms", convert_optional(event.until, [&](Timestamp time) { return facts.to_scenario_ms(time); })},
-                      {"targets", convert_items(event.targets, get_node_name)},
-                      {"peers", convert_items(event.peers, get_node_name)}};
+    return ReportJson{
+        {"event_index", event.event_index},
+        {"action", get_name(event.action)},
+        {"area", to_underlying(event.area)},
+        {"at_ms", facts.to_scenario_ms(event.at)},
+        {"until_ms", convert_optional(event.until, [&](Timestamp time) { return facts.to_scenario_ms(time); })},
+        {"targets", convert_items(event.targets, get_node_name)},
+        {"peers", convert_items(event.peers, get_node_name)}};
   });
 }
 
@@ -158,7 +165,9 @@ ReportJson summarize_values(std::vector<double> values) {
     return nullptr;
   }
   std::ranges::sort(values);
-  const auto get_percentile = [&](std::size_t per_mille) { return values[(values.size() * per_mille + 999) / 1000 - 1]; };
+  const auto get_percentile = [&](std::size_t per_mille) {
+    return values[(values.size() * per_mille + 999) / 1000 - 1];
+  };
   return {{"count", values.size()},
           {"mean", std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size())},
           {"min", values.front()},
@@ -184,19 +193,25 @@ ReportJson make_report_json(const RunRecord& record, const Report& report) {
       {"process_count", report.process_count},
       {"peak_frames_per_second", report.peak_frames_per_second},
       {"unsaved_decision_count", report.unsaved_decision_count},
+      {"trip_count", std::ranges::count(record.grid.breaker_operations, TripOrigin::wabp, &BreakerOperation::origin)},
       {"promises", make_promises_json(report)},
-      {"violations", convert_items(report.violations,
-                                   [](const Violation& violation) {
-                                     return ReportJson{{"promise", format_promise(violation.promise)}, {"detail", violation.detail}};
-                                   })},
+      {"violations",
+       convert_items(report.violations,
+                     [](const Violation& violation) {
+                       return ReportJson{{"promise", format_promise(violation.promise)}, {"detail", violation.detail}};
+                     })},
       {"invalid_reasons", report.invalid_reasons},
       {"notes", report.notes},
       {"summary", make_summary_json(report, std::nullopt)},
       {"areas", convert_items(areas, [&](const AreaConfig& area) { return make_summary_json(report, area.id); })},
-      {"masters", convert_items(report.master_peak_frames, [&](const auto& peak) {
-         return ReportJson{{"name", facts.get_node_name(peak.first)}, {"peak_frames_per_second", peak.second}};
-       })},
-      {"handovers", convert_items(report.handovers, [&](const Handover& handover) { return make_handover_json(facts, handover); })},
+      {"masters",
+       convert_items(
+           report.master_peak_frames,
+           [&](const auto& peak) {
+             return ReportJson{{"name", facts.get_node_name(peak.first)}, {"peak_frames_per_second", peak.second}};
+           })},
+      {"handovers",
+       convert_items(report.handovers, [&](const Handover& handover) { return make_handover_json(facts, handover); })},
       {"events", make_events_json(facts)},
       {"testbed", make_testbed_json(facts)},
       {"bandwidth", make_bandwidth_json(facts)}};

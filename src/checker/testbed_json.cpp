@@ -53,15 +53,19 @@ ReportJson make_testbed_json(const RunFacts& facts) {
       clock_errors_ms.push_back(to_milliseconds(*host.clock_error));
     }
   }
-  return {{"stall_ms", summarize_values(stalls_ms)}, {"clock_error_ms", summarize_values(clock_errors_ms)}, {"hosts", hosts}};
+  return {{"stall_ms", summarize_values(stalls_ms)},
+          {"clock_error_ms", summarize_values(clock_errors_ms)},
+          {"hosts", hosts}};
 }
 
 ReportJson make_bandwidth_json(const RunFacts& facts) {
   std::vector<double> path_peaks;
   std::map<NodeId, double> source_peaks;
+  std::map<std::array<NodeId, 2>, double> peaks_by_path;
   PathTraffic total;
   for (const PathTraffic& path : facts.record.traffic.paths) {
     path_peaks.push_back(to_kilobits(path.peak_bytes_per_second));
+    peaks_by_path[{path.source, path.destination}] = path_peaks.back();
     source_peaks[path.source] += path_peaks.back();
     total.datagram_count += path.datagram_count;
     total.dropped_count += path.dropped_count;
@@ -72,12 +76,24 @@ ReportJson make_bandwidth_json(const RunFacts& facts) {
   for (const auto& [source, peak] : source_peaks) {
     (facts.is_any_master(source) ? master_peaks : substation_peaks).push_back(peak);
   }
+  std::vector<double> link_peaks;
+  std::vector<double> link_loads;
+  for (const DirectedLink& link : facts.description.topology.links) {
+    double peak = 0;
+    for (const std::array<NodeId, 2>& path : link.paths) {
+      peak += peaks_by_path[path];
+    }
+    link_peaks.push_back(peak);
+    link_loads.push_back(100 * peak / (1000 * link.bandwidth_mbit_s));
+  }
   return {{"datagram_count", total.datagram_count},
           {"dropped_count", total.dropped_count},
           {"byte_count", total.byte_count},
           {"path_peak_kbit_per_second", summarize_values(path_peaks)},
           {"substation_peak_kbit_per_second", summarize_values(substation_peaks)},
-          {"master_peak_kbit_per_second", summarize_values(master_peaks)}};
+          {"master_peak_kbit_per_second", summarize_values(master_peaks)},
+          {"link_peak_kbit_per_second", summarize_values(link_peaks)},
+          {"link_peak_load_percent", summarize_values(link_loads)}};
 }
 
 }  // namespace wabp

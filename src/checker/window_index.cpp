@@ -16,9 +16,6 @@ class WindowIndexBuilder {
       if (const Decision* decision = get_decision(entry); is_final && decision != nullptr) {
         mark_logged(log.node, decision->window);
       }
-      if (const auto* adoption = std::get_if<EpochEntry>(&entry); adoption != nullptr && adoption->node == log.node) {
-        adopt_epoch(adoption->area, adoption->epoch);
-      }
       const auto* command = std::get_if<CommandEntry>(&entry);
       const Epoch adopted_epoch = command != nullptr && command->substation == log.node
                                       ? adopt_epoch(command->area, command->current_epoch)
@@ -66,10 +63,9 @@ class WindowIndexBuilder {
 
   void add_entry(const LogEntry& entry, Epoch adopted_epoch) {
     if (const auto* decision = std::get_if<DecisionEntry>(&entry)) {
-      index[decision->decision.window].decisions.push_back({decision->master,
-                                                            make_breaker_set(decision->decision.breakers),
-                                                            decision->evidence.tick, decision->evidence_at,
-                                                            decision->sent_at});
+      index[decision->decision.window].decisions.push_back(
+          {decision->master, make_breaker_set(decision->decision.breakers), decision->evidence.tick,
+           decision->evidence_at, decision->sent_at});
     } else if (const auto* outcome = std::get_if<OutcomeEntry>(&entry)) {
       index[outcome->window].outcomes.push_back(*outcome);
     } else if (const auto* refusal = std::get_if<RefusalEntry>(&entry)) {

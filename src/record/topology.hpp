@@ -7,12 +7,22 @@
 
 namespace wabp {
 
+/// One direction of a physical link.
+struct DirectedLink {
+  std::string name;
+  double bandwidth_mbit_s = 0;
+  /// The source and destination of each path to or from a master whose intact route uses it.
+  std::vector<std::array<NodeId, 2>> paths;
+};
+
 /// The part of a plan that a run is judged against. Each vector is indexed by its identifier.
 struct Topology {
   std::vector<AreaConfig> areas;
   std::vector<ZoneConfig> zones;
   std::vector<std::string> node_names;
   std::vector<std::string> terminal_names;
+  /// In no particular order.
+  std::vector<DirectedLink> links;
 };
 
 }  // namespace wabp

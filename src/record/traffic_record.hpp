@@ -37,7 +37,7 @@ struct PathTraffic {
   NodeId destination{};
   std::uint64_t datagram_count = 0;
   std::uint64_t dropped_count = 0;
-  /// UDP payload.
+  /// Including the IPv4 and UDP headers.
   std::uint64_t byte_count = 0;
   std::uint64_t peak_bytes_per_second = 0;
   std::vector<PathSegment> segments;

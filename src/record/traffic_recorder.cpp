@@ -13,6 +13,9 @@ namespace {
 /// Activity older than this does not count towards is_protected(). It covers the polling interval of remote hosts.
 constexpr Duration kActivityTimeout = 250ms;
 
+/// IPv4 and UDP.
+constexpr std::size_t kPacketHeaderSize = 28;
+
 struct PathState {
   PathTraffic* traffic = nullptr;
   std::chrono::sys_seconds current_second;
@@ -34,12 +37,12 @@ struct TrafficRecorder::Parts {
     PathTraffic& path = *state.traffic;
     ++path.datagram_count;
     path.dropped_count += datagram.delivered_at ? 0 : 1;
-    path.byte_count += datagram.bytes.size();
+    path.byte_count += kPacketHeaderSize + datagram.bytes.size();
     const auto second = std::chrono::floor<std::chrono::seconds>(datagram.sent_at);
     if (std::exchange(state.current_second, second) != second) {
       state.current_second_byte_count = 0;
     }
-    state.current_second_byte_count += datagram.bytes.size();
+    state.current_second_byte_count += kPacketHeaderSize + datagram.bytes.size();
     path.peak_bytes_per_second = std::max(path.peak_bytes_per_second, state.current_second_byte_count);
     if (path.segments.empty() || path.segments.back().conditions != datagram.conditions) {
       path.segments.push_back({.first_at = datagram.sent_at, .conditions = datagram.conditions});

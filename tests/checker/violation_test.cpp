@@ -22,7 +22,8 @@ TEST_F(Violations, P1StaleEpoch) {
 }
 
 TEST_F(Violations, P1EpochBelowAnEarlierAdoption) {
-  logs[kWest].entries.emplace_back(EpochEntry{kWest, AreaId{}, kStandbyEpoch, kStart});
+  logs[kWest].entries.emplace_back(
+      CommandEntry{.substation = kWest, .current_epoch = kStandbyEpoch, .verdict = Verdict::stale_epoch});
   add_trip();
   expect_violation(Promise::p1, "while its current epoch was 13");
 }
