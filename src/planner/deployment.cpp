@@ -6,11 +6,13 @@
 namespace wabp {
 namespace {
 
+constexpr std::string_view kKeyFileName = "keys.toml";
+
 RuntimeConfig make_runtime_config(const Plan& plan, NodeId node, const DeploymentOptions& options) {
   RuntimeConfig runtime;
   runtime.listen_address = options.get_listen_address(node);
   runtime.data_directory = "data";
-  runtime.key_file = "keys.toml";
+  runtime.key_file = kKeyFileName;
   for (const NodeId peer : get_peers(plan, node)) {
     runtime.peers.push_back(
         {peer, get_node(plan, peer).name,
@@ -36,6 +38,10 @@ std::filesystem::path get_node_directory(const std::filesystem::path& directory,
 
 std::filesystem::path get_node_config_path(const std::filesystem::path& directory, const PlanNode& node) {
   return get_node_directory(directory, node) / "config.toml";
+}
+
+std::filesystem::path get_node_key_path(const std::filesystem::path& directory, const PlanNode& node) {
+  return get_node_directory(directory, node) / kKeyFileName;
 }
 
 void write_deployment(const Plan& plan, const std::vector<KeyRing>& key_rings, const std::filesystem::path& directory,

@@ -26,6 +26,8 @@ std::filesystem::path get_node_directory(const std::filesystem::path& directory,
 
 std::filesystem::path get_node_config_path(const std::filesystem::path& directory, const PlanNode& node);
 
+std::filesystem::path get_node_key_path(const std::filesystem::path& directory, const PlanNode& node);
+
 /// Writes a configuration file and a private key file for each node. `key_rings` comes from make_key_rings.
 void write_deployment(const Plan& plan, const std::vector<KeyRing>& key_rings, const std::filesystem::path& directory,
                       const DeploymentOptions& options);

@@ -1,25 +1,39 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <span>
+#include <vector>
 
-#include "core/authority_settings.hpp"
+#include "core/config.hpp"
 
 namespace wabp {
 
-/// Returns the time from the holder's crash until one witness's grant to the standby is in effect at a receiver: the
-/// grant has arrived, and the witness's last grant to the holder has expired.
-inline double compute_grant_time_ms(double holder_to_witness_ms, double witness_to_receiver_ms,
-                                    const AuthoritySettings& settings) {
-  const double arrival_ms = to_milliseconds(settings.failure_timeout) + witness_to_receiver_ms;
-  const double expiry_ms = holder_to_witness_ms + to_milliseconds(settings.grant_margin);
-  return holder_to_witness_ms + std::max(arrival_ms, expiry_ms);
-}
+/// One witness's delays to an area's substations. `index` is its own entry.
+struct WitnessDelays {
+  std::size_t index = 0;
+  std::vector<double> delays_ms;
+};
 
-/// Returns the time by which a majority of `times_ms` have passed. Reorders them.
-inline double get_majority_time_ms(std::span<double> times_ms) {
-  std::sort(times_ms.begin(), times_ms.end());
-  return times_ms[times_ms.size() / 2];
-}
+/// Returns the largest of the entries `ends` of `delays_ms`.
+double get_max_delay_ms(const std::vector<double>& delays_ms, std::span<const std::size_t> ends);
+
+/// The closed-form timing of a handover after the holder crashes with a fault's last required frame in hand. Times are
+/// relative to the arrival of the standby's last required frame, and delays are indexed by substation.
+class HandoverTiming {
+ public:
+  HandoverTiming(const AreaConfig& area, std::vector<double> holder_delays_ms, std::vector<double> standby_delays_ms);
+
+  /// Returns the time at which the last of the substations `ends` accepts the trip.
+  [[nodiscard]] double predict_latency_ms(std::span<const std::size_t> ends, std::span<const WitnessDelays> witnesses) const;
+
+ private:
+  /// Returns the time from which the grant of `witness` to the standby is in effect at a receiver.
+  [[nodiscard]] double compute_grant_time_ms(double crash_ms, std::size_t witness, double receiver_delay_ms) const;
+
+  AuthoritySettings settings_;
+  std::vector<double> holder_delays_ms_;
+  std::vector<double> standby_delays_ms_;
+  double failure_timeout_ms_;
+};
 
 }  // namespace wabp

@@ -11,13 +11,6 @@ namespace {
 
 constexpr std::size_t kMaxCandidateCount = 20;
 
-struct WitnessCandidate {
-  /// Index into the area's served substations, as for `delays_ms`.
-  std::size_t served_index = 0;
-  std::vector<double> delays_ms;
-  WitnessCuts cuts;
-};
-
 class WitnessSelector {
  public:
   WitnessSelector(AreaConfig& area, PathModel& paths, const CutAnalysis& cuts)
@@ -25,6 +18,7 @@ class WitnessSelector {
         served_(get_served_substations(area)),
         master_delays_ms_{paths.compute_delays_ms(area.masters[0], served_),
                           paths.compute_delays_ms(area.masters[1], served_)},
+        timings_{{{area, master_delays_ms_[0], master_delays_ms_[1]}, {area, master_delays_ms_[1], master_delays_ms_[0]}}},
         witness_count_(get_witness_count(area.substations.size())),
         ranking_(area.substations.size()) {
     std::iota(ranking_.begin(), ranking_.end(), 0);
@@ -34,8 +28,8 @@ class WitnessSelector {
       if (candidates_.size() >= witness_count_ && master_delays_ms_[0][index] == kUnreachableMs) {
         break;
       }
-      candidates_.push_back(
-          {index, paths.compute_delays_ms(served_[index], served_), cuts.find_witness_cuts(paths, area, served_[index])});
+      candidates_.push_back({index, paths.compute_delays_ms(served_[index], served_)});
+      candidate_cuts_.push_back(cuts.find_witness_cuts(paths, area, served_[index]));
     }
   }
 
@@ -52,15 +46,20 @@ class WitnessSelector {
   }
 
   void update_area() {
-    std::ranges::transform(candidates_, ranking_.begin(), &WitnessCandidate::served_index);
+    std::ranges::transform(candidates_, ranking_.begin(), &WitnessDelays::index);
     std::ranges::transform(ranking_, area_.substations.begin(), [&](std::size_t index) { return served_[index]; });
     area_.witnesses = area_.substations;
     area_.witnesses.resize(witness_count_);
   }
 
  private:
+  void swap_candidates(std::size_t first, std::size_t second) {
+    std::swap(candidates_[first], candidates_[second]);
+    std::swap(candidate_cuts_[first], candidate_cuts_[second]);
+  }
+
   bool try_swap(std::size_t selected, std::size_t other, std::pair<std::size_t, double>& best_cost) {
-    std::swap(candidates_[selected], candidates_[other]);
+    swap_candidates(selected, other);
     std::pair<std::size_t, double> cost(0, compute_handover_cost());
     if (cost < best_cost) {
       cost.first = count_majority_cuts();
@@ -69,33 +68,22 @@ class WitnessSelector {
       best_cost = cost;
       return true;
     }
-    std::swap(candidates_[selected], candidates_[other]);
+    swap_candidates(selected, other);
     return false;
   }
 
   [[nodiscard]] std::size_t count_majority_cuts() const {
-    std::vector<WitnessCuts> cuts;
-    for (std::size_t index = 0; index < witness_count_; ++index) {
-      cuts.push_back(candidates_[index].cuts);
-    }
-    return find_majority_cuts(cuts).size();
+    return find_majority_cuts(std::span(candidate_cuts_).first(witness_count_)).size();
   }
 
   /// Returns a smooth maximum of the latency after a crash of either master, over the substations.
   [[nodiscard]] double compute_handover_cost() const {
     constexpr int kNormOrder = 16;
     double cost = 0;
-    std::vector<double> times_ms(witness_count_);
-    for (const std::size_t holder : {0, 1}) {
-      const std::vector<double>& holder_ms = master_delays_ms_[holder];
+    for (const HandoverTiming& timing : timings_) {
       for (std::size_t target = 0; target < served_.size(); ++target) {
-        for (std::size_t index = 0; index < witness_count_; ++index) {
-          const WitnessCandidate& witness = candidates_[index];
-          times_ms[index] =
-              compute_grant_time_ms(holder_ms[witness.served_index], witness.delays_ms[target], area_.authority);
-        }
-        const double latency_ms = holder_ms[target] - master_delays_ms_[1 - holder][target] + get_majority_time_ms(times_ms);
-        cost += std::isfinite(latency_ms) ? std::pow(std::max(0.0, latency_ms), kNormOrder) : 0;
+        const double latency_ms = timing.predict_latency_ms({&target, 1}, std::span(candidates_).first(witness_count_));
+        cost += std::isfinite(latency_ms) ? std::pow(latency_ms, kNormOrder) : 0;
       }
     }
     return cost;
@@ -104,11 +92,14 @@ class WitnessSelector {
   AreaConfig& area_;
   std::vector<NodeId> served_;
   std::array<std::vector<double>, 2> master_delays_ms_;
+  /// With either master as the holder.
+  std::array<HandoverTiming, 2> timings_;
   std::size_t witness_count_;
   /// Indices of the area's own substations, by the sum of their delays to the masters.
   std::vector<std::size_t> ranking_;
   /// The first witness_count_ are selected.
-  std::vector<WitnessCandidate> candidates_;
+  std::vector<WitnessDelays> candidates_;
+  std::vector<WitnessCuts> candidate_cuts_;
 };
 
 }  // namespace

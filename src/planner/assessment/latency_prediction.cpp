@@ -10,6 +10,13 @@ namespace {
 
 constexpr double kPickupMs = 3;
 
+std::vector<double> add_extra_delay(std::vector<double> delays_ms) {
+  for (double& delay_ms : delays_ms) {
+    delay_ms += kSlowStandbyExtraMs;
+  }
+  return delays_ms;
+}
+
 /// Delays are indexed like `served_`, and a zone's ends are such indices.
 class AreaPredictor {
  public:
@@ -19,9 +26,11 @@ class AreaPredictor {
         cuts_(cuts),
         served_(get_served_substations(area)),
         primary_ms_(paths.compute_delays_ms(area.masters[0], served_)),
-        standby_ms_(paths.compute_delays_ms(area.masters[1], served_)) {
+        standby_ms_(paths.compute_delays_ms(area.masters[1], served_)),
+ crash_timing_(area, primary_ms_, standby_ms_),
+ slow_standby_timing_(area, primary_ms_, add_extra_delay(standby_ms_)) {
     for (const NodeId witness : area.witnesses) {
-      witness_delays_ms_[find_index(witness)] = paths.compute_delays_ms(witness, served_);
+      witnesses_.push_back({find_index(witness), paths.compute_delays_ms(witness, served_)});
     }
     for (const NodeId substation : served_) {
       primary_path_cuts_.push_back(cuts.find_path_cuts(paths, area.masters[0], substation));
@@ -37,8 +46,8 @@ class AreaPredictor {
                               zone.kind,
                               to_underlying(zone.area),
                               get_max_delay_ms(primary_ms_, ends),
-                              predict_crash_ms(ends, 0),
-                              predict_crash_ms(ends, kSlowStandbyExtraMs)};
+                              crash_timing_.predict_latency_ms(ends, witnesses_),
+                              slow_standby_timing_.predict_latency_ms(ends, witnesses_)};
     prediction.worst_cut_ms = prediction.normal_ms;
     for (const std::size_t end : ends) {
       for (const CutIndex cut : primary_path_cuts_[end]) {
@@ -57,40 +66,6 @@ class AreaPredictor {
 
   [[nodiscard]] std::size_t find_index(NodeId substation) const {
     return std::ranges::find(served_, substation) - served_.begin();
-  }
-
-  static double get_max_delay_ms(const std::vector<double>& delays_ms, const Ends& ends) {
-    return delays_ms[std::ranges::max(ends, {}, [&](std::size_t end) { return delays_ms[end]; })];
-  }
-
-  /// Returns the time after the crash at which a majority's grants are in effect at one receiver.
-  template <class GetDelay>
-  [[nodiscard]] double compute_majority_ms(GetDelay get_witness_to_receiver_ms) const {
-    std::vector<double> times_ms;
-    for (const auto& [witness, delays_ms] : witness_delays_ms_) {
-      times_ms.push_back(
-          compute_grant_time_ms(primary_ms_[witness], get_witness_to_receiver_ms(witness), area_.authority));
-    }
-    return get_majority_time_ms(times_ms);
-  }
-
-  /// Times are relative to the standby's last required frame.
-  [[nodiscard]] double predict_crash_ms(const Ends& ends, double extra_ms) const {
-    const double crash_ms = get_max_delay_ms(primary_ms_, ends) - get_max_delay_ms(standby_ms_, ends) - extra_ms;
-    if (!std::isfinite(crash_ms)) {
-      return kUnreachableMs;
-    }
-    const double authority_ms =
-        crash_ms + compute_majority_ms([&](std::size_t witness) { return standby_ms_[witness] + extra_ms; });
-    double latency_ms = 0;
-    for (const std::size_t end : ends) {
-      const double path_ms = standby_ms_[end] + extra_ms;
-      const double release_ms =
-          crash_ms + compute_majority_ms([&](std::size_t witness) { return witness_delays_ms_.at(witness)[end]; });
-      // The breaker trips on the release of the staged decision or on the new holder's command, whichever is first.
-      latency_ms = std::max({latency_ms, path_ms, std::min(release_ms, authority_ms + path_ms)});
-    }
-    return latency_ms;
   }
 
   double predict_cut_ms(const Ends& ends, CutIndex cut) {
@@ -112,7 +87,9 @@ class AreaPredictor {
   std::vector<NodeId> served_;
   std::vector<double> primary_ms_;
   std::vector<double> standby_ms_;
-  std::map<std::size_t, std::vector<double>> witness_delays_ms_;
+  HandoverTiming crash_timing_;
+  HandoverTiming slow_standby_timing_;
+  std::vector<WitnessDelays> witnesses_;
   std::vector<std::vector<CutIndex>> primary_path_cuts_;
   std::map<std::pair<CutIndex, NodeId>, std::vector<double>> cut_delays_ms_;
 };

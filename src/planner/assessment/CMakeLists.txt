@@ -1,0 +1,1 @@
+wabp_add_library(plan_assessment wabp_planner)

@@ -1,0 +1,98 @@
+#include "planner/output/plan_report.hpp"
+
+#include <fmt/os.h>
+
+#include "page/html_page.hpp"
+#include "planner/described_json.hpp"
+#include "planner/plan_assembly.hpp"
+#include "planner/plan_file.hpp"
+#include "planner/storm_traffic.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::string_view kPlanScript =
+#include "grid_map.js.inc"
+#include "plan_report.js.inc"
+    ;
+
+OrderedJson encode_page_data(const Plan& plan, const OrderedJson& results) {
+  const CommunicationGraph graph = get_wide_area_graph(plan);
+  OrderedJson lines = OrderedJson::array();
+  for (BranchIndex index = 0; index < plan.grid.branches.size(); ++index) {
+    const Branch& branch = plan.grid.branches[index];
+    lines.push_back({{"name", branch.name}, {"substations", get_branch_substations(plan.grid, branch)}, {"is_tie", is_tie_line(plan, index)}});
+  }
+  OrderedJson areas = OrderedJson::array();
+  for (const AreaLayout& layout : get_area_layouts(plan)) {
+    areas.push_back({{"masters", layout.master_hosts},
+                     {"witnesses", layout.witnesses},
+                     {"substations", layout.substations},
+                     {"tie_line_count", layout.tie_lines.size()},
+                     {"deadline_ms", to_milliseconds(plan.areas[areas.size()].timing.command_deadline)}});
+  }
+  return {{"name", plan.grid.name},
+          {"frequency_hz", plan.grid.frequency_hz},
+          {"assumptions", plan.grid.assumptions},
+          {"constraints", encode_json(plan.constraints)},
+          {"substations", encode_json(plan.grid.substations)},
+          {"repeaters", encode_json(graph.repeaters)},
+          {"lines", lines},
+          {"links", encode_json(graph.links)},
+          {"link_loads_percent", compute_link_loads_percent(plan)},
+          {"areas", areas},
+          {"results", results}};
+}
+
+std::string format_list(std::string_view label, const std::vector<std::string>& items) {
+  constexpr std::size_t kMaxItemCount = 20;
+  std::string text;
+  for (const std::string& item : std::span(items).first(std::min(kMaxItemCount, items.size()))) {
+    text += fmt::format("{}: {:.400}\n", label, item);
+  }
+  if (items.size() > kMaxItemCount) {
+    text += fmt::format("{}: {} more are in the report\n", label, items.size() - kMaxItemCount);
+  }
+  return text;
+}
+
+std::string format_comparison(const PlanAssessment& assessment) {
+  if (assessment.comparison.empty()) {
+    return "";
+  }
+  std::string text = "method     worst ms  mean ms  worst load %  mean load %  tie lines  area sizes  violations\n";
+  for (const auto& [method, metrics, violation_count] : assessment.comparison) {
+    text += fmt::format("{:9} {:9.2f} {:8.2f} {:13.1f} {:12.2f} {:10} {:>11} {:11}\n", get_name(method), metrics.worst_path_delay_ms,
+                        metrics.mean_path_delay_ms, metrics.worst_link_load_percent, metrics.mean_link_load_percent,
+                        metrics.tie_line_count, fmt::format("{}-{}", metrics.min_area_size, metrics.max_area_size), violation_count);
+  }
+  return text + fmt::format("lower bound of the worst path: {:.2f} ms; the plan is {:.1f}% above it\n", assessment.lower_bound_ms,
+                            100 * (assessment.summary.worst_path_delay_ms / assessment.lower_bound_ms - 1));
+}
+
+}  // namespace
+
+void write_plan_reports(const Plan& plan, const PlanAssessment& assessment, const std::filesystem::path& directory) {
+  const OrderedJson results = encode_json(assessment);
+  write_plan_file(plan, results, directory / "plan.json");
+  const std::string data = encode_page_data(plan, results).dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
+  fmt::output_file((directory / "report.html").string()).print("{}", make_html_page("wabp plan", kPlanScript, data));
+}
+
+std::string format_plan_summary(const Plan& plan, const PlanAssessment& assessment) {
+  const PlanMetrics& metrics = assessment.summary;
+  std::string text = format_list("note", plan.grid.assumptions);
+  text += fmt::format("{}: {} substations in {} {} ({} to {} each), {} tie lines, {} Hz\n", plan.grid.name, metrics.substation_count,
+                      metrics.area_count, metrics.area_count == 1 ? "area" : "areas", metrics.min_area_size,
+                      metrics.max_area_size, metrics.tie_line_count, plan.grid.frequency_hz);
+  text += fmt::format("path delay: worst {:.2f} ms, mean {:.2f} ms; worst link load in a storm: {:.1f}%\n",
+                      metrics.worst_path_delay_ms, metrics.mean_path_delay_ms, metrics.worst_link_load_percent);
+  text += fmt::format("zones that miss the deadline in a predicted case: {} of {}\n", assessment.late_zone_count, assessment.zones.size());
+  std::vector<std::string> violations(assessment.violations.size());
+  std::ranges::transform(assessment.violations, violations.begin(), &ConstraintViolation::detail);
+  text += format_comparison(assessment) + format_list("warning", assessment.warnings) + format_list("violation", violations) +
+          format_list("advice", assessment.advice);
+  return text + (violations.empty() ? "Every constraint is met.\n" : fmt::format("Constraint violations: {}.\n", violations.size()));
+}
+
+}  // namespace wabp
