@@ -53,6 +53,10 @@ void AreaAssignment::move_substation(SubstationIndex substation, AreaIndex area)
   areas_[substation] = area;
 }
 
+bool AreaAssignment::can_end_path(AreaIndex area, bool is_receiving) const {
+  return is_receiving ? sizes_[area] < limits_.max_area_size : sizes_[area] > limits_.min_area_size;
+}
+
 bool AreaAssignment::augment_area(AreaIndex root, bool is_oversized) {
   struct Step {
     AreaIndex area;
@@ -63,32 +67,30 @@ bool AreaAssignment::augment_area(AreaIndex root, bool is_oversized) {
   std::vector<Step> queue{{root, 0, 0}};
   std::vector<std::uint8_t> is_queued(sizes_.size());
   is_queued[root] = 1;
+  bool has_slack = false;
   const auto enqueue_step = [&](const Step& step) {
-    if (is_queued[step.area] == 0) {
+    if (is_queued[step.area] == 0 && !has_slack) {
       is_queued[step.area] = 1;
       queue.push_back(step);
+      has_slack = can_end_path(step.area, is_oversized);
     }
   };
-  const auto has_slack = [&](AreaIndex area) {
-    return is_oversized ? sizes_[area] < limits_.max_area_size : sizes_[area] > limits_.min_area_size;
-  };
-  std::size_t index = 0;
-  for (; index < queue.size() && !has_slack(queue[index].area); ++index) {
+  for (std::size_t index = 0; index < queue.size() && !has_slack; ++index) {
     const AreaIndex area = queue[index].area;
-    for (const SubstationIndex substation : coverage_[area]) {
+    for (auto substation = coverage_[area].begin(); substation != coverage_[area].end() && !has_slack; ++substation) {
       if (!is_oversized) {
-        enqueue_step({areas_[substation], index, substation});
-      } else if (areas_[substation] == area) {
-        for (const AreaIndex other : covering_areas_[substation]) {
-          enqueue_step({other, index, substation});
+        enqueue_step({areas_[*substation], index, *substation});
+      } else if (areas_[*substation] == area) {
+        for (const AreaIndex other : covering_areas_[*substation]) {
+          enqueue_step({other, index, *substation});
         }
       }
     }
   }
-  if (index == queue.size()) {
+  if (!has_slack) {
     return false;
   }
-  for (; index != 0; index = queue[index].parent_index) {
+  for (std::size_t index = queue.size() - 1; index != 0; index = queue[index].parent_index) {
     move_substation(queue[index].substation, queue[is_oversized ? index : queue[index].parent_index].area);
   }
   return true;

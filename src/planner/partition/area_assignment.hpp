@@ -33,6 +33,7 @@ class AreaAssignment {
  private:
   /// Moves one substation out of `root`, or into it, through a chain of areas whose sizes do not change.
   bool augment_area(AreaIndex root, bool is_oversized);
+  [[nodiscard]] bool can_end_path(AreaIndex area, bool is_receiving) const;
 
   PartitionLimits limits_;
   std::vector<AreaIndex> areas_;

@@ -29,9 +29,11 @@ class HostSearch {
         covered_corridors_(hosts.size()),
         cover_counts_(problem.corridors.size()),
         weights_(problem.corridors.size(), 1) {
-    set_radius(kMaxDelayUs);
-    best_ = {{assignment_.get_areas(), hosts_}, radius_us_};
-    for (int infeasible_us = -1; infeasible_us + 1 < best_.radius_us;) {
+    int infeasible_us = -1;
+    for (set_radius(0); !record_if_feasible(); set_radius(std::min<int>(kMaxDelayUs, radius_us_ * 5 / 4 + 100))) {
+      infeasible_us = radius_us_;
+    }
+    while (infeasible_us + 1 < best_.radius_us) {
       set_radius((infeasible_us + best_.radius_us) / 2);
       if (!record_if_feasible()) {
         infeasible_us = radius_us_;
@@ -212,7 +214,7 @@ class HostSearch {
 
   const PartitionProblem& problem_;
   Random random_{1};
-  DelayUs radius_us_ = kMaxDelayUs;
+  DelayUs radius_us_ = 0;
   std::vector<HostPair> hosts_;
   AreaAssignment assignment_;
   std::vector<std::vector<CorridorIndex>> covered_corridors_;
