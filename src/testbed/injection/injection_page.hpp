@@ -16,10 +16,11 @@ inline constexpr const char* kUndoDirectoryVariable = "WABP_INJECTION_UNDO_DIREC
 struct TriggerSlot {
   enum class State : std::uint8_t { idle, armed, fired };
 
-  /// The launcher writes the next four fields before `armed`; the node writes the others before `fired`.
+  /// The launcher writes the next five fields before `armed`; the node writes the others before `fired`.
   std::atomic<State> state{State::idle};
   NodeId master{};
   Tick earliest_window_start;
+  std::optional<Tick> latest_window_start;
   std::uint32_t sent_count = 0;
   TriggerEffect effect = TriggerEffect::kill;
 

@@ -126,6 +126,7 @@ void NodeProcess::publish_first_trigger() {
   if (!triggers_.empty()) {
     slot.master = node_.id;
     slot.earliest_window_start = triggers_.front().earliest_window_start;
+    slot.latest_window_start = triggers_.front().latest_window_start;
     slot.sent_count = triggers_.front().sent_count;
     slot.effect = triggers_.front().effect;
   }

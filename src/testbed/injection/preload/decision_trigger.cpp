@@ -33,6 +33,7 @@ void check_trigger(const void* bytes, std::size_t size) {
   if (!detector) {
     detector.emplace(DecisionTrigger{.master = page.trigger.master,
                                      .earliest_window_start = page.trigger.earliest_window_start,
+                                     .latest_window_start = page.trigger.latest_window_start,
                                      .sent_count = page.trigger.sent_count});
   }
   if (detector->observe_datagram({static_cast<const std::uint8_t*>(bytes), size})) {
