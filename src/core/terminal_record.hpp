@@ -20,7 +20,7 @@ enum class Direction : std::uint8_t {
   /// The voltage is disturbed and the current is not.
   weak_infeed,
   open,
-  /// The current is disturbed and the voltage transformer has failed.
+  /// The current is disturbed and an instrument of the bus section has failed.
   unpolarized,
 };
 BOOST_DESCRIBE_ENUM(Direction, none, forward, reverse, weak_infeed, open, unpolarized)
@@ -37,6 +37,8 @@ struct BlockCurrents {
   std::array<Mantissa, 6> mantissas{};
   /// Bound on the error of each phasor if any one instrument of the terminal's bus section has failed.
   Mantissa error_bound = 0;
+  /// Bit set of the phases whose current is so far above the terminal's load that their CT may be saturated.
+  std::uint8_t overcurrent_phases = 0;
 
   bool operator==(const BlockCurrents&) const = default;
 };
@@ -46,7 +48,6 @@ using PhaseCurrents = BlockCurrents<std::int16_t>;
 struct Checkpoint {
   /// Ticks until the current first changed, at most kCheckpointInterval. 0 if the terminal had bad quality.
   std::uint8_t change_offset_ms = 0;
-  Direction direction = Direction::none;
   BlockCurrents<std::int8_t> currents;
 
   bool is_usable() const { return change_offset_ms != 0; }

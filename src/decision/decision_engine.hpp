@@ -78,7 +78,7 @@ class DecisionEngine {
 
   void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
-  void select_zone(std::optional<std::uint32_t> zone_index, bool is_picked_up, Tick tick);
+  void select_zone(const std::optional<std::uint32_t>& zone_index, bool is_picked_up, Tick tick);
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
   void track_candidate(std::uint32_t zone_index);
   bool is_unobservable(const Zone& zone, Timestamp now) const;

@@ -1,6 +1,8 @@
 #include "decision/record_store.hpp"
 
 #include <algorithm>
+#include <map>
+#include <memory>
 
 namespace wabp {
 namespace {
@@ -28,25 +30,35 @@ RecordStore::RecordStore(const std::vector<ZoneConfig>& zones) {
       terminal.tick_mask = std::max(terminal.tick_mask, tick_mask);
     }
   }
-  std::uint32_t slot_count = 0;
-  for (Terminal& terminal : terminals_) {
-    terminal.first_slot = slot_count;
-    slot_count += terminal.tick_mask + 1;
+  for (const std::uint8_t tick_mask : {kLocalTickMask, kRemoteTickMask}) {
+    std::multimap<NodeId, Terminal*> group;
+    for (Terminal& terminal : terminals_) {
+      if (terminal.tick_mask == tick_mask) {
+        group.emplace(terminal.substation, &terminal);
+      }
+    }
+    std::uint32_t next_slot = slots_.size();
+    for (const auto& [substation, terminal] : group) {
+      terminal->first_slot = next_slot++;
+      terminal->slot_stride = group.size();
+    }
+    slots_.resize(slots_.size() + group.size() * (tick_mask + 1));
   }
-  slots_.resize(slot_count);
 }
 
 bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded,
                              Timestamp received_at) {
   Slot& slot = slots_[get_slot_index(index, tick)];
-  if (slot.tick == tick && (is_forwarded || !slot.is_forwarded)) {
+  if (find_record(index, tick) != nullptr && (is_forwarded || !slot.is_forwarded)) {
     return false;
   }
   slot.tick = tick;
   slot.is_forwarded = is_forwarded;
-  slot.record = record;
+  // Unlike an assignment, this does not read the slot's previous sizes.
+  std::construct_at(&slot.record, record);
+  Terminal& terminal = terminals_[index];
+  terminal.newest_tick = std::max(terminal.newest_tick, tick);
   if (!is_forwarded) {
-    Terminal& terminal = terminals_[index];
     terminal.last_received_at = received_at;
     terminal.is_degraded = record.record.is_degraded();
   }

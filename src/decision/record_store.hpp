@@ -27,7 +27,7 @@ class RecordStore {
 
   const TaggedRecord* find_record(std::uint32_t index, Tick tick) const {
     const Slot& slot = slots_[get_slot_index(index, tick)];
-    return slot.tick == tick ? &slot.record : nullptr;
+    return tick <= terminals_[index].newest_tick && slot.tick == tick ? &slot.record : nullptr;
   }
 
   /// Returns whether the terminal's substation has stopped delivering its records.
@@ -40,7 +40,11 @@ class RecordStore {
 
   struct Terminal {
     Timestamp last_received_at;
+    /// Comparing with it avoids reading a slot that is not in the cache.
+    Tick newest_tick;
     std::uint32_t first_slot = 0;
+    /// The slots of one tick are adjacent, so a frame fills consecutive memory.
+    std::uint32_t slot_stride = 0;
     /// The terminal's slot count, a power of two, minus 1.
     std::uint8_t tick_mask = 0;
     bool is_degraded = false;
@@ -55,7 +59,8 @@ class RecordStore {
 
   std::size_t get_slot_index(std::uint32_t index, Tick tick) const {
     const Terminal& terminal = terminals_[index];
-    return terminal.first_slot + (static_cast<std::size_t>(tick.time_since_epoch().count()) & terminal.tick_mask);
+    return terminal.first_slot +
+           terminal.slot_stride * (static_cast<std::size_t>(tick.time_since_epoch().count()) & terminal.tick_mask);
   }
 
   std::vector<std::uint32_t> indexes_;

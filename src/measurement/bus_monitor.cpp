@@ -25,7 +25,7 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
     : bus_index_(bus_index),
       terminals_(make_terminals(config, config.buses[bus_index])),
       references_(get_history_length(terminals_), terminals_.size()),
-      classifier_(terminals_.size()) {
+      classifier_(terminals_.size(), find_branch_terminals(terminals_)) {
   sample_.currents.resize(terminals_.size());
 }
 
@@ -49,6 +49,14 @@ std::size_t BusMonitor::get_history_length(const std::vector<Terminal>& terminal
     length = std::max(length, terminal.monitor.get_checkpoint_capacity());
   }
   return length;
+}
+
+TerminalSet BusMonitor::find_branch_terminals(const std::vector<Terminal>& terminals) {
+  TerminalSet branch_terminals;
+  for (std::size_t position = 0; position < terminals.size(); ++position) {
+    branch_terminals[position] = terminals[position].monitor.get_checkpoint_capacity() > 0;
+  }
+  return branch_terminals;
 }
 
 void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time) {
@@ -91,6 +99,9 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
       TerminalMonitor::mark_current_change(tick, record);
     }
     record.flags = flags;
+    if (classifier_.has_failed_ct(position)) {
+      record.set_flag(TerminalFlag::bad_quality);
+    }
     record.bus_age_ms = record.has_flag(TerminalFlag::bus_unbalanced) ? encode_age(tick, bus_window_start_) : 0;
     terminal.monitor.update_record(measurement.terminals[terminal.index],
                                    subtract_phasors(current, oldest.get_current(position)), conditions, record);
@@ -147,6 +158,7 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
           .lowest_voltage_pu = lowest_voltage_pu,
           .is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu,
           .has_failed_vt = has_failed_vt_,
+          .has_failed_ct = classifier_.get_state() == BusState::ct_failed,
           .is_faulted = classifier_.get_state() == BusState::faulted};
 }
 

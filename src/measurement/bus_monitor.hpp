@@ -30,6 +30,7 @@ class BusMonitor {
   };
 
   static std::vector<Terminal> make_terminals(const SubstationConfig& config, const BusConfig& bus);
+  static TerminalSet find_branch_terminals(const std::vector<Terminal>& terminals);
   static std::size_t get_history_length(const std::vector<Terminal>& terminals);
 
   bool read_sample(const Measurement& measurement);

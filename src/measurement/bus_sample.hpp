@@ -8,13 +8,15 @@
 
 namespace wabp {
 
+using TerminalSet = std::bitset<kMaxZoneTerminals>;
+
 /// One bus section's measurements at one tick.
 struct BusSample {
   Tick tick;
   ThreePhase voltage{};
   /// Out of the bus, for each of its terminals.
   std::vector<ThreePhase> currents;
-  std::bitset<kMaxZoneTerminals> closed_breakers;
+  TerminalSet closed_breakers;
   /// The current that enters the bus and leaves through no terminal: a fault's current, or an instrument's error.
   ThreePhase mismatch{};
   double mismatch_pu = 0;

@@ -1,84 +1,33 @@
 #include "measurement/mismatch_classifier.hpp"
 
-#include "measurement/phasor_math.hpp"
+#include "core/phasor_math.hpp"
+#include "measurement/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {
 
-constexpr double kMismatchPickupPu = 0.04;
-constexpr double kMismatchPickupRatio = 0.03;
 /// A mismatch has ended once the bus has been balanced for this long.
 constexpr Duration kResetTime = 10ms;
-/// An open CT reads less than this.
-constexpr double kNoiseCurrentPu = 0.012;
 
-constexpr Duration kMaxInceptionTime = 12ms;
-constexpr double kMinInceptionVoltageDropPu = 0.05;
-constexpr double kMinInceptionVoltageStepPu = 0.015;
+constexpr double kHeavyVoltageDropPu = 0.05;
+constexpr double kHeavyVoltageStepPu = 0.015;
+constexpr double kMinVoltageChangePu = 0.001;
+constexpr double kRampNoisePu = 0.025;
+constexpr double kRampToleranceRatio = 0.005;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
 constexpr int kSteadySampleCount = 22;
-constexpr double kMinSteadyVoltageChangePu = 0.001;
-constexpr double kVoltageErrorPu = 0.01;
-/// Largest ratio of reactive to active power in a fault.
-constexpr double kMaxFaultReactanceRatio = 0.25;
-constexpr double kCollapsedVoltagePu = 0.3;
-constexpr double kMaxOutflowRatio = 0.12;
-
-double get_mismatch_pickup(const BusSample& sample) {
-  return kMismatchPickupPu + kMismatchPickupRatio * sample.restraint_pu;
-}
-
-/// Returns the magnitude of `phasors` in the direction of the mismatch, as the factor of the largest mismatch current.
-Phasor project_on_mismatch(const ThreePhase& phasors, const BusSample& sample) {
-  return compute_complex_power(phasors, sample.mismatch) * sample.mismatch_pu /
-         compute_complex_power(sample.mismatch, sample.mismatch).real();
-}
-
-/// Returns whether one terminal's current satisfies `predicate(current, mismatch)` in every unbalanced phase.
-template <class Predicate>
-bool has_matching_terminal(const BusSample& sample, Predicate predicate) {
-  const double pickup_pu = get_mismatch_pickup(sample);
-  return std::any_of(sample.currents.begin(), sample.currents.end(), [&](const ThreePhase& current) {
-    for (std::size_t phase = 0; phase < current.size(); ++phase) {
-      if (get_magnitude(sample.mismatch[phase]) > pickup_pu && !predicate(current, phase)) {
-        return false;
-      }
-    }
-    return true;
-  });
-}
-
-bool matches_reversed_ct(const BusSample& sample) {
-  return has_matching_terminal(sample, [&](const ThreePhase& current, std::size_t phase) {
-    return get_magnitude(sample.mismatch[phase] + 2.0 * current[phase]) < get_mismatch_pickup(sample);
-  });
-}
-
-bool matches_open_ct(const BusSample& sample) {
-  return has_matching_terminal(sample, [&](const ThreePhase& current, std::size_t phase) {
-    return get_magnitude(current[phase]) < kNoiseCurrentPu && sample.closed_breakers[&current - sample.currents.data()];
-  });
-}
-
-/// Returns whether a terminal carries fault current out of the bus, as a saturated CT still shows in an external fault.
-bool has_outflow(const BusSample& sample) {
-  return std::any_of(sample.currents.begin(), sample.currents.end(), [&](const ThreePhase& current) {
-    return project_on_mismatch(current, sample).real() > kMaxOutflowRatio * sample.mismatch_pu;
-  });
-}
-
-/// Returns whether each phase has either no mismatch or a large share of it. A CT that fails at the inception of an
-/// external fault leaves the load current as a mismatch in the healthy phases.
-bool has_fault_phase_pattern(const BusSample& sample) {
-  return std::all_of(sample.mismatch.begin(), sample.mismatch.end(), [&](Phasor mismatch) {
-    return get_magnitude(mismatch) < get_mismatch_pickup(sample) || get_magnitude(mismatch) > sample.mismatch_pu / 2;
-  });
-}
+constexpr double kResistanceTolerance = 0.12;
+/// Largest ratio of a fault's reactance to its resistance, and the limit if a failed CT fits the currents as well.
+constexpr double kMaxReactanceRatio = 0.25;
+constexpr double kMaxAmbiguousReactanceRatio = 0.01;
 
 }  // namespace
 
-MismatchClassifier::MismatchClassifier(std::size_t terminal_count) { baseline_.currents.resize(terminal_count); }
+MismatchClassifier::MismatchClassifier(std::size_t terminal_count, TerminalSet branch_terminals)
+    : branch_terminals_(branch_terminals) {
+  baseline_.currents.resize(terminal_count);
+}
 
 void MismatchClassifier::on_sample(const BusSample& sample, bool has_failed_vt) {
   if (sample.mismatch_pu <= get_mismatch_pickup(sample)) {
@@ -89,9 +38,10 @@ void MismatchClassifier::on_sample(const BusSample& sample, bool has_failed_vt) 
   if (state_ == BusState::balanced) {
     state_ = BusState::unbalanced;
     onset_ = sample.tick;
+    is_single_step_ = false;
   }
   if (state_ == BusState::unbalanced) {
-    state_ = classify_mismatch(sample, has_failed_vt);
+    state_ = classify_mismatch(sample, !has_failed_vt && onset_ - baseline_.tick <= kResetTime);
   }
 }
 
@@ -106,34 +56,63 @@ void MismatchClassifier::on_balanced_sample(const BusSample& sample) {
   }
 }
 
-BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has_failed_vt) {
-  const bool matches_failed_ct = matches_open_ct(sample) || matches_reversed_ct(sample);
-  const bool may_be_fault = !matches_failed_ct && !has_failed_vt && onset_ - baseline_.tick <= kResetTime;
-  ct_failure_count_ = matches_failed_ct ? ct_failure_count_ + 1 : 0;
-  steady_fault_count_ = may_be_fault && is_steady_fault(sample) ? steady_fault_count_ + 1 : 0;
-  if (steady_fault_count_ >= kSteadySampleCount || (may_be_fault && is_fault_inception(sample))) {
+BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has_baseline) {
+  if (has_baseline && is_heavy_fault_inception(sample)) {
+    return BusState::faulted;
+  }
+  test_ramp(sample);
+  suspect_cts_ = find_unverified_cts(sample, baseline_);
+  // Such a mismatch could come from a CT only if it failed in the very tick in which a fault began next to it.
+  if (!is_single_step_ || !is_resistive_mismatch(sample, kMaxAmbiguousReactanceRatio)) {
+    suspect_cts_ |= find_suspect_cts(sample, baseline_);
+  }
+  ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
+  count_steady_fault_sample(sample, has_baseline && suspect_cts_.none());
+  if (steady_fault_count_ >= kSteadySampleCount) {
     return BusState::faulted;
   }
   return ct_failure_count_ >= kSteadySampleCount ? BusState::ct_failed : BusState::unbalanced;
 }
 
-/// A heavy bus fault starts to collapse the voltage in the same tick in which the mismatch appears.
-bool MismatchClassifier::is_fault_inception(const BusSample& sample) const {
-  const Duration elapsed = sample.tick - baseline_.tick;
-  const Phasor voltage_drop = project_on_mismatch(subtract_phasors(baseline_.voltage, sample.voltage), sample);
-  // The source impedance is inductive, so the voltage drop leads the fault current.
-  const double step_pu = voltage_drop.imag() / to_milliseconds(elapsed);
-  return elapsed <= kMaxInceptionTime && voltage_drop.imag() > kMinInceptionVoltageDropPu &&
-         voltage_drop.real() > -kVoltageErrorPu && step_pu > kMinInceptionVoltageStepPu &&
-         step_pu > 2 * baseline_voltage_step_pu_ && !has_outflow(sample) && has_fault_phase_pattern(sample);
+/// Returns the voltage drop that the mismatch causes in an inductive source; 0 if the drop began before the mismatch.
+double MismatchClassifier::compute_voltage_drop(const BusSample& sample) const {
+  const Phasor drop = project_on_mismatch(subtract_phasors(baseline_.voltage, sample.voltage), sample);
+  const double step_pu = drop.imag() / to_milliseconds(sample.tick - baseline_.tick);
+  return drop.real() > -kVoltageErrorPu && step_pu > 2 * baseline_voltage_step_pu_ ? drop.imag() : 0;
 }
 
-/// A fault is a resistance: its current is in phase with the bus voltage, or that voltage is zero.
-bool MismatchClassifier::is_steady_fault(const BusSample& sample) const {
-  const Phasor voltage = project_on_mismatch(sample.voltage, sample);
-  const bool is_resistive = std::abs(voltage.imag()) < kVoltageErrorPu + kMaxFaultReactanceRatio * voltage.real();
-  return is_resistive && (voltage.real() > kCollapsedVoltagePu || !has_outflow(sample)) &&
-         get_max_magnitude(subtract_phasors(sample.voltage, baseline_.voltage)) > kMinSteadyVoltageChangePu;
+bool MismatchClassifier::is_heavy_fault_inception(const BusSample& sample) const {
+  const Duration elapsed = sample.tick - baseline_.tick;
+  return elapsed <= kRampTestTime &&
+         compute_voltage_drop(sample) > std::max(kHeavyVoltageDropPu, kHeavyVoltageStepPu * to_milliseconds(elapsed)) &&
+         !has_outflow(sample) && (find_failing_cts(sample, baseline_) & branch_terminals_).none() &&
+         find_unverified_cts(sample, baseline_).none();
+}
+
+void MismatchClassifier::test_ramp(const BusSample& sample) {
+  const Duration elapsed = sample.tick - baseline_.tick;
+  const ThreePhase change = subtract_phasors(sample.mismatch, baseline_.mismatch);
+  if (elapsed == kRampTestTime / 2) {
+    extrapolated_change_ = scale_phasors(change, 2);
+  } else if (elapsed == kRampTestTime) {
+    is_single_step_ = get_max_magnitude(subtract_phasors(change, extrapolated_change_)) <
+                          kRampNoisePu + kRampToleranceRatio * sample.mismatch_pu &&
+                      compute_voltage_drop(sample) > kMinVoltageChangePu && !is_load_mismatch(sample, baseline_);
+  }
+}
+
+void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool may_be_fault) {
+  const double resistance_pu = project_on_mismatch(sample.voltage, sample).real() / sample.mismatch_pu;
+  // The error of a saturated CT decays, and a fault's resistance does not.
+  const bool is_constant = std::abs(resistance_pu - steady_resistance_pu_) <
+                           kResistanceTolerance * resistance_pu + kVoltageErrorPu / sample.mismatch_pu;
+  if (may_be_fault && is_constant && is_resistive_mismatch(sample, kMaxReactanceRatio) &&
+      get_max_magnitude(subtract_phasors(sample.voltage, baseline_.voltage)) > kMinVoltageChangePu) {
+    ++steady_fault_count_;
+  } else {
+    steady_fault_count_ = 0;
+    steady_resistance_pu_ = resistance_pu;
+  }
 }
 
 }  // namespace wabp

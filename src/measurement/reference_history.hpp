@@ -3,8 +3,8 @@
 #include <array>
 #include <vector>
 
+#include "core/phasor_math.hpp"
 #include "measurement/bus_sample.hpp"
-#include "measurement/phasor_math.hpp"
 
 namespace wabp {
 

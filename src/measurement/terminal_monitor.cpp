@@ -1,6 +1,6 @@
 #include "measurement/terminal_monitor.hpp"
 
-#include "measurement/phasor_math.hpp"
+#include "core/phasor_math.hpp"
 #include "measurement/record_encoding.hpp"
 
 namespace wabp {
@@ -20,6 +20,11 @@ constexpr double kHealthyCtErrorRatio = 0.02;
 constexpr double kInrushToSecondHarmonicRatio = 1 / 0.15;
 constexpr double kMaxVoltagePu = 1.15;
 
+constexpr double kOvercurrentRatio = 1.25;
+constexpr double kOvercurrentMarginPu = 0.5;
+/// Largest relative change of the load estimate in one tick: it doubles in 0.7 s, and a fault hardly moves it.
+constexpr double kLoadSlewRatio = 0.001;
+
 Direction compute_direction(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
                             double current_pu, const BusConditions& bus) {
   if (!measurement.is_breaker_closed && current_pu < kCurrentPickupPu) {
@@ -28,7 +33,7 @@ Direction compute_direction(const TerminalMeasurement& measurement, const ThreeP
   if (!is_current_disturbed(superimposed_current, current_pu)) {
     return bus.is_voltage_disturbed ? Direction::weak_infeed : Direction::none;
   }
-  if (bus.has_failed_vt) {
+  if (bus.has_failed_vt || bus.has_failed_ct) {
     return Direction::unpolarized;
   }
   // The sum over the phases equals the sum over the positive, negative and zero sequences.
@@ -88,7 +93,23 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   update_since(bus.sample.tick, direction, record);
   record.direction = direction;
   record.set_flag(TerminalFlag::breaker_closed, measurement.is_breaker_closed);
-  update_currents(measurement, bus, record);
+  update_currents(measurement, bus, track_load(measurement, current_pu), record);
+}
+
+/// Returns the bit set of the phases with overcurrent.
+std::uint8_t TerminalMonitor::track_load(const TerminalMeasurement& measurement, double current_pu) {
+  const double load_pu = load_pu_.value_or(current_pu);
+  if (measurement.is_breaker_closed) {
+    const double max_step_pu = kLoadSlewRatio * (load_pu + kOvercurrentMarginPu);
+    load_pu_ = std::clamp(current_pu, load_pu - max_step_pu, load_pu + max_step_pu);
+  }
+  const double limit_pu = kOvercurrentRatio * load_pu + kOvercurrentMarginPu;
+  std::bitset<3> phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = std::norm(measurement.current[phase]) > limit_pu * limit_pu;
+  }
+  // A transformer's compensation spreads one CT's error over all phases.
+  return (is_transformer_ && phases.any() ? phases.set() : phases).to_ulong();
 }
 
 void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecord& record) {
@@ -106,7 +127,7 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
 }
 
 void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
-                                      TerminalRecord& record) const {
+                                      std::uint8_t overcurrent_phases, TerminalRecord& record) const {
   const BusSample& sample = bus.sample;
   const ThreePhase current = compensator_.compensate_current(
       measurement.current, measurement.is_breaker_closed ? sample.voltage : ThreePhase{});
@@ -117,10 +138,12 @@ void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, co
                                   (is_transformer_ ? kInrushToSecondHarmonicRatio * measurement.second_harmonic_pu : 0);
   const double error_bound_pu = compensator_.compute_error_bound(current_error_pu, voltage_error_pu);
   record.currents = encode_currents<std::int16_t>(bus.is_faulted ? measurement.current : current, error_bound_pu);
+  record.currents.overcurrent_phases = overcurrent_phases;
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
     record.checkpoints.front() = {.change_offset_ms = kCheckpointInterval.count(),
-                                  .direction = record.direction,
+
                                   .currents = encode_currents<std::int8_t>(current, error_bound_pu)};
+    record.checkpoints.front().currents.overcurrent_phases = overcurrent_phases;
   }
 }
 

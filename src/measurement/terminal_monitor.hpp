@@ -14,6 +14,7 @@ struct BusConditions {
   double lowest_voltage_pu = 0;
   bool is_voltage_disturbed = false;
   bool has_failed_vt = false;
+  bool has_failed_ct = false;
   bool is_faulted = false;
 };
 
@@ -40,7 +41,9 @@ class TerminalMonitor {
 
  private:
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
-  void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus, TerminalRecord& record) const;
+  std::uint8_t track_load(const TerminalMeasurement& measurement, double current_pu);
+  void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
+                       std::uint8_t overcurrent_phases, TerminalRecord& record) const;
 
   CurrentCompensator compensator_;
   BreakerMonitor breaker_;
@@ -49,6 +52,7 @@ class TerminalMonitor {
   std::optional<ZoneId> element_zone_;
   std::size_t checkpoint_capacity_ = 0;
   Tick direction_since_;
+  std::optional<double> load_pu_;
 };
 
 }  // namespace wabp

@@ -7,18 +7,13 @@
 namespace wabp {
 namespace {
 
-struct IntegerPhasor {
-  std::int64_t real = 0;
-  std::int64_t imaginary = 0;
-};
-
 std::int64_t compute_norm(IntegerPhasor phasor) {
   return phasor.real * phasor.real + phasor.imaginary * phasor.imaginary;
 }
 
 /// IEEE 754 square roots are correctly rounded, so the result is the same on every machine.
-std::int64_t compute_square_root(std::int64_t value) {
-  return static_cast<std::int64_t>(std::sqrt(static_cast<double>(value)));
+std::int64_t compute_magnitude(IntegerPhasor phasor) {
+  return static_cast<std::int64_t>(std::sqrt(static_cast<double>(compute_norm(phasor))));
 }
 
 /// Limits the exponent, so that no record can overflow the sums and squares.
@@ -51,7 +46,9 @@ IntegerPhasor compute_zero_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPha
 
 constexpr std::size_t kPhaseCount = 3;
 /// Unequal CT errors turn at most this share of a balanced current into negative or zero sequence.
-constexpr std::int64_t kFalseSequencePercent = 2;
+constexpr std::int64_t kCtErrorPercent = 2;
+/// 7 degrees.
+constexpr std::int64_t kMinLeadCotangent = 8;
 /// Above any sum of one zone's currents, and small enough to square.
 constexpr std::int64_t kMaxThreshold = std::int64_t{1} << 30;
 
@@ -77,74 +74,91 @@ void Differential::add_currents(const BlockCurrents<Mantissa>& currents) {
   const std::array phasors{a, b, c, compute_negative_sequence(a, b, c), compute_zero_sequence(a, b, c)};
   for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
     Element& element = elements_[index];
-    element.real_sum += phasors[index].real;
-    element.imaginary_sum += phasors[index].imaginary;
-    element.restraint_squared = std::max(element.restraint_squared, compute_norm(phasors[index]));
+    element.sum += phasors[index];
+    if (compute_norm(phasors[index]) > compute_norm(element.largest)) {
+      element.largest = phasors[index];
+    }
   }
+}
+
+template <class Mantissa>
+void Differential::add_uncertainty(const BlockCurrents<Mantissa>& currents) {
+  error_bound_ += decode_error_bound(currents);
+  through_fault_phases_ |= overcurrent_phases_ & currents.overcurrent_phases;
+  overcurrent_phases_ |= currents.overcurrent_phases;
 }
 
 void Differential::add_record(const TerminalRecord& record) {
   add_currents(record.currents);
-  // On a faulted bus, the reverse direction and the mismatch behind the error bound are the fault itself.
+  // On a faulted bus, the overcurrents and the mismatch behind the error bound are the fault itself.
   if (!record.has_flag(TerminalFlag::bus_faulted)) {
-    error_bound_ += decode_error_bound(record.currents);
-    has_reverse_terminal_ |= record.direction == Direction::reverse;
+    add_uncertainty(record.currents);
   }
 }
 
 void Differential::add_checkpoint(const Checkpoint& checkpoint) {
   add_currents(checkpoint.currents);
-  error_bound_ += decode_error_bound(checkpoint.currents);
-  has_reverse_terminal_ |= checkpoint.direction == Direction::reverse;
+  add_uncertainty(checkpoint.currents);
 }
 
-Differential::Thresholds Differential::compute_thresholds(int level_percent, std::int64_t error_bound) const {
+/// A saturated CT's output leads, so the current that it loses lags the through current. A fault's current leads it.
+bool Differential::may_be_saturated(std::size_t phase) const {
+  const auto& [sum, largest] = elements_[phase];
+  const std::int64_t in_phase = sum.real * largest.real + sum.imaginary * largest.imaginary;
+  const std::int64_t leading = sum.imaginary * largest.real - sum.real * largest.imaginary;
+  return (through_fault_phases_ >> phase & 1U) != 0 && leading < in_phase / kMinLeadCotangent;
+}
+
+Differential::Thresholds Differential::compute_thresholds(int level_percent, bool allows_for_errors) const {
   const std::int64_t pickup = get_pickup(settings_);
-  const std::int64_t slope_percent = has_reverse_terminal_ ? settings_.slope2_percent : settings_.slope1_percent;
-  const std::int64_t phase_pickup = std::min(std::max(pickup, pickup / 2 + error_bound), kMaxThreshold);
+  const std::int64_t phase_pickup = std::max(pickup, allows_for_errors ? pickup / 2 + error_bound_ : 0);
+  const auto compute_threshold = [&](std::size_t index, std::int64_t minimum, std::int64_t slope_percent) {
+    const std::int64_t restrained = compute_magnitude(elements_[index].largest) * slope_percent / 100;
+    return std::min(std::max(restrained, minimum), kMaxThreshold) * level_percent / 100;
+  };
+  Thresholds thresholds;
   bool is_phase_picked_up = false;
-  std::int64_t phase_restraint_squared = 0;
-  for (const Element& phase : std::span(elements_).first(kPhaseCount)) {
-    is_phase_picked_up |= exceeds_magnitude({phase.real_sum, phase.imaginary_sum}, phase_pickup * level_percent / 100);
-    phase_restraint_squared = std::max(phase_restraint_squared, phase.restraint_squared);
+  std::int64_t false_current_sum = 0;
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    const bool is_saturated = allows_for_errors && may_be_saturated(phase);
+    const std::int64_t operate = compute_magnitude(elements_[phase].sum);
+    thresholds[phase] =
+        compute_threshold(phase, phase_pickup, is_saturated ? settings_.slope2_percent : settings_.slope1_percent);
+    is_phase_picked_up |= operate > phase_pickup * level_percent / 100;
+    false_current_sum +=
+        compute_magnitude(elements_[phase].largest) * kCtErrorPercent / 100 + (is_saturated ? operate : 0);
   }
   // Load does not restrain the sequence elements, so they become sensitive only once a phase has picked up.
-  const std::int64_t sequence_pickup =
-      is_phase_picked_up ? pickup / 4 + compute_square_root(phase_restraint_squared) * kFalseSequencePercent / 100
-                         : phase_pickup;
-  Thresholds thresholds;
-  for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
-    const std::int64_t restrained = compute_square_root(elements_[index].restraint_squared) * slope_percent / 100;
-    thresholds[index] = std::clamp(restrained, index < kPhaseCount ? phase_pickup : sequence_pickup, kMaxThreshold) *
-                        level_percent / 100;
+  const std::int64_t sequence_pickup = is_phase_picked_up ? pickup / 4 + false_current_sum / 3 : phase_pickup;
+  for (std::size_t index = kPhaseCount; index < kDifferentialElementCount; ++index) {
+    thresholds[index] = compute_threshold(index, sequence_pickup, settings_.slope1_percent);
   }
   return thresholds;
 }
 
-bool Differential::exceeds_level(int level_percent, std::int64_t error_bound) const {
-  const Thresholds thresholds = compute_thresholds(level_percent, error_bound);
+bool Differential::exceeds_level(int level_percent, bool allows_for_errors) const {
+  const Thresholds thresholds = compute_thresholds(level_percent, allows_for_errors);
   for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
-    if (exceeds_magnitude({elements_[index].real_sum, elements_[index].imaginary_sum}, thresholds[index])) {
+    if (exceeds_magnitude(elements_[index].sum, thresholds[index])) {
       return true;
     }
   }
   return false;
 }
 
-bool Differential::exceeds_characteristic(int level_percent) const { return exceeds_level(level_percent, 0); }
+bool Differential::exceeds_characteristic(int level_percent) const { return exceeds_level(level_percent, false); }
 
-bool Differential::exceeds_threshold(int level_percent) const { return exceeds_level(level_percent, error_bound_); }
+bool Differential::exceeds_threshold(int level_percent) const { return exceeds_level(level_percent, true); }
 
 std::array<DifferentialValues, kDifferentialElementCount> Differential::get_values() const {
   std::array<DifferentialValues, kDifferentialElementCount> values;
-  const Thresholds thresholds = compute_thresholds(100, error_bound_);
+  const Thresholds thresholds = compute_thresholds(100, true);
   for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
     const Element& element = elements_[index];
-    values[index] = {
-        .element = static_cast<DifferentialElement>(index),
-        .operate_milli_pu = to_milli_pu(compute_square_root(compute_norm({element.real_sum, element.imaginary_sum}))),
-        .restraint_milli_pu = to_milli_pu(compute_square_root(element.restraint_squared)),
-        .threshold_milli_pu = to_milli_pu(thresholds[index])};
+    values[index] = {.element = static_cast<DifferentialElement>(index),
+                     .operate_milli_pu = to_milli_pu(compute_magnitude(element.sum)),
+                     .restraint_milli_pu = to_milli_pu(compute_magnitude(element.largest)),
+                     .threshold_milli_pu = to_milli_pu(thresholds[index])};
   }
   return values;
 }
@@ -166,9 +180,7 @@ bool exceeds_pickup(const ZoneSettings& settings, ZoneRecords records, int level
   std::array<IntegerPhasor, 3> sums{};
   for (const TerminalRecord* record : records) {
     for (std::size_t phase = 0; phase < sums.size(); ++phase) {
-      const IntegerPhasor current = decode_phase(record->currents, phase);
-      sums[phase].real += current.real;
-      sums[phase].imaginary += current.imaginary;
+      sums[phase] += decode_phase(record->currents, phase);
     }
   }
   const std::int64_t level = get_pickup(settings) * level_percent / 100;

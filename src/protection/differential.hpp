@@ -26,6 +26,17 @@ BOOST_DESCRIBE_STRUCT(DifferentialValues, (), (element, operate_milli_pu, restra
 
 inline constexpr std::size_t kDifferentialElementCount = 5;
 
+/// In current units.
+struct IntegerPhasor {
+  std::int64_t real = 0;
+  std::int64_t imaginary = 0;
+
+  void operator+=(IntegerPhasor other) {
+    real += other.real;
+    imaginary += other.imaginary;
+  }
+};
+
 /// The percentage differential of one zone at one tick.
 class Differential {
  public:
@@ -34,9 +45,9 @@ class Differential {
   void add_record(const TerminalRecord& record);
   void add_checkpoint(const Checkpoint& checkpoint);
 
-  /// Returns whether any element exceeds `level_percent` of its pickup and slope.
+  /// Returns whether any element exceeds `level_percent` of its pickup and first slope.
   bool exceeds_characteristic(int level_percent) const;
-  /// Returns whether any element exceeds `level_percent` of its pickup, its slope and the terminals' error bounds.
+  /// Returns whether any element exceeds `level_percent` of a threshold that allows for failed or saturated CTs.
   bool exceeds_threshold(int level_percent) const;
   std::array<DifferentialValues, kDifferentialElementCount> get_values() const;
 
@@ -44,20 +55,24 @@ class Differential {
   using Thresholds = std::array<std::int64_t, kDifferentialElementCount>;
 
   struct Element {
-    std::int64_t real_sum = 0;
-    std::int64_t imaginary_sum = 0;
-    std::int64_t restraint_squared = 0;
+    IntegerPhasor sum;
+    IntegerPhasor largest;
   };
 
   template <class Mantissa>
   void add_currents(const BlockCurrents<Mantissa>& currents);
-  Thresholds compute_thresholds(int level_percent, std::int64_t error_bound) const;
-  bool exceeds_level(int level_percent, std::int64_t error_bound) const;
+  template <class Mantissa>
+  void add_uncertainty(const BlockCurrents<Mantissa>& currents);
+  bool may_be_saturated(std::size_t phase) const;
+  Thresholds compute_thresholds(int level_percent, bool allows_for_errors) const;
+  bool exceeds_level(int level_percent, bool allows_for_errors) const;
 
   ZoneSettings settings_;
   std::array<Element, kDifferentialElementCount> elements_{};
   std::int64_t error_bound_ = 0;
-  bool has_reverse_terminal_ = false;
+  /// Bit sets of the phases with overcurrent at one or more terminals, and at two or more.
+  unsigned overcurrent_phases_ = 0;
+  unsigned through_fault_phases_ = 0;
 };
 
 /// Returns the differential of the present currents. No record may be missing.

@@ -40,8 +40,7 @@ TEST_F(FaultRuleTest, TripsBoltedLineFaultAtItsFirstTickAndForAtLeast64Ticks) {
 }
 
 TEST_F(FaultRuleTest, TripsGroundFaultAtTheDocumentedPickupUnderHeavyLoad) {
-  model.state.load_angle_radians = 0.6;
-  model.advance_time(200ms);
+  model = LineModel(kDefaultLineSettings, {.load_angle_radians = 0.6});
   model.state.line_fault_pu = {get_detectable_current_pu(kDefaultLineSettings), 0, 0};
   EXPECT_THAT(model.collect_trips(kLineZone, 60ms), SizeIs(Ge(30)));
 }
@@ -65,7 +64,7 @@ TEST_F(FaultRuleTest, IgnoresExternalFaultAndTheCurrentReversalAtItsClearance) {
 }
 
 TEST_F(FaultRuleTest, IgnoresTwoSaturatedCtsWhoseErrorsCancelInTheBusSum) {
-  model.state.external_fault_pu = kBoltedGroundFault;
+  model.state.external_fault_pu = kBoltedThreePhaseFault;
   model.advance_time(4ms);
   model.state.line_ct_gain = model.state.feeder_ct_gain = std::polar(0.45, 0.6);
   EXPECT_FALSE(model.has_any_trip(80ms));
@@ -112,7 +111,7 @@ TEST_F(FaultRuleTest, TripsBoltedAndResistiveBusFaults) {
     const Window expected = make_next_window(kBusZones[0]);
     model.state.bus_fault_pu = {conductance_pu, 0, 0};
     EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 60ms), IsEmpty());
-    EXPECT_THAT(model.collect_trips(kBusZones[0], 60ms), repeats_window(expected, 30));
+    EXPECT_THAT(model.collect_trips(kBusZones[0], 90ms), repeats_window(expected, 50));
     model.state = {};
     model.advance_time(200ms);
   }

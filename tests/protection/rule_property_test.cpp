@@ -12,13 +12,12 @@ int draw_integer(int low, int high) { return *rc::gen::resize(rc::kNominalSize, 
 template <class Mantissa>
 BlockCurrents<Mantissa> draw_currents() {
   return {*rc::gen::arbitrary<std::uint8_t>(), *rc::gen::arbitrary<std::array<Mantissa, 6>>(),
-          draw_integer(0, 1) == 0 ? Mantissa{} : *rc::gen::arbitrary<Mantissa>()};
+          draw_integer(0, 1) == 0 ? Mantissa{} : *rc::gen::arbitrary<Mantissa>(), *rc::gen::arbitrary<std::uint8_t>()};
 }
 
 /// Returns any record that the wire format can carry, biased towards those that can trip.
 TerminalRecord draw_record() {
-  const auto draw_direction = [] { return static_cast<Direction>(draw_integer(0, 5)); };
-  TerminalRecord record{.direction = draw_direction(),
+  TerminalRecord record{.direction = static_cast<Direction>(draw_integer(0, 5)),
                         .flags = *rc::gen::weightedOneOf<std::uint8_t>(
                             {{3, rc::gen::element<std::uint8_t>(0x01, 0x61)}, {1, rc::gen::arbitrary<std::uint8_t>()}}),
                         .since_age_ms = *rc::gen::arbitrary<std::uint16_t>(),
@@ -26,7 +25,7 @@ TerminalRecord draw_record() {
                         .currents = draw_currents<std::int16_t>()};
   record.checkpoints.resize(draw_integer(0, kMaxCheckpoints));
   for (Checkpoint& checkpoint : record.checkpoints) {
-    checkpoint = {*rc::gen::arbitrary<std::uint8_t>(), draw_direction(),
+    checkpoint = {*rc::gen::arbitrary<std::uint8_t>(),
                   draw_integer(0, 3) == 0 ? draw_currents<std::int8_t>() : BlockCurrents<std::int8_t>{}};
   }
   return record;
