@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "admin/order_gateway.hpp"
 #include "config/daemon_config.hpp"
 #include "master/master_status.hpp"
 #include "runtime/pollable.hpp"
@@ -10,10 +11,9 @@
 
 namespace wabp {
 
-/// Starts the node's HTTP API. The returned object joins the node's event loop, from which it calls `fill_status`.
+/// Starts the node's HTTP API. The returned objects join the node's event loop, from which they call the functions.
 /// `config` must outlive it. Throws InputError.
-std::shared_ptr<Pollable> start_admin_service(const MasterDaemonConfig& config,
-                                              std::function<void(MasterStatus&)> fill_status);
+std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, std::function<void(MasterStatus&)> fill_status, OrderGateway::SubmitFunction submit_order);
 
 /// Requires `config.admin`.
 std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& config,

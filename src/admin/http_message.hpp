@@ -14,6 +14,7 @@ enum class HttpStatus : std::uint16_t {
   forbidden = 403,
   not_found = 404,
   method_not_allowed = 405,
+  conflict = 409,
   service_unavailable = 503
 };
 
@@ -21,6 +22,7 @@ struct HttpRequest {
   std::string path;
   /// Query parameters. The API's values are numbers and identifiers, so they are not percent-decoded.
   std::map<std::string, std::string> parameters;
+  std::string body;
 
   /// Throws InputError if the parameter is present and not an integer from `minimum` to `maximum`.
   std::int64_t get_integer(const std::string& name, std::int64_t default_value, std::int64_t minimum,
@@ -43,6 +45,7 @@ struct HttpRoute {
   std::function<HttpResponse(const HttpRequest&)> handle_request;
   /// A route that may block runs on a second thread, so that a stalled disk does not delay the other routes.
   bool may_block = false;
+  std::string_view method = "GET";
 };
 
 /// Indexed by path.

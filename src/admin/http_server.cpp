@@ -51,7 +51,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void read_request() {
     stream_.expires_after(kTransferTimeout);
-    http::async_read_header(stream_, buffer_, parser_, [self = shared_from_this()](ErrorCode error, std::size_t) {
+    parser_.body_limit(kMaxRequestSize);
+    http::async_read(stream_, buffer_, parser_, [self = shared_from_this()](ErrorCode error, std::size_t) {
       if (!error) {
         self->dispatch_request();
       }
@@ -60,16 +61,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void dispatch_request() {
-    const auto& header = parser_.get();
-    const HttpRequest request = parse_request_target(header.target());
+    const auto& message = parser_.get();
+    HttpRequest request = parse_request_target(message.target());
+ request.body = message.body();
     const auto route = site_->routes.find(request.path);
-    if (auto rejection = check_access(site_->token, header[http::field::authorization], header[http::field::host])) {
+    if (auto rejection = check_access(site_->token, message[http::field::authorization], message[http::field::host])) {
       write_response(std::move(*rejection));
-    } else if (header.method() != http::verb::get) {
-      response_.set(http::field::allow, "GET");
-      write_response(make_error_response(HttpStatus::method_not_allowed, "the API is read-only: use GET"));
     } else if (route == site_->routes.end()) {
       write_response(make_error_response(HttpStatus::not_found, "unknown path " + request.path));
+    } else if (message.method_string() != route->second.method) {
+      response_.set(http::field::allow, route->second.method);
+      write_response(make_error_response(HttpStatus::method_not_allowed, fmt::format("use {}", route->second.method)));
     } else if (!route->second.may_block) {
       write_response(call_route(route->second, request));
     } else {
@@ -100,7 +102,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   boost::beast::tcp_stream stream_;
   std::shared_ptr<const Site> site_;
   boost::beast::flat_buffer buffer_{kMaxRequestSize};
-  http::request_parser<http::empty_body> parser_;
+  http::request_parser<http::string_body> parser_;
   http::response<http::string_body> response_;
 };
 

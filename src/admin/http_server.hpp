@@ -8,7 +8,7 @@
 
 namespace wabp {
 
-/// Serves GET requests on threads of its own. It uses Boost.Beast because cpp-httplib loads OpenSSL, which would take
+/// Serves requests on threads of its own. It uses Boost.Beast because cpp-httplib loads OpenSSL, which would take
 /// half of a substation's memory budget.
 class HttpServer {
  public:

@@ -8,10 +8,10 @@
 
 namespace wabp {
 
-std::shared_ptr<Pollable> start_admin_service(const MasterDaemonConfig& config,
-                                              std::function<void(MasterStatus&)> fill_status) {
+std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, std::function<void(MasterStatus&)> fill_status, OrderGateway::SubmitFunction submit_order) {
   const auto catalog = std::make_shared<const AreaCatalog>(config);
   const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory)};
+  const auto gateway = std::make_shared<OrderGateway>(config.master.area.operators, std::move(submit_order));
   const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {
     const auto get_status = [catalog, &sampler] { return make_status_json(*catalog, sampler.get_current_status()); };
     HttpRoutes routes = make_history_routes({log});
@@ -24,10 +24,11 @@ std::shared_ptr<Pollable> start_admin_service(const MasterDaemonConfig& config,
     routes[kMetricsPath] = {[catalog, &sampler](const HttpRequest&) {
       return make_metrics_response(*catalog, sampler.get_current_status());
     }};
+    routes[kOrdersPath] = {.handle_request = std::bind_front(&OrderGateway::handle_request, gateway), .method = "POST"};
     return routes;
   };
-  return std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory, std::move(fill_status),
-                                                   make_routes);
+  return {gateway, std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory, std::move(fill_status),
+                                                   make_routes)};
 }
 
 }  // namespace wabp

@@ -33,6 +33,12 @@ struct KeyFile {
 };
 BOOST_DESCRIBE_STRUCT(KeyFile, (), (peers))
 
+struct OperatorKeyFile {
+  std::string name;
+  std::string private_key;
+};
+BOOST_DESCRIBE_STRUCT(OperatorKeyFile, (), (name, private_key))
+
 template <class Contents>
 Contents read_document(const toml::table& document) {
   Contents contents;
@@ -92,11 +98,12 @@ void check_private_file(const std::filesystem::path& file) {
 }
 
 /// The error message omits `text`, which is secret.
-Key parse_key(const std::string& text, const toml::node& peer, std::string_view name) {
-  Key key{};
-  if (text.size() != 2 * key.size() || text.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
-    const toml::node* value = peer.as_table()->get(name);
-    const toml::source_region& source = (value != nullptr ? *value : peer).source();
+template <class Bytes = Key>
+Bytes parse_key(const std::string& text, const toml::node& table, std::string_view name) {
+ Bytes key{};
+  if (!is_hexadecimal(text, 2 * key.size())) {
+    const toml::node* value = table.as_table()->get(name);
+    const toml::source_region& source = (value != nullptr ? *value : table).source();
     throw InputError(fmt::format("{}:{}: {} has {} characters: expected {} hexadecimal digits", *source.path,
                                  source.begin.line, name, text.size(), 2 * key.size()));
   }
@@ -104,7 +111,7 @@ Key parse_key(const std::string& text, const toml::node& peer, std::string_view 
   return key;
 }
 
-std::string format_key(const Key& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
+std::string format_key(std::span<const std::uint8_t> key) { return fmt::format("{:02x}", fmt::join(key, "")); }
 
 }  // namespace
 
@@ -180,6 +187,18 @@ void write_key_file(const std::filesystem::path& file, const KeyRing& keys) {
     }
   }
   write_document(file, contents, kPrivateFileMode);
+}
+
+OperatorKey read_operator_key(const std::filesystem::path& file) {
+  const toml::table document = parse_toml_file(file);
+  check_private_file(file);
+  const auto contents = read_document<OperatorKeyFile>(document);
+  TomlLocation(document)["name"].check_condition(!contents.name.empty(), "expected the operator's name");
+  return {contents.name, parse_key<decltype(OperatorKey::seed)>(contents.private_key, document, "private_key")};
+}
+
+void write_operator_key(const std::filesystem::path& file, const OperatorKey& key) {
+  write_document(file, OperatorKeyFile{key.name, format_key(key.seed)}, kPrivateFileMode);
 }
 
 }  // namespace wabp

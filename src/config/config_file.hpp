@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "config/daemon_config.hpp"
+#include "control/order_signature.hpp"
 #include "core/keys.hpp"
 
 // Configuration and key files; see docs/configuration.md. Every function throws InputError on failure.
@@ -28,5 +29,9 @@ std::string read_access_token(const AdminConfig& admin);
 
 /// Creates `file` with mode 0600.
 void write_key_file(const std::filesystem::path& file, const KeyRing& keys);
+
+/// The access rules of key files apply.
+OperatorKey read_operator_key(const std::filesystem::path& file);
+void write_operator_key(const std::filesystem::path& file, const OperatorKey& key);
 
 }  // namespace wabp

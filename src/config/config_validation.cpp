@@ -36,6 +36,13 @@ void validate_timing(const AreaConfig& area, const TomlLocation& location) {
                                                   to_milliseconds(area.authority.bid_interval));
 }
 
+void validate_operator(const OperatorConfig& config, const TomlLocation& location) {
+  constexpr std::size_t kMaxNameSize = decltype(OperatorOrder::operator_name)::static_capacity;
+  constexpr std::size_t kDigitCount = 64;
+  location["name"].check_condition(!config.name.empty() && config.name.size() <= kMaxNameSize, "expected 1 to {} bytes", kMaxNameSize);
+  location["public_key"].check_condition(is_hexadecimal(config.public_key, kDigitCount), "expected {} hexadecimal digits", kDigitCount);
+}
+
 /// Returns the area's masters, substations and tie substations.
 NodeSet validate_area(const AreaConfig& area, const TomlLocation& location) {
   NodeSet nodes;
@@ -52,6 +59,7 @@ NodeSet validate_area(const AreaConfig& area, const TomlLocation& location) {
   location["tie_substations"].for_each_element(area.tie_substations, add_node);
   location["masters"].for_each_element(area.masters, add_node);
   validate_timing(area, location);
+  location["operators"].for_each_element(area.operators, validate_operator);
   return nodes;
 }
 
@@ -129,6 +137,10 @@ std::set<TerminalId> validate_station_layout(const SubstationConfig& config, con
 }
 
 }  // namespace
+
+bool is_hexadecimal(std::string_view text, std::size_t digit_count) {
+  return text.size() == digit_count && text.find_first_not_of("0123456789abcdefABCDEF") == std::string_view::npos;
+}
 
 void validate_config(const MasterDaemonConfig& config, const toml::table& document) {
   const MasterConfig& master = config.master;

@@ -4,14 +4,17 @@
 namespace wabp {
 namespace {
 
+/// An execution outranks an inhibition, which outranks any rejection.
+int get_rank(Verdict verdict) { return verdict == Verdict::executed ? 2 : static_cast<int>(is_inhibited(verdict)); }
+
 /// The facts about one fault that its outcome depends on.
 struct FaultFacts {
   explicit FaultFacts(const FaultHistory& fault);
 
-  /// An execution overrides every other answer of its substation; otherwise the latest counts.
+  /// Keeps each substation's latest answer of the highest rank.
   void add_result(const TargetResult& result) {
     TargetResult& kept = results.try_emplace(result.substation, result).first->second;
-    if (kept.verdict != Verdict::executed && (result.verdict == Verdict::executed || result.time > kept.time)) {
+    if (std::pair(get_rank(result.verdict), result.time) > std::pair(get_rank(kept.verdict), kept.time)) {
       kept = result;
     }
   }
@@ -71,36 +74,49 @@ std::set<NodeId> find_targets(const FaultHistory& fault, const FaultFacts& facts
   return targets;
 }
 
+void add_missing_target(const FaultHistory& fault, NodeId target, const TargetResult* rejection, OrderedJson& summary) {
+  summary["missing_substations"].push_back(fault.catalog->get_node_name(target));
+  if (rejection != nullptr) {
+    summary["reason"] = get_name(rejection->verdict);
+  } else if (fault.merged_substations.contains(target) && summary["reason"].is_null()) {
+    summary["reason"] = "not_received";
+  }
+}
+
 void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJson& summary) {
   const AreaCatalog& catalog = *fault.catalog;
   for (const TerminalId breaker : *facts.breaker_sets.begin()) {
     summary["breakers"].push_back(catalog.get_terminal_name(breaker));
   }
-  TargetResult last_execution;
+  std::optional<TargetResult> last_acceptance;
+  std::optional<Verdict> inhibition;
+  Outcome outcome = facts.results.empty() ? Outcome::unconfirmed : Outcome::on_time;
   for (const NodeId target : find_targets(fault, facts)) {
-    const auto result = facts.results.find(target);
-    const bool has_answered = result != facts.results.end();
-    const bool has_executed = has_answered && result->second.verdict == Verdict::executed;
-    summary[has_executed ? "executed_substations" : "missing_substations"].push_back(catalog.get_node_name(target));
-    if (has_executed) {
-      last_execution = std::ranges::max(last_execution, result->second, {}, &TargetResult::time);
-    } else if (has_answered) {
-      summary["reason"] = get_name(result->second.verdict);
-    } else if (fault.merged_substations.contains(target) && summary["reason"].is_null()) {
-      summary["reason"] = "not_received";
+    const auto found = facts.results.find(target);
+    const TargetResult* result = found == facts.results.end() ? nullptr : &found->second;
+    if (result == nullptr || get_rank(result->verdict) == 0) {
+      add_missing_target(fault, target, result, summary);
+      outcome = summary["reason"].is_null() ? Outcome::unconfirmed : Outcome::late;
+      continue;
+    }
+    last_acceptance = std::ranges::max(last_acceptance.value_or(*result), *result, {}, &TargetResult::time);
+    inhibition = is_inhibited(result->verdict) ? result->verdict : inhibition;
+    if (result->verdict == Verdict::executed || result->verdict == Verdict::partly_blocked) {
+      summary["executed_substations"].push_back(catalog.get_node_name(target));
     }
   }
-  const bool is_on_time = summary["missing_substations"].empty() && !summary["executed_substations"].empty();
-  const Outcome failure = summary["reason"].is_null() ? Outcome::unconfirmed : Outcome::late;
-  summary["outcome"] = get_name(is_on_time ? Outcome::on_time : failure);
-  if (summary["executed_substations"].empty()) {
+  summary["outcome"] = get_name(inhibition ? Outcome::inhibited : outcome);
+  if (inhibition) {
+    summary["reason"] = get_name(*inhibition);
+  }
+  if (!last_acceptance) {
     return;
   }
-  const NodeId master = get_epoch_master(catalog.get_area(), last_execution.epoch);
-  summary["epoch"] = to_underlying(last_execution.epoch);
+  const NodeId master = get_epoch_master(catalog.get_area(), last_acceptance->epoch);
+  summary["epoch"] = to_underlying(last_acceptance->epoch);
   summary["master"] = catalog.get_node_name(master);
-  if (is_on_time && facts.evidence_times.contains(master)) {
-    summary["latency_ms"] = to_milliseconds(last_execution.time - facts.evidence_times.at(master));
+  if (outcome == Outcome::on_time && facts.evidence_times.contains(master)) {
+    summary["latency_ms"] = to_milliseconds(last_acceptance->time - facts.evidence_times.at(master));
   }
 }
 

@@ -55,6 +55,12 @@ bool MergedHistory::is_complete() const {
   return std::all_of(areas_.begin(), areas_.end(), [](const auto& area) { return area.second.is_complete; });
 }
 
+std::vector<HistorySource> MergedHistory::get_readable_sources() const {
+  std::vector<HistorySource> sources(cursors_.size());
+  std::ranges::transform(cursors_, sources.begin(), &Cursor::source);
+  return sources;
+}
+
 std::optional<FaultHistory> MergedHistory::read_fault() {
   if (lookahead_.empty() && !merge_next_window()) {
     return std::nullopt;

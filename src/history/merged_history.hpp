@@ -49,6 +49,7 @@ class MergedHistory {
 
   /// True if, in every area, a readable log has merged its peer's.
   bool is_complete() const;
+  std::vector<HistorySource> get_readable_sources() const;
   /// One message for each source that could not be read.
   const std::vector<std::string>& get_errors() const { return errors_; }
 

@@ -7,6 +7,8 @@
 #include "admin/address_file.hpp"
 #include "admin/area_summary.hpp"
 #include "admin/history_routes.hpp"
+#include "admin/order_gateway.hpp"
+#include "core/errors.hpp"
 #include "admin/status_json.hpp"
 #include "config/config_file.hpp"
 
@@ -33,7 +35,7 @@ OrderedJson MasterClient::fetch_status() const {
   try {
     return fetch_verified_status();
   } catch (const std::exception& error) {
-    return {{"name", catalog_.get_node_name(config_.master.id)}, {"error", error.what()}};
+    return {{"name", get_name()}, {"error", error.what()}};
   }
 }
 
@@ -45,39 +47,50 @@ LogPage MasterClient::read_page(const PageQuery& query) const {
   return decode_log_page(fetch_body(make_log_target(query)));
 }
 
+OrderedJson MasterClient::post_order(const SignedOrder& signed_order) const {
+  fetch_verified_status();
+  ByteVector bytes;
+  append_encoded(bytes, signed_order);
+  return OrderedJson::parse(fetch_body(kOrdersPath, std::string(bytes.begin(), bytes.end())));
+}
+
 OrderedJson MasterClient::fetch_verified_status() const {
   OrderedJson status = OrderedJson::parse(fetch_body(kStatusPath), nullptr, /*allow_exceptions=*/false);
-  if (!status.contains("name") || status["name"] != catalog_.get_node_name(config_.master.id)) {
+  if (!status.contains("name") || status["name"] != get_name()) {
     throw std::runtime_error(fmt::format("another node answers at {}", to_string(find_http_address(config_))));
   }
   return status;
 }
 
-std::string MasterClient::fetch_body(const std::string& target) const {
+std::string MasterClient::fetch_body(const std::string& target, const std::string& request_body) const {
   const std::string url = "http://" + to_string(find_http_address(config_));
   httplib::Client client(url);
   client.set_connection_timeout(kRequestTimeout);
   client.set_read_timeout(kRequestTimeout);
   client.set_bearer_token_auth(read_access_token(config_.admin));
-  httplib::Result result = client.Get(target);
+  httplib::Result result = request_body.empty() ? client.Get(target) : client.Post(target, request_body, "application/octet-stream");
   if (!result) {
     throw std::runtime_error(fmt::format("no answer from {} ({} error)", url, httplib::to_string(result.error())));
   }
   if (result->status != to_underlying(HttpStatus::ok)) {
-    throw std::runtime_error(fmt::format("status {} from {}: {:.200}", result->status, url,
-                                         result->body.substr(0, result->body.find('\n'))));
+    const OrderedJson answer = OrderedJson::parse(result->body, nullptr, /*allow_exceptions=*/false);
+throw std::runtime_error(fmt::format("{} (status {} from {})", answer.contains("error") ? answer["error"].dump() : "error", result->status, url));
   }
   return std::move(result->body);
 }
 
-OrderedJson fetch_areas(const MasterClients& masters) {
+OrderedJson fetch_areas(const MasterClients& masters, std::optional<AreaId> selected_area) {
   struct AreaQuery {
     const AreaCatalog* catalog = nullptr;
     std::vector<std::future<OrderedJson>> statuses;
   };
   std::map<AreaId, AreaQuery> queries;
   for (const MasterClient& master : masters) {
-    AreaQuery& query = queries[master.get_catalog().get_area().id];
+const AreaId area = master.get_catalog().get_area().id;
+if (selected_area.value_or(area) != area) {
+continue;
+}
+    AreaQuery& query = queries[area];
     query.catalog = &master.get_catalog();
     query.statuses.push_back(std::async(std::launch::async, &MasterClient::fetch_status, &master));
   }
@@ -98,6 +111,17 @@ std::vector<HistorySource> get_history_sources(const MasterClients& masters, std
     }
   }
   return zone && sources.empty() ? get_history_sources(masters) : sources;
+}
+
+std::vector<HistorySource> get_area_sources(const MasterClients& masters, std::optional<std::uint16_t> area) {
+  std::vector<HistorySource> sources = get_history_sources(masters);
+  if (area) {
+    std::erase_if(sources, [id = AreaId{*area}](const HistorySource& source) { return source.catalog->get_area().id != id; });
+    if (sources.empty()) {
+      throw InputError(fmt::format("--area {}: none of the given masters belongs to that area", *area));
+    }
+  }
+  return sources;
 }
 
 }  // namespace wabp

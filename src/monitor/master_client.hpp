@@ -14,6 +14,7 @@ class MasterClient {
   MasterClient& operator=(const MasterClient&) = delete;
 
   const AreaCatalog& get_catalog() const { return catalog_; }
+  std::string get_name() const { return catalog_.get_node_name(config_.master.id); }
 
   /// Returns an element for summarize_area().
   OrderedJson fetch_status() const;
@@ -21,9 +22,13 @@ class MasterClient {
   /// Reads the log's files if this machine has them, and otherwise asks the master. Throws std::runtime_error.
   LogPage read_page(const PageQuery& query) const;
 
+  /// Returns the answer of kOrdersPath. Throws std::runtime_error unless the master accepts the order.
+  OrderedJson post_order(const SignedOrder& signed_order) const;
+
  private:
   OrderedJson fetch_verified_status() const;
-  std::string fetch_body(const std::string& target) const;
+  /// Uses POST if there is a `request_body`.
+  std::string fetch_body(const std::string& target, const std::string& request_body = "") const;
 
   MasterDaemonConfig config_;
   AreaCatalog catalog_{config_};
@@ -32,9 +37,12 @@ class MasterClient {
 using MasterClients = std::list<MasterClient>;
 
 /// Queries all masters concurrently and returns the result of make_areas_json().
-OrderedJson fetch_areas(const MasterClients& masters);
+OrderedJson fetch_areas(const MasterClients& masters, std::optional<AreaId> selected_area = std::nullopt);
 
 /// With `zone`, selects only the masters of the area that owns it, unless no area does.
 std::vector<HistorySource> get_history_sources(const MasterClients& masters, std::optional<ZoneId> zone = std::nullopt);
+
+/// Throws InputError if `area` is given and has no master.
+std::vector<HistorySource> get_area_sources(const MasterClients& masters, std::optional<std::uint16_t> area);
 
 }  // namespace wabp

@@ -40,7 +40,7 @@ const Decision* get_decision(const LogEntry& entry) {
     return &decision->decision;
   }
   const auto* command = std::get_if<CommandEntry>(&entry);
-  return command != nullptr && command->verdict == Verdict::executed ? &command->decision : nullptr;
+  return command != nullptr && (command->verdict == Verdict::executed || is_inhibited(command->verdict)) ? &command->decision : nullptr;
 }
 
 IndexKey get_index_key(const LogEntry& entry) {
@@ -53,6 +53,8 @@ IndexKey get_index_key(const LogEntry& entry) {
   return std::visit([](const auto& alternative) {
         if constexpr (requires { alternative.time; }) {
           return IndexKey{to_tick(alternative.time)};
+        } else if constexpr (requires { alternative.order_issued_at; }) {
+          return IndexKey{to_tick(alternative.order_issued_at)};
         } else {
           return IndexKey{};
         }

@@ -73,7 +73,7 @@ bool decode_entry(ByteSpan bytes, LogEntry& entry);
 /// Returns nullptr if `entry` concerns no window.
 const Window* get_window(const LogEntry& entry);
 
-/// Returns the decision of a DecisionEntry or of an executed CommandEntry, and otherwise nullptr.
+/// Returns the decision of a DecisionEntry or of an executed or inhibited CommandEntry, and otherwise nullptr.
 const Decision* get_decision(const LogEntry& entry);
 
 IndexKey get_index_key(const LogEntry& entry);

@@ -6,6 +6,8 @@
 
 #include "admin/address_file.hpp"
 #include "core/errors.hpp"
+#include "monitor/order_client.hpp"
+#include "monitor/order_targets.hpp"
 #include "monitor/text_output.hpp"
 #include "monitoring/logged_area.hpp"
 
@@ -31,12 +33,11 @@ class AdminService : public LoggedArea {
   /// Serves `status` until the test ends, and returns the URL.
   std::string start_master(const MasterDaemonConfig& config, const MasterStatus& status) {
     std::filesystem::create_directories(config.runtime.data_directory);
-    const auto service = start_admin_service(config, [status](MasterStatus& snapshot) { snapshot = status; });
-    event_loops.emplace_back([this, service](const std::stop_token& stop_token) {
+    const auto fill_status = [status](MasterStatus& snapshot) { snapshot = status; snapshot.time = std::chrono::system_clock::now(); };
+const auto pollables = start_admin_service(config, fill_status, [this](const SignedOrder&) { ++order_count; return OrderResult::accepted; });
+    event_loops.emplace_back([this, pollables](const std::stop_token& stop_token) {
       for (; !stop_token.stop_requested(); std::this_thread::sleep_for(5ms)) {
-        if (!is_paused) {
-          service->process_events(Timestamp{});
-        }
+        if (!is_paused) { std::ranges::for_each(pollables, [](const auto& pollable) { pollable->process_events(std::chrono::system_clock::now()); }); }
       }
     });
     while (!read_published_address(config.runtime.data_directory)) {
@@ -48,6 +49,7 @@ class AdminService : public LoggedArea {
   OrderedJson fetch_area() const { return fetch_areas(make_clients())["areas"][0]; }
 
   std::atomic<bool> is_paused = false;
+  std::atomic<int> order_count = 0;
   std::vector<std::jthread> event_loops;
 };
 
@@ -128,6 +130,28 @@ TEST_F(AdminService, TokenGuardsStatusAndRemoteHistory) {
   primary.runtime.data_directory = directory.get_path() / "on another machine";
   EXPECT_EQ(fetch_area()["holder"], "primary");
   EXPECT_EQ(list_faults()[0]["saved"], true);
+}
+
+TEST_F(AdminService, BlockNeedsAKnownKeyAndTheSubstationsConfirmation) {
+  const OperatorKey key = generate_operator_key("ada");
+  primary.master.area.operators = standby.master.area.operators = {make_operator_config(key)};
+  const MasterClients clients = make_clients();
+  const OperatorOrder order = resolve_targets(clients, {.breaker = std::string("alder/") + kZoneName}).at(0);
+  EXPECT_EQ(order.target, 1);
+  EXPECT_THROW(resolve_targets(clients, {.breaker = "alder/2"}), InputError);
+  MasterStatus status = make_status(true);
+  start_master(primary, status);
+  EXPECT_THAT(execute_order(clients, order, generate_operator_key("ada"), 0s).text, HasSubstr("unknown_operator"));
+  EXPECT_EQ(order_count, 0);
+
+  const OrderReport report = execute_order(clients, order, key, 300ms);
+  EXPECT_FALSE(report.is_confirmed);
+  EXPECT_THAT(report.text, HasSubstr("NOT confirmed by alder"));
+
+  status.substations[0].has_current_orders = true;
+  start_master(standby, status);
+  EXPECT_TRUE(execute_order(clients, order, key, 60s).is_confirmed);
+  EXPECT_EQ(order_count, 3);
 }
 
 TEST_F(AdminService, PageShowsLiveDataAsTextInChromium) {

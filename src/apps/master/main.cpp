@@ -18,8 +18,8 @@ void serve_master(const std::filesystem::path& config_file) {
   const std::unique_ptr<LogService> log = open_log_service(config.master, config.runtime.data_directory);
   UdpTransport transport(config.runtime, kSocketOptions);
   Master master(config.master, keys, transport, *log, SystemClock().read_clock());
-  const auto admin = start_admin_service(config, [&](MasterStatus& status) { master.fill_status(status); });
-  run_node(master, transport.get_socket(), {admin}, config.runtime, /*prefers_busy_polling=*/true);
+  const auto admin = start_admin_service(config, [&](MasterStatus& status) { master.fill_status(status); }, [&](const SignedOrder& order) { return master.submit_order(order); });
+  run_node(master, transport.get_socket(), admin, config.runtime, /*prefers_busy_polling=*/true);
 }
 
 }  // namespace

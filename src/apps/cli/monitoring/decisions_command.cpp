@@ -22,13 +22,7 @@ struct DecisionsOptions {
 using SummaryVisitor = std::function<void(const OrderedJson&)>;
 
 std::vector<HistorySource> select_sources(const MasterClients& masters, const DecisionsOptions& options) {
-  std::vector<HistorySource> sources = get_history_sources(masters);
-  std::erase_if(sources, [&](const HistorySource& source) {
-    return options.area && source.catalog->get_area().id != AreaId{*options.area};
-  });
-  if (sources.empty()) {
-    throw InputError(fmt::format("--area {}: {} has no master of that area", options.area.value_or(0), options.path));
-  }
+  std::vector<HistorySource> sources = get_area_sources(masters, options.area);
   std::erase_if(sources, [&](const HistorySource& source) {
     return !options.zone.empty() &&
            std::ranges::count(source.catalog->get_master().zones, options.zone, &ZoneConfig::name) == 0;

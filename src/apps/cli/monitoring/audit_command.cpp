@@ -1,0 +1,41 @@
+#include "apps/cli/monitoring/common_options.hpp"
+#include "history/audit_trail.hpp"
+#include "monitor/text_output.hpp"
+
+namespace wabp {
+namespace {
+
+struct AuditOptions {
+  std::string path;
+  bool is_json = false;
+};
+
+ExitStatus print_audit_trail(const AuditOptions& options) {
+  const MasterClients masters = find_masters(options.path);
+  const MergedHistory history(get_history_sources(masters), {.last = Tick{}});
+  print_history_warnings(history);
+  OrderedJson orders = read_audit_trail(history);
+  if (options.is_json) {
+    fmt::print("{}\n", format_json({{"version", 1}, {"complete", history.is_complete()}, {"orders", orders}}, 2));
+    return ExitStatus::success;
+  }
+  for (OrderedJson& order : orders) {
+    OrderedJson& tests = order["trip_tests"];
+    const auto passed_count = std::count_if(tests.begin(), tests.end(), [](const OrderedJson& test) { return test["result"] == "passed"; });
+    tests = tests.empty() ? "" : fmt::format("{} of {} answers passed", passed_count, tests.size());
+  }
+  fmt::print("{}", orders.empty() ? "No orders.\n" : format_table(orders));
+  return ExitStatus::success;
+}
+
+CommandHandler configure_parser(CLI::App& parser) {
+  const auto options = std::make_shared<AuditOptions>();
+  add_deployment_option(parser, options->path);
+  parser.add_flag("--json", options->is_json, "Print JSON, with the result of each trip test");
+  return [options] { return print_audit_trail(*options); };
+}
+
+const CommandRegistration registration("audit", "List the operators' orders, newest first", configure_parser);
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,36 @@
+#include "apps/cli/command.hpp"
+#include "config/config_file.hpp"
+#include "config/toml_writer.hpp"
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+struct KeygenOptions {
+  std::string name;
+  std::string output_file;
+};
+
+ExitStatus create_key(const KeygenOptions& options) {
+  const OperatorKey key = generate_operator_key(options.name);
+  const std::string file = options.output_file.empty() ? options.name + ".key" : options.output_file;
+  if (std::filesystem::exists(file)) {
+    throw InputError(fmt::format("{}: the file exists", file));
+  }
+  write_operator_key(file, key);
+  fmt::print(stderr, "Wrote {}. Add this to `operators` in the configuration of each node of the operator's areas:\n", file);
+  fmt::print("{}\n", format_toml_value(make_operator_config(key)));
+  return ExitStatus::success;
+}
+
+CommandHandler configure_parser(CLI::App& parser) {
+  const auto options = std::make_shared<KeygenOptions>();
+  parser.add_option("name", options->name, "The operator's name in the audit trail")->required();
+  parser.add_option("-o,--output", options->output_file, "The private key file; by default NAME.key");
+  return [options] { return create_key(*options); };
+}
+
+const CommandRegistration registration("keygen", "Create an operator's key", configure_parser);
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,72 @@
+#include "apps/cli/monitoring/common_options.hpp"
+#include "config/config_file.hpp"
+#include "core/errors.hpp"
+#include "monitor/order_client.hpp"
+#include "monitor/order_targets.hpp"
+
+namespace wabp {
+namespace {
+
+struct OrderOptions {
+  OrderAction action = OrderAction::block;
+  std::string path;
+  std::string key_file;
+  std::string reason;
+  TargetSelection selection;
+  double timeout_ms = 3000;
+};
+
+ExitStatus send_orders(const OrderOptions& options) {
+  constexpr std::size_t kMaxReasonSize = decltype(OperatorOrder::reason)::static_capacity;
+  if (options.reason.size() > kMaxReasonSize) {
+    throw InputError(fmt::format("--reason has {} bytes: expected at most {}", options.reason.size(), kMaxReasonSize));
+  }
+  const OperatorKey key = read_operator_key(options.key_file);
+  const MasterClients masters = find_masters(options.path);
+  bool is_confirmed = true;
+  for (OperatorOrder& order : resolve_targets(masters, options.selection)) {
+    order.action = options.action;
+    order.reason.assign(options.reason.begin(), options.reason.end());
+    const OrderReport report = execute_order(masters, order, key, from_milliseconds(options.timeout_ms));
+    fmt::print("{}", report.text);
+    is_confirmed &= report.is_confirmed;
+  }
+  return is_confirmed ? ExitStatus::success : ExitStatus::violation;
+}
+
+void add_target_options(CLI::App& parser, OrderOptions& options) {
+  const bool sets_block = options.action == OrderAction::block || options.action == OrderAction::unblock;
+  CLI::App& group = *parser.add_option_group("Target")->require_option(sets_block ? 1 : 0, 1);
+  // An empty value, as from an unset shell variable, must not widen the order to the whole area.
+  const auto reject_empty = [](const std::string& value) { return std::string(value.empty() ? "the value is empty" : ""); };
+  group.add_option("--area", options.selection.area, "A whole area")->check(reject_empty);
+  if (sets_block || options.action == OrderAction::trip_test) {
+    group.add_option("--zone", options.selection.zone, "A zone's name or id")->check(reject_empty);
+    group.add_option("--breaker", options.selection.breaker, "SUBSTATION/TERMINAL_ID or SUBSTATION/ZONE")->check(reject_empty);
+  }
+}
+
+template <OrderAction Action>
+CommandHandler configure_parser(CLI::App& parser) {
+  const auto options = std::make_shared<OrderOptions>(OrderOptions{Action});
+  if (Action == OrderAction::shadow_on) {
+    const auto set_mode = [options](const std::string& mode) { options->action = mode == "on" ? OrderAction::shadow_on : OrderAction::shadow_off; };
+    parser.add_option_function<std::string>("mode", set_mode)->required()->check(CLI::IsMember({"on", "off"}));
+  }
+  add_deployment_option(parser, options->path);
+  parser.add_option("--key", options->key_file, "The operator's key file")->envname("WABP_OPERATOR_KEY")->required();
+  parser.add_option("--reason", options->reason, "Text for the audit trail");
+  parser.add_option("--timeout-ms", options->timeout_ms, "How long to wait for the effect")->check(CLI::Range(0.0, 600'000.0))->capture_default_str();
+  add_target_options(parser, *options);
+  parser.footer("The exit status is 1 unless the order's effect was confirmed.");
+  return [options] { return send_orders(*options); };
+}
+
+const CommandRegistration handover("handover", "Pass an area's authority to its other master", configure_parser<OrderAction::handover>);
+const CommandRegistration block("block", "Keep a breaker, zone or area from tripping", configure_parser<OrderAction::block>);
+const CommandRegistration unblock("unblock", "Remove the block of a breaker, zone or area", configure_parser<OrderAction::unblock>);
+const CommandRegistration shadow("shadow", "Turn an area's shadow mode on or off: it decides and logs, but never trips", configure_parser<OrderAction::shadow_on>);
+const CommandRegistration test_trip("test-trip", "Test the trip paths from both masters without opening a breaker", configure_parser<OrderAction::trip_test>);
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,77 @@
+#include "history/audit_trail.hpp"
+
+#include "history/text_formats.hpp"
+
+namespace wabp {
+namespace {
+
+std::string get_target_name(const AreaCatalog& catalog, const OperatorOrder& order) {
+  if (order.action == OrderAction::handover) {
+    return catalog.get_node_name(static_cast<NodeId>(order.target));
+  }
+  if (order.scope == OrderScope::zone) {
+    const ZoneConfig* zone = catalog.find_zone(ZoneId{order.target});
+    return zone != nullptr ? zone->name : std::to_string(order.target);
+  }
+  return order.scope == OrderScope::breaker ? catalog.get_terminal_name(TerminalId{order.target}) : "";
+}
+
+template <class Entry>
+std::vector<Entry> read_entries_at(const HistorySource& source, Tick tick) {
+  FaultHistory history;
+  for (PageEntry& entry : source.read_page({.first = tick, .last = tick}).entries) {
+    history.entries.insert(std::move(entry.bytes));
+  }
+  return history.get_entries<Entry>();
+}
+
+}  // namespace
+
+OrderedJson describe_order(const AreaCatalog& catalog, const OperatorOrder& order) {
+  return {{"time", format_time(order.issued_at)},
+          {"area", to_underlying(order.area)},
+          {"operator", std::string(order.operator_name.begin(), order.operator_name.end())},
+          {"action", get_name(order.action)},
+          {"scope", get_name(order.scope)},
+          {"target", get_target_name(catalog, order)},
+          {"reason", std::string(order.reason.begin(), order.reason.end())}};
+}
+
+OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& test) {
+  return {{"order_time", format_time(test.order_issued_at)},
+          {"master", catalog.get_node_name(test.master)},
+          {"substation", catalog.get_node_name(test.substation)},
+          {"result", test.verdict == Verdict::executed ? "passed" : get_name(test.verdict)},
+          {"latency_ms", to_milliseconds(test.latency)}};
+}
+
+OrderedJson read_audit_trail(const MergedHistory& history) {
+  struct AuditedOrder {
+    OrderedJson description;
+    std::map<std::pair<NodeId, NodeId>, OrderedJson> path_tests;
+  };
+  std::map<std::pair<Timestamp, decltype(SignedOrder::signature)>, AuditedOrder, std::greater<>> orders;
+  for (const HistorySource& source : history.get_readable_sources()) {
+    for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {
+      const OperatorOrder& order = entry.signed_order.order;
+      AuditedOrder& audited = orders[{order.issued_at, entry.signed_order.signature}];
+      audited.description = describe_order(*source.catalog, order);
+      if (order.action != OrderAction::trip_test) {
+        continue;
+      }
+      for (const TripTestEntry& test : read_entries_at<TripTestEntry>(source, to_tick(order.issued_at))) {
+        audited.path_tests[{test.master, test.substation}] = describe_trip_test(*source.catalog, test);
+      }
+    }
+  }
+  OrderedJson trail = OrderedJson::array();
+  for (const auto& [key, audited] : orders) {
+    OrderedJson& tests = trail.emplace_back(audited.description)["trip_tests"] = OrderedJson::array();
+    for (const auto& [path, test] : audited.path_tests) {
+      tests.push_back(test);
+    }
+  }
+  return trail;
+}
+
+}  // namespace wabp

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "history/decision_record.hpp"
+
+namespace wabp {
+
+OrderedJson describe_order(const AreaCatalog& catalog, const OperatorOrder& order);
+OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& test);
+
+/// Returns the orders in the readable logs of `history`, newest first, each with its trip test results.
+OrderedJson read_audit_trail(const MergedHistory& history);
+
+}  // namespace wabp

@@ -1,0 +1,158 @@
+#include "monitor/order_client.hpp"
+
+#include <fmt/format.h>
+#include <thread>
+
+#include "control/order_table.hpp"
+#include "history/text_formats.hpp"
+#include "monitor/text_output.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kStatusPollInterval = 50ms;
+
+/// A master that accepted the order.
+struct Acceptance {
+  const MasterClient* master = nullptr;
+  OrderedJson accepted_at;
+  /// Its latest status, or null until there is one from after `accepted_at`.
+  OrderedJson status;
+  /// The order's audit entry is among this many of the master's entries.
+  std::optional<std::uint64_t> entry_count;
+
+  void refresh_status() {
+    OrderedJson latest = master->fetch_status();
+    if (latest.contains("time") && latest["time"] > accepted_at) {
+      status = std::move(latest);
+      entry_count = entry_count.value_or(status.at("appended_entries"));
+    }
+  }
+
+  bool is_audited() const { return entry_count && status.at("synced_entries") >= *entry_count; }
+
+  /// Returns null if the status does not list the substation.
+  OrderedJson get_substation_value(const std::string& substation, const char* key) const {
+    if (!status.is_null()) {
+      for (const OrderedJson& link : status.at("substations")) {
+        if (link.at("name") == substation) {
+          return link.at(key);
+        }
+      }
+    }
+    return nullptr;
+  }
+};
+
+using Acceptances = std::vector<Acceptance>;
+
+std::set<std::string> find_concerned_substations(const AreaCatalog& catalog, const OperatorOrder& order) {
+  std::set<std::string> substations;
+  for (const ZoneConfig& zone : catalog.get_master().zones) {
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      if (covers_breaker(order, zone.id, breaker.terminal)) {
+        substations.insert(catalog.get_node_name(breaker.substation));
+      }
+    }
+  }
+  return substations;
+}
+
+OrderReport check_setting(const Acceptances& acceptances, std::set<std::string> substations) {
+  const std::size_t concerned_count = substations.size();
+  for (const Acceptance& acceptance : acceptances) {
+    std::erase_if(substations, [&](const std::string& name) { return acceptance.get_substation_value(name, "has_current_orders") == OrderedJson(true); });
+  }
+  if (substations.empty()) {
+    return {true, fmt::format("Applied at every concerned substation ({}).\n", concerned_count)};
+  }
+  return {false, fmt::format("NOT confirmed by {}. The masters keep sending the order.\n", fmt::join(substations, ", "))};
+}
+
+OrderReport check_trip_test(const Acceptances& acceptances, const std::set<std::string>& substations, const OperatorOrder& order) {
+  OrderedJson rows = OrderedJson::array();
+  std::size_t passed_count = 0;
+  for (const std::string& substation : substations) {
+    for (const Acceptance& acceptance : acceptances) {
+      OrderedJson test = acceptance.get_substation_value(substation, "trip_test");
+      if (test["order_time"] != format_time(order.issued_at)) {
+        test = {{"master", acceptance.master->get_name()}, {"substation", substation}, {"result", "no_answer"}, {"latency_ms", nullptr}};
+      }
+      passed_count += test["result"] == "passed" ? 1 : 0;
+      rows.push_back(test);
+    }
+  }
+  return {passed_count == rows.size(), format_table(rows, {"substation", "master", "result", "latency_ms"}) + fmt::format("{} of {} paths passed.\n", passed_count, rows.size())};
+}
+
+OrderedJson fetch_area(const MasterClients& masters, AreaId area) { return fetch_areas(masters, area)["areas"].at(0); }
+
+OrderReport check_handover(const OrderedJson& area, const std::string& former_holder) {
+  return {!area["holder"].is_null() && area["holder"] != former_holder,
+          area["holder"].is_null() ? "No master holds authority.\n" : fmt::format("{} holds epoch {}.\n", area["holder"].get<std::string>(), area["epoch"].dump())};
+}
+
+OrderReport check_effect(const MasterClients& masters, const Acceptances& acceptances, const OperatorOrder& order) {
+  const MasterClient& master = *acceptances.front().master;
+  if (order.action == OrderAction::handover) {
+    return check_handover(fetch_area(masters, order.area), master.get_name());
+  }
+  const auto substations = find_concerned_substations(master.get_catalog(), order);
+  return order.action == OrderAction::trip_test ? check_trip_test(acceptances, substations, order) : check_setting(acceptances, substations);
+}
+
+OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptances, const OperatorOrder& order, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  OrderReport report;
+  do {
+    std::this_thread::sleep_for(kStatusPollInterval);
+    std::ranges::for_each(acceptances, &Acceptance::refresh_status);
+    report = check_effect(masters, acceptances, order);
+  } while (!(report.is_confirmed && std::ranges::all_of(acceptances, &Acceptance::is_audited)) && std::chrono::steady_clock::now() < deadline);
+  for (const Acceptance& acceptance : acceptances) {
+    if (!acceptance.is_audited()) {
+      report.text += fmt::format("{} has not synced the audit entry yet.\n", acceptance.master->get_name());
+    }
+  }
+  return report;
+}
+
+/// A handover goes to the holder only, which becomes its target.
+std::vector<const MasterClient*> select_recipients(const MasterClients& masters, OperatorOrder& order) {
+  const bool is_handover = order.action == OrderAction::handover;
+  const OrderedJson holder = is_handover ? fetch_area(masters, order.area)["holder"] : OrderedJson();
+  std::vector<const MasterClient*> recipients;
+  for (const MasterClient& master : masters) {
+    if (master.get_catalog().get_area().id == order.area && (!is_handover || holder == master.get_name())) {
+      recipients.push_back(&master);
+      order.target = is_handover ? to_underlying(master.get_catalog().get_master().id) : order.target;
+    }
+  }
+  return recipients;
+}
+
+}  // namespace
+
+OrderReport execute_order(const MasterClients& masters, OperatorOrder order, const OperatorKey& key, Duration timeout) {
+  const std::vector<const MasterClient*> recipients = select_recipients(masters, order);
+  order.issued_at = std::chrono::system_clock::now();
+  const SignedOrder signed_order = sign_order(order, key);
+  std::string text = recipients.empty() ? "None of the given masters is known to hold authority.\n" : "";
+  Acceptances acceptances;
+  for (const MasterClient* master : recipients) {
+    try {
+      acceptances.push_back({master, master->post_order(signed_order).at("time")});
+      text += fmt::format("{}: accepted\n", master->get_name());
+    } catch (const std::runtime_error& error) {
+      text += fmt::format("{}: {}\n", master->get_name(), error.what());
+    }
+  }
+  if (acceptances.empty()) {
+    return {false, text};
+  }
+  const OrderReport effect = wait_for_effect(masters, acceptances, order, timeout);
+  const bool has_untested_master = order.action == OrderAction::trip_test && acceptances.size() < recipients.size();
+  return {effect.is_confirmed && !has_untested_master, text + effect.text};
+}
+
+}  // namespace wabp
