@@ -15,17 +15,17 @@ class FeedReceiver {
 
   explicit FeedReceiver(std::uint16_t stream) : stream_(stream) {}
 
-  /// Calls `handle_update(StationUpdate)` for each new update of `payload`. Drops a batch that follows a gap.
+  /// Calls `handle_update(StationUpdate)` for each new update of `payload`. Returns false if the batch follows a gap.
   template <class Handler>
-  void on_batch(const FeedBatch& batch, ByteSpan payload, Handler handle_update) {
+  bool on_batch(const FeedBatch& batch, ByteSpan payload, Handler handle_update) {
     if (!accept_batch(batch)) {
-      return;
+      return false;
     }
     Decoder decoder(payload);
     for (std::uint64_t sequence = batch.first_sequence; !decoder.is_at_end(); ++sequence) {
       decoder.read(update_);
       if (!decoder.is_valid()) {
-        return;
+        return true;
       }
       if (sequence == next_sequence_) {
         ++next_sequence_;
@@ -33,6 +33,7 @@ class FeedReceiver {
       }
     }
     horizon_ = std::max(horizon_, batch.horizon);
+    return true;
   }
 
   Tick get_horizon() const { return horizon_; }

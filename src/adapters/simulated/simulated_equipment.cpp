@@ -50,8 +50,9 @@ void SimulatedEquipment::process_events(Timestamp now) {
 void SimulatedEquipment::on_datagram(const FeedDatagram& datagram) {
   if (const auto* batch = std::get_if<FeedBatch>(&datagram.message)) {
     receiver_.on_batch(*batch, datagram.payload, [this](const StationUpdate& update) {
-      source_.add_update(update);
-      source_.set_clock_offset(update.clock_offset);
+      if (source_.add_update(update)) {
+        source_.set_clock_offset(update.clock_offset);
+      }
     });
     source_.set_horizon(receiver_.get_horizon());
   } else if (const auto* acknowledgement = std::get_if<FeedTripAcknowledgement>(&datagram.message)) {

@@ -80,13 +80,16 @@ SimulatedSource::SimulatedSource(const SimulatedSourceConfig& config)
   taps_.reserve(filter_length_ / 1ms + 1);
 }
 
-void SimulatedSource::add_update(const StationUpdate& update) {
+bool SimulatedSource::add_update(const StationUpdate& update) {
   if (update.channels.empty() || update.channels.size() != gains_.size()) {
-    return;
+    return false;
   }
   // The tick's own measurement already holds one tick of the new state.
   Segment segment{.start = update.effective_tick - 1ms};
-  while (!segments_.empty() && segments_.back().start >= segment.start) {
+  if (!segments_.empty() && segments_.back().start > segment.start) {
+    return false;
+  }
+  if (!segments_.empty() && segments_.back().start == segment.start) {
     segments_.pop_back();
   }
   if (!segments_.empty()) {
@@ -99,6 +102,7 @@ void SimulatedSource::add_update(const StationUpdate& update) {
   }
   std::copy(update.channels.begin(), update.channels.end(), &channel_states_[segment.channel_offset]);
   segments_.push_back(segment);
+  return true;
 }
 
 void SimulatedSource::set_clock_offset(Duration offset) {

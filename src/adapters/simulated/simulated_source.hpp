@@ -30,8 +30,8 @@ class SimulatedSource final : public MeasurementSource {
 
   explicit SimulatedSource(const SimulatedSourceConfig& config);
 
-  /// Ignores an update with another number of channels.
-  void add_update(const StationUpdate& update);
+  /// Ignores, and returns false for, an update that is older than the last one or has another number of channels.
+  bool add_update(const StationUpdate& update);
   /// Declares that every update with an effective tick up to `horizon` has been added.
   void set_horizon(Tick horizon) { horizon_ = horizon; }
   /// `offset` is the substation's clock minus the true time.

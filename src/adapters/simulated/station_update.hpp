@@ -20,7 +20,7 @@ struct ChannelState {
   bool is_breaker_closed = true;
 };
 
-/// The state of one substation from `effective_tick` on. Replaces earlier updates for that tick and later ones.
+/// The state of one substation from `effective_tick` on. Replaces an earlier update for the same tick.
 struct StationUpdate {
   NodeId substation{};
   Tick effective_tick;

@@ -5,6 +5,7 @@ namespace {
 
 /// The lookahead minus this interval must cover a substation's sleep between two idle frames.
 constexpr Duration kSendInterval = 10ms;
+constexpr std::size_t kMaxEarlyBatchCount = 1024;
 
 }  // namespace
 
@@ -26,10 +27,21 @@ void Distributor::process_events(Timestamp now) {
   next_deadline_ = now + FeedReceiver::kRequestInterval;
 }
 
+void Distributor::on_batch(const FeedBatch& batch, ByteSpan payload) {
+  early_batches_.insert_or_assign(batch.first_sequence, StoredBatch{batch, {payload.begin(), payload.end()}});
+  std::erase_if(early_batches_, [this](const auto& entry) {
+    return receiver_.on_batch(entry.second.batch, entry.second.payload, [this](const StationUpdate& update) {
+      senders_[update.substation].append_update(update);
+    });
+  });
+  if (early_batches_.size() > kMaxEarlyBatchCount) {
+    early_batches_.erase(std::prev(early_batches_.end()));
+  }
+}
+
 void Distributor::on_datagram(const FeedDatagram& datagram, const SocketAddress& source) {
   if (const auto* batch = std::get_if<FeedBatch>(&datagram.message)) {
-    receiver_.on_batch(*batch, datagram.payload,
-                       [this](const StationUpdate& update) { senders_[update.substation].append_update(update); });
+    on_batch(*batch, datagram.payload);
   } else if (const auto* request = std::get_if<FeedRequest>(&datagram.message)) {
     senders_[NodeId{request->stream}].on_request(*request, source);
   } else if (const auto* trip = std::get_if<FeedTrip>(&datagram.message)) {

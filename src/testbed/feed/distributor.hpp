@@ -19,11 +19,19 @@ class Distributor final : public Pollable {
   Timestamp get_next_deadline() const override { return next_deadline_; }
 
  private:
+  struct StoredBatch {
+    FeedBatch batch;
+    std::vector<std::uint8_t> payload;
+  };
+
+  void on_batch(const FeedBatch& batch, ByteSpan payload);
   void on_datagram(const FeedDatagram& datagram, const SocketAddress& source);
 
   UdpSocket socket_;
   SocketAddress service_address_;
   FeedReceiver receiver_;
+  /// The batches that follow a gap, by their first sequence number.
+  std::map<std::uint64_t, StoredBatch> early_batches_;
   std::map<NodeId, FeedSender> senders_;
   std::map<NodeId, SocketAddress> trip_sources_;
   Timestamp next_deadline_;

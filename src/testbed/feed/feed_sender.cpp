@@ -19,7 +19,7 @@ void FeedSender::append_update(const StationUpdate& update) {
   Encoder encoder(buffer);
   encoder.write(update);
   const ByteSpan bytes = encoder.get_bytes();
-  log_.push_back({update.substation, update.effective_tick, {bytes.begin(), bytes.end()}});
+  log_.push_back({update.substation, update.effective_tick + kRetention, {bytes.begin(), bytes.end()}});
 }
 
 void FeedSender::on_request(const FeedRequest& request, const SocketAddress& source) {
@@ -29,7 +29,7 @@ void FeedSender::on_request(const FeedRequest& request, const SocketAddress& sou
     restart_stream();
   }
   next_send_sequence_ = std::clamp(request.next_sequence, first_sequence_, get_end_sequence());
-  sent_horizon_ = Tick{};
+  is_requested_ = true;
 }
 
 void FeedSender::restart_stream() {
@@ -39,20 +39,21 @@ void FeedSender::restart_stream() {
   // Unused sequence numbers keep a receiver from taking the snapshot for updates that it already has.
   first_sequence_ = restart_sequence_ = get_end_sequence() + 1;
   for (auto& [substation, update] : snapshot_) {
+    update.expires_at = sent_horizon_ + kRetention;
     log_.push_front(std::move(update));
   }
   snapshot_.clear();
 }
 
 void FeedSender::send_if_due(const UdpSocket& socket, Tick horizon, Duration min_advance) {
-  if (horizon - sent_horizon_ >= min_advance) {
+  if (std::exchange(is_requested_, false) || horizon - sent_horizon_ >= min_advance) {
     send_batches(socket, horizon);
     trim_log(horizon);
   }
 }
 
 void FeedSender::trim_log(Tick horizon) {
-  while (!log_.empty() && log_.front().effective_tick + kRetention < horizon) {
+  while (!log_.empty() && log_.front().expires_at < horizon) {
     EncodedUpdate& latest = snapshot_[log_.front().substation];
     latest = std::move(log_.front());
     log_.pop_front();

@@ -23,7 +23,8 @@ class FeedSender {
  private:
   struct EncodedUpdate {
     NodeId substation{};
-    Tick effective_tick;
+    /// The update leaves the log when the horizon passes this.
+    Timestamp expires_at;
     std::vector<std::uint8_t> bytes;
   };
 
@@ -41,6 +42,7 @@ class FeedSender {
   std::uint64_t restart_sequence_ = 0;
   std::uint64_t next_send_sequence_ = 0;
   Tick sent_horizon_;
+  bool is_requested_ = false;
 };
 
 }  // namespace wabp

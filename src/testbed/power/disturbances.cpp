@@ -53,18 +53,17 @@ ThreePhase draw_failure_gain(InstrumentFailureKind kind, Random& random) {
   return gain;
 }
 
-/// Saturates the phases of `terminal` that carry at least half of its largest phase current.
+/// Saturation decays with the fault current's DC offset, and never takes a phase current below the knee.
 void saturate_terminal(PowerSystem& system, TerminalId terminal) {
-  const ThreePhase current = to_phase_values(system.solver.get_current(terminal));
-  const double threshold = get_max_magnitude(current) / 2;
+  const double knee_pu = 2 * system.load_currents_pu[to_underlying(terminal)] + 1;
   run_steps(system, kSaturationLength, [=, &system, distortion = system.next_distortion++](Duration elapsed) {
-    const double severity = elapsed < kSaturationLength ? std::exp(-to_milliseconds(elapsed) / kSaturationDecayMs) : 0;
-    ThreePhase gain = StatePublisher::kUnitGain;
-    for (std::size_t phase = 0; phase < gain.size(); ++phase) {
-      if (std::abs(current[phase]) >= threshold) {
-        gain[phase] = std::polar(1 - kSaturationRatioError * severity, kSaturationLead * severity);
-      }
-    }
+    const double limit = elapsed < kSaturationLength ? std::exp(-to_milliseconds(elapsed) / kSaturationDecayMs) : 0;
+    ThreePhase gain;
+    std::ranges::transform(to_phase_values(system.solver.get_current(terminal)), gain.begin(), [&](Phasor current) {
+      const double severity =
+          std::min(limit, (1 - knee_pu / std::max(std::abs(current), knee_pu)) / kSaturationRatioError);
+      return std::polar(1 - kSaturationRatioError * severity, kSaturationLead * severity);
+    });
     system.publisher.set_current_gain(terminal, distortion, gain);
   });
 }
@@ -143,9 +142,8 @@ void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement) {
     std::erase_if(healthy_ends, [&](const ZoneTerminal& end) {
       return !get_terminal(system.plan, end.terminal).branch || (is_branch_fault && end.terminal == placement.terminal);
     });
-    const auto strongest = std::ranges::max_element(healthy_ends, {}, [&](const ZoneTerminal& end) {
-      return get_max_magnitude(to_phase_values(system.solver.get_current(end.terminal)));
-    });
+    const auto strongest = std::ranges::max_element(
+        healthy_ends, {}, [&](const ZoneTerminal& end) { return system.solver.get_max_phase_current(end.terminal); });
     if (strongest != healthy_ends.end()) {
       saturate_terminal(system, strongest->terminal);
     }

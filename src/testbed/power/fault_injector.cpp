@@ -12,8 +12,7 @@ ShortCircuit make_short_circuit(const Plan& plan, const FaultAction& action, con
   const FaultSite site = plan.zones[to_underlying(placement.zone)].kind == ZoneKind::bus
                              ? FaultSite{to_underlying(get_terminal(plan, placement.terminal).config.bus)}
                              : make_branch_site(plan, placement.terminal, action.position.value());
-  const double base_kv = plan.grid.buses[site.bus].base_kv;
-  return {site, action.type.value(), action.resistance_ohm * kBaseMva / (base_kv * base_kv)};
+  return make_short_circuit(plan.grid, site, action.type.value(), action.resistance_ohm);
 }
 
 }  // namespace

@@ -19,6 +19,21 @@ constexpr ChangeTolerance kImmediateTolerance{.voltage_pu = 0.002, .current_pu =
 constexpr ChangeTolerance kRefreshTolerance{.voltage_pu = 0.0002, .current_pu = 0.002};
 constexpr Duration kRefreshInterval = 20ms;
 
+/// Returns one tick, unless a solution for each change would take most of a core in real time
+/// (journal/grid-solver.md). The steps are odd, so that faults still fall on every phase of a power-of-two period.
+std::chrono::milliseconds select_time_step(const GridModel& grid, const std::vector<PlannedFault>& faults) {
+  std::ptrdiff_t peak_faults_per_second = 0;
+  for (auto first = faults.begin(); first != faults.end(); ++first) {
+    const auto last = std::ranges::lower_bound(faults, first->at + 1s, {}, &PlannedFault::at);
+    peak_faults_per_second = std::max(peak_faults_per_second, last - first);
+  }
+  const std::ptrdiff_t load = peak_faults_per_second * std::ssize(grid.buses);
+  if (load <= 100'000) {
+    return 1ms;
+  }
+  return load <= 250'000 ? 5ms : 7ms;
+}
+
 }  // namespace
 
 class GridSimulator::Implementation {
@@ -29,7 +44,9 @@ class GridSimulator::Implementation {
         system_(plan, seed),
         elements_(plan, system_.random.draw_bits()),
         schedule_(events_, elements_, system_.random),
-        injector_(system_) {}
+        injector_(system_) {
+    system_.timeline.set_step(select_time_step(plan.grid, schedule_.get_faults()));
+  }
 
  private:
   friend class GridSimulator;
@@ -131,8 +148,7 @@ class GridSimulator::Implementation {
       system_.publisher.publish_changes(tick, kImmediateTolerance, handle_update);
     }
     if (has_new_solution && tick > refresh_tick_) {
-      refresh_tick_ = to_tick(tick + kRefreshInterval);
-      system_.timeline.schedule_at(refresh_tick_, [] {});
+      refresh_tick_ = system_.timeline.schedule_at(tick + kRefreshInterval, [] {});
     }
   }
 
@@ -169,7 +185,7 @@ void GridSimulator::start_scenario(Timestamp time_zero) {
 void GridSimulator::advance_to(Timestamp now, const UpdateHandler& handle_update) {
   Implementation& self = *implementation_;
   Timeline& timeline = self.system_.timeline;
-  if (self.system_.solver.get_solution_count() == 0) {
+  if (timeline.get_present() == Tick{}) {
     self.simulate_tick(Tick{}, handle_update);
   }
   Tick horizon = to_tick(now + self.lookahead_);

@@ -92,6 +92,11 @@ FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double positio
   return {buses[end_index], end.branch, {end_index, std::abs(1 - 2 * position)}};
 }
 
+ShortCircuit make_short_circuit(const GridModel& grid, const FaultSite& site, FaultType type, double resistance_ohm) {
+  const double base_kv = grid.buses[site.bus].base_kv;
+  return {site, type, resistance_ohm * kBaseMva / (base_kv * base_kv)};
+}
+
 NetworkSolver::NetworkSolver(const Plan& plan, OperatingPoint operating_point)
     : plan_(plan),
       operating_point_(std::move(operating_point)),

@@ -35,6 +35,8 @@ struct ShortCircuitResult {
 /// Returns the site at `position`, from 0 at `terminal` to 1 at the next end of its branch.
 FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double position);
 
+ShortCircuit make_short_circuit(const GridModel& grid, const FaultSite& site, FaultType type, double resistance_ohm);
+
 /// Solves a grid's steady state with any number of simultaneous short circuits and open breakers.
 class NetworkSolver {
  public:
@@ -56,6 +58,9 @@ class NetworkSolver {
   }
   SequenceValues get_current(TerminalId terminal) const {
     return {networks_[0].get_current(terminal), networks_[1].get_current(terminal), networks_[2].get_current(terminal)};
+  }
+  double get_max_phase_current(TerminalId terminal) const {
+    return get_max_magnitude(to_phase_values(get_current(terminal)));
   }
 
  private:

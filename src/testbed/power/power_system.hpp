@@ -12,7 +12,12 @@ struct PowerSystem {
         random(seed, kRandomStream),
         solver(plan, compute_operating_point(plan.grid)),
         switchgear(plan, timeline, solver, record.breaker_operations, random),
-        publisher(plan, solver) {}
+        publisher(plan, solver) {
+    solver.solve_network({});
+    for (const PlanTerminal& terminal : plan.terminals) {
+      load_currents_pu.push_back(solver.get_max_phase_current(terminal.config.id));
+    }
+  }
 
   static constexpr std::uint64_t kRandomStream = 0x67726964;
 
@@ -24,6 +29,8 @@ struct PowerSystem {
   Switchgear switchgear;
   StatePublisher publisher;
   StatePublisher::DistortionId next_distortion = 0;
+  /// Of each terminal, at the operating point.
+  std::vector<double> load_currents_pu;
 };
 
 }  // namespace wabp

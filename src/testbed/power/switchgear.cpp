@@ -14,10 +14,14 @@ Switchgear::Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solv
                        std::vector<BreakerOperation>& operations, Random& random)
     : plan_(plan), timeline_(timeline), solver_(solver), operations_(operations), breakers_(plan.terminals.size()) {
   for (Breaker& breaker : breakers_) {
-    // The opening is rounded up to a tick.
-    breaker.opening_time = from_milliseconds(
-        random.draw_uniform(to_milliseconds(kMinOpeningTime), to_milliseconds(kMaxOpeningTime - 1ms)));
+    breaker.opening_time_quantile = random.draw_uniform();
   }
+}
+
+Duration Switchgear::get_opening_time(TerminalId terminal) const {
+  // The timeline delays the opening by up to one step.
+  const double range_ms = to_milliseconds(kMaxOpeningTime - kMinOpeningTime - timeline_.get_step());
+  return kMinOpeningTime + from_milliseconds(range_ms * breakers_[to_underlying(terminal)].opening_time_quantile);
 }
 
 void Switchgear::trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp now,
@@ -29,7 +33,7 @@ void Switchgear::trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp 
     return;
   }
   breaker.is_opening = true;
-  timeline_.schedule_at(now + opening_time.value_or(breaker.opening_time),
+  timeline_.schedule_at(now + opening_time.value_or(get_opening_time(terminal)),
                         [this, &breaker, operation_index, change_count = breaker.change_count] {
                           if (breaker.change_count == change_count) {
                             complete_trip(operation_index);

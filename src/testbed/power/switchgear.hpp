@@ -41,13 +41,14 @@ class Switchgear {
 
   /// Returns whether the breaker has been closed for kSettlingTime, and is neither opening nor next to a fault.
   bool is_settled(TerminalId terminal) const;
-  Duration get_opening_time(TerminalId terminal) const { return breakers_[to_underlying(terminal)].opening_time; }
+  Duration get_opening_time(TerminalId terminal) const;
   /// Returns what tripped a breaker that opened on the present tick, preferring one of `preferred_breakers`.
   TripOrigin find_opening_origin(const std::vector<TerminalId>& preferred_breakers) const;
 
  private:
   struct Breaker {
-    Duration opening_time{};
+    /// From 0 for the shortest opening time to 1 for the longest.
+    double opening_time_quantile = 0;
     Tick changed_at;
     /// Invalidates a trip that was pending when the breaker last moved.
     std::uint32_t change_count = 0;

@@ -16,9 +16,14 @@ class Timeline {
   /// Returns the tick of the next action, or the last representable one.
   Tick get_next_tick() const { return actions_.empty() ? to_tick(kNever) : actions_.begin()->first; }
 
-  /// Runs `action` on the first future tick that is not before `at`.
-  void schedule_at(Timestamp at, Action action) {
-    actions_.emplace(std::max(std::chrono::ceil<Tick::duration>(at), present_ + 1ms), std::move(action));
+  /// Actions run only on multiples of `step`.
+  void set_step(Tick::duration step) { step_ = step; }
+  Tick::duration get_step() const { return step_; }
+
+  /// Runs `action` on the first future step that is not before `at`, and returns its tick.
+  Tick schedule_at(Timestamp at, Action action) {
+    const Tick latest = std::max(std::chrono::ceil<Tick::duration>(at) - 1ms, present_) + step_;
+    return actions_.emplace(latest - latest.time_since_epoch() % step_, std::move(action))->first;
   }
   void schedule_after(Duration delay, Action action) { schedule_at(present_ + delay, std::move(action)); }
 
@@ -32,6 +37,7 @@ class Timeline {
 
  private:
   Tick present_;
+  Tick::duration step_ = 1ms;
   std::multimap<Tick, Action> actions_;
 };
 

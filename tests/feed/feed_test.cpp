@@ -1,0 +1,140 @@
+#include <gtest/gtest.h>
+#include <map>
+
+#include "adapters/simulated/simulated_equipment.hpp"
+#include "planner/node_config.hpp"
+#include "planner/scenario_plan.hpp"
+#include "runtime/clock.hpp"
+#include "testbed/feed/distributor.hpp"
+#include "testbed/feed/grid_service.hpp"
+#include "testbed/power/virtual_equipment.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::int64_t kSeed = 11;
+
+/// Forwards datagrams between one server and its latest client, with 20% loss, duplication and 0 to 4 ms of delay.
+class LossyProxy {
+ public:
+  explicit LossyProxy(const SocketAddress& server) : server_(server) {}
+
+  SocketAddress get_address() const { return socket_.get_local_address(); }
+
+  void forward_datagrams(Timestamp now) {
+    receive_feed_datagrams(socket_, [&](const FeedDatagram& /*datagram*/, const ReceivedDatagram& received) {
+      const bool is_from_server = received.source == server_;
+      client_ = is_from_server ? client_ : received.source;
+      for (const double probability : {0.8, 0.05}) {
+        if (!is_cut && random_.draw_bernoulli(probability)) {
+          in_flight_.insert({now + from_milliseconds(random_.draw_uniform(0, 4)),
+                             {is_from_server ? client_ : server_, {received.bytes.begin(), received.bytes.end()}}});
+        }
+      }
+    });
+    while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
+      const auto node = in_flight_.extract(in_flight_.begin());
+      socket_.send_datagram(node.mapped().first, node.mapped().second);
+    }
+  }
+
+  bool is_cut = false;
+
+ private:
+  SocketAddress server_;
+  SocketAddress client_;
+  UdpSocket socket_{SocketAddress{}, kFeedSocketOptions};
+  Random random_{kSeed};
+  std::multimap<Timestamp, std::pair<SocketAddress, std::vector<std::uint8_t>>> in_flight_;
+};
+
+/// One substation behind both hops of the feed, and the same substation connected directly, on a stepped clock.
+class FeedTest : public testing::Test {
+ protected:
+  FeedTest() {
+    simulator.start_scenario(now);
+    reference_simulator.start_scenario(now);
+    restart_substation();
+  }
+
+  void restart_substation() {
+    equipment.emplace(config, SimulatedEquipmentConfig{to_string(distributor_proxy.get_address()), kSeed});
+  }
+
+  void exchange_datagrams() {
+    service.process_events(now);
+    service_proxy.forward_datagrams(now);
+    distributor.process_events(now);
+    distributor_proxy.forward_datagrams(now);
+  }
+
+  /// Returns the number of valid measurements, each of which must match the reference but for its noise.
+  int run_feed(Duration duration) {
+    int valid_count = 0;
+    for (const Timestamp end = now + duration; now < end; now += 1ms) {
+      reference.advance_to(now);
+      expected[to_tick(now)] = *reference.get_source(config.id).read_measurement(now);
+      exchange_datagrams();
+      while (const Measurement* measurement = equipment->read_measurement(now)) {
+        if (measurement->terminals[0].is_valid) {
+          ++valid_count;
+          const Phasor expected_current = expected.at(measurement->tick).terminals[0].current[0];
+          EXPECT_LT(std::abs(measurement->terminals[0].current[0] - expected_current), 0.02);
+        }
+      }
+    }
+    return valid_count;
+  }
+
+  Plan plan = make_scenario_plan({.substation_count = 30}, kSeed, std::nullopt);
+  SubstationConfig config = make_substation_config(plan, NodeId{4});
+  std::vector<GridEvent> events{{.action = StormAction{30, 3s}}};
+  Timestamp now = to_tick(read_system_time());
+  GridSimulator simulator{plan, events, kSeed};
+  GridSimulator reference_simulator{plan, events, kSeed};
+  VirtualEquipment reference{plan, reference_simulator, kSeed};
+  std::map<Tick, Measurement> expected;
+
+  UdpSocket service_socket{SocketAddress{}, kFeedSocketOptions};
+  UdpSocket distributor_socket{SocketAddress{}, kFeedSocketOptions};
+  LossyProxy service_proxy{service_socket.get_local_address()};
+  LossyProxy distributor_proxy{distributor_socket.get_local_address()};
+  GridService service{plan, simulator, std::move(service_socket)};
+  Distributor distributor{AreaId{}, std::move(distributor_socket), service_proxy.get_address()};
+  std::optional<SimulatedEquipment> equipment;
+};
+
+TEST_F(FeedTest, DeliversEveryTickDespiteLossAndReordering) { EXPECT_GT(run_feed(3s), 2900); }
+
+TEST_F(FeedTest, RestartedSubstationReceivesTheCurrentState) {
+  for (int restart_count = 0; restart_count < 6; ++restart_count) {
+    restart_substation();
+    EXPECT_GT(run_feed(1s), 800);
+  }
+}
+
+TEST_F(FeedTest, RecoversFromACutLongerThanTheRetention) {
+  for (LossyProxy* proxy : {&service_proxy, &distributor_proxy}) {
+    run_feed(300ms);
+    proxy->is_cut = true;
+    EXPECT_LT(run_feed(900ms), 200);
+    proxy->is_cut = false;
+    EXPECT_GT(run_feed(700ms), 300);
+  }
+}
+
+TEST_F(FeedTest, EachTripArrivesExactlyOnce) {
+  for (std::size_t trip_count = 1; trip_count <= 20; ++trip_count) {
+    equipment->trip_breaker(config.terminals[0].id, now);
+    for (const Timestamp end = now + 100ms; now < end; now += 1ms) {
+      exchange_datagrams();
+      equipment->process_events(now);
+    }
+    EXPECT_EQ(
+        std::ranges::count(simulator.get_record().breaker_operations, TripOrigin::wabp, &BreakerOperation::origin),
+        trip_count);
+  }
+}
+
+}  // namespace
+}  // namespace wabp

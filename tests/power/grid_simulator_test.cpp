@@ -1,0 +1,245 @@
+#include "testbed/power/grid_simulator.hpp"
+
+#include <gmock/gmock.h>
+#include <map>
+
+#include "planner/scenario_plan.hpp"
+#include "testbed/power/network_solver.hpp"
+#include "testbed/power/virtual_equipment.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Le;
+
+constexpr Timestamp kTimeZero{1000s};
+
+const Plan& get_test_plan() {
+  static const Plan plan = make_scenario_plan({.substation_count = 120, .area_count = 2}, 3, std::nullopt);
+  return plan;
+}
+
+/// A grid simulator and its sources, without protection.
+class GridRun {
+ public:
+  explicit GridRun(const std::vector<GridEvent>& events, std::uint64_t seed = 1)
+      : simulator(plan, events, seed), equipment_(plan, simulator, seed) {
+    simulator.start_scenario(kTimeZero);
+  }
+
+  void advance_to(Duration time) {
+    for (; now_ < kTimeZero + time; now_ += 1ms) {
+      equipment_.advance_to(now_);
+    }
+  }
+
+  const Measurement& read_station(TerminalId terminal) {
+    SimulatedSource& source = equipment_.get_source(get_terminal(plan, terminal).substation);
+    source.discard_backlog();
+    return *source.read_measurement(now_);
+  }
+
+  TerminalMeasurement read_terminal(TerminalId terminal) {
+    const auto& terminals = plan.substation_terminals[to_underlying(get_terminal(plan, terminal).substation)];
+    return read_station(terminal).terminals[std::ranges::find(terminals, terminal) - terminals.begin()];
+  }
+
+  /// Returns the largest phase of the sum of the zone's currents.
+  double read_differential(const ZoneConfig& zone) {
+    ThreePhase sum{};
+    for (const ZoneTerminal& end : zone.terminals) {
+      std::ranges::transform(sum, read_terminal(end.terminal).current, sum.begin(), std::plus<>());
+    }
+    return get_max_magnitude(sum);
+  }
+
+  void trip_zone(ZoneId zone) {
+    for (const ZoneTerminal& breaker : plan.zones[to_underlying(zone)].breakers) {
+      simulator.trip_breaker(breaker.terminal, now_);
+    }
+  }
+
+  const InjectedFault& get_fault(std::size_t index = 0) const { return simulator.get_record().faults.at(index); }
+  const ZoneConfig& get_fault_zone() const { return plan.zones[to_underlying(get_fault().zone)]; }
+  TerminalId get_named_terminal() const { return simulator.find_fault_terminal("first", 0ms).value(); }
+  const ZoneConfig& get_named_bus_zone() const {
+    return get_bus_zone(plan, to_underlying(get_terminal(plan, get_named_terminal()).config.bus));
+  }
+
+  const Plan& plan = get_test_plan();
+  GridSimulator simulator;
+
+ private:
+  VirtualEquipment equipment_;
+  Timestamp now_ = kTimeZero;
+};
+
+GridEvent make_event(Duration at, GridAction action) { return {.at = at, .action = std::move(action)}; }
+
+double get_length_ms(const FaultPeriod& period) { return to_milliseconds(period.until.value() - period.from); }
+
+TEST(GridSimulatorTest, TripClearsEachKindOfElementAndItReturnsToService) {
+  for_each_enumerator<FaultElement>([](FaultElement element) {
+    SCOPED_TRACE(get_name(element));
+    GridRun run({make_event(100ms, FaultAction{.element = element, .type = FaultType::abc, .name = "first"})});
+    run.advance_to(125ms);
+    EXPECT_GT(run.read_differential(run.get_fault_zone()), 1);
+    run.trip_zone(run.get_fault().zone);
+    run.advance_to(200ms);
+    EXPECT_LT(run.read_differential(run.get_fault_zone()), 0.05);
+    EXPECT_FALSE(run.read_terminal(run.get_named_terminal()).is_breaker_closed);
+    EXPECT_TRUE(run.get_fault().is_detectable);
+    EXPECT_EQ(run.get_fault().periods.at(0).cleared_by, TripOrigin::wabp);
+    EXPECT_THAT(get_length_ms(run.get_fault().periods[0]), AllOf(Ge(25 + 33), Le(25 + 50)));
+    run.advance_to(600ms);
+    EXPECT_TRUE(run.read_terminal(run.get_named_terminal()).is_breaker_closed);
+  });
+}
+
+TEST(GridSimulatorTest, LocalRelaysClearWhatIsNotTripped) {
+  GridRun run({make_event(0s, FaultAction{}), make_event(1s, FaultAction{.local_clear = 70ms}),
+               make_event(2s, FaultAction{.stuck_breaker = true})});
+  run.advance_to(3s);
+  EXPECT_EQ(run.get_fault(0).periods[0].cleared_by, TripOrigin::backup_relay);
+  EXPECT_THAT(get_length_ms(run.get_fault(0).periods[0]), AllOf(Ge(333 + 33), Le(333 + 50)));
+  EXPECT_EQ(run.get_fault(1).periods[0].cleared_by, TripOrigin::primary_relay);
+  EXPECT_THAT(get_length_ms(run.get_fault(1).periods[0]), AllOf(Ge(53), Le(70)));
+  EXPECT_EQ(run.get_fault(2).periods[0].cleared_by, TripOrigin::backup_relay);
+  EXPECT_THAT(get_length_ms(run.get_fault(2).periods[0]), AllOf(Ge(453 + 33), Le(453 + 50)));
+}
+
+TEST(GridSimulatorTest, OnlyAPermanentFaultStrikesAgainAtTheReclose) {
+  GridRun run({make_event(0s, FaultAction{.reclose_after = 500ms}),
+               make_event(0s, FaultAction{.reclose_after = 500ms, .permanent = true})});
+  run.advance_to(3s);
+  EXPECT_EQ(run.get_fault(0).periods.size(), 1);
+  const std::vector<FaultPeriod>& periods = run.get_fault(1).periods;
+  ASSERT_EQ(periods.size(), 2);
+  EXPECT_EQ(periods[1].from - periods[0].until.value(), 500ms);
+  EXPECT_GT(get_length_ms(periods[1]), 333);
+}
+
+TEST(GridSimulatorTest, EvolvingFaultSpreadsToOtherPhases) {
+  GridRun run({make_event(0s, FaultAction{.type = FaultType::ag,
+                                          .position = 0.1,
+                                          .name = "first",
+                                          .evolve_to = FaultType::abc,
+                                          .evolve_after = 40ms})});
+  run.advance_to(39ms);
+  const double current_before = std::abs(run.read_terminal(run.get_named_terminal()).current[1]);
+  run.advance_to(60ms);
+  EXPECT_GT(std::abs(run.read_terminal(run.get_named_terminal()).current[1]), 2 * current_before);
+}
+
+TEST(GridSimulatorTest, RelatedFaultsArePlacedOnAnySeedDuringAStorm) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    const auto relation = static_cast<FaultRelation>(seed % 3);
+    GridRun run({make_event(0s, StormAction{.duration = 700ms}), make_event(800ms, FaultAction{.name = "first"}),
+                 make_event(805ms, FaultAction{.relative_to = "first", .relation = relation})},
+                seed);
+    run.advance_to(900ms);
+    ASSERT_THAT(run.simulator.get_invalid_reasons(), IsEmpty()) << "seed " << seed;
+    const BranchIndex base = to_underlying(run.get_fault(20).zone);
+    const BranchIndex related = to_underlying(run.get_fault(21).zone);
+    EXPECT_EQ(base == related, relation == FaultRelation::same);
+    EXPECT_EQ(std::ranges::count(find_parallel_lines(run.plan, base), related) > 0,
+              relation == FaultRelation::parallel);
+    EXPECT_THAT(get_substations(get_branch_zone(run.plan, related).terminals),
+                testing::Contains(get_terminal(run.plan, run.get_named_terminal()).substation));
+  }
+}
+
+TEST(GridSimulatorTest, LineWithAnOpenEndNeedsOnlyItsOtherBreakers) {
+  GridRun run({make_event(0s, OpenEndAction{"terminal:first", 2s}), make_event(500ms, FaultAction{.name = "first"})});
+  run.advance_to(1900ms);
+  EXPECT_EQ(run.get_fault().necessary_breakers.size(), run.get_fault_zone().breakers.size() - 1);
+  EXPECT_FALSE(run.read_terminal(run.get_named_terminal()).is_breaker_closed);
+  run.advance_to(2001ms);
+  EXPECT_TRUE(run.read_terminal(run.get_named_terminal()).is_breaker_closed);
+}
+
+TEST(GridSimulatorTest, FailedOrSaturatedCtUnbalancesItsBusUntilItRecovers) {
+  const FaultAction fault{.type = FaultType::abc, .position = 0.1, .name = "first"};
+  FaultAction saturating_fault = fault;
+  saturating_fault.ct_saturation = true;
+  const auto make_failure = [](InstrumentFailureKind kind) {
+    return make_event(0s, InstrumentFailureAction{"terminal:first", kind, 100ms});
+  };
+  for (const std::vector<GridEvent>& events :
+       {std::vector{make_event(0s, saturating_fault)},
+        {make_event(0s, fault), make_failure(InstrumentFailureKind::ct_open)},
+        {make_event(0s, fault), make_failure(InstrumentFailureKind::ct_reversed)}}) {
+    GridRun run(events);
+    run.advance_to(25ms);
+    const double imbalance = run.read_differential(run.get_named_bus_zone());
+    run.advance_to(250ms);
+    EXPECT_GT(imbalance, 5 * run.read_differential(run.get_named_bus_zone()));
+  }
+}
+
+TEST(GridSimulatorTest, BlownFuseRemovesAPhaseVoltage) {
+  GridRun run({make_event(0s, InstrumentFailureAction{.kind = InstrumentFailureKind::vt_fuse})});
+  run.advance_to(50ms);
+  std::vector<double> magnitudes;
+  for (const BusMeasurement& bus :
+       run.read_station(run.simulator.get_record().instrument_failures.at(0).terminal).buses) {
+    std::ranges::transform(bus.voltage, std::back_inserter(magnitudes), [](Phasor value) { return std::abs(value); });
+  }
+  EXPECT_THAT(magnitudes, testing::Contains(Le(0.01)));
+}
+
+TEST(GridSimulatorTest, SwingAndOverloadChangeOnlyThroughCurrents) {
+  for (const GridAction& action : {GridAction{PowerSwingAction{}}, GridAction{OverloadAction{}}}) {
+    GridRun run({make_event(10ms, action)});
+    const auto sum_line_currents = [&](Duration time) {
+      run.advance_to(time);
+      double sum = 0;
+      for (const ZoneConfig& zone : run.plan.zones) {
+        if (zone.kind == ZoneKind::line && zone.terminals.size() == 2) {
+          const double current = get_max_magnitude(run.read_terminal(zone.terminals[0].terminal).current);
+          const double charging = run.plan.grid.branches[to_underlying(zone.id)].sections[0].susceptance_pu;
+          EXPECT_LT(run.read_differential(zone), 1.1 * charging + 0.03 * current + 0.06);
+          sum += current;
+        }
+      }
+      return sum;
+    };
+    const double initial_sum = sum_line_currents(5ms);
+    EXPECT_GT(sum_line_currents(280ms), 1.1 * initial_sum);
+    EXPECT_NEAR(sum_line_currents(1100ms), initial_sum, 0.01 * initial_sum);
+  }
+}
+
+std::map<ZoneId, int> count_storm_faults(double zipf_exponent, std::uint64_t seed) {
+  GridRun run({make_event(0s, StormAction{100, 20s, zipf_exponent})}, seed);
+  run.advance_to(20s);
+  EXPECT_THAT(run.simulator.get_invalid_reasons(), IsEmpty());
+  std::map<ZoneId, int> counts;
+  for (const InjectedFault& fault : run.simulator.get_record().faults) {
+    ++counts[fault.zone];
+  }
+  return counts;
+}
+
+TEST(GridSimulatorTest, StormDependsOnlyOnItsSeedAndExponent) {
+  EXPECT_EQ(count_storm_faults(1.2, 7), count_storm_faults(1.2, 7));
+  EXPECT_NE(count_storm_faults(1.2, 7), count_storm_faults(1.2, 8));
+  EXPECT_LT(2 * count_storm_faults(3, 7).size(), count_storm_faults(0, 7).size());
+}
+
+TEST(GridSimulatorTest, ReportsEventsThatWereNotPlacedOrDidNotFire) {
+  GridRun run({{0, 0s, AreaId{}, StormAction{1000, 10ms}},
+               {1, 0s, AreaId{}, OpenEndAction{"nowhere"}},
+               {2, 9s, AreaId{}, FaultAction{}}});
+  run.advance_to(100ms);
+  EXPECT_THAT(run.simulator.get_invalid_reasons(), ElementsAre(HasSubstr("no energized, unfaulted line"),
+                                                               HasSubstr("'nowhere'"), HasSubstr("did not fire")));
+}
+
+}  // namespace
+}  // namespace wabp
