@@ -10,11 +10,11 @@ struct AuthoritySettings {
   /// The holder's heartbeat. An idle standby bids at a quarter of this rate.
   Duration bid_interval = 500us;
   /// How long the holder may be silent while a staged decision awaits release.
-  Duration failure_timeout = 2ms;
+  Duration failure_timeout = 1250us;
   /// How long the holder may be silent otherwise.
   Duration idle_failure_timeout = 15ms;
   /// How long a grant is still valid when it reaches the holder.
-  Duration grant_margin = 4ms;
+  Duration grant_margin = 3ms;
   /// Largest error of any node's clock under which two masters never hold authority at the same instant.
   Duration clock_error_bound = 100us;
 };

@@ -8,7 +8,7 @@ using Handover = AreaFixture;
 TEST_F(Handover, CrashDuringDecisionReleasesTheStagedCopy) {
   area.kill_node(kPrimary);
   // The last bid's path, the last grant's path and the margin. A command of the secondary would take 3 ms more.
-  EXPECT_LE(area.run_decision(kTarget).value(), 10500us);
+  EXPECT_LE(area.run_decision(kTarget).value(), 9500us);
   EXPECT_EQ(area.find_holder(), kSecondary);
   EXPECT_EQ(get_last_start().cause, HandoverCause::holder_silent);
   EXPECT_LT(get_last_start().gap, 7ms);
@@ -114,14 +114,15 @@ TEST_F(Handover, GrantsReachASlowedStandbyBeforeTheyExpire) {
 }
 
 TEST_F(Handover, LateGrantsDoNotEndALoneMastersEpoch) {
+  const Duration recovery_time = 2 * kNormalPath.delay - area.get_config().authority.grant_margin + 1ms;
   area.kill_node(kSecondary);
   for (Duration pause = 5ms; pause <= 50ms; pause += 5ms) {
     for (const std::size_t witness : {0, 1, 2}) {
       area.pause_node(witness, pause);
     }
-    EXPECT_LE(measure_vacancy(100ms), pause + kNormalPath.delay);
+    EXPECT_LE(measure_vacancy(100ms), pause + recovery_time);
     area.pause_node(kPrimary, pause);
-    EXPECT_LE(measure_vacancy(100ms), pause + kNormalPath.delay);
+    EXPECT_LE(measure_vacancy(100ms), pause + recovery_time);
   }
   EXPECT_EQ(count_handovers(), 0);
 }
