@@ -10,6 +10,8 @@ namespace {
 
 /// A refusal is on disk this long after its window has closed.
 constexpr Duration kReportTime = 60ms;
+/// The documented pickup time of a bolted fault.
+constexpr Duration kPickupTime = 3ms;
 
 class OutcomeCheck {
  public:
@@ -44,6 +46,11 @@ class OutcomeCheck {
            feasibility_.find_miss_cause(demand).empty();
   }
 
+  bool is_detectable(const Demand& demand) const {
+    const bool is_too_short = demand.span.until < std::min(demand.span.from + kPickupTime, analysis_.description.ended_at);
+    return analysis_.record.grid.faults[demand.fault_index].is_detectable && !is_too_short;
+  }
+
   FaultReport compute_result(const Demand& demand) const {
     FaultReport result{.area = analysis_.get_zone(demand.zone).area};
     const auto window = std::ranges::max_element(demand.windows, {}, [](const IndexedWindow* candidate) {
@@ -61,7 +68,7 @@ class OutcomeCheck {
       return result;
     }
     add_refusal(demand, result);
-    if (result.outcome != FaultOutcome::late && !analysis_.record.grid.faults[demand.fault_index].is_detectable) {
+    if (result.outcome != FaultOutcome::late && !is_detectable(demand)) {
       result.outcome = FaultOutcome::undetectable;
     } else {
       result.miss_cause = feasibility_.find_miss_cause(demand);

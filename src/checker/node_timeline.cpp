@@ -49,6 +49,10 @@ std::optional<Timestamp> NodeTimeline::find_kill(TimeSpan span) const {
   return outage != down_.get_spans().end() && outage->from <= span.until ? std::optional(outage->from) : std::nullopt;
 }
 
+bool NodeTimeline::is_disk_replaced(TimeSpan span) const {
+  return std::ranges::any_of(restarts_, [&](const InjectedEvent* event) { return event->is_disk_replaced && span.contains(event->at); });
+}
+
 bool NodeTimeline::is_disk_replaced_near(Timestamp time) const {
   const auto restart = std::ranges::min_element(
       restarts_, {}, [&](const InjectedEvent* event) { return std::chrono::abs(event->at - time); });

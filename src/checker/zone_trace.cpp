@@ -1,6 +1,7 @@
 #include "checker/zone_trace.hpp"
 
 #include <fmt/format.h>
+#include <boost/range/join.hpp>
 
 #include "checker/run_analysis.hpp"
 #include "core/errors.hpp"
@@ -50,8 +51,8 @@ class ZoneTrace {
                command->first_delivered_at ? "delivered at " + analysis_.format_time(*command->first_delivered_at)
                                            : "never delivered");
     }
-    for (const auto* commands : {&history.executions, &history.rejections}) {
-      for (const CommandResult& command : *commands) {
+    for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
+      if (command.result.verdict != Verdict::duplicate) {
         add_line(command.true_time, "{}: verdict of {} is {}, epoch {}", name,
                  analysis_.get_node_name(command.result.substation), get_name(command.result.verdict),
                  to_underlying(command.result.epoch));
