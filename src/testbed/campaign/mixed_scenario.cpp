@@ -70,12 +70,12 @@ void add_outage_at_decision(ScenarioBuilder& builder, int at_ms) {
   builder.add_event_at_decision(at_ms, builder.draw_choice({"pause", "cut"}), keys);
 }
 
-/// Each short outage of the holder forces a handover.
+/// Most of a campaign's handovers come from these short outages.
 void add_repeated_holder_outage(ScenarioBuilder& builder, int at_ms) {
   const toml::table keys{{"target", "holder"},
-                         {"duration_ms", builder.draw_log_uniform(2, 25)},
-                         {"repeat", builder.draw_integer(3, 12)},
-                         {"every_ms", builder.draw_integer(5, 60)}};
+                         {"duration_ms", builder.draw_integer(2, 45)},
+                         {"repeat", builder.draw_integer(3, 8)},
+                         {"every_ms", builder.draw_integer(5, 100)}};
   builder.add_event(at_ms, builder.draw_choice({"pause", "cut"}), keys);
 }
 
@@ -195,7 +195,7 @@ struct EpisodeKind {
 constexpr std::array<EpisodeKind, 17> kEpisodeKinds{{{add_crash, 0.4, 3},
                                                      {add_crash_at_decision, 0.4, 4},
                                                      {add_outage_at_decision, 0.6, 12},
-                                                     {add_repeated_holder_outage, 0.7, 6},
+                                                     {add_repeated_holder_outage, 0.7, 10},
                                                      {add_pause, 0.4, 6},
                                                      {add_cut, 0.5, 8},
                                                      {add_end_cut, 0.4, 4},
@@ -211,7 +211,7 @@ constexpr std::array<EpisodeKind, 17> kEpisodeKinds{{{add_crash, 0.4, 3},
                                                      {add_simultaneous_faults, 0.4, 4}}};
 
 void add_area_events(ScenarioBuilder& builder, int substation_count, int storm_ms) {
-  const int fault_count = std::min(substation_count, 40) * storm_ms / builder.draw_integer(1000, 2000);
+  const int fault_count = std::min(substation_count, 40) * storm_ms / builder.draw_log_uniform(500, 1500);
   builder.add_event(
       0, "storm",
       toml::table{
@@ -231,7 +231,7 @@ void add_area_events(ScenarioBuilder& builder, int substation_count, int storm_m
 std::string generate_mixed_scenario(std::uint64_t seed) {
   ScenarioBuilder builder(seed);
   const int area_count = builder.draw_choice({1, 1, 1, 1, 2, 3});
-  const int area_size = builder.draw_bernoulli(0.03) ? builder.draw_integer(60, 120) : builder.draw_log_uniform(7, 40);
+  const int area_size = builder.draw_log_uniform(7, builder.draw_bernoulli(0.05) ? 120 : 30);
   builder.set_table("grid", toml::table{{"substations", area_count * area_size}, {"areas", area_count}});
   builder.set_table(
       "network", toml::table{{"delay_ms", toml::array{builder.draw_integer(1, 2), builder.draw_choice({3, 6, 9, 9})}},

@@ -80,17 +80,6 @@ std::vector<GridEvent> make_grid_events(const Scenario& scenario) {
   return grid_events;
 }
 
-Topology make_topology(const Plan& plan) {
-  Topology topology{.areas = plan.areas, .zones = plan.zones};
-  for (const PlanNode& node : plan.nodes) {
-    topology.node_names.push_back(node.name);
-  }
-  for (const PlanTerminal& terminal : plan.terminals) {
-    topology.terminal_names.push_back(terminal.config.name);
-  }
-  return topology;
-}
-
 bool uses_old_disk(const Scenario& scenario) {
   return std::any_of(scenario.events.begin(), scenario.events.end(), [](const ScenarioEvent& event) {
     const auto* action = std::get_if<NodeAction>(&event.action);

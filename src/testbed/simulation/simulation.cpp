@@ -40,6 +40,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
         grid_(plan, make_grid_events(scenario), scenario.seed),
         equipment_(plan, grid_, scenario.seed),
         schedule_(plan.nodes.size()),
+        min_path_delay_(from_milliseconds(plan.delay_range.value_or(DelayRange{}).min_ms)),
         needs_disk_snapshots_(uses_old_disk(scenario)) {
     std::vector<KeyRing> key_rings = make_key_rings(plan, scenario.seed);
     NodeEnvironment& environment = *this;
@@ -114,8 +115,16 @@ class Simulation final : private Testbed, private NodeEnvironment {
     while (schedule_.get_earliest().time < std::min(limit, next_event_)) {
       const auto [time, node] = schedule_.get_earliest();
       now_ = time;
-      get_simulated_node(node).run_iteration(time, next_event_);
-      update_schedule(node);
+      // No datagram that another node has yet to send arrives within the shortest path delay, so this node can run that
+      // far ahead while its state is in the cache. A trigger affects other nodes at once, and so needs the exact order.
+      const Timestamp slice_end = std::min({limit, next_event_, detectors_.empty() ? time + min_path_delay_ : time});
+      SimulatedNode& simulated_node = get_simulated_node(node);
+      Timestamp wakeup_time = time;
+      do {
+        simulated_node.run_iteration(wakeup_time, next_event_);
+        wakeup_time = simulated_node.get_wakeup_time();
+      } while (wakeup_time < slice_end);
+      schedule_.set_time(node, wakeup_time);
     }
     now_ = std::max(now_, std::min(limit, next_event_));
   }
@@ -123,6 +132,10 @@ class Simulation final : private Testbed, private NodeEnvironment {
   void advance_grid() {
     next_grid_advance_ += VirtualEquipment::kAdvanceInterval;
     equipment_.advance_to(now_);
+    std::erase_if(detectors_, [this](const DecisionDetector& detector) {
+      const std::optional<Tick>& latest_start = detector.get_trigger().latest_window_start;
+      return latest_start && *latest_start + TimingSettings{}.window_length < now_;
+    });
     for (const auto& node : nodes_) {
       node->trim_queue(now_);
       if (needs_disk_snapshots_) {
@@ -296,6 +309,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
   DatagramPool pool_;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   WakeupSchedule schedule_;
+  Duration min_path_delay_;
   bool needs_disk_snapshots_;
   std::optional<ScenarioExecutor> executor_;
   std::vector<DecisionDetector> detectors_;

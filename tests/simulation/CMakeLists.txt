@@ -1,0 +1,2 @@
+wabp_add_tests(simulation wabp_campaign)
+add_test(NAME simulation.MutantsMatchTheSource COMMAND ${PROJECT_SOURCE_DIR}/tools/mutation_check.py --dry-run)

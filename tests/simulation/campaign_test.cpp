@@ -1,0 +1,65 @@
+#include "testbed/campaign/campaign.hpp"
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "record/run_directory.hpp"
+#include "simulation/simulated_run.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace wabp {
+namespace {
+
+class MixedCampaign : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MixedCampaign, KeepsEveryPromiseAndRecovers) {
+  const CampaignRun run = execute_campaign_run(FailureClass::mixed, GetParam(), {});
+  EXPECT_THAT(run.failures, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MixedCampaign, testing::Range<std::uint64_t>(1, 13), testing::PrintToStringParamName());
+
+TEST(Campaign, GeneratesEveryAction) {
+  std::set<std::size_t> grid_actions;
+  std::set<InjectedAction> node_actions;
+  std::set<DiskMode> disk_modes;
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    for (const ScenarioEvent& event : parse_scenario(generate_mixed_scenario(seed), "mixed.toml").events) {
+      if (const auto* grid_action = std::get_if<GridAction>(&event.action)) {
+        grid_actions.insert(grid_action->index());
+      } else if (const auto* node_action = std::get_if<NodeAction>(&event.action)) {
+        node_actions.insert(node_action->kind);
+        disk_modes.insert(node_action->disk);
+      }
+    }
+  }
+  EXPECT_EQ(grid_actions.size(), std::variant_size_v<GridAction>);
+  EXPECT_EQ(node_actions.size(), 11);
+  EXPECT_EQ(disk_modes.size(), 5);
+}
+
+TEST(Campaign, ResultIsIndependentOfThreadCount) {
+  const auto run_on_threads = [](std::size_t thread_count) {
+    const CampaignOptions options{.min_run_count = 2, .min_fault_count = 1, .thread_count = thread_count};
+    return make_campaign_json(run_campaign(options, [](const auto&, const auto&) {}));
+  };
+  const nlohmann::ordered_json result = run_on_threads(1);
+  EXPECT_EQ(result["run_count"], 2);
+  EXPECT_EQ(result, run_on_threads(2));
+}
+
+TEST(Simulation, OneSeedGivesOneRecord) {
+  const auto simulate_seed = [](std::uint64_t seed) {
+    Scenario scenario = read_scenario(WABP_SOURCE_DIRECTORY "/tests/fuzz/corpus/scenario/all_actions.toml");
+    scenario.seed = seed;
+    const TemporaryDirectory directory;
+    write_run_record(directory.get_path(), "host", simulate_scenario(scenario, make_plan(scenario)).record);
+    return directory.read_file("record/host.record");
+  };
+  const std::string record = simulate_seed(1);
+  EXPECT_TRUE(record == simulate_seed(1));
+  EXPECT_FALSE(record == simulate_seed(2));
+}
+
+}  // namespace
+}  // namespace wabp
