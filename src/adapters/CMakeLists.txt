@@ -1,2 +1,2 @@
 wabp_add_subdirectories(.)
-wabp_add_library(adapters wabp_simulated_equipment)
+wabp_add_library(adapters wabp_comtrade wabp_iec61850 wabp_simulated_equipment)

@@ -1,16 +1,73 @@
 #include "adapters/equipment.hpp"
 
+#include <fmt/core.h>
+
+#include "adapters/comtrade/comtrade_reader.hpp"
+#include "adapters/comtrade/replay_source.hpp"
+#include "adapters/iec61850/goose_position_source.hpp"
+#include "adapters/iec61850/goose_trip_driver.hpp"
+#include "adapters/iec61850/packet_socket.hpp"
+#include "adapters/iec61850/sampled_values_source.hpp"
 #include "adapters/simulated/simulated_equipment.hpp"
 #include "core/errors.hpp"
 
 namespace wabp {
+namespace {
+
+/// For a replay without a trip output: trips appear only in the breaker log.
+class NullBreakerDriver final : public BreakerDriver {
+ public:
+  void trip_breaker(TerminalId /*breaker*/, Timestamp /*now*/) override {}
+};
+
+void check_selection(const EquipmentConfig& config) {
+  const auto source_count = std::ranges::count(
+      std::array{config.simulated.has_value(), config.sampled_values.has_value(), config.comtrade.has_value()}, true);
+  if (source_count != 1) {
+    throw InputError(
+        fmt::format("equipment: {} of the tables simulated, sampled_values and comtrade are present; "
+                    "expected 1",
+                    source_count));
+  }
+  if (config.sampled_values && !config.goose_trips) {
+    throw InputError("equipment: sampled_values needs the table goose_trips, or no trip would reach a breaker");
+  }
+}
+
+Equipment open_source(const SubstationConfig& substation, const EquipmentConfig& config) {
+  if (config.simulated) {
+    const auto equipment = std::make_shared<SimulatedEquipment>(substation, *config.simulated);
+    return {equipment, equipment, {equipment}};
+  }
+  if (config.comtrade) {
+    return {std::make_shared<ReplaySource>(substation, *config.comtrade, config.unmetered_feeders,
+                                           read_comtrade(config.comtrade->file)),
+            std::make_shared<NullBreakerDriver>()};
+  }
+  const SampledValuesConfig& streams = config.sampled_values.value();
+  const auto source = std::make_shared<SampledValuesSource>(substation, streams, config.unmetered_feeders);
+  return {source, nullptr, {std::make_shared<FrameReceiver>(streams.interface, EtherType::sampled_values, source)}};
+}
+
+}  // namespace
 
 Equipment open_equipment(const SubstationDaemonConfig& config) {
-  if (!config.equipment.simulated) {
-    throw InputError("equipment: no measurement source is configured");
+  check_selection(config.equipment);
+  Equipment equipment = open_source(config.substation, config.equipment);
+  if (const auto& positions = config.equipment.goose_positions) {
+    const auto source =
+        std::make_shared<GoosePositionSource>(config.substation, positions->inputs, equipment.measurement_source);
+    equipment.measurement_source = source;
+    equipment.pollables.push_back(std::make_shared<FrameReceiver>(positions->interface, EtherType::goose, source));
   }
-  const auto equipment = std::make_shared<SimulatedEquipment>(config.substation, *config.equipment.simulated);
-  return {equipment, equipment, {equipment}};
+  if (const auto& trips = config.equipment.goose_trips) {
+    const auto socket = std::make_shared<PacketSocket>(trips->interface, std::nullopt);
+    const auto driver = std::make_shared<GooseTripDriver>(config.substation, *trips, socket->get_local_address(),
+                                                          [socket](ByteSpan frame) { socket->send_frame(frame); });
+    equipment.breaker_driver = driver;
+    equipment.pollables.push_back(driver);
+  }
+  return equipment;
 }
 
 }  // namespace wabp

@@ -1,10 +1,16 @@
 #pragma once
 
+#include <array>
 #include <boost/describe/class.hpp>
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "core/time.hpp"
+
+// See docs/equipment.md. Fields of IEC 61850 keep the standard's names.
 namespace wabp {
 
 /// Measurements from, and trips to, a grid simulator.
@@ -16,9 +22,105 @@ struct SimulatedEquipmentConfig {
 };
 BOOST_DESCRIBE_STRUCT(SimulatedEquipmentConfig, (), (distributor_address, seed))
 
+/// Three sampled phases: the voltages of `bus`, or the currents of `terminal`.
+struct InstrumentInput {
+  std::optional<std::string> bus;
+  std::optional<std::string> terminal;
+  /// Multiplies the primary values; -1 reverses the polarity.
+  double scale = 1;
+};
+BOOST_DESCRIBE_STRUCT(InstrumentInput, (), (bus, terminal, scale))
+
+struct SampledValuesInput : InstrumentInput {
+  std::string sv_id;
+  /// If set, a stream with another revision is invalid.
+  std::optional<std::uint32_t> conf_rev;
+  /// Index of phase A in the data set. Default: 0 for a terminal and 4 for a bus, as in 9-2LE.
+  std::optional<std::uint8_t> first_index;
+};
+BOOST_DESCRIBE_STRUCT(SampledValuesInput, (InstrumentInput), (sv_id, conf_rev, first_index))
+
+struct SampledValuesConfig {
+  std::string interface;
+  /// Samples a second.
+  std::uint16_t sample_rate = 4000;
+  /// A tick waits this long for the slowest stream.
+  Duration max_delay = 5ms;
+  /// Accepts any smpSynch but 0, for first-edition merging units, which send 1 even with a global clock. It is off
+  /// because a local clock does not align the two ends of a line (journal/phasor-estimator.md).
+  bool accepts_local_clock = false;
+  std::vector<SampledValuesInput> inputs;
+};
+BOOST_DESCRIBE_STRUCT(SampledValuesConfig, (), (interface, sample_rate, max_delay, accepts_local_clock, inputs))
+
+struct ComtradeInput : InstrumentInput {
+  /// The analog channels of phases A, B and C, counted from 1.
+  std::array<std::size_t, 3> channels{};
+  /// The status channel that is 1 while the terminal's breaker is closed.
+  std::optional<std::size_t> closed_channel;
+};
+BOOST_DESCRIBE_STRUCT(ComtradeInput, (InstrumentInput), (channels, closed_channel))
+
+struct ComtradeReplayConfig {
+  std::filesystem::path file;
+  /// The first sample is replayed `start_offset` after this Unix time.
+  std::uint32_t start_unix_s = 0;
+  Duration start_offset{};
+  std::vector<ComtradeInput> inputs;
+};
+BOOST_DESCRIBE_STRUCT(ComtradeReplayConfig, (), (file, start_unix_s, start_offset, inputs))
+
+struct GooseTripConfig {
+  std::string interface;
+  std::string destination = "01:0C:CD:01:00:01";
+  std::uint16_t appid = 1;
+  /// Without it, frames are untagged.
+  std::optional<std::uint16_t> vlan_id;
+  std::uint8_t vlan_priority = 4;
+  std::string gocb_ref;
+  std::string dat_set;
+  std::string go_id;
+  std::uint32_t conf_rev = 1;
+  /// The terminal of each boolean in the data set. Default: all, in the substation's order.
+  std::vector<std::string> terminals;
+  Duration pulse = 150ms;
+  Duration min_interval = 2ms;
+  Duration max_interval = 1s;
+  /// Extends a trip-path test to the subscriber, with frames that have the simulation flag. It is off because a device
+  /// that ignores the flag, or is in simulation mode, would trip (journal/goose-trips.md).
+  bool sends_test_frames = false;
+};
+BOOST_DESCRIBE_STRUCT(GooseTripConfig, (),
+                      (interface, destination, appid, vlan_id, vlan_priority, gocb_ref, dat_set, go_id, conf_rev,
+                       terminals, pulse, min_interval, max_interval, sends_test_frames))
+
+struct GoosePositionInput {
+  std::string terminal;
+  std::string gocb_ref;
+  std::optional<std::uint32_t> conf_rev;
+  /// Index in the data set of a double-point position, or of a boolean that is true while the breaker is closed.
+  std::size_t entry_index = 0;
+  std::optional<std::size_t> quality_index;
+};
+BOOST_DESCRIBE_STRUCT(GoosePositionInput, (), (terminal, gocb_ref, conf_rev, entry_index, quality_index))
+
+struct GoosePositionConfig {
+  std::string interface;
+  std::vector<GoosePositionInput> inputs;
+};
+BOOST_DESCRIBE_STRUCT(GoosePositionConfig, (), (interface, inputs))
+
+/// Has exactly one of `simulated`, `sampled_values` and `comtrade`.
 struct EquipmentConfig {
   std::optional<SimulatedEquipmentConfig> simulated;
+  std::optional<SampledValuesConfig> sampled_values;
+  std::optional<ComtradeReplayConfig> comtrade;
+  std::optional<GooseTripConfig> goose_trips;
+  std::optional<GoosePositionConfig> goose_positions;
+  /// Feeders without an input, whose current is taken to balance their bus. Such a bus is not protected.
+  std::vector<std::string> unmetered_feeders;
 };
-BOOST_DESCRIBE_STRUCT(EquipmentConfig, (), (simulated))
+BOOST_DESCRIBE_STRUCT(EquipmentConfig, (),
+                      (simulated, sampled_values, comtrade, goose_trips, goose_positions, unmetered_feeders))
 
 }  // namespace wabp

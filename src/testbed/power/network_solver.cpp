@@ -81,10 +81,6 @@ ThreePhase to_phase_values(const SequenceValues& values) {
   return {values[0] + sum, common - quadrature, common + quadrature};
 }
 
-double get_max_magnitude(const ThreePhase& phasors) {
-  return std::max({std::abs(phasors[0]), std::abs(phasors[1]), std::abs(phasors[2])});
-}
-
 FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double position) {
   const PlanTerminal& end = get_terminal(plan, terminal);
   const std::vector<BusIndex>& buses = plan.grid.branches[end.branch.value()].buses;

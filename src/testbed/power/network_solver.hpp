@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "core/measurement.hpp"
+#include "core/phasor_math.hpp"
 #include "testbed/power/grid_events.hpp"
 #include "testbed/power/operating_point.hpp"
 #include "testbed/power/sequence_network.hpp"
@@ -14,7 +14,6 @@ namespace wabp {
 using SequenceValues = std::array<Complex, 3>;
 
 ThreePhase to_phase_values(const SequenceValues& values);
-double get_max_magnitude(const ThreePhase& phasors);
 
 struct ShortCircuit {
   FaultSite site;

@@ -1,0 +1,1 @@
+wabp_add_library(comtrade wabp_phasor wabp_grid)

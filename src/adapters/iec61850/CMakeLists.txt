@@ -1,0 +1,1 @@
+wabp_add_library(iec61850 wabp_phasor wabp_runtime)

@@ -1,0 +1,94 @@
+#include "adapters/iec61850/goose_position_source.hpp"
+
+#include "adapters/iec61850/ethernet_frame.hpp"
+#include "adapters/phasor/station_names.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr unsigned kGoodValidity = 0b00;
+constexpr unsigned kPositionOff = 0b01;
+constexpr unsigned kPositionBad = 0b11;
+
+/// Returns the first two bits of a bit string: a double-point position, or the validity of a quality.
+std::optional<unsigned> get_leading_bits(const BerElement& entry) {
+  if (entry.tag != kBitStringDataTag || entry.content.size() < 2) {
+    return std::nullopt;
+  }
+  return entry.content[1] >> 6U;
+}
+
+std::optional<bool> decode_is_open(const GoosePdu& pdu, const GoosePositionInput& input) {
+  if (pdu.nds_com || pdu.conf_rev != input.conf_rev.value_or(pdu.conf_rev) ||
+      (input.quality_index && get_leading_bits(get_goose_entry(pdu, *input.quality_index)) != kGoodValidity)) {
+    return std::nullopt;
+  }
+  const BerElement entry = get_goose_entry(pdu, input.entry_index);
+  if (entry.tag == kBooleanDataTag && entry.content.size() == 1) {
+    return entry.content[0] == 0;
+  }
+  const unsigned position = get_leading_bits(entry).value_or(kPositionBad);
+  return position == kPositionBad ? std::nullopt : std::optional(position == kPositionOff);
+}
+
+bool is_later_counter(std::uint32_t counter, std::uint32_t previous) {
+  return static_cast<std::int32_t>(counter - previous) > 0;
+}
+
+}  // namespace
+
+bool GoosePositionSource::Subscription::is_newer(const GoosePdu& pdu) const {
+  // A later change time with a lower stNum is a restart of the publisher.
+  return pdu.t > changed_at ||
+         (pdu.st_num == st_num ? is_later_counter(pdu.sq_num, sq_num) : is_later_counter(pdu.st_num, st_num));
+}
+
+GoosePositionSource::GoosePositionSource(const SubstationConfig& substation,
+                                         const std::vector<GoosePositionInput>& inputs,
+                                         std::shared_ptr<MeasurementSource> source)
+    : source_(std::move(source)) {
+  for (const GoosePositionInput& input : inputs) {
+    subscriptions_.push_back({input, find_name_index(substation.terminals, input.terminal, "terminal")});
+  }
+  measurement_.buses.reserve(substation.buses.size());
+  measurement_.terminals.reserve(substation.terminals.size());
+}
+
+void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
+  const std::optional<EthernetFrame> decoded = decode_ethernet_frame(frame, EtherType::goose);
+  const std::optional<GoosePdu> pdu = decoded ? decode_goose(decoded->apdu) : std::nullopt;
+  if (!pdu || pdu->simulation || decoded->header.is_simulated) {
+    return;
+  }
+  for (Subscription& subscription : subscriptions_) {
+    if (pdu->gocb_ref == subscription.input.gocb_ref &&
+        (received_at > subscription.expires_at || subscription.is_newer(*pdu))) {
+      subscription.expires_at = received_at + pdu->time_allowed_to_live_ms * 1ms;
+      subscription.changed_at = pdu->t;
+      subscription.st_num = pdu->st_num;
+      subscription.sq_num = pdu->sq_num;
+      subscription.is_open = decode_is_open(*pdu, subscription.input);
+    }
+  }
+}
+
+const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
+  const Measurement* measurement = source_->read_measurement(now);
+  if (measurement == nullptr) {
+    return nullptr;
+  }
+  measurement_ = *measurement;
+  for (const Subscription& subscription : subscriptions_) {
+    measurement_.terminals[subscription.terminal_index].is_breaker_closed =
+        now > subscription.expires_at || !subscription.is_open.value_or(false);
+  }
+  return &measurement_;
+}
+
+bool GoosePositionSource::has_failed_input(Timestamp now) const {
+  return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
+    return now > subscription.expires_at || !subscription.is_open.has_value();
+  });
+}
+
+}  // namespace wabp

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "adapters/iec61850/frame_handler.hpp"
+#include "adapters/iec61850/goose.hpp"
+#include "config/equipment_config.hpp"
+#include "core/config.hpp"
+#include "core/equipment_ports.hpp"
+
+namespace wabp {
+
+/// Adds the breaker positions from GOOSE subscriptions to the measurements of another source. An open end permits a
+/// trip, so a breaker whose position is unknown counts as closed. Does no I/O.
+class GoosePositionSource final : public MeasurementSource, public FrameHandler {
+ public:
+  /// Throws InputError if an input names no terminal of the substation.
+  GoosePositionSource(const SubstationConfig& substation, const std::vector<GoosePositionInput>& inputs,
+                      std::shared_ptr<MeasurementSource> source);
+
+  void on_frame(ByteSpan frame, Timestamp received_at) override;
+
+  const Measurement* read_measurement(Timestamp now) override;
+  Timestamp get_wakeup_time(Tick required_tick) const override { return source_->get_wakeup_time(required_tick); }
+  bool has_failed_input(Timestamp now) const;
+
+ private:
+  struct Subscription {
+    GoosePositionInput input;
+    std::size_t terminal_index = 0;
+    /// The end of the last message's time allowed to live.
+    Timestamp expires_at;
+    Timestamp changed_at;
+    std::uint32_t st_num = 0;
+    std::uint32_t sq_num = 0;
+    /// Empty if the last message had no usable position.
+    std::optional<bool> is_open;
+
+    bool is_newer(const GoosePdu& pdu) const;
+  };
+
+  std::shared_ptr<MeasurementSource> source_;
+  std::vector<Subscription> subscriptions_;
+  Measurement measurement_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,154 @@
+#include "adapters/iec61850/goose_trip_driver.hpp"
+
+#include <netinet/ether.h>
+#include <bit>
+
+#include "adapters/iec61850/goose.hpp"
+#include "adapters/phasor/station_names.hpp"
+
+namespace wabp {
+namespace {
+
+// With these limits a frame fits a FrameBuffer.
+constexpr std::size_t kMaxReferenceLength = 129;
+constexpr std::size_t kMaxEntryCount = 256;
+/// Keeps a subscriber from timing out on the scheduling delay of a fast retransmission.
+constexpr Duration kMinTimeAllowedToLive = 50ms;
+
+template <class Number>
+void check_range(std::string_view key, Number value, std::type_identity_t<Number> minimum,
+                 std::type_identity_t<Number> maximum) {
+  if (value < minimum || value > maximum) {
+    throw InputError(fmt::format("equipment: goose_trips: {} is {}; expected {} to {}", key, value, minimum, maximum));
+  }
+}
+
+EthernetHeader make_header(const GooseTripConfig& config, const MacAddress& source) {
+  // SCL files separate the bytes with hyphens.
+  std::string text = config.destination;
+  std::ranges::replace(text, '-', ':');
+  ether_addr destination{};
+  if (::ether_aton_r(text.c_str(), &destination) == nullptr) {
+    throw InputError(fmt::format(R"(equipment: destination = "{}": expected a MAC address)", config.destination));
+  }
+  EthernetHeader header{.destination = std::bit_cast<MacAddress>(destination), .source = source, .appid = config.appid};
+  if (config.vlan_id) {
+    check_range("vlan_id", *config.vlan_id, 0, 4094);
+    check_range("vlan_priority", config.vlan_priority, 0, 7);
+    header.vlan_tci = config.vlan_priority << 13U | *config.vlan_id;
+  }
+  return header;
+}
+
+/// A breaker that is missing from the data set could never be tripped.
+std::vector<TerminalId> list_breakers(const SubstationConfig& substation, const std::vector<std::string>& names) {
+  std::vector<TerminalId> breakers(names.size());
+  std::ranges::transform(names, breakers.begin(), [&](const std::string& name) {
+    return substation.terminals[find_name_index(substation.terminals, name, "terminals")].id;
+  });
+  for (const TerminalConfig& terminal : substation.terminals) {
+    if (names.empty()) {
+      breakers.push_back(terminal.id);
+    } else if (std::ranges::count(breakers, terminal.id) == 0) {
+      throw InputError(fmt::format(R"(equipment: goose_trips: terminals lacks "{}")", terminal.name));
+    }
+  }
+  check_range("the number of terminals", breakers.size(), 1, kMaxEntryCount);
+  return breakers;
+}
+
+}  // namespace
+
+GooseTripDriver::GooseTripDriver(const SubstationConfig& substation, GooseTripConfig config, const MacAddress& source,
+                                 FrameSender send_frame)
+    : config_(std::move(config)),
+      header_(make_header(config_, source)),
+      send_frame_(std::move(send_frame)),
+      breakers_(list_breakers(substation, config_.terminals)),
+      trips_{.pulse_ends = std::vector(breakers_.size(), kNever)},
+      tests_{.is_simulated = true, .pulse_ends = trips_.pulse_ends, .next_send_at = kNever} {
+  check_range("the length of gocb_ref", config_.gocb_ref.size(), 1, kMaxReferenceLength);
+  check_range("the length of dat_set", config_.dat_set.size(), 1, kMaxReferenceLength);
+  check_range("the length of go_id", config_.go_id.size(), 0, kMaxReferenceLength);
+  check_range("pulse_ms", to_milliseconds(config_.pulse), 10, 60'000);
+  check_range("max_interval_ms", to_milliseconds(config_.max_interval), 1, 60'000);
+  check_range("min_interval_ms", to_milliseconds(config_.min_interval), 1, to_milliseconds(config_.max_interval));
+}
+
+void GooseTripDriver::trip_breaker(TerminalId breaker, Timestamp now) { start_pulse(trips_, breaker, now); }
+
+void GooseTripDriver::test_breaker(TerminalId breaker, Timestamp now) {
+  if (config_.sends_test_frames) {
+    start_pulse(tests_, breaker, now);
+  }
+}
+
+void GooseTripDriver::start_pulse(Stream& stream, TerminalId breaker, Timestamp now) {
+  bool has_changed = false;
+  for (std::size_t index = 0; index < breakers_.size(); ++index) {
+    if (breakers_[index] == breaker) {
+      has_changed |= std::exchange(stream.pulse_ends[index], now + config_.pulse) == kNever;
+    }
+  }
+  if (has_changed) {
+    publish_change(stream, now);
+  }
+}
+
+void GooseTripDriver::process_events(Timestamp now) {
+  if (trips_.st_num == 0) {
+    publish_change(trips_, now);
+  }
+  for (Stream* stream : {&trips_, &tests_}) {
+    if (stream->get_first_pulse_end() <= now) {
+      std::ranges::replace_if(
+          stream->pulse_ends, [&](Timestamp end) { return end <= now; }, kNever);
+      publish_change(*stream, now);
+    } else if (stream->next_send_at <= now) {
+      publish_state(*stream, now);
+    }
+  }
+}
+
+Timestamp GooseTripDriver::get_next_deadline() const {
+  return std::min(
+      {trips_.next_send_at, trips_.get_first_pulse_end(), tests_.next_send_at, tests_.get_first_pulse_end()});
+}
+
+void GooseTripDriver::publish_change(Stream& stream, Timestamp now) {
+  stream.changed_at = now;
+  stream.st_num = increment_goose_counter(stream.st_num);
+  stream.sq_num = 0;
+  stream.interval = config_.min_interval;
+  publish_state(stream, now);
+}
+
+void GooseTripDriver::publish_state(Stream& stream, Timestamp now) {
+  FrameBuffer all_data;
+  for (const Timestamp pulse_end : stream.pulse_ends) {
+    append_unsigned(all_data, kBooleanDataTag, pulse_end != kNever);
+  }
+  const Duration time_allowed_to_live = std::max(2 * stream.interval, kMinTimeAllowedToLive);
+  const FrameBuffer apdu =
+      encode_goose({.gocb_ref = config_.gocb_ref,
+                    .time_allowed_to_live_ms = static_cast<std::uint32_t>(time_allowed_to_live / 1ms),
+                    .dat_set = config_.dat_set,
+                    .go_id = config_.go_id.empty() ? config_.gocb_ref : config_.go_id,
+                    .t = stream.changed_at,
+                    .st_num = stream.st_num,
+                    .sq_num = stream.sq_num,
+                    .simulation = stream.is_simulated,
+                    .conf_rev = config_.conf_rev,
+                    .num_dat_set_entries = static_cast<std::uint32_t>(breakers_.size()),
+                    .all_data = as_span(all_data)});
+  header_.is_simulated = stream.is_simulated;
+  send_frame_(as_span(encode_ethernet_frame({header_, as_span(apdu)})));
+
+  const bool has_test_ended =
+      stream.is_simulated && stream.interval == config_.max_interval && stream.get_first_pulse_end() == kNever;
+  stream.next_send_at = has_test_ended ? kNever : now + stream.interval;
+  stream.sq_num = increment_goose_counter(stream.sq_num);
+  stream.interval = std::min(2 * stream.interval, config_.max_interval);
+}
+
+}  // namespace wabp

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+
+#include "adapters/iec61850/ethernet_frame.hpp"
+#include "config/equipment_config.hpp"
+#include "core/config.hpp"
+#include "core/equipment_ports.hpp"
+#include "runtime/pollable.hpp"
+
+namespace wabp {
+
+/// Publishes a data set with one boolean for each breaker, which is true for a pulse after a trip. Does no I/O itself.
+class GooseTripDriver final : public BreakerDriver, public Pollable {
+ public:
+  using FrameSender = std::function<void(ByteSpan frame)>;
+
+  /// Throws InputError if `config` is invalid or does not fit the substation.
+  GooseTripDriver(const SubstationConfig& substation, GooseTripConfig config, const MacAddress& source,
+                  FrameSender send_frame);
+
+  void trip_breaker(TerminalId breaker, Timestamp now) override;
+  void test_breaker(TerminalId breaker, Timestamp now) override;
+
+  int get_descriptor() const override { return -1; }
+  void process_events(Timestamp now) override;
+  Timestamp get_next_deadline() const override;
+
+ private:
+  /// The state of the control block. Test frames have their own, so that they leave no gap in the real counters.
+  struct Stream {
+    bool is_simulated = false;
+    /// For each entry of the data set, the end of its pulse, or kNever while it is false.
+    std::vector<Timestamp> pulse_ends;
+    Timestamp next_send_at;
+    Timestamp changed_at;
+    std::uint32_t st_num = 0;
+    std::uint32_t sq_num = 0;
+    Duration interval{};
+
+    Timestamp get_first_pulse_end() const { return std::ranges::min(pulse_ends); }
+  };
+
+  void start_pulse(Stream& stream, TerminalId breaker, Timestamp now);
+  void publish_change(Stream& stream, Timestamp now);
+  void publish_state(Stream& stream, Timestamp now);
+
+  GooseTripConfig config_;
+  EthernetHeader header_;
+  FrameSender send_frame_;
+  std::vector<TerminalId> breakers_;
+  Stream trips_;
+  Stream tests_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,106 @@
+#include "adapters/iec61850/sampled_values_source.hpp"
+
+#include <fmt/core.h>
+
+#include "adapters/iec61850/ethernet_frame.hpp"
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr double kMaxLostSampleCount = 3;
+constexpr std::chrono::milliseconds kMaxDelayLimit = 500ms;
+/// Covers the estimator's window and one batch of frames.
+constexpr Duration kHistoryMargin = 100ms;
+constexpr std::chrono::milliseconds kMaxBacklog = 1s;
+/// A sample further ahead of its arrival shows a wrong sample rate or a wrong clock.
+constexpr Duration kMaxSampleLead = 1ms;
+
+EstimatorSettings make_estimator_settings(double frequency_hz, const SampledValuesConfig& config) {
+  if (config.sample_rate < 1000 || config.max_delay < 1ms || config.max_delay > kMaxDelayLimit) {
+    throw InputError(
+        fmt::format("equipment: sample_rate = {} and max_delay_ms = {}; expected at least 1000, and 1 to {}",
+                    config.sample_rate, to_milliseconds(config.max_delay), kMaxDelayLimit.count()));
+  }
+  return {frequency_hz, from_milliseconds((kMaxLostSampleCount + 1.5) * 1e3 / config.sample_rate),
+          static_cast<std::size_t>((config.max_delay + kHistoryMargin) * config.sample_rate / 1s)};
+}
+
+std::optional<PhaseSamples> extract_samples(const SampledValuesAsdu& asdu, const SampledValuesInput& input) {
+  const std::size_t first_index = input.first_index.value_or(input.bus ? 4 : 0);
+  PhaseSamples samples;
+  if (asdu.sv_id != input.sv_id || asdu.conf_rev != input.conf_rev.value_or(asdu.conf_rev) ||
+      first_index + samples.size() > asdu.get_value_count()) {
+    return std::nullopt;
+  }
+  for (std::size_t phase = 0; phase < samples.size(); ++phase) {
+    const SampledValue sample = asdu.get_value(first_index + phase);
+    if (!sample.is_good()) {
+      return std::nullopt;
+    }
+    samples[phase] = sample.value * (input.bus ? 1e-2 : 1e-3);
+  }
+  return samples;
+}
+
+}  // namespace
+
+SampledValuesSource::SampledValuesSource(const SubstationConfig& substation, SampledValuesConfig config,
+                                         const std::vector<std::string>& unmetered_feeders)
+    : config_(std::move(config)),
+      assembler_(substation, {config_.inputs.begin(), config_.inputs.end()}, unmetered_feeders,
+                 make_estimator_settings(substation.frequency_hz, config_)) {}
+
+void SampledValuesSource::on_frame(ByteSpan frame, Timestamp received_at) {
+  drained_until_ = received_at;
+  const std::optional<EthernetFrame> decoded = decode_ethernet_frame(frame, EtherType::sampled_values);
+  if (!decoded || decoded->header.is_simulated) {
+    return;
+  }
+  for (const SampledValuesAsdu& asdu : decode_sampled_values(decoded->apdu)) {
+    const std::optional<Timestamp> time = compute_sample_time(asdu, received_at);
+    for (std::size_t index = 0; time && index < config_.inputs.size(); ++index) {
+      if (const std::optional<PhaseSamples> samples = extract_samples(asdu, config_.inputs[index])) {
+        assembler_.add_sample(index, *time, *samples);
+      }
+    }
+  }
+}
+
+/// The counter of a synchronized merging unit is 0 at the start of each second.
+std::optional<Timestamp> SampledValuesSource::compute_sample_time(const SampledValuesAsdu& asdu,
+                                                                  Timestamp received_at) const {
+  const bool is_synchronized =
+      config_.accepts_local_clock ? asdu.smp_synch != 0 : asdu.smp_synch == SampledValuesAsdu::kGlobalSynchronization;
+  const Duration offset = Duration(1s) * asdu.smp_cnt / config_.sample_rate;
+  const Timestamp time = std::chrono::round<std::chrono::seconds>(received_at - offset) + offset;
+  if (!is_synchronized || offset >= 1s || time > received_at + kMaxSampleLead) {
+    return std::nullopt;
+  }
+  return time;
+}
+
+bool SampledValuesSource::is_tick_complete(Tick tick) const {
+  bool has_live_input = false;
+  for (std::size_t index = 0; index < config_.inputs.size(); ++index) {
+    const Timestamp last_sample_time = assembler_.get_estimator(index).get_last_sample_time();
+    const bool is_live = last_sample_time + config_.max_delay >= tick;
+    if (is_live && last_sample_time < tick) {
+      return false;
+    }
+    has_live_input |= is_live;
+  }
+  return has_live_input;
+}
+
+const Measurement* SampledValuesSource::read_measurement(Timestamp now) {
+  if (next_tick_ + kMaxBacklog < now) {
+    next_tick_ = to_tick(now);
+  }
+  if (next_tick_ > now || (drained_until_ < get_drain_deadline() && !is_tick_complete(next_tick_))) {
+    return nullptr;
+  }
+  return &assembler_.assemble_measurement(std::exchange(next_tick_, next_tick_ + 1ms));
+}
+
+}  // namespace wabp

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "adapters/iec61850/frame_handler.hpp"
+#include "adapters/iec61850/sampled_values.hpp"
+#include "adapters/phasor/measurement_assembler.hpp"
+#include "core/equipment_ports.hpp"
+
+namespace wabp {
+
+/// Makes a substation's measurements from the streams of its merging units. Does no I/O.
+class SampledValuesSource final : public MeasurementSource, public FrameHandler {
+ public:
+  /// Throws InputError if `config` does not fit the substation.
+  SampledValuesSource(const SubstationConfig& substation, SampledValuesConfig config,
+                      const std::vector<std::string>& unmetered_feeders);
+
+  void on_frame(ByteSpan frame, Timestamp received_at) override;
+  void on_drained(Timestamp now) override { drained_until_ = now; }
+  Timestamp get_drain_deadline() const override { return next_tick_ + config_.max_delay; }
+
+  /// A tick is available once every live stream has reached it, or `max_delay` after it.
+  const Measurement* read_measurement(Timestamp now) override;
+  Timestamp get_wakeup_time(Tick /*required_tick*/) const override { return kNever; }
+
+ private:
+  std::optional<Timestamp> compute_sample_time(const SampledValuesAsdu& asdu, Timestamp received_at) const;
+  bool is_tick_complete(Tick tick) const;
+
+  SampledValuesConfig config_;
+  MeasurementAssembler assembler_;
+  /// Every frame received before this has been handled.
+  Timestamp drained_until_;
+  Tick next_tick_;
+};
+
+}  // namespace wabp

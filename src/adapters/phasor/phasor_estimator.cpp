@@ -1,0 +1,97 @@
+#include "adapters/phasor/phasor_estimator.hpp"
+
+#include <algorithm>
+#include <numbers>
+
+namespace wabp {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+/// An offset with this time constant is removed exactly; see journal/phasor-estimator.md for others.
+constexpr Seconds kOffsetTimeConstant = 30ms;
+/// A larger value would cost the running integrals their precision.
+constexpr double kMaxSampleMagnitude = 1e6;
+
+}  // namespace
+
+PhasorEstimator::PhasorEstimator(const EstimatorSettings& settings)
+    : settings_(settings),
+      cycle_(std::chrono::round<Duration>(Seconds(1 / settings.frequency_hz))),
+      slope_interval_(cycle_ / 8),
+      history_(settings.history_sample_count) {
+  // An offset that decays at the rate r a cycle, and has the mean m in the window, leaks m r / (r + j 2 pi h).
+  const double decay_rate = cycle_ / kOffsetTimeConstant;
+  const double mean_per_change = -1 / std::expm1(slope_interval_ / kOffsetTimeConstant);
+  for (std::size_t harmonic = 0; harmonic < leakage_factors_.size(); ++harmonic) {
+    leakage_factors_[harmonic] =
+        mean_per_change * decay_rate / Phasor(decay_rate, 2 * std::numbers::pi * static_cast<double>(harmonic));
+  }
+}
+
+std::array<Phasor, 3> PhasorEstimator::compute_rotations(Timestamp time) const {
+  // Thirty seconds hold whole cycles of every nominal frequency, including 16.7 Hz.
+  const Seconds phase_time = time.time_since_epoch() % 30s;
+  const Phasor rotation = std::polar(1.0, -2 * std::numbers::pi * settings_.frequency_hz * phase_time.count());
+  return {1, rotation, rotation * rotation};
+}
+
+void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
+  const Duration interval = time - get_last_sample_time();
+  if (interval <= Duration::zero() ||
+      !std::ranges::all_of(values, [](double value) { return std::abs(value) < kMaxSampleMagnitude; })) {
+    return;
+  }
+  const bool is_continuous = !history_.empty() && interval <= settings_.max_sample_interval;
+  Entry entry = is_continuous ? history_.back() : Entry{.continuous_since = time};
+  entry.time = time;
+  const double trapezoid_weight = is_continuous ? Seconds(interval) / cycle_ / 2 : 0;
+  const std::array<Phasor, 3> rotations = compute_rotations(time);
+  for (std::size_t harmonic = 0; harmonic < rotations.size(); ++harmonic) {
+    for (std::size_t phase = 0; phase < values.size(); ++phase) {
+      const Phasor product = values[phase] * rotations[harmonic];
+      entry.integrals[harmonic][phase] += trapezoid_weight * (product + last_products_[harmonic][phase]);
+      last_products_[harmonic][phase] = product;
+    }
+  }
+  history_.push_back(entry);
+}
+
+PhasorEstimator::Spectrum PhasorEstimator::interpolate_integrals(Timestamp time) const {
+  const auto after = std::ranges::lower_bound(std::next(history_.begin()), history_.end(), time, {}, &Entry::time);
+  const Entry& before = *std::prev(after);
+  const double fraction = Seconds(time - before.time) / (after->time - before.time);
+  Spectrum integrals = before.integrals;
+  for (std::size_t harmonic = 0; harmonic < integrals.size(); ++harmonic) {
+    for (std::size_t phase = 0; phase < integrals[harmonic].size(); ++phase) {
+      integrals[harmonic][phase] += fraction * (after->integrals[harmonic][phase] - integrals[harmonic][phase]);
+    }
+  }
+  return integrals;
+}
+
+std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) const {
+  const auto last = std::ranges::lower_bound(history_, time, {}, &Entry::time);
+  const Timestamp window_start = time - get_window_length();
+  if (last == history_.end() || window_start < std::max(last->continuous_since, history_.front().time)) {
+    return std::nullopt;
+  }
+  const Spectrum end = interpolate_integrals(time);
+  const Spectrum start = interpolate_integrals(time - cycle_);
+  const ThreePhase earlier_end = interpolate_integrals(time - slope_interval_)[0];
+  const ThreePhase earlier_start = interpolate_integrals(window_start)[0];
+  const std::array<Phasor, 3> rotations = compute_rotations(time);
+
+  const auto compute_harmonic = [&](std::size_t harmonic) {
+    ThreePhase phasors;
+    for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+      const Phasor mean_change = end[0][phase] - start[0][phase] - (earlier_end[phase] - earlier_start[phase]);
+      const Phasor leakage = mean_change * leakage_factors_[harmonic] * rotations[harmonic];
+      phasors[phase] = std::numbers::sqrt2 * (end[harmonic][phase] - start[harmonic][phase] - leakage);
+    }
+    return phasors;
+  };
+  return PhasorEstimate{compute_harmonic(1), compute_harmonic(2)};
+}
+
+}  // namespace wabp

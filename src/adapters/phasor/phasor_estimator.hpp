@@ -1,0 +1,63 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <optional>
+
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+/// Instantaneous values of phases A, B and C.
+using PhaseSamples = std::array<double, 3>;
+
+struct EstimatorSettings {
+  double frequency_hz = 60;
+  /// A longer interval between two samples invalidates each window that contains it; a shorter one is interpolated.
+  Duration max_sample_interval{};
+  std::size_t history_sample_count = 0;
+};
+
+struct PhasorEstimate {
+  ThreePhase fundamental{};
+  ThreePhase second_harmonic{};
+};
+
+/// A one-cycle Fourier filter with rejection of a decaying DC offset, for samples at any rate. It is linear, so
+/// currents that sum to zero have phasors that do, even in a transient. Does not allocate after construction.
+class PhasorEstimator {
+ public:
+  explicit PhasorEstimator(const EstimatorSettings& settings);
+
+  /// Ignores a sample that is not finite, or not later than the last one.
+  void add_sample(Timestamp time, const PhaseSamples& values);
+  /// Returns nothing unless the samples cover the window that ends at `time`.
+  std::optional<PhasorEstimate> estimate_phasors(Timestamp time) const;
+
+  Duration get_window_length() const { return cycle_ + slope_interval_; }
+  Timestamp get_last_sample_time() const { return history_.empty() ? Timestamp{} : history_.back().time; }
+
+ private:
+  /// A value for the DC component, the fundamental and the second harmonic.
+  using Spectrum = std::array<ThreePhase, 3>;
+  struct Entry {
+    Timestamp time;
+    /// The first sample after the last gap.
+    Timestamp continuous_since;
+    /// The running integral of the signal times exp(-j h w t), with time in cycles.
+    Spectrum integrals{};
+  };
+
+  /// Returns exp(-j h w t) for each harmonic.
+  std::array<Phasor, 3> compute_rotations(Timestamp time) const;
+  Spectrum interpolate_integrals(Timestamp time) const;
+
+  EstimatorSettings settings_;
+  Duration cycle_;
+  Duration slope_interval_;
+  /// For each harmonic, the leakage of the DC offset for a unit change of the window's mean in `slope_interval_`.
+  std::array<Phasor, 3> leakage_factors_;
+  Spectrum last_products_{};
+  boost::circular_buffer<Entry> history_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,54 @@
+#include <fmt/chrono.h>
+#include <boost/locale/encoding_utf.hpp>
+#include <cmath>
+#include <memory>
+
+#include "adapters/comtrade/comtrade_reader.hpp"
+#include "adapters/comtrade/comtrade_writer.hpp"
+#include "apps/cli/command.hpp"
+
+namespace wabp {
+namespace {
+
+/// Drops the bytes that are not UTF-8, and the control characters.
+std::string to_printable(const std::string& name) {
+  std::string text = boost::locale::conv::utf_to_utf<char>(name);
+  std::erase_if(text, [](unsigned char character) { return character < ' '; });
+  return text;
+}
+
+void print_record(const ComtradeRecord& record) {
+  fmt::print("Station {}, device {}, {} Hz\n", to_printable(record.station_name), to_printable(record.device_name),
+             record.frequency_hz);
+  fmt::print("{} samples over {:.3f} ms from {}; trigger at {:.3f} ms\n", record.sample_offsets.size(),
+             record.sample_offsets.empty() ? 0 : to_milliseconds(record.sample_offsets.back()),
+             format_comtrade_time(record.start_time), to_milliseconds(record.trigger_time - record.start_time));
+  fmt::print("\nAnalog  Primary peak  Unit    Missing  Name\n");
+  for (std::size_t number = 1; const AnalogChannel& channel : record.analog_channels) {
+    double peak = 0;
+    for (const double value : channel.values) {
+      peak = std::fmax(peak, std::abs(value));
+    }
+    fmt::print("{:6}  {:12.6g}  {:6}  {:7}  {}\n", number++, peak, to_printable(channel.unit),
+               std::ranges::count_if(channel.values, [](double value) { return std::isnan(value); }),
+               to_printable(channel.name));
+  }
+  fmt::print("\nStatus  Samples at 1  Name\n");
+  for (std::size_t number = 1; const StatusChannel& channel : record.status_channels) {
+    fmt::print("{:6}  {:12}  {}\n", number++, std::ranges::count(channel.values, true), to_printable(channel.name));
+  }
+}
+
+CommandHandler configure_comtrade(CLI::App& parser) {
+  const auto file = std::make_shared<std::filesystem::path>();
+  parser.add_option("FILE", *file, "A .cfg or .cff file")->required();
+  return [file] {
+    print_record(read_comtrade(*file));
+    return ExitStatus::success;
+  };
+}
+
+const CommandRegistration kRegistration("comtrade", "List the channels of a COMTRADE record", configure_comtrade);
+
+}  // namespace
+}  // namespace wabp
