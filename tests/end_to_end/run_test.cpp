@@ -108,6 +108,15 @@ TEST_F(RunTest, KeepsThePromisesThroughEveryKindOfFailure) {
   EXPECT_EQ(read_run_record(get_path("run")).archived_logs.size(), 3);
 }
 
+TEST_F(RunTest, ProtectsATieLineBetweenTwoAreas) {
+  directory.write_file("scenario.toml", R"(duration_ms = 500
+      grid = {substations = 24, areas = 2}
+      event = [{at_ms = 100, action = "fault", area = 0, element = "tie_line"}])");
+  ChildProcess launcher = start_run();
+  expect_exit_status(launcher, 0);
+  EXPECT_EQ(read_report()["process_count"], 28);
+}
+
 TEST_F(RunTest, IsInvalidIfAnEventNeverFires) {
   run_scenario(100, R"({at_ms = 0, action = "kill", area = 0, target = "holder", on = "decision"})", 3);
 }

@@ -41,7 +41,12 @@ EmulatorShard::EmulatorShard(const Scenario& scenario, const Plan& plan, const T
   };
   for (const NodeId source : settings_.sources) {
     sources_by_address_[settings_.node_addresses[to_underlying(source)]] = source;
-    prepare_paths(source, area_.masters);
+    for (const AreaConfig& area : plan.areas) {
+      if (area.id == area_.id || std::ranges::count(area.tie_substations, source) > 0) {
+        prepare_paths(source, area.masters);
+        reported_epochs_[area.id] = {};
+      }
+    }
     if (is_master(area_, source) || std::ranges::count(area_.witnesses, source) > 0) {
       prepare_paths(source, area_.substations);
       prepare_paths(source, area_.tie_substations);
@@ -161,12 +166,16 @@ void EmulatorShard::report_activity(Timestamp now) {
     return;
   }
   next_activity_check_ = now + kActivityCheckInterval;
-  const AreaActivity activity = recorder_.get_area_activity(area_.id, now);
-  const Epoch epoch = std::max(activity.masters[0].claimed_epoch, activity.masters[1].claimed_epoch);
-  if (epoch != reported_epoch_ || (is_starting_ && now >= next_activity_report_)) {
-    reported_epoch_ = epoch;
+  const bool is_report_due = is_starting_ && now >= next_activity_report_;
+  if (is_report_due) {
     next_activity_report_ = now + kStartupReportInterval;
-    channel_.send_message(ShardReport{ActivityReport{area_.id, settings_.sources.front(), activity}});
+  }
+  for (auto& [area, reported_epoch] : reported_epochs_) {
+    const AreaActivity activity = recorder_.get_area_activity(area, now);
+    const Epoch epoch = std::max(activity.masters[0].claimed_epoch, activity.masters[1].claimed_epoch);
+    if (std::exchange(reported_epoch, epoch) != epoch || is_report_due) {
+      channel_.send_message(ShardReport{ActivityReport{area, settings_.sources.front(), activity}});
+    }
   }
 }
 

@@ -70,7 +70,8 @@ class EmulatorShard {
   DelayQueue queue_;
   std::list<DecisionDetector> detectors_;
   std::map<NodeId, Flood> floods_;
-  Epoch reported_epoch_{};
+  /// For the sources' own area, and for each area that owns one of their tie lines.
+  std::map<AreaId, Epoch> reported_epochs_;
   Timestamp next_activity_check_;
   Timestamp next_activity_report_;
   bool is_starting_ = true;
