@@ -9,6 +9,9 @@
 
 namespace wabp {
 
+inline constexpr std::string_view kDataDirectoryName = "data";
+
+/// The functions may be called from several threads at once.
 struct DeploymentOptions {
   /// Returns the "host:port" on which `node` listens.
   std::function<std::string(NodeId node)> get_listen_address;
@@ -28,7 +31,8 @@ std::filesystem::path get_node_config_path(const std::filesystem::path& director
 
 std::filesystem::path get_node_key_path(const std::filesystem::path& directory, const PlanNode& node);
 
-/// Writes a configuration file and a private key file for each node. `key_rings` comes from make_key_rings.
+/// Writes a configuration file and a private key file for each node. `key_rings` comes from make_key_rings. An
+/// area without operators accepts `directory`/operator.key, which is created if it is missing.
 void write_deployment(const Plan& plan, const std::vector<KeyRing>& key_rings, const std::filesystem::path& directory,
                       const DeploymentOptions& options);
 

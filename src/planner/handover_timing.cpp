@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <numeric>
 
+#include "authority/timing.hpp"
 #include "grid/router.hpp"
 
 namespace wabp {
@@ -11,6 +12,8 @@ namespace {
 
 /// Witnesses extend the failure timeout by the amount by which the masters' mean delays differ beyond this.
 constexpr double kSiteDelaySpreadMs = 3;
+constexpr std::size_t kGrantBatchSize = 20;
+constexpr Duration kGrantBatchInterval = 400us;
 
 template <class GetTime>
 double compute_majority_time_ms(std::span<const WitnessDelays> witnesses, GetTime get_time_ms) {
@@ -27,20 +30,39 @@ double get_max_delay_ms(const std::vector<double>& delays_ms, std::span<const st
 }
 
 HandoverTiming::HandoverTiming(const AreaConfig& area, std::vector<double> holder_delays_ms, std::vector<double> standby_delays_ms)
-    : settings_(area.authority), holder_delays_ms_(std::move(holder_delays_ms)), standby_delays_ms_(std::move(standby_delays_ms)) {
+    : area_(&area), holder_delays_ms_(std::move(holder_delays_ms)), standby_delays_ms_(std::move(standby_delays_ms)) {
   const double total_lag_ms = std::reduce(standby_delays_ms_.begin(), standby_delays_ms_.end()) -
                               std::reduce(holder_delays_ms_.begin(), holder_delays_ms_.end());
   const double slack_ms = total_lag_ms / static_cast<double>(holder_delays_ms_.size()) - kSiteDelaySpreadMs;
-  failure_timeout_ms_ = to_milliseconds(settings_.failure_timeout) + std::max(0.0, slack_ms);
+  standby_connectivity_.max_delay = from_milliseconds(std::min(std::ranges::max(standby_delays_ms_), to_milliseconds(kMaxWitnessDelay)));
+  failure_timeout_ms_ = to_milliseconds(area.authority.failure_timeout) + std::max(0.0, slack_ms);
 }
 
-double HandoverTiming::compute_grant_time_ms(double crash_ms, std::size_t witness, double receiver_delay_ms) const {
+double HandoverTiming::compute_grant_time_ms(double crash_ms, std::size_t witness, double receiver_delay_ms, double queue_ms) const {
+  const AuthoritySettings& settings = area_->authority;
   // On average, the holder's last bid precedes the crash by half an interval.
-  const double last_bid_ms = crash_ms - to_milliseconds(settings_.bid_interval) / 2 + holder_delays_ms_[witness];
-  // The witness waits for the timeout and for the standby's bid that announces a staged decision.
-  const double granted_ms = std::max(last_bid_ms + failure_timeout_ms_, standby_delays_ms_[witness]);
-  const double expiry_ms = last_bid_ms + holder_delays_ms_[witness] + to_milliseconds(settings_.grant_margin);
-  return std::max(granted_ms + receiver_delay_ms, expiry_ms + to_milliseconds(settings_.clock_error_bound));
+  const double last_bid_ms = crash_ms - to_milliseconds(settings.bid_interval) / 2 + holder_delays_ms_[witness];
+  const double timeout_ms = last_bid_ms + failure_timeout_ms_;
+  // The standby's bid that announces the staged decision has the grant sent straight to its targets. A witness does not
+  // wait for that bid if the standby is too slow for it.
+  const double request_ms = std::min(standby_delays_ms_[witness], to_milliseconds(kMaxWitnessDelay));
+  double sent_ms = std::max(timeout_ms, request_ms);
+  if (sent_ms > timeout_ms + queue_ms && !can_request_in_time(*area_, from_milliseconds(request_ms), standby_connectivity_)) {
+    sent_ms = timeout_ms + queue_ms;
+  }
+  const double expiry_ms = last_bid_ms + holder_delays_ms_[witness] + to_milliseconds(settings.grant_margin);
+  return std::max(sent_ms + receiver_delay_ms, expiry_ms + 2 * to_milliseconds(settings.clock_error_bound));
+}
+
+double HandoverTiming::compute_total_excess_ms(std::span<const WitnessDelays> witnesses) const {
+  constexpr double kMarginMs = 1;
+  const double limit_ms = to_milliseconds(area_->timing.command_deadline) - kMarginMs;
+  double excess_ms = 0;
+  for (std::size_t target = 0; target < holder_delays_ms_.size(); ++target) {
+    const double latency_ms = predict_latency_ms({&target, 1}, witnesses);
+    excess_ms += std::isfinite(latency_ms) ? std::max(0.0, latency_ms - limit_ms) : 0;
+  }
+  return excess_ms;
 }
 
 double HandoverTiming::predict_latency_ms(std::span<const std::size_t> ends, std::span<const WitnessDelays> witnesses) const {
@@ -49,12 +71,13 @@ double HandoverTiming::predict_latency_ms(std::span<const std::size_t> ends, std
     return kUnreachableMs;
   }
   const double authority_ms = compute_majority_time_ms(witnesses, [&](const WitnessDelays& witness) {
-    return compute_grant_time_ms(crash_ms, witness.index, standby_delays_ms_[witness.index]);
+    return compute_grant_time_ms(crash_ms, witness.index, standby_delays_ms_[witness.index], 0);
   });
   double latency_ms = 0;
   for (const std::size_t end : ends) {
+    const double queue_ms = to_milliseconds(kGrantBatchInterval * static_cast<int>(end / kGrantBatchSize));
     const double release_ms = compute_majority_time_ms(witnesses, [&](const WitnessDelays& witness) {
-      return compute_grant_time_ms(crash_ms, witness.index, witness.delays_ms[end]);
+      return compute_grant_time_ms(crash_ms, witness.index, witness.delays_ms[end], queue_ms);
     });
     // The breaker trips on the release of the staged decision or on the new holder's command, whichever is first.
     const double path_ms = standby_delays_ms_[end];

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "planner/handover_timing.hpp"
 #include "planner/plan_assembly.hpp"
+#include "planner/witness_selection.hpp"
 #include "planner/storm_traffic.hpp"
 
 namespace wabp {
@@ -12,6 +14,9 @@ namespace {
 constexpr std::size_t kMaxCandidateCount = 160;
 /// Ranks a host that cannot reach a substation behind every host that can.
 constexpr double kUnreachableCostMs = 1e6;
+
+/// The factor by which the worst path may grow so that a handover meets the deadline.
+constexpr double kMaxDelayConcession = 1.25;
 
 struct HostCandidate {
   SubstationIndex substation = 0;
@@ -31,6 +36,8 @@ struct PairCost {
   /// Whether some cut separates a substation from both hosts.
   bool allows_isolation = false;
   double overload_mbit_s = 0;
+  /// By how much trips miss the deadline after a crash of either master. Infinite beyond kMaxDelayConcession.
+  double handover_excess_ms = 0;
   double worst_delay_ms = 0;
   /// Masters that are close in delay have close witnesses, which shortens a handover.
   double tie_break_ms = 0;
@@ -59,8 +66,8 @@ class AreaSiting {
       HostCandidate current{get_node(plan_, master).substation};
       add_loads(current, -1);
     }
-    std::vector<HostCandidate> candidates = list_candidates();
-    CandidatePair best = find_best_pair(list_pairs(candidates), cuts.find_splitting_cuts(sites_));
+    candidates_ = list_candidates();
+    CandidatePair best = find_best_pair(list_pairs(candidates_), cuts.find_splitting_cuts(sites_));
     std::ranges::stable_sort(best.hosts, {}, &HostCandidate::total_delay_ms);
     for (const std::size_t index : {0, 1}) {
       add_loads(*best.hosts[index], 1);
@@ -90,7 +97,7 @@ class AreaSiting {
     return candidates;
   }
 
-  /// Returns all pairs in order of cost, which so far excludes isolation and overload.
+  /// Returns all pairs in order of cost, which so far excludes isolation, overload and handover.
   std::vector<CandidatePair> list_pairs(std::vector<HostCandidate>& candidates) const {
     const PlanConstraints& limits = plan_.constraints;
     std::vector<CandidatePair> pairs;
@@ -116,6 +123,11 @@ class AreaSiting {
       if (pair.cost >= best.cost) {
         break;
       }
+      const bool is_near_best = pair.cost.worst_delay_ms <= kMaxDelayConcession * pairs[0].cost.worst_delay_ms;
+      pair.cost.handover_excess_ms = is_near_best ? estimate_handover_excess_ms(pair) : kUnreachableMs;
+      if (pair.cost >= best.cost) {
+        continue;
+      }
       const std::array hosts{pair.hosts[0]->substation, pair.hosts[1]->substation};
       pair.cost.allows_isolation = std::ranges::any_of(splits, [&](const SplittingCut* split) {
         return split->get_component(hosts[0]) == split->get_component(hosts[1]) ||
@@ -129,6 +141,29 @@ class AreaSiting {
       }
     }
     return best;
+  }
+
+  /// Assumes that the witnesses are the candidates nearest to both hosts.
+  [[nodiscard]] double estimate_handover_excess_ms(const CandidatePair& pair) const {
+    const auto map_delays = [&](std::vector<double> delays_ms) {
+      for (double& delay_ms : delays_ms) {
+        delay_ms = plan_.delay_range ? map_onto_range(delay_ms, {0, pair.cost.worst_delay_ms}, *plan_.delay_range) : delay_ms;
+      }
+      return delays_ms;
+    };
+    std::vector<std::pair<double, const HostCandidate*>> ranked;
+    for (const HostCandidate& candidate : candidates_) {
+      ranked.emplace_back(pair.hosts[0]->delays_ms[candidate.served_index] + pair.hosts[1]->delays_ms[candidate.served_index], &candidate);
+    }
+    std::ranges::sort(ranked);
+    std::vector<WitnessDelays> witnesses;
+    for (const auto& [total_ms, witness] : std::span(ranked).first(get_witness_count(ranked.size()))) {
+      witnesses.push_back({witness->served_index, map_delays(witness->delays_ms)});
+    }
+    const std::vector<double> first_ms = map_delays(pair.hosts[0]->delays_ms);
+    const std::vector<double> second_ms = map_delays(pair.hosts[1]->delays_ms);
+    return HandoverTiming(area_, first_ms, second_ms).compute_total_excess_ms(witnesses) +
+           HandoverTiming(area_, second_ms, first_ms).compute_total_excess_ms(witnesses);
   }
 
   /// Adds `factor` times the traffic to `host` to the loads. Returns the increase of the load above the links' limits.
@@ -154,6 +189,7 @@ class AreaSiting {
   std::vector<double>& loads_mbit_s_;
   std::vector<SiteIndex> sites_;
   std::vector<double> rates_mbit_s_;
+ std::vector<HostCandidate> candidates_;
 };
 
 }  // namespace

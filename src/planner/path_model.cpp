@@ -4,6 +4,18 @@
 
 namespace wabp {
 
+namespace {
+
+double get_scale(const DelayRange& span, const DelayRange& range) {
+  return (range.max_ms - range.min_ms) / std::max(1e-6, span.max_ms - span.min_ms);
+}
+
+}  // namespace
+
+double map_onto_range(double delay_ms, const DelayRange& span, const DelayRange& range) {
+  return std::min(range.max_ms, range.min_ms + get_scale(span, range) * std::max(0.0, delay_ms - span.min_ms));
+}
+
 PathModel::PathModel(const Plan& plan) : plan_(&plan), router_(plan.communication) {
   if (!plan.delay_range) {
     return;
@@ -58,9 +70,7 @@ double PathModel::map_delay_ms(NodeId first, NodeId second, double intact_ms, do
   const DelayRange& range = *plan_->delay_range;
   // Masters have the highest identifiers, so a path to a master takes the scale of that master's area.
   const DelayRange& span = area_spans_[to_underlying(get_node(*plan_, std::max(first, second)).area)];
-  const double scale = (range.max_ms - range.min_ms) / std::max(1e-6, span.max_ms - span.min_ms);
-  const double mapped_ms = std::min(range.max_ms, range.min_ms + scale * std::max(0.0, intact_ms - span.min_ms));
-  return mapped_ms + std::max(1.0, scale) * (detour_ms - intact_ms);
+  return map_onto_range(intact_ms, span, range) + std::max(1.0, get_scale(span, range)) * (detour_ms - intact_ms);
 }
 
 }  // namespace wabp

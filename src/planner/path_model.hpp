@@ -16,6 +16,9 @@ struct NodePath {
   std::vector<LinkIndex> links;
 };
 
+/// Maps `delay_ms` linearly from `span` onto `range`, and limits it to `range`.
+double map_onto_range(double delay_ms, const DelayRange& span, const DelayRange& range);
+
 /// Path delays between nodes, for the network model and the latency predictions.
 ///
 /// Without Plan::delay_range, a path's delay is the sum over its links. With it, that sum is mapped linearly so that

@@ -121,10 +121,13 @@ void read_settings(const JsonReader& root, Plan& plan) {
   }
   const std::vector<JsonReader> areas = root.get_member("areas").get_elements();
   for (AreaConfig& area : plan.areas) {
-    area.timing = areas[to_underlying(area.id)].get_member("timing").decode_value<TimingSettings>();
-    area.authority = areas[to_underlying(area.id)].get_member("authority").decode_value<AuthoritySettings>();
+    const JsonReader& json = areas[to_underlying(area.id)];
+    area.timing = json.get_member("timing").decode_value<TimingSettings>();
+    area.authority = json.get_member("authority").decode_value<AuthoritySettings>();
+    area.operators = json.get_member("operators").decode_value<std::vector<OperatorConfig>>();
+    area.starts_in_shadow_mode = json.get_member("starts_in_shadow_mode").decode_value<bool>();
   }
-  for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
+for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
     const JsonReader name = entry.get_member("zone");
     const auto zone = std::ranges::find(plan.zones, name.decode_value<std::string>(), &ZoneConfig::name);
     name.check_value(zone != plan.zones.end(), "the name of a zone");

@@ -26,7 +26,9 @@ OrderedJson encode_areas(const Plan& plan) {
                      {"substations", encode_names(plan.grid.substations, layout.substations)},
                      {"tie_lines", encode_names(plan.grid.branches, layout.tie_lines)},
                      {"timing", encode_json(area.timing)},
-                     {"authority", encode_json(area.authority)}});
+                     {"authority", encode_json(area.authority)},
+{"operators", encode_json(area.operators)},
+{"starts_in_shadow_mode", area.starts_in_shadow_mode}});
   }
   return areas;
 }

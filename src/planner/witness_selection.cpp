@@ -35,7 +35,7 @@ class WitnessSelector {
 
   /// Swaps witnesses with other candidates while that lowers the cost.
   void improve_selection() {
-    std::pair best_cost(count_majority_cuts(), compute_handover_cost());
+    Cost best_cost = compute_cost();
     for (bool is_improved = true; std::exchange(is_improved, false);) {
       for (std::size_t selected = 0; selected < witness_count_; ++selected) {
         for (std::size_t other = witness_count_; other < candidates_.size(); ++other) {
@@ -53,30 +53,30 @@ class WitnessSelector {
   }
 
  private:
-  void swap_candidates(std::size_t first, std::size_t second) {
+  using Cost = std::tuple<double, std::size_t, double>;
+
+ void swap_candidates(std::size_t first, std::size_t second) {
     std::swap(candidates_[first], candidates_[second]);
     std::swap(candidate_cuts_[first], candidate_cuts_[second]);
   }
 
-  bool try_swap(std::size_t selected, std::size_t other, std::pair<std::size_t, double>& best_cost) {
+  bool try_swap(std::size_t selected, std::size_t other, Cost& best_cost) {
     swap_candidates(selected, other);
-    std::pair<std::size_t, double> cost(0, compute_handover_cost());
-    if (cost < best_cost) {
-      cost.first = count_majority_cuts();
-    }
-    if (cost < best_cost) {
-      best_cost = cost;
+    if (const Cost cost = compute_cost(); cost < best_cost) {
+best_cost = cost;
       return true;
     }
     swap_candidates(selected, other);
     return false;
   }
 
-  [[nodiscard]] std::size_t count_majority_cuts() const {
-    return find_majority_cuts(std::span(candidate_cuts_).first(witness_count_)).size();
+  [[nodiscard]] Cost compute_cost() const {
+    const auto witnesses = std::span(candidates_).first(witness_count_);
+    return {timings_[0].compute_total_excess_ms(witnesses) + timings_[1].compute_total_excess_ms(witnesses),
+            find_majority_cuts(std::span(candidate_cuts_).first(witness_count_)).size(), compute_handover_cost()};
   }
 
-  /// Returns a smooth maximum of the latency after a crash of either master, over the substations.
+/// Returns a smooth maximum of the latency after a crash of either master, over the substations.
   [[nodiscard]] double compute_handover_cost() const {
     constexpr int kNormOrder = 16;
     double cost = 0;

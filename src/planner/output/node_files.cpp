@@ -66,7 +66,7 @@ void remove_former_nodes(const Plan& plan, const fs::path& directory) {
       // fs::remove fails on a directory that is not empty, which keeps the node's logs.
       std::error_code ignored;
       for (const fs::path& path : {get_node_config_path(directory, node), get_node_key_path(directory, node),
-                                   entry.path() / "data", entry.path()}) {
+                                   entry.path() / kDataDirectoryName, entry.path()}) {
         fs::remove(path, ignored);
       }
     }
@@ -86,12 +86,19 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
                                    text.substr(line_start, text.find('\n', offset) - line_start)));
     }
   };
+  const auto ignore_operators = [&](AreaConfig& area) {
+ if (to_underlying(area.id) < plan.areas.size() && get_area(plan, area.id).operators.empty()) {
+ area.operators.clear();
+}
+};
   if (node.is_master) {
-    const MasterDaemonConfig config = read_master_config(path);
+    MasterDaemonConfig config = read_master_config(path);
+ ignore_operators(config.master.area);
     check_equal(config.master, make_master_config(plan, node.id));
     return read_peer_keys(config.runtime);
   }
-  const SubstationDaemonConfig config = read_substation_config(path);
+  SubstationDaemonConfig config = read_substation_config(path);
+ std::ranges::for_each(config.substation.areas, ignore_operators);
   check_equal(config.substation, make_substation_config(plan, node.id));
   return read_peer_keys(config.runtime);
 }

@@ -1,23 +1,38 @@
 #include "planner/partition/delay_matrix.hpp"
 
 #include "grid/router.hpp"
+#include "planner/partition/parallel_shards.hpp"
 
 namespace wabp {
 
 DelayMatrix::DelayMatrix(const CommunicationGraph& graph, std::size_t substation_count, std::size_t neighbor_count)
     : size_(substation_count), delays_us_(size_ * size_, kMaxDelayUs) {
-  Router router(graph);
-  for (SubstationIndex source = 0; source < size_; ++source) {
-    std::size_t visited_count = 0;
-    router.visit_sites(source, {}, [&](SiteIndex site, double delay_ms) {
-      if (site < size_) {
-        const DelayUs delay_us = convert_to_delay_us(delay_ms);
-        delays_us_[source * size_ + site] = delay_us;
-        delays_us_[site * size_ + source] = delay_us;
-        ++visited_count;
+  process_in_shards(size_, [&](std::size_t begin, std::size_t end) {
+    Router router(graph);
+    for (std::size_t source = begin; source < end; ++source) {
+      std::size_t visited_count = 0;
+      router.visit_sites(source, {}, [&](SiteIndex site, double delay_ms) {
+        if (site < size_) {
+          delays_us_[source * size_ + site] = convert_to_delay_us(delay_ms);
+          ++visited_count;
+        }
+        return visited_count < neighbor_count;
+      });
+    }
+  });
+  make_symmetric();
+}
+
+void DelayMatrix::make_symmetric() {
+  constexpr std::size_t kBandHeight = 32;
+  for (std::size_t band = 0; band < size_; band += kBandHeight) {
+    for (std::size_t column = band; column < size_; ++column) {
+      for (std::size_t row = band; row < std::min(column, band + kBandHeight); ++row) {
+        DelayUs& upper = delays_us_[row * size_ + column];
+        DelayUs& lower = delays_us_[column * size_ + row];
+        upper = lower = std::min(upper, lower);
       }
-      return visited_count < neighbor_count;
-    });
+    }
   }
 }
 

@@ -45,6 +45,9 @@ class DelayMatrix {
   }
 
  private:
+  /// Works in bands of rows, so that each cache line of the lower triangle is loaded once.
+  void make_symmetric();
+
   std::size_t size_;
   std::vector<DelayUs> delays_us_;
 };

@@ -17,6 +17,8 @@ constexpr double kUncoveredCost = 6;
 constexpr double kSizeViolationCost = 4;
 /// Of a substation at the radius, so that equal partitions are decided by their mean delay.
 constexpr double kDelayCost = 0.1;
+/// The share that is tried of the moves into an area that no line of the substation reaches. Few of them succeed.
+constexpr double kEnclaveMoveShare = 0.05;
 
 /// Returns a balanced assignment in which only its own area covers a host, raising `radius_us` until one exists.
 AreaAssignment make_pinned_assignment(const PartitionProblem& problem, const Partition& partition, DelayUs& radius_us) {
@@ -56,8 +58,12 @@ class TieAnnealer {
   void run_sweep(double temperature) {
     for (SubstationIndex substation = 0; substation < partition_.areas.size(); ++substation) {
       const std::vector<AreaIndex>& areas = assignment_.get_covering_areas(substation);
-      if (areas.size() > 1) {
-        try_move(substation, areas[random_.draw_index(areas.size())], temperature);
+      if (areas.size() < 2) {
+        continue;
+      }
+      const AreaIndex target = areas[random_.draw_index(areas.size())];
+      if (has_neighbor_in(substation, target) || random_.draw_bernoulli(kEnclaveMoveShare)) {
+        try_move(substation, target, temperature);
       }
     }
   }
@@ -68,6 +74,12 @@ class TieAnnealer {
   }
 
  private:
+  [[nodiscard]] bool has_neighbor_in(SubstationIndex substation, AreaIndex area) const {
+    return std::ranges::any_of(problem_.substation_corridors[substation], [&](CorridorIndex corridor) {
+      return std::ranges::any_of(problem_.corridors[corridor].substations, [&](auto end) { return partition_.areas[end] == area; });
+    });
+  }
+
   /// Returns the part of the total cost that depends on the area of `substation`, excluding the sizes.
   [[nodiscard]] double compute_local_cost(SubstationIndex substation) const {
     const AreaIndex area = partition_.areas[substation];
