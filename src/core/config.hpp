@@ -48,11 +48,14 @@ struct TimingSettings {
   Duration retransmit_interval = 1ms;
   /// How long an area streams after its last pickup.
   Duration stream_hold = 200ms;
+  /// Longest wait of a frame that cannot complete a decision; 0 sends one frame a datagram.
+  Duration max_frame_hold = 6ms;
   /// Largest measured clock offset from the peers that is not a clock fault; must exceed half the path asymmetry.
   Duration clock_offset_tolerance = 500us;
 };
 BOOST_DESCRIBE_STRUCT(TimingSettings, (),
-                      (command_deadline, window_length, retransmit_interval, stream_hold, clock_offset_tolerance))
+                      (command_deadline, window_length, retransmit_interval, stream_hold, max_frame_hold,
+                       clock_offset_tolerance))
 
 struct AreaConfig {
   AreaId id{};

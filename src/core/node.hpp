@@ -13,7 +13,7 @@ using ByteSpan = std::span<const std::uint8_t>;
 
 inline constexpr std::size_t kMaxDatagramSize = 1200;
 
-/// Commands and authority messages are `urgent`; frames, status and replication are `bulk`.
+/// Commands, authority messages and frames that may complete a decision are `urgent`.
 enum class TrafficClass : std::uint8_t { bulk, urgent };
 
 /// Unreliable datagram delivery.

@@ -44,15 +44,15 @@ void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityM
   executor_.process_staged_decisions(now);
 }
 
-void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Timestamp now) {
-  frame_sender_.on_tick(tick, authority_.get_current_epoch(), now);
+void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, bool is_urgent, Timestamp now) {
+  frame_sender_.on_tick(tick, is_urgent, authority_.get_current_epoch(), now);
   if (station_.monitor.is_picked_up()) {
     refusal_reporter_.on_records(tick, records);
   }
 }
 
 void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
-  frame_sender_.flush_frames(now);
+  frame_sender_.send_due_frames(now);
   authority_.on_timer(now, drained_until, station_.clock_monitor.is_good());
   executor_.process_staged_decisions(now);
   refusal_reporter_.on_timer(now, drained_until);

@@ -40,12 +40,17 @@ Tick FrameSender::get_next_send_tick(Tick tick) const {
   return is_streaming(tick + 1ms) ? tick + 1ms : get_next_idle_tick(tick - idle_delay_) + idle_delay_;
 }
 
-void FrameSender::on_tick(Tick tick, Epoch epoch, Timestamp now) {
+void FrameSender::on_tick(Tick tick, bool is_urgent, Epoch epoch, Timestamp now) {
   if (is_streaming(tick)) {
     queue_frame(tick, epoch, now);
-  } else if (get_next_send_tick(tick - 1ms) == tick) {
+    has_urgent_frame_ |= is_urgent;
+    is_send_due_ |= is_urgent || tick >= oldest_queued_tick_ + area_.timing.max_frame_hold;
+    return;
+  }
+  if (get_next_send_tick(tick - 1ms) == tick) {
     queue_frame(tick - idle_delay_, epoch, now);
   }
+  is_send_due_ = true;
 }
 
 void FrameSender::queue_frame(Tick tick, Epoch epoch, Timestamp now) {
@@ -67,22 +72,27 @@ void FrameSender::queue_frame(Tick tick, Epoch epoch, Timestamp now) {
   frame_.part_index = 0;
   for (std::span<const TaggedRecord> remaining = tagged_records_; !remaining.empty(); ++frame_.part_index) {
     remaining = fill_records(frame_, remaining);
-    if (payload_size_ + sizeof Frame::kTypeCode + get_encoded_size(frame_) > payload_.size()) {
+    if (packer_.is_empty() || !packer_.append_frame(frame_)) {
       flush_frames(now);
+      packer_.append_frame(frame_);
+      oldest_queued_tick_ = tick;
     }
-    Encoder encoder({payload_.data() + payload_size_, payload_.size() - payload_size_});
-    encoder.write_with_type_code(frame_);
-    payload_size_ += encoder.get_size();
+  }
+}
+
+void FrameSender::send_due_frames(Timestamp now) {
+  if (is_send_due_) {
+    flush_frames(now);
   }
 }
 
 void FrameSender::flush_frames(Timestamp now) {
-  if (payload_size_ == 0) {
-    return;
-  }
-  const ByteSpan payload(payload_.data(), std::exchange(payload_size_, 0));
-  for (const NodeId master : area_.masters) {
-    station_.endpoint.send_payload(master, payload, TrafficClass::bulk, now);
+  const TrafficClass traffic_class = has_urgent_frame_ ? TrafficClass::urgent : TrafficClass::bulk;
+  has_urgent_frame_ = is_send_due_ = false;
+  if (const ByteSpan payload = packer_.take_payload(); !payload.empty()) {
+    for (const NodeId master : area_.masters) {
+      station_.endpoint.send_payload(master, payload, traffic_class, now);
+    }
   }
 }
 

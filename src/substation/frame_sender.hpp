@@ -2,6 +2,7 @@
 
 #include "substation/local_zone.hpp"
 #include "substation/station_services.hpp"
+#include "wire/frame_packing.hpp"
 
 namespace wabp {
 
@@ -11,9 +12,9 @@ class FrameSender {
   FrameSender(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones);
 
   /// Queues the frame that is due once the history holds `tick`, if there is one.
-  void on_tick(Tick tick, Epoch epoch, Timestamp now);
-  /// Sends the queued frames.
-  void flush_frames(Timestamp now);
+  void on_tick(Tick tick, bool is_urgent, Epoch epoch, Timestamp now);
+  /// Sends the queued frames if one of them is urgent or idle, or has waited long enough.
+  void send_due_frames(Timestamp now);
   void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
 
   /// Returns the first tick after `tick` at which a datagram may be due.
@@ -21,6 +22,7 @@ class FrameSender {
 
  private:
   bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
+  void flush_frames(Timestamp now);
   void queue_frame(Tick tick, Epoch epoch, Timestamp now);
 
   StationServices& station_;
@@ -32,8 +34,10 @@ class FrameSender {
   Tick stream_until_;
   std::vector<TaggedRecord> tagged_records_;
   Frame frame_;
-  std::array<std::uint8_t, kMaxPayloadSize> payload_{};
-  std::size_t payload_size_ = 0;
+  FramePacker packer_;
+  Tick oldest_queued_tick_;
+  bool has_urgent_frame_ = false;
+  bool is_send_due_ = false;
 };
 
 }  // namespace wabp

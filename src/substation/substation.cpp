@@ -15,6 +15,7 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
                .monitor = StationMonitor(config),
                .history = RecordHistory(config.terminals.size())},
       measurement_source_(measurement_source),
+      urgency_detector_(config),
       now_(start.time),
       last_read_tick_(to_tick(start.time)),
       last_recorded_tick_(last_read_tick_) {
@@ -105,8 +106,9 @@ void Substation::process_measurement(const Measurement& measurement) {
   last_recorded_tick_ = measurement.tick;
   const auto records = station_.monitor.process_measurement(measurement, station_.clock_monitor.is_good());
   station_.history.store_records(measurement.tick, records);
+  const bool is_urgent = urgency_detector_.detect_urgency(measurement, records);
   for (const auto& member : members_) {
-    member->on_records(measurement.tick, records, now_);
+    member->on_records(measurement.tick, records, is_urgent, now_);
   }
 }
 

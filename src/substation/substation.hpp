@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "substation/area_member.hpp"
+#include "substation/urgency_detector.hpp"
 
 namespace wabp {
 
@@ -31,6 +32,7 @@ class Substation final : public Node {
 
   StationServices station_;
   MeasurementSource& measurement_source_;
+  UrgencyDetector urgency_detector_;
   std::vector<std::unique_ptr<AreaMember>> members_;
   Timestamp now_;
   /// The latest tick that was read, and the highest for which records were made.

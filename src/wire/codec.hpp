@@ -121,6 +121,7 @@ class Decoder {
 
   bool is_valid() const { return is_valid_; }
   bool is_at_end() const { return bytes_.empty(); }
+  bool starts_with(std::uint8_t byte) const { return !bytes_.empty() && bytes_.front() == byte; }
 
   template <class T>
   void read(T& value) {

@@ -46,12 +46,13 @@ class MessageReader {
  public:
   explicit MessageReader(ByteSpan datagram);
 
-  /// Returns false after the last message, and at a malformed one.
+  /// Returns false after the last message, and at a malformed one. Each call must get the same, unchanged `message`.
   bool read_message(Message& message);
   bool is_malformed() const { return !decoder_.is_valid(); }
 
  private:
   Decoder decoder_;
+  bool has_frame_ = false;
 };
 
 }  // namespace wabp

@@ -1,0 +1,67 @@
+#include "substation/urgency_detector.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+// Changes in one tick; journal/frame-packing.md compares other thresholds.
+constexpr double kVoltageFallPu = 0.002;
+constexpr double kCurrentRisePu = 0.012;
+
+double get_squared_magnitude(const Phasor& phasor) {
+  return phasor.real() * phasor.real() + phasor.imag() * phasor.imag();
+}
+
+/// Returns whether the magnitude of any phase is more than `threshold` greater in `high` than in `low`.
+bool exceeds_magnitude(const ThreePhase& high, const ThreePhase& low, double threshold) {
+  for (std::size_t phase = 0; phase < high.size(); ++phase) {
+    if (get_squared_magnitude(high[phase] - low[phase]) > threshold * threshold &&
+        std::sqrt(get_squared_magnitude(high[phase])) > std::sqrt(get_squared_magnitude(low[phase])) + threshold) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+UrgencyDetector::UrgencyDetector(const SubstationConfig& config) : voltages_(config.buses.size()) {
+  for (const TerminalConfig& terminal : config.terminals) {
+    const auto is_delayed_zone = [&](const ZoneConfig& zone) {
+      return std::ranges::count(zone.terminals, terminal.id, &ZoneTerminal::terminal) > 0 &&
+             std::max(zone.settings.trip_delay, zone.alternate_settings.value_or(zone.settings).trip_delay) > 0ms;
+    };
+    terminals_.push_back({.is_branch = terminal.kind != TerminalKind::feeder,
+                          .has_trip_delay = std::ranges::any_of(config.zones, is_delayed_zone)});
+  }
+}
+
+bool UrgencyDetector::Terminal::is_urgent(const ThreePhase& new_current, const TerminalRecord& record) const {
+  const unsigned changed_flags = (flags ^ record.flags) & ~to_underlying(TerminalFlag::voltage_disturbed);
+  if (changed_flags != 0 || record.has_flag(TerminalFlag::bus_unbalanced) ||
+      record.has_flag(TerminalFlag::breaker_failed)) {
+    return true;
+  }
+  return is_branch && ((has_trip_delay && record.is_picked_up()) ||
+                       (record.direction == Direction::forward && direction != Direction::forward) ||
+                       exceeds_magnitude(new_current, current, kCurrentRisePu));
+}
+
+bool UrgencyDetector::detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records) {
+  bool is_urgent = false;
+  for (std::size_t index = 0; index < voltages_.size(); ++index) {
+    is_urgent = is_urgent || exceeds_magnitude(voltages_[index], measurement.buses[index].voltage, kVoltageFallPu);
+    voltages_[index] = measurement.buses[index].voltage;
+  }
+  for (std::size_t index = 0; index < terminals_.size(); ++index) {
+    Terminal& terminal = terminals_[index];
+    is_urgent = is_urgent || terminal.is_urgent(measurement.terminals[index].current, records[index]);
+    terminal.current = measurement.terminals[index].current;
+    terminal.flags = records[index].flags;
+    terminal.direction = records[index].direction;
+  }
+  return is_urgent;
+}
+
+}  // namespace wabp

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/config.hpp"
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+/// Finds the ticks whose frames may complete a decision and so must not wait to be packed with later ones.
+///
+/// A zone's evidence becomes sufficient while a fault's current builds up through the phasor filter, which each end
+/// sees as a rising current or a falling voltage, or when a flag or a timer changes.
+class UrgencyDetector {
+ public:
+  explicit UrgencyDetector(const SubstationConfig& config);
+
+  /// Takes every tick in order. Returns whether its frame is urgent.
+  bool detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records);
+
+ private:
+  struct Terminal {
+    bool is_branch = false;
+    bool has_trip_delay = false;
+    // The state at the previous tick.
+    ThreePhase current{};
+    std::uint8_t flags = 0;
+    Direction direction = Direction::none;
+
+    bool is_urgent(const ThreePhase& new_current, const TerminalRecord& record) const;
+  };
+
+  std::vector<Terminal> terminals_;
+  std::vector<ThreePhase> voltages_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,60 @@
+#include "wire/frame_packing.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace wabp {
+namespace {
+
+template <class Tagged>
+auto tie_varying_fields(Tagged& tagged) {
+  auto& record = tagged.record;
+  return std::tie(record.direction, record.flags, record.since_age_ms, record.bus_age_ms, record.currents, tagged.tags);
+}
+
+auto tie_steady_fields(const TaggedRecord& tagged) {
+  return std::tie(tagged.record.terminal, tagged.record.checkpoints);
+}
+
+static_assert(boost::pfr::tuple_size_v<TerminalRecord> == 7, "each field must be listed as varying or as steady");
+
+}  // namespace
+
+[[gnu::flatten]] void read_continuation(Decoder& decoder, Frame& frame) {
+  frame.tick += 1ms;
+  for (TaggedRecord& tagged : frame.records) {
+    std::apply([&](auto&... fields) { (decoder.read(fields), ...); }, tie_varying_fields(tagged));
+  }
+}
+
+bool FramePacker::is_continuation(const Frame& frame) const {
+  return !is_empty() && frame.tick == last_frame_.tick + 1ms && frame.epoch == last_frame_.epoch &&
+         frame.part_index == last_frame_.part_index &&
+         std::ranges::equal(as_span(frame.records), as_span(last_frame_.records), std::equal_to{}, tie_steady_fields,
+                            tie_steady_fields);
+}
+
+[[gnu::flatten]] bool FramePacker::append_frame(const Frame& frame) {
+  Encoder encoder({payload_.data() + size_, payload_.size() - size_});
+  const bool continues_last_frame = is_continuation(frame);
+  if (continues_last_frame) {
+    encoder.write(kContinuationTypeCode);
+    for (const TaggedRecord& tagged : frame.records) {
+      std::apply([&](const auto&... fields) { (encoder.write(fields), ...); }, tie_varying_fields(tagged));
+    }
+  } else {
+    encoder.write_with_type_code(frame);
+  }
+  if (!encoder.is_valid()) {
+    return false;
+  }
+  size_ += encoder.get_size();
+  if (continues_last_frame) {
+    last_frame_.tick = frame.tick;
+  } else {
+    last_frame_ = frame;
+  }
+  return true;
+}
+
+}  // namespace wabp
