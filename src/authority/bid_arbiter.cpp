@@ -8,8 +8,6 @@ namespace {
 
 /// With no claim for this time plus a round trip, every witness grants the primary, which ends a split vote.
 constexpr Duration kVacancyTimeout = 40ms;
-/// A difference of the masters' mean delays up to this value leaves no slack for substations near the standby.
-constexpr Duration kSiteDelaySpread = 3ms;
 
 }  // namespace
 

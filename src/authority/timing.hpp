@@ -12,6 +12,11 @@ inline constexpr Duration kMaxWitnessDelay = 20ms;
 inline constexpr Duration kWitnessLeaseLength = 300ms;
 /// A master renews each appointment after this time.
 inline constexpr Duration kNominationInterval = 70ms;
+/// A witness announces a new epoch in batches, last substation first. At 5 us a send, one batch takes 0.1 ms.
+inline constexpr std::size_t kBroadcastBatchSize = 20;
+inline constexpr Duration kBroadcastBatchInterval = 400us;
+/// A difference of the masters' mean delays up to this value leaves no slack for substations near the standby.
+inline constexpr Duration kSiteDelaySpread = 3ms;
 
 inline Duration get_max_grant_length(const AreaConfig& area) {
   return kMaxWitnessDelay + area.timing.command_deadline + area.authority.grant_margin;

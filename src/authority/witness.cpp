@@ -6,9 +6,6 @@
 namespace wabp {
 namespace {
 
-/// At 5 us a send, one batch delays the substation's other work by 0.1 ms.
-constexpr std::size_t kBroadcastBatchSize = 20;
-constexpr Duration kBroadcastBatchInterval = 400us;
 constexpr Duration kMinTagsInterval = 4ms;
 
 bool has_valid_delays(const Bid& bid) {
@@ -26,6 +23,8 @@ Witness::Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& au
       substations_(area.substations),
       arbiter_(area) {
   substations_.insert(substations_.end(), area.tie_substations.begin(), area.tie_substations.end());
+  // The worst witness candidates are the farthest from the masters, and have the least slack.
+  std::reverse(substations_.begin(), substations_.end());
 }
 
 void Witness::suspend_granting() {
