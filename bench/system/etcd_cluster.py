@@ -36,7 +36,8 @@ class EtcdResult:
 
 def find_free_ports(count: int) -> list[int]:
     with contextlib.ExitStack() as stack:
-        return [stack.enter_context(socket.create_server((ADDRESS, 0))).getsockname()[1] for _ in range(count)]
+        ports = [stack.enter_context(socket.create_server((ADDRESS, 0))).getsockname()[1] for _ in range(count)]
+    return ports
 
 
 async def forward_delayed(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, delay_s: float) -> None:

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "checker/evidence_times.hpp"
 #include "checker/feasibility.hpp"
@@ -16,13 +17,19 @@ constexpr Duration kPickupTime = 3ms;
 class OutcomeCheck {
  public:
   OutcomeCheck(const RunAnalysis& analysis, Report& report)
-      : analysis_(analysis), report_(report), feasibility_(analysis), refusals_(analysis) {}
+      : analysis_(analysis), report_(report), feasibility_(analysis), refusals_(analysis) {
+    for (const BreakerOperation& operation : analysis.record.grid.breaker_operations) {
+      if (operation.origin == TripOrigin::wabp) {
+        trips_.emplace(operation.breaker, operation.tripped_at);
+      }
+    }
+  }
 
   void judge_demand(const Demand& demand) {
     FaultReport& fault = report_.faults[demand.fault_index];
     FaultReport result = compute_result(demand);
     if (demand.kind == DemandKind::breaker_failure && result.outcome == FaultOutcome::unreported &&
-        !is_breaker_failure_due(demand, fault)) {
+        !is_breaker_failure_due(demand)) {
       return;
     }
     check_result(demand, result);
@@ -40,14 +47,17 @@ class OutcomeCheck {
 
  private:
   /// The stage is due if wabp tripped the stuck breaker, the fault outlasted its timer, and nothing else had failed.
-  bool is_breaker_failure_due(const Demand& demand, const FaultReport& fault) const {
-    const Duration due_after = MeasurementSettings{}.breaker_failure_timeout + kReportTime;
-    return fault.inception_latency && demand.span.until > demand.span.from + *fault.inception_latency + due_after &&
+  bool is_breaker_failure_due(const Demand& demand) const {
+    const TerminalId breaker = analysis_.get_zone(demand.zone).terminals.at(0).terminal;
+    const Timestamp latest_trip = demand.span.until - MeasurementSettings{}.breaker_failure_timeout - kReportTime;
+    const auto trip = trips_.lower_bound({breaker, demand.span.from});
+    return trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
            feasibility_.find_miss_cause(demand).empty();
   }
 
   bool is_detectable(const Demand& demand) const {
-    const bool is_too_short = demand.span.until < std::min(demand.span.from + kPickupTime, analysis_.description.ended_at);
+    const bool is_too_short =
+        demand.span.until < std::min(demand.span.from + kPickupTime, analysis_.description.ended_at);
     return analysis_.record.grid.faults[demand.fault_index].is_detectable && !is_too_short;
   }
 
@@ -199,6 +209,7 @@ class OutcomeCheck {
   Report& report_;
   FeasibilityJudge feasibility_;
   RefusalIndex refusals_;
+  std::set<std::pair<TerminalId, Timestamp>> trips_;
 };
 
 }  // namespace

@@ -170,6 +170,15 @@ TEST_F(Violations, P4UnreportedBreakerFailure) {
   expect_violation(Promise::p4, "breaker_failure stage of the fault on west-line");
 }
 
+TEST_F(Violations, P4DemandsNoBreakerFailureStageAfterARefusedReclose) {
+  record.grid.faults[0].stuck_breaker = TerminalId{1};
+  record.grid.faults[0].periods.push_back({kInception + 1s, kInception + 1400ms});
+  add_trip();
+  add_trip(kBreakerFailureTrip);
+  add_refusal(kPrimary, {{kWestLine, 1, kInception + 1s}}, kInception + 1090ms);
+  expect_no_violation({.is_strict = false});
+}
+
 TEST_F(Violations, P4ExecutionPastTheDeadline) {
   add_trip({.command_delay = 16ms});
   expect_violation(Promise::p4, "past its deadline");
