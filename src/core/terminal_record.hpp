@@ -35,8 +35,10 @@ struct BlockCurrents {
   std::uint8_t exponent = 0;
   /// Real and imaginary parts of phases A, B and C.
   std::array<Mantissa, 6> mantissas{};
-  /// Bound on the error of each phasor if any one instrument of the terminal's bus section has failed.
+  /// Bound on the error of each phasor if any one CT of the terminal's bus section has failed.
   Mantissa error_bound = 0;
+  /// Bound on the charging current that the compensation may have missed.
+  Mantissa charging_bound = 0;
   /// Bit set of the phases whose current is so far above the terminal's load that their CT may be saturated.
   std::uint8_t overcurrent_phases = 0;
 

@@ -12,10 +12,9 @@ class CurrentCompensator {
 
   ThreePhase compensate_current(const ThreePhase& current, const ThreePhase& voltage) const;
 
-  /// Returns the largest error of the result, given the largest errors of the inputs.
-  double compute_error_bound(double current_error_pu, double voltage_error_pu) const {
-    return current_gain_ * current_error_pu + voltage_gain_ * voltage_error_pu;
-  }
+  /// Return the largest error of the result for an error of 1 pu in the current, and in the voltage.
+  double get_current_gain() const { return current_gain_; }
+  double get_voltage_gain() const { return voltage_gain_; }
 
  private:
   /// Each phase of the result is `own * x[phase] + common * sum(x) + cross * (x[phase + 1] - x[phase + 2])`.

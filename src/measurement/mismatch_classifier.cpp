@@ -38,7 +38,7 @@ void MismatchClassifier::on_sample(const BusSample& sample, bool has_failed_vt) 
   if (state_ == BusState::balanced) {
     state_ = BusState::unbalanced;
     onset_ = sample.tick;
-    is_single_step_ = false;
+    is_single_step_ = has_voltage_collapsed_ = false;
   }
   if (state_ == BusState::unbalanced) {
     state_ = classify_mismatch(sample, !has_failed_vt && onset_ - baseline_.tick <= kResetTime);
@@ -64,7 +64,7 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
   suspect_cts_ = find_unverified_cts(sample, baseline_);
   // Such a mismatch could come from a CT only if it failed in the very tick in which a fault began next to it.
   if (!is_single_step_ || !is_resistive_mismatch(sample, kMaxAmbiguousReactanceRatio)) {
-    suspect_cts_ |= find_suspect_cts(sample, baseline_);
+    suspect_cts_ |= find_suspect_cts(sample, baseline_, has_voltage_collapsed_);
   }
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
   count_steady_fault_sample(sample, has_baseline && suspect_cts_.none());
@@ -95,6 +95,8 @@ void MismatchClassifier::test_ramp(const BusSample& sample) {
   if (elapsed == kRampTestTime / 2) {
     extrapolated_change_ = scale_phasors(change, 2);
   } else if (elapsed == kRampTestTime) {
+    has_voltage_collapsed_ = get_magnitude(project_on_mismatch(sample.voltage, sample)) <
+                             get_magnitude(project_on_mismatch(baseline_.voltage, sample)) / 2;
     is_single_step_ = get_max_magnitude(subtract_phasors(change, extrapolated_change_)) <
                           kRampNoisePu + kRampToleranceRatio * sample.mismatch_pu &&
                       compute_voltage_drop(sample) > kMinVoltageChangePu && !is_load_mismatch(sample, baseline_);

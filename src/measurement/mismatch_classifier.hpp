@@ -43,6 +43,7 @@ class MismatchClassifier {
   TerminalSet suspect_cts_;
   /// The mismatch and a voltage drop began as one step, which is not a load current.
   bool is_single_step_ = false;
+  bool has_voltage_collapsed_ = false;
   ThreePhase extrapolated_change_{};
   Tick onset_;
   Tick last_unbalanced_tick_;

@@ -36,10 +36,11 @@ TerminalSet find_reversed_cts(const BusSample& sample) {
 }
 
 /// A terminal that reads no current has an open CT, unless it is a load whose current fell with the voltage.
-TerminalSet find_open_cts(const BusSample& sample, const BusSample& baseline) {
+TerminalSet find_open_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed) {
   return find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
     const double load_pu = std::max(get_magnitude(baseline.currents[index][phase]), 4 * kNoiseCurrentPu);
     const bool has_lost_voltage =
+        has_voltage_collapsed &&
         load_pu * get_magnitude(sample.voltage[phase]) < 2 * kNoiseCurrentPu * get_magnitude(baseline.voltage[phase]);
     return get_magnitude(sample.currents[index][phase]) < kNoiseCurrentPu && !has_lost_voltage;
   });
@@ -68,8 +69,8 @@ TerminalSet find_unverified_cts(const BusSample& sample, const BusSample& baseli
          });
 }
 
-TerminalSet find_suspect_cts(const BusSample& sample, const BusSample& baseline) {
-  return find_open_cts(sample, baseline) | find_reversed_cts(sample);
+TerminalSet find_suspect_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed) {
+  return find_open_cts(sample, baseline, has_voltage_collapsed) | find_reversed_cts(sample);
 }
 
 TerminalSet find_failing_cts(const BusSample& sample, const BusSample& baseline) {

@@ -19,7 +19,8 @@ Phasor project_on_mismatch(const ThreePhase& phasors, const BusSample& sample);
 TerminalSet find_unverified_cts(const BusSample& sample, const BusSample& baseline);
 
 /// Returns the terminals whose CT, if open or reversed, would cause this mismatch in a steady state.
-TerminalSet find_suspect_cts(const BusSample& sample, const BusSample& baseline);
+/// `has_voltage_collapsed`: the voltage fell steeply as the mismatch began.
+TerminalSet find_suspect_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed);
 
 /// Returns the terminals whose CT may have failed just after `baseline`, whatever else happened then.
 TerminalSet find_failing_cts(const BusSample& sample, const BusSample& baseline);

@@ -10,6 +10,13 @@
 
 namespace wabp {
 
+/// See BlockCurrents.
+struct CurrentUncertainty {
+  double error_bound_pu = 0;
+  double charging_bound_pu = 0;
+  std::uint8_t overcurrent_phases = 0;
+};
+
 /// Returns `tick - since` in milliseconds, saturated.
 inline std::uint16_t encode_age(Tick tick, Tick since) {
   return static_cast<std::uint16_t>(std::clamp<std::int64_t>((tick - since).count(), 0, UINT16_MAX));
@@ -17,11 +24,11 @@ inline std::uint16_t encode_age(Tick tick, Tick since) {
 
 /// Converts finite per-unit values to block floating point. Values beyond the format's range saturate.
 template <class Mantissa>
-BlockCurrents<Mantissa> encode_currents(const ThreePhase& currents, double error_bound_pu) {
+BlockCurrents<Mantissa> encode_currents(const ThreePhase& currents, const CurrentUncertainty& uncertainty) {
   constexpr int kDigits = std::numeric_limits<Mantissa>::digits;
   static constexpr double kMaxMantissa = std::numeric_limits<Mantissa>::max();
   constexpr double kMaxUnits = (1U << kCurrentBits) - 1;
-  double largest_pu = error_bound_pu;
+  double largest_pu = std::max(uncertainty.error_bound_pu, uncertainty.charging_bound_pu);
   for (const Phasor current : currents) {
     largest_pu = std::max(largest_pu, std::max(std::abs(current.real()), std::abs(current.imag())));
   }
@@ -36,7 +43,9 @@ BlockCurrents<Mantissa> encode_currents(const ThreePhase& currents, double error
     encoded.mantissas[2 * phase] = round_value(currents[phase].real());
     encoded.mantissas[2 * phase + 1] = round_value(currents[phase].imag());
   }
-  encoded.error_bound = round_value(error_bound_pu);
+  encoded.error_bound = round_value(uncertainty.error_bound_pu);
+  encoded.charging_bound = round_value(uncertainty.charging_bound_pu);
+  encoded.overcurrent_phases = uncertainty.overcurrent_phases;
   return encoded;
 }
 

@@ -22,6 +22,8 @@ constexpr double kMaxVoltagePu = 1.15;
 
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
+/// A saturated CT's error stays in the phasor filter after the current has fallen.
+constexpr std::chrono::milliseconds kOvercurrentHoldTime = 20ms;
 /// Largest relative change of the load estimate in one tick: it doubles in 0.7 s, and a fault hardly moves it.
 constexpr double kLoadSlewRatio = 0.001;
 
@@ -93,11 +95,11 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   update_since(bus.sample.tick, direction, record);
   record.direction = direction;
   record.set_flag(TerminalFlag::breaker_closed, measurement.is_breaker_closed);
-  update_currents(measurement, bus, track_load(measurement, current_pu), record);
+  update_currents(measurement, bus, detect_overcurrent(bus.sample.tick, measurement, current_pu), record);
 }
 
 /// Returns the bit set of the phases with overcurrent.
-std::uint8_t TerminalMonitor::track_load(const TerminalMeasurement& measurement, double current_pu) {
+std::uint8_t TerminalMonitor::detect_overcurrent(Tick tick, const TerminalMeasurement& measurement, double current_pu) {
   const double load_pu = load_pu_.value_or(current_pu);
   if (measurement.is_breaker_closed) {
     const double max_step_pu = kLoadSlewRatio * (load_pu + kOvercurrentMarginPu);
@@ -106,7 +108,10 @@ std::uint8_t TerminalMonitor::track_load(const TerminalMeasurement& measurement,
   const double limit_pu = kOvercurrentRatio * load_pu + kOvercurrentMarginPu;
   std::bitset<3> phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] = std::norm(measurement.current[phase]) > limit_pu * limit_pu;
+    if (std::norm(measurement.current[phase]) > limit_pu * limit_pu) {
+      overcurrent_until_[phase] = tick + kOvercurrentHoldTime;
+    }
+    phases[phase] = tick < overcurrent_until_[phase];
   }
   // A transformer's compensation spreads one CT's error over all phases.
   return (is_transformer_ && phases.any() ? phases.set() : phases).to_ulong();
@@ -136,14 +141,11 @@ void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, co
       std::max(kMaxVoltagePu - (breaker_.is_steadily_closed(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
   const double current_error_pu = kMismatchMargin * sample.mismatch_pu + kHealthyCtErrorRatio * sample.restraint_pu +
                                   (is_transformer_ ? kInrushToSecondHarmonicRatio * measurement.second_harmonic_pu : 0);
-  const double error_bound_pu = compensator_.compute_error_bound(current_error_pu, voltage_error_pu);
-  record.currents = encode_currents<std::int16_t>(bus.is_faulted ? measurement.current : current, error_bound_pu);
-  record.currents.overcurrent_phases = overcurrent_phases;
+  const CurrentUncertainty uncertainty{compensator_.get_current_gain() * current_error_pu,
+                                       compensator_.get_voltage_gain() * voltage_error_pu, overcurrent_phases};
+  record.currents = encode_currents<std::int16_t>(bus.is_faulted ? measurement.current : current, uncertainty);
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
-    record.checkpoints.front() = {.change_offset_ms = kCheckpointInterval.count(),
-
-                                  .currents = encode_currents<std::int8_t>(current, error_bound_pu)};
-    record.checkpoints.front().currents.overcurrent_phases = overcurrent_phases;
+    record.checkpoints.front() = {kCheckpointInterval.count(), encode_currents<std::int8_t>(current, uncertainty)};
   }
 }
 

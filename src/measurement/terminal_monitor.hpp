@@ -41,7 +41,7 @@ class TerminalMonitor {
 
  private:
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
-  std::uint8_t track_load(const TerminalMeasurement& measurement, double current_pu);
+  std::uint8_t detect_overcurrent(Tick tick, const TerminalMeasurement& measurement, double current_pu);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
                        std::uint8_t overcurrent_phases, TerminalRecord& record) const;
 
@@ -53,6 +53,7 @@ class TerminalMonitor {
   std::size_t checkpoint_capacity_ = 0;
   Tick direction_since_;
   std::optional<double> load_pu_;
+  std::array<Tick, 3> overcurrent_until_{};
 };
 
 }  // namespace wabp

@@ -23,11 +23,6 @@ std::int64_t get_scale(const BlockCurrents<Mantissa>& currents) {
 }
 
 template <class Mantissa>
-std::int64_t decode_error_bound(const BlockCurrents<Mantissa>& currents) {
-  return std::abs(currents.error_bound * get_scale(currents));
-}
-
-template <class Mantissa>
 IntegerPhasor decode_phase(const BlockCurrents<Mantissa>& currents, std::size_t phase) {
   const std::int64_t scale = get_scale(currents);
   return {currents.mantissas[2 * phase] * scale, currents.mantissas[2 * phase + 1] * scale};
@@ -83,7 +78,8 @@ void Differential::add_currents(const BlockCurrents<Mantissa>& currents) {
 
 template <class Mantissa>
 void Differential::add_uncertainty(const BlockCurrents<Mantissa>& currents) {
-  error_bound_ += decode_error_bound(currents);
+  error_bound_ += std::abs(currents.error_bound * get_scale(currents));
+  charging_bound_ += std::abs(currents.charging_bound * get_scale(currents));
   through_fault_phases_ |= overcurrent_phases_ & currents.overcurrent_phases;
   overcurrent_phases_ |= currents.overcurrent_phases;
 }
@@ -111,7 +107,8 @@ bool Differential::may_be_saturated(std::size_t phase) const {
 
 Differential::Thresholds Differential::compute_thresholds(int level_percent, bool allows_for_errors) const {
   const std::int64_t pickup = get_pickup(settings_);
-  const std::int64_t phase_pickup = std::max(pickup, allows_for_errors ? pickup / 2 + error_bound_ : 0);
+  const std::int64_t phase_pickup =
+      std::max(pickup, pickup / 2 + charging_bound_ + (allows_for_errors ? error_bound_ : 0));
   const auto compute_threshold = [&](std::size_t index, std::int64_t minimum, std::int64_t slope_percent) {
     const std::int64_t restrained = compute_magnitude(elements_[index].largest) * slope_percent / 100;
     return std::min(std::max(restrained, minimum), kMaxThreshold) * level_percent / 100;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protection/line_model.hpp"
+#include "protection/window_tracker.hpp"
 
 namespace wabp {
 namespace {
@@ -11,8 +12,9 @@ int draw_integer(int low, int high) { return *rc::gen::resize(rc::kNominalSize, 
 
 template <class Mantissa>
 BlockCurrents<Mantissa> draw_currents() {
-  return {*rc::gen::arbitrary<std::uint8_t>(), *rc::gen::arbitrary<std::array<Mantissa, 6>>(),
-          draw_integer(0, 1) == 0 ? Mantissa{} : *rc::gen::arbitrary<Mantissa>(), *rc::gen::arbitrary<std::uint8_t>()};
+  const auto draw_bound = [] { return draw_integer(0, 1) == 0 ? Mantissa{} : *rc::gen::arbitrary<Mantissa>(); };
+  return {*rc::gen::arbitrary<std::uint8_t>(), *rc::gen::arbitrary<std::array<Mantissa, 6>>(), draw_bound(),
+          draw_bound(), *rc::gen::arbitrary<std::uint8_t>()};
 }
 
 /// Returns any record that the wire format can carry, biased towards those that can trip.
@@ -55,14 +57,20 @@ RC_GTEST_PROP(RuleProperty, NoProperSubsetOrBadQualityRecordSetTrips, ()) {
   });
 }
 
-RC_GTEST_PROP(RuleProperty, EveryTickOfOneFaultGivesOneWindow, ()) {
+// A bolted external fault can take all the current from a fault that has already tripped. No record can then link the
+// returning current to the first window, and only the tracker prevents a second decision.
+RC_GTEST_PROP(RuleProperty, OneFaultGivesOneDecisionAndOneWindowWhileItsCurrentFlows, ()) {
   LineModel model(kDefaultLineSettings,
                   {.fault_position = draw_integer(1, 99) / 100.0, .load_angle_radians = draw_integer(-40, 40) / 100.0});
   const int external_start = draw_integer(0, 150);
   const int external_end = external_start + draw_integer(40, 80);
   const int inception = draw_integer(60, 100);
   const int evolution = inception + draw_integer(1, 300);
+  const TimingSettings timing;
+  WindowTracker tracker(model.get_config().zones[0], timing, Timestamp{});
   std::set<Window> windows;
+  std::size_t decision_count = 0;
+  bool was_interrupted = false;
   for (int elapsed = 0; elapsed < inception + 333; ++elapsed) {
     if (elapsed == external_start || elapsed == external_end) {
       model.state.external_fault_pu = elapsed == external_start ? draw_fault(1) : std::array<double, 3>{};
@@ -70,11 +78,37 @@ RC_GTEST_PROP(RuleProperty, EveryTickOfOneFaultGivesOneWindow, ()) {
     if (elapsed == inception || elapsed == evolution) {
       model.state.line_fault_pu = elapsed == inception ? draw_fault(50) : kBoltedThreePhaseFault;
     }
-    for (const Window& window : model.collect_trips(kLineZone, 1ms)) {
-      windows.insert(window);
+    const LineRecords current = model.advance_time(1ms)[0];
+    const RuleResult result = model.evaluate_rule(kLineZone, current);
+    was_interrupted |= result.is_healthy && !windows.empty();
+    if (result.is_trip && !was_interrupted) {
+      windows.insert(*result.window);
     }
+    const std::array records{&current.records[0], &current.records[1]};
+    decision_count += static_cast<std::size_t>(tracker.on_records(current.tick, records, current.tick).has_value());
   }
   RC_ASSERT(windows.size() == 1U);
+  RC_ASSERT(decision_count == 1U);
+}
+
+// A CT that fails within one cycle of a fault directly behind it gives exactly the measurements of a bus fault.
+RC_GTEST_PROP(RuleProperty, FailedCtNeverTripsTheBusUnlessAFaultCoincidesInTimeAndPosition, ()) {
+  const bool is_simultaneous = *rc::gen::arbitrary<bool>();
+  const int position_percent = is_simultaneous ? draw_integer(30, 99) : std::max(draw_integer(-30, 99), 0);
+  LineModel model(kDefaultLineSettings,
+                  {.fault_position = position_percent / 100.0, .load_angle_radians = draw_integer(-40, 40) / 100.0});
+  const int inception = 60;
+  const int offset = is_simultaneous ? draw_integer(0, 1 << draw_integer(0, 4)) : draw_integer(18, 60);
+  const int failure = inception + offset * *rc::gen::element(-1, 1);
+  for (int elapsed = 0; elapsed < 200; ++elapsed) {
+    if (elapsed == inception) {
+      model.state.line_fault_pu = draw_fault(is_simultaneous ? 5 : 1);
+    }
+    if (elapsed == failure) {
+      model.state.line_ct_gain = -draw_integer(0, 1);
+    }
+    RC_ASSERT(model.collect_trips(kBusZones[0], 1ms).empty());
+  }
 }
 
 RC_GTEST_PROP(RuleProperty, NoSequenceOfExternalFaultsTripsTheLineWithOneFailedCt, ()) {

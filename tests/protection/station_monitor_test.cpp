@@ -83,6 +83,24 @@ TEST(StationMonitorTest, SecondHarmonicRestrainsTransformerInrush) {
   }
 }
 
+TEST(StationMonitorTest, OpenEndedLongLineIsHealthyUntilAFaultTripsIt) {
+  SubstationConfig config = make_line_substation_config(0);
+  config.terminals[0].charging_susceptance_pu = config.terminals[0].zero_sequence_susceptance_pu = 0.8;
+  StationMonitor closed_end(config);
+  StationMonitor open_end(config);
+  Measurement open = make_load_measurement(0);
+  open.terminals[0].is_breaker_closed = false;
+  for (const double fault_current_pu : {0.0, 2.0}) {
+    Measurement closed = make_load_measurement({fault_current_pu, 1.6});
+    closed.tick = open.tick;
+    const std::array ends{repeat_measurement(closed_end, closed, 60), repeat_measurement(open_end, open, 60)};
+    const RuleResult result =
+        evaluate_zone(kLineZone, ZoneKind::line, {}, open.tick - 1ms, std::array{&ends[0], &ends[1]});
+    EXPECT_EQ(result.is_healthy, fault_current_pu == 0);
+    EXPECT_EQ(result.is_trip, fault_current_pu > 0);
+  }
+}
+
 TEST(CurrentCompensatorTest, ShiftsTheSequencesInOppositeDirectionsAndRemovesZeroSequence) {
   const CurrentCompensator compensator({.ratio = 1.05, .phase_shift_degrees = 30, .removes_zero_sequence = true});
   const Phasor factor = std::polar(1.05, -std::numbers::pi / 6);
@@ -107,7 +125,7 @@ TEST(CurrentCompensatorTest, RemovesChargingCurrentOfEachSequence) {
 TEST(RecordEncodingTest, PreservesMagnitudesAndSaturatesBeyondTheRange) {
   for (const double current_pu : {0.0, 0.25, 7.9999, 8.0, 300.0, 1e5}) {
     const ThreePhase positive = make_balanced(current_pu);
-    const TerminalRecord record{.currents = encode_currents<std::int16_t>({positive[0], positive[2], positive[1]}, 0)};
+    const TerminalRecord record{.currents = encode_currents<std::int16_t>({positive[0], positive[2], positive[1]}, {})};
     const auto values = compute_differential({}, std::array{&record});
     const double expected_milli_pu = std::min(current_pu, 2048.0) * 1000;
     EXPECT_NEAR(values[0].operate_milli_pu, expected_milli_pu, 1 + expected_milli_pu * 1e-4);
