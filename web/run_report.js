@@ -105,16 +105,17 @@ function formatFaultRemarks(fault) {
 }
 
 function createFaultSection(report) {
+  const createName = (name) => createElement("span", {class: "name"}, name);
   const columns = [
     {label: "At, ms", decimalCount: 1, getValue: (fault) => fault.at_ms},
     {label: "Area", decimalCount: 0, getValue: (fault) => fault.area},
-    {label: "Element", getValue: (fault) => fault.element + (fault.name ? ` (${fault.name})` : "")},
+    {label: "Element", getValue: (fault) => [createName(fault.element), fault.name && ` (${fault.name})`]},
     {label: "Type", getValue: (fault) => fault.type},
     {label: "Outcome", getValue: (fault) => createBadge(formatName(fault.outcome), OUTCOME_COLORS[fault.outcome])},
     {label: "Latency, ms", decimalCount: 2, getValue: (fault) => fault.latency_ms},
     {label: "Path, ms", decimalCount: 2, getValue: (fault) => fault.path_delay_ms},
     {label: "From inception, ms", decimalCount: 2, getValue: (fault) => fault.inception_latency_ms},
-    {label: "Master", getValue: (fault) => fault.master},
+    {label: "Master", getValue: (fault) => createName(fault.master)},
     {label: "Cleared by", getValue: (fault) => formatName(fault.cleared_by)},
     {label: "Remarks", getValue: formatFaultRemarks},
   ];

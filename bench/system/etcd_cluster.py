@@ -60,6 +60,8 @@ class Member:
     proxy_port: int
     command: list[str] = field(default_factory=list)
     process: subprocess.Popen[bytes] | None = None
+    # The event loop holds only weak references to tasks.
+    proxy_tasks: list[asyncio.Task[None] | None] = field(default_factory=list)
 
     def start_process(self) -> None:
         self.process = subprocess.Popen(self.command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -71,6 +73,7 @@ class Member:
 
     async def start_proxy(self, delay_s: float) -> asyncio.Server:
         async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            self.proxy_tasks.append(asyncio.current_task())
             try:
                 peer_reader, peer_writer = await asyncio.open_connection(ADDRESS, self.peer_port)
                 await asyncio.gather(forward_delayed(reader, peer_writer, delay_s),

@@ -72,7 +72,8 @@ void check_confirmations(const RunAnalysis& analysis, LogImages& images, Report&
   for (const auto& [key, confirmation] : longest) {
     const auto [master, copy_index, source_index] = key;
     const LogImage& source = images[confirmation->peer][source_index];
-    if (const auto* entry = source.find_missing_entry(confirmation->position.entry_count, images[master][copy_index], true)) {
+    if (const auto* entry =
+            source.find_missing_entry(confirmation->position.entry_count, images[master][copy_index], true)) {
       add_violation(report, Promise::p3, "{} confirmed {} by {}, but its disk does not hold it",
                     analysis.get_node_name(master), format_entry(analysis, *entry),
                     analysis.format_time(confirmation->sent_at));
@@ -87,18 +88,30 @@ void check_saved_marks(const RunAnalysis& analysis, NodeId master, NodeId peer, 
       return image.find_missing_entry(image.log->saved_entry_count, copy, true) == nullptr;
     };
     if (!copies.empty() && std::none_of(copies.rbegin(), copies.rend(), holds_saved_entries)) {
-      add_violation(report, Promise::p3, "{} marked {} as saved, but no log of {} holds it",
-                    analysis.get_node_name(master),
-                    format_entry(analysis, *image.find_missing_entry(image.log->saved_entry_count, copies.back(), true)),
-                    analysis.get_node_name(peer));
+      add_violation(
+          report, Promise::p3, "{} marked {} as saved, but no log of {} holds it", analysis.get_node_name(master),
+          format_entry(analysis, *image.find_missing_entry(image.log->saved_entry_count, copies.back(), true)),
+          analysis.get_node_name(peer));
     }
   }
 }
 
-bool was_able_to_log(const RunAnalysis& analysis, NodeId node, Timestamp time) {
+/// Judges that `node` did `action` at `time`, and that no log holds it.
+void check_unlogged_action(const RunAnalysis& analysis, NodeId node, Timestamp time, const std::string& action,
+                           Report& report) {
   const NodeTimeline& timeline = analysis.get_timeline(node);
   const TimeSpan span{time, time + kSyncTimeout};
-  return analysis.is_observed(node) && !timeline.is_disrupted(span) && !timeline.is_disk_impaired(span);
+  if (!analysis.is_observed(node) || timeline.is_disrupted(span) || timeline.is_disk_impaired(span)) {
+    return;
+  }
+  // A real disk can stall without an event, and commands do not wait for it.
+  const std::optional<Timestamp> killed_at = timeline.find_kill({time, kNever});
+  if (killed_at && !analysis.description.is_virtual_time) {
+    report.notes.push_back(
+        fmt::format("{} and had not synced it when it was killed at {}", action, analysis.format_time(*killed_at)));
+  } else {
+    add_violation(report, Promise::p3, "{} and never logged it", action);
+  }
 }
 
 void check_window(const RunAnalysis& analysis, const Window& window, const WindowHistory& history, Report& report) {
@@ -116,15 +129,16 @@ void check_window(const RunAnalysis& analysis, const Window& window, const Windo
                   analysis.format_window(window));
   }
   for (const auto& [master, sent_at] : first_send_times) {
-    if (std::ranges::count(history.decisions, master, &LoggedDecision::master) == 0 &&
-        was_able_to_log(analysis, master, sent_at)) {
-      add_violation(report, Promise::p3, "{} sent the decision for {} and never logged it",
-                    analysis.get_node_name(master), analysis.format_window(window));
+    if (std::ranges::count(history.decisions, master, &LoggedDecision::master) == 0) {
+      const std::string action =
+          fmt::format("{} sent the decision for {}", analysis.get_node_name(master), analysis.format_window(window));
+      check_unlogged_action(analysis, master, sent_at, action, report);
     }
   }
   for (const CommandResult& execution : history.executions) {
-    if (!execution.logged && was_able_to_log(analysis, execution.result.substation, execution.true_time)) {
-      add_violation(report, Promise::p3, "{} and never logged it", analysis.format_execution(window, execution));
+    if (!execution.logged) {
+      check_unlogged_action(analysis, execution.result.substation, execution.true_time,
+                            analysis.format_execution(window, execution), report);
     }
   }
 }

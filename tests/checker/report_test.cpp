@@ -97,7 +97,7 @@ TEST_F(Reports, PageShowsUsersTextAsText) {
   record.grid.faults[0].name = "</script><img src=x>\xff";
   read_report_json();
   const std::string document = render_page("file://" + (directory.get_path() / "report.html").string());
-  EXPECT_THAT(document, HasSubstr("west-line (&lt;/script&gt;&lt;img src=x&gt;"));
+  EXPECT_THAT(document, HasSubstr("(&lt;/script&gt;&lt;img src=x&gt;"));
   EXPECT_THAT(document, HasSubstr(">No violation<"));
   EXPECT_THAT(document, testing::Not(HasSubstr("<img")));
 }

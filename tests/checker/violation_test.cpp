@@ -146,8 +146,12 @@ TEST_F(Violations, P3UnloggedDecisionUnlessTheMasterWasKilled) {
   add_trip();
   logs[kPrimary] = logs[kStandby] = {};
   expect_violation(Promise::p3, "primary sent the decision");
-  add_event(InjectedAction::kill, kPrimary, kEvidenceTime + 1ms);
-  expect_no_violation();
+  add_event(InjectedAction::kill, kPrimary, kEvidenceTime + 2s);
+  expect_violation(Promise::p3, "primary sent the decision");
+  record.description->is_virtual_time = false;
+  EXPECT_THAT(expect_no_violation().notes, testing::ElementsAre(testing::HasSubstr("had not synced it")));
+  record.events.back().at = kEvidenceTime + 1ms;
+  EXPECT_THAT(expect_no_violation().notes, testing::IsEmpty());
 }
 
 TEST_F(Violations, P3UnloggedExecutionUnlessTheSubstationWasKilled) {
