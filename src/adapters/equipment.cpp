@@ -14,12 +14,6 @@
 namespace wabp {
 namespace {
 
-/// For a replay without a trip output: trips appear only in the breaker log.
-class NullBreakerDriver final : public BreakerDriver {
- public:
-  void trip_breaker(TerminalId /*breaker*/, Timestamp /*now*/) override {}
-};
-
 void check_selection(const EquipmentConfig& config) {
   const auto source_count = std::ranges::count(
       std::array{config.simulated.has_value(), config.sampled_values.has_value(), config.comtrade.has_value()}, true);
@@ -40,9 +34,9 @@ Equipment open_source(const SubstationConfig& substation, const EquipmentConfig&
     return {equipment, equipment, {equipment}};
   }
   if (config.comtrade) {
-    return {std::make_shared<ReplaySource>(substation, *config.comtrade, config.unmetered_feeders,
-                                           read_comtrade(config.comtrade->file)),
-            std::make_shared<NullBreakerDriver>()};
+    const auto replay = std::make_shared<ReplaySource>(substation, *config.comtrade, config.unmetered_feeders,
+                                                       read_comtrade(config.comtrade->file));
+    return {replay, replay};
   }
   const SampledValuesConfig& streams = config.sampled_values.value();
   const auto source = std::make_shared<SampledValuesSource>(substation, streams, config.unmetered_feeders);

@@ -67,8 +67,11 @@ struct ComtradeReplayConfig {
   std::uint32_t start_unix_s = 0;
   Duration start_offset{};
   std::vector<ComtradeInput> inputs;
+  /// A record cannot respond to a trip, so what follows one may look like a breaker failure. Has no effect with
+  /// `goose_trips`.
+  bool stops_after_trip = true;
 };
-BOOST_DESCRIBE_STRUCT(ComtradeReplayConfig, (), (file, start_unix_s, start_offset, inputs))
+BOOST_DESCRIBE_STRUCT(ComtradeReplayConfig, (), (file, start_unix_s, start_offset, inputs, stops_after_trip))
 
 struct GooseTripConfig {
   std::string interface;

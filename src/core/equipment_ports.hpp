@@ -13,6 +13,8 @@ class MeasurementSource {
   /// Returns when to read again: when `required_tick` becomes available, or earlier if a tick before it may show a
   /// disturbance. A source whose input wakes the event loop may return kNever.
   virtual Timestamp get_wakeup_time(Tick required_tick) const = 0;
+  /// Returns whether an input has failed that leaves the measurements valid, such as a breaker position.
+  virtual bool has_failed_input(Timestamp /*now*/) const { return false; }
 };
 
 class BreakerDriver {

@@ -128,8 +128,9 @@ void Substation::fill_status(SubstationStatus& status) const {
   status = {.time = now_, .log = station_.log.get_status(), .traffic = station_.endpoint.get_counters()};
   status.alarms = get_log_alarms(status.log);
   status.alarms.raise_if(Alarm::clock_fault, !station_.clock_monitor.is_good());
-  status.alarms.raise_if(Alarm::bad_measurement,
-                         station_.monitor.has_bad_quality() || now_ - last_recorded_tick_ > kHeartbeatInterval);
+  status.alarms.raise_if(Alarm::bad_measurement, station_.monitor.has_bad_quality() ||
+                                                     measurement_source_.has_failed_input(now_) ||
+                                                     now_ - last_recorded_tick_ > kHeartbeatInterval);
   status.alarms.raise_if(Alarm::datagrams_rejected,
                          now_ < station_.endpoint.get_last_rejection_time() + kAlarmHoldTime);
   for (const auto& member : members_) {

@@ -10,6 +10,7 @@ namespace {
 
 /// Slower parts of a record are invalid. Many recorders store RMS values in them.
 constexpr double kMinSamplesPerCycle = 7.5;
+constexpr Duration kBreakerOpeningTime = 50ms;
 constexpr Duration kHistoryLength = 100ms;
 constexpr std::chrono::milliseconds kMaxBacklog = 1s;
 
@@ -73,6 +74,7 @@ ReplaySource::ReplaySource(const SubstationConfig& substation, const ComtradeRep
     : assembler_(substation, {config.inputs.begin(), config.inputs.end()}, unmetered_feeders,
                  make_estimator_settings(substation.frequency_hz, record.sample_offsets)),
       start_time_(config.start_unix_s * 1s + config.start_offset),
+      stops_after_trip_(config.stops_after_trip),
       sample_offsets_(record.sample_offsets) {
   if (config.start_unix_s == 0 || config.inputs.empty()) {
     throw InputError("equipment: comtrade needs start_unix_s and inputs");
@@ -104,7 +106,8 @@ const Measurement* ReplaySource::read_measurement(Timestamp now) {
   next_tick_ = tick + 1ms;
   const Tick window_end = std::max(tick, first_window_end_);
   while (next_sample_ == 0 ||
-         (next_sample_ < sample_offsets_.size() && start_time_ + sample_offsets_[next_sample_ - 1] < window_end)) {
+         (next_sample_ < sample_offsets_.size() &&
+          start_time_ + sample_offsets_[next_sample_ - 1] < std::min<Timestamp>(window_end, stop_time_))) {
     for (std::size_t input = 0; input < input_samples_.size(); ++input) {
       assembler_.add_sample(input, start_time_ + sample_offsets_[next_sample_], input_samples_[input][next_sample_]);
     }
@@ -116,6 +119,12 @@ const Measurement* ReplaySource::read_measurement(Timestamp now) {
     measurement.terminals[position.terminal_index].is_breaker_closed = position.is_closed[next_sample_ - 1];
   }
   return &measurement;
+}
+
+void ReplaySource::trip_breaker(TerminalId /*breaker*/, Timestamp now) {
+  if (stops_after_trip_) {
+    stop_time_ = std::min(stop_time_, now + kBreakerOpeningTime);
+  }
 }
 
 Timestamp ReplaySource::get_wakeup_time(Tick required_tick) const {

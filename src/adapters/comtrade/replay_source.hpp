@@ -8,7 +8,7 @@ namespace wabp {
 
 /// Replays a disturbance record in real time. Before the record it repeats the phasors of its first window, so that the
 /// substation has a pre-fault reference. After the record, measurements are invalid.
-class ReplaySource final : public MeasurementSource {
+class ReplaySource final : public MeasurementSource, public BreakerDriver {
  public:
   /// Throws InputError if `config` does not fit the substation or the record.
   ReplaySource(const SubstationConfig& substation, const ComtradeReplayConfig& config,
@@ -16,6 +16,7 @@ class ReplaySource final : public MeasurementSource {
 
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override;
+  void trip_breaker(TerminalId breaker, Timestamp now) override;
 
  private:
   struct PositionChannel {
@@ -25,6 +26,8 @@ class ReplaySource final : public MeasurementSource {
 
   MeasurementAssembler assembler_;
   Timestamp start_time_;
+  Timestamp stop_time_ = kNever;
+  bool stops_after_trip_;
   std::vector<Duration> sample_offsets_;
   /// For each input, its samples in volts or amperes.
   std::vector<std::vector<PhaseSamples>> input_samples_;

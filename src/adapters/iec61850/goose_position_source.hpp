@@ -22,7 +22,7 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
 
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_->get_wakeup_time(required_tick); }
-  bool has_failed_input(Timestamp now) const;
+  bool has_failed_input(Timestamp now) const override;
 
  private:
   struct Subscription {

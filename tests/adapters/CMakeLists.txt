@@ -1,0 +1,1 @@
+wabp_add_tests(adapters wabp_adapters wabp_process)

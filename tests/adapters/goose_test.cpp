@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+
+#include "adapters/iec61850/goose_position_source.hpp"
+#include "adapters/iec61850/goose_trip_driver.hpp"
+#include "adapters/packet_capture.hpp"
+#include "adapters/test_station.hpp"
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Timestamp kStart{1'700'000'000s};
+
+class GooseTripTest : public testing::Test {
+ protected:
+  GooseTripDriver make_driver() {
+    return {make_test_station(), config, {2}, [this](ByteSpan frame) {
+              frames.emplace_back(frame.begin(), frame.end());
+              send_times_ms.push_back(to_milliseconds(now - kStart));
+            }};
+  }
+
+  void advance_to(GooseTripDriver& driver, Duration time) {
+    while (driver.get_next_deadline() < kStart + time) {
+      now = std::max(now, driver.get_next_deadline());
+      driver.process_events(now);
+    }
+    now = kStart + time;
+  }
+
+  std::vector<std::string> decode_fields(const std::string& filter, const std::vector<std::string>& fields) const {
+    const CaptureTools tools;
+    return tools.decode_fields(tools.write_capture(frames), filter, fields);
+  }
+
+  GooseTripConfig config{.destination = "01-0C-CD-01-00-2A",
+                         .vlan_id = 5,
+                         .gocb_ref = std::string(129, 'g'),
+                         .dat_set = "WABP/LLN0$Trips",
+                         .max_interval = 200ms,
+                         .sends_test_frames = true};
+  Timestamp now = kStart;
+  std::vector<FrameBuffer> frames;
+  std::vector<double> send_times_ms;
+};
+
+TEST_F(GooseTripTest, TripIsARetransmittedPulseThatTsharkDecodes) {
+  GooseTripDriver driver = make_driver();
+  advance_to(driver, 1s);
+  send_times_ms.clear();
+  driver.trip_breaker(TerminalId{8}, now);
+  driver.trip_breaker(TerminalId{8}, now);
+  advance_to(driver, 1153ms);
+  EXPECT_THAT(send_times_ms, ElementsAre(1000, 1002, 1006, 1014, 1030, 1062, 1126, 1150, 1152));
+  EXPECT_THAT(decode_fields("goose.stNum > 1 && vlan.id == 5 && vlan.priority == 4 && eth.dst == 01:0c:cd:01:00:2a",
+                            {"goose.stNum", "goose.sqNum", "goose.timeAllowedtoLive", "goose.boolean"}),
+              ElementsAre("2|0|50|0,1", "2|1|50|0,1", "2|2|50|0,1", "2|3|50|0,1", "2|4|64|0,1", "2|5|128|0,1",
+                          "2|6|256|0,1", "3|0|50|0,0", "3|1|50|0,0"));
+}
+
+TEST_F(GooseTripTest, TestAssertsTheTripOnlyInSimulatedFrames) {
+  GooseTripDriver driver = make_driver();
+  driver.test_breaker(TerminalId{7}, now);
+  advance_to(driver, 10s);
+  const auto lines = decode_fields("goose", {"goose.reserve1.s_bit", "goose.simulation", "goose.boolean"});
+  EXPECT_THAT(std::set(lines.begin(), lines.end()), ElementsAre("0|0|0,0", "1|1|0,0", "1|1|1,0"));
+  EXPECT_EQ(std::ranges::count(lines, "1|1|0,0"), 8);
+}
+
+TEST_F(GooseTripTest, RejectsADataSetThatLacksABreaker) {
+  config.terminals = {"line"};
+  EXPECT_THAT([&] { make_driver(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(lacks "feeder")")));
+}
+
+TEST(GooseCodecTest, CountersRollOverToOne) { EXPECT_EQ(increment_goose_counter(0xFFFFFFFF), 1); }
+
+TEST(GooseCodecTest, DecodesRealRelaysAsTsharkDoes) {
+  const std::filesystem::path capture = WABP_SOURCE_DIRECTORY "/../shared/data/captures/GOOSE.pcap";
+  if (!std::filesystem::exists(capture)) {
+    GTEST_SKIP() << capture << " is absent";
+  }
+  const CaptureTools tools;
+  std::vector<FrameBuffer> encoded_frames;
+  for (const FrameBuffer& frame : tools.read_frames(capture)) {
+    if (const std::optional<EthernetFrame> decoded = decode_ethernet_frame(as_span(frame), EtherType::goose)) {
+      const FrameBuffer apdu = encode_goose(decode_goose(decoded->apdu).value());
+      encoded_frames.push_back(encode_ethernet_frame({decoded->header, as_span(apdu)}));
+    }
+  }
+  const std::vector<std::string> fields{"eth.addr",      "goose.appid",      "goose.gocbRef", "goose.timeAllowedtoLive",
+                                        "goose.datSet",  "goose.goID",       "goose.t",       "goose.stNum",
+                                        "goose.sqNum",   "goose.simulation", "goose.confRev", "goose.ndsCom",
+                                        "goose.boolean", "goose.bit_string"};
+  const std::vector<std::string> expected = tools.decode_fields(capture, "goose", fields);
+  EXPECT_EQ(expected.size(), 827);
+  EXPECT_EQ(tools.decode_fields(tools.write_capture(encoded_frames), "goose", fields), expected);
+}
+
+class GoosePositionTest : public testing::Test {
+ protected:
+  static constexpr std::uint8_t kIntermediate = 0x00;
+  static constexpr std::uint8_t kOff = 0x40;
+  static constexpr std::uint8_t kOn = 0x80;
+
+  struct ConstantSource : MeasurementSource {
+    const Measurement* read_measurement(Timestamp /*now*/) override { return &measurement; }
+    Timestamp get_wakeup_time(Tick required_tick) const override { return required_tick; }
+    Measurement measurement{.terminals = std::vector<TerminalMeasurement>(2)};
+  };
+
+  /// Returns whether the breaker is open after the message.
+  bool receive_position(GoosePdu pdu, std::uint8_t position, std::uint8_t quality = 0) {
+    const std::array<std::uint8_t, 9> all_data{kBitStringDataTag, 2, 6, position, kBitStringDataTag, 3, 3, quality, 0};
+    pdu.gocb_ref = "bay";
+    pdu.time_allowed_to_live_ms = 100;
+    pdu.num_dat_set_entries = 2;
+    pdu.all_data = all_data;
+    source.on_frame(as_span(encode_ethernet_frame({{}, as_span(encode_goose(pdu))})), now);
+    return is_open();
+  }
+
+  bool is_open() { return !source.read_measurement(now)->terminals[0].is_breaker_closed; }
+
+  Timestamp now = kStart;
+  GoosePositionSource source{make_test_station(),
+                             {{.terminal = "line", .gocb_ref = "bay", .conf_rev = 0, .quality_index = 1}},
+                             std::make_shared<ConstantSource>()};
+};
+
+TEST_F(GoosePositionTest, OpenPositionExpiresWithItsTimeAllowedToLive) {
+  EXPECT_FALSE(is_open());
+  EXPECT_TRUE(receive_position({.st_num = 9}, kOff));
+  EXPECT_FALSE(source.has_failed_input(now));
+  now += 101ms;
+  EXPECT_FALSE(is_open());
+  EXPECT_TRUE(source.has_failed_input(now));
+  EXPECT_TRUE(receive_position({.st_num = 1}, kOff));
+}
+
+TEST_F(GoosePositionTest, IgnoresOldMessagesButFollowsRolloverAndRestart) {
+  EXPECT_TRUE(receive_position({.st_num = 0xFFFFFFFF, .sq_num = 0xFFFFFFFF}, kOff));
+  EXPECT_TRUE(receive_position({.st_num = 0xFFFFFFFE}, kOn));
+  now += 90ms;
+  receive_position({.st_num = 0xFFFFFFFF, .sq_num = 1}, kOff);
+  now += 90ms;
+  EXPECT_TRUE(is_open());
+  EXPECT_FALSE(receive_position({.st_num = 2}, kOn));
+  EXPECT_TRUE(receive_position({.t = now, .st_num = 1}, kOff));
+}
+
+TEST_F(GoosePositionTest, DoubtfulPositionIsNeverOpen) {
+  EXPECT_FALSE(receive_position({.st_num = 1, .simulation = true}, kOff));
+  EXPECT_FALSE(receive_position({.st_num = 2, .conf_rev = 1}, kOff));
+  EXPECT_FALSE(receive_position({.st_num = 3, .nds_com = true}, kOff));
+  EXPECT_FALSE(receive_position({.st_num = 4}, kOff, /*quality=*/0x40));
+  EXPECT_FALSE(receive_position({.st_num = 5}, kIntermediate));
+  EXPECT_TRUE(receive_position({.st_num = 6}, kOff));
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,133 @@
+#include <fmt/core.h>
+#include <sched.h>
+
+#include "adapters/iec61850/packet_socket.hpp"
+#include "adapters/merging_unit.hpp"
+#include "adapters/packet_capture.hpp"
+#include "equipment/cluster_test.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::ElementsAre;
+
+/// The steady state of the line's two ends from `start` on.
+struct LineState {
+  Duration start{};
+  std::array<Phasor, 2> voltages;
+  std::array<Phasor, 2> currents;
+};
+
+constexpr Duration kInternalFaultStart = 703ms;
+/// Load, a three-phase fault behind the second end, load, a fault on the line, and the line after its trip.
+constexpr std::array<LineState, 5> kStates{{{-1h, {1, {1, -0.05}}, {1, -1}},
+                                            {2ms, {0.8, 0.2}, {Phasor{1, -12}, Phasor{-1, 12}}},
+                                            {100ms, {1, {1, -0.05}}, {1, -1}},
+                                            {kInternalFaultStart, {0.5, 0.3}, {Phasor{2, -20}, Phasor{1, -12}}},
+                                            {kInternalFaultStart + 70ms, {1, 1}, {0, 0}}}};
+
+/// Returns false if the kernel refuses.
+bool enter_network_namespace() {
+  const std::string user_map = fmt::format("0 {} 1", ::geteuid());
+  return ::unshare(CLONE_NEWNET) == 0 || (::unshare(CLONE_NEWUSER | CLONE_NEWNET) == 0 &&
+                                          std::ofstream("/proc/self/uid_map") << user_map << std::flush);
+}
+
+class ProcessBusTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    if (!enter_network_namespace()) {
+      GTEST_SKIP() << "cannot create a network namespace";
+    }
+    const std::string commands =
+        "link set lo up\nlink add name station type veth peer name yard\n"
+        "link set station up\nlink set yard up\n";
+    ChildProcess setup = ChildProcess::spawn_program(
+        {.arguments = {"/usr/bin/env", "ip", "-batch", directory.write_file("links", commands)},
+         .output_file = get_path("output.log")});
+    expect_exit_status(setup, 0);
+  }
+
+  const LineState* find_state(Timestamp time) const {
+    return std::prev(std::ranges::upper_bound(kStates, time - start_time, {}, &LineState::start));
+  }
+
+  /// A decaying DC offset keeps the current continuous at each change of state.
+  PhaseSamples sample_currents(std::size_t end, double sign, Timestamp time) const {
+    const LineState* state = find_state(time);
+    PhaseSamples samples = sample_balanced_set(sign * state->currents[end], 50, time);
+    for (; state != kStates.begin(); --state) {
+      const Timestamp changed_at = start_time + state->start;
+      const Phasor step = sign * (state->currents[end] - std::prev(state)->currents[end]);
+      const double decay = std::exp(-to_milliseconds(time - changed_at) / 40);
+      std::ranges::transform(samples, sample_balanced_set(step * decay, 50, changed_at), samples.begin(),
+                             std::minus<>());
+    }
+    return find_state(time)->currents[end] == Phasor{} ? PhaseSamples{} : samples;
+  }
+
+  /// Each terminal has a merging unit. A feeder carries the opposite of its line's current.
+  std::vector<MergingUnit> make_merging_units() const {
+    std::vector<MergingUnit> units;
+    const std::int64_t first_sample = read_system_time().time_since_epoch() / 5ms * 24;
+    for (const PlanTerminal& terminal : plan.terminals) {
+      const std::size_t end = to_underlying(terminal.substation);
+      const double sign = terminal.branch ? 1 : -1;
+      units.push_back(
+          {.sv_id = terminal.config.name,
+           .sample_currents = [=, this](Timestamp time) { return sample_currents(end, sign, time); },
+           .sample_voltages =
+               [=, this](Timestamp time) { return sample_balanced_set(find_state(time)->voltages[end], 50, time); },
+           .sample_rate = 4800,
+           .asdu_count = 2,
+           .next_sample = first_sample});
+    }
+    return units;
+  }
+
+  static EquipmentConfig make_equipment(const SubstationConfig& substation) {
+    SampledValuesConfig streams{.interface = "station",
+                                .sample_rate = 4800,
+                                .max_delay = 500ms,
+                                .inputs = {{{.bus = substation.buses[0].name}, substation.terminals[0].name}}};
+    for (const TerminalConfig& terminal : substation.terminals) {
+      streams.inputs.push_back({{.terminal = terminal.name}, terminal.name});
+    }
+    return {.sampled_values = streams,
+            .goose_trips = GooseTripConfig{.interface = "station", .gocb_ref = substation.name, .dat_set = "Trips"}};
+  }
+};
+
+TEST_F(ProcessBusTest, SampledValuesGiveAGooseTripForAnInternalFaultOnly) {
+  const PacketSocket yard("yard", EtherType::goose);
+  start_cluster({0}, make_equipment);
+  std::vector<MergingUnit> units = make_merging_units();
+  const auto publish_until = [&](Duration end) {
+    while (units[0].get_next_frame_time() < start_time + end) {
+      std::this_thread::sleep_until(units[0].get_next_frame_time());
+      for (MergingUnit& unit : units) {
+        yard.send_frame(as_span(unit.encode_next_frame()));
+      }
+    }
+    std::vector<FrameBuffer> goose_frames;
+    for (FrameBuffer frame; yard.receive_frame(frame);) {
+      goose_frames.push_back(frame);
+    }
+    return goose_frames;
+  };
+  const std::vector<FrameBuffer> external_fault_frames = publish_until(kInternalFaultStart);
+  const std::vector<FrameBuffer> internal_fault_frames = publish_until(kInternalFaultStart + 1s);
+
+  const CaptureTools tools;
+  const auto decode_state_changes = [&](const std::vector<FrameBuffer>& frames) {
+    return tools.decode_fields(tools.write_capture(frames), "goose.sqNum == 0",
+                               {"goose.gocbRef", "goose.stNum", "goose.boolean"});
+  };
+  EXPECT_THAT(stop_cluster(), ElementsAre("s0 line1", "s1 line1"));
+  EXPECT_THAT(decode_state_changes(external_fault_frames), testing::UnorderedElementsAre("s0|1|0,0", "s1|1|0,0"));
+  EXPECT_THAT(decode_state_changes(internal_fault_frames),
+              testing::UnorderedElementsAre("s0|2|1,0", "s1|2|1,0", "s0|3|0,0", "s1|3|0,0"));
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,20 @@
+#include "adapters/comtrade/comtrade_reader.hpp"
+#include "adapters/comtrade/replay_source.hpp"
+#include "adapters/test_station.hpp"
+#include "core/errors.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace wabp;
+  const ComtradeReplayConfig config{.start_unix_s = 1'700'000'000,
+                                    .inputs = {{{.bus = "bus"}, {1, 1, 1}}, {{.terminal = "line"}, {2, 2, 2}, 1}}};
+  try {
+    ReplaySource source(make_test_station(), config, {"feeder"},
+                        parse_combined_comtrade("record.cff", {reinterpret_cast<const char*>(data), size}));
+    for (Duration offset{}; offset < 40ms; offset += 1ms) {
+      source.read_measurement(Timestamp{config.start_unix_s * 1s + offset});
+    }
+  } catch (const InputError&) {
+    // Any other exception is a defect.
+  }
+  return 0;
+}

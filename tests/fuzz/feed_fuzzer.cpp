@@ -1,0 +1,22 @@
+#include "adapters/simulated/feed_datagram.hpp"
+#include "adapters/simulated/feed_receiver.hpp"
+#include "adapters/simulated/simulated_source.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace wabp;
+  const std::optional<FeedDatagram> datagram = decode_feed_datagram({data, size});
+  if (!datagram || !std::holds_alternative<FeedBatch>(datagram->message)) {
+    return 0;
+  }
+  SimulatedSource source({.bus_count = 1, .terminal_count = 1});
+  FeedReceiver receiver(0);
+  receiver.on_batch(std::get<FeedBatch>(datagram->message), datagram->payload, [&](const StationUpdate& update) {
+    source.add_update(update);
+    source.set_clock_offset(update.clock_offset);
+  });
+  source.set_horizon(receiver.get_horizon());
+  const Tick now{1'700'000'000s};
+  source.read_measurement(now);
+  source.get_wakeup_time(now);
+  return 0;
+}

@@ -1,0 +1,13 @@
+#include "adapters/iec61850/goose_position_source.hpp"
+#include "adapters/test_station.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace wabp;
+  static GoosePositionSource source(make_test_station(), {{.terminal = "line", .gocb_ref = "bay", .quality_index = 1}},
+                                    nullptr);
+  static Timestamp now{1'700'000'000s};
+  now += 1ms;
+  source.on_frame({data, size}, now);
+  decode_goose({data, size});
+  return 0;
+}
