@@ -2,7 +2,7 @@ const MAP_SIZE = 600;
 const MAP_MARGIN = 16;
 
 function getAreaColor(area) {
-  return `hsl(${(215 + 137.5 * area) % 360} 45% 55%)`;
+  return `hsl(${40 + (140 + 107 * area) % 280} 45% 55%)`;
 }
 
 /** Returns {points, height}: each substation's position in a drawing that is MAP_SIZE wide, north up. */

@@ -1,34 +1,45 @@
 #include "admin/metrics.hpp"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
+#include <fmt/format.h>
+#include <boost/algorithm/string/replace.hpp>
 
 namespace wabp {
 namespace {
 
-using prometheus::MetricType;
-using Labels = std::vector<prometheus::ClientMetric::Label>;
+using Labels = std::vector<std::pair<const char*, std::string>>;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-/// Collects the metrics of one node, each with the labels `node` and `area`.
+std::string format_labels(const Labels& labels) {
+  std::string text;
+  for (auto [name, value] : labels) {
+    boost::replace_all(value, "\\", R"(\\)");
+    boost::replace_all(value, "\"", R"(\")");
+    boost::replace_all(value, "\n", R"(\n)");
+    text += fmt::format(R"(,{}="{}")", name, value);
+  }
+  return text;
+}
+
+/// Formats the metrics of one node, each with the labels `node` and `area`. prometheus-cpp is not used because it would
+/// load the shared C++ runtime into substations; see journal/substation-memory.md.
 class MetricSet {
  public:
   MetricSet(const std::string& node, AreaId area)
-      : common_labels_{{"node", node}, {"area", std::to_string(to_underlying(area))}} {}
+      : common_labels_(format_labels({{"node", node}, {"area", std::to_string(to_underlying(area))}}).substr(1)) {}
 
-  /// Starts a family, which is a counter if `name` ends in "_total" and otherwise a gauge.
-  MetricSet& add_family(const std::string& name, const char* help) {
-    families_.push_back({"wabp_" + name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
+  /// Starts a family, which is a counter if `name` ends in "_total" and otherwise has `type`.
+  MetricSet& add_family(const std::string& name, const char* help, const char* type = "gauge") {
+    family_ = "wabp_" + name;
+    text_ +=
+        fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", family_, help, name.ends_with("_total") ? "counter" : type);
     return *this;
   }
 
   template <class Number>
-  void add_value(Number value, const Labels& labels = {}) {
-    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
-    metric.label = common_labels_;
-    metric.label.insert(metric.label.end(), labels.begin(), labels.end());
-    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  void add_value(Number value, const Labels& labels = {}, std::string_view suffix = "") {
+    text_ += fmt::format("{}{}{{{}{}}} {}\n", family_, suffix, common_labels_, format_labels(labels),
+                         static_cast<double>(value));
   }
 
   template <class Enum, std::size_t Size>
@@ -39,26 +50,25 @@ class MetricSet {
   }
 
   void add_latency_histogram(const OutcomeCounters& counters) {
-    families_.back().type = MetricType::Histogram;
-    add_value(0);
-    auto& histogram = families_.back().metric.back().histogram;
-    histogram.sample_sum = to_seconds(counters.latency_sum);
+    std::uint64_t count = 0;
     for (std::size_t index = 0; index < counters.latency_counts.size(); ++index) {
-      histogram.sample_count += counters.latency_counts[index];
-      const double bound = index < kLatencyBucketBounds.size() ? to_seconds(kLatencyBucketBounds[index])
-                                                               : std::numeric_limits<double>::infinity();
-      histogram.bucket.push_back({histogram.sample_count, bound});
+      count += counters.latency_counts[index];
+      const bool is_bounded = index < kLatencyBucketBounds.size();
+      add_value(count, {{"le", is_bounded ? fmt::to_string(to_seconds(kLatencyBucketBounds[index])) : "+Inf"}},
+                "_bucket");
     }
+    add_value(to_seconds(counters.latency_sum), {}, "_sum");
+    add_value(count, {}, "_count");
   }
 
   HttpResponse make_response() const {
-    return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
-            .body = prometheus::TextSerializer().Serialize(families_)};
+    return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = text_};
   }
 
  private:
-  Labels common_labels_;
-  std::vector<prometheus::MetricFamily> families_;
+  std::string common_labels_;
+  std::string family_;
+  std::string text_;
 };
 
 template <class Status>
@@ -121,7 +131,7 @@ HttpResponse make_metrics_response(const AreaCatalog& catalog, const MasterStatu
   metrics.add_family("refusals_total", "Windows refused.").add_value(status.refusal_count);
   metrics.add_family("outcomes_total", "Outcomes of this master's decisions.")
       .add_counts<Outcome>("outcome", status.outcomes.outcome_counts);
-  metrics.add_family("decision_latency_seconds", "Last required frame to last execution, if on time.")
+  metrics.add_family("decision_latency_seconds", "Last required frame to last execution, if on time.", "histogram")
       .add_latency_histogram(status.outcomes);
   metrics.add_family("unsaved_decisions", "Decisions that the peer has not confirmed.")
       .add_value(status.log.unsaved_decision_count);

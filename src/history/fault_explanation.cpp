@@ -1,6 +1,4 @@
 #include <fmt/format.h>
-#include <boost/math/constants/constants.hpp>
-#include <complex>
 
 #include "history/decision_record.hpp"
 #include "history/record_values.hpp"
@@ -16,10 +14,9 @@ OrderedJson describe_record(const AreaCatalog& catalog, const TerminalRecord& re
                              {"direction", get_name(record.direction)},
                              {"since_ms", record.since_age_ms}};
   for (std::size_t phase = 0; phase < 3; ++phase) {
-    const std::complex<double> current = get_phase_current(record.currents, phase);
-    description[fmt::format("i{}_pu", "abc"[phase])] = std::abs(current);
-    description[fmt::format("i{}_degrees", "abc"[phase])] =
-        std::lround(std::arg(current) * boost::math::double_constants::radian);
+    const PolarCurrent current = get_phase_current(record.currents, phase);
+    description[fmt::format("i{}_pu", "abc"[phase])] = current.magnitude_pu;
+    description[fmt::format("i{}_degrees", "abc"[phase])] = std::lround(current.angle_degrees);
   }
   description["flags"] = OrderedJson::array();
   for (std::size_t bit = 0; bit < kFlagNames.size(); ++bit) {

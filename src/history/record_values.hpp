@@ -1,6 +1,7 @@
 #pragma once
 
 #include <complex>
+#include <numbers>
 
 #include "core/terminal_record.hpp"
 
@@ -10,10 +11,17 @@ namespace wabp {
 inline constexpr std::array kFlagNames = {"breaker_closed", "bad_quality",    "voltage_disturbed", "tripped",
                                           "breaker_failed", "bus_unbalanced", "bus_faulted",       "instrument_failed"};
 
-/// Returns the RMS phasor of phase 0, 1 or 2 in per unit.
-inline std::complex<double> get_phase_current(const PhaseCurrents& currents, std::size_t phase) {
-  return std::complex<double>(currents.mantissas.at(2 * phase), currents.mantissas.at(2 * phase + 1)) *
-         std::ldexp(1.0 / kCurrentUnitsPerPu, currents.exponent);
+struct PolarCurrent {
+  /// RMS.
+  double magnitude_pu = 0;
+  double angle_degrees = 0;
+};
+
+/// `phase` is 0, 1 or 2.
+inline PolarCurrent get_phase_current(const PhaseCurrents& currents, std::size_t phase) {
+  const std::complex<double> mantissa(currents.mantissas.at(2 * phase), currents.mantissas.at(2 * phase + 1));
+  return {std::ldexp(std::abs(mantissa) / kCurrentUnitsPerPu, currents.exponent),
+          std::arg(mantissa) * 180 / std::numbers::pi};
 }
 
 }  // namespace wabp

@@ -50,7 +50,8 @@ void LogReplica::exchange_messages(Timestamp now) {
   for (auto& [source, receiver] : receivers_) {
     receiver.send_due_request(now, channel_.outbound_messages);
   }
-  if (role_.peer_master) {
+  // A confirmation also covers the records from before this incarnation, so it waits until they are verified.
+  if (role_.peer_master && is_scrub_complete()) {
     send_due_confirmation(*role_.peer_master, now);
   }
   for (auto& [subscriber, sender] : senders_) {
@@ -75,7 +76,7 @@ void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
 }
 
 Timestamp LogReplica::get_next_deadline(Timestamp now) const {
-  if (scrub_position_.entry_count < initial_entry_count_ || !channel_.inbound_messages.is_empty()) {
+  if (!is_scrub_complete() || !channel_.inbound_messages.is_empty()) {
     return now;
   }
   Timestamp deadline = role_.peer_master ? next_confirmation_at_ : kNever;

@@ -42,6 +42,7 @@ class LogReplica {
   void on_entry_appended(const LogEntry& entry);
   void merge_batch(NodeId source, const LogBatch& batch);
   void scrub_records();
+  bool is_scrub_complete() const { return scrub_position_.entry_count == initial_entry_count_; }
   void replay_entries();
 
   const LogRole& role_;

@@ -11,36 +11,35 @@
 namespace wabp {
 namespace {
 
-LogContents read_intact_log(const std::filesystem::path& data_directory) {
+EncodedLog read_intact_log(const std::filesystem::path& data_directory) {
   SqliteLogStore store(data_directory, AccessMode::read_only);
   const LogState state = store.open_log();
-  LogContents contents{.saved_entry_count = state.saved_entry_count,
-                       .is_history_complete = state.is_history_complete,
-                       .merged_ticks = state.merged_ticks};
+  EncodedLog log{{.saved_entry_count = state.saved_entry_count,
+                  .is_history_complete = state.is_history_complete,
+                  .merged_ticks = state.merged_ticks}};
   read_verified_records(store, {}, state.end.entry_count, [&](const LogRecord& record) {
-    contents.entries.push_back(decode_record(record));
+    log.entries.emplace_back(record.entry_bytes.begin(), record.entry_bytes.end());
     return true;
   });
-  return contents;
+  return log;
 }
 
-LogContents read_damaged_log(const std::filesystem::path& data_directory) {
-  LogContents contents{.is_corrupt = true};
+EncodedLog read_damaged_log(const std::filesystem::path& data_directory) {
+  EncodedLog log{{.is_corrupt = true}};
   std::unordered_set<std::uint64_t> hashes;
-  LogEntry entry;
   for (const char* name : kLogFileNames) {
     scan_entry_blobs(data_directory / name, [&](ByteSpan entry_bytes) {
-      if (hashes.insert(compute_log_hash(entry_bytes)).second && decode_entry(entry_bytes, entry)) {
-        contents.entries.push_back(entry);
+      if (hashes.insert(compute_log_hash(entry_bytes)).second) {
+        log.entries.emplace_back(entry_bytes.begin(), entry_bytes.end());
       }
     });
   }
-  return contents;
+  return log;
 }
 
 }  // namespace
 
-LogContents read_log(const std::filesystem::path& data_directory) {
+EncodedLog read_encoded_log(const std::filesystem::path& data_directory) {
   try {
     return read_intact_log(data_directory);
   } catch (const CorruptionError&) {
@@ -48,6 +47,19 @@ LogContents read_log(const std::filesystem::path& data_directory) {
   } catch (const StoreError& error) {
     throw InputError(fmt::format("{}: {}", data_directory.string(), error.what()));
   }
+}
+
+LogContents read_log(const std::filesystem::path& data_directory) {
+  const EncodedLog log = read_encoded_log(data_directory);
+  LogContents contents = log.metadata;
+  contents.entries.reserve(log.entries.size());
+  for (const ByteVector& entry_bytes : log.entries) {
+    if (!decode_entry(entry_bytes, contents.entries.emplace_back())) {
+      throw InputError(
+          fmt::format("{}: entry {} has an unknown format", data_directory.string(), contents.entries.size()));
+    }
+  }
+  return contents;
 }
 
 void write_log(const std::filesystem::path& data_directory, const LogContents& contents) {

@@ -1,6 +1,7 @@
 #include "core/errors.hpp"
 #include "history/text_formats.hpp"
 #include "monitor/text_output.hpp"
+#include "monitor/trace_export.hpp"
 #include "monitoring/logged_area.hpp"
 #include "protection/config_hash.hpp"
 
@@ -103,6 +104,20 @@ TEST_F(History, ExplanationUsesOnlyTheSettingsOfTheDecision) {
   EXPECT_EQ(explanation["rule"][1]["operates"], false);
   ++zone.settings.pickup_milli_pu;
   EXPECT_THAT(format_explanation(list_faults()[0]), HasSubstr("settings have changed"));
+}
+
+TEST_F(History, TraceExportJoinsBothMastersAndMarksMissingFrames) {
+  const Window window = make_numbered_decision(20).window;
+  const TraceSample sample{.direction = Direction::forward, .currents = {.mantissas = {0, 8192}}};
+  write_logs({.entries = {TraceEntry{window, TerminalId{1}, Tick{19ms}, {sample}}}},
+             {.entries = {TraceEntry{window, TerminalId{2}, Tick{22ms}, {sample}}}});
+  const MasterClients clients = make_clients();
+  MergedHistory history(get_history_sources(clients), make_fault_query(window));
+  const ComtradeRecord record = make_trace_record(find_fault(history, window).value(), 50);
+  EXPECT_THAT(record.sample_offsets, testing::ElementsAre(0ms, 3ms));
+  EXPECT_EQ(record.analog_channels.at(0).name, "alder/1 IA magnitude");
+  EXPECT_THAT(record.analog_channels.at(0).values, testing::ElementsAre(2.0, testing::IsNan()));
+  EXPECT_EQ(record.analog_channels.at(1).values.at(0), 90.0);
 }
 
 TEST(TextFormats, CsvKeepsNamesAsText) {

@@ -106,11 +106,16 @@ TEST_F(Replication, OldDiskThatRegrowsToItsFormerLengthIsMerged) {
   expect_converged(40);
 }
 
-TEST_F(Replication, CorruptDiskIsRefilled) {
+TEST_F(Replication, CorruptDiskConfirmsNothingAndIsRefilled) {
   save_decisions(0, 100);
   const auto expected = get_entries(kStandby);
   get_disk(kStandby).corrupt_records(3);
   ASSERT_TRUE(get_disk(kStandby).get_contents().is_corrupt);
+  network.observer = [this](const MessageNetwork::Transmission& transmission) {
+    if (transmission.sender == kStandby && std::holds_alternative<LogConfirmation>(transmission.message)) {
+      EXPECT_FALSE(get_disk(kStandby).get_contents().is_corrupt);
+    }
+  };
   restart_node(kStandby);
   run_for(1s);
   EXPECT_EQ(get_entries(kStandby), expected);
@@ -162,6 +167,22 @@ TEST_F(Replication, DifferingBreakerSetsAreBothKeptAndCounted) {
   expect_converged(3);
   EXPECT_EQ(get_status(kPrimary).conflict_count, 1);
   EXPECT_EQ(get_status(kStandby).conflict_count, 1);
+}
+
+TEST_F(Replication, OrdersAreReplayedAfterMergeAndRestartButTracesStayLocal) {
+  const OrderEntry order{{.order = {.target = 5}}};
+  get_service(kPrimary).append_entry(order);
+  get_service(kPrimary).append_entry(TraceEntry{});
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart_node(kStandby);
+    run_for(300ms);
+    const LogEntry* replayed = get_service(kStandby).read_replayed_entry();
+    EXPECT_TRUE(replayed != nullptr && *replayed == LogEntry(order));
+    EXPECT_EQ(get_service(kStandby).read_replayed_entry(), nullptr);
+    EXPECT_TRUE(get_status(kStandby).is_replay_complete);
+  }
+  EXPECT_EQ(get_entries(kPrimary).size(), 2);
+  EXPECT_EQ(get_entries(kStandby), std::set{encode_entry(order)});
 }
 
 TEST_F(Replication, IdleSubstationExchangesNoMessages) {

@@ -1,7 +1,10 @@
+#include "adapters/comtrade/comtrade_writer.hpp"
 #include "apps/cli/monitoring/common_options.hpp"
 #include "core/errors.hpp"
 #include "history/text_formats.hpp"
 #include "monitor/text_output.hpp"
+#include "monitor/trace_export.hpp"
+#include "planner/plan_file.hpp"
 
 namespace wabp {
 namespace {
@@ -10,7 +13,25 @@ struct ExplainOptions {
   std::string id;
   std::string path;
   bool is_json = false;
+  std::filesystem::path comtrade_stem;
+  std::optional<double> frequency_hz;
 };
+
+void export_frames(const FaultHistory& fault, const ExplainOptions& options) {
+  if (!options.frequency_hz && !std::filesystem::exists(std::filesystem::path(options.path) / "plan.json")) {
+    throw InputError(fmt::format("{} has no plan.json, so --comtrade needs --frequency-hz", options.path));
+  }
+  const double frequency_hz =
+      options.frequency_hz ? *options.frequency_hz : read_plan_file(options.path).grid.frequency_hz;
+  std::filesystem::path stem = options.comtrade_stem;
+  if (std::filesystem::is_directory(stem)) {
+    stem /= options.id;
+  } else if (stem.extension() == ".cfg") {
+    stem.replace_extension();
+  }
+  write_comtrade(stem, make_trace_record(fault, frequency_hz));
+  fmt::print(stderr, "Wrote {0}.cfg and {0}.dat\n", stem.string());
+}
 
 ExitStatus print_explanation(const ExplainOptions& options) {
   const Window window = parse_decision_id(options.id);
@@ -24,6 +45,9 @@ ExitStatus print_explanation(const ExplainOptions& options) {
   OrderedJson explanation = explain_fault(*fault);
   explanation["complete"] = history.is_complete();
   fmt::print("{}", options.is_json ? format_json(explanation, 2) + "\n" : format_explanation(explanation));
+  if (!options.comtrade_stem.empty()) {
+    export_frames(*fault, options);
+  }
   return ExitStatus::success;
 }
 
@@ -32,6 +56,10 @@ CommandHandler configure_parser(CLI::App& parser) {
   parser.add_option("id", options->id, "An id from `wabp decisions`")->required();
   add_deployment_option(parser, options->path);
   parser.add_flag("--json", options->is_json, "Print JSON");
+  parser.add_option("--comtrade", options->comtrade_stem, "Write the frames around it to STEM.cfg and STEM.dat")
+      ->type_name("STEM");
+  parser.add_option("--frequency-hz", options->frequency_hz, "Nominal frequency for --comtrade; by default the plan's")
+      ->check(CLI::Range(1.0, 1000.0));
   return [options] { return print_explanation(*options); };
 }
 

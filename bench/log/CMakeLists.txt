@@ -1,0 +1,3 @@
+add_executable(write_history write_history.cpp)
+set_target_properties(write_history PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_link_libraries(write_history PRIVATE wabp_config wabp_storage)

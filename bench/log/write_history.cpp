@@ -1,0 +1,113 @@
+// Writes a master's log with many line trips. Each has six entries: both masters' decisions and outcomes, and both
+// ends' commands. Phasors and tags are random, so they do not compress.
+
+#include <CLI/CLI.hpp>
+
+#include "config/config_file.hpp"
+#include "core/random.hpp"
+#include "replication/log_appender.hpp"
+#include "storage/sqlite_log_store.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kDecisionsPerCommit = 10'000;
+constexpr Tick kHistoryStart = std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
+
+Evidence draw_evidence(const ZoneConfig& zone, Tick tick, Random& random) {
+  Evidence evidence{.tick = tick};
+  for (const ZoneTerminal& terminal : zone.terminals) {
+    TerminalRecord record{
+        .terminal = terminal.terminal,
+        .direction = Direction::forward,
+        .flags = to_underlying(TerminalFlag::breaker_closed) | to_underlying(TerminalFlag::voltage_disturbed)};
+    for (std::int16_t& mantissa : record.currents.mantissas) {
+      mantissa = static_cast<std::int16_t>(random.draw_bits());
+    }
+    record.checkpoints.resize(get_checkpoint_count(zone.settings));
+    for (Checkpoint& checkpoint : record.checkpoints) {
+      std::ranges::generate(checkpoint.currents.mantissas,
+                            [&] { return static_cast<std::int8_t>(random.draw_bits()); });
+    }
+    evidence.records.push_back({record, {std::bit_cast<Tag>(random.draw_bits())}});
+  }
+  return evidence;
+}
+
+void append_trip(LogAppender& appender, const AreaConfig& area, const ZoneConfig& zone, Tick start, Random& random) {
+  const auto draw_delay = [&] { return from_milliseconds(random.draw_uniform(2, 9)); };
+  DecisionEntry decision{.decision = {.window = {zone.id, 1, start}},
+                         .evidence = draw_evidence(zone, start, random),
+                         .epoch = static_cast<Epoch>(2 * kHistoryStart.time_since_epoch().count()),
+                         .config_hash = ConfigHash{Random(to_underlying(zone.id)).draw_bits()}};
+  for (const ZoneTerminal& breaker : zone.breakers) {
+    decision.decision.breakers.push_back(breaker.terminal);
+  }
+  for (const NodeId master : {area.masters[1], area.masters[0]}) {
+    decision.master = master;
+    decision.was_holder = master == area.masters[0];
+    decision.evidence_at = start + draw_delay();
+    decision.sent_at = decision.evidence_at + draw_delay() / 200;
+    appender.append_entry(encode_entry(decision));
+  }
+  OutcomeEntry outcome{.window = decision.decision.window, .outcome = Outcome::on_time};
+  for (const NodeId substation : get_substations(zone.breakers)) {
+    const CommandEntry command{.substation = substation,
+                               .master = decision.master,
+                               .area = area.id,
+                               .decision = decision.decision,
+                               .evidence = decision.evidence,
+                               .epoch = decision.epoch,
+                               .current_epoch = decision.epoch,
+                               .config_hash = decision.config_hash,
+                               .issued_at = decision.sent_at - draw_delay() / 1000,
+                               .deadline = decision.evidence_at + area.timing.command_deadline,
+                               .time = decision.sent_at + draw_delay()};
+    appender.append_entry(encode_entry(command));
+    outcome.results.push_back({substation, Verdict::executed, command.epoch, command.time});
+  }
+  for (const NodeId master : area.masters) {
+    outcome.master = master;
+    appender.append_entry(encode_entry(outcome));
+  }
+}
+
+void write_synthetic_history(const std::filesystem::path& data_directory, const MasterConfig& config,
+                             std::size_t decision_count, std::uint64_t seed) {
+  std::vector<ZoneConfig> lines = config.zones;
+  std::erase_if(lines, [](const ZoneConfig& zone) { return zone.kind != ZoneKind::line; });
+  std::filesystem::create_directories(data_directory);
+  SqliteLogStore store(data_directory, AccessMode::read_write);
+  LogState state = store.open_log();
+  LogAppender appender(store, state);
+  Random random(seed);
+  Tick start = kHistoryStart;
+  for (std::size_t written_count = 0; written_count < decision_count; written_count += kDecisionsPerCommit) {
+    store.begin_transaction();
+    for (std::size_t index = 0; index < std::min(kDecisionsPerCommit, decision_count - written_count); ++index) {
+      start += std::chrono::milliseconds(1 + random.draw_index(100));
+      append_trip(appender, config.area, lines.at(random.draw_index(lines.size())), start, random);
+    }
+    store.start_commit(state, Timestamp{});
+  }
+}
+
+}  // namespace
+}  // namespace wabp
+
+int main(int argc, char** argv) try {
+  CLI::App parser("Writes a synthetic decision log");
+  std::string config_file;
+  std::string data_directory;
+  std::size_t decision_count = 1'000'000;
+  std::uint64_t seed = 1;
+  parser.add_option("--config", config_file, "A master's configuration file")->required();
+  parser.add_option("--output", data_directory, "The data directory to write")->required();
+  parser.add_option("--decisions", decision_count);
+  parser.add_option("--seed", seed);
+  CLI11_PARSE(parser, argc, argv);
+  wabp::write_synthetic_history(data_directory, wabp::read_master_config(config_file).master, decision_count, seed);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "write_history: %s\n", error.what());
+  return EXIT_FAILURE;
+}
