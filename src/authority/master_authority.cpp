@@ -13,6 +13,8 @@ constexpr Duration kNominationRoundLength = 25ms;
 constexpr std::size_t kMaxNominationBatchSize = 16;
 /// The holder hands over to a peer that has been better connected for this time.
 constexpr Duration kHandoverHoldTime = 50ms;
+/// In a dense storm, commands are always in flight.
+constexpr Duration kMaxHandoverHoldTime = 200ms;
 constexpr Duration kMinDelayAdvantage = 2ms;
 
 bool is_better_connected(const Connectivity& peer, const Connectivity& own) {
@@ -177,7 +179,8 @@ void MasterAuthority::review_handover(Timestamp now) {
     return link.answer.peer_bid && is_better_connected(link.answer.peer_bid->connectivity, connectivity_);
   });
   timers_.peer_better_since = is_peer_better && is_holding(now) ? std::min(timers_.peer_better_since, now) : kNever;
-  if (now - kHandoverHoldTime >= timers_.peer_better_since) {
+  const Duration hold_time = now < timers_.commanding_until ? kMaxHandoverHoldTime : kHandoverHoldTime;
+  if (now - hold_time >= timers_.peer_better_since) {
     request_handover(now);
   }
 }

@@ -34,6 +34,8 @@ class MasterAuthority {
   void on_frame(const Envelope& envelope, Epoch reported_epoch);
   /// Called after each StagedDecision sent to `target`. Until `deadline`, witnesses apply the short failure timeout.
   void on_decision_staged(NodeId target, Timestamp deadline, Timestamp now);
+  /// Called after each Command sent. A handover would make it stale in flight, so none is planned before `deadline`.
+  void on_command_sent(Timestamp deadline) { timers_.commanding_until = std::max(timers_.commanding_until, deadline); }
   /// `is_fit` means no backlog and a good clock.
   void on_timer(Timestamp now, bool is_fit);
   /// Drops authority and every stored time.
@@ -88,6 +90,7 @@ class MasterAuthority {
   struct Timers {
     Timestamp frames_arriving_until;
     Timestamp bid_sent_at;
+    Timestamp commanding_until;
     /// Up to this time, missing answers are explained by a pause of this master.
     Timestamp answers_excused_until;
     Timestamp next_review_at;

@@ -147,6 +147,15 @@ TEST_F(Handover, HolderCutFromASubstationAndFromItsPeerHandsOver) {
   EXPECT_EQ(count_handovers(), 1);
 }
 
+TEST_F(Handover, CommandsInFlightDeferAHandoverForALimitedTime) {
+  area.set_both_directions({kPrimary}, {kTarget}, kCutPath);
+  area.get_master(kPrimary).on_command_sent(area.get_time() + 1s);
+  area.run_for(300ms);
+  EXPECT_EQ(area.find_holder(), kPrimary);
+  area.run_for(100ms);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+}
+
 TEST_F(Handover, HolderThatCannotSendToASubstationHandsOver) {
   area.set_paths({kPrimary}, {kTarget}, kCutPath);
   EXPECT_LE(measure_vacancy(400ms), 500us);
