@@ -5,15 +5,13 @@ import argparse
 import collections
 import contextlib
 import json
-import os
 import shutil
-import signal
 import sqlite3
 import subprocess
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -29,8 +27,7 @@ network = {{ delay_ms = [9, 9], jitter_ms = 0.2, loss_percent = 0.1 }}
 """
 EVENTS = """
 { at_ms = 200, action = "kill", target = "area0-standby" },
-{ at_ms = 3000, action = "restart", target = "killed", disk = "keep" },
-{ at_ms = 3000, action = "storm", count = 20, duration_ms = 1000, repeat = 140, every_ms = 1000 },
+{ at_ms = 200, action = "storm", count = 20, duration_ms = 1000, repeat = 140, every_ms = 1000 },
 """
 
 
@@ -83,20 +80,30 @@ def read_history_checksum(data_directory: Path, before_tick: int) -> Any:
         return log.execute(query, [before_tick]).fetchone()
 
 
-def measure_restart(run_directory: Path, history_directory: Path, decision_count: int) -> dict[str, Any]:
-    receiver, sender = (run_directory / "nodes" / f"area0-{role}" for role in ("primary", "standby"))
-    run_started_at = time.time()
-    wait_until((sender / "data" / "http.address").exists)
-    wait_until(lambda: not find_process(sender))
-    shutil.rmtree(sender / "data")
-    history_directory.rename(sender / "data")
+@contextlib.contextmanager
+def start_process(*arguments: str | Path) -> Iterator[None]:
+    with subprocess.Popen(arguments, stdout=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
 
+
+def replace_log_after_kill(node_directory: Path, history_directory: Path) -> None:
+    wait_until((node_directory / "data" / "http.address").exists)
+    wait_until(lambda: not find_process(node_directory))
+    shutil.rmtree(node_directory / "data")
+    history_directory.rename(node_directory / "data")
+
+
+def measure_restart(run_directory: Path, restarted_at: float, decision_count: int) -> dict[str, Any]:
+    receiver, sender = (run_directory / "nodes" / f"area0-{role}" for role in ("primary", "standby"))
+    run_started_at = restarted_at - TIMEOUT_SECONDS
     wait_until(lambda: read_status(sender).get("fit"))
-    fit_at = time.clock_gettime(time.CLOCK_BOOTTIME)
-    restarted_at = int(read_process_file(sender, "stat").rsplit(")")[-1].split()[19]) / os.sysconf("SC_CLK_TCK")
+    fit_at = time.time()
     wait_until(lambda: (status := read_status(receiver))["logged_decisions"] >= decision_count
                and status["history_complete"], interval_seconds=0.2)
-    equal_at = time.clock_gettime(time.CLOCK_BOOTTIME)
+    equal_at = time.time()
 
     run_start_text = time.strftime("%FT%T", time.gmtime(run_started_at))
     trips = run_wabp("decisions", run_directory, "--from", run_start_text,
@@ -132,11 +139,13 @@ def main() -> None:
                         "--config", setup / "nodes/area0-standby/config.toml", "--decisions", str(options.decisions)],
                        check=True)
         scenario.write_text(SCENARIO.format(duration_ms=145_000, events=EVENTS, **parameters))
-        with subprocess.Popen([WABP, "run", scenario, "--output", run], stdout=subprocess.DEVNULL) as launcher:
-            try:
-                print(json.dumps(measure_restart(run, history, options.decisions), indent=2))
-            finally:
-                launcher.send_signal(signal.SIGTERM)
+        with start_process(WABP, "run", scenario, "--output", run):
+            # The launcher would archive the whole log for its checker, so the master is restarted directly.
+            standby = run / "nodes" / "area0-standby"
+            replace_log_after_kill(standby, history)
+            restarted_at = time.time()
+            with start_process(WABP.with_name("wabp-master"), "--config", standby / "config.toml"):
+                print(json.dumps(measure_restart(run, restarted_at, options.decisions), indent=2))
 
 
 if __name__ == "__main__":

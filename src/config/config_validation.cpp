@@ -39,8 +39,10 @@ void validate_timing(const AreaConfig& area, const TomlLocation& location) {
 void validate_operator(const OperatorConfig& config, const TomlLocation& location) {
   constexpr std::size_t kMaxNameSize = decltype(OperatorOrder::operator_name)::static_capacity;
   constexpr std::size_t kDigitCount = 64;
-  location["name"].check_condition(!config.name.empty() && config.name.size() <= kMaxNameSize, "expected 1 to {} bytes", kMaxNameSize);
-  location["public_key"].check_condition(is_hexadecimal(config.public_key, kDigitCount), "expected {} hexadecimal digits", kDigitCount);
+  location["name"].check_condition(!config.name.empty() && config.name.size() <= kMaxNameSize, "expected 1 to {} bytes",
+                                   kMaxNameSize);
+  location["public_key"].check_condition(is_hexadecimal(config.public_key, kDigitCount),
+                                         "expected {} hexadecimal digits", kDigitCount);
 }
 
 /// Returns the area's masters, substations and tie substations.
@@ -103,6 +105,7 @@ void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peer
   location["realtime_priority"].check_condition(runtime.realtime_priority >= 0 && runtime.realtime_priority <= 99,
                                                 "expected 0 to 99");
   location["cpu_index"].check_condition(runtime.cpu_index.value_or(0) >= 0, "must not be negative");
+  location["replication_mbit_s"].check_condition(runtime.replication_mbit_s.value_or(2) >= 2, "expected at least 2");
   const NodeSet peers = location["peers"].collect_unique_ids(runtime.peers);
   location["peers"].for_each_element(runtime.peers, [](const PeerAddress& peer, const TomlLocation& element) {
     element["address"].check_condition(!peer.address.empty(), "expected \"host:port\"");

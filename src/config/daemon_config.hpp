@@ -34,11 +34,14 @@ struct RuntimeConfig {
   int realtime_priority = 0;
   /// Core to which the decision thread is pinned.
   std::optional<int> cpu_index;
+  /// Limit on a master's log replication, if its links cannot spare kDefaultReplicationMbitS.
+  std::optional<double> replication_mbit_s;
 };
 BOOST_DESCRIBE_STRUCT(RuntimeConfig, (),
-                      (listen_address, peers, data_directory, key_file, polling, realtime_priority, cpu_index))
+                      (listen_address, peers, data_directory, key_file, polling, realtime_priority, cpu_index,
+                       replication_mbit_s))
 
-/// A node's read-only HTTP API; see docs/monitoring.md.
+/// A node's HTTP API; see docs/monitoring.md.
 struct AdminConfig {
   /// "host:port". With port 0 the system selects a free port.
   std::string listen_address = "127.0.0.1:0";

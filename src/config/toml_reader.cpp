@@ -77,6 +77,9 @@ bool TomlValue::get_boolean() const {
 }
 
 std::int64_t TomlValue::get_integer(std::int64_t minimum, std::int64_t maximum) const {
+  if (node.is_string()) {
+    throw_error("expected an integer without quotes");
+  }
   constexpr double kMaxExactDecimal = 0x1p53;
   const bool is_convertible =
       node.is_integer() || (node.is_floating_point() && std::abs(get_number()) <= kMaxExactDecimal);
@@ -92,7 +95,7 @@ double TomlValue::get_number() const {
     return static_cast<double>(integer->get());
   }
   if (!node.is_floating_point() || !std::isfinite(node.as_floating_point()->get())) {
-    throw_error("expected a finite number");
+    throw_error("expected a finite number without quotes");
   }
   return node.as_floating_point()->get();
 }

@@ -10,6 +10,8 @@
 
 namespace wabp {
 
+inline constexpr double kDefaultReplicationMbitS = 96;
+
 /// Parameters of the transfer of one node's log to one master.
 struct TransferLimits {
   /// A batch ends once the records that it covers have this many bytes.
@@ -40,6 +42,7 @@ struct LogRole {
   /// Bytes of entries that can wait for a stalled or full disk.
   std::size_t entry_queue_capacity = 0;
   std::size_t message_queue_capacity = 0;
+  double replication_mbit_s = kDefaultReplicationMbitS;
 };
 
 LogRole make_log_role(const MasterConfig& config);

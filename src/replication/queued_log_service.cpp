@@ -6,14 +6,17 @@
 namespace wabp {
 namespace {
 
-/// Limits replication to 77 Mbit/s.
-constexpr Duration kSendInterval = 125us;
 /// Most datagrams that one on_timer() sends.
 constexpr int kMaxBurstSize = 8;
 constexpr Duration kStallTimeout = 500ms;
 constexpr Duration kMaxTimeStep = 100ms;
 
 }  // namespace
+
+QueuedLogService::QueuedLogService(const LogRole& role)
+    : channel_(role),
+      is_master_(role.peer_master.has_value()),
+      send_interval_(std::chrono::round<Duration>(8.0us * kMaxDatagramSize / role.replication_mbit_s)) {}
 
 void QueuedLogService::append_entry(const LogEntry& entry) {
   // Local entries are diagnostic data, so half of the queue is reserved for the others.
@@ -46,11 +49,12 @@ void QueuedLogService::on_timer(Timestamp now, MessageSender& sender) {
 }
 
 void QueuedLogService::send_messages(Timestamp now, MessageSender& sender) {
-  next_send_at_ = std::max(next_send_at_, monotonic_time_ - (kMaxBurstSize - 1) * kSendInterval);
+  next_send_at_ = std::max(next_send_at_, monotonic_time_ - (kMaxBurstSize - 1) * send_interval_);
   while (next_send_at_ <= monotonic_time_ && !channel_.outbound_messages.is_empty()) {
     const auto outbound = channel_.outbound_messages.pop_message();
-    now = sender.send_message(outbound->node, std::visit([](const auto& message) { return Message(message); }, outbound->message), now);
-    next_send_at_ += kSendInterval;
+    now = sender.send_message(outbound->node,
+                              std::visit([](const auto& message) { return Message(message); }, outbound->message), now);
+    next_send_at_ += send_interval_;
   }
 }
 

@@ -15,7 +15,7 @@ class QueuedLogService : public virtual LogService {
   const LogEntry* read_replayed_entry() final;
 
  protected:
-  explicit QueuedLogService(const LogRole& role) : channel_(role), is_master_(role.peer_master.has_value()) {}
+  explicit QueuedLogService(const LogRole& role);
 
   LogChannel& get_channel() { return channel_; }
   /// A time that advances with the node's clock but never steps back.
@@ -29,6 +29,7 @@ class QueuedLogService : public virtual LogService {
 
   LogChannel channel_;
   bool is_master_;
+  Duration send_interval_;
   bool has_input_ = false;
   bool is_replay_complete_ = false;
   std::uint64_t appended_count_ = 0;

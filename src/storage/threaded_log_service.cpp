@@ -78,7 +78,8 @@ class ThreadedLogService final : public QueuedLogService {
   ThreadedLogService(const LogRole& role, const std::filesystem::path& data_directory)
       : QueuedLogService(role),
         lock_(data_directory),
-        store_(lock_, data_directory, role.peer_master ? SqliteLogStore::kDefaultCacheSizeKib : kSubstationCacheSizeKib),
+        store_(lock_, data_directory,
+               role.peer_master ? SqliteLogStore::kDefaultCacheSizeKib : kSubstationCacheSizeKib),
         worker_(role, store_, get_channel(), draw_incarnation(), [data_directory](const StoreError& error) {
           spdlog::error("log in {}: {}", data_directory.string(), error.what());
         }) {
@@ -135,7 +136,8 @@ class ThreadedLogService final : public QueuedLogService {
 
   bool is_locked_elsewhere() {
     try {
-      for (const Timestamp deadline = read_steady_time() + kLockTimeout; read_steady_time() < deadline && !lock_.try_lock();) {
+      for (const Timestamp deadline = read_steady_time() + kLockTimeout;
+           read_steady_time() < deadline && !lock_.try_lock();) {
         std::this_thread::sleep_for(kLockRetryInterval);
       }
       return !lock_.try_lock();
@@ -165,11 +167,15 @@ class ThreadedLogService final : public QueuedLogService {
 
 }  // namespace
 
-std::unique_ptr<LogService> open_log_service(const MasterConfig& config, const std::filesystem::path& data_directory) {
-  return std::make_unique<ThreadedLogService>(make_log_role(config), data_directory);
+std::unique_ptr<LogService> open_log_service(const MasterConfig& config, const std::filesystem::path& data_directory,
+                                             std::optional<double> replication_mbit_s) {
+  LogRole role = make_log_role(config);
+  role.replication_mbit_s = replication_mbit_s.value_or(role.replication_mbit_s);
+  return std::make_unique<ThreadedLogService>(role, data_directory);
 }
 
-std::unique_ptr<LogService> open_log_service(const SubstationConfig& config, const std::filesystem::path& data_directory) {
+std::unique_ptr<LogService> open_log_service(const SubstationConfig& config,
+                                             const std::filesystem::path& data_directory) {
   return std::make_unique<ThreadedLogService>(make_log_role(config), data_directory);
 }
 

@@ -15,10 +15,13 @@ constexpr UdpSocketOptions kSocketOptions{.batch_size = 32, .buffer_size = 32 <<
 void serve_master(const std::filesystem::path& config_file) {
   const MasterDaemonConfig config = read_master_config(config_file);
   const KeyRing keys = read_peer_keys(config.runtime);
-  const std::unique_ptr<LogService> log = open_log_service(config.master, config.runtime.data_directory);
+  const std::unique_ptr<LogService> log =
+      open_log_service(config.master, config.runtime.data_directory, config.runtime.replication_mbit_s);
   UdpTransport transport(config.runtime, kSocketOptions);
   Master master(config.master, keys, transport, *log, SystemClock().read_clock());
-  const auto admin = start_admin_service(config, [&](MasterStatus& status) { master.fill_status(status); }, [&](const SignedOrder& order) { return master.submit_order(order); });
+  const auto admin = start_admin_service(
+      config, [&](MasterStatus& status) { master.fill_status(status); },
+      [&](const SignedOrder& order) { return master.submit_order(order); });
   run_node(master, transport.get_socket(), admin, config.runtime, /*prefers_busy_polling=*/true);
 }
 

@@ -1,0 +1,21 @@
+# Monitoring off the decision thread
+
+## Problem
+
+Status, history and orders must neither slow the decision thread nor show an old state as current.
+
+## Decisions
+
+These were reasoned, not measured against each other.
+
+- The decision thread fills one preallocated snapshot every 100 ms, and an atomic flag passes its ownership. A snapshot
+  for each request would let any HTTP client load that thread. A snapshot older than 1 s is an error, not an answer.
+- Routes that read the disk have their own thread, so that a stalled disk delays neither the status that reports it nor
+  a block order.
+- The merged outcome is computed when it is read. A stored outcome would be a second mutable fact to replicate. The
+  commands merge raw entries of both masters, because each master's own summary can be wrong while they are apart.
+- A refusal has only a candidate start, which differs between masters. Grouping by exact window would show one fault as
+  both refused and tripped, so a refusal joins any window of its zone within one window length.
+- Masters listen on a free port and publish it in a locked file, so that two runs share a machine. The lock keeps a
+  client from sending its token to whichever process inherits a dead master's port.
+- `wabp status` reads the masters' 32 configuration files concurrently, not the whole plan.
