@@ -1,6 +1,4 @@
 #include <algorithm>
-#include <boost/range/adaptor/indirected.hpp>
-#include <boost/range/adaptor/reversed.hpp>
 
 #include "checker/feasibility.hpp"
 #include "checker/log_images.hpp"
@@ -11,8 +9,6 @@ namespace {
 
 /// A running node with a working disk has synced an entry after this time.
 constexpr Duration kSyncTimeout = 1s;
-/// A restarted node has found any damage in its log after this time.
-constexpr Duration kScrubTimeout = 1s;
 /// Two connected masters have merged their logs after this time, plus kMergeTimePerEntry for each entry.
 constexpr Duration kMergeTimeout = 3s;
 constexpr Duration kMergeTimePerEntry = 60us;
@@ -35,28 +31,11 @@ void check_restarts(const RunAnalysis& analysis, NodeId node, const std::vector<
   }
 }
 
-/// Omits a confirmation that a master sent before it could find the damage on a replaced disk, and then superseded.
-std::vector<const ReplicationConfirmation*> find_binding_confirmations(const RunAnalysis& analysis) {
-  std::vector<const ReplicationConfirmation*> binding;
-  std::map<NodeId, Timestamp> superseded_at;
-  for (const ReplicationConfirmation& confirmation : boost::adaptors::reverse(analysis.record.traffic.confirmations)) {
-    const NodeTimeline& timeline = analysis.get_timeline(confirmation.master);
-    Timestamp& next_at = superseded_at.try_emplace(confirmation.master, kNever).first->second;
-    const Timestamp until = timeline.find_kill({confirmation.sent_at, next_at}).value_or(next_at);
-    if (!timeline.is_disk_replaced({until - kScrubTimeout, confirmation.sent_at})) {
-      binding.push_back(&confirmation);
-    }
-    next_at = confirmation.sent_at;
-  }
-  return binding;
-}
-
 /// What a master confirmed must be on its disk at its next crash, or at the end of the run.
 void check_confirmations(const RunAnalysis& analysis, LogImages& images, Report& report) {
-  const std::vector<const ReplicationConfirmation*> confirmations = find_binding_confirmations(analysis);
   // For each confirming master, image of its log and image of its peer's log: the longest confirmed prefix.
   std::map<std::tuple<NodeId, std::size_t, std::size_t>, const ReplicationConfirmation*> longest;
-  for (const ReplicationConfirmation& confirmation : boost::adaptors::indirect(confirmations)) {
+  for (const ReplicationConfirmation& confirmation : analysis.record.traffic.confirmations) {
     const std::vector<LogImage>& copies = images[confirmation.master];
     const std::vector<LogImage>& sources = images[confirmation.peer];
     const auto copy = std::ranges::lower_bound(copies, confirmation.sent_at, {}, &LogImage::taken_at);

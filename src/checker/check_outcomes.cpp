@@ -163,12 +163,14 @@ class OutcomeCheck {
     for (const TerminalId breaker : demand.necessary_breakers) {
       const NodeId substation = analysis_.get_substation(breaker);
       const CommandResult* execution = window.second.find_execution(substation);
-      if (execution == nullptr ||
-          get_epoch_master(analysis_.get_area(demand.zone), execution->result.epoch) == master) {
-        const Duration delay = compute_command_path_delay(
-            demand, master, substation, {evidence_at, execution != nullptr ? execution->true_time : kNever});
-        result.path_delay = std::max(result.path_delay.value_or(delay), delay);
+      Duration delay{};
+      if (execution == nullptr) {
+        const NodeId sender = window.second.find_first_delivering_master(substation).value_or(master);
+        delay = compute_command_path_delay(demand, sender, substation, {evidence_at, kNever});
+      } else if (get_epoch_master(analysis_.get_area(demand.zone), execution->result.epoch) == master) {
+        delay = compute_command_path_delay(demand, master, substation, {evidence_at, execution->true_time});
       }
+      result.path_delay = std::max(result.path_delay.value_or(delay), delay);
     }
     for (const NodeId substation : get_substations(analysis_.get_zone(demand.zone).terminals)) {
       const Duration delay = analysis_.get_conditions(substation, master, demand.span.from).delay;

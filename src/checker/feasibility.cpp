@@ -36,6 +36,14 @@ TimeSpan get_decision_span(const Demand& demand, const ZoneConfig& zone) {
   return span.widen_by(kReconnectionTime, kDecisionTime);
 }
 
+TimeSpan add_recovery_time(TimeSpan span) { return span.widen_by(kRecoveryTime - kReconnectionTime, 0s); }
+
+bool has_sent_decision(NodeId master, const Demand& demand) {
+  return std::ranges::any_of(demand.windows, [&](const IndexedWindow* window) {
+    return std::ranges::count(window->second.commands, master, &CommandTraffic::master) > 0;
+  });
+}
+
 }  // namespace
 
 bool is_usable(const InjectedConditions& conditions) {
@@ -66,8 +74,8 @@ std::string FeasibilityJudge::find_miss_cause(const Demand& demand) const {
       causes.push_back(find_instrument_failure(substation, span));
     }
   }
-  const std::string primary_obstacle = find_master_obstacle(area.masters[0], zone, span);
-  const std::string standby_obstacle = find_master_obstacle(area.masters[1], zone, span);
+  const std::string primary_obstacle = find_master_obstacle(area.masters[0], demand, span);
+  const std::string standby_obstacle = find_master_obstacle(area.masters[1], demand, span);
   if (!primary_obstacle.empty() && !standby_obstacle.empty()) {
     causes.push_back(primary_obstacle + ", and " + standby_obstacle);
   }
@@ -94,8 +102,12 @@ std::vector<NodeId> FeasibilityJudge::find_silent_substations(const Demand& dema
 }
 
 std::string FeasibilityJudge::find_node_failure(NodeId node, const AreaConfig& area, TimeSpan span) const {
+  return find_failure_in_spans(node, area, span, add_recovery_time(span));
+}
+
+std::string FeasibilityJudge::find_failure_in_spans(NodeId node, const AreaConfig& area, TimeSpan span,
+                                                    TimeSpan recovery_span) const {
   const NodeTimeline& timeline = analysis_.get_timeline(node);
-  const TimeSpan recovery_span = span.widen_by(kRecoveryTime - kReconnectionTime, 0s);
   const std::string& name = analysis_.get_node_name(node);
   if (timeline.is_down(recovery_span) || !analysis_.is_observed(node)) {
     return name + " was down or starting";
@@ -103,7 +115,8 @@ std::string FeasibilityJudge::find_node_failure(NodeId node, const AreaConfig& a
   if (timeline.is_disrupted(span)) {
     return name + " was paused or flooding";
   }
-  if (timeline.get_clock_error(recovery_span) > area.authority.clock_error_bound || timeline.has_clock_step(recovery_span)) {
+  if (timeline.get_clock_error(recovery_span) > area.authority.clock_error_bound ||
+      timeline.has_clock_step(recovery_span)) {
     return "the clock of " + name + " was wrong";
   }
   return "";
@@ -119,11 +132,14 @@ std::string FeasibilityJudge::find_instrument_failure(NodeId substation, TimeSpa
   return "";
 }
 
-std::string FeasibilityJudge::find_master_obstacle(NodeId master, const ZoneConfig& zone, TimeSpan span) const {
+std::string FeasibilityJudge::find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const {
+  const ZoneConfig& zone = analysis_.get_zone(demand.zone);
   const AreaConfig& area = analysis_.get_area(zone.area);
   const NodeId peer = get_peer_master(area, master);
   const std::string& name = analysis_.get_node_name(master);
-  if (std::string failure = find_node_failure(master, area, span); !failure.empty()) {
+  // A master that sent the decision has finished recovering.
+  const TimeSpan failure_span = has_sent_decision(master, demand) ? span : add_recovery_time(span);
+  if (std::string failure = find_failure_in_spans(master, area, span, failure_span); !failure.empty()) {
     return failure;
   }
   if (compute_majority_delay(master, area, span) > kMaxWitnessDelay) {

@@ -20,8 +20,10 @@ class FeasibilityJudge {
 
  private:
   std::string find_node_failure(NodeId node, const AreaConfig& area, TimeSpan span) const;
+  /// Pauses count in `span`; kills and clock errors count in `recovery_span`.
+  std::string find_failure_in_spans(NodeId node, const AreaConfig& area, TimeSpan span, TimeSpan recovery_span) const;
   std::string find_instrument_failure(NodeId substation, TimeSpan span) const;
-  std::string find_master_obstacle(NodeId master, const ZoneConfig& zone, TimeSpan span) const;
+  std::string find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const;
   std::string find_command_obstacle(const Demand& demand) const;
   /// Returns the least delay of a usable path, direct or through `relay`; Duration::max() if there is none.
   Duration compute_route_delay(NodeId source, NodeId relay, NodeId destination, const AreaConfig& area,

@@ -5,7 +5,8 @@
 namespace wabp {
 
 NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
-  std::stable_sort(events.begin(), events.end(), [](const auto* left, const auto* right) { return left->at < right->at; });
+  std::stable_sort(events.begin(), events.end(),
+                   [](const auto* left, const auto* right) { return left->at < right->at; });
   std::vector<TimeSpan> down;
   std::vector<TimeSpan> suspended;
   std::vector<TimeSpan> disk_impaired;
@@ -49,10 +50,6 @@ std::optional<Timestamp> NodeTimeline::find_kill(TimeSpan span) const {
   return outage != down_.get_spans().end() && outage->from <= span.until ? std::optional(outage->from) : std::nullopt;
 }
 
-bool NodeTimeline::is_disk_replaced(TimeSpan span) const {
-  return std::ranges::any_of(restarts_, [&](const InjectedEvent* event) { return event->is_disk_replaced && span.contains(event->at); });
-}
-
 bool NodeTimeline::is_disk_replaced_near(Timestamp time) const {
   const auto restart = std::ranges::min_element(
       restarts_, {}, [&](const InjectedEvent* event) { return std::chrono::abs(event->at - time); });
@@ -77,11 +74,12 @@ Duration NodeTimeline::get_clock_offset(Timestamp time) const {
 }
 
 Duration NodeTimeline::get_clock_error(TimeSpan span) const {
-  Duration error = std::max(std::chrono::abs(get_clock_offset(span.from)), std::chrono::abs(get_clock_offset(span.until)));
+  Duration error =
+      std::max(std::chrono::abs(get_clock_offset(span.from)), std::chrono::abs(get_clock_offset(span.until)));
   for (const InjectedEvent* event : clock_events_) {
     if (span.contains(event->at)) {
-      error = std::max({error, std::chrono::abs(get_clock_offset(event->at - 1ns)),
-                        std::chrono::abs(get_clock_offset(event->at))});
+      error = std::max(
+          {error, std::chrono::abs(get_clock_offset(event->at - 1ns)), std::chrono::abs(get_clock_offset(event->at))});
     }
   }
   return error;

@@ -19,7 +19,6 @@ class NodeTimeline {
   bool is_disrupted(TimeSpan span) const { return is_down(span) || suspended_.intersects(span); }
   /// Stalled or full.
   bool is_disk_impaired(TimeSpan span) const { return disk_impaired_.intersects(span); }
-  bool is_disk_replaced(TimeSpan span) const;
   /// Returns whether the restart that is nearest to `time` replaced the disk.
   bool is_disk_replaced_near(Timestamp time) const;
 

@@ -120,6 +120,15 @@ const CommandResult* WindowHistory::find_execution(NodeId substation) const {
   return execution == executions.end() ? nullptr : &*execution;
 }
 
+std::optional<NodeId> WindowHistory::find_first_delivering_master(NodeId substation) const {
+  const auto get_delivery_time = [&](const CommandTraffic* command) {
+    return command->substation == substation ? command->first_delivered_at.value_or(kNever) : kNever;
+  };
+  const auto first = std::ranges::min_element(commands, {}, get_delivery_time);
+  return first == commands.end() || get_delivery_time(*first) == kNever ? std::nullopt
+                                                                        : std::optional((*first)->master);
+}
+
 std::vector<BreakerSet> WindowHistory::get_received_breaker_sets() const {
   std::vector<BreakerSet> sets;
   for (const CommandTraffic* command : commands) {

@@ -61,6 +61,8 @@ struct WindowHistory {
   /// Returns the earliest tick that a decision rests on, or nullopt if the window has refusals only.
   std::optional<Tick> get_first_evidence_tick() const;
   const CommandResult* find_execution(NodeId substation) const;
+  /// Returns the sender of the first command or staged decision that reached `substation`.
+  std::optional<NodeId> find_first_delivering_master(NodeId substation) const;
   /// Returns the breaker sets of the commands that reached a substation. A staged decision counts once it is released.
   std::vector<BreakerSet> get_received_breaker_sets() const;
 };

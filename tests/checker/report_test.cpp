@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "checker/scripted_run.hpp"
+#include "checker/zone_trace.hpp"
 #include "support/browser.hpp"
 
 namespace wabp {
@@ -58,6 +59,20 @@ TEST_F(Reports, LateFaultNamesTheBreakersThatAccepted) {
   add_trip({.targets = {kMiddle}, .command_delay = 20ms, .verdict = Verdict::past_deadline});
   expect_fields(read_report_json()["faults"][0],
                 R"({"outcome": "late", "latency_ms": null, "path_delay_ms": 20, "tripped_breakers": ["t0"]})");
+}
+
+TEST_F(Reports, LateFaultHasThePathDelayOfTheMasterThatReachedTheBreaker) {
+  add_tenure();
+  add_trip({.targets = {kWest}});
+  add_event(InjectedAction::kill, kPrimary, kEvidenceTime + 30us);
+  add_trip({.targets = {kMiddle},
+            .epoch = kStandbyEpoch,
+            .command_delay = 15ms,
+            .is_staged = true,
+            .verdict = Verdict::past_deadline});
+  expect_fields(read_report_json()["faults"][0], R"({"outcome": "late", "path_delay_ms": 15})");
+  EXPECT_THAT(format_zone_trace(record, "west"),
+              HasSubstr("standby sends a staged decision to middle, delivered at 2022.020 ms"));
 }
 
 TEST_F(Reports, FaultOfDeadSubstationsIsRefusedThroughANeighbouringZone) {

@@ -217,6 +217,15 @@ TEST_F(Violations, P4NeedlessRefusalOnlyIfStrict) {
   expect_violation(Promise::p4, "allowed it on time", {.is_strict = true});
 }
 
+TEST_F(Violations, P4RecentRestartIsNoCauseOnceTheMasterSendsDecisions) {
+  add_event(InjectedAction::kill, kPrimary, kInception);
+  restart_node(kStandby, kInception - 500ms);
+  add_refusal(kWest, {kWindow, RefusalReason::no_holder});
+  expect_no_violation();
+  add_trip({.epoch = kStandbyEpoch, .is_staged = true, .verdict = Verdict::past_deadline});
+  expect_violation(Promise::p4, "allowed it on time", {.is_strict = true});
+}
+
 TEST_F(Violations, P5OverlappingTenuresUnlessAClockWasWrong) {
   add_trip();
   add_tenure(kStandbyEpoch, kEnd - 1us, kEnd + 1s);
