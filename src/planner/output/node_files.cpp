@@ -21,6 +21,9 @@ namespace fs = std::filesystem;
 /// Identifies the plan from which the node files were written.
 constexpr std::string_view kChecksumFileName = "nodes.checksum";
 
+/// Lets a substation start before its equipment is configured. With no simulator there, it reports bad quality.
+constexpr std::string_view kPlaceholderDistributorAddress = "127.0.0.1:9999";
+
 std::string compute_checksum(const Plan& plan) {
   const std::string text = format_plan(plan);
   boost::crc_32_type checksum;
@@ -144,8 +147,17 @@ std::vector<std::string> read_address_table(const Plan& plan, const fs::path& pa
 }
 
 void write_node_files(const Plan& plan, const std::vector<std::string>& addresses, const fs::path& directory) {
-  write_deployment(plan, make_or_reuse_keys(plan, directory), directory,
-                   {.get_listen_address = [&](NodeId node) { return addresses[to_underlying(node)]; }});
+  DeploymentOptions options;
+  options.get_listen_address = [&](NodeId node) { return addresses[to_underlying(node)]; };
+  options.customize_substation = [&](SubstationDaemonConfig& config) {
+    const fs::path path = get_node_config_path(directory, get_node(plan, config.substation.id));
+    if (fs::exists(path)) {
+      config.equipment = read_substation_config(path).equipment;
+    } else {
+      config.equipment.simulated = {.distributor_address = std::string(kPlaceholderDistributorAddress)};
+    }
+  };
+  write_deployment(plan, make_or_reuse_keys(plan, directory), directory, options);
   remove_former_nodes(plan, directory);
   fmt::output_file((directory / kChecksumFileName).string()).print("{}", compute_checksum(plan));
 }
