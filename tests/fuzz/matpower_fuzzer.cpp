@@ -1,0 +1,12 @@
+#include "core/errors.hpp"
+#include "grid/link_design.hpp"
+#include "grid/matpower_reader.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  try {
+    wabp::GridModel grid = wabp::complete_grid(wabp::parse_matpower_case({reinterpret_cast<const char*>(data), size}, "fuzz.m"));
+    wabp::derive_links(grid);
+  } catch (const wabp::InputError&) {
+  }
+  return 0;
+}

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <algorithm>
+
+#include "core/errors.hpp"
+#include "grid/grid_import.hpp"
+
+namespace wabp {
+
+inline std::filesystem::path get_example_grid_path() { return WABP_SOURCE_DIRECTORY "/examples/small-grid"; }
+
+/// Matches a function that throws an InputError whose message contains `text`.
+inline auto throws_input_error(const std::string& text) {
+  return testing::ThrowsMessage<InputError>(testing::HasSubstr(text));
+}
+
+/// Throws std::out_of_range if no element has `name`.
+template <class Elements>
+auto& get_named(Elements& elements, std::string_view name) {
+  return elements.at(std::ranges::find_if(elements, [&](const auto& element) { return element.name == name; }) - elements.begin());
+}
+
+}  // namespace wabp

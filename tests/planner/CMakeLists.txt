@@ -1,0 +1,2 @@
+wabp_add_tests(planner wabp_plan_output wabp_simulation wabp_checker)
+add_dependencies(planner_tests wabp)
