@@ -25,6 +25,16 @@ bool is_placeholder(std::string_view cell) {
                              [&](const char* placeholder) { return boost::iequals(cell, placeholder); });
 }
 
+/// Removes the unit of a cell such as "220 kV" if the column's header ends in the same unit.
+std::string remove_unit(const std::string& cell, std::string_view header) {
+  for (const std::string_view unit : {"kV", "km", "ms", "Hz", "MW", "MVA", "Mvar", "ohm", "Mbit/s", "Mbps"}) {
+    if (boost::iends_with(cell, unit) && normalize_label(header).ends_with(normalize_label(unit))) {
+      return boost::trim_copy(cell.substr(0, cell.size() - unit.size()));
+    }
+  }
+  return cell;
+}
+
 struct RowCollector {
   std::vector<CsvRow> rows{{.line = 1}};
   bool is_complete = false;
@@ -102,7 +112,7 @@ std::string CsvRow::get_required_text(ColumnNames column) const {
   const std::optional<std::size_t> index = table->find_column(column);
   if (!index || *index >= cells.size() || cells[*index].empty()) {
     throw_line_error(table->file_name_, line,
-                     fmt::format("the column \"{}\" is {}", split_names(column)[0], index ? "empty" : "missing"));
+                     fmt::format("the column \"{}\" is {}", table->get_header(column), index ? "empty" : "missing"));
   }
   return cells[*index];
 }
@@ -112,13 +122,15 @@ std::optional<double> CsvRow::get_number(ColumnNames column, double min_value, d
   if (text.empty()) {
     return std::nullopt;
   }
-  const std::optional<double> with_point = parse_decimal_number(text, '.');
-  const std::optional<double> with_comma = parse_decimal_number(text, ',');
+  const std::string number = remove_unit(text, table->get_header(column));
+  const std::optional<double> with_point = parse_decimal_number(number, '.');
+  const std::optional<double> with_comma = parse_decimal_number(number, ',');
   if (with_point && with_comma && with_point != with_comma && !table->decimal_mark_) {
     throw_error(column, fmt::format("is ambiguous: {} or {}; remove the thousands separator, or add a decimal digit",
                                     *with_point, *with_comma));
   }
-  const std::optional<double> value = with_comma && (!with_point || table->decimal_mark_ == ',') ? with_comma : with_point;
+  const std::optional<double> value =
+      with_comma && (!with_point || table->decimal_mark_ == ',') ? with_comma : with_point;
   if (!value) {
     throw_error(column, "is not a number");
   }
@@ -146,9 +158,13 @@ std::optional<bool> CsvRow::get_flag(ColumnNames column) const {
 }
 
 void CsvRow::throw_error(ColumnNames column, std::string_view problem) const {
-  const std::optional<std::size_t> index = table->find_column(column);
-  const std::string header = index ? table->headers_[*index] : split_names(column)[0];
-  throw_line_error(table->file_name_, line, fmt::format("{} \"{}\" {}", header, get_text(column), problem));
+  throw_line_error(table->file_name_, line,
+                   fmt::format("{} \"{}\" {}", table->get_header(column), get_text(column), problem));
+}
+
+std::string CsvTable::get_header(ColumnNames column) const {
+  const std::optional<std::size_t> index = find_column(column);
+  return index ? headers_[*index] : split_names(column)[0];
 }
 
 CsvTable::CsvTable(std::string_view text, std::string file_name, ColumnNames key_column)
@@ -161,8 +177,9 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, ColumnNames key
   const std::string unix_text = boost::join(lines, "\n");
   const auto [separator, header] = find_header(unix_text, key_column);
   if (header.cells.empty()) {
-    throw_line_error(file_name_, 1, fmt::format("no header row has the column \"{}\"; the first line is \"{:.80}\"",
-                                                split_names(key_column)[0], lines[0]));
+    throw_line_error(file_name_, 1,
+                     fmt::format("no header row has the column \"{}\"; the first line is \"{:.80}\"",
+                                 split_names(key_column)[0], lines[0]));
   }
   headers_ = header.cells;
   RowCollector collector = parse_rows(unix_text, separator);
@@ -184,7 +201,8 @@ void CsvTable::add_row(CsvRow row) {
   if (row.cells.size() > headers_.size()) {
     throw_line_error(file_name_, row.line,
                      fmt::format("the cell \"{}\" is beyond the header's {} columns; quote cells that contain the "
-                                 "separator", row.cells.back(), headers_.size()));
+                                 "separator",
+                                 row.cells.back(), headers_.size()));
   }
   row.table = this;
   rows_.push_back(std::move(row));

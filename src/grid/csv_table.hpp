@@ -55,6 +55,7 @@ class CsvTable {
  private:
   friend CsvRow;
 
+  [[nodiscard]] std::string get_header(ColumnNames column) const;
   void add_row(CsvRow row);
   void detect_decimal_mark(char separator);
 

@@ -156,7 +156,8 @@ class MatpowerReader {
                   .phase_shift_degrees = row.get_number(10, "SHIFT")};
     // Some exporters write a TAP of 1 for every line, so a TAP of 1 alone does not make a transformer.
     branch.kind = classify_branch(draft_.grid, branch);
-    branch.name = fmt::format("{} {}-{}", get_name(branch.kind), row.get_number(1, "F_BUS"), row.get_number(2, "T_BUS"));
+    branch.name =
+        fmt::format("{} {}-{}", get_name(branch.kind), row.get_number(1, "F_BUS"), row.get_number(2, "T_BUS"));
     draft_.grid.branches.push_back(std::move(branch));
   }
 
@@ -200,13 +201,13 @@ class MatpowerReader {
     std::set<std::string> substation_names;
     for (const Bus& bus : draft_.grid.buses) {
       const std::string prefix = bus.name.substr(0, bus.name.rfind(' '));
-      if (!bus_names.contains(prefix + " 0")) {
-        return;
-      }
-      locations.push_back({prefix});
-      substation_names.insert(prefix);
+      locations.push_back({bus_names.contains(prefix + " 0") ? prefix : ""});
+      substation_names.insert(locations.back().substation_name);
     }
-    if (substation_names.size() > 1) {
+    // A few names may deviate: a spreadsheet turned "MAY 0" into "May-00" in case_ACTIVSg2000.
+    const std::size_t deviant_count = std::ranges::count(locations, "", &BusLocation::substation_name);
+    substation_names.erase("");
+    if (substation_names.size() > 1 && deviant_count <= locations.size() / 100) {
       draft_.bus_locations = std::move(locations);
     }
   }

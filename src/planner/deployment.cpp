@@ -4,19 +4,21 @@
 
 #include "config/config_file.hpp"
 #include "control/order_signature.hpp"
-#include "planner/partition/parallel_shards.hpp"
 #include "planner/node_config.hpp"
+#include "planner/partition/parallel_shards.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr std::string_view kKeyFileName = "keys.toml";
+constexpr int kRealtimePriority = 50;
 
 RuntimeConfig make_runtime_config(const Plan& plan, NodeId node, const DeploymentOptions& options) {
   RuntimeConfig runtime;
   runtime.listen_address = options.get_listen_address(node);
   runtime.data_directory = kDataDirectoryName;
   runtime.key_file = kKeyFileName;
+  runtime.realtime_priority = kRealtimePriority;
   for (const NodeId peer : get_peers(plan, node)) {
     runtime.peers.push_back(
         {peer, get_node(plan, peer).name,
@@ -85,7 +87,8 @@ std::filesystem::path get_node_key_path(const std::filesystem::path& directory, 
 void write_deployment(const Plan& plan, const std::vector<KeyRing>& key_rings, const std::filesystem::path& directory,
                       const DeploymentOptions& options) {
   std::filesystem::create_directories(get_node_directory(directory, {}));
-  const OperatorConfig default_operator = make_operator_config(read_or_create_operator_key(directory / "operator.key", key_rings));
+  const OperatorConfig default_operator =
+      make_operator_config(read_or_create_operator_key(directory / "operator.key", key_rings));
   process_in_shards(plan.nodes.size(), [&](std::size_t begin, std::size_t end) {
     for (const PlanNode& node : std::span(plan.nodes).subspan(begin, end - begin)) {
       if (!options.is_included || options.is_included(node.id)) {

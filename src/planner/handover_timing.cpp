@@ -10,11 +10,6 @@
 namespace wabp {
 namespace {
 
-/// Witnesses extend the failure timeout by the amount by which the masters' mean delays differ beyond this.
-constexpr double kSiteDelaySpreadMs = 3;
-constexpr std::size_t kGrantBatchSize = 20;
-constexpr Duration kGrantBatchInterval = 400us;
-
 template <class GetTime>
 double compute_majority_time_ms(std::span<const WitnessDelays> witnesses, GetTime get_time_ms) {
   boost::container::small_vector<double, 5> times_ms(witnesses.size());
@@ -29,16 +24,20 @@ double get_max_delay_ms(const std::vector<double>& delays_ms, std::span<const st
   return delays_ms[std::ranges::max(ends, {}, [&](std::size_t end) { return delays_ms[end]; })];
 }
 
-HandoverTiming::HandoverTiming(const AreaConfig& area, std::vector<double> holder_delays_ms, std::vector<double> standby_delays_ms)
+HandoverTiming::HandoverTiming(const AreaConfig& area, std::vector<double> holder_delays_ms,
+                               std::vector<double> standby_delays_ms)
     : area_(&area), holder_delays_ms_(std::move(holder_delays_ms)), standby_delays_ms_(std::move(standby_delays_ms)) {
   const double total_lag_ms = std::reduce(standby_delays_ms_.begin(), standby_delays_ms_.end()) -
                               std::reduce(holder_delays_ms_.begin(), holder_delays_ms_.end());
-  const double slack_ms = total_lag_ms / static_cast<double>(holder_delays_ms_.size()) - kSiteDelaySpreadMs;
-  standby_connectivity_.max_delay = from_milliseconds(std::min(std::ranges::max(standby_delays_ms_), to_milliseconds(kMaxWitnessDelay)));
+  const double slack_ms =
+      total_lag_ms / static_cast<double>(holder_delays_ms_.size()) - to_milliseconds(kSiteDelaySpread);
+  standby_connectivity_.max_delay =
+      from_milliseconds(std::min(std::ranges::max(standby_delays_ms_), to_milliseconds(kMaxWitnessDelay)));
   failure_timeout_ms_ = to_milliseconds(area.authority.failure_timeout) + std::max(0.0, slack_ms);
 }
 
-double HandoverTiming::compute_grant_time_ms(double crash_ms, std::size_t witness, double receiver_delay_ms, double queue_ms) const {
+double HandoverTiming::compute_grant_time_ms(double crash_ms, std::size_t witness, double receiver_delay_ms,
+                                             double queue_ms) const {
   const AuthoritySettings& settings = area_->authority;
   // On average, the holder's last bid precedes the crash by half an interval.
   const double last_bid_ms = crash_ms - to_milliseconds(settings.bid_interval) / 2 + holder_delays_ms_[witness];
@@ -47,7 +46,8 @@ double HandoverTiming::compute_grant_time_ms(double crash_ms, std::size_t witnes
   // wait for that bid if the standby is too slow for it.
   const double request_ms = std::min(standby_delays_ms_[witness], to_milliseconds(kMaxWitnessDelay));
   double sent_ms = std::max(timeout_ms, request_ms);
-  if (sent_ms > timeout_ms + queue_ms && !can_request_in_time(*area_, from_milliseconds(request_ms), standby_connectivity_)) {
+  if (sent_ms > timeout_ms + queue_ms &&
+      !can_request_in_time(*area_, from_milliseconds(request_ms), standby_connectivity_)) {
     sent_ms = timeout_ms + queue_ms;
   }
   const double expiry_ms = last_bid_ms + holder_delays_ms_[witness] + to_milliseconds(settings.grant_margin);
@@ -65,7 +65,8 @@ double HandoverTiming::compute_total_excess_ms(std::span<const WitnessDelays> wi
   return excess_ms;
 }
 
-double HandoverTiming::predict_latency_ms(std::span<const std::size_t> ends, std::span<const WitnessDelays> witnesses) const {
+double HandoverTiming::predict_latency_ms(std::span<const std::size_t> ends,
+                                          std::span<const WitnessDelays> witnesses) const {
   const double crash_ms = get_max_delay_ms(holder_delays_ms_, ends) - get_max_delay_ms(standby_delays_ms_, ends);
   if (!std::isfinite(crash_ms)) {
     return kUnreachableMs;
@@ -75,7 +76,8 @@ double HandoverTiming::predict_latency_ms(std::span<const std::size_t> ends, std
   });
   double latency_ms = 0;
   for (const std::size_t end : ends) {
-    const double queue_ms = to_milliseconds(kGrantBatchInterval * static_cast<int>(end / kGrantBatchSize));
+    const std::size_t batch_index = (holder_delays_ms_.size() - 1 - end) / kBroadcastBatchSize;
+    const double queue_ms = to_milliseconds(kBroadcastBatchInterval) * static_cast<double>(batch_index);
     const double release_ms = compute_majority_time_ms(witnesses, [&](const WitnessDelays& witness) {
       return compute_grant_time_ms(crash_ms, witness.index, witness.delays_ms[end], queue_ms);
     });

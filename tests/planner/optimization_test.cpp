@@ -36,7 +36,8 @@ DelayUs compute_two_area_optimum(const PartitionProblem& problem) {
     for (const HostPair& second : pairs) {
       DelayUs radius_us = std::max(delays.get_max_delay(first, first), delays.get_max_delay(second, second));
       for (const Corridor& corridor : problem.corridors) {
-        radius_us = std::max(radius_us, std::min(delays.get_max_delay(first, corridor.substations), delays.get_max_delay(second, corridor.substations)));
+        radius_us = std::max(radius_us, std::min(delays.get_max_delay(first, corridor.substations),
+                                                 delays.get_max_delay(second, corridor.substations)));
       }
       optimum_us = std::min(optimum_us, radius_us);
     }
@@ -108,9 +109,11 @@ TEST(LinkAdvice, AddsBackupLinks) {
   expect_repair(input, PlanConstraint::single_cut, "Add a link");
 }
 
-TEST(LinkAdvice, SeesThroughASharedRiskGroup) {
+TEST(LinkAdvice, RepairsASharedRiskGroup) {
   GridInput input = import_grid(get_example_grid_path());
+  // The cut leaves three components, so no choice of two hosts serves them all.
   get_named(input.communication.links, "M1").risk_groups = {"l6 towers"};
+  get_named(input.communication.links, "F8").risk_groups = {"l6 towers"};
   expect_repair(input, PlanConstraint::single_cut, "Add a link between Glenholt");
 }
 
@@ -135,7 +138,8 @@ TEST(PublicGrids, MeetEveryConstraint) {
   if (!std::filesystem::exists(directory)) {
     GTEST_SKIP() << directory << " is absent";
   }
-  for (const char* name : {"case14.m", "case39.m", "case300.m", "case_ACTIVSg200.m", "case1354pegase.m", "case_ACTIVSg2000.m", "rts-gmlc", "scigrid-de"}) {
+  for (const char* name : {"case14.m", "case39.m", "case300.m", "case_ACTIVSg200.m", "case1354pegase.m",
+                           "case_ACTIVSg2000.m", "rts-gmlc", "scigrid-de"}) {
     EXPECT_THAT(list_violations(make_plan(import_grid(directory / name), {})), IsEmpty()) << name;
   }
   // 0.4127 ohms at 23 kV.
