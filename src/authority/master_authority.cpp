@@ -60,9 +60,9 @@ void MasterAuthority::on_frame(const Envelope& envelope, Epoch reported_epoch) {
   link->reported_epoch = reported_epoch;
   link->frame_received_at = envelope.received_at;
   timers_.frames_arriving_until = envelope.received_at + kAllFramesTimeout;
-  if (reported_epoch > started_epoch_) {
+  // One faulty substation must not end a tenure, so an epoch counts only once a witness has reported it too.
+  if (reported_epoch > started_epoch_ && reported_epoch <= highest_epoch_) {
     started_epoch_ = reported_epoch;
-    highest_epoch_ = std::max(highest_epoch_, reported_epoch);
     update_epoch(envelope.received_at);
   }
 }

@@ -26,7 +26,8 @@ inline Duration get_idle_bid_interval(const AuthoritySettings& settings) { retur
 
 /// Returns whether a standby can request a handover after it has decided and still meet the command deadline.
 inline bool can_request_in_time(const AreaConfig& area, Duration witness_delay, const Connectivity& connectivity) {
-  return witness_delay + connectivity.max_delay + area.authority.failure_timeout <= area.timing.command_deadline;
+  constexpr Duration kProcessingAllowance = 1250us;
+  return witness_delay + connectivity.max_delay + kProcessingAllowance <= area.timing.command_deadline;
 }
 
 /// Returns an Epoch or Generation that exceeds `highest` and twice the current tick, with the parity `master_index`.

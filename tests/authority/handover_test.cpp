@@ -199,6 +199,11 @@ TEST_F(Handover, HolderWithAClockStepGivesUpAtOnce) {
   EXPECT_EQ(count_handovers(), 3);
 }
 
+TEST_F(Handover, EpochThatNoWitnessGrantedIsIgnoredInAFrame) {
+  area.get_master(kPrimary).on_frame({NodeId{kTarget}, area.get_time(), area.get_time()}, Epoch{UINT64_MAX});
+  EXPECT_EQ(measure_vacancy(100ms), Duration{});
+}
+
 TEST_F(Handover, CutBetweenTheMastersChangesNothing) {
   area.set_both_directions({kPrimary}, {kSecondary}, kCutPath);
   EXPECT_EQ(measure_vacancy(1s), Duration{});
