@@ -15,7 +15,7 @@ void simulate_storms(benchmark::State& state) {
   std::vector<GridEvent> events;
   for (const AreaConfig& area : plan.areas) {
     const auto count = static_cast<std::size_t>(state.range(2) * kStormLength.count());
-    events.push_back({.area = area.id, .action = StormAction{count, kStormLength, 1.2}});
+    events.emplace_back(GridEvent{.area = area.id}).action = StormAction{count, kStormLength, 1.2};
   }
   while (state.KeepRunning()) {
     GridSimulator simulator(plan, events, 1);

@@ -102,6 +102,7 @@ struct GoosePositionInput {
   std::string gocb_ref;
   std::optional<std::uint32_t> conf_rev;
   /// Index in the data set of a double-point position, or of a boolean that is true while the breaker is closed.
+  /// Each member of a structure counts.
   std::size_t entry_index = 0;
   std::optional<std::size_t> quality_index;
 };

@@ -76,6 +76,14 @@ TEST_F(GooseTripTest, RejectsADataSetThatLacksABreaker) {
 
 TEST(GooseCodecTest, CountersRollOverToOne) { EXPECT_EQ(increment_goose_counter(0xFFFFFFFF), 1); }
 
+TEST(GooseCodecTest, EntryIndexCountsTheMembersOfStructures) {
+  const std::vector<std::uint8_t> all_data{0x85, 1, 0, 0xA2, 8, 0x85, 1, 1, 0xA2, 3, 0x85, 1, 2, 0x85, 1, 3};
+  for (std::uint8_t index = 0; index < 4; ++index) {
+    EXPECT_EQ(get_goose_entry({.all_data = all_data}, index).content[0], index);
+  }
+  EXPECT_TRUE(get_goose_entry({.all_data = all_data}, 4).content.empty());
+}
+
 TEST(GooseCodecTest, DecodesRealRelaysAsTsharkDoes) {
   const std::filesystem::path capture = WABP_SOURCE_DIRECTORY "/../shared/data/captures/GOOSE.pcap";
   if (!std::filesystem::exists(capture)) {

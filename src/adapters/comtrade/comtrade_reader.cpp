@@ -37,8 +37,8 @@ FileSection read_to_header(FieldReader& reader, std::string_view type) {
       return section;
     }
   }
-  throw InputError(fmt::format(R"({}: no line after line {} starts with "--- file type: {}")", section.file_name,
-                               section.line_offset, type));
+  throw InputError(fmt::format(R"({}: no line from line {} on starts with "--- file type: {}")", section.file_name,
+                               section.line_offset + 1, type));
 }
 
 }  // namespace

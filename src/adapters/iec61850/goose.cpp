@@ -21,6 +21,8 @@ enum : std::uint8_t {
 };
 }  // namespace tag
 
+constexpr std::uint8_t kConstructedBit = 0x20;
+
 /// A UtcTime is 32 bits of seconds, 24 bits of fraction and a quality byte.
 using UtcFraction = std::chrono::duration<std::int64_t, std::ratio<1, 1 << 24>>;
 /// The clock is synchronized, and accurate to 10 bits of the fraction (1 ms).
@@ -95,10 +97,16 @@ FrameBuffer encode_goose(const GoosePdu& pdu) {
 
 BerElement get_goose_entry(const GoosePdu& pdu, std::size_t index) {
   BerReader reader(pdu.all_data);
-  for (; index > 0 && !reader.is_at_end(); --index) {
-    reader.read_element();
+  while (!reader.is_at_end()) {
+    const BerElement element = reader.read_element();
+    if (reader.is_valid() && (element.tag & kConstructedBit) != 0) {
+      // The members of a structure are followed directly by the elements after it.
+      reader = BerReader(pdu.all_data.subspan(element.content.data() - pdu.all_data.data()));
+    } else if (index-- == 0) {
+      return element;
+    }
   }
-  return reader.read_element();
+  return {};
 }
 
 }  // namespace wabp

@@ -29,7 +29,7 @@ struct GoosePdu {
 std::optional<GoosePdu> decode_goose(ByteSpan apdu);
 FrameBuffer encode_goose(const GoosePdu& pdu);
 
-/// Returns an empty element if the data set has no such entry.
+/// `index` counts each member of a structure or array. Returns an empty element if there is no such value.
 BerElement get_goose_entry(const GoosePdu& pdu, std::size_t index);
 
 /// stNum and sqNum roll over to 1.

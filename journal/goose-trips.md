@@ -1,0 +1,27 @@
+# GOOSE trips, tests and positions
+
+No device was available, so these decisions are reasoned from manuals and checked only against tshark.
+
+## Test frames
+
+A trip-path test should reach as far as possible without opening a breaker. GOOSE offers the simulation flag, but its effect
+is the subscriber's choice. A device in simulation mode switches to simulated messages once it has seen one (IEC 61850
+TISSUE 1151), and whether a first-edition device acts on a test message is left to its vendor. A test that may open a breaker
+must not be the default, so `sends_test_frames` is off until an engineer has checked the subscribers. The test frames have
+counters of their own: in the real stream they would leave gaps in `stNum` for every subscriber that ignores them.
+
+## Unknown positions
+
+An open end permits a line trip. Three options for an expired or bad position:
+
+| Option | Effect |
+|---|---|
+| Keep the last value | A breaker that closed since then would still count as open. |
+| Invalidate the terminal | One lost subscription would turn off the protection of every element at its bus. |
+| Count it as closed, and raise an alarm (chosen) | The terminal is judged from its currents alone. |
+
+## Codec
+
+libiec61850 is GPLv3, and the decision thread must not allocate, so the BER subset is written here in about 150 lines. All
+827 GOOSE frames of a capture of real relays decode, and tshark reads the same fields from their re-encoded form. The
+first version had no structured entries, but the capture has 48, so an index now counts the members of structures.

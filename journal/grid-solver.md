@@ -1,0 +1,58 @@
+# Solving the grid in real time
+
+## Problem
+
+Sixteen storms on 1,400 substations are 320 faults a second. Each has an inception, two openings and a return to service,
+so most ticks change the network, about 20 faults are active, and about 100 lines are out. One simulator must keep ahead of
+real time.
+
+## Solver
+
+Measured on the positive-sequence matrix of the generated grid (1,750 buses, 2,694 branches) with a scratch program, three
+runs, CPU time on a loaded host:
+
+| | KLU | Own L D U |
+|---|---|---|
+| Entries of L | 9,283 | 9,687 |
+| Refactor after one branch changes | 366 to 378 us | 148 to 151 us |
+| Thevenin data of one fault site | 52 to 55 us (a full solve) | 10 to 11 us (two elimination-tree paths) |
+
+For three sequences and 20 faults this is 4.3 ms against 1.1 ms a change, which justified writing the factorization. Eigen
+still does the ordering and the dense fault equations. Compensation on a fixed factorization was rejected without a trial:
+the lines that are out would make its dense system hundreds of rows.
+
+Wrong guess: I estimated 20 us for a partial refactorization and 200 us for a whole solution. In a planar mesh the columns
+near the root are dense, and every path includes them.
+
+## Whole simulator
+
+CPU time for 5 simulated seconds of `grid_simulator_benchmark`. Other builds loaded the host, and equal runs differed by up
+to a factor of two.
+
+| Version | 120 substations, 20 faults/s | 120, 200 faults/s | 1,400, 320 faults/s |
+|---|---|---|---|
+| A solution for each changed tick | 42 and 46 ms | 495 and 598 ms | 10.3 s |
+| `-ffinite-math-only`, which removes the NaN check from complex products (run beside the first) | 21 ms | 248 ms | not measured alone |
+| The same later, at a load average of 94 | 35 ms | 392 to 417 ms | |
+| Also a 7 ms time step, for this load only | | | 2.7 and 3.5 s; 4.0 to 6.3 s at a load average of 94 |
+
+The profile was flat (refactorization 17%, back substitution 15%, change detection 17%, paths 13%), so no local change
+could give the missing factor. The time step can: breakers still open within 33 to 50 ms, and runs of one area keep
+single ticks. Its cost is that faults of different areas more often begin on the same tick. Taking the negative-sequence
+factors as the transpose of the positive ones would save an estimated 15%; it was not built.
+
+## Operating point
+
+Newton-Raphson may diverge on derived or incomplete data, and a testbed that refuses a grid is useless. A DC flow gives the
+source angles, and one linear AC solution then gives a state that satisfies Kirchhoff's laws exactly. On all ten public
+grids, up to case13659pegase, every voltage is between 0.86 and 1.2 pu. Loads are admittances, so the flows only
+approximate a case's own solution.
+
+## Validation
+
+The first comparison with power-grid-model passed, with a largest difference of 0.25%. The reference splits a faulted line
+into two pi sections, and this solver keeps the charging at the ends.
+
+The first model of CT saturation had no knee. It scaled two current transformers of one bus to 0.45 for a 90 ohm fault at
+1.1 times the load current, which no real one does and no relay could tell from an internal fault. It now has a knee at
+twice the load current plus 1 pu.
