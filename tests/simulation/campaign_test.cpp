@@ -13,7 +13,7 @@ namespace {
 class MixedCampaign : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(MixedCampaign, KeepsEveryPromiseAndRecovers) {
-  const CampaignRun run = execute_campaign_run(FailureClass::mixed, GetParam(), {});
+  const CampaignRun run = execute_campaign_run({}, GetParam());
   EXPECT_THAT(run.failures, testing::IsEmpty());
 }
 
@@ -24,7 +24,7 @@ TEST(Campaign, GeneratesEveryAction) {
   std::set<InjectedAction> node_actions;
   std::set<DiskMode> disk_modes;
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
-    for (const ScenarioEvent& event : parse_scenario(generate_mixed_scenario(seed), "mixed.toml").events) {
+    for (const ScenarioEvent& event : parse_scenario(generate_mixed_scenario(seed, {}), "mixed.toml").events) {
       if (const auto* grid_action = std::get_if<GridAction>(&event.action)) {
         grid_actions.insert(grid_action->index());
       } else if (const auto* node_action = std::get_if<NodeAction>(&event.action)) {

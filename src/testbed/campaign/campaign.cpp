@@ -62,12 +62,13 @@ bool is_complete(const CampaignOptions& options, const CampaignStatistics& stati
 
 }  // namespace
 
-CampaignRun execute_campaign_run(FailureClass failure_class, std::uint64_t seed, const CheckOptions& check) {
-  CampaignRun run{.seed = seed, .scenario_text = generate_scenario(failure_class, seed)};
+CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t seed) {
+  const FailureClass failure_class = options.failure_class;
+  CampaignRun run{.seed = seed, .scenario_text = generate_scenario(failure_class, seed, options.area_sizes)};
   try {
     const Scenario scenario = parse_scenario(run.scenario_text, fmt::format("{}-{}", get_name(failure_class), seed));
     const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario));
-    run.report = check_run(result.record, check);
+    run.report = check_run(result.record, options.check);
     judge_run(result, failure_class, run);
   } catch (const std::exception& error) {
     run.failures.push_back(fmt::format("exception: {}", error.what()));
@@ -86,7 +87,7 @@ CampaignStatistics run_campaign(const CampaignOptions& options, const CampaignOb
     while (!is_complete(options, statistics) && !(has_fixed_run_count && started_count == options.min_run_count)) {
       const std::size_t run_index = started_count++;
       lock.unlock();
-      CampaignRun run = execute_campaign_run(options.failure_class, options.first_seed + run_index, options.check);
+      CampaignRun run = execute_campaign_run(options, options.first_seed + run_index);
       lock.lock();
       finished_runs.emplace(run_index, std::move(run));
       while (!is_complete(options, statistics) && finished_runs.contains(statistics.run_count)) {

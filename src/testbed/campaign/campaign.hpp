@@ -11,6 +11,7 @@ namespace wabp {
 
 struct CampaignOptions {
   FailureClass failure_class = FailureClass::mixed;
+  AreaSizes area_sizes;
   /// The runs take consecutive seeds until all three minimums are reached, or `max_failure_count` runs have failed.
   std::uint64_t first_seed = 1;
   std::size_t min_run_count = 1;
@@ -53,7 +54,7 @@ struct CampaignStatistics {
 
 bool is_eligible(const FaultReport& fault);
 
-CampaignRun execute_campaign_run(FailureClass failure_class, std::uint64_t seed, const CheckOptions& check);
+CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t seed);
 
 void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run);
 nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 
@@ -27,8 +28,11 @@ BOOST_DESCRIBE_ENUM(FailureClass, mixed, storm, holder_crash, holder_pause, hold
 /// The name of the faults that a mixed scenario injects after every failure has been repaired.
 inline constexpr std::string_view kProbeFaultName = "probe";
 
+/// The least and the most substations of an area. Each class has its own default.
+using AreaSizes = std::optional<std::array<int, 2>>;
+
 /// Both return the text of a scenario file, which depends only on their arguments.
-std::string generate_scenario(FailureClass failure_class, std::uint64_t seed);
-std::string generate_mixed_scenario(std::uint64_t seed);
+std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, const AreaSizes& area_sizes);
+std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 
 }  // namespace wabp

@@ -59,13 +59,13 @@ void add_cycle(ScenarioBuilder& builder, FailureClass failure_class, int start_m
 
 }  // namespace
 
-std::string generate_scenario(FailureClass failure_class, std::uint64_t seed) {
+std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, const AreaSizes& area_sizes) {
   if (failure_class == FailureClass::mixed) {
-    return generate_mixed_scenario(seed);
+    return generate_mixed_scenario(seed, area_sizes);
   }
   ScenarioBuilder builder(seed);
   const bool is_storm = failure_class == FailureClass::storm;
-  const int substation_count = is_storm ? builder.draw_integer(60, 120) : builder.draw_log_uniform(10, 40);
+  const int substation_count = builder.draw_area_size(area_sizes, is_storm ? std::array{60, 120} : std::array{10, 40});
   builder.set_table("grid", toml::table{{"substations", substation_count}, {"areas", 1}});
   builder.set_table(
       "network",

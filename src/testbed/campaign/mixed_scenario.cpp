@@ -228,10 +228,10 @@ void add_area_events(ScenarioBuilder& builder, int substation_count, int storm_m
 
 }  // namespace
 
-std::string generate_mixed_scenario(std::uint64_t seed) {
+std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes) {
   ScenarioBuilder builder(seed);
   const int area_count = builder.draw_choice({1, 1, 1, 1, 2, 3});
-  const int area_size = builder.draw_log_uniform(7, builder.draw_bernoulli(0.05) ? 120 : 30);
+  const int area_size = builder.draw_area_size(area_sizes, {7, builder.draw_bernoulli(0.05) ? 120 : 30});
   builder.set_table("grid", toml::table{{"substations", area_count * area_size}, {"areas", area_count}});
   builder.set_table(
       "network", toml::table{{"delay_ms", toml::array{builder.draw_integer(1, 2), builder.draw_choice({3, 6, 9, 9})}},

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/random.hpp"
+#include "testbed/campaign/campaign_scenarios.hpp"
 
 namespace wabp {
 
@@ -16,6 +17,10 @@ class ScenarioBuilder {
   int draw_integer(int low, int high);
   /// Log-uniform in [low, high]; `low` must be positive.
   int draw_log_uniform(int low, int high);
+  int draw_area_size(const AreaSizes& area_sizes, std::array<int, 2> default_sizes) {
+    const auto [low, high] = area_sizes.value_or(default_sizes);
+    return draw_log_uniform(low, high);
+  }
   bool draw_bernoulli(double probability) { return random_.draw_bernoulli(probability); }
 
   template <class T>

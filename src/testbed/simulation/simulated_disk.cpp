@@ -36,11 +36,11 @@ void SimulatedDisk::take_snapshot() {
 }
 
 NodeLog SimulatedDisk::prepare_restart(DiskMode mode, std::uint64_t seed) {
+  MemoryLogStore durable_store = store_;
+  durable_store.discard_unsynced_writes();
   if (mode == DiskMode::power_loss) {
     store_.discard_unsynced_writes();
-  }
-  NodeLog archived_log = read_log();
-  if (mode == DiskMode::empty) {
+  } else if (mode == DiskMode::empty) {
     store_ = {};
   } else if (mode == DiskMode::old) {
     restore_old_snapshot();
@@ -49,7 +49,7 @@ NodeLog SimulatedDisk::prepare_restart(DiskMode mode, std::uint64_t seed) {
   }
   set_stalled(is_stalled_);
   set_full(is_full_);
-  return archived_log;
+  return make_node_log(node_, durable_store.get_contents());
 }
 
 void SimulatedDisk::restore_old_snapshot() {

@@ -13,14 +13,15 @@ class SimulatedDisk {
  public:
   explicit SimulatedDisk(NodeId node) : node_(node) {}
 
-  LogStore& get_store() { return store_; }
+  MemoryLogStore& get_store() { return store_; }
   NodeLog read_log() const { return make_node_log(node_, store_.get_contents()); }
 
   void set_stalled(bool is_stalled);
   void set_full(bool is_full);
   /// Marks the synced state as one to which DiskMode::old can return.
   void take_snapshot();
-  /// Changes the disk of a node that is down. Returns the log to archive.
+  /// Changes the disk of a node that is down. Returns the log to archive: only the synced entries, because a later
+  /// power loss can still drop the others.
   NodeLog prepare_restart(DiskMode mode, std::uint64_t seed);
 
  private:

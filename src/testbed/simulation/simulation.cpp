@@ -60,9 +60,15 @@ class Simulation final : private Testbed, private NodeEnvironment {
       record_.invalid_reasons.push_back(
           fmt::format("not every area was protected {} ms after the start", to_milliseconds(kStartupTimeout)));
     }
-    std::vector<std::string> degradations = find_degradations();
+    SimulationResult result{.degradations = find_degradations()};
     complete_record(time_zero);
-    return {std::move(record_), std::move(degradations)};
+    result.record = std::move(record_);
+    for (const PlanNode& node : plan_.nodes) {
+      if (node.is_master) {
+        result.master_disks.emplace(node.id, std::move(get_disk(node.id).get_store()));
+      }
+    }
+    return result;
   }
 
  private:

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "replication/memory_log_store.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {
@@ -8,6 +11,7 @@ struct SimulationResult {
   RunRecord record;
   /// Names each area that was not fully protected at the end, and each master whose log was not fully replicated.
   std::vector<std::string> degradations;
+  std::map<NodeId, MemoryLogStore> master_disks;
 };
 
 /// Runs `scenario` on the production state machines in virtual time. Deterministic; calls on different threads are

@@ -24,16 +24,12 @@ void prepare_simulation_output(const std::filesystem::path& output_directory) {
   }
 }
 
-void write_simulation_output(const std::filesystem::path& output_directory, const Plan& plan, const RunRecord& record) {
-  write_run_record(output_directory, record.hosts.front().name, record);
+void write_simulation_output(const std::filesystem::path& output_directory, const Plan& plan,
+                             const SimulationResult& result) {
+  write_run_record(output_directory, result.record.hosts.front().name, result.record);
   write_plan_file(plan, output_directory / "plan.json");
-  for (const NodeLog& log : record.final_logs) {
-    if (!get_node(plan, log.node).is_master) {
-      continue;
-    }
-    LogContents contents{.saved_entry_count = log.saved_entry_count};
-    log.for_each_entry([&](const LogEntry& entry, ByteSpan) { contents.entries.push_back(entry); });
-    write_log(get_node_directory(output_directory, get_node(plan, log.node)) / "data", contents);
+  for (const auto& [master, disk] : result.master_disks) {
+    write_log(get_node_directory(output_directory, get_node(plan, master)) / "data", disk.get_contents());
   }
 }
 

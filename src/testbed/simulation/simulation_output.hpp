@@ -2,8 +2,7 @@
 
 #include <filesystem>
 
-#include "planner/plan.hpp"
-#include "record/run_record.hpp"
+#include "testbed/simulation/simulation.hpp"
 
 namespace wabp {
 
@@ -11,6 +10,7 @@ namespace wabp {
 void prepare_simulation_output(const std::filesystem::path& output_directory);
 
 /// Writes the record, the plan and the masters' logs, in the layout of a real run.
-void write_simulation_output(const std::filesystem::path& output_directory, const Plan& plan, const RunRecord& record);
+void write_simulation_output(const std::filesystem::path& output_directory, const Plan& plan,
+                             const SimulationResult& result);
 
 }  // namespace wabp

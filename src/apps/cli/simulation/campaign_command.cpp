@@ -102,6 +102,8 @@ CommandHandler configure_parser(CLI::App& parser) {
       ->check(CLI::IsMember(class_names))
       ->capture_default_str();
   parser.add_option("--seed", campaign.first_seed, "Seed of the first run (default: 1)")->check(CLI::NonNegativeNumber);
+  parser.add_option("--substations", campaign.area_sizes, "Least and most substations of an area")
+      ->check(CLI::Range(5, 1000));
   const auto add_count = [&](const char* name, auto& count, const char* description) {
     parser.add_option(name, count, description)->check(CLI::PositiveNumber);
   };

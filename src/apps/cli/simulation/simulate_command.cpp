@@ -18,9 +18,9 @@ ExitStatus run_simulate(const SimulateOptions& options) {
   scenario.seed = options.seed.value_or(scenario.seed);
   const Plan plan = make_plan(scenario);
   prepare_simulation_output(options.output_directory);
-  const RunRecord record = simulate_scenario(scenario, plan).record;
-  write_simulation_output(options.output_directory, plan, record);
-  return static_cast<ExitStatus>(check_and_report(options.output_directory, record, options.check));
+  const SimulationResult result = simulate_scenario(scenario, plan);
+  write_simulation_output(options.output_directory, plan, result);
+  return static_cast<ExitStatus>(check_and_report(options.output_directory, result.record, options.check));
 }
 
 CommandHandler configure_parser(CLI::App& parser) {
