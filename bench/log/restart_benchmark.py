@@ -39,24 +39,19 @@ def wait_until(condition: Callable[[], object], interval_seconds: float = 0.02) 
         time.sleep(interval_seconds)
 
 
-def find_process(node_directory: Path) -> Path | None:
-    """Returns the /proc directory of the daemon that runs from node_directory."""
+def find_processes(config_prefix: Path) -> list[Path]:
+    """Returns the /proc directories of the daemons whose configuration paths start with config_prefix."""
+    processes = []
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            if bytes(node_directory / "config.toml") in (process / "cmdline").read_bytes():
-                return process
-    return None
-
-
-def read_process_file(node_directory: Path, name: str) -> str:
-    process = find_process(node_directory)
-    if process is None:
-        raise RuntimeError(f"{node_directory.name} is not running")
-    return (process / name).read_text()
+            if bytes(config_prefix) in (process / "cmdline").read_bytes():
+                processes.append(process)
+    return processes
 
 
 def read_peak_memory_mb(node_directory: Path) -> float:
-    return int(read_process_file(node_directory, "status").split("VmHWM:")[1].split()[0]) / 1024
+    status = (find_processes(node_directory)[0] / "status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) / 1024
 
 
 def read_status(node_directory: Path) -> Any:
@@ -91,7 +86,7 @@ def start_process(*arguments: str | Path) -> Iterator[None]:
 
 def replace_log_after_kill(node_directory: Path, history_directory: Path) -> None:
     wait_until((node_directory / "data" / "http.address").exists)
-    wait_until(lambda: not find_process(node_directory))
+    wait_until(lambda: not find_processes(node_directory))
     shutil.rmtree(node_directory / "data")
     history_directory.rename(node_directory / "data")
 
@@ -145,7 +140,7 @@ def main() -> None:
             replace_log_after_kill(standby, history)
             restarted_at = time.time()
             with start_process(WABP.with_name("wabp-master"), "--config", standby / "config.toml"):
-                print(json.dumps(measure_restart(run, restarted_at, options.decisions), indent=2))
+                print(json.dumps(measure_restart(run, restarted_at, options.decisions)))
 
 
 if __name__ == "__main__":
