@@ -12,7 +12,7 @@ namespace wabp {
 struct ZoneSettings {
   std::int32_t pickup_milli_pu = 200;
   std::int32_t slope1_percent = 30;
-  /// Replaces `slope1_percent` while two terminals carry overcurrent, as in a through fault that may saturate a CT.
+  /// Replaces `slope1_percent` in a phase whose differential current looks like CT saturation or a clock error.
   std::int32_t slope2_percent = 80;
   /// Time for which the fault must persist before the zone trips, for coordination with primary relays. At most
   /// kMaxTripDelay.

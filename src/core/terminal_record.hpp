@@ -25,6 +25,10 @@ enum class Direction : std::uint8_t {
 };
 BOOST_DESCRIBE_ENUM(Direction, none, forward, reverse, weak_infeed, open, unpolarized)
 
+constexpr bool is_disturbed(Direction direction) {
+  return direction != Direction::none && direction != Direction::open;
+}
+
 inline constexpr std::int64_t kCurrentUnitsPerPu = 4096;
 /// Each part of a current is below 2 to this power, in current units (2,048 pu).
 inline constexpr int kCurrentBits = 23;
@@ -39,7 +43,8 @@ struct BlockCurrents {
   Mantissa error_bound = 0;
   /// Bound on the charging current that the compensation may have missed.
   Mantissa charging_bound = 0;
-  /// Bit set of the phases whose current is so far above the terminal's load that their CT may be saturated.
+  /// Bits 0 to 2: the phase's current is so far above the terminal's load that its CT may be saturated. Bits 3 to 5:
+  /// the phase feeds a fault behind the terminal.
   std::uint8_t overcurrent_phases = 0;
 
   bool operator==(const BlockCurrents&) const = default;
@@ -78,7 +83,7 @@ struct TerminalRecord {
   Direction direction = Direction::none;
   /// Bit set of TerminalFlag.
   std::uint8_t flags = 0;
-  /// The record's tick minus `since`: by default, the tick from which `direction` has pointed towards the element.
+  /// The record's tick minus `since`: by default, the tick from which `direction` has pointed the same way.
   std::uint16_t since_age_ms = 0;
   /// With TerminalFlag::bus_unbalanced, the record's tick minus the start of the bus section's window.
   std::uint16_t bus_age_ms = 0;
@@ -96,9 +101,8 @@ struct TerminalRecord {
   bool is_degraded() const { return !is_usable() || has_flag(TerminalFlag::instrument_failed); }
   /// Returns whether the record shows a disturbance, so that it must be sent without delay.
   bool is_picked_up() const {
-    return (direction != Direction::none && direction != Direction::open) ||
-           has_flag(TerminalFlag::voltage_disturbed) || has_flag(TerminalFlag::breaker_failed) ||
-           has_flag(TerminalFlag::bus_unbalanced);
+    return is_disturbed(direction) || has_flag(TerminalFlag::voltage_disturbed) ||
+           has_flag(TerminalFlag::breaker_failed) || has_flag(TerminalFlag::bus_unbalanced);
   }
   bool operator==(const TerminalRecord&) const = default;
 };

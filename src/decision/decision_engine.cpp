@@ -67,7 +67,7 @@ void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::sp
 
 inline void DecisionEngine::select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick) {
   const TerminalZones& membership = terminal_zones_[terminal_index];
-  select_zone(membership.branch, is_towards_element(record.direction), tick);
+  select_zone(membership.branch, is_disturbed(record.direction), tick);
   select_zone(membership.bus, record.has_flag(TerminalFlag::bus_unbalanced), tick);
   select_zone(membership.breaker_failure, record.has_flag(TerminalFlag::breaker_failed), tick);
 }

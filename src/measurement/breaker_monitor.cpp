@@ -6,7 +6,7 @@ namespace {
 constexpr double kCurrentDetectorPu = 0.05;
 constexpr std::chrono::milliseconds kSettlingTime = 30ms;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
-constexpr Duration kTripRetention = 150ms;
+constexpr Duration kTripRetention = 380ms;
 
 }  // namespace
 

@@ -9,6 +9,8 @@ namespace {
 /// A mismatch has ended once the bus has been balanced for this long.
 constexpr Duration kResetTime = 10ms;
 
+constexpr double kEnergizedVoltagePu = 0.8;
+constexpr double kDeadBusLimitPu = 0.1;
 constexpr double kHeavyVoltageDropPu = 0.05;
 constexpr double kHeavyVoltageStepPu = 0.015;
 constexpr double kMinVoltageChangePu = 0.001;
@@ -27,6 +29,7 @@ constexpr double kMaxAmbiguousReactanceRatio = 0.01;
 MismatchClassifier::MismatchClassifier(std::size_t terminal_count, TerminalSet branch_terminals)
     : branch_terminals_(branch_terminals) {
   baseline_.currents.resize(terminal_count);
+  energized_sample_ = baseline_;
 }
 
 void MismatchClassifier::on_sample(const BusSample& sample, bool has_failed_vt) {
@@ -53,7 +56,16 @@ void MismatchClassifier::on_balanced_sample(const BusSample& sample) {
   if (state_ == BusState::balanced) {
     baseline_voltage_step_pu_ = get_max_magnitude(subtract_phasors(sample.voltage, baseline_.voltage));
     baseline_ = sample;
+    if (sample.tick == get_checkpoint_tick(sample.tick) && get_min_magnitude(sample.voltage) > kEnergizedVoltagePu) {
+      energized_sample_ = sample;
+    }
   }
+}
+
+/// Returns the latest sample that shows which CTs work: `baseline_`, unless the bus was dead then.
+const BusSample& MismatchClassifier::get_load_sample() const {
+  const bool was_dead = get_max_magnitude(baseline_.voltage) + baseline_.restraint_pu < kDeadBusLimitPu;
+  return was_dead ? energized_sample_ : baseline_;
 }
 
 BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has_baseline) {
@@ -61,10 +73,10 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
     return BusState::faulted;
   }
   test_ramp(sample);
-  suspect_cts_ = find_unverified_cts(sample, baseline_);
+  suspect_cts_ = find_unverified_cts(sample, get_load_sample());
   // Such a mismatch could come from a CT only if it failed in the very tick in which a fault began next to it.
   if (!is_single_step_ || !is_resistive_mismatch(sample, kMaxAmbiguousReactanceRatio)) {
-    suspect_cts_ |= find_suspect_cts(sample, baseline_, has_voltage_collapsed_);
+    suspect_cts_ |= find_suspect_cts(sample, get_load_sample(), has_voltage_collapsed_);
   }
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
   count_steady_fault_sample(sample, has_baseline && suspect_cts_.none());
@@ -96,7 +108,7 @@ void MismatchClassifier::test_ramp(const BusSample& sample) {
     extrapolated_change_ = scale_phasors(change, 2);
   } else if (elapsed == kRampTestTime) {
     has_voltage_collapsed_ = get_magnitude(project_on_mismatch(sample.voltage, sample)) <
-                             get_magnitude(project_on_mismatch(baseline_.voltage, sample)) / 2;
+                             get_magnitude(project_on_mismatch(get_load_sample().voltage, sample)) / 2;
     is_single_step_ = get_max_magnitude(subtract_phasors(change, extrapolated_change_)) <
                           kRampNoisePu + kRampToleranceRatio * sample.mismatch_pu &&
                       compute_voltage_drop(sample) > kMinVoltageChangePu && !is_load_mismatch(sample, baseline_);
@@ -104,12 +116,13 @@ void MismatchClassifier::test_ramp(const BusSample& sample) {
 }
 
 void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool may_be_fault) {
-  const double resistance_pu = project_on_mismatch(sample.voltage, sample).real() / sample.mismatch_pu;
+  const double voltage_pu = project_on_mismatch(sample.voltage, sample).real();
+  const double resistance_pu = voltage_pu / sample.mismatch_pu;
   // The error of a saturated CT decays, and a fault's resistance does not.
-  const bool is_constant = std::abs(resistance_pu - steady_resistance_pu_) <
-                           kResistanceTolerance * resistance_pu + kVoltageErrorPu / sample.mismatch_pu;
+  const bool is_constant = voltage_pu < kCollapsedVoltagePu ||
+                           std::abs(resistance_pu - steady_resistance_pu_) < kResistanceTolerance * resistance_pu;
   if (may_be_fault && is_constant && is_resistive_mismatch(sample, kMaxReactanceRatio) &&
-      get_max_magnitude(subtract_phasors(sample.voltage, baseline_.voltage)) > kMinVoltageChangePu) {
+      get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) > kMinVoltageChangePu) {
     ++steady_fault_count_;
   } else {
     steady_fault_count_ = 0;

@@ -29,6 +29,7 @@ class MismatchClassifier {
 
  private:
   void on_balanced_sample(const BusSample& sample);
+  const BusSample& get_load_sample() const;
   BusState classify_mismatch(const BusSample& sample, bool has_baseline);
   double compute_voltage_drop(const BusSample& sample) const;
   bool is_heavy_fault_inception(const BusSample& sample) const;
@@ -40,6 +41,7 @@ class MismatchClassifier {
   /// The last balanced sample before the onset, and its voltage's change from the tick before.
   BusSample baseline_;
   double baseline_voltage_step_pu_ = 0;
+  BusSample energized_sample_;
   TerminalSet suspect_cts_;
   /// The mismatch and a voltage drop began as one step, which is not a load current.
   bool is_single_step_ = false;

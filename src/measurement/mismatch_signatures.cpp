@@ -9,7 +9,6 @@ constexpr double kMismatchPickupPu = 0.04;
 constexpr double kMismatchPickupRatio = 0.03;
 /// An open CT reads less than this.
 constexpr double kNoiseCurrentPu = 0.012;
-constexpr double kCollapsedVoltagePu = 0.3;
 constexpr double kMaxOutflowRatio = 0.12;
 /// Share of a step that a one-cycle filter has passed after kRampTestTime, between those of 50 and 60 Hz.
 constexpr double kRampTestShare = 0.65;
@@ -112,7 +111,10 @@ bool has_outflow(const BusSample& sample) {
 
 bool is_resistive_mismatch(const BusSample& sample, double max_reactance_ratio) {
   const Phasor voltage = project_on_mismatch(sample.voltage, sample);
-  return std::abs(voltage.imag()) < kVoltageErrorPu + max_reactance_ratio * voltage.real() &&
+  // Between two phases the fault's voltage can be zero while theirs are not, and errors scale with the latter.
+  const double tolerance_pu =
+      kVoltageErrorPu + max_reactance_ratio * std::max(voltage.real(), get_min_magnitude(sample.voltage));
+  return std::abs(voltage.imag()) < tolerance_pu && voltage.real() > -tolerance_pu &&
          (voltage.real() > kCollapsedVoltagePu || !has_outflow(sample));
 }
 

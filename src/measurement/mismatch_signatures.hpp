@@ -9,6 +9,7 @@ namespace wabp {
 /// Shorter than the phasor filter, so a single step is still a straight ramp after this time.
 inline constexpr Duration kRampTestTime = 12ms;
 inline constexpr double kVoltageErrorPu = 0.005;
+inline constexpr double kCollapsedVoltagePu = 0.3;
 
 double get_mismatch_pickup(const BusSample& sample);
 

@@ -22,6 +22,7 @@ constexpr double kMaxVoltagePu = 1.15;
 
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
+constexpr double kInfeedRatio = 0.25;
 /// A saturated CT's error stays in the phasor filter after the current has fallen.
 constexpr std::chrono::milliseconds kOvercurrentHoldTime = 20ms;
 /// Largest relative change of the load estimate in one tick: it doubles in 0.7 s, and a fault hardly moves it.
@@ -95,32 +96,54 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   update_since(bus.sample.tick, direction, record);
   record.direction = direction;
   record.set_flag(TerminalFlag::breaker_closed, measurement.is_breaker_closed);
-  update_currents(measurement, bus, detect_overcurrent(bus.sample.tick, measurement, current_pu), record);
+  const PhaseSet overcurrent = detect_overcurrent(bus.sample.tick, measurement, current_pu);
+  const PhaseSet reverse_fault =
+      direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{};
+  update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
+                  record);
 }
 
-/// Returns the bit set of the phases with overcurrent.
-std::uint8_t TerminalMonitor::detect_overcurrent(Tick tick, const TerminalMeasurement& measurement, double current_pu) {
+/// Unlike an overcurrent, also detects a fault current that is still cancelling an opposite load current.
+TerminalMonitor::PhaseSet TerminalMonitor::detect_fault_infeed(const ThreePhase& superimposed_current,
+                                                               const BusConditions& bus) const {
+  const double limit_pu = kInfeedRatio * (load_pu_.value_or(0) + 1);
+  const bool has_voltage_fallen =
+      compute_complex_power(bus.superimposed_voltage, subtract_phasors(bus.sample.voltage, bus.superimposed_voltage))
+          .real() < 0;
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = has_voltage_fallen && std::norm(superimposed_current[phase]) > limit_pu * limit_pu;
+  }
+  return phases;
+}
+
+std::uint8_t TerminalMonitor::encode_phases(PhaseSet phases) const {
+  // A transformer's compensation spreads one CT's error over all phases.
+  return (is_transformer_ && phases.any() ? phases.set() : phases).to_ulong();
+}
+
+TerminalMonitor::PhaseSet TerminalMonitor::detect_overcurrent(Tick tick, const TerminalMeasurement& measurement,
+                                                              double current_pu) {
   const double load_pu = load_pu_.value_or(current_pu);
   if (measurement.is_breaker_closed) {
     const double max_step_pu = kLoadSlewRatio * (load_pu + kOvercurrentMarginPu);
     load_pu_ = std::clamp(current_pu, load_pu - max_step_pu, load_pu + max_step_pu);
   }
   const double limit_pu = kOvercurrentRatio * load_pu + kOvercurrentMarginPu;
-  std::bitset<3> phases;
+  PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
     if (std::norm(measurement.current[phase]) > limit_pu * limit_pu) {
       overcurrent_until_[phase] = tick + kOvercurrentHoldTime;
     }
     phases[phase] = tick < overcurrent_until_[phase];
   }
-  // A transformer's compensation spreads one CT's error over all phases.
-  return (is_transformer_ && phases.any() ? phases.set() : phases).to_ulong();
+  return phases;
 }
 
 void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecord& record) {
   // One disturbance picks a terminal up for less than this, so a longer pickup is a new disturbance.
   const auto max_pickup_duration = kCheckpointInterval * static_cast<int>(checkpoint_capacity_ + 1);
-  if (!is_towards_element(direction) || !is_towards_element(record.direction) ||
+  if (!is_disturbed(record.direction) || is_towards_element(direction) != is_towards_element(record.direction) ||
       tick >= direction_since_ + max_pickup_duration) {
     direction_since_ = tick;
   }

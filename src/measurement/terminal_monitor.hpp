@@ -40,8 +40,12 @@ class TerminalMonitor {
   std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
 
  private:
+  using PhaseSet = std::bitset<3>;
+
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
-  std::uint8_t detect_overcurrent(Tick tick, const TerminalMeasurement& measurement, double current_pu);
+  PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
+  std::uint8_t encode_phases(PhaseSet phases) const;
+  PhaseSet detect_overcurrent(Tick tick, const TerminalMeasurement& measurement, double current_pu);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
                        std::uint8_t overcurrent_phases, TerminalRecord& record) const;
 

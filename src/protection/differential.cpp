@@ -80,7 +80,8 @@ template <class Mantissa>
 void Differential::add_uncertainty(const BlockCurrents<Mantissa>& currents) {
   error_bound_ += std::abs(currents.error_bound * get_scale(currents));
   charging_bound_ += std::abs(currents.charging_bound * get_scale(currents));
-  through_fault_phases_ |= overcurrent_phases_ & currents.overcurrent_phases;
+  through_fault_phases_ |=
+      (overcurrent_phases_ & currents.overcurrent_phases) | currents.overcurrent_phases >> kPhaseCount;
   overcurrent_phases_ |= currents.overcurrent_phases;
 }
 
@@ -97,12 +98,16 @@ void Differential::add_checkpoint(const Checkpoint& checkpoint) {
   add_uncertainty(checkpoint.currents);
 }
 
+/// A clock error only rotates one end's current, so the magnitudes stay equal.
 /// A saturated CT's output leads, so the current that it loses lags the through current. A fault's current leads it.
-bool Differential::may_be_saturated(std::size_t phase) const {
+bool Differential::may_be_distorted(std::size_t phase) const {
   const auto& [sum, largest] = elements_[phase];
   const std::int64_t in_phase = sum.real * largest.real + sum.imaginary * largest.imaginary;
   const std::int64_t leading = sum.imaginary * largest.real - sum.real * largest.imaginary;
-  return (through_fault_phases_ >> phase & 1U) != 0 && leading < in_phase / kMinLeadCotangent;
+  const bool may_be_saturated = (through_fault_phases_ >> phase & 1U) != 0 && leading < in_phase / kMinLeadCotangent;
+  const bool may_be_rotated =
+      std::abs(in_phase - compute_norm(sum) / 2) < compute_norm(largest) * kCtErrorPercent / 100;
+  return may_be_saturated || may_be_rotated;
 }
 
 Differential::Thresholds Differential::compute_thresholds(int level_percent, bool allows_for_errors) const {
@@ -117,13 +122,13 @@ Differential::Thresholds Differential::compute_thresholds(int level_percent, boo
   bool is_phase_picked_up = false;
   std::int64_t false_current_sum = 0;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    const bool is_saturated = allows_for_errors && may_be_saturated(phase);
+    const bool is_distorted = allows_for_errors && may_be_distorted(phase);
     const std::int64_t operate = compute_magnitude(elements_[phase].sum);
     thresholds[phase] =
-        compute_threshold(phase, phase_pickup, is_saturated ? settings_.slope2_percent : settings_.slope1_percent);
+        compute_threshold(phase, phase_pickup, is_distorted ? settings_.slope2_percent : settings_.slope1_percent);
     is_phase_picked_up |= operate > phase_pickup * level_percent / 100;
     false_current_sum +=
-        compute_magnitude(elements_[phase].largest) * kCtErrorPercent / 100 + (is_saturated ? operate : 0);
+        compute_magnitude(elements_[phase].largest) * kCtErrorPercent / 100 + (is_distorted ? operate : 0);
   }
   // Load does not restrain the sequence elements, so they become sensitive only once a phase has picked up.
   const std::int64_t sequence_pickup = is_phase_picked_up ? pickup / 4 + false_current_sum / 3 : phase_pickup;

@@ -63,7 +63,7 @@ class Differential {
   void add_currents(const BlockCurrents<Mantissa>& currents);
   template <class Mantissa>
   void add_uncertainty(const BlockCurrents<Mantissa>& currents);
-  bool may_be_saturated(std::size_t phase) const;
+  bool may_be_distorted(std::size_t phase) const;
   Thresholds compute_thresholds(int level_percent, bool allows_for_errors) const;
   bool exceeds_level(int level_percent, bool allows_for_errors) const;
 

@@ -26,15 +26,17 @@ class ZoneEvaluation {
     }
   }
 
-  RuleResult evaluate_branch() const {
-    if (has_flag(TerminalFlag::breaker_failed)) {
+  RuleResult evaluate_branch(ZoneKind kind) const {
+    if (has_flag(TerminalFlag::breaker_failed) && has_flag(TerminalFlag::tripped)) {
       return {};
     }
     if (!has_usable_evidence()) {
       const bool is_answered = has_flag(TerminalFlag::tripped) || has_direction(Direction::reverse);
-      return is_answered ? RuleResult{} : make_candidate(find_pickup_start(), get_evidence_defect());
+      return is_answered ? RuleResult{.reason = get_evidence_defect()}
+                         : make_candidate(find_pickup_start(), get_evidence_defect());
     }
-    if (has_flag(TerminalFlag::bus_faulted)) {
+    // The currents of a faulted bus are not compensated.
+    if (has_flag(TerminalFlag::bus_faulted) && kind == ZoneKind::transformer) {
       return {};
     }
     if (!exceeds_pickup(settings_, records_, kDropoutPercent)) {
@@ -109,7 +111,7 @@ class ZoneEvaluation {
 
   RuleResult evaluate_operating_branch(const Differential& differential) const {
     const bool is_faulted = (has_direction(Direction::forward) || has_direction(Direction::unpolarized)) &&
-                            differential.exceeds_threshold(kOperatePercent);
+                            !has_flag(TerminalFlag::bus_faulted) && differential.exceeds_threshold(kOperatePercent);
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_recent =
           milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_);
@@ -131,11 +133,11 @@ class ZoneEvaluation {
     return start ? make_trip(*start) : RuleResult{};
   }
 
-  /// Returns the earliest `since` of the terminals that point towards the zone.
+  /// Returns the earliest `since` of the disturbed terminals.
   std::optional<Tick> find_pickup_start() const {
     std::optional<Tick> start;
     for (const TerminalRecord* record : records_) {
-      if (record != nullptr && is_towards_element(record->direction)) {
+      if (record != nullptr && is_disturbed(record->direction)) {
         start = std::min(start.value_or(tick_), get_since(*record));
       }
     }
@@ -199,7 +201,7 @@ RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& setting
     case ZoneKind::breaker_failure:
       return evaluation.evaluate_breaker_failure();
     default:
-      return evaluation.evaluate_branch();
+      return evaluation.evaluate_branch(kind);
   }
 }
 

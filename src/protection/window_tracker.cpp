@@ -15,16 +15,19 @@ constexpr Duration kDropoutTime = 40ms;
 /// Breakers take longer than this to interrupt a fault.
 constexpr Duration kMinClearingTime = 20ms;
 
-bool has_open_breaker(ZoneRecords records) {
-  return std::any_of(records.begin(), records.end(),
-                     [](const TerminalRecord* record) { return !record->has_flag(TerminalFlag::breaker_closed); });
+std::size_t count_open_breakers(ZoneRecords records) {
+  return std::count_if(records.begin(), records.end(),
+                       [](const TerminalRecord* record) { return !record->has_flag(TerminalFlag::breaker_closed); });
 }
 
-/// Returns whether `records` hold a pickup and everything that the fault rule needs to judge it.
-bool is_pickup_answered(ZoneRecords records) {
-  return std::find(records.begin(), records.end(), nullptr) == records.end() &&
-         std::any_of(records.begin(), records.end(),
-                     [](const TerminalRecord* record) { return is_towards_element(record->direction); });
+bool has_usable_evidence(ZoneRecords records) {
+  return std::all_of(records.begin(), records.end(),
+                     [](const TerminalRecord* record) { return record != nullptr && record->is_usable(); });
+}
+
+bool has_disturbed_terminal(ZoneRecords records) {
+  return std::any_of(records.begin(), records.end(),
+                     [](const TerminalRecord* record) { return record != nullptr && is_disturbed(record->direction); });
 }
 
 bool has_tripped_terminal(ZoneRecords records) {
@@ -40,21 +43,39 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
 
 std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at) {
   const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, records);
+  const bool is_usable = has_usable_evidence(records);
+  const bool is_branch = zone_.kind == ZoneKind::line || zone_.kind == ZoneKind::transformer;
+  const bool is_picked_up = is_branch && has_disturbed_terminal(records);
+  if (is_usable) {
+    update_lock(result, tick, records);
+  }
   std::optional<Window> decision;
   if (result.is_trip) {
     decision = on_trip(*result.window, tick, records, received_at);
   } else if (result.window) {
     add_candidate({*result.window, result.reason, find_deficient_substations(records)}, tick, received_at);
-  } else if (result.is_healthy || is_pickup_answered(records)) {
-    const bool is_isolated =
-        result.is_healthy && (zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records));
-    on_answer(tick, is_isolated, received_at);
+  } else if (is_picked_up && !is_usable) {
+    // A reverse end alone proves nothing: an overlapping fault or a capacitive load reverses a faulted line's end too.
+    add_candidate({{zone_.id, 1, tick}, result.reason, find_deficient_substations(records)}, tick, received_at);
+  } else if (result.is_healthy || is_picked_up) {
+    on_answer(tick, zone_.kind == ZoneKind::breaker_failure || count_open_breakers(records) > 0, received_at);
   }
-  const bool is_branch = zone_.kind == ZoneKind::line || zone_.kind == ZoneKind::transformer;
   if (candidate_ && is_branch && tick >= candidate_->first_tick && has_tripped_terminal(records)) {
     candidate_.reset();
   }
   return decision;
+}
+
+void WindowTracker::update_lock(const RuleResult& result, Tick tick, ZoneRecords records) {
+  if (is_lock_provisional_ && tick > last_refusal_tick_) {
+    is_lock_provisional_ = false;
+    // A trip rests on a healthy checkpoint, which find_trip_obstacle() compares with the refusal.
+    locked_until_ = result.is_healthy || result.is_trip ? Timestamp{} : locked_until_;
+  }
+  if (result.is_healthy && tick > last_fault_tick_ &&
+      (zone_.kind == ZoneKind::breaker_failure || count_open_breakers(records) == records.size())) {
+    locked_until_ = {};
+  }
 }
 
 std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, ZoneRecords records,
@@ -85,14 +106,11 @@ std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& win
   return std::nullopt;
 }
 
-void WindowTracker::on_answer(Tick tick, bool is_isolated, Timestamp received_at) {
+void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received_at) {
   last_answered_tick_ = std::max(last_answered_tick_, tick);
-  if (is_isolated && tick > last_fault_tick_) {
-    locked_until_ = {};
-  }
   // An isolated zone is healthy whether or not it was faulted before.
   if (!candidate_ || tick < candidate_->first_tick || last_fault_tick_ >= candidate_->first_tick ||
-      (is_isolated && tick > candidate_->first_tick + kMinClearingTime)) {
+      (may_be_cleared && tick > candidate_->first_tick + kMinClearingTime)) {
     return;
   }
   if (tick >= candidate_->last_tick) {
@@ -132,6 +150,10 @@ std::optional<Refusal> WindowTracker::take_refusal(Timestamp now) {
     return std::nullopt;
   }
   last_refusal_tick_ = to_tick(now);
+  if (is_lock_provisional_ || now >= locked_until_) {
+    is_lock_provisional_ = true;
+    locked_until_ = now + kMaxFaultDuration;
+  }
   return std::exchange(candidate_, std::nullopt)->refusal;
 }
 

@@ -35,9 +35,10 @@ class WindowTracker {
     Timestamp opened_at;
   };
 
+  void update_lock(const RuleResult& result, Tick tick, ZoneRecords records);
   std::optional<Window> on_trip(const Window& window, Tick tick, ZoneRecords records, Timestamp received_at);
   /// Notes that the complete records of `tick` call for neither a trip nor a refusal.
-  void on_answer(Tick tick, bool is_isolated, Timestamp received_at);
+  void on_answer(Tick tick, bool may_be_cleared, Timestamp received_at);
   std::optional<RefusalReason> find_trip_obstacle(const Window& window, Timestamp received_at) const;
   SubstationSet find_deficient_substations(ZoneRecords records) const;
 
@@ -46,6 +47,8 @@ class WindowTracker {
   Timestamp started_at_;
   /// Until then, or until the zone is seen isolated, fault current belongs to the last fault.
   Timestamp locked_until_;
+  /// The lock follows a refusal, and ends if the next usable evidence shows no fault current.
+  bool is_lock_provisional_ = false;
   Tick last_answered_tick_;
   Tick last_fault_tick_;
   Tick last_refusal_tick_;

@@ -85,6 +85,15 @@ TEST_F(DecisionEngineTest, RefusesEachZoneOfAMissingSubstationOnceAndNeverTripsA
   EXPECT_THAT(decisions, IsEmpty());
 }
 
+TEST_F(DecisionEngineTest, RefusesWhenOnlyAReverseEndReports) {
+  run_engine(10ms);
+  const Window window = apply_line_fault();
+  model.state.line_fault_pu = {2, 0, 0};
+  model.state.external_fault_pu = {0, 1e4, 1e4};
+  run_engine(95ms, 1);
+  EXPECT_THAT(refusals, testing::Contains(Refusal{window, RefusalReason::missing_frames, {NodeId{1}}}));
+}
+
 TEST_F(DecisionEngineTest, NamesTheSubstationWithBadQuality) {
   model.is_clock_good = false;
   run_engine(10ms);

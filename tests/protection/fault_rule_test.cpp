@@ -70,11 +70,15 @@ TEST_F(FaultRuleTest, IgnoresTwoSaturatedCtsWhoseErrorsCancelInTheBusSum) {
   EXPECT_FALSE(model.has_any_trip(80ms));
 }
 
-TEST_F(FaultRuleTest, IgnoresThroughCurrentWithAnUndetectedClockErrorOf800Microseconds) {
-  const Phasor rotation = std::polar(1.0, 0.302);
-  model = LineModel(kDefaultLineSettings, {.line_ct_gain = rotation, .feeder_ct_gain = rotation, .vt_gain = rotation});
-  model.state.external_fault_pu = kBoltedThreePhaseFault;
-  EXPECT_FALSE(model.has_any_trip(300ms));
+TEST_F(FaultRuleTest, IgnoresThroughCurrentWithAnUndetectedClockError) {
+  for (const double clock_error_ms : {-2.0, -0.9, -0.8, 0.8, 0.9, 2.0}) {
+    const Phasor rotation = std::polar(1.0, 0.377 * clock_error_ms);
+    model = LineModel(
+        kDefaultLineSettings,
+        {.load_angle_radians = 0.02, .line_ct_gain = rotation, .feeder_ct_gain = rotation, .vt_gain = rotation});
+    model.state.external_fault_pu = kBoltedThreePhaseFault;
+    EXPECT_FALSE(model.has_any_trip(300ms)) << "clock error " << clock_error_ms << " ms";
+  }
 }
 
 TEST_F(FaultRuleTest, IgnoresPoleSlip) {
