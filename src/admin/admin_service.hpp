@@ -13,7 +13,9 @@ namespace wabp {
 
 /// Starts the node's HTTP API. The returned objects join the node's event loop, from which they call the functions.
 /// `config` must outlive it. Throws InputError.
-std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, std::function<void(MasterStatus&)> fill_status, OrderGateway::SubmitFunction submit_order);
+std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config,
+                                                           std::function<void(MasterStatus&)> fill_status,
+                                                           OrderGateway::SubmitFunction submit_order);
 
 /// Requires `config.admin`.
 std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& config,

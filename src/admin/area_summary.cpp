@@ -107,7 +107,8 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
                          {"unsaved_decisions", nullptr},
                          {"command_deadline_ms", to_milliseconds(catalog.get_area().timing.command_deadline)},
                          {"zone_count", catalog.get_master().zones.size()}};
-  for (const char* key : {"witnesses", "active_orders", "alarms", "unreachable_substations", "unprotected_zones", "errors"}) {
+  for (const char* key :
+       {"witnesses", "active_orders", "alarms", "unreachable_substations", "unprotected_zones", "errors"}) {
     summary[key] = OrderedJson::array();
   }
   Statuses statuses;

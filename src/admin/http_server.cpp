@@ -63,7 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dispatch_request() {
     const auto& message = parser_.get();
     HttpRequest request = parse_request_target(message.target());
- request.body = message.body();
+    request.body = message.body();
     const auto route = site_->routes.find(request.path);
     if (auto rejection = check_access(site_->token, message[http::field::authorization], message[http::field::host])) {
       write_response(std::move(*rejection));

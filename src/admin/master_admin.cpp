@@ -8,7 +8,9 @@
 
 namespace wabp {
 
-std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, std::function<void(MasterStatus&)> fill_status, OrderGateway::SubmitFunction submit_order) {
+std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config,
+                                                           std::function<void(MasterStatus&)> fill_status,
+                                                           OrderGateway::SubmitFunction submit_order) {
   const auto catalog = std::make_shared<const AreaCatalog>(config);
   const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory)};
   const auto gateway = std::make_shared<OrderGateway>(config.master.area.operators, std::move(submit_order));
@@ -27,8 +29,8 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
     routes[kOrdersPath] = {.handle_request = std::bind_front(&OrderGateway::handle_request, gateway), .method = "POST"};
     return routes;
   };
-  return {gateway, std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory, std::move(fill_status),
-                                                   make_routes)};
+  return {gateway, std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory,
+                                                             std::move(fill_status), make_routes)};
 }
 
 }  // namespace wabp

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "control/order_signature.hpp"
 #include "core/errors.hpp"
 #include "history/text_formats.hpp"
 #include "wire/codec.hpp"
-#include "control/order_signature.hpp"
 
 namespace wabp {
 namespace {
@@ -27,15 +27,20 @@ HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
   const OperatorOrder& order = signed_order.order;
   spdlog::info("order {} of {} {} from operator {:?}: {}", get_name(order.action), get_name(order.scope), order.target,
                std::string_view(order.operator_name.data(), order.operator_name.size()), get_name(submission.result));
-  HttpResponse response = make_json_response({{"result", get_name(submission.result)}, {"time", format_time(submission.time)}});
+  HttpResponse response =
+      make_json_response({{"result", get_name(submission.result)}, {"time", format_time(submission.time)}});
   if (submission.result != OrderResult::accepted) {
-    response = make_error_response(submission.result == OrderResult::unknown_operator ? HttpStatus::forbidden : HttpStatus::conflict, std::string(get_name(submission.result)));
+    response = make_error_response(
+        submission.result == OrderResult::unknown_operator ? HttpStatus::forbidden : HttpStatus::conflict,
+        std::string(get_name(submission.result)));
   }
   return response;
 }
 
 void OrderGateway::process_events(Timestamp now) {
-  requests_.consume_one([&](const SignedOrder& signed_order) { results_.push({signed_order, submit_order_(signed_order), now}); });
+  requests_.consume_one([&](const SignedOrder& signed_order) {
+    results_.push({signed_order, submit_order_(signed_order), now});
+  });
 }
 
 OrderGateway::Submission OrderGateway::submit_and_wait(const SignedOrder& signed_order) {
@@ -47,7 +52,8 @@ OrderGateway::Submission OrderGateway::submit_and_wait(const SignedOrder& signed
       return submission;
     }
   }
-  throw std::runtime_error(fmt::format("the decision thread does not answer; the order may still take effect within {} s", kOrderLifetime / 1s));
+  throw std::runtime_error(fmt::format(
+      "the decision thread does not answer; the order may still take effect within {} s", kOrderLifetime / 1s));
 }
 
 }  // namespace wabp

@@ -25,13 +25,16 @@ OrderedJson describe_node(const std::string& name, AreaId area, Epoch epoch, con
           {"epoch", to_underlying(epoch)},
           {"alarms", list_alarms(status.alarms)},
           {"logged_decisions", status.log.decision_count},
-          {"appended_entries", status.log.appended_count}, {"synced_entries", status.log.synced_count},
+          {"appended_entries", status.log.appended_count},
+          {"synced_entries", status.log.synced_count},
           {"dropped_entries", status.log.dropped_count}};
 }
 
 bool is_blocked(const ZoneConfig& zone, const std::vector<OperatorOrder>& orders) {
   return std::ranges::any_of(orders, [&](const OperatorOrder& order) {
-    return order.action == OrderAction::block && std::ranges::any_of(zone.breakers, [&](const ZoneTerminal& breaker) { return covers_breaker(order, zone.id, breaker.terminal); });
+    return order.action == OrderAction::block && std::ranges::any_of(zone.breakers, [&](const ZoneTerminal& breaker) {
+             return covers_breaker(order, zone.id, breaker.terminal);
+           });
   });
 }
 
@@ -39,7 +42,8 @@ OrderedJson describe_latest_trip_test(const AreaCatalog& catalog, const Substati
   if (!link.trip_test) {
     return nullptr;
   }
-  return describe_trip_test(catalog, {catalog.get_master().id, link.substation, link.trip_test->order_issued_at, link.trip_test->verdict, link.trip_test->latency});
+  return describe_trip_test(catalog, {catalog.get_master().id, link.substation, link.trip_test->order_issued_at,
+                                      link.trip_test->verdict, link.trip_test->latency});
 }
 
 }  // namespace
@@ -54,7 +58,8 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
   std::vector<UnprotectedZone> zones;
   for (std::size_t index = 0; index < status.zones.size(); ++index) {
     const ZoneConfig& zone = config.zones[index];
-    const auto mismatched = std::ranges::find_first_of(zone.breakers, mismatched_substations, {}, &ZoneTerminal::substation);
+    const auto mismatched =
+        std::ranges::find_first_of(zone.breakers, mismatched_substations, {}, &ZoneTerminal::substation);
     if (status.alarms.contains(Alarm::shadow_mode)) {
       zones.push_back({&zone, get_name(Alarm::shadow_mode)});
     } else if (is_blocked(zone, status.active_orders)) {
@@ -84,12 +89,13 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"peer_fit", status.authority.is_peer_fit},
                {"unsaved_decisions", status.log.unsaved_decision_count},
                {"history_complete", status.log.is_history_complete},
-               {"witnesses", OrderedJson::array()}, {"active_orders", OrderedJson::array()},
+               {"witnesses", OrderedJson::array()},
+               {"active_orders", OrderedJson::array()},
                {"substations", OrderedJson::array()},
                {"unprotected_zones", OrderedJson::array()}});
   for (const OperatorOrder& order : status.active_orders) {
- json["active_orders"].push_back(describe_order(catalog, order));
-}
+    json["active_orders"].push_back(describe_order(catalog, order));
+  }
   for (const WitnessStatus& witness : status.authority.witnesses) {
     json["witnesses"].push_back({{"name", catalog.get_node_name(witness.node)}, {"reachable", witness.is_heard}});
   }
@@ -98,7 +104,9 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
         {{"name", catalog.get_node_name(link.substation)},
          {"reachable", link.is_reachable},
          {"path_delay_ms", link.path_delay ? OrderedJson(to_milliseconds(*link.path_delay)) : OrderedJson()},
-         {"alarms", list_alarms(link.alarms)}, {"has_current_orders", link.has_current_orders}, {"trip_test", describe_latest_trip_test(catalog, link)}});
+         {"alarms", list_alarms(link.alarms)},
+         {"has_current_orders", link.has_current_orders},
+         {"trip_test", describe_latest_trip_test(catalog, link)}});
   }
   for (const UnprotectedZone& unprotected : find_unprotected_zones(catalog.get_master(), status)) {
     json["unprotected_zones"].push_back(describe_unprotected_zone(catalog, unprotected));

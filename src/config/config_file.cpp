@@ -100,7 +100,7 @@ void check_private_file(const std::filesystem::path& file) {
 /// The error message omits `text`, which is secret.
 template <class Bytes = Key>
 Bytes parse_key(const std::string& text, const toml::node& table, std::string_view name) {
- Bytes key{};
+  Bytes key{};
   if (!is_hexadecimal(text, 2 * key.size())) {
     const toml::node* value = table.as_table()->get(name);
     const toml::source_region& source = (value != nullptr ? *value : table).source();

@@ -8,9 +8,9 @@
 #include "admin/area_summary.hpp"
 #include "admin/history_routes.hpp"
 #include "admin/order_gateway.hpp"
-#include "core/errors.hpp"
 #include "admin/status_json.hpp"
 #include "config/config_file.hpp"
+#include "core/errors.hpp"
 
 namespace wabp {
 namespace {
@@ -68,13 +68,15 @@ std::string MasterClient::fetch_body(const std::string& target, const std::strin
   client.set_connection_timeout(kRequestTimeout);
   client.set_read_timeout(kRequestTimeout);
   client.set_bearer_token_auth(read_access_token(config_.admin));
-  httplib::Result result = request_body.empty() ? client.Get(target) : client.Post(target, request_body, "application/octet-stream");
+  httplib::Result result =
+      request_body.empty() ? client.Get(target) : client.Post(target, request_body, "application/octet-stream");
   if (!result) {
     throw std::runtime_error(fmt::format("no answer from {} ({} error)", url, httplib::to_string(result.error())));
   }
   if (result->status != to_underlying(HttpStatus::ok)) {
     const OrderedJson answer = OrderedJson::parse(result->body, nullptr, /*allow_exceptions=*/false);
-throw std::runtime_error(fmt::format("{} (status {} from {})", answer.contains("error") ? answer["error"].dump() : "error", result->status, url));
+    throw std::runtime_error(fmt::format(
+        "{} (status {} from {})", answer.contains("error") ? answer["error"].dump() : "error", result->status, url));
   }
   return std::move(result->body);
 }
@@ -86,10 +88,10 @@ OrderedJson fetch_areas(const MasterClients& masters, std::optional<AreaId> sele
   };
   std::map<AreaId, AreaQuery> queries;
   for (const MasterClient& master : masters) {
-const AreaId area = master.get_catalog().get_area().id;
-if (selected_area.value_or(area) != area) {
-continue;
-}
+    const AreaId area = master.get_catalog().get_area().id;
+    if (selected_area.value_or(area) != area) {
+      continue;
+    }
     AreaQuery& query = queries[area];
     query.catalog = &master.get_catalog();
     query.statuses.push_back(std::async(std::launch::async, &MasterClient::fetch_status, &master));
@@ -116,7 +118,8 @@ std::vector<HistorySource> get_history_sources(const MasterClients& masters, std
 std::vector<HistorySource> get_area_sources(const MasterClients& masters, std::optional<std::uint16_t> area) {
   std::vector<HistorySource> sources = get_history_sources(masters);
   if (area) {
-    std::erase_if(sources, [id = AreaId{*area}](const HistorySource& source) { return source.catalog->get_area().id != id; });
+    std::erase_if(sources,
+                  [id = AreaId{*area}](const HistorySource& source) { return source.catalog->get_area().id != id; });
     if (sources.empty()) {
       throw InputError(fmt::format("--area {}: none of the given masters belongs to that area", *area));
     }

@@ -61,35 +61,45 @@ std::set<std::string> find_concerned_substations(const AreaCatalog& catalog, con
 OrderReport check_setting(const Acceptances& acceptances, std::set<std::string> substations) {
   const std::size_t concerned_count = substations.size();
   for (const Acceptance& acceptance : acceptances) {
-    std::erase_if(substations, [&](const std::string& name) { return acceptance.get_substation_value(name, "has_current_orders") == OrderedJson(true); });
+    std::erase_if(substations, [&](const std::string& name) {
+      return acceptance.get_substation_value(name, "has_current_orders") == OrderedJson(true);
+    });
   }
   if (substations.empty()) {
     return {true, fmt::format("Applied at every concerned substation ({}).\n", concerned_count)};
   }
-  return {false, fmt::format("NOT confirmed by {}. The masters keep sending the order.\n", fmt::join(substations, ", "))};
+  return {false,
+          fmt::format("NOT confirmed by {}. The masters keep sending the order.\n", fmt::join(substations, ", "))};
 }
 
-OrderReport check_trip_test(const Acceptances& acceptances, const std::set<std::string>& substations, const OperatorOrder& order) {
+OrderReport check_trip_test(const Acceptances& acceptances, const std::set<std::string>& substations,
+                            const OperatorOrder& order) {
   OrderedJson rows = OrderedJson::array();
   std::size_t passed_count = 0;
   for (const std::string& substation : substations) {
     for (const Acceptance& acceptance : acceptances) {
       OrderedJson test = acceptance.get_substation_value(substation, "trip_test");
       if (test["order_time"] != format_time(order.issued_at)) {
-        test = {{"master", acceptance.master->get_name()}, {"substation", substation}, {"result", "no_answer"}, {"latency_ms", nullptr}};
+        test = {{"master", acceptance.master->get_name()},
+                {"substation", substation},
+                {"result", "no_answer"},
+                {"latency_ms", nullptr}};
       }
       passed_count += test["result"] == "passed" ? 1 : 0;
       rows.push_back(test);
     }
   }
-  return {passed_count == rows.size(), format_table(rows, {"substation", "master", "result", "latency_ms"}) + fmt::format("{} of {} paths passed.\n", passed_count, rows.size())};
+  return {passed_count == rows.size(), format_table(rows, {"substation", "master", "result", "latency_ms"}) +
+                                           fmt::format("{} of {} paths passed.\n", passed_count, rows.size())};
 }
 
 OrderedJson fetch_area(const MasterClients& masters, AreaId area) { return fetch_areas(masters, area)["areas"].at(0); }
 
 OrderReport check_handover(const OrderedJson& area, const std::string& former_holder) {
   return {!area["holder"].is_null() && area["holder"] != former_holder,
-          area["holder"].is_null() ? "No master holds authority.\n" : fmt::format("{} holds epoch {}.\n", area["holder"].get<std::string>(), area["epoch"].dump())};
+          area["holder"].is_null()
+              ? "No master holds authority.\n"
+              : fmt::format("{} holds epoch {}.\n", area["holder"].get<std::string>(), area["epoch"].dump())};
 }
 
 OrderReport check_effect(const MasterClients& masters, const Acceptances& acceptances, const OperatorOrder& order) {
@@ -98,17 +108,20 @@ OrderReport check_effect(const MasterClients& masters, const Acceptances& accept
     return check_handover(fetch_area(masters, order.area), master.get_name());
   }
   const auto substations = find_concerned_substations(master.get_catalog(), order);
-  return order.action == OrderAction::trip_test ? check_trip_test(acceptances, substations, order) : check_setting(acceptances, substations);
+  return order.action == OrderAction::trip_test ? check_trip_test(acceptances, substations, order)
+                                                : check_setting(acceptances, substations);
 }
 
-OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptances, const OperatorOrder& order, Duration timeout) {
+OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptances, const OperatorOrder& order,
+                            Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   OrderReport report;
   do {
     std::this_thread::sleep_for(kStatusPollInterval);
     std::ranges::for_each(acceptances, &Acceptance::refresh_status);
     report = check_effect(masters, acceptances, order);
-  } while (!(report.is_confirmed && std::ranges::all_of(acceptances, &Acceptance::is_audited)) && std::chrono::steady_clock::now() < deadline);
+  } while (!(report.is_confirmed && std::ranges::all_of(acceptances, &Acceptance::is_audited)) &&
+           std::chrono::steady_clock::now() < deadline);
   for (const Acceptance& acceptance : acceptances) {
     if (!acceptance.is_audited()) {
       report.text += fmt::format("{} has not synced the audit entry yet.\n", acceptance.master->get_name());

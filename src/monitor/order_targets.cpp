@@ -63,11 +63,13 @@ std::vector<OperatorOrder> resolve_targets(const MasterClients& masters, const T
     }
   }
   if (names.size() > 1) {
-    throw InputError(fmt::format("--{} \"{}\" is ambiguous: use one of {}", get_name(scope), text, fmt::join(names, ", ")));
+    throw InputError(
+        fmt::format("--{} \"{}\" is ambiguous: use one of {}", get_name(scope), text, fmt::join(names, ", ")));
   }
   if (names.empty()) {
-    throw InputError(fmt::format("--{0} \"{1}\": no such {0}; expected {2}", get_name(scope), text,
-        scope == OrderScope::zone ? "a zone's name or id" : "SUBSTATION/TERMINAL_ID or SUBSTATION/ZONE"));
+    throw InputError(
+        fmt::format("--{0} \"{1}\": no such {0}; expected {2}", get_name(scope), text,
+                    scope == OrderScope::zone ? "a zone's name or id" : "SUBSTATION/TERMINAL_ID or SUBSTATION/ZONE"));
   }
   return orders;
 }

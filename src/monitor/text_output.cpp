@@ -115,7 +115,8 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
          {"witnesses", witnesses}});
   }
   return format_table(rows) + format_section("Masters that did not answer", collect_rows(areas, "errors")) +
-         format_section("Alarms", collect_rows(areas, "alarms")) + format_section("Orders in force", collect_rows(areas, "active_orders")) +
+         format_section("Alarms", collect_rows(areas, "alarms")) +
+         format_section("Orders in force", collect_rows(areas, "active_orders")) +
          format_section("Unreachable substations", collect_rows(areas, "unreachable_substations", row_limit)) +
          format_section("Unprotected zones", collect_rows(areas, "unprotected_zones", row_limit)) +
          (has_omitted_rows ? fmt::format("Lists show {} rows for each area; --all shows every row.\n", row_limit) : "");

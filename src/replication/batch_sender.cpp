@@ -12,7 +12,9 @@ using SequenceInterval = boost::icl::interval<std::uint64_t>;
 }  // namespace
 
 BatchSender::BatchSender(LogSubscriber subscriber, Incarnation incarnation, bool sends_empty_batches)
-    : subscriber_(std::move(subscriber)), incarnation_(incarnation), sends_empty_batches_(sends_empty_batches),
+    : subscriber_(std::move(subscriber)),
+      incarnation_(incarnation),
+      sends_empty_batches_(sends_empty_batches),
       solicitation_timer_(subscriber_.limits.max_retry_interval) {}
 
 void BatchSender::exclude_records(Incarnation subscriber_incarnation, LogPosition start, LogPosition end) {
@@ -62,7 +64,8 @@ LogBatch BatchSender::read_batch(LogStore& store, LogPosition log_end) {
   LogEntry entry;
   std::size_t covered_size = 0;
   read_position_ = read_verified_records(store, read_position_, log_end.entry_count, [&](const LogRecord& record) {
-    const bool is_excluded = is_exclusion_valid && boost::icl::contains(excluded_sequences_, record.position.entry_count);
+    const bool is_excluded =
+        is_exclusion_valid && boost::icl::contains(excluded_sequences_, record.position.entry_count);
     // An entry that only a later version can decode is sent too, because a confirmation will cover it.
     if (!is_excluded && (!decode_entry(record.entry_bytes, entry) || subscriber_.is_selected(entry))) {
       entries.append_entry(record.entry_bytes);
@@ -74,7 +77,8 @@ LogBatch BatchSender::read_batch(LogStore& store, LogPosition log_end) {
 }
 
 void BatchSender::send_fragments(bool is_first_response, MessageQueue& outbound) const {
-  const auto fragment_count = static_cast<std::uint16_t>((batch_->bytes.size() + kLogFragmentSize - 1) / kLogFragmentSize);
+  const auto fragment_count =
+      static_cast<std::uint16_t>((batch_->bytes.size() + kLogFragmentSize - 1) / kLogFragmentSize);
   std::vector<std::uint16_t> indexes;
   if (request_->batch_hash == batch_->hash) {
     indexes.assign(request_->missing_fragments.begin(), request_->missing_fragments.end());

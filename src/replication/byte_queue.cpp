@@ -3,7 +3,9 @@
 namespace wabp {
 
 ByteQueue::ByteQueue(std::size_t capacity, std::uint16_t max_item_size)
-    : capacity_(capacity), max_item_size_(max_item_size), bytes_(capacity),
+    : capacity_(capacity),
+      max_item_size_(max_item_size),
+      bytes_(capacity),
       push_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(sizeof(ItemSize) + max_item_size)),
       pop_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(max_item_size)) {}
 

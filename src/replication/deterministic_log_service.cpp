@@ -29,11 +29,13 @@ class InlineLogService final : public DeterministicLogService, public QueuedLogS
 
 }  // namespace
 
-std::unique_ptr<DeterministicLogService> make_deterministic_log_service(const MasterConfig& config, LogStore& store, Incarnation incarnation) {
+std::unique_ptr<DeterministicLogService> make_deterministic_log_service(const MasterConfig& config, LogStore& store,
+                                                                        Incarnation incarnation) {
   return std::make_unique<InlineLogService>(make_log_role(config), store, incarnation);
 }
 
-std::unique_ptr<DeterministicLogService> make_deterministic_log_service(const SubstationConfig& config, LogStore& store, Incarnation incarnation) {
+std::unique_ptr<DeterministicLogService> make_deterministic_log_service(const SubstationConfig& config, LogStore& store,
+                                                                        Incarnation incarnation) {
   return std::make_unique<InlineLogService>(make_log_role(config), store, incarnation);
 }
 

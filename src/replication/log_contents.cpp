@@ -11,12 +11,14 @@ namespace {
 
 }  // namespace
 
-LogPosition read_verified_records(LogStore& store, LogPosition start, std::uint64_t last_sequence, const LogStore::RecordVisitor& visitor) {
+LogPosition read_verified_records(LogStore& store, LogPosition start, std::uint64_t last_sequence,
+                                  const LogStore::RecordVisitor& visitor) {
   LogPosition position = start;
   bool is_record_expected = position.entry_count < last_sequence;
   if (is_record_expected) {
     store.read_records(position.entry_count + 1, [&](const LogRecord& record) {
-      if (record.entry_hash != compute_log_hash(record.entry_bytes) || record.position != advance_position(position, record.entry_hash)) {
+      if (record.entry_hash != compute_log_hash(record.entry_bytes) ||
+          record.position != advance_position(position, record.entry_hash)) {
         return false;
       }
       position = record.position;
@@ -36,7 +38,8 @@ LogEntry decode_record(const LogRecord& record) {
   }
   LogEntry entry;
   if (!decode_entry(record.entry_bytes, entry)) {
-    throw StoreError(fmt::format("record {} has an entry format that this version cannot read", record.position.entry_count));
+    throw StoreError(
+        fmt::format("record {} has an entry format that this version cannot read", record.position.entry_count));
   }
   return entry;
 }

@@ -22,7 +22,8 @@ bool decode_entry(ByteSpan bytes, LogEntry& entry) {
 }
 
 const Window* get_window(const LogEntry& entry) {
-  return std::visit([](const auto& alternative) -> const Window* {
+  return std::visit(
+      [](const auto& alternative) -> const Window* {
         if constexpr (requires { alternative.window; }) {
           return &alternative.window;
         } else if constexpr (requires { alternative.decision; }) {
@@ -32,7 +33,8 @@ const Window* get_window(const LogEntry& entry) {
         } else {
           return nullptr;
         }
-      }, entry);
+      },
+      entry);
 }
 
 const Decision* get_decision(const LogEntry& entry) {
@@ -40,7 +42,9 @@ const Decision* get_decision(const LogEntry& entry) {
     return &decision->decision;
   }
   const auto* command = std::get_if<CommandEntry>(&entry);
-  return command != nullptr && (command->verdict == Verdict::executed || is_inhibited(command->verdict)) ? &command->decision : nullptr;
+  return command != nullptr && (command->verdict == Verdict::executed || is_inhibited(command->verdict))
+             ? &command->decision
+             : nullptr;
 }
 
 IndexKey get_index_key(const LogEntry& entry) {
@@ -50,7 +54,8 @@ IndexKey get_index_key(const LogEntry& entry) {
   if (const Window* window = get_window(entry)) {
     return {window->start, window->zone};
   }
-  return std::visit([](const auto& alternative) {
+  return std::visit(
+      [](const auto& alternative) {
         if constexpr (requires { alternative.time; }) {
           return IndexKey{to_tick(alternative.time)};
         } else if constexpr (requires { alternative.order_issued_at; }) {
@@ -58,15 +63,24 @@ IndexKey get_index_key(const LogEntry& entry) {
         } else {
           return IndexKey{};
         }
-      }, entry);
+      },
+      entry);
 }
 
 bool is_replicated(const LogEntry& entry) {
-  return std::visit([]<class Entry>(const Entry&) { return !requires { Entry::kIsLocal; }; }, entry);
+  return std::visit(
+      []<class Entry>(const Entry&) {
+        return !requires { Entry::kIsLocal; };
+      },
+      entry);
 }
 
 bool is_replayed(const LogEntry& entry) {
-  return std::visit([]<class Entry>(const Entry&) { return requires { Entry::kIsReplayed; }; }, entry);
+  return std::visit(
+      []<class Entry>(const Entry&) {
+        return requires { Entry::kIsReplayed; };
+      },
+      entry);
 }
 
 }  // namespace wabp

@@ -8,8 +8,13 @@ constexpr std::size_t kMaxLocalBytesPerCommit = std::size_t{128} * 1024;
 
 }  // namespace
 
-LogWorker::LogWorker(LogRole role, LogStore& store, LogChannel& channel, Incarnation incarnation, ErrorHandler error_handler)
-    : role_(std::move(role)), store_(store), channel_(channel), incarnation_(incarnation), error_handler_(std::move(error_handler)) {}
+LogWorker::LogWorker(LogRole role, LogStore& store, LogChannel& channel, Incarnation incarnation,
+                     ErrorHandler error_handler)
+    : role_(std::move(role)),
+      store_(store),
+      channel_(channel),
+      incarnation_(incarnation),
+      error_handler_(std::move(error_handler)) {}
 
 Timestamp LogWorker::run_step(Timestamp now) {
   if (now < reopen_at_) {

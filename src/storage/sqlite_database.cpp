@@ -52,8 +52,9 @@ SqliteDatabase::SqliteDatabase(const std::filesystem::path& file, AccessMode mod
     query = has_private_wal_index ? "mode=ro&vfs=unix-none" : "mode=ro&readonly_shm=1";
   }
   sqlite3* handle = nullptr;
-  const int result = sqlite3_open_v2(make_uri(file, query).c_str(), &handle,
-      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int result =
+      sqlite3_open_v2(make_uri(file, query).c_str(), &handle,
+                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, nullptr);
   handle_.reset(handle);
   check_result(handle, result);
   sqlite3_busy_timeout(handle, kBusyTimeoutMs);

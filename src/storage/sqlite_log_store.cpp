@@ -17,7 +17,7 @@ constexpr const char* kSetUpSql = R"(
   PRAGMA journal_mode = WAL;
   PRAGMA journal_size_limit = 16777216;
   BEGIN IMMEDIATE;
-  CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY, value BLOB, nonce INTEGER);
+  CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY, value BLOB, commit_count INTEGER);
   CREATE TABLE IF NOT EXISTS records (sequence INTEGER PRIMARY KEY, digest INTEGER, decision_count INTEGER,
       tick INTEGER, zone INTEGER, entry_hash INTEGER, decision_hash INTEGER, entry BLOB);
   CREATE INDEX IF NOT EXISTS records_by_key ON records (tick, zone, entry_hash, decision_hash);
@@ -76,8 +76,9 @@ struct SqliteLogStore::Connection {
   SqliteStatement select_rows{database,
                               "SELECT sequence, entry_hash, decision_hash FROM records WHERE tick = ? AND zone = ?"};
   SqliteStatement insert_record{database, "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?)"};
-  // SQLite neither writes nor syncs a row that is replaced by an equal one; the nonce makes every commit sync.
-  SqliteStatement replace_state{database, "REPLACE INTO state VALUES (1, ?, random())"};
+  // SQLite neither writes nor syncs a row that is replaced by an equal one; commit_count makes every commit sync.
+  SqliteStatement replace_state{
+      database, "REPLACE INTO state VALUES (1, ?, (SELECT ifnull(max(commit_count), 0) + 1 FROM state))"};
 };
 
 SqliteLogStore::SqliteLogStore(fs::path data_directory, AccessMode mode, int cache_size_kib)

@@ -33,11 +33,20 @@ class AdminService : public LoggedArea {
   /// Serves `status` until the test ends, and returns the URL.
   std::string start_master(const MasterDaemonConfig& config, const MasterStatus& status) {
     std::filesystem::create_directories(config.runtime.data_directory);
-    const auto fill_status = [status](MasterStatus& snapshot) { snapshot = status; snapshot.time = std::chrono::system_clock::now(); };
-const auto pollables = start_admin_service(config, fill_status, [this](const SignedOrder&) { ++order_count; return OrderResult::accepted; });
+    const auto fill_status = [status](MasterStatus& snapshot) {
+      snapshot = status;
+      snapshot.time = std::chrono::system_clock::now();
+    };
+    const auto pollables = start_admin_service(config, fill_status, [this](const SignedOrder&) {
+      ++order_count;
+      return OrderResult::accepted;
+    });
     event_loops.emplace_back([this, pollables](const std::stop_token& stop_token) {
       for (; !stop_token.stop_requested(); std::this_thread::sleep_for(5ms)) {
-        if (!is_paused) { std::ranges::for_each(pollables, [](const auto& pollable) { pollable->process_events(std::chrono::system_clock::now()); }); }
+        if (!is_paused) {
+          std::ranges::for_each(
+              pollables, [](const auto& pollable) { pollable->process_events(std::chrono::system_clock::now()); });
+        }
       }
     });
     while (!read_published_address(config.runtime.data_directory)) {

@@ -21,7 +21,8 @@ ExitStatus print_audit_trail(const AuditOptions& options) {
   }
   for (OrderedJson& order : orders) {
     OrderedJson& tests = order["trip_tests"];
-    const auto passed_count = std::count_if(tests.begin(), tests.end(), [](const OrderedJson& test) { return test["result"] == "passed"; });
+    const auto passed_count =
+        std::count_if(tests.begin(), tests.end(), [](const OrderedJson& test) { return test["result"] == "passed"; });
     tests = tests.empty() ? "" : fmt::format("{} of {} answers passed", passed_count, tests.size());
   }
   fmt::print("{}", orders.empty() ? "No orders.\n" : format_table(orders));

@@ -18,7 +18,8 @@ ExitStatus create_key(const KeygenOptions& options) {
     throw InputError(fmt::format("{}: the file exists", file));
   }
   write_operator_key(file, key);
-  fmt::print(stderr, "Wrote {}. Add this to `operators` in the configuration of each node of the operator's areas:\n", file);
+  fmt::print(stderr, "Wrote {}. Add this to `operators` in the configuration of each node of the operator's areas:\n",
+             file);
   fmt::print("{}\n", format_toml_value(make_operator_config(key)));
   return ExitStatus::success;
 }

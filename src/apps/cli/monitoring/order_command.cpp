@@ -38,11 +38,14 @@ void add_target_options(CLI::App& parser, OrderOptions& options) {
   const bool sets_block = options.action == OrderAction::block || options.action == OrderAction::unblock;
   CLI::App& group = *parser.add_option_group("Target")->require_option(sets_block ? 1 : 0, 1);
   // An empty value, as from an unset shell variable, must not widen the order to the whole area.
-  const auto reject_empty = [](const std::string& value) { return std::string(value.empty() ? "the value is empty" : ""); };
+  const auto reject_empty = [](const std::string& value) {
+    return std::string(value.empty() ? "the value is empty" : "");
+  };
   group.add_option("--area", options.selection.area, "A whole area")->check(reject_empty);
   if (sets_block || options.action == OrderAction::trip_test) {
     group.add_option("--zone", options.selection.zone, "A zone's name or id")->check(reject_empty);
-    group.add_option("--breaker", options.selection.breaker, "SUBSTATION/TERMINAL_ID or SUBSTATION/ZONE")->check(reject_empty);
+    group.add_option("--breaker", options.selection.breaker, "SUBSTATION/TERMINAL_ID or SUBSTATION/ZONE")
+        ->check(reject_empty);
   }
 }
 
@@ -50,23 +53,32 @@ template <OrderAction Action>
 CommandHandler configure_parser(CLI::App& parser) {
   const auto options = std::make_shared<OrderOptions>(OrderOptions{Action});
   if (Action == OrderAction::shadow_on) {
-    const auto set_mode = [options](const std::string& mode) { options->action = mode == "on" ? OrderAction::shadow_on : OrderAction::shadow_off; };
+    const auto set_mode = [options](const std::string& mode) {
+      options->action = mode == "on" ? OrderAction::shadow_on : OrderAction::shadow_off;
+    };
     parser.add_option_function<std::string>("mode", set_mode)->required()->check(CLI::IsMember({"on", "off"}));
   }
   add_deployment_option(parser, options->path);
   parser.add_option("--key", options->key_file, "The operator's key file")->envname("WABP_OPERATOR_KEY")->required();
   parser.add_option("--reason", options->reason, "Text for the audit trail");
-  parser.add_option("--timeout-ms", options->timeout_ms, "How long to wait for the effect")->check(CLI::Range(0.0, 600'000.0))->capture_default_str();
+  parser.add_option("--timeout-ms", options->timeout_ms, "How long to wait for the effect")
+      ->check(CLI::Range(0.0, 600'000.0))
+      ->capture_default_str();
   add_target_options(parser, *options);
   parser.footer("The exit status is 1 unless the order's effect was confirmed.");
   return [options] { return send_orders(*options); };
 }
 
-const CommandRegistration handover("handover", "Pass an area's authority to its other master", configure_parser<OrderAction::handover>);
-const CommandRegistration block("block", "Keep a breaker, zone or area from tripping", configure_parser<OrderAction::block>);
-const CommandRegistration unblock("unblock", "Remove the block of a breaker, zone or area", configure_parser<OrderAction::unblock>);
-const CommandRegistration shadow("shadow", "Turn an area's shadow mode on or off: it decides and logs, but never trips", configure_parser<OrderAction::shadow_on>);
-const CommandRegistration test_trip("test-trip", "Test the trip paths from both masters without opening a breaker", configure_parser<OrderAction::trip_test>);
+const CommandRegistration handover("handover", "Pass an area's authority to its other master",
+                                   configure_parser<OrderAction::handover>);
+const CommandRegistration block("block", "Keep a breaker, zone or area from tripping",
+                                configure_parser<OrderAction::block>);
+const CommandRegistration unblock("unblock", "Remove the block of a breaker, zone or area",
+                                  configure_parser<OrderAction::unblock>);
+const CommandRegistration shadow("shadow", "Turn an area's shadow mode on or off: it decides and logs, but never trips",
+                                 configure_parser<OrderAction::shadow_on>);
+const CommandRegistration test_trip("test-trip", "Test the trip paths from both masters without opening a breaker",
+                                    configure_parser<OrderAction::trip_test>);
 
 }  // namespace
 }  // namespace wabp
