@@ -8,7 +8,8 @@ namespace {
 void check_window(const RunAnalysis& analysis, const Window& window, const WindowHistory& history, Report& report) {
   const std::vector<BreakerSet> sets = history.get_received_breaker_sets();
   if (std::adjacent_find(sets.begin(), sets.end(), std::not_equal_to<>()) != sets.end()) {
-    add_violation(report, Promise::p2, "breakers received different breaker sets for {}", analysis.format_window(window));
+    add_violation(report, Promise::p2, "breakers received different breaker sets for {}",
+                  analysis.format_window(window));
   }
   for (const CommandResult& execution : history.executions) {
     if (history.find_execution(execution.result.substation) != &execution) {
@@ -49,7 +50,8 @@ Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand) 
     add_refusals(window->second);
   }
   const auto end = analysis.windows.upper_bound({demand.zone, 1, to_tick(demand.span.until)});
-  for (auto window = analysis.windows.lower_bound({demand.zone, 1, to_tick(demand.span.from)}); window != end; ++window) {
+  for (auto window = analysis.windows.lower_bound({demand.zone, 1, to_tick(demand.span.from)}); window != end;
+       ++window) {
     add_refusals(window->second);
   }
   return refused_at;

@@ -12,12 +12,23 @@ void check_execution_times(const RunAnalysis& analysis, const IndexedWindow& win
       window.first.start + zone.settings.trip_delay + analysis.get_area(zone.area).timing.window_length;
   for (const CommandResult& execution : window.second.executions) {
     if (execution.logged && execution.result.time > execution.logged->deadline) {
-      add_violation(report, Promise::p4, "{}, past its deadline of {}", analysis.format_execution(window.first, execution),
+      add_violation(report, Promise::p4, "{}, past its deadline of {}",
+                    analysis.format_execution(window.first, execution),
                     analysis.format_time(execution.logged->deadline));
     } else if (execution.result.time > closed_at) {
-      add_violation(report, Promise::p4, "{}, after the window had closed", analysis.format_execution(window.first, execution));
+      add_violation(report, Promise::p4, "{}, after the window had closed",
+                    analysis.format_execution(window.first, execution));
     }
   }
+}
+
+/// A delivered frame can still be delayed by the real network between machines, dropped by the full socket of a paused
+/// master, or dropped by the rate limit on a flooding substation.
+bool is_delivery_binding(const RunAnalysis& analysis, const CommandTraffic& command, TimeSpan span) {
+  const auto is_disrupted = [&](NodeId node) { return analysis.get_timeline(node).is_disrupted(span); };
+  return analysis.record.hosts.size() <= 1 && (analysis.description.is_virtual_time || !is_disrupted(command.master)) &&
+         std::ranges::none_of(analysis.get_zone(command.window.zone).terminals, is_disrupted,
+                              &ZoneTerminal::substation);
 }
 
 /// A master must derive each deadline from the delivery of the frames that its decision rests on.
@@ -30,14 +41,14 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
       continue;
     }
     Timestamp latest = *find_stated_evidence_time(analysis, window, command->master);
-    // Between machines the real network adds a delay that no record holds.
     const auto delivery = find_evidence_delivery(analysis, window.first.zone, command->master, command->evidence_tick);
-    if (delivery && analysis.record.hosts.size() <= 1) {
+    if (delivery && is_delivery_binding(analysis, *command, span)) {
       latest = std::min(latest, *delivery + analysis.get_delivery_tolerance());
     }
     const Timestamp stated = timeline.to_true_time(command->deadline - command_deadline, command->evidence_tick);
     if (stated > latest + timeline.get_clock_error(span)) {
-      add_violation(report, Promise::p4, "{} counted the deadline for {} from {}, but held the last required frame by {}",
+      add_violation(report, Promise::p4,
+                    "{} counted the deadline for {} from {}, but held the last required frame by {}",
                     analysis.get_node_name(command->master), analysis.format_window(window.first),
                     analysis.format_time(stated), analysis.format_time(latest));
       return;
@@ -48,9 +59,10 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
 void check_reported_outcome(const RunAnalysis& analysis, const WindowHistory& history, const OutcomeEntry& outcome,
                             Report& report) {
   for (const NodeId substation : get_substations(analysis.get_zone(outcome.window.zone).breakers)) {
-    const auto result = std::find_if(outcome.results.begin(), outcome.results.end(), [&](const TargetResult& candidate) {
-      return candidate.substation == substation && candidate.verdict == Verdict::executed;
-    });
+    const auto result =
+        std::find_if(outcome.results.begin(), outcome.results.end(), [&](const TargetResult& candidate) {
+          return candidate.substation == substation && candidate.verdict == Verdict::executed;
+        });
     const bool is_correct = result != outcome.results.end()
                                 ? std::ranges::count(history.executions, *result, &CommandResult::result) > 0
                                 : outcome.outcome != Outcome::on_time || history.find_execution(substation) != nullptr;

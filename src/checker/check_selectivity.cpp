@@ -13,7 +13,8 @@ bool has_unobservable_misalignment(const RunAnalysis& analysis, const ZoneConfig
   for (const NodeId substation : get_substations(zone.terminals)) {
     const NodeTimeline& timeline = analysis.get_timeline(substation);
     offsets.push_back(timeline.get_clock_offset(time));
-    if (std::min(std::chrono::abs(timeline.get_observable_step(time)), std::chrono::abs(offsets.back())) > kMaxMisalignment) {
+    if (std::min(std::chrono::abs(timeline.get_observable_step(time)), std::chrono::abs(offsets.back())) >
+        kMaxMisalignment) {
       return false;
     }
   }

@@ -45,8 +45,8 @@ void count_processes(const RunFacts& facts, Report& report) {
     if (facts.is_observed(node)) {
       ++report.process_count;
     } else if (facts.is_any_master(node)) {
-      report.notes.push_back(fmt::format("the record of the host of {} is missing: its log and datagrams were not judged",
-                                         facts.get_node_name(node)));
+      report.notes.push_back(fmt::format(
+          "the record of the host of {} is missing: its log and datagrams were not judged", facts.get_node_name(node)));
     } else {
       missing_substations.push_back(facts.get_node_name(node));
     }

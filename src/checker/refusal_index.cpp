@@ -34,8 +34,9 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
                       is_master(area, entry.second->reporter));
   };
   const auto end = refusals.upper_bound(demand.span.until + kFilterMemory);
-  const auto best = std::max_element(refusals.lower_bound(demand.span.from - area.timing.window_length), end,
-                                     [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
+  const auto best =
+      std::max_element(refusals.lower_bound(demand.span.from - area.timing.window_length), end,
+                       [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
   return best == end ? nullptr : best->second;
 }
 

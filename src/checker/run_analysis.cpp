@@ -68,12 +68,13 @@ void match_windows(RunAnalysis& analysis) {
     }
     const ZoneConfig& zone = analysis.get_zone(window.first.zone);
     const Timestamp measured_at = analysis.get_timeline(zone.terminals.at(0).substation).to_true_time(*tick);
-    const Duration tolerance =
-        1ms + analysis.get_host_clock_tolerance() + analysis.get_clock_error(zone, TimeSpan{*tick, *tick}.widen_by(0s, 1ms));
+    const Duration tolerance = 1ms + analysis.get_host_clock_tolerance() +
+                               analysis.get_clock_error(zone, TimeSpan{*tick, *tick}.widen_by(0s, 1ms));
     const auto next = demands_by_start.upper_bound({zone.id, measured_at + tolerance});
     Demand* demand = next == demands_by_start.begin() ? nullptr : std::prev(next)->second;
     if (demand != nullptr && demand->zone == zone.id &&
-        measured_at <= demand->span.until + get_evidence_lifetime(*demand, analysis.get_area(zone.area).timing) + tolerance) {
+        measured_at <=
+            demand->span.until + get_evidence_lifetime(*demand, analysis.get_area(zone.area).timing) + tolerance) {
       demand->windows.push_back(&window);
     } else {
       analysis.unmatched_windows.push_back(&window);
@@ -110,7 +111,8 @@ std::string RunAnalysis::format_execution(const Window& window, const CommandRes
 
 std::string RunAnalysis::format_demand(const Demand& demand) const {
   const InjectedFault& fault = record.grid.faults[demand.fault_index];
-  const std::string prefix = demand.kind == DemandKind::fault ? "" : fmt::format("the {} stage of ", get_name(demand.kind));
+  const std::string prefix =
+      demand.kind == DemandKind::fault ? "" : fmt::format("the {} stage of ", get_name(demand.kind));
   return fmt::format("{}the fault on {} at {}", prefix, get_zone(fault.zone).name, format_time(demand.span.from));
 }
 

@@ -16,7 +16,9 @@ class RunFacts {
   const AreaConfig& get_area(AreaId area) const { return description.topology.areas.at(to_underlying(area)); }
   const AreaConfig& get_area(ZoneId zone) const { return get_area(get_zone(zone).area); }
   const NodeTimeline& get_timeline(NodeId node) const { return timelines_.at(to_underlying(node)); }
-  const std::string& get_node_name(NodeId node) const { return description.topology.node_names.at(to_underlying(node)); }
+  const std::string& get_node_name(NodeId node) const {
+    return description.topology.node_names.at(to_underlying(node));
+  }
   const std::string& get_terminal_name(TerminalId terminal) const {
     return description.topology.terminal_names.at(to_underlying(terminal));
   }
@@ -36,7 +38,9 @@ class RunFacts {
   /// Largest difference between the clocks of two hosts.
   Duration get_host_clock_tolerance() const { return host_clock_tolerance_; }
   /// How much earlier than its cause an effect may appear in the record.
-  Duration get_ordering_tolerance() const { return host_clock_tolerance_ + (description.is_virtual_time ? 1us : 500us); }
+  Duration get_ordering_tolerance() const {
+    return host_clock_tolerance_ + (description.is_virtual_time ? 1us : 500us);
+  }
   /// How long after its scheduled delivery a datagram may have reached the receiver's kernel.
   Duration get_delivery_tolerance() const { return delivery_tolerance_; }
 

@@ -62,13 +62,15 @@ std::string format_faults(const ReportJson& faults) {
     return "";
   }
   constexpr std::string_view kRow = "{:>9}  {:<{}}  {:<4}  {:<12}  {:>7}  {:>6}  {:>9}  {}";
-  return fmt::format("\n{} (times in ms)\n", listed.size() == faults.size() ? "Faults" : "Faults that were not on time") +
-         fmt::format(kRow, "at", "element", name_width, "type", "outcome", "latency", "path", "inception", "remarks\n") +
+  return fmt::format("\n{} (times in ms)\n",
+                     listed.size() == faults.size() ? "Faults" : "Faults that were not on time") +
+         fmt::format(kRow, "at", "element", name_width, "type", "outcome", "latency", "path", "inception",
+                     "remarks\n") +
          format_list(listed, [&](const ReportJson& fault) {
-           return fmt::format(fmt::runtime(kRow), format_number(fault["at_ms"], 1), get_text(fault["element"]), name_width,
-                              get_text(fault["type"]), get_text(fault["outcome"]), format_number(fault["latency_ms"]),
-                              format_number(fault["path_delay_ms"]), format_number(fault["inception_latency_ms"]),
-                              format_fault_remarks(fault));
+           return fmt::format(fmt::runtime(kRow), format_number(fault["at_ms"], 1), get_text(fault["element"]),
+                              name_width, get_text(fault["type"]), get_text(fault["outcome"]),
+                              format_number(fault["latency_ms"]), format_number(fault["path_delay_ms"]),
+                              format_number(fault["inception_latency_ms"]), format_fault_remarks(fault));
          });
 }
 
@@ -88,7 +90,8 @@ std::string format_statistics(const ReportJson& summary) {
                                    std::pair("inception_latency_ms", "  from fault inception"),
                                    std::pair("latency_above_path_ms", "  above the command path's delay")}) {
     const ReportJson& values = summary[key];
-    text += fmt::format(kRow, label, format_number(values["p50"]), format_number(values["p99.9"]), format_number(values["max"]));
+    text += fmt::format(kRow, label, format_number(values["p50"]), format_number(values["p99.9"]),
+                        format_number(values["max"]));
   }
   return text;
 }
@@ -104,7 +107,8 @@ std::string format_handovers(const ReportJson& handovers) {
 std::string format_testbed(const ReportJson& testbed) {
   std::string text;
   if (const ReportJson& stalls = testbed["stall_ms"]; !stalls.is_null()) {
-    text += fmt::format("Host stalls: {}, the longest {} ms\n", get_text(stalls["count"]), format_number(stalls["max"]));
+    text +=
+        fmt::format("Host stalls: {}, the longest {} ms\n", get_text(stalls["count"]), format_number(stalls["max"]));
   }
   if (const ReportJson& errors = testbed["clock_error_ms"]; !errors.is_null()) {
     text += fmt::format("Measured clock error of the hosts: median {} ms, max {} ms\n", format_number(errors["p50"], 3),
@@ -115,17 +119,20 @@ std::string format_testbed(const ReportJson& testbed) {
 
 std::string format_verdicts(const ReportJson& report) {
   const auto format_labelled = [&](const char* key, std::string_view label) {
-    return format_list(report[key], [&](const ReportJson& item) { return fmt::format("{}: {}", label, get_text(item)); });
+    return format_list(report[key],
+                       [&](const ReportJson& item) { return fmt::format("{}: {}", label, get_text(item)); });
   };
   return "\n" +
          format_list(report["promises"],
                      [](const ReportJson& promise) {
                        return fmt::format("{}  {:<8}  {}", get_text(promise["promise"]),
-                                          promise["violation_count"] == 0 ? "kept" : "VIOLATED", get_text(promise["title"]));
+                                          promise["violation_count"] == 0 ? "kept" : "VIOLATED",
+                                          get_text(promise["title"]));
                      }) +
          format_list(report["violations"],
                      [](const ReportJson& violation) {
-                       return fmt::format("Violation of {}: {}", get_text(violation["promise"]), get_text(violation["detail"]));
+                       return fmt::format("Violation of {}: {}", get_text(violation["promise"]),
+                                          get_text(violation["detail"]));
                      }) +
          format_labelled("notes", "Note") + format_labelled("invalid_reasons", "INVALID RUN");
 }
@@ -137,8 +144,8 @@ std::string format_summary(const ReportJson& report) {
                      get_text(report["seed"]), get_text(report["process_count"]),
                      report["virtual_time"].get<bool>() ? "simulated nodes" : "processes",
                      get_text(report["peak_frames_per_second"])) +
-         format_faults(report["faults"]) + format_statistics(report["summary"]) + format_handovers(report["handovers"]) +
-         format_testbed(report["testbed"]) + format_verdicts(report);
+         format_faults(report["faults"]) + format_statistics(report["summary"]) +
+         format_handovers(report["handovers"]) + format_testbed(report["testbed"]) + format_verdicts(report);
 }
 
 }  // namespace wabp

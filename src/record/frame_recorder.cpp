@@ -71,6 +71,11 @@ void FrameRecorder::store_trace(NodeId substation, NodeId master, Tick first_tic
       trace.delivery_offsets_us.push_back(slot.tick == tick ? slot.delivery_offset_us : FrameTrace::kNotSent);
     }
   }
+  // The newest ticks of a range may still be queued in the substation.
+  while (first_tick < last_tick && !trace.delivery_offsets_us.empty() &&
+         trace.delivery_offsets_us.back() == FrameTrace::kNotSent) {
+    trace.delivery_offsets_us.pop_back();
+  }
   record_.frame_traces.push_back(std::move(trace));
 }
 
