@@ -42,3 +42,5 @@ if(BUILD_TESTING)
   wabp_add_subdirectories(tests)
   wabp_add_subdirectories(bench)
 endif()
+
+include(cmake/packaging.cmake)

@@ -1,6 +1,6 @@
 JOBS ?= $(shell nproc)
 
-.PHONY: all setup demo test lint clean
+.PHONY: all setup demo test lint sanitize fuzz bench package clean
 
 all: build/build.ninja
 	cmake --build build --parallel $(JOBS) --target programs
@@ -20,6 +20,19 @@ test: build/build.ninja
 
 lint: build/build.ninja
 	JOBS=$(JOBS) tools/lint.sh
+
+sanitize: | setup
+	JOBS=$(JOBS) tools/sanitize.sh
+
+fuzz: | setup
+	JOBS=$(JOBS) tools/fuzz.sh
+
+bench: build/build.ninja
+	cmake --build build --parallel $(JOBS)
+	bench/system/run_benchmarks.py $(BENCH_OPTIONS)
+
+package: all
+	cd build && cpack
 
 clean:
 	rm -rf build build-*

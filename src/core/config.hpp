@@ -45,6 +45,7 @@ struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.
   Duration command_deadline = 15ms;
   Duration window_length = 90ms;
+  /// Longest interval between copies of a command. The first copies follow each other sooner.
   Duration retransmit_interval = 1ms;
   /// How long an area streams after its last pickup.
   Duration stream_hold = 200ms;

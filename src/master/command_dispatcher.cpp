@@ -8,9 +8,12 @@
 namespace wabp {
 namespace {
 
-constexpr std::size_t kMaxOpenDecisions = 1024;
+constexpr std::size_t kMaxOpenDecisions = 512;
 /// How long after a window closes an acknowledgement may still be in flight.
 constexpr Duration kAcknowledgementTimeout = 20ms;
+constexpr Duration kMinRetransmitInterval = 100us;
+/// Copies that should be able to arrive before the deadline, so that a burst of loss cannot take them all.
+constexpr int kTimelyCopyCount = 10;
 
 }  // namespace
 
@@ -33,11 +36,12 @@ Outcome CommandDispatcher::OpenDecision::get_outcome() const {
 }
 
 CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
-                                     LogService& log)
+                                     const SubstationLinks& links, LogService& log)
     : config_(config),
       peer_(get_peer_master(config.area, config.id)),
       endpoint_(endpoint),
       authority_(authority),
+      links_(links),
       log_(log) {
   for (const ZoneConfig& zone : config.zones) {
     zone_hashes_.push_back(compute_config_hash(zone, zone.settings));
@@ -55,7 +59,7 @@ void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& 
   OpenDecision& decision = open_decision(zone, window, evidence, evidence_at);
   const Role role = get_role(now);
   const Timestamp sent_at = transmit_decision(decision, role, now);
-  forward_evidence(evidence, now);
+  forward_evidence(decision, now);
   ++counters_.decision_count;
   log_.append_entry(DecisionEntry{.master = config_.id,
                                   .decision = decision.content.decision,
@@ -78,6 +82,7 @@ CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConf
   decision.content.config_hash = zone_hashes_[&zone - config_.zones.data()];
   decision.content.deadline = evidence_at + config_.area.timing.command_deadline;
   decision.content.evidence_tick = evidence.tick;
+  decision.evidence = evidence;
   decision.close_at = get_window_close_time(window, zone.settings, config_.area.timing);
   for (const ZoneTerminal& breaker : zone.breakers) {
     decision.content.decision.breakers.push_back(breaker.terminal);
@@ -94,24 +99,51 @@ CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConf
   return decision;
 }
 
+Duration CommandDispatcher::get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const {
+  const Duration longest_interval = config_.area.timing.retransmit_interval;
+  const std::optional<Duration> path_delay = links_.find_path_delay(target.substation, now);
+  const Timestamp last_timely_send = deadline - path_delay.value_or(Duration{});
+  if (now > last_timely_send) {
+    return longest_interval;
+  }
+  // The copies for an unheard target take the detour through the peer, whose slack is unknown.
+  if (!path_delay) {
+    return std::min(longest_interval, kMinRetransmitInterval);
+  }
+  const Duration backoff =
+      std::min(now - target.first_sent_at, (last_timely_send - target.first_sent_at) / kTimelyCopyCount);
+  return std::min(longest_interval, std::max(backoff, kMinRetransmitInterval));
+}
+
 Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Role& role, Timestamp now) {
-  decision.next_send_at = kNever;
+  const bool has_role_changed = std::exchange(decision.role, role) != role;
   Timestamp sent_at = now;
   if (role.epoch == Epoch{} || now >= decision.close_at) {
     return sent_at;
   }
   StaticVector<RelayRequest, kMaxZoneSubstations> relay_requests;
-  ProvenDecision content = decision.content;
+  ProvenDecision& content = decision.content;
   content.epoch = role.epoch;
-  for (const Target& target : decision.targets) {
+  for (Target& target : decision.targets) {
+    if (has_role_changed) {
+      target.first_sent_at = target.next_send_at = now;
+    }
     if (target.has_final_result()) {
       continue;
     }
-    decision.next_send_at = now + config_.area.timing.retransmit_interval;
+    const bool is_due = now >= target.next_send_at;
+    if (is_due) {
+      target.next_send_at = now + get_retransmit_interval(target, decision.content.deadline, now);
+    }
+    next_deadline_ = std::min(next_deadline_, target.next_send_at);
+    if (!is_due) {
+      continue;
+    }
     content.remote_records = target.remote_records;
     if (role.is_holder) {
       const Command command{content, authority_.get_proof(target.substation, now)};
       sent_at = endpoint_.send_message(target.substation, command, now);
+      authority_.on_command_sent(content.deadline);
       const ByteSpan datagram = endpoint_.get_last_datagram();
       relay_requests.emplace_back().datagram.assign(datagram.data(), datagram.data() + datagram.size());
     } else {
@@ -125,10 +157,14 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
   return sent_at;
 }
 
-void CommandDispatcher::forward_evidence(const Evidence& evidence, Timestamp now) {
-  std::span<const TaggedRecord> records = as_span(evidence.records);
+void CommandDispatcher::forward_evidence(OpenDecision& decision, Timestamp now) {
+  if (now < decision.next_forward_at || now >= decision.close_at) {
+    return;
+  }
+  decision.next_forward_at = now + config_.area.timing.retransmit_interval;
+  std::span<const TaggedRecord> records = as_span(decision.evidence.records);
   while (!records.empty()) {
-    ForwardedEvidence message{.tick = evidence.tick};
+    ForwardedEvidence message{.tick = decision.evidence.tick};
     records = fill_records(message, records);
     endpoint_.send_message(peer_, message, now);
   }
@@ -153,7 +189,6 @@ bool CommandDispatcher::on_acknowledgement(const Acknowledgement& acknowledgemen
 
 void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
   const Role role = get_role(now);
-  const bool has_role_changed = std::exchange(last_role_, role) != role;
   next_deadline_ = kNever;
   for (std::size_t index = open_decisions_.size(); index-- > 0;) {
     OpenDecision& decision = open_decisions_[index];
@@ -162,10 +197,8 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
       close_decision(index);
       continue;
     }
-    if (has_role_changed || now >= decision.next_send_at) {
-      transmit_decision(decision, role, now);
-    }
-    next_deadline_ = std::min(next_deadline_, decision.next_send_at);
+    transmit_decision(decision, role, now);
+    forward_evidence(decision, now);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "master/master_status.hpp"
+#include "master/substation_links.hpp"
 #include "wire/endpoint.hpp"
 
 namespace wabp {
@@ -10,7 +10,8 @@ namespace wabp {
 /// Sends each decision to its target substations until they answer, and logs the decision and its outcome.
 class CommandDispatcher {
  public:
-  CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority, LogService& log);
+  CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
+                    const SubstationLinks& links, LogService& log);
 
   void dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp evidence_at,
                          Timestamp now);
@@ -36,6 +37,9 @@ class CommandDispatcher {
     NodeId substation{};
     decltype(ProvenDecision::remote_records) remote_records;
     std::optional<TargetResult> result;
+    /// The first transmission in the current role.
+    Timestamp first_sent_at;
+    Timestamp next_send_at;
 
     /// The substation accepted the command, whether or not an operator inhibits it.
     bool has_accepted() const {
@@ -45,11 +49,13 @@ class CommandDispatcher {
   };
 
   struct OpenDecision {
-    /// Without the epoch and the remote records.
+    /// Its epoch and remote records are set for each transmission.
     ProvenDecision content;
     StaticVector<Target, kMaxZoneSubstations> targets;
     Timestamp close_at;
-    Timestamp next_send_at;
+    Role role;
+    Evidence evidence;
+    Timestamp next_forward_at;
 
     Outcome get_outcome() const;
   };
@@ -57,20 +63,21 @@ class CommandDispatcher {
   Role get_role(Timestamp now) const;
   OpenDecision& open_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                               Timestamp evidence_at);
-  /// Returns the time after the last direct send.
+  Duration get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const;
+  /// Sends to the targets that are due. Returns the time after the last direct send.
   Timestamp transmit_decision(OpenDecision& decision, const Role& role, Timestamp now);
-  void forward_evidence(const Evidence& evidence, Timestamp now);
+  void forward_evidence(OpenDecision& decision, Timestamp now);
   void close_decision(std::size_t index);
 
   const MasterConfig& config_;
   NodeId peer_;
   Endpoint& endpoint_;
   MasterAuthority& authority_;
+  const SubstationLinks& links_;
   LogService& log_;
   /// In the order of MasterConfig::zones.
   std::vector<ConfigHash> zone_hashes_;
   std::vector<OpenDecision> open_decisions_;
-  Role last_role_;
   Timestamp next_deadline_ = kNever;
   OutcomeCounters counters_;
 };

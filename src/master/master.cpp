@@ -21,10 +21,10 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       clock_monitor_(config.area, config.area.substations.size() + config.area.tie_substations.size(), start),
       authority_(config.area, config.id, endpoint_, start.time),
       engine_(config, start.time, *this),
-      dispatcher_(config, endpoint_, authority_, log),
       trace_recorder_(engine_, log),
       orders_(config.area, config.zones, log),
       links_(config, endpoint_, clock_monitor_, orders_),
+      dispatcher_(config, endpoint_, authority_, links_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       now_(start.time) {}
 
@@ -141,6 +141,8 @@ void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evi
 
 void Master::on_refusal(const Refusal& refusal) {
   ++refusal_count_;
+  const auto zone = std::ranges::find(config_.zones, refusal.window.zone, &ZoneConfig::id);
+  trace_recorder_.request_latest_trace(*zone, refusal.window, now_);
   log_.append_entry(RefusalEntry{.reporter = config_.id, .refusal = refusal, .time = now_});
 }
 

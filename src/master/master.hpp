@@ -51,10 +51,10 @@ class Master final : public Node, private DecisionListener {
   ClockMonitor clock_monitor_;
   MasterAuthority authority_;
   DecisionEngine engine_;
-  CommandDispatcher dispatcher_;
   TraceRecorder trace_recorder_;
   OrderTable orders_;
   SubstationLinks links_;
+  CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
 
   Timestamp now_;

@@ -32,6 +32,12 @@ SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& send
   }
 }
 
+std::optional<Duration> SubstationLinks::find_path_delay(NodeId substation, Timestamp now) const {
+  const std::optional<std::size_t> index = find_index(substation);
+  return index && now - links_[*index].last_tick <= kMaxFrameGap ? clock_monitor_.get_inbound_delay(*index)
+                                                                 : std::nullopt;
+}
+
 void SubstationLinks::on_frame(std::size_t index, Tick tick) {
   Link& link = links_[index];
   if (std::chrono::abs(tick - link.last_tick) > kMaxFrameGap) {

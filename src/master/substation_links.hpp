@@ -24,6 +24,9 @@ class SubstationLinks {
     return entry == indices_.end() ? std::nullopt : std::optional(entry->second);
   }
 
+  /// Returns the measured one-way delay, or nullopt if frames are not arriving.
+  std::optional<Duration> find_path_delay(NodeId substation, Timestamp now) const;
+
   void on_frame(std::size_t index, Tick tick);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat);
   void on_clock_fault();

@@ -20,6 +20,10 @@ void TraceRecorder::request_trace(const ZoneConfig& zone, const Window& window, 
   }
 }
 
+void TraceRecorder::request_latest_trace(const ZoneConfig& zone, const Window& window, Timestamp now) {
+  request_trace(zone, window, to_tick(now - kArrivalTime) - kTraceLength + kPreTriggerTime);
+}
+
 void TraceRecorder::on_timer(Timestamp drained_until) {
   if (requests_.empty() || drained_until < requests_.front().first_tick + kTraceLength + kArrivalTime) {
     return;

@@ -7,12 +7,14 @@
 
 namespace wabp {
 
-/// Logs the records around each decision, one terminal at a time.
+/// Logs the records around each decision and refusal, one terminal at a time.
 class TraceRecorder {
  public:
   TraceRecorder(const DecisionEngine& engine, LogService& log);
 
   void request_trace(const ZoneConfig& zone, const Window& window, Tick evidence_tick);
+  /// For a refusal, whose first records are no longer stored.
+  void request_latest_trace(const ZoneConfig& zone, const Window& window, Timestamp now);
   void on_timer(Timestamp drained_until);
 
  private:

@@ -6,11 +6,17 @@ namespace wabp {
 namespace {
 
 // Changes in one tick; journal/frame-packing.md compares other thresholds.
-constexpr double kVoltageFallPu = 0.002;
-constexpr double kCurrentRisePu = 0.012;
+constexpr double kVoltageFallPu = 0.001;
+constexpr double kCurrentChangePu = 0.012;
 
 double get_squared_magnitude(const Phasor& phasor) {
   return phasor.real() * phasor.real() + phasor.imag() * phasor.imag();
+}
+
+bool exceeds_distance(const ThreePhase& left, const ThreePhase& right, double threshold) {
+  return !std::ranges::equal(left, right, [&](const Phasor& first, const Phasor& second) {
+    return get_squared_magnitude(first - second) <= threshold * threshold;
+  });
 }
 
 /// Returns whether the magnitude of any phase is more than `threshold` greater in `high` than in `low`.
@@ -43,9 +49,12 @@ bool UrgencyDetector::Terminal::is_urgent(const ThreePhase& new_current, const T
       record.has_flag(TerminalFlag::breaker_failed)) {
     return true;
   }
-  return is_branch && ((has_trip_delay && record.is_picked_up()) ||
-                       (record.direction == Direction::forward && direction != Direction::forward) ||
-                       exceeds_magnitude(new_current, current, kCurrentRisePu));
+  const bool is_current_building = record.direction == Direction::reverse
+                                       ? exceeds_magnitude(new_current, current, kCurrentChangePu)
+                                       : exceeds_distance(new_current, current, kCurrentChangePu);
+  return is_branch &&
+         ((has_trip_delay && record.is_picked_up()) ||
+          (record.direction == Direction::forward && direction != Direction::forward) || is_current_building);
 }
 
 bool UrgencyDetector::detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records) {

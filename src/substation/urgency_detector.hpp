@@ -11,7 +11,7 @@ namespace wabp {
 /// Finds the ticks whose frames may complete a decision and so must not wait to be packed with later ones.
 ///
 /// A zone's evidence becomes sufficient while a fault's current builds up through the phasor filter, which each end
-/// sees as a rising current or a falling voltage, or when a flag or a timer changes.
+/// sees as a changing current or a falling voltage, or when a flag or a timer changes.
 class UrgencyDetector {
  public:
   explicit UrgencyDetector(const SubstationConfig& config);

@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+#include <set>
+
+#include "area_harness/area_harness.hpp"
+
+namespace wabp {
+namespace {
+
+class OperatorOrderTest : public testing::Test, protected AreaHarness {
+ protected:
+  OperatorOrderTest() : AreaHarness("[[event]]\nat_ms = 4000\naction = 'fault'\nname = 'f'\n") {}
+
+  TerminalId get_faulted_terminal() const { return grid.find_fault_terminal("f", 0ms).value(); }
+  OperatorOrder make_zone_order(OrderAction action) const {
+    const ZoneId zone = get_branch_zone(plan, get_terminal(plan, get_faulted_terminal()).branch.value()).id;
+    return {.action = action, .scope = OrderScope::zone, .target = to_underlying(zone)};
+  }
+  void apply_order(const OperatorOrder& order) {
+    ASSERT_EQ(submit_order(get_holder(), order), OrderResult::accepted);
+    run_for(200ms);
+  }
+  void restart_with_empty_disk(NodeId node) {
+    kill_node(node);
+    get_host(node).disk = {};
+    start_node(node);
+  }
+  void expect_inhibited_fault(std::size_t expected_trip_count = 0) {
+    run_for(5s);
+    EXPECT_EQ(count_remote_trips(), expected_trip_count);
+    const auto outcomes = read_entries<OutcomeEntry>(get_holder());
+    ASSERT_FALSE(outcomes.empty());
+    EXPECT_EQ(outcomes.front().outcome, Outcome::inhibited);
+  }
+};
+
+TEST_F(OperatorOrderTest, ShadowModeDecidesAndLogsButNeverTrips) {
+  apply_order({.action = OrderAction::shadow_on});
+  expect_inhibited_fault();
+  for (const NodeId master : area.masters) {
+    EXPECT_TRUE(get_status(master).alarms.contains(Alarm::shadow_mode));
+    EXPECT_EQ(read_entries<OrderEntry>(master).size(), 1);
+  }
+}
+
+TEST_F(OperatorOrderTest, BlockedBreakerStaysClosedWhileTheOtherEndTrips) {
+  apply_order({.scope = OrderScope::breaker, .target = to_underlying(get_faulted_terminal())});
+  expect_inhibited_fault(1);
+  EXPECT_NE(grid.get_record().breaker_operations.front().breaker, get_faulted_terminal());
+}
+
+TEST_F(OperatorOrderTest, BlockSurvivesFailoverAndSubstationsWithEmptyDisks) {
+  apply_order(make_zone_order(OrderAction::block));
+  kill_node(get_holder());
+  for (const NodeId substation : area.substations) {
+    restart_with_empty_disk(substation);
+  }
+  expect_inhibited_fault();
+}
+
+TEST_F(OperatorOrderTest, BlockSurvivesARestartOfEveryNodeWithEmptyMasterDisks) {
+  apply_order({.action = OrderAction::block});
+  for (const NodeId substation : area.substations) {
+    kill_node(substation);
+    start_node(substation);
+  }
+  for (const NodeId master : area.masters) {
+    restart_with_empty_disk(master);
+  }
+  expect_inhibited_fault();
+  EXPECT_EQ(get_status(get_holder()).active_orders.size(), 1);
+}
+
+TEST_F(OperatorOrderTest, MasterThatMissedAnUnblockDoesNotRestoreTheBlock) {
+  apply_order(make_zone_order(OrderAction::block));
+  const NodeId holder = get_holder();
+  kill_node(get_peer_master(area, holder));
+  apply_order(make_zone_order(OrderAction::unblock));
+  kill_node(holder);
+  start_node(get_peer_master(area, holder));
+  run_for(5s);
+  EXPECT_EQ(count_faults_cleared_by(TripOrigin::wabp), 1);
+}
+
+TEST_F(OperatorOrderTest, RejectsForeignAlteredExpiredAndReplayedOrders) {
+  Master& master = get_master(get_holder());
+  const SignedOrder block = sign_order({.issued_at = now}, operator_key);
+  SignedOrder altered = block;
+  altered.order.action = OrderAction::shadow_on;
+  EXPECT_EQ(master.submit_order(altered), OrderResult::unknown_operator);
+  EXPECT_EQ(master.submit_order(sign_order(block.order, generate_operator_key(operator_key.name))),
+            OrderResult::unknown_operator);
+  EXPECT_EQ(master.submit_order(sign_order({.issued_at = now + 1h}, operator_key)), OrderResult::expired);
+  EXPECT_EQ(submit_order(get_holder(), {.scope = OrderScope::zone, .target = 99999}), OrderResult::unknown_target);
+  run_for(1ms);
+  apply_order({.action = OrderAction::unblock});
+  EXPECT_EQ(master.submit_order(block), OrderResult::superseded);
+}
+
+TEST_F(OperatorOrderTest, HandoverMovesAuthority) {
+  const NodeId holder = get_holder();
+  const NodeId standby = get_peer_master(area, holder);
+  EXPECT_EQ(submit_order(standby, {.action = OrderAction::handover, .target = to_underlying(standby)}),
+            OrderResult::not_holder);
+  apply_order({.action = OrderAction::handover, .target = to_underlying(holder)});
+  run_for(2s);
+  EXPECT_EQ(get_holder(), standby);
+}
+
+TEST_F(OperatorOrderTest, TripTestReachesEveryBreakerThroughEitherMasterAndOpensNone) {
+  for (const NodeId master : area.masters) {
+    tested_breakers.clear();
+    ASSERT_EQ(submit_order(master, {.action = OrderAction::trip_test}), OrderResult::accepted);
+    run_for(200ms);
+    EXPECT_EQ(std::set(tested_breakers.begin(), tested_breakers.end()).size(), plan.terminals.size());
+    for (const SubstationLinkStatus& link : get_status(master).substations) {
+      EXPECT_EQ(link.trip_test.value().verdict, Verdict::executed);
+    }
+  }
+  EXPECT_EQ(count_remote_trips(), 0);
+  EXPECT_EQ(read_entries<TripTestEntry>(get_holder()).size(), 2 * area.substations.size());
+}
+
+}  // namespace
+}  // namespace wabp

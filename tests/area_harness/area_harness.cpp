@@ -1,0 +1,117 @@
+#include "area_harness/area_harness.hpp"
+
+#include "planner/node_config.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kPathDelay = 3ms;
+constexpr Duration kTimeStep = 100us;
+
+}  // namespace
+
+Timestamp AreaHarness::Host::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass /*traffic_class*/) {
+  std::vector<std::uint8_t> bytes(datagram.begin(), datagram.end());
+  if (harness.alter_datagram) {
+    harness.alter_datagram(bytes);
+  }
+  if (!bytes.empty()) {
+    harness.in_flight_.emplace(harness.now + kPathDelay, std::pair(destination, std::move(bytes)));
+  }
+  return harness.now;
+}
+
+AreaHarness::AreaHarness(const std::string& events)
+    : scenario(
+          parse_scenario("seed = 5\nduration_ms = 600000\n[grid]\nsubstations = 8\nareas = 1\n" + events, "area.toml")),
+      plan(make_plan(scenario)),
+      area(plan.areas.front()),
+      grid(plan, make_grid_events(scenario), scenario.seed),
+      equipment(plan, grid, scenario.seed) {
+  plan.areas.front().operators = {make_operator_config(operator_key)};
+  const std::vector<KeyRing> key_rings = make_key_rings(plan, scenario.seed);
+  for (const PlanNode& node : plan.nodes) {
+    Host& host = *hosts.emplace_back(std::make_unique<Host>(*this, node.id));
+    host.keys = key_rings[to_underlying(node.id)];
+    if (node.is_master) {
+      host.master_config = make_master_config(plan, node.id);
+    } else {
+      host.substation_config = make_substation_config(plan, node.id);
+    }
+    start_node(node.id);
+  }
+  run_for(1500ms);
+  grid.start_scenario(now);
+}
+
+void AreaHarness::run_for(Duration duration) {
+  for (const Timestamp end = now + duration; now < end; now += kTimeStep) {
+    if (now.time_since_epoch() % VirtualEquipment::kAdvanceInterval == 0ms) {
+      equipment.advance_to(now);
+    }
+    std::vector<bool> has_input(hosts.size());
+    for (; !in_flight_.empty() && in_flight_.begin()->first <= now; in_flight_.erase(in_flight_.begin())) {
+      const auto& [destination, datagram] = in_flight_.begin()->second;
+      if (Node* process = get_host(destination).process.get()) {
+        process->on_datagram(datagram, now, read_clock());
+        has_input[to_underlying(destination)] = true;
+      }
+    }
+    for (const auto& host : hosts) {
+      if (host->process && (has_input[to_underlying(host->id)] || host->process->get_next_deadline() <= now)) {
+        host->process->on_timer(read_clock(), now);
+      }
+    }
+  }
+}
+
+void AreaHarness::kill_node(NodeId node) {
+  get_host(node).process.reset();
+  get_host(node).log.reset();
+}
+
+void AreaHarness::start_node(NodeId node) {
+  Host& host = get_host(node);
+  const Incarnation incarnation{static_cast<std::uint64_t>(now.time_since_epoch().count()) + to_underlying(node)};
+  if (is_master(area, node)) {
+    host.log = make_deterministic_log_service(host.master_config, host.disk, incarnation);
+    host.process = std::make_unique<Master>(host.master_config, host.keys, host, *host.log, read_clock());
+  } else {
+    equipment.get_source(node).discard_backlog();
+    host.log = make_deterministic_log_service(host.substation_config, host.disk, incarnation);
+    host.process = std::make_unique<Substation>(host.substation_config, host.keys, host, *host.log,
+                                                equipment.get_source(node), host, read_clock());
+  }
+  host.process->on_timer(read_clock(), now);
+}
+
+OrderResult AreaHarness::submit_order(NodeId master, OperatorOrder order) {
+  order.issued_at = now;
+  return get_master(master).submit_order(sign_order(std::move(order), operator_key));
+}
+
+MasterStatus AreaHarness::get_status(NodeId master) {
+  MasterStatus status;
+  get_master(master).fill_status(status);
+  return status;
+}
+
+NodeId AreaHarness::get_holder() {
+  for (const NodeId master : area.masters) {
+    if (get_host(master).process && get_status(master).authority.holds_authority) {
+      return master;
+    }
+  }
+  throw std::runtime_error("the area has no holder");
+}
+
+std::size_t AreaHarness::count_faults_cleared_by(TripOrigin origin) const {
+  return std::ranges::count(grid.get_record().faults, origin,
+                            [](const InjectedFault& fault) { return fault.periods.front().cleared_by; });
+}
+
+std::size_t AreaHarness::count_remote_trips() const {
+  return std::ranges::count(grid.get_record().breaker_operations, TripOrigin::wabp, &BreakerOperation::origin);
+}
+
+}  // namespace wabp

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/order_signature.hpp"
+#include "master/master.hpp"
+#include "replication/deterministic_log_service.hpp"
+#include "replication/memory_log_store.hpp"
+#include "substation/substation.hpp"
+#include "testbed/power/virtual_equipment.hpp"
+#include "testbed/scenario/scenario.hpp"
+
+namespace wabp {
+
+/// One small area in virtual time, with access to each node's configuration, keys, state machine and datagrams.
+class AreaHarness {
+ public:
+  struct Host final : Transport, BreakerDriver {
+    Host(AreaHarness& owner, NodeId node) : harness(owner), id(node) {}
+    Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
+    void trip_breaker(TerminalId breaker, Timestamp time) override { harness.grid.trip_breaker(breaker, time); }
+    void test_breaker(TerminalId breaker, Timestamp /*time*/) override { harness.tested_breakers.push_back(breaker); }
+
+    AreaHarness& harness;
+    NodeId id;
+    MasterConfig master_config;
+    SubstationConfig substation_config;
+    KeyRing keys;
+    MemoryLogStore disk;
+    std::unique_ptr<DeterministicLogService> log;
+    std::unique_ptr<Node> process;
+  };
+
+  /// `events` are the [[event]] tables of a scenario, with grid actions only. Time 0 is when the constructor returns.
+  explicit AreaHarness(const std::string& events);
+
+  void run_for(Duration duration);
+  void kill_node(NodeId node);
+  void start_node(NodeId node);
+  /// Signs `order` with the current time and gives it to `master`.
+  OrderResult submit_order(NodeId master, OperatorOrder order);
+
+  Host& get_host(NodeId node) { return *hosts.at(to_underlying(node)); }
+  Master& get_master(NodeId node) { return dynamic_cast<Master&>(*get_host(node).process); }
+  MasterStatus get_status(NodeId master);
+  NodeId get_holder();
+  ClockReading read_clock() const { return {now, now.time_since_epoch()}; }
+  std::size_t count_faults_cleared_by(TripOrigin origin) const;
+  std::size_t count_remote_trips() const;
+
+  template <class Entry>
+  std::vector<Entry> read_entries(NodeId node) {
+    std::vector<Entry> entries;
+    for (const LogEntry& entry : get_host(node).disk.get_contents().entries) {
+      if (const auto* match = std::get_if<Entry>(&entry)) {
+        entries.push_back(*match);
+      }
+    }
+    return entries;
+  }
+
+  Timestamp now{1'800'000'000s};
+  OperatorKey operator_key{.name = "dispatcher", .seed = {7}};
+  Scenario scenario;
+  Plan plan;
+  const AreaConfig& area;
+  GridSimulator grid;
+  VirtualEquipment equipment;
+  std::vector<std::unique_ptr<Host>> hosts;
+  std::vector<TerminalId> tested_breakers;
+  /// May change a datagram in flight, or clear it to drop it.
+  std::function<void(std::vector<std::uint8_t>&)> alter_datagram;
+
+ private:
+  std::multimap<Timestamp, std::pair<NodeId, std::vector<std::uint8_t>>> in_flight_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,56 @@
+#include "wire/frame_packing.hpp"
+
+#include <gtest/gtest.h>
+
+#include "core/random.hpp"
+
+namespace wabp {
+namespace {
+
+std::vector<Frame> read_frames(ByteSpan payload) {
+  std::vector<std::uint8_t> datagram(kHeaderSize + payload.size() + kMacSize);
+  std::ranges::copy(payload, datagram.begin() + kHeaderSize);
+  std::vector<Frame> frames;
+  MessageReader reader(datagram);
+  for (Message message; reader.read_message(message);) {
+    frames.push_back(std::get<Frame>(message));
+  }
+  return frames;
+}
+
+void advance_frame(Frame& frame, Random& random) {
+  frame.tick += random.draw_bernoulli(0.9) ? 1ms : 2ms;
+  frame.epoch = random.draw_bernoulli(0.9) ? frame.epoch : Epoch{random.draw_bits()};
+  for (TaggedRecord& tagged : frame.records) {
+    tagged.record.flags = random.draw_index(256);
+    tagged.record.currents.mantissas[0] = static_cast<std::int16_t>(random.draw_index(1000));
+    tagged.tags = {Tag{tagged.record.flags}};
+    if (random.draw_bernoulli(0.03)) {
+      tagged.record.checkpoints = {{.change_offset_ms = tagged.record.flags}};
+    }
+  }
+}
+
+TEST(FramePackingTest, RestoresEveryPackedFrame) {
+  Random random(1);
+  FramePacker packer;
+  Frame frame;
+  frame.records.resize(4);
+  for (int datagram_index = 0; datagram_index < 200; ++datagram_index) {
+    std::vector<Frame> expected;
+    for (; packer.append_frame(frame); advance_frame(frame, random)) {
+      expected.push_back(frame);
+    }
+    EXPECT_TRUE(
+        std::ranges::equal(read_frames(packer.take_payload()), expected, [](const Frame& left, const Frame& right) {
+          return left.tick == right.tick && left.epoch == right.epoch && left.records == right.records;
+        }));
+  }
+}
+
+TEST(FramePackingTest, RejectsAContinuationWithoutAFrame) {
+  EXPECT_TRUE(read_frames(std::array{kContinuationTypeCode}).empty());
+}
+
+}  // namespace
+}  // namespace wabp
