@@ -33,15 +33,15 @@ def copy_source_tree(copy_directory: Path) -> None:
                     copy_function=shutil.copy)
 
 
-def run_campaign(work_directory: Path, name: str, options: argparse.Namespace) -> str | None:
+def run_campaign(copy_directory: Path, name: str, options: argparse.Namespace) -> str | None:
     """Builds the copy and describes the first run that violates a promise, if there is one."""
     subprocess.run(["cmake", "--build", "build", "--target", "wabp", "--parallel", str(options.jobs)],
-                   cwd=work_directory, check=True, stdout=sys.stderr)
-    output_directory = work_directory / "campaigns" / name
+                   cwd=copy_directory, check=True, stdout=sys.stderr)
+    output_directory = copy_directory / "campaigns" / name
     shutil.rmtree(output_directory, ignore_errors=True)
     result = subprocess.run(["build/bin/wabp", "campaign", "--output", output_directory, "--runs", str(options.runs),
                              "--threads", str(options.jobs), "--max-failures", "1"],
-                            cwd=work_directory, check=False, stdout=sys.stderr)
+                            cwd=copy_directory, check=False, stdout=sys.stderr)
     if result.returncode != VIOLATION_STATUS:
         result.check_returncode()
     for scenario_file in output_directory.glob("*.toml"):
@@ -54,19 +54,18 @@ def run_campaign(work_directory: Path, name: str, options: argparse.Namespace) -
 
 def check_mutants(mutated_texts: dict[str, dict[str, str]], options: argparse.Namespace) -> int:
     """Returns the number of undetected mutants."""
-    work_directory = SOURCE_DIRECTORY / "build-mutation"
-    copy_directory = work_directory / "source"
+    copy_directory = SOURCE_DIRECTORY / "build-mutation"
     copy_source_tree(copy_directory)
-    subprocess.run(["cmake", "-S", "source", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=OFF"],
-                   cwd=work_directory, check=True, stdout=sys.stderr)
-    if violation := run_campaign(work_directory, "unmodified", options):
+    subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=OFF"],
+                   cwd=copy_directory, check=True, stdout=sys.stderr)
+    if violation := run_campaign(copy_directory, "unmodified", options):
         sys.exit(f"the unmodified code fails: {violation}")
     undetected_count = 0
     for name, texts in mutated_texts.items():
         original_texts = {file: (copy_directory / file).read_text() for file in texts}
         for file, text in texts.items():
             (copy_directory / file).write_text(text)
-        violation = run_campaign(work_directory, name, options)
+        violation = run_campaign(copy_directory, name, options)
         print(f"{name}: {violation or 'NOT DETECTED'}", flush=True)
         undetected_count += violation is None
         for file, text in original_texts.items():

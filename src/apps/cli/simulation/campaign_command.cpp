@@ -101,11 +101,11 @@ CommandHandler configure_parser(CLI::App& parser) {
       ->delimiter(',')
       ->check(CLI::IsMember(class_names))
       ->capture_default_str();
-  parser.add_option("--seed", campaign.first_seed, "Seed of the first run (default: 1)")->check(CLI::NonNegativeNumber);
+  parser.add_option("--seed", campaign.first_seed, "Seed of the first run (default: 1)")->check(CLI::Range(INT64_MAX));
   parser.add_option("--substations", campaign.area_sizes, "Least and most substations of an area")
       ->check(CLI::Range(5, 1000));
   const auto add_count = [&](const char* name, auto& count, const char* description) {
-    parser.add_option(name, count, description)->check(CLI::PositiveNumber);
+    parser.add_option(name, count, description)->check(CLI::Range(1, INT32_MAX));
   };
   add_count("--runs", options->run_count, "Least number of runs (default: 100, without --faults and --handovers)");
   add_count("--faults", campaign.min_fault_count, "Least number of faults");

@@ -27,7 +27,7 @@ CommandHandler configure_parser(CLI::App& parser) {
   const auto options = std::make_shared<SimulateOptions>();
   parser.add_option("scenario", options->scenario_file, "Scenario file")->required();
   parser.add_option("-o,--output", options->output_directory, "Directory for the record and the reports")->required();
-  parser.add_option("--seed", options->seed, "Overrides the scenario's seed")->check(CLI::NonNegativeNumber);
+  parser.add_option("--seed", options->seed, "Overrides the scenario's seed")->check(CLI::Range(INT64_MAX));
   parser.add_flag("--strict", options->check.is_strict,
                   "A late or refused fault violates P4 if the injected failures allowed it on time");
   return [options] { return run_simulate(*options); };
