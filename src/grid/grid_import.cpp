@@ -18,14 +18,16 @@ GridInput finish_import(GridDraft draft, const TableSet& tables, ColumnNames lin
   draft.grid.frequency_hz = options.frequency_hz.value_or(draft.grid.frequency_hz);
   if (options.links_path) {
     const std::filesystem::path& path = *options.links_path;
-    return complete_with_links(std::move(draft), {path.string(), {path}, read_input_file}, normalize_label(path.stem().string()));
+    return complete_with_links(std::move(draft), {path.string(), {path}, read_input_file},
+                               normalize_label(path.stem().string()));
   }
   return complete_with_links(std::move(draft), tables, links_file);
 }
 
 GridInput import_matpower_case(const std::filesystem::path& path, const ImportOptions& options) {
   if (matches_label(path.extension().string(), "csv|tsv|xlsx|xls|ods|mat|json")) {
-    throw InputError(fmt::format("{}: expected a MATPOWER .m file, or the directory that holds the CSV tables", path.string()));
+    throw InputError(
+        fmt::format("{}: expected a MATPOWER .m file, or the directory that holds the CSV tables", path.string()));
   }
   return finish_import(parse_matpower_case(read_input_file(path), path.string()), {}, kLinksFile, options);
 }

@@ -21,8 +21,10 @@ struct UnitColumn {
 constexpr std::array kDelayColumns{UnitColumn{"delay_ms|latency ms|one way delay ms|delay|latency", 1},
                                    UnitColumn{"delay_us|latency us", 1e-3}};
 constexpr std::array kBandwidthColumns{
-    UnitColumn{"bandwidth_mbit_s|bandwidth mbps|bandwidth mbit|bandwidth mb s|capacity mbit s|capacity mbps|mbit s|mbps|"
-               "bandwidth|capacity", 1},
+    UnitColumn{
+        "bandwidth_mbit_s|bandwidth mbps|bandwidth mbit|bandwidth mb s|capacity mbit s|capacity mbps|mbit s|mbps|"
+        "bandwidth|capacity",
+        1},
     UnitColumn{"bandwidth_gbit_s|bandwidth gbps", 1e3}, UnitColumn{"bandwidth_kbit_s|bandwidth kbps", 1e-3}};
 
 std::optional<double> read_quantity(const CsvRow& row, std::span<const UnitColumn> columns, double min_value) {
@@ -36,7 +38,8 @@ std::optional<double> read_quantity(const CsvRow& row, std::span<const UnitColum
 
 LinkMedium read_medium(const CsvRow& row) {
   const std::string text = row.get_text(kMediumColumn);
-  if (text.empty() || matches_label(text, "fiber|fibre|optical|fiber optic|fibre optic|optical fiber|optical fibre|opgw|adss")) {
+  if (text.empty() ||
+      matches_label(text, "fiber|fibre|optical|fiber optic|fibre optic|optical fiber|optical fibre|opgw|adss")) {
     return LinkMedium::fiber;
   }
   if (matches_label(text, "microwave|radio|mw|microwave radio|wireless")) {
@@ -96,7 +99,8 @@ void read_links(GridInput& input, const NameIndex& site_names, const TableSet& t
     derived_delay_count += delay_ms ? 0 : 1;
     derived_bandwidth_count += bandwidth_mbit_s ? 0 : 1;
     const std::string name = row.get_text("name|link name|link|id|link id");
-    input.communication.links.push_back({name.empty() ? link.name : name, sites, link.medium, delay_ms.value_or(link.delay_ms),
+    input.communication.links.push_back({name.empty() ? link.name : name, sites, link.medium,
+                                         delay_ms.value_or(link.delay_ms),
                                          bandwidth_mbit_s.value_or(link.bandwidth_mbit_s), read_risk_groups(row)});
   });
   const std::size_t link_count = input.communication.links.size();

@@ -134,7 +134,8 @@ class MatlabInterpreter {
     const std::string function_name = take_name("idx_bus, idx_brch, idx_gen or idx_cost");
     const Constants constants = get_index_constants(function_name);
     if (constants.size() < names.size()) {
-      lexer_.throw_error(fmt::format("the function \"{}\" with {} outputs is not supported", function_name, names.size()));
+      lexer_.throw_error(
+          fmt::format("the function \"{}\" with {} outputs is not supported", function_name, names.size()));
     }
     for (std::size_t index = 0; index < names.size(); ++index) {
       workspace_.variables[names[index]] = make_scalar(constants[index].second);

@@ -105,7 +105,8 @@ void StationTables::read_bus(const CsvRow& row) {
     Station& station = stations_[station_names_.resolve_cell(row, kSubstationColumn, "a substation in service")];
     station.buses.push_back(bus);
     BusLocation& location = draft_.bus_locations[bus];
-    location = {station.location.substation_name, station.location.position ? station.location.position : location.position};
+    location = {station.location.substation_name,
+                station.location.position ? station.location.position : location.position};
   }
   draft_.grid.buses[bus].initial_voltage_pu =
       std::polar(row.get_number("voltage_pu|v mag", 0.1, 2).value_or(1),

@@ -60,7 +60,8 @@ std::vector<const SplittingCut*> CutAnalysis::find_splitting_cuts(std::span<cons
   }
   sort_unique(splits);
   std::erase_if(splits, [&](const SplittingCut* split) {
-    return std::ranges::all_of(sites, [&](auto site) { return split->get_component(site) == split->get_component(sites[0]); });
+    return std::ranges::all_of(sites,
+                               [&](auto site) { return split->get_component(site) == split->get_component(sites[0]); });
   });
   return splits;
 }

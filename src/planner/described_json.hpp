@@ -94,7 +94,7 @@ class JsonReader {
       check_value(json_->is_boolean(), "true or false");
     } else if constexpr (std::is_integral_v<Value>) {
       check_value(json_->is_number_integer() && json_->get<double>() >= (std::is_signed_v<Value> ? -1e9 : 0) &&
-                      json_->get<double>() <= std::min<double>(1e9, std::numeric_limits<Value>::max()),
+                      json_->get<double>() <= std::min(1e9, static_cast<double>(std::numeric_limits<Value>::max())),
                   "an integer in range");
     } else if constexpr (std::is_floating_point_v<Value>) {
       check_value(json_->is_number() && std::abs(json_->get<double>()) <= 1e12, "a number in range");
@@ -113,8 +113,7 @@ class JsonReader {
   }
 
   template <class Struct>
-  requires boost::describe::has_describe_members<Struct>::value
-  void decode_into(Struct& value) const {
+  requires boost::describe::has_describe_members<Struct>::value void decode_into(Struct& value) const {
     check_value(json_->is_object(), "an object");
     for (const auto& item : json_->items()) {
       const JsonReader member = get_member(item.key());

@@ -25,16 +25,18 @@ class HandoverTiming {
   HandoverTiming(const AreaConfig& area, std::vector<double> holder_delays_ms, std::vector<double> standby_delays_ms);
 
   /// Returns the time at which the last of the substations `ends` accepts the trip.
-  [[nodiscard]] double predict_latency_ms(std::span<const std::size_t> ends, std::span<const WitnessDelays> witnesses) const;
+  [[nodiscard]] double predict_latency_ms(std::span<const std::size_t> ends,
+                                          std::span<const WitnessDelays> witnesses) const;
 
- /// Returns the sum over the substations of the time by which the latency, with a margin for jitter and for one lost
+  /// Returns the sum over the substations of the time by which the latency, with a margin for jitter and for one lost
   /// grant, exceeds the command deadline.
   [[nodiscard]] double compute_total_excess_ms(std::span<const WitnessDelays> witnesses) const;
 
  private:
   /// Returns the time from which the grant of `witness` to the standby is in effect at a receiver. `queue_ms` is the
   /// receiver's wait for its batch of the witness's broadcast.
-  [[nodiscard]] double compute_grant_time_ms(double crash_ms, std::size_t witness, double receiver_delay_ms, double queue_ms) const;
+  [[nodiscard]] double compute_grant_time_ms(double crash_ms, std::size_t witness, double receiver_delay_ms,
+                                             double queue_ms) const;
 
   const AreaConfig* area_;
   Connectivity standby_connectivity_;

@@ -5,8 +5,8 @@
 
 #include "planner/handover_timing.hpp"
 #include "planner/plan_assembly.hpp"
-#include "planner/witness_selection.hpp"
 #include "planner/storm_traffic.hpp"
+#include "planner/witness_selection.hpp"
 
 namespace wabp {
 namespace {
@@ -78,12 +78,13 @@ class AreaSiting {
  private:
   /// Returns the area's most central substations and the present hosts.
   std::vector<HostCandidate> list_candidates() {
-    const std::array present{get_node(plan_, area_.masters[0]).substation, get_node(plan_, area_.masters[1]).substation};
+    const std::array present{get_node(plan_, area_.masters[0]).substation,
+                             get_node(plan_, area_.masters[1]).substation};
     const std::vector<double> center_delays_ms = router_.compute_delays(present[0], sites_);
     std::vector<std::size_t> indices(area_.substations.size());
     std::iota(indices.begin(), indices.end(), 0);
-    std::ranges::stable_sort(indices, {},
-                             [&](std::size_t index) { return sites_[index] == present[1] ? 0 : center_delays_ms[index]; });
+    std::ranges::stable_sort(
+        indices, {}, [&](std::size_t index) { return sites_[index] == present[1] ? 0 : center_delays_ms[index]; });
     indices.resize(std::min(indices.size(), kMaxCandidateCount));
     std::vector<HostCandidate> candidates;
     for (const std::size_t index : indices) {
@@ -113,11 +114,13 @@ class AreaSiting {
                           .tie_break_ms = better_ms + first->delays_ms[second->served_index]}});
       }
     }
-    std::stable_sort(pairs.begin(), pairs.end(), [](const auto& left, const auto& right) { return left.cost < right.cost; });
+    std::stable_sort(pairs.begin(), pairs.end(),
+                     [](const auto& left, const auto& right) { return left.cost < right.cost; });
     return pairs;
   }
 
-  CandidatePair find_best_pair(const std::vector<CandidatePair>& pairs, const std::vector<const SplittingCut*>& splits) {
+  CandidatePair find_best_pair(const std::vector<CandidatePair>& pairs,
+                               const std::vector<const SplittingCut*>& splits) {
     CandidatePair best{pairs[0].hosts, {.distance_deficit_km = kUnreachableMs}};
     for (CandidatePair pair : pairs) {
       if (pair.cost >= best.cost) {
@@ -133,7 +136,8 @@ class AreaSiting {
         return split->get_component(hosts[0]) == split->get_component(hosts[1]) ||
                !split->find_isolated_sites(sites_, hosts).empty();
       });
-      pair.cost.overload_mbit_s = std::round(1000 * (add_loads(*pair.hosts[0], 1) + add_loads(*pair.hosts[1], 1))) / 1000;
+      pair.cost.overload_mbit_s =
+          std::round(1000 * (add_loads(*pair.hosts[0], 1) + add_loads(*pair.hosts[1], 1))) / 1000;
       add_loads(*pair.hosts[0], -1);
       add_loads(*pair.hosts[1], -1);
       if (pair.cost < best.cost) {
@@ -147,13 +151,16 @@ class AreaSiting {
   [[nodiscard]] double estimate_handover_excess_ms(const CandidatePair& pair) const {
     const auto map_delays = [&](std::vector<double> delays_ms) {
       for (double& delay_ms : delays_ms) {
-        delay_ms = plan_.delay_range ? map_onto_range(delay_ms, {0, pair.cost.worst_delay_ms}, *plan_.delay_range) : delay_ms;
+        delay_ms =
+            plan_.delay_range ? map_onto_range(delay_ms, {0, pair.cost.worst_delay_ms}, *plan_.delay_range) : delay_ms;
       }
       return delays_ms;
     };
     std::vector<std::pair<double, const HostCandidate*>> ranked;
     for (const HostCandidate& candidate : candidates_) {
-      ranked.emplace_back(pair.hosts[0]->delays_ms[candidate.served_index] + pair.hosts[1]->delays_ms[candidate.served_index], &candidate);
+      ranked.emplace_back(
+          pair.hosts[0]->delays_ms[candidate.served_index] + pair.hosts[1]->delays_ms[candidate.served_index],
+          &candidate);
     }
     std::ranges::sort(ranked);
     std::vector<WitnessDelays> witnesses;
@@ -173,8 +180,8 @@ class AreaSiting {
     }
     double overload_mbit_s = 0;
     for (const DirectedLoad& load : *host.loads) {
-      const double limit_mbit_s =
-          plan_.communication.links[load.direction / 2].bandwidth_mbit_s * plan_.constraints.max_link_load_percent / 100;
+      const double limit_mbit_s = plan_.communication.links[load.direction / 2].bandwidth_mbit_s *
+                                  plan_.constraints.max_link_load_percent / 100;
       double& total_mbit_s = loads_mbit_s_[load.direction];
       overload_mbit_s -= std::max(0.0, total_mbit_s - limit_mbit_s);
       total_mbit_s += factor * load.load_mbit_s;
@@ -189,7 +196,7 @@ class AreaSiting {
   std::vector<double>& loads_mbit_s_;
   std::vector<SiteIndex> sites_;
   std::vector<double> rates_mbit_s_;
- std::vector<HostCandidate> candidates_;
+  std::vector<HostCandidate> candidates_;
 };
 
 }  // namespace

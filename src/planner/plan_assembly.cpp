@@ -48,8 +48,11 @@ void add_substations(Plan& plan, AreaConfig& area, const AreaLayout& layout) {
 NodeId add_master(Plan& plan, AreaId area, const std::string& name, SubstationIndex host) {
   const SiteIndex site = plan.communication.site_count++;
   for (std::size_t index = 0; index < kLanDelaysMs.size(); ++index) {
-    plan.communication.links.push_back({fmt::format("{} LAN {}", name, index + 1), {site, host}, LinkMedium::lan,
-                                        kLanDelaysMs[index], kLanBandwidthMbitS});
+    plan.communication.links.push_back({fmt::format("{} LAN {}", name, index + 1),
+                                        {site, host},
+                                        LinkMedium::lan,
+                                        kLanDelaysMs[index],
+                                        kLanBandwidthMbitS});
   }
   plan.nodes.push_back({static_cast<NodeId>(plan.nodes.size()), name, true, area, host, site});
   return plan.nodes.back().id;

@@ -60,13 +60,15 @@ void check_branch(const JsonReader& json, const Branch& branch, std::size_t bus_
 
 GridModel read_grid(const JsonReader& json) {
   auto grid = json.decode_value<GridModel>();
-  json.get_member("substations").check_value(grid.substations.size() >= 2 && grid.substations.size() <= kMaxSubstationCount,
-                                             fmt::format("2 to {} substations", kMaxSubstationCount));
+  json.get_member("substations")
+      .check_value(grid.substations.size() >= 2 && grid.substations.size() <= kMaxSubstationCount,
+                   fmt::format("2 to {} substations", kMaxSubstationCount));
   json.get_member("frequency_hz").check_value(grid.frequency_hz == 50 || grid.frequency_hz == 60, "50 or 60");
   std::size_t index = 0;
   for (const JsonReader& bus : json.get_member("buses").get_elements()) {
     bus.get_member("base_kv").check_value(grid.buses[index].base_kv > 0, "a positive voltage");
-    bus.get_member("substation").check_value(grid.buses[index++].substation < grid.substations.size(), "an index into the substations");
+    bus.get_member("substation")
+        .check_value(grid.buses[index++].substation < grid.substations.size(), "an index into the substations");
   }
   index = 0;
   for (const JsonReader& branch : json.get_member("branches").get_elements()) {
@@ -105,17 +107,17 @@ CommunicationGraph read_communication(const JsonReader& root, NameTable sites, s
 }
 
 AreaLayout read_layout(const JsonReader& area, const NameTable& substations, const NameTable& branches) {
-  AreaLayout layout{substations.resolve_pair(area.get_member("masters")),
-                    substations.resolve_names(area.get_member("witnesses")),
-                    substations.resolve_names(area.get_member("substations")),
-                    branches.resolve_names(area.get_member("tie_lines"))};
+  AreaLayout layout{
+      substations.resolve_pair(area.get_member("masters")), substations.resolve_names(area.get_member("witnesses")),
+      substations.resolve_names(area.get_member("substations")), branches.resolve_names(area.get_member("tie_lines"))};
   area.get_member("witnesses").check_value(!layout.witnesses.empty(), "at least one name");
   return layout;
 }
 
 void read_settings(const JsonReader& root, Plan& plan) {
   plan.constraints = root.get_member("constraints").decode_value<PlanConstraints>();
-  root.get_member("constraints").check_value(plan.constraints.max_link_load_percent > 0, "a positive max_link_load_percent");
+  root.get_member("constraints")
+      .check_value(plan.constraints.max_link_load_percent > 0, "a positive max_link_load_percent");
   if (root.has_member("delay_range")) {
     plan.delay_range = root.get_member("delay_range").decode_value<DelayRange>();
   }
@@ -127,7 +129,7 @@ void read_settings(const JsonReader& root, Plan& plan) {
     area.operators = json.get_member("operators").decode_value<std::vector<OperatorConfig>>();
     area.starts_in_shadow_mode = json.get_member("starts_in_shadow_mode").decode_value<bool>();
   }
-for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
+  for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
     const JsonReader name = entry.get_member("zone");
     const auto zone = std::ranges::find(plan.zones, name.decode_value<std::string>(), &ZoneConfig::name);
     name.check_value(zone != plan.zones.end(), "the name of a zone");

@@ -27,8 +27,8 @@ OrderedJson encode_areas(const Plan& plan) {
                      {"tie_lines", encode_names(plan.grid.branches, layout.tie_lines)},
                      {"timing", encode_json(area.timing)},
                      {"authority", encode_json(area.authority)},
-{"operators", encode_json(area.operators)},
-{"starts_in_shadow_mode", area.starts_in_shadow_mode}});
+                     {"operators", encode_json(area.operators)},
+                     {"starts_in_shadow_mode", area.starts_in_shadow_mode}});
   }
   return areas;
 }

@@ -12,9 +12,9 @@
 namespace wabp {
 namespace {
 
-constexpr double kSearchStepsPerSubstation = 3;
-constexpr double kMaxSearchStepCount = 10'000;
-constexpr double kAnnealingSweepCount = 1500;
+constexpr double kSearchStepsPerSubstation = 2;
+constexpr double kMaxSearchStepCount = 6000;
+constexpr double kAnnealingSweepCount = 600;
 
 std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
 
@@ -26,8 +26,10 @@ Partition find_partition(const PartitionProblem& problem, const PlannerOptions& 
   if (options.method == PartitionMethod::metis || problem.limits.area_count == 1) {
     return partition;
   }
-  const double step_count = options.search_effort * std::min(kMaxSearchStepCount, kSearchStepsPerSubstation * static_cast<double>(partition.areas.size()));
-const HostSearchResult hosts =
+  const double step_count =
+      options.search_effort *
+      std::min(kMaxSearchStepCount, kSearchStepsPerSubstation * static_cast<double>(partition.areas.size()));
+  const HostSearchResult hosts =
       search_hosts(problem, partition.hosts, static_cast<std::size_t>(step_count), options.report_progress);
   options.report_progress(fmt::format("minimizing tie lines at a worst path of {:.2f} ms", hosts.radius_us / 1000.0));
   return minimize_tie_lines(problem, hosts, static_cast<std::size_t>(options.search_effort * kAnnealingSweepCount));

@@ -18,12 +18,13 @@ class WitnessSelector {
         served_(get_served_substations(area)),
         master_delays_ms_{paths.compute_delays_ms(area.masters[0], served_),
                           paths.compute_delays_ms(area.masters[1], served_)},
-        timings_{{{area, master_delays_ms_[0], master_delays_ms_[1]}, {area, master_delays_ms_[1], master_delays_ms_[0]}}},
+        timings_{
+            {{area, master_delays_ms_[0], master_delays_ms_[1]}, {area, master_delays_ms_[1], master_delays_ms_[0]}}},
         witness_count_(get_witness_count(area.substations.size())),
         ranking_(area.substations.size()) {
     std::iota(ranking_.begin(), ranking_.end(), 0);
-    std::ranges::stable_sort(ranking_, {},
-                             [&](std::size_t index) { return master_delays_ms_[0][index] + master_delays_ms_[1][index]; });
+    std::ranges::stable_sort(
+        ranking_, {}, [&](std::size_t index) { return master_delays_ms_[0][index] + master_delays_ms_[1][index]; });
     for (const std::size_t index : std::span(ranking_).first(std::min(kMaxCandidateCount, ranking_.size()))) {
       if (candidates_.size() >= witness_count_ && master_delays_ms_[0][index] == kUnreachableMs) {
         break;
@@ -55,7 +56,7 @@ class WitnessSelector {
  private:
   using Cost = std::tuple<double, std::size_t, double>;
 
- void swap_candidates(std::size_t first, std::size_t second) {
+  void swap_candidates(std::size_t first, std::size_t second) {
     std::swap(candidates_[first], candidates_[second]);
     std::swap(candidate_cuts_[first], candidate_cuts_[second]);
   }
@@ -63,7 +64,7 @@ class WitnessSelector {
   bool try_swap(std::size_t selected, std::size_t other, Cost& best_cost) {
     swap_candidates(selected, other);
     if (const Cost cost = compute_cost(); cost < best_cost) {
-best_cost = cost;
+      best_cost = cost;
       return true;
     }
     swap_candidates(selected, other);
@@ -76,7 +77,7 @@ best_cost = cost;
             find_majority_cuts(std::span(candidate_cuts_).first(witness_count_)).size(), compute_handover_cost()};
   }
 
-/// Returns a smooth maximum of the latency after a crash of either master, over the substations.
+  /// Returns a smooth maximum of the latency after a crash of either master, over the substations.
   [[nodiscard]] double compute_handover_cost() const {
     constexpr int kNormOrder = 16;
     double cost = 0;

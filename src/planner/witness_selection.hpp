@@ -9,8 +9,8 @@ constexpr std::size_t get_witness_count(std::size_t substation_count) {
   return std::min<std::size_t>(5, (substation_count - 1) | 1U);
 }
 
-/// Selects each area's witnesses: first so that a handover meets the deadline, then so that no cut interrupts a majority, then for the shortest worst-case handover.
-/// Orders AreaConfig::substations by their merit as witnesses.
+/// Selects each area's witnesses: first so that a handover meets the deadline, then so that no cut interrupts a
+/// majority, then for the shortest worst-case handover. Orders AreaConfig::substations by their merit as witnesses.
 void select_witnesses(Plan& plan, const CutAnalysis& cuts);
 
 }  // namespace wabp

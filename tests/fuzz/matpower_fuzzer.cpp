@@ -4,7 +4,8 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   try {
-    wabp::GridModel grid = wabp::complete_grid(wabp::parse_matpower_case({reinterpret_cast<const char*>(data), size}, "fuzz.m"));
+    wabp::GridModel grid =
+        wabp::complete_grid(wabp::parse_matpower_case({reinterpret_cast<const char*>(data), size}, "fuzz.m"));
     wabp::derive_links(grid);
   } catch (const wabp::InputError&) {
   }

@@ -18,7 +18,8 @@ inline auto throws_input_error(const std::string& text) {
 /// Throws std::out_of_range if no element has `name`.
 template <class Elements>
 auto& get_named(Elements& elements, std::string_view name) {
-  return elements.at(std::ranges::find_if(elements, [&](const auto& element) { return element.name == name; }) - elements.begin());
+  return elements.at(std::ranges::find_if(elements, [&](const auto& element) { return element.name == name; }) -
+                     elements.begin());
 }
 
 }  // namespace wabp

@@ -38,8 +38,10 @@ std::vector<double> read_values(const std::string& text) {
 }
 
 TEST(CsvTable, ReadsWhatSpreadsheetsSave) {
-  for (const char* text : {"name,delay_ms\na,1.5\nb,1200\nc,\n", "Links, 2027\r\n\r\nNAME;Delay (ms);\r\na;1,5;\r\n;;\r\nb;1.200;\r\nc;N/A;",
-                           "Delay [ms]\tName\r1.5\t\"a\tb\"\r1,200\tb\r\tc", "name,delay_ms\n\"a\nb\", 1.5 \nname,delay_ms\nb,\"1,200\"\nc\n"}) {
+  for (const char* text : {"name,delay_ms\na,1.5\nb,1200\nc,\n",
+                           "Links, 2027\r\n\r\nNAME;Delay (ms);\r\na;1,5;\r\n;;\r\nb;1.200;\r\nc;N/A;",
+                           "Delay [ms]\tName\r1.5\t\"a\tb\"\r1,200\tb\r\tc",
+                           "name,delay_ms\n\"a\nb\", 1.5 \nname,delay_ms\nb,\"1,200\"\nc\n"}) {
     EXPECT_THAT(read_values(text), ElementsAre(1.5, 1200, -1)) << text;
   }
 }
@@ -70,18 +72,21 @@ TEST(PlainTables, ReadsVoltageLevelsAndParallelAndTappedLines) {
 }
 
 TEST(PlainTables, DerivesWhatMinimalTablesLack) {
-  const GridInput input = import_files({{"Substations.CSV", "name\nA\nB\nC\nD\nE\n"}, {"lines.csv", "from,to,kv\nA,B,220\nb,c,110\nD,E,\n"}});
+  const GridInput input = import_files(
+      {{"Substations.CSV", "name\nA\nB\nC\nD\nE\n"}, {"lines.csv", "from,to,kv\nA,B,220\nb,c,110\nD,E,\n"}});
   EXPECT_EQ(input.grid.branches.back().kind, BranchKind::transformer);
   EXPECT_EQ(std::ranges::count(input.grid.sources, true, &Source::is_slack), 2);
-  for (const char* text : {"assumed transformers", "no coordinates", "no impedance", "2 electrical islands", "no communication links"}) {
+  for (const char* text :
+       {"assumed transformers", "no coordinates", "no impedance", "2 electrical islands", "no communication links"}) {
     EXPECT_THAT(input.grid.assumptions, Contains(HasSubstr(text)));
   }
 }
 
 TEST(PlainTables, ResolvesLinksByIdentifierAndThroughRepeaters) {
-  const GridInput input = import_files({{"substations.csv", "id,name,x_km,y_km,type\n7,A,0,0,\n8,Hill,5,5,repeater\n9,B,60,0,\n"},
-                                        {"lines.csv", "from,to\n7,B\n"},
-                                        {"links.csv", "from,to,Delay (\u00B5s),Bandwidth (Gbit/s),SRLG\n9,8,250,2.5,Mast; duct\n"}});
+  const GridInput input =
+      import_files({{"substations.csv", "id,name,x_km,y_km,type\n7,A,0,0,\n8,Hill,5,5,repeater\n9,B,60,0,\n"},
+                    {"lines.csv", "from,to\n7,B\n"},
+                    {"links.csv", "from,to,Delay (\u00B5s),Bandwidth (Gbit/s),SRLG\n9,8,250,2.5,Mast; duct\n"}});
   const CommunicationLink& link = input.communication.links.at(0);
   EXPECT_THAT(link.sites, ElementsAre(1, 2));
   EXPECT_DOUBLE_EQ(link.delay_ms, 0.25);
@@ -107,7 +112,8 @@ TEST(PlainTables, NamesTheFileLineAndValueOfAnError) {
 TEST(PypsaTables, ConvertsUnitsAndIgnoresDcLinks) {
   const GridInput input = import_files(
       {{"buses.csv", "name,v_nom,x,y,carrier\na,380,9,52,AC\nb,380,10,52,AC\nc,220,10,52,AC\nh,1,9,52,H2\n"},
-       {"lines.csv", "name,bus0,bus1,x,length,type,num_parallel\n1,a,b,14.44,70,,3\n2,a,b,0,100,Al/St 240/40 4-bundle 380.0,2\n"},
+       {"lines.csv",
+        "name,bus0,bus1,x,length,type,num_parallel\n1,a,b,14.44,70,,3\n2,a,b,0,100,Al/St 240/40 4-bundle 380.0,2\n"},
        {"transformers.csv", "name,bus0,bus1,x,s_nom\nt,b,c,0.1,500\n"},
        {"links.csv", "name,bus0,bus1\nelectrolysis,a,h\n"}});
   const GridModel& grid = input.grid;

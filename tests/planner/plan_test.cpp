@@ -21,7 +21,8 @@ TEST(ScenarioPlan, EachAreaOwnsEachKindOfLine) {
     const Plan plan = make_three_area_plan(seed);
     std::set<std::pair<AreaId, std::size_t>> owned_kinds;
     for (BranchIndex branch = 0; branch < plan.grid.branches.size(); ++branch) {
-      const std::array kinds{is_tie_line(plan, branch), is_radial_line(plan, branch), !find_parallel_lines(plan, branch).empty()};
+      const std::array kinds{is_tie_line(plan, branch), is_radial_line(plan, branch),
+                             !find_parallel_lines(plan, branch).empty()};
       for (std::size_t kind = 0; kind < kinds.size(); ++kind) {
         if (kinds[kind]) {
           owned_kinds.emplace(get_branch_zone(plan, branch).area, kind);

@@ -27,8 +27,8 @@ class AreaPredictor {
         served_(get_served_substations(area)),
         primary_ms_(paths.compute_delays_ms(area.masters[0], served_)),
         standby_ms_(paths.compute_delays_ms(area.masters[1], served_)),
- crash_timing_(area, primary_ms_, standby_ms_),
- slow_standby_timing_(area, primary_ms_, add_extra_delay(standby_ms_)) {
+        crash_timing_(area, primary_ms_, standby_ms_),
+        slow_standby_timing_(area, primary_ms_, add_extra_delay(standby_ms_)) {
     for (const NodeId witness : area.witnesses) {
       witnesses_.push_back({find_index(witness), paths.compute_delays_ms(witness, served_)});
     }

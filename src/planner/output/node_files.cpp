@@ -40,7 +40,9 @@ const PeerKey* find_key(const KeyRing& keys, NodeId peer) {
 bool have_matching_keys(const std::vector<KeyRing>& key_rings, NodeId first, NodeId second) {
   const PeerKey* first_key = find_key(key_rings[to_underlying(first)], second);
   const PeerKey* second_key = find_key(key_rings[to_underlying(second)], first);
-  const auto accepts_key = [](const PeerKey& entry, const Key& key) { return entry.key == key || entry.alternate_key == key; };
+  const auto accepts_key = [](const PeerKey& entry, const Key& key) {
+    return entry.key == key || entry.alternate_key == key;
+  };
   return first_key != nullptr && second_key != nullptr && accepts_key(*first_key, second_key->key) &&
          accepts_key(*second_key, first_key->key);
 }
@@ -90,18 +92,18 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
     }
   };
   const auto ignore_operators = [&](AreaConfig& area) {
- if (to_underlying(area.id) < plan.areas.size() && get_area(plan, area.id).operators.empty()) {
- area.operators.clear();
-}
-};
+    if (to_underlying(area.id) < plan.areas.size() && get_area(plan, area.id).operators.empty()) {
+      area.operators.clear();
+    }
+  };
   if (node.is_master) {
     MasterDaemonConfig config = read_master_config(path);
- ignore_operators(config.master.area);
+    ignore_operators(config.master.area);
     check_equal(config.master, make_master_config(plan, node.id));
     return read_peer_keys(config.runtime);
   }
   SubstationDaemonConfig config = read_substation_config(path);
- std::ranges::for_each(config.substation.areas, ignore_operators);
+  std::ranges::for_each(config.substation.areas, ignore_operators);
   check_equal(config.substation, make_substation_config(plan, node.id));
   return read_peer_keys(config.runtime);
 }
@@ -141,7 +143,8 @@ std::vector<std::string> read_address_table(const Plan& plan, const fs::path& pa
     }
   }
   if (const auto missing = std::ranges::find(addresses, ""); missing != addresses.end()) {
-    throw InputError(fmt::format("{}: node \"{}\" has no address", path.string(), plan.nodes[missing - addresses.begin()].name));
+    throw InputError(
+        fmt::format("{}: node \"{}\" has no address", path.string(), plan.nodes[missing - addresses.begin()].name));
   }
   return addresses;
 }
@@ -166,7 +169,8 @@ void verify_node_files(const Plan& plan, const fs::path& directory, PlanAssessme
   const fs::path checksum_path = directory / kChecksumFileName;
   if (!fs::exists(checksum_path) || read_input_file(checksum_path) != compute_checksum(plan)) {
     assessment.warnings.push_back(fmt::format(
-        "the node files were not written from this plan.json; write them with: wabp plan --verify {0} --output {0}", directory.string()));
+        "the node files were not written from this plan.json; write them with: wabp plan --verify {0} --output {0}",
+        directory.string()));
     return;
   }
   std::vector<KeyRing> key_rings(plan.nodes.size());
@@ -179,8 +183,9 @@ void verify_node_files(const Plan& plan, const fs::path& directory, PlanAssessme
     }
     for (const NodeId peer : get_peers(plan, node.id)) {
       if (!key_rings[to_underlying(peer)].empty() && !have_matching_keys(key_rings, node.id, peer)) {
-        assessment.violations.push_back({PlanConstraint::node_files,
-                                         fmt::format("{} and {} have different keys for each other", get_node(plan, peer).name, node.name)});
+        assessment.violations.push_back(
+            {PlanConstraint::node_files,
+             fmt::format("{} and {} have different keys for each other", get_node(plan, peer).name, node.name)});
       }
     }
   }

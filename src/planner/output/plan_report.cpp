@@ -21,7 +21,9 @@ OrderedJson encode_page_data(const Plan& plan, const OrderedJson& results) {
   OrderedJson lines = OrderedJson::array();
   for (BranchIndex index = 0; index < plan.grid.branches.size(); ++index) {
     const Branch& branch = plan.grid.branches[index];
-    lines.push_back({{"name", branch.name}, {"substations", get_branch_substations(plan.grid, branch)}, {"is_tie", is_tie_line(plan, index)}});
+    lines.push_back({{"name", branch.name},
+                     {"substations", get_branch_substations(plan.grid, branch)},
+                     {"is_tie", is_tie_line(plan, index)}});
   }
   OrderedJson areas = OrderedJson::array();
   for (const AreaLayout& layout : get_area_layouts(plan)) {
@@ -62,11 +64,13 @@ std::string format_comparison(const PlanAssessment& assessment) {
   }
   std::string text = "method     worst ms  mean ms  worst load %  mean load %  tie lines  area sizes  violations\n";
   for (const auto& [method, metrics, violation_count] : assessment.comparison) {
-    text += fmt::format("{:9} {:9.2f} {:8.2f} {:13.1f} {:12.2f} {:10} {:>11} {:11}\n", get_name(method), metrics.worst_path_delay_ms,
-                        metrics.mean_path_delay_ms, metrics.worst_link_load_percent, metrics.mean_link_load_percent,
-                        metrics.tie_line_count, fmt::format("{}-{}", metrics.min_area_size, metrics.max_area_size), violation_count);
+    text += fmt::format("{:9} {:9.2f} {:8.2f} {:13.1f} {:12.2f} {:10} {:>11} {:11}\n", get_name(method),
+                        metrics.worst_path_delay_ms, metrics.mean_path_delay_ms, metrics.worst_link_load_percent,
+                        metrics.mean_link_load_percent, metrics.tie_line_count,
+                        fmt::format("{}-{}", metrics.min_area_size, metrics.max_area_size), violation_count);
   }
-  return text + fmt::format("lower bound of the worst path: {:.2f} ms; the plan is {:.1f}% above it\n", assessment.lower_bound_ms,
+  return text + fmt::format("lower bound of the worst path: {:.2f} ms; the plan is {:.1f}% above it\n",
+                            assessment.lower_bound_ms,
                             100 * (assessment.summary.worst_path_delay_ms / assessment.lower_bound_ms - 1));
 }
 
@@ -82,17 +86,19 @@ void write_plan_reports(const Plan& plan, const PlanAssessment& assessment, cons
 std::string format_plan_summary(const Plan& plan, const PlanAssessment& assessment) {
   const PlanMetrics& metrics = assessment.summary;
   std::string text = format_list("note", plan.grid.assumptions);
-  text += fmt::format("{}: {} substations in {} {} ({} to {} each), {} tie lines, {} Hz\n", plan.grid.name, metrics.substation_count,
-                      metrics.area_count, metrics.area_count == 1 ? "area" : "areas", metrics.min_area_size,
-                      metrics.max_area_size, metrics.tie_line_count, plan.grid.frequency_hz);
+  text += fmt::format("{}: {} substations in {} {} ({} to {} each), {} tie lines, {} Hz\n", plan.grid.name,
+                      metrics.substation_count, metrics.area_count, metrics.area_count == 1 ? "area" : "areas",
+                      metrics.min_area_size, metrics.max_area_size, metrics.tie_line_count, plan.grid.frequency_hz);
   text += fmt::format("path delay: worst {:.2f} ms, mean {:.2f} ms; worst link load in a storm: {:.1f}%\n",
                       metrics.worst_path_delay_ms, metrics.mean_path_delay_ms, metrics.worst_link_load_percent);
-  text += fmt::format("zones that miss the deadline in a predicted case: {} of {}\n", assessment.late_zone_count, assessment.zones.size());
+  text += fmt::format("zones that miss the deadline in a predicted case: {} of {}\n", assessment.late_zone_count,
+                      assessment.zones.size());
   std::vector<std::string> violations(assessment.violations.size());
   std::ranges::transform(assessment.violations, violations.begin(), &ConstraintViolation::detail);
-  text += format_comparison(assessment) + format_list("warning", assessment.warnings) + format_list("violation", violations) +
-          format_list("advice", assessment.advice);
-  return text + (violations.empty() ? "Every constraint is met.\n" : fmt::format("Constraint violations: {}.\n", violations.size()));
+  text += format_comparison(assessment) + format_list("warning", assessment.warnings) +
+          format_list("violation", violations) + format_list("advice", assessment.advice);
+  return text + (violations.empty() ? "Every constraint is met.\n"
+                                    : fmt::format("Constraint violations: {}.\n", violations.size()));
 }
 
 }  // namespace wabp

@@ -18,7 +18,7 @@ namespace {
 
 constexpr double kRadiusReduction = 0.995;
 constexpr std::size_t kNearAreaCount = 2;
-constexpr std::size_t kPairsPerArea = 2;
+constexpr std::size_t kPairsPerArea = 8;
 
 class HostSearch {
  public:
@@ -230,7 +230,7 @@ class HostSearch {
 
 HostSearchResult search_hosts(const PartitionProblem& problem, const std::vector<HostPair>& initial_hosts,
                               std::size_t step_count, const ProgressCallback& report_progress) {
-  constexpr std::size_t kStepsPerReport = 2500;
+  constexpr std::size_t kStepsPerReport = 1500;
   HostSearch search(problem, initial_hosts);
   for (std::size_t step = 0; step < step_count; ++step) {
     if (step % kStepsPerReport == 0) {

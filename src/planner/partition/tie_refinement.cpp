@@ -39,7 +39,8 @@ AreaAssignment make_pinned_assignment(const PartitionProblem& problem, const Par
       const auto get_delay = [&](AreaIndex area) {
         return problem.delays.get_max_delay(partition.hosts[area], {&substation, 1});
       };
-      assignment.move_substation(substation, std::ranges::min(assignment.get_covering_areas(substation), {}, get_delay));
+      assignment.move_substation(substation,
+                                 std::ranges::min(assignment.get_covering_areas(substation), {}, get_delay));
     }
     if (assignment.rebalance_sizes() == 0 || radius_us == kMaxDelayUs) {
       return assignment;
@@ -76,7 +77,8 @@ class TieAnnealer {
  private:
   [[nodiscard]] bool has_neighbor_in(SubstationIndex substation, AreaIndex area) const {
     return std::ranges::any_of(problem_.substation_corridors[substation], [&](CorridorIndex corridor) {
-      return std::ranges::any_of(problem_.corridors[corridor].substations, [&](auto end) { return partition_.areas[end] == area; });
+      return std::ranges::any_of(problem_.corridors[corridor].substations,
+                                 [&](auto end) { return partition_.areas[end] == area; });
     });
   }
 

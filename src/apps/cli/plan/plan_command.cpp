@@ -41,7 +41,8 @@ ExitStatus report_plan(const PlanArguments& arguments, const Plan& plan, PlanAss
     const std::vector<std::string> addresses = arguments.addresses_path.empty()
                                                    ? make_loopback_addresses(plan, arguments.first_port)
                                                    : read_address_table(plan, arguments.addresses_path);
-    report_progress(fmt::format("writing plan.json, report.html and {} nodes' files to {}", plan.nodes.size(), arguments.output_directory));
+    report_progress(fmt::format("writing plan.json, report.html and {} nodes' files to {}", plan.nodes.size(),
+                                arguments.output_directory));
     try {
       write_node_files(plan, addresses, arguments.output_directory);
       write_plan_reports(plan, assessment, arguments.output_directory);
@@ -80,7 +81,8 @@ void resolve_size_limits(const CLI::App& parser, std::size_t substation_count, P
     limits.min_area_size = std::min(fitted.min_area_size, (limits.max_area_size + 1) / 2);
   }
   if (limits.min_area_size > limits.max_area_size) {
-    throw InputError(fmt::format("--min-area-size {} exceeds --max-area-size {}", limits.min_area_size, limits.max_area_size));
+    throw InputError(
+        fmt::format("--min-area-size {} exceeds --max-area-size {}", limits.min_area_size, limits.max_area_size));
   }
 }
 
@@ -93,7 +95,8 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
   }
   PlannerOptions& options = arguments.planner;
   options.report_progress(arguments.grid_path.empty() ? "generating the grid" : "reading " + arguments.grid_path);
-  const GridInput input = arguments.grid_path.empty() ? generate_grid(arguments.generator) : import_grid(arguments.grid_path, arguments.import);
+  const GridInput input = arguments.grid_path.empty() ? generate_grid(arguments.generator)
+                                                      : import_grid(arguments.grid_path, arguments.import);
   resolve_size_limits(parser, input.grid.substations.size(), options);
   const Plan plan = find_best_plan(input, options);
   options.report_progress("checking constraints and predicting latencies");
@@ -103,7 +106,9 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
 void add_planning_options(CLI::App& group, PlannerOptions& options) {
   PlanConstraints& limits = options.constraints;
   const auto add_limit = [&](const char* name, auto& value, const char* description, double minimum, double maximum) {
-    group.add_option(name, value, description)->check(CLI::Range(minimum, maximum).description(""))->capture_default_str();
+    group.add_option(name, value, description)
+        ->check(CLI::Range(minimum, maximum).description(""))
+        ->capture_default_str();
   };
   group.add_option("--areas", options.area_count, "Number of areas (default: from the size limits)")
       ->check(CLI::Range(std::size_t{1}, kMaxAreaCount).description(""));
@@ -112,20 +117,28 @@ void add_planning_options(CLI::App& group, PlannerOptions& options) {
   add_limit("--min-master-distance-km", limits.min_master_distance_km, "Between an area's masters", 0, 1e6);
   add_limit("--max-path-delay-ms", limits.max_path_delay_ms, "One way, from a substation to a master", 0.01, 1e6);
   add_limit("--max-link-load-percent", limits.max_link_load_percent, "With all areas in a storm", 0.01, 100);
-  group.add_flag("!--allow-single-paths", limits.requires_redundant_paths, "Allow one cut to separate a substation from both masters");
-  group.add_flag("!--allow-witness-cuts", limits.requires_witness_diversity, "Allow one cut to take a majority of the witnesses");
+  group.add_flag("!--allow-single-paths", limits.requires_redundant_paths,
+                 "Allow one cut to separate a substation from both masters");
+  group.add_flag("!--allow-witness-cuts", limits.requires_witness_diversity,
+                 "Allow one cut to take a majority of the witnesses");
   add_limit("--effort", options.search_effort, "Factor on the search time", 0.01, 1000);
 }
 
 CommandHandler configure_plan_parser(CLI::App& parser) {
   const auto arguments = std::make_shared<PlanArguments>();
-  auto* grid = parser.add_option("GRID", arguments->grid_path, "A MATPOWER file, or a directory of PyPSA or plain CSV tables");
+  auto* grid =
+      parser.add_option("GRID", arguments->grid_path, "A MATPOWER file, or a directory of PyPSA or plain CSV tables");
   parser.add_option("--links", arguments->links_path, "A CSV table of communication links")->needs(grid);
   parser.add_option("--frequency", arguments->import.frequency_hz, "In Hz (default: from the input)")
-      ->check(CLI::IsMember({50.0, 60.0}))->needs(grid);
-  auto* generate = parser.add_option("--generate", arguments->generator.substation_count,
-                                     "Plan a generated grid of this many substations (Velmora: 1400)")->excludes(grid);
-  parser.add_option("--seed", arguments->generator.seed, "Of the generated grid")->capture_default_str()->needs(generate);
+      ->check(CLI::IsMember({50.0, 60.0}))
+      ->needs(grid);
+  auto* generate = parser
+                       .add_option("--generate", arguments->generator.substation_count,
+                                   "Plan a generated grid of this many substations (Velmora: 1400)")
+                       ->excludes(grid);
+  parser.add_option("--seed", arguments->generator.seed, "Of the generated grid")
+      ->capture_default_str()
+      ->needs(generate);
   add_planning_options(parser, arguments->planner);
   const std::vector<CLI::Option*> planning_options = parser.get_options();
   auto* verify = parser.add_option("--verify", arguments->verified_path,
@@ -137,16 +150,21 @@ CommandHandler configure_plan_parser(CLI::App& parser) {
   }
   parser.add_option("--output", arguments->output_directory, "Directory for plan.json, report.html and nodes/");
   parser.add_option("--addresses", arguments->addresses_path, "A CSV table with each node's host:port");
-  parser.add_option("--first-port", arguments->first_port, "Without --addresses, nodes listen on 127.0.0.1 from this port")
-      ->check(CLI::Range(1, 65'535).description(""))->capture_default_str();
-  parser.add_flag("--compare", arguments->compares_baselines, "Add two baseline plans and a lower bound of the worst path");
+  parser
+      .add_option("--first-port", arguments->first_port,
+                  "Without --addresses, nodes listen on 127.0.0.1 from this port")
+      ->check(CLI::Range(1, 65'535).description(""))
+      ->capture_default_str();
+  parser.add_flag("--compare", arguments->compares_baselines,
+                  "Add two baseline plans and a lower bound of the worst path");
   return [arguments, &parser] {
     arguments->planner.report_progress = make_progress_printer();
     return arguments->verified_path.empty() ? plan_grid(parser, *arguments) : verify_plan(*arguments);
   };
 }
 
-const CommandRegistration kPlanCommand("plan", "Plan areas, master sites and witnesses for a grid", configure_plan_parser);
+const CommandRegistration kPlanCommand("plan", "Plan areas, master sites and witnesses for a grid",
+                                       configure_plan_parser);
 
 }  // namespace
 }  // namespace wabp
