@@ -7,6 +7,8 @@ namespace wabp {
 namespace {
 
 constexpr Duration kMinTagsInterval = 4ms;
+/// A bid that is slower than the reported return path by up to this value indicates jitter, not a longer route.
+constexpr Duration kJitterAllowance = 1ms;
 
 bool has_valid_delays(const Bid& bid) {
   const auto delays = {bid.witness_delay, bid.connectivity.mean_delay, bid.connectivity.max_delay};
@@ -87,9 +89,10 @@ void Witness::update_grant(Timestamp now, Timestamp drained_until) {
 
 void Witness::extend_run(const BidArbiter::Bidder& bidder, Timestamp now) {
   const Bid& bid = bidder.bid;
-  const Timestamp until = bid.staged_targets.empty()
-                              ? bidder.received_at + bid.witness_delay + area_.authority.grant_margin
-                              : compute_release_horizon(bid, run_.grant.from, now);
+  // The bid's own delay shows a longer route one round trip before the master can report it.
+  const Duration delay = std::max(bid.witness_delay, bidder.received_at - bidder.sent_at - kJitterAllowance);
+  const Timestamp until = bid.staged_targets.empty() ? bidder.received_at + delay + area_.authority.grant_margin
+                                                     : compute_release_horizon(bid, run_.grant.from, now);
   const Timestamp limit = std::min(bid.until, now + get_max_grant_length(area_));
   if (limit >= run_.grant.until) {
     run_.grant.until = bid.is_final ? limit : std::clamp(until, run_.grant.until, limit);

@@ -127,6 +127,12 @@ TEST_F(Handover, LateGrantsDoNotEndALoneMastersEpoch) {
   EXPECT_EQ(count_handovers(), 0);
 }
 
+TEST_F(Handover, StepInPathDelayCostsOnlyTheAddedRoundTripTime) {
+  area.set_paths(area.get_nodes(), area.get_nodes(), {kNormalPath.delay + 3ms});
+  EXPECT_LE(measure_vacancy(100ms), 2 * (3ms + area.get_config().authority.bid_interval));
+  EXPECT_EQ(count_handovers(), 0);
+}
+
 TEST_F(Handover, AuthorityReturnsFromTheSlowMaster) {
   set_node_paths(kSecondary, {9ms});
   area.run_for(500ms);
