@@ -201,6 +201,7 @@ Duration FeasibilityJudge::compute_majority_delay(NodeId master, const AreaConfi
     }
   }
   std::vector<Duration> delays;
+  delays.reserve(witnesses.size());
   for (const NodeId witness : witnesses) {
     delays.push_back(find_node_failure(witness, area, span).empty()
                          ? std::max(get_usable_delay(analysis_.get_worst_conditions(master, witness, span)),
