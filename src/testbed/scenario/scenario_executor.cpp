@@ -3,8 +3,7 @@
 #include <fmt/core.h>
 #include <map>
 
-#include "planner/path_model.hpp"
-#include "testbed/scenario/target_resolver.hpp"
+#include "testbed/scenario/network_controller.hpp"
 
 namespace wabp {
 namespace {
@@ -26,17 +25,6 @@ Duration get_last_inception_delay(const GridAction& action) {
   return fault != nullptr && fault->reclose_after ? kClearanceTime + *fault->reclose_after : Duration{};
 }
 
-/// One occurrence of a node action, with its selectors resolved.
-struct Occurrence {
-  std::size_t event_index = 0;
-  const NodeAction* action = nullptr;
-  AreaId area{};
-  /// Its scenario time.
-  Duration at{};
-  std::vector<NodeId> targets;
-  std::vector<NodeId> peers;
-};
-
 }  // namespace
 
 class ScenarioExecutor::Implementation {
@@ -48,9 +36,9 @@ class ScenarioExecutor::Implementation {
         time_zero_(time_zero),
         end_time_(time_zero + scenario.duration),
         random_(scenario.seed, kRandomStream),
-        path_model_(plan),
         nodes_(plan.nodes.size(), testbed),
-        resolver_(plan, testbed, nodes_, random_) {
+        resolver_(plan, testbed, nodes_, random_),
+        network_(plan, testbed, resolver_) {
     for (std::size_t event_index = 0; event_index < scenario.events.size(); ++event_index) {
       schedule_event(event_index);
     }
@@ -68,7 +56,7 @@ class ScenarioExecutor::Implementation {
 
   void fire_trigger(std::uint32_t trigger_id, Timestamp now) {
     if (auto entry = armed_occurrences_.extract(trigger_id)) {
-      Occurrence& occurrence = entry.mapped();
+      ResolvedAction& occurrence = entry.mapped();
       run_step(occurrence.event_index, occurrence.at, [&] { perform_occurrence(occurrence, now); });
     }
   }
@@ -124,7 +112,7 @@ class ScenarioExecutor::Implementation {
   void start_occurrence(std::size_t event_index, Duration at, Timestamp now) {
     const ScenarioEvent& event = scenario_.events[event_index];
     const auto* action = std::get_if<NodeAction>(&event.action);
-    Occurrence occurrence{.event_index = event_index, .action = action, .area = event.area, .at = at};
+    ResolvedAction occurrence{.event_index = event_index, .action = action, .area = event.area, .at = at};
     if (action == nullptr) {
       restore_nodes(occurrence, now);
       return;
@@ -144,13 +132,13 @@ class ScenarioExecutor::Implementation {
     }
   }
 
-  std::optional<Tick> get_expiry_tick(const Occurrence& occurrence) const {
+  std::optional<Tick> get_expiry_tick(const ResolvedAction& occurrence) const {
     const std::optional<Duration>& timeout = occurrence.action->start_timeout;
     return timeout ? std::optional(to_tick(time_zero_ + occurrence.at + *timeout)) : std::nullopt;
   }
 
   void poll_fault(std::uint32_t trigger_id, Timestamp now) {
-    const Occurrence& occurrence = armed_occurrences_.at(trigger_id);
+    const ResolvedAction& occurrence = armed_occurrences_.at(trigger_id);
     const auto inception = testbed_.find_fault_inception(occurrence.area, to_tick(time_zero_ + occurrence.at));
     if (inception.value_or(now) > get_expiry_tick(occurrence).value_or(to_tick(kNever))) {
       return;
@@ -166,7 +154,7 @@ class ScenarioExecutor::Implementation {
   }
 
   /// The trigger watches the target if that is one master, and otherwise the holder.
-  DecisionTrigger make_trigger(std::uint32_t trigger_id, const Occurrence& occurrence, Timestamp now) {
+  DecisionTrigger make_trigger(std::uint32_t trigger_id, const ResolvedAction& occurrence, Timestamp now) {
     const std::vector<NodeId>& targets = occurrence.targets;
     const bool is_single_master = targets.size() == 1 && get_node(plan_, targets.front()).is_master;
     DecisionTrigger trigger{.id = trigger_id,
@@ -176,14 +164,14 @@ class ScenarioExecutor::Implementation {
                             .sent_count = occurrence.action->sent_count};
     const InjectedAction kind = occurrence.action->kind;
     if (kind == InjectedAction::cut) {
-      trigger.cut = make_network_change(occurrence, now, occurrence.action->duration);
+      trigger.cut = make_network_change(occurrence, now);
     } else if (std::binary_search(targets.begin(), targets.end(), trigger.master)) {
       trigger.effect = parse_enum<TriggerEffect>(get_name(kind)).value_or(TriggerEffect::none);
     }
     return trigger;
   }
 
-  void restore_nodes(Occurrence occurrence, Timestamp now) {
+  void restore_nodes(ResolvedAction occurrence, Timestamp now) {
     for (const PlanNode& node : plan_.nodes) {
       const auto perform_if = [&](bool is_needed, const NodeAction& action) {
         if (is_needed && node.area == occurrence.area) {
@@ -198,19 +186,14 @@ class ScenarioExecutor::Implementation {
     }
   }
 
-  void perform_occurrence(Occurrence& occurrence, Timestamp now) {
+  void perform_occurrence(ResolvedAction& occurrence, Timestamp now) {
     const NodeAction& action = *occurrence.action;
     if (action.kind == InjectedAction::kill || action.kind == InjectedAction::pause) {
       remove_down_targets(occurrence.targets);
     }
     const InjectedEvent injected = make_injected_event(occurrence, now);
     if (is_network_action(action.kind)) {
-      const NetworkChange change =
-          make_network_change(occurrence, now, injected.until ? action.duration : std::nullopt);
-      for (const LinkIndex link : change.links) {
-        link_repair_times_[link] = std::max(link_repair_times_[link], injected.until.value_or(kNever));
-      }
-      testbed_.change_network(change);
+      network_.start_action(occurrence, now, injected.until);
     } else {
       start_node_actions(action, injected);
     }
@@ -230,7 +213,7 @@ class ScenarioExecutor::Implementation {
   }
 
   /// An action that does not end before Scenario::duration lasts through the settling time too.
-  InjectedEvent make_injected_event(const Occurrence& occurrence, Timestamp now) const {
+  InjectedEvent make_injected_event(const ResolvedAction& occurrence, Timestamp now) const {
     const NodeAction& action = *occurrence.action;
     const bool has_end = action.duration && now + *action.duration < time_zero_ + scenario_.duration;
     return {.event_index = occurrence.event_index,
@@ -265,58 +248,18 @@ class ScenarioExecutor::Implementation {
     });
   }
 
-  NetworkChange make_network_change(const Occurrence& occurrence, Timestamp now, std::optional<Duration> duration) {
-    const NodeAction& action = *occurrence.action;
-    const NetworkChangeKind kind = parse_enum<NetworkChangeKind>(get_name(action.kind)).value();
-    if (kind == NetworkChangeKind::cut_link) {
-      return {.kind = kind, .from = now, .duration = duration, .links = select_links(occurrence, now)};
-    }
-    return {.kind = kind,
-            .from = now,
-            .duration = duration,
-            .targets = occurrence.targets,
-            .peers = occurrence.peers,
-            .is_one_way = action.is_one_way,
-            .extra_delay = action.extra_delay,
-            .loss_percent = action.loss_percent};
-  }
-
-  /// Returns the first link of each target's present route to the holder; for the holder, of its route to the standby.
-  std::vector<LinkIndex> select_links(const Occurrence& occurrence, Timestamp now) {
-    std::vector<LinkIndex> cut_links;
-    for (const auto& [link, repaired_at] : link_repair_times_) {
-      if (repaired_at > now) {
-        cut_links.push_back(link);
-      }
-    }
-    const NodeId holder = resolver_.get_holder(occurrence.area);
-    const NodeId standby = get_peer_master(get_area(plan_, occurrence.area), holder);
-    std::vector<LinkIndex> links;
-    for (const NodeId target : occurrence.targets) {
-      if (const auto route = path_model_.find_path(target, target == holder ? standby : holder, cut_links)) {
-        links.push_back(route->links.front());
-      }
-    }
-    if (links.empty()) {
-      throw PlacementError(
-          fmt::format("{} has no route to the holder", get_node(plan_, occurrence.targets.front()).name));
-    }
-    return links;
-  }
-
   const Scenario& scenario_;
   const Plan& plan_;
   Testbed& testbed_;
   Timestamp time_zero_;
   Timestamp end_time_;
   Random random_;
-  PathModel path_model_;
   NodeController nodes_;
   TargetResolver resolver_;
+  NetworkController network_;
   std::multimap<Timestamp, std::function<void(Timestamp now)>> tasks_;
-  std::map<std::uint32_t, Occurrence> armed_occurrences_;
+  std::map<std::uint32_t, ResolvedAction> armed_occurrences_;
   std::uint32_t next_trigger_id_ = 0;
-  std::map<LinkIndex, Timestamp> link_repair_times_;
   std::vector<InjectedEvent> injected_events_;
   std::vector<std::string> invalid_reasons_;
 };

@@ -13,6 +13,17 @@ class PlacementError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// One occurrence of a node action, with its selectors resolved.
+struct ResolvedAction {
+  std::size_t event_index = 0;
+  const NodeAction* action = nullptr;
+  AreaId area{};
+  /// Its scenario time.
+  Duration at{};
+  std::vector<NodeId> targets;
+  std::vector<NodeId> peers;
+};
+
 bool is_network_action(InjectedAction action);
 
 /// Turns selectors into nodes. Every function throws PlacementError if there is no such node.

@@ -41,7 +41,8 @@ NodeLog SimulatedDisk::prepare_restart(DiskMode mode, std::uint64_t seed) {
   if (mode == DiskMode::power_loss) {
     store_.discard_unsynced_writes();
   } else if (mode == DiskMode::empty) {
-    store_ = {};
+    const MemoryLogStore empty_store;
+    store_ = empty_store;
   } else if (mode == DiskMode::old) {
     restore_old_snapshot();
   } else if (mode == DiskMode::corrupt) {
