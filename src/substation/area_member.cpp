@@ -58,6 +58,11 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
   refusal_reporter_.on_timer(now, drained_until);
 }
 
+void AreaMember::on_clock_fault(Timestamp now) {
+  authority_.on_clock_fault(now);
+  refusal_reporter_.on_clock_fault(now);
+}
+
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   SubstationHeartbeat heartbeat{.alarms = alarms,
                                 .zone_digests = compute_zone_digests(zones_),

@@ -26,7 +26,7 @@ class AreaMember {
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_records(Tick tick, std::span<const TerminalRecord> records, bool is_urgent, Timestamp now);
   void on_timer(Timestamp now, Timestamp drained_until);
-  void on_clock_fault(Timestamp now) { authority_.on_clock_fault(now); }
+  void on_clock_fault(Timestamp now);
   void send_heartbeats(AlarmSet alarms, Timestamp now);
 
   Timestamp get_next_deadline() const { return authority_.get_next_deadline(); }

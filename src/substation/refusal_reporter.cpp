@@ -9,13 +9,15 @@ namespace {
 constexpr Duration kMasterReportDelay = 30ms;
 /// Allows for three lost heartbeats in a row.
 constexpr Duration kHeartbeatTimeout = 5 * kHeartbeatInterval;
-constexpr std::size_t kSuspectsPerZone = 8;
+/// Longest wait for a master's disk.
+constexpr Duration kMaxReportDelay = 2s;
+constexpr std::size_t kSuspectsPerZone = 16;
 
 }  // namespace
 
 RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
                                  const CommandExecutor& executor)
-    : station_(station), area_(area), zones_(zones), executor_(executor), latest_starts_(zones.size()) {
+    : station_(station), area_(area), zones_(zones), executor_(executor), covered_until_(zones.size()) {
   suspects_.reserve(kSuspectsPerZone * zones.size());
 }
 
@@ -33,32 +35,49 @@ void RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> reco
 }
 
 void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {
-  if (std::exchange(latest_starts_[zone_index], window.start) == window.start) {
+  // Consecutive suspect windows cover a long pickup, because a second fault may begin during it.
+  Tick& covered_until = covered_until_[zone_index];
+  if (tick < covered_until && covered_until < tick + kMaxReportDelay) {
     return;
   }
   if (suspects_.size() == suspects_.capacity()) {
     report_suspect(suspects_.front(), tick);
     suspects_.erase(suspects_.begin());
   }
-  suspects_.push_back(
-      {zone_index, window, get_window_close_time(window, zones_[zone_index].config->settings, area_.timing)});
+  const Window suspect_window{window.zone, window.stage, tick};
+  const Timestamp close_at = get_window_close_time(suspect_window, zones_[zone_index].config->settings, area_.timing);
+  covered_until = to_tick(close_at);
+  suspects_.push_back({zone_index, suspect_window, close_at, close_at + kMasterReportDelay + kHeartbeatTimeout});
 }
 
 void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat) {
   if (heartbeat.holds_authority) {
     holder_heard_at_ = envelope.received_at;
   }
-  std::erase_if(suspects_, [&](const Suspect& suspect) {
+  const auto is_observed = [&](const Suspect& suspect) {
     return heartbeat.is_clock_good && holder_heard_at_ >= suspect.window.start &&
-           heartbeat.reported_from <= suspect.window.start &&
-           heartbeat.reported_until >= suspect.close_at + kMasterReportDelay;
+           heartbeat.reported_from <= suspect.window.start;
+  };
+  std::erase_if(suspects_, [&](const Suspect& suspect) {
+    return is_observed(suspect) && heartbeat.reported_until >= suspect.close_at + kMasterReportDelay;
   });
+  // The master has observed these windows and is waiting for its disk.
+  for (Suspect& suspect : suspects_) {
+    if (is_observed(suspect)) {
+      suspect.report_at = std::max(
+          suspect.report_at, std::min(envelope.received_at + kHeartbeatTimeout, suspect.close_at + kMaxReportDelay));
+    }
+  }
 }
 
 void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
   std::erase_if(suspects_, [&](const Suspect& suspect) {
-    const bool has_clock_stepped_back = now < suspect.window.start;
-    if (drained_until < suspect.close_at + kMasterReportDelay + kHeartbeatTimeout && !has_clock_stepped_back) {
+    // A pickup this close to an execution belongs to the fault that was tripped.
+    const Timestamp executed_at = executor_.get_last_execution_time(suspect.zone_index);
+    if (std::chrono::abs(executed_at - suspect.window.start) <= 2 * area_.timing.window_length) {
+      return true;
+    }
+    if (drained_until < suspect.report_at) {
       return false;
     }
     report_suspect(suspect, now);
@@ -66,12 +85,16 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
   });
 }
 
-void RefusalReporter::report_suspect(const Suspect& suspect, Timestamp now) {
-  if (executor_.get_last_execution_time(suspect.zone_index) < suspect.window.start) {
-    station_.log.append_entry(RefusalEntry{.reporter = station_.config.id,
-                                           .refusal = {.window = suspect.window, .reason = RefusalReason::no_holder},
-                                           .time = now});
+void RefusalReporter::on_clock_fault(Timestamp now) {
+  for (Suspect& suspect : suspects_) {
+    suspect.report_at = now + area_.timing.window_length + kHeartbeatTimeout;
   }
+}
+
+void RefusalReporter::report_suspect(const Suspect& suspect, Timestamp now) {
+  station_.log.append_entry(RefusalEntry{.reporter = station_.config.id,
+                                         .refusal = {.window = suspect.window, .reason = RefusalReason::no_holder},
+                                         .time = now});
 }
 
 bool RefusalReporter::is_holder_silent(Timestamp now) const { return now - holder_heard_at_ > kHeartbeatTimeout; }

@@ -13,6 +13,7 @@ class RefusalReporter {
   void on_records(Tick tick, std::span<const TerminalRecord> records);
   void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
   void on_timer(Timestamp now, Timestamp drained_until);
+  void on_clock_fault(Timestamp now);
   bool is_holder_silent(Timestamp now) const;
 
  private:
@@ -20,6 +21,7 @@ class RefusalReporter {
     std::size_t zone_index = 0;
     Window window;
     Timestamp close_at;
+    Timestamp report_at;
   };
 
   void add_suspect(std::size_t zone_index, const Window& window, Tick tick);
@@ -29,8 +31,8 @@ class RefusalReporter {
   const AreaConfig& area_;
   const std::vector<LocalZone>& zones_;
   const CommandExecutor& executor_;
-  /// For each of `zones_`, the start of its latest suspect window.
-  std::vector<Tick> latest_starts_;
+  /// For each of `zones_`, when its latest suspect window closes.
+  std::vector<Tick> covered_until_;
   /// Oldest first.
   std::vector<Suspect> suspects_;
   Timestamp holder_heard_at_;
