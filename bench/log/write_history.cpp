@@ -20,7 +20,7 @@ Evidence draw_evidence(const ZoneConfig& zone, Tick tick, Random& random) {
     TerminalRecord record{
         .terminal = terminal.terminal,
         .direction = Direction::forward,
-        .flags = to_underlying(TerminalFlag::breaker_closed) | to_underlying(TerminalFlag::voltage_disturbed)};
+        .flags = to_underlying(TerminalFlag::breaker_closed) | to_underlying(TerminalFlag::undervoltage)};
     for (std::int16_t& mantissa : record.currents.mantissas) {
       mantissa = static_cast<std::int16_t>(random.draw_bits());
     }

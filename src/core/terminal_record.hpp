@@ -64,7 +64,8 @@ struct Checkpoint {
 enum class TerminalFlag : std::uint8_t {
   breaker_closed = 1U << 0U,
   bad_quality = 1U << 1U,
-  voltage_disturbed = 1U << 2U,
+  /// The bus voltage is so low that a fault may carry no current.
+  undervoltage = 1U << 2U,
   /// The breaker was recently tripped for a fault on the terminal's own element. `since` is that window's start.
   tripped = 1U << 3U,
   /// `since` is the expiry of the breaker-failure timer.
@@ -101,8 +102,7 @@ struct TerminalRecord {
   bool is_degraded() const { return !is_usable() || has_flag(TerminalFlag::instrument_failed); }
   /// Returns whether the record shows a disturbance, so that it must be sent without delay.
   bool is_picked_up() const {
-    return is_disturbed(direction) || has_flag(TerminalFlag::voltage_disturbed) ||
-           has_flag(TerminalFlag::breaker_failed) || has_flag(TerminalFlag::bus_unbalanced);
+    return is_disturbed(direction) || has_flag(TerminalFlag::breaker_failed) || has_flag(TerminalFlag::bus_unbalanced);
   }
   bool operator==(const TerminalRecord&) const = default;
 };

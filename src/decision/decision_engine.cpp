@@ -15,7 +15,7 @@ DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at,
     : listener_(listener),
       store_(config.zones),
       terminal_zones_(store_.get_terminal_count()),
-      active_until_(config.zones.size()) {
+      active_until_(config.zones.size(), to_tick(started_at + kMaxTickAge)) {
   zones_.reserve(config.zones.size());
   selected_zones_.reserve(config.zones.size());
   pending_zones_.reserve(config.zones.size());

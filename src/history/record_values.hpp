@@ -8,8 +8,8 @@
 namespace wabp {
 
 /// In the bit order of TerminalFlag.
-inline constexpr std::array kFlagNames = {"breaker_closed", "bad_quality",    "voltage_disturbed", "tripped",
-                                          "breaker_failed", "bus_unbalanced", "bus_faulted",       "instrument_failed"};
+inline constexpr std::array kFlagNames = {"breaker_closed", "bad_quality",    "undervoltage", "tripped",
+                                          "breaker_failed", "bus_unbalanced", "bus_faulted",  "instrument_failed"};
 
 struct PolarCurrent {
   /// RMS.

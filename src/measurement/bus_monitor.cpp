@@ -188,7 +188,7 @@ std::uint8_t BusMonitor::compute_flags(const BusConditions& conditions, bool is_
   const bool is_recent = sample_.tick < bus_window_start_ + kMaxPickupDuration;
   const auto get_bit = [](TerminalFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
   return get_bit(TerminalFlag::bad_quality, !is_clock_good || !has_reference_) |
-         get_bit(TerminalFlag::voltage_disturbed, conditions.is_voltage_disturbed) |
+         get_bit(TerminalFlag::undervoltage, conditions.lowest_voltage_pu < kLostVoltagePu) |
          get_bit(TerminalFlag::bus_unbalanced, conditions.is_faulted || (state != BusState::balanced && is_recent)) |
          get_bit(TerminalFlag::bus_faulted, conditions.is_faulted) |
          get_bit(TerminalFlag::instrument_failed, has_failed_vt_ || is_standing || state == BusState::ct_failed);

@@ -77,10 +77,11 @@ TerminalSet find_failing_cts(const BusSample& sample, const BusSample& baseline)
   const double decayed_share = to_milliseconds(sample.tick - baseline.tick) / to_milliseconds(kRampTestTime);
   const auto find_terminals = [&](double mismatch_share) {
     return find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
-      const Phasor before = baseline.currents[index][phase];
+      const Phasor before = baseline.currents[index][phase] + mismatch_share * baseline.mismatch[phase];
       const Phasor remainder = sample.currents[index][phase] + mismatch_share * sample.mismatch[phase];
+      const double load_pu = get_magnitude(baseline.currents[index][phase]) + get_magnitude(baseline.mismatch[phase]);
       return get_magnitude(remainder - before) <
-             decayed_share * get_magnitude(before) + kNoiseCurrentPu + mismatch_share * get_mismatch_pickup(sample);
+             decayed_share * load_pu + kNoiseCurrentPu + mismatch_share * get_mismatch_pickup(sample);
     });
   };
   // An open CT reads none of the mismatch, and a reversed one half of it.

@@ -160,9 +160,10 @@ void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, co
   const ThreePhase current = compensator_.compensate_current(
       measurement.current, measurement.is_breaker_closed ? sample.voltage : ThreePhase{});
   // The bus VT does not measure the element behind an open breaker, and a low reading may be a blown fuse.
-  const double voltage_error_pu =
-      std::max(kMaxVoltagePu - (breaker_.is_steadily_closed(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
-  const double current_error_pu = kMismatchMargin * sample.mismatch_pu + kHealthyCtErrorRatio * sample.restraint_pu +
+  const double voltage_error_pu = std::max(
+      kMaxVoltagePu - (breaker_.is_steadily_closed(sample.tick) && !bus.is_faulted ? bus.lowest_voltage_pu : 0), 0.0);
+  const double current_error_pu = (bus.is_faulted ? 0 : kMismatchMargin * sample.mismatch_pu) +
+                                  kHealthyCtErrorRatio * sample.restraint_pu +
                                   (is_transformer_ ? kInrushToSecondHarmonicRatio * measurement.second_harmonic_pu : 0);
   const CurrentUncertainty uncertainty{compensator_.get_current_gain() * current_error_pu,
                                        compensator_.get_voltage_gain() * voltage_error_pu, overcurrent_phases};

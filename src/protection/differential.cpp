@@ -87,10 +87,7 @@ void Differential::add_uncertainty(const BlockCurrents<Mantissa>& currents) {
 
 void Differential::add_record(const TerminalRecord& record) {
   add_currents(record.currents);
-  // On a faulted bus, the overcurrents and the mismatch behind the error bound are the fault itself.
-  if (!record.has_flag(TerminalFlag::bus_faulted)) {
-    add_uncertainty(record.currents);
-  }
+  add_uncertainty(record.currents);
 }
 
 void Differential::add_checkpoint(const Checkpoint& checkpoint) {
@@ -167,8 +164,16 @@ std::array<DifferentialValues, kDifferentialElementCount> Differential::get_valu
 
 Differential make_differential(const ZoneSettings& settings, ZoneRecords records) {
   Differential differential(settings);
+  // The bounds and overcurrents of a faulted bus describe its lines, not the bus.
+  const bool is_bus = std::all_of(records.begin(), records.end(), [](const TerminalRecord* record) {
+    return record->has_flag(TerminalFlag::bus_faulted);
+  });
   for (const TerminalRecord* record : records) {
-    differential.add_record(*record);
+    if (is_bus) {
+      differential.add_record({.currents = {record->currents.exponent, record->currents.mantissas}});
+    } else {
+      differential.add_record(*record);
+    }
   }
   return differential;
 }

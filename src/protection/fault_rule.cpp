@@ -35,8 +35,8 @@ class ZoneEvaluation {
       return is_answered ? RuleResult{.reason = get_evidence_defect()}
                          : make_candidate(find_pickup_start(), get_evidence_defect());
     }
-    // The currents of a faulted bus are not compensated.
-    if (has_flag(TerminalFlag::bus_faulted) && kind == ZoneKind::transformer) {
+    // The currents of a faulted bus are not compensated, which only a line's charging bound allows for.
+    if (has_flag(TerminalFlag::bus_faulted) && (kind == ZoneKind::transformer || is_every_bus_faulted())) {
       return {};
     }
     if (!exceeds_pickup(settings_, records_, kDropoutPercent)) {
@@ -58,10 +58,7 @@ class ZoneEvaluation {
     if (!has_usable_evidence()) {
       return make_candidate(start, get_evidence_defect());
     }
-    const bool is_faulted = std::all_of(records_.begin(), records_.end(), [](const TerminalRecord* terminal) {
-      return terminal->has_flag(TerminalFlag::bus_faulted);
-    });
-    if (is_faulted && make_differential(settings_, records_).exceeds_threshold(kOperatePercent)) {
+    if (is_every_bus_faulted() && make_differential(settings_, records_).exceeds_threshold(kOperatePercent)) {
       return make_trip(start);
     }
     return make_candidate(start, get_contradiction_reason());
@@ -83,6 +80,11 @@ class ZoneEvaluation {
   bool has_flag(TerminalFlag flag) const { return (flags_ & to_underlying(flag)) != 0; }
   bool has_usable_evidence() const { return is_complete_ && !has_flag(TerminalFlag::bad_quality); }
   Tick get_since(const TerminalRecord& record) const { return tick_ - milliseconds{record.since_age_ms}; }
+
+  bool is_every_bus_faulted() const {
+    return std::all_of(records_.begin(), records_.end(),
+                       [](const TerminalRecord* record) { return record->has_flag(TerminalFlag::bus_faulted); });
+  }
 
   RefusalReason get_evidence_defect() const {
     return is_complete_ ? RefusalReason::bad_quality : RefusalReason::missing_frames;
@@ -111,7 +113,7 @@ class ZoneEvaluation {
 
   RuleResult evaluate_operating_branch(const Differential& differential) const {
     const bool is_faulted = (has_direction(Direction::forward) || has_direction(Direction::unpolarized)) &&
-                            !has_flag(TerminalFlag::bus_faulted) && differential.exceeds_threshold(kOperatePercent);
+                            differential.exceeds_threshold(kOperatePercent);
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_recent =
           milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_);

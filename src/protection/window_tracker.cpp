@@ -15,6 +15,10 @@ constexpr Duration kDropoutTime = 40ms;
 /// Breakers take longer than this to interrupt a fault.
 constexpr Duration kMinClearingTime = 20ms;
 
+bool is_branch_zone(const ZoneConfig& zone) {
+  return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
+}
+
 std::size_t count_open_breakers(ZoneRecords records) {
   return std::count_if(records.begin(), records.end(),
                        [](const TerminalRecord* record) { return !record->has_flag(TerminalFlag::breaker_closed); });
@@ -23,6 +27,12 @@ std::size_t count_open_breakers(ZoneRecords records) {
 bool has_usable_evidence(ZoneRecords records) {
   return std::all_of(records.begin(), records.end(),
                      [](const TerminalRecord* record) { return record != nullptr && record->is_usable(); });
+}
+
+bool has_undervoltage(ZoneRecords records) {
+  return std::any_of(records.begin(), records.end(), [](const TerminalRecord* record) {
+    return record->has_flag(TerminalFlag::breaker_closed) && record->has_flag(TerminalFlag::undervoltage);
+  });
 }
 
 bool has_disturbed_terminal(ZoneRecords records) {
@@ -39,12 +49,12 @@ bool has_tripped_terminal(ZoneRecords records) {
 }  // namespace
 
 WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at)
-    : zone_(zone), timing_(timing), started_at_(started_at) {}
+    : zone_(zone), timing_(timing), started_at_(started_at), locked_until_(started_at + kMaxFaultDuration) {}
 
 std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at) {
   const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, records);
   const bool is_usable = has_usable_evidence(records);
-  const bool is_branch = zone_.kind == ZoneKind::line || zone_.kind == ZoneKind::transformer;
+  const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && has_disturbed_terminal(records);
   if (is_usable) {
     update_lock(result, tick, records);
@@ -67,13 +77,15 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
 }
 
 void WindowTracker::update_lock(const RuleResult& result, Tick tick, ZoneRecords records) {
-  if (is_lock_provisional_ && tick > last_refusal_tick_) {
-    is_lock_provisional_ = false;
-    // A trip rests on a healthy checkpoint, which find_trip_obstacle() compares with the refusal.
-    locked_until_ = result.is_healthy || result.is_trip ? Timestamp{} : locked_until_;
+  if (tick >= locked_until_ || tick <= std::max(last_fault_tick_, last_refusal_tick_)) {
+    return;
   }
-  if (result.is_healthy && tick > last_fault_tick_ &&
-      (zone_.kind == ZoneKind::breaker_failure || count_open_breakers(records) == records.size())) {
+  // A trip rests on a healthy checkpoint, which find_trip_obstacle() compares with the refusal and the start.
+  const bool is_new_fault = std::exchange(is_lock_provisional_, false) && result.is_trip;
+  // Undervoltage or through current can hide a fault that is still there.
+  const bool may_hide_fault = (zone_.kind != ZoneKind::breaker_failure && has_undervoltage(records)) ||
+                              (is_branch_zone(zone_) && exceeds_pickup(zone_.settings, records, 100));
+  if (is_new_fault || (result.is_healthy && !may_hide_fault)) {
     locked_until_ = {};
   }
 }

@@ -45,10 +45,10 @@ class WindowTracker {
   const ZoneConfig& zone_;
   const TimingSettings& timing_;
   Timestamp started_at_;
-  /// Until then, or until the zone is seen isolated, fault current belongs to the last fault.
+  /// Until then, or until the zone is seen isolated or healthy under voltage, fault current belongs to the last fault.
   Timestamp locked_until_;
-  /// The lock follows a refusal, and ends if the next usable evidence shows no fault current.
-  bool is_lock_provisional_ = false;
+  /// No usable evidence has arrived since the refusal or the start that set the lock.
+  bool is_lock_provisional_ = true;
   Tick last_answered_tick_;
   Tick last_fault_tick_;
   Tick last_refusal_tick_;

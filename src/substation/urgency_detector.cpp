@@ -44,7 +44,7 @@ UrgencyDetector::UrgencyDetector(const SubstationConfig& config) : voltages_(con
 }
 
 bool UrgencyDetector::Terminal::is_urgent(const ThreePhase& new_current, const TerminalRecord& record) const {
-  const unsigned changed_flags = (flags ^ record.flags) & ~to_underlying(TerminalFlag::voltage_disturbed);
+  const unsigned changed_flags = (flags ^ record.flags) & ~to_underlying(TerminalFlag::undervoltage);
   if (changed_flags != 0 || record.has_flag(TerminalFlag::bus_unbalanced) ||
       record.has_flag(TerminalFlag::breaker_failed)) {
     return true;

@@ -111,6 +111,20 @@ TEST_F(DecisionEngineTest, RefusesAWindowThatBeganBeforeTheMasterStarted) {
   EXPECT_THAT(decisions, IsEmpty());
 }
 
+TEST_F(DecisionEngineTest, DoesNotTripAnOlderFaultWhoseCurrentIsInterruptedAndReturns) {
+  model.state.line_fault_pu = {5, 0, 0};
+  model.advance_time(150ms);
+  run_engine(10ms);
+  model.state.external_fault_pu = kBoltedGroundFault;
+  model.state.fault_position = 0.01;
+  run_engine(130ms);
+  model.state.external_fault_pu = {};
+  EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 30ms), testing::Not(IsEmpty()));
+  run_engine(150ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_THAT(refusals, testing::Not(IsEmpty()));
+}
+
 TEST_F(DecisionEngineTest, AcceptsForwardedRecordsButNotThoseOfAnotherSubstation) {
   run_engine(10ms);
   const Window window = apply_line_fault();
