@@ -154,6 +154,18 @@ TEST(GridSimulatorTest, RelatedFaultsArePlacedOnAnySeedDuringAStorm) {
   }
 }
 
+TEST(GridSimulatorTest, SmallOrMaskedFaultIsUndetectable) {
+  GridRun run(
+      {make_event(0s, FaultAction{.type = FaultType::ag, .resistance_ohm = 10'000}),
+       make_event(1s, FaultAction{.type = FaultType::ag, .position = 0.5, .resistance_ohm = 300, .name = "first"}),
+       make_event(1001ms, FaultAction{.type = FaultType::abc, .position = 0.5, .relative_to = "first"}),
+       make_event(2s, FaultAction{.type = FaultType::ag, .resistance_ohm = 300, .relative_to = "first"})});
+  run.advance_to(2100ms);
+  for (std::size_t index = 0; index < 4; ++index) {
+    EXPECT_EQ(run.get_fault(index).is_detectable, index >= 2) << "fault " << index;
+  }
+}
+
 TEST(GridSimulatorTest, LineWithAnOpenEndNeedsOnlyItsOtherBreakers) {
   GridRun run({make_event(0s, OpenEndAction{"terminal:first", 2s}), make_event(500ms, FaultAction{.name = "first"})});
   run.advance_to(1900ms);

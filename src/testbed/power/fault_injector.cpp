@@ -45,6 +45,10 @@ void FaultInjector::inject_fault(const PlannedFault& planned, const FaultPlaceme
   begin_period(fault);
 }
 
+bool FaultInjector::is_faulted(ZoneId zone) const {
+  return std::ranges::any_of(active_faults_, [&](const auto& fault) { return fault->placement.zone == zone; });
+}
+
 void FaultInjector::begin_period(const ActiveFault& fault) {
   const std::shared_ptr<ActiveFault>& period = active_faults_.emplace_back(std::make_shared<ActiveFault>(fault));
   system_.record.faults[fault.record_index].periods.push_back({system_.timeline.get_present()});
@@ -107,12 +111,25 @@ void FaultInjector::solve_network() {
   std::ranges::transform(active_faults_, short_circuits.begin(), &ActiveFault::short_circuit);
   const std::vector<ShortCircuitResult>& results = system_.solver.solve_network(short_circuits);
   for (std::size_t index = 0; index < results.size(); ++index) {
-    InjectedFault& record = system_.record.faults[active_faults_[index]->record_index];
-    const ZoneSettings& settings = system_.plan.zones[to_underlying(record.zone)].settings;
-    record.is_detectable |= get_max_magnitude(results[index].current) >= get_detectable_current_pu(settings);
+    update_detectability(*active_faults_[index], results[index].current);
     active_faults_[index]->is_extinguished = !results[index].is_energized;
   }
   end_extinguished_periods();
+}
+
+/// A fault is detectable once the one-cycle phasor of its current has reached the pickup. Another fault may mask it
+/// first.
+void FaultInjector::update_detectability(ActiveFault& fault, const ThreePhase& current) {
+  InjectedFault& record = system_.record.faults[fault.record_index];
+  if (fault.pickup_multiple >= 1) {
+    fault.pickup_integral_ms +=
+        fault.pickup_multiple * to_milliseconds(system_.timeline.get_present() - fault.solved_at);
+  }
+  record.is_detectable |=
+      fault.pickup_integral_ms >= to_milliseconds(get_filter_length(system_.plan.grid.frequency_hz));
+  fault.solved_at = system_.timeline.get_present();
+  fault.pickup_multiple =
+      get_max_magnitude(current) / get_detectable_current_pu(system_.plan.zones[to_underlying(record.zone)].settings);
 }
 
 void FaultInjector::end_extinguished_periods() {

@@ -23,6 +23,7 @@ class FaultInjector {
   void inject_fault(const PlannedFault& planned, const FaultPlacement& placement);
   /// Solves the network with the active faults, and ends those that are no longer energized.
   void solve_network();
+  bool is_faulted(ZoneId zone) const;
   bool has_active_faults() const { return !active_faults_.empty(); }
 
  private:
@@ -35,6 +36,11 @@ class FaultInjector {
     /// The zone's breakers, and those around a stuck breaker.
     std::vector<TerminalId> isolating_breakers;
     bool is_extinguished = false;
+    /// The largest phase current at `solved_at`, in multiples of the documented pickup.
+    double pickup_multiple = 0;
+    Tick solved_at;
+    /// The integral of `pickup_multiple` while it was at least 1.
+    double pickup_integral_ms = 0;
   };
 
   void begin_period(const ActiveFault& fault);
@@ -43,6 +49,7 @@ class FaultInjector {
   void schedule_while_active(const std::shared_ptr<ActiveFault>& fault, Duration delay,
                              std::function<void(ActiveFault&)> action);
   void trip_by_backup_relay(const ZoneConfig& zone);
+  void update_detectability(ActiveFault& fault, const ThreePhase& current);
   void end_extinguished_periods();
   void end_period(const ActiveFault& fault);
   void reclose_element(const ActiveFault& fault);

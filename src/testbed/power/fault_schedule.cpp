@@ -98,17 +98,21 @@ void FaultSchedule::place_in_advance(PlannedFault& fault, std::vector<FaultPlace
   }
 }
 
+bool FaultSchedule::collides_with_other_fault(const PlannedFault& fault, ZoneId zone) const {
+  return !fault.repeats_element() &&
+         has_reservation(faulted_elements_, zone, fault.at - kShortestOutage + 1ms, fault.at + kShortestOutage);
+}
+
 std::optional<int> FaultSchedule::compute_penalty(const PlannedFault& fault, const FaultPlacement& placement) const {
-  const auto is_reserved = [&](const Reservations& reservations, Duration range) {
-    return has_reservation(reservations, placement.zone, fault.at - range + 1ms, fault.at + range);
+  const auto is_reserved = [&](const Reservations& reservations) {
+    return has_reservation(reservations, placement.zone, fault.at - kLongestOutage + 1ms, fault.at + kLongestOutage);
   };
-  if (fault.action.relative_to.empty() && is_reserved(faulted_elements_, kShortestOutage)) {
+  if (collides_with_other_fault(fault, placement.zone)) {
     return std::nullopt;
   }
   // In descending order of severity.
   const std::array has_defect{!can_place_dependents(fault, placement), !find_reservable_supply(fault, placement),
-                              is_reserved(faulted_elements_, kLongestOutage),
-                              is_reserved(supply_elements_, kLongestOutage),
+                              is_reserved(faulted_elements_), is_reserved(supply_elements_),
                               !elements_.has_network_infeed(placement, accept_any_terminal)};
   int penalty = 0;
   for (const bool is_present : has_defect) {
@@ -128,7 +132,8 @@ bool FaultSchedule::can_place_dependents(const PlannedFault& fault, const FaultP
     };
     return std::ranges::any_of(
         elements_.find_related_placements(placement, dependent.action), [&](const FaultPlacement& related) {
-          return is_supplied_without(related.zone, placement.zone) &&
+          return !collides_with_other_fault(dependent, related.zone) &&
+                 is_supplied_without(related.zone, placement.zone) &&
                  (dependent.at >= fault.at || is_supplied_without(placement.zone, related.zone)) &&
                  can_place_dependents(dependent, related);
         });

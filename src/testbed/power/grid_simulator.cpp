@@ -90,6 +90,8 @@ class GridSimulator::Implementation {
                                         get_name(action.relation), action.relative_to));
     } else if (!elements_.find_supply_path(placement->zone, is_closed)) {
       report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is de-energized");
+    } else if (!fault.repeats_element() && injector_.is_faulted(placement->zone)) {
+      report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is still faulted");
     } else {
       injector_.inject_fault(fault, *placement);
     }

@@ -17,6 +17,7 @@ struct PlannedFault {
   /// Set in advance for a fault with a name or a relation. Any other fault draws its element when it strikes.
   std::optional<FaultPlacement> placement;
 
+  bool repeats_element() const { return !action.relative_to.empty() && action.relation == FaultRelation::same; }
   bool is_placed_in_advance() const { return !action.name.empty() || !action.relative_to.empty(); }
 };
 
