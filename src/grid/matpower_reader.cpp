@@ -33,7 +33,8 @@ struct CaseRow {
     return matrix->numbers[index * matrix->column_count + column - 1];
   }
 
-  [[nodiscard]] double get_number(std::size_t column, std::string_view name, double min_value = -INFINITY) const {
+  [[nodiscard]] double get_number(std::size_t column, std::string_view name,
+                                  double min_value = std::numeric_limits<double>::lowest()) const {
     const double value = get_limit(column, name);
     if (!is_plausible_quantity(value) || value < min_value) {
       throw_error(fmt::format("{} = {} (column {}) is out of range", name, value, column));

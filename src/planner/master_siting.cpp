@@ -61,13 +61,18 @@ class AreaSiting {
         sites_(get_sites(plan, get_served_substations(area))),
         rates_mbit_s_(compute_storm_rates_mbit_s(plan, area)) {}
 
-  void select_hosts(const CutAnalysis& cuts) {
+  void select_hosts(const CutAnalysis& cuts, SitingResult& result) {
     for (const NodeId master : area_.masters) {
       HostCandidate current{get_node(plan_, master).substation};
       add_loads(current, -1);
     }
     candidates_ = list_candidates();
     CandidatePair best = find_best_pair(list_pairs(candidates_), cuts.find_splitting_cuts(sites_));
+    result.overload_mbit_s += best.cost.overload_mbit_s;
+    if (best.cost.worst_delay_ms > result.worst_delay_ms) {
+      result.worst_delay_ms = best.cost.worst_delay_ms;
+      result.is_limited_by_load = has_overloaded_pair_;
+    }
     std::ranges::stable_sort(best.hosts, {}, &HostCandidate::total_delay_ms);
     for (const std::size_t index : {0, 1}) {
       add_loads(*best.hosts[index], 1);
@@ -138,6 +143,7 @@ class AreaSiting {
       });
       pair.cost.overload_mbit_s =
           std::round(1000 * (add_loads(*pair.hosts[0], 1) + add_loads(*pair.hosts[1], 1))) / 1000;
+      has_overloaded_pair_ = has_overloaded_pair_ || pair.cost.overload_mbit_s > 0;
       add_loads(*pair.hosts[0], -1);
       add_loads(*pair.hosts[1], -1);
       if (pair.cost < best.cost) {
@@ -197,16 +203,19 @@ class AreaSiting {
   std::vector<SiteIndex> sites_;
   std::vector<double> rates_mbit_s_;
   std::vector<HostCandidate> candidates_;
+  bool has_overloaded_pair_ = false;
 };
 
 }  // namespace
 
-void select_master_hosts(Plan& plan, const CutAnalysis& cuts) {
+SitingResult select_master_hosts(Plan& plan, const CutAnalysis& cuts) {
+  SitingResult result;
   Router router(plan.communication);
   std::vector<double> loads_mbit_s = compute_storm_loads_mbit_s(plan);
   for (const AreaConfig& area : plan.areas) {
-    AreaSiting(plan, area, router, loads_mbit_s).select_hosts(cuts);
+    AreaSiting(plan, area, router, loads_mbit_s).select_hosts(cuts, result);
   }
+  return result;
 }
 
 }  // namespace wabp

@@ -14,11 +14,12 @@ namespace {
 
 constexpr double kSearchStepsPerSubstation = 2;
 constexpr double kMaxSearchStepCount = 6000;
+constexpr std::uint64_t kMaxAttemptCount = 3;
 constexpr double kAnnealingSweepCount = 600;
 
 std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
 
-Partition find_partition(const PartitionProblem& problem, const PlannerOptions& options) {
+Partition find_partition(const PartitionProblem& problem, const PlannerOptions& options, std::uint64_t seed) {
   if (options.method == PartitionMethod::hubs) {
     return partition_by_hubs(problem);
   }
@@ -30,16 +31,13 @@ Partition find_partition(const PartitionProblem& problem, const PlannerOptions& 
       options.search_effort *
       std::min(kMaxSearchStepCount, kSearchStepsPerSubstation * static_cast<double>(partition.areas.size()));
   const HostSearchResult hosts =
-      search_hosts(problem, partition.hosts, static_cast<std::size_t>(step_count), options.report_progress);
+      search_hosts(problem, partition.hosts, static_cast<std::size_t>(step_count), seed, options.report_progress);
   options.report_progress(fmt::format("minimizing tie lines at a worst path of {:.2f} ms", hosts.radius_us / 1000.0));
   return minimize_tie_lines(problem, hosts, static_cast<std::size_t>(options.search_effort * kAnnealingSweepCount));
 }
 
-std::vector<AreaLayout> find_layouts(const GridInput& input, const PlannerOptions& options) {
-  const PartitionLimits limits = get_partition_limits(options, input.grid.substations.size());
-  options.report_progress(fmt::format("computing path delays between {} substations", input.grid.substations.size()));
-  const PartitionProblem problem = make_partition_problem(input, limits);
-  const Partition partition = find_partition(problem, options);
+std::vector<AreaLayout> make_layouts(const PartitionProblem& problem, const Partition& partition) {
+  const PartitionLimits& limits = problem.limits;
   const auto members = get_area_members(partition.areas, limits.area_count);
   const auto tie_lines = assign_tie_lines(problem, partition);
   std::vector<AreaLayout> layouts;
@@ -47,6 +45,26 @@ std::vector<AreaLayout> find_layouts(const GridInput& input, const PlannerOption
     layouts.push_back({partition.hosts[area], {}, members[area], tie_lines[area]});
   }
   return layouts;
+}
+
+struct PlanAttempt {
+  Plan plan;
+  SitingResult siting;
+
+  [[nodiscard]] std::pair<double, double> get_cost() const { return {siting.overload_mbit_s, siting.worst_delay_ms}; }
+};
+
+PlanAttempt attempt_plan(const GridInput& input, const PartitionProblem& problem, const PlannerOptions& options,
+                         std::uint64_t seed) {
+  Plan plan = assemble_plan(input, make_layouts(problem, find_partition(problem, options, seed)));
+  plan.constraints = options.constraints;
+  plan.delay_range = options.delay_range;
+  options.report_progress("selecting master hosts and witnesses");
+  const CutAnalysis cuts(plan.communication);
+  const SitingResult siting =
+      options.method == PartitionMethod::hubs ? SitingResult{} : select_master_hosts(plan, cuts);
+  select_witnesses(plan, cuts);
+  return {std::move(plan), siting};
 }
 
 }  // namespace
@@ -77,18 +95,21 @@ PartitionLimits get_partition_limits(const PlannerOptions& options, std::size_t 
           constraints.min_master_distance_km};
 }
 
-Plan make_plan(GridInput input, const PlannerOptions& options) {
-  const std::vector<AreaLayout> layouts = find_layouts(input, options);
-  Plan plan = assemble_plan(std::move(input), layouts);
-  plan.constraints = options.constraints;
-  plan.delay_range = options.delay_range;
-  options.report_progress("selecting master hosts and witnesses");
-  const CutAnalysis cuts(plan.communication);
-  if (options.method != PartitionMethod::hubs) {
-    select_master_hosts(plan, cuts);
+Plan make_plan(const GridInput& input, const PlannerOptions& options) {
+  const PartitionLimits limits = get_partition_limits(options, input.grid.substations.size());
+  options.report_progress(fmt::format("computing path delays between {} substations", input.grid.substations.size()));
+  const PartitionProblem problem = make_partition_problem(input, limits);
+  // The partition ignores link loads. Where they then bind, another partition may do better.
+  PlanAttempt best = attempt_plan(input, problem, options, 1);
+  for (std::uint64_t seed = 2; seed <= kMaxAttemptCount && limits.area_count > 1 &&
+                               (best.siting.is_limited_by_load || best.siting.overload_mbit_s > 0);
+       ++seed) {
+    PlanAttempt attempt = attempt_plan(input, problem, options, seed);
+    if (attempt.get_cost() < best.get_cost()) {
+      best = std::move(attempt);
+    }
   }
-  select_witnesses(plan, cuts);
-  return plan;
+  return std::move(best.plan);
 }
 
 }  // namespace wabp

@@ -29,6 +29,6 @@ PlanConstraints fit_size_limits(PlanConstraints constraints, std::size_t substat
 PartitionLimits get_partition_limits(const PlannerOptions& options, std::size_t substation_count);
 
 /// Returns the best plan found, which may violate constraints. Deterministic. Throws InputError.
-Plan make_plan(GridInput input, const PlannerOptions& options);
+Plan make_plan(const GridInput& input, const PlannerOptions& options);
 
 }  // namespace wabp

@@ -13,12 +13,13 @@ namespace {
 /// Limits the time spent on grids that are too small for every area to own each kind of line.
 constexpr std::size_t kMaxGeneratedSubstationCount = 3000;
 
-Plan make_default_plan(GridInput input, const GridSpecification& specification, std::optional<DelayRange> delay_range) {
+Plan make_default_plan(const GridInput& input, const GridSpecification& specification,
+                       std::optional<DelayRange> delay_range) {
   const PlannerOptions options{
       .constraints = fit_size_limits({}, input.grid.substations.size(), specification.area_count.value_or(0)),
       .area_count = specification.area_count,
       .delay_range = delay_range};
-  return make_plan(std::move(input), options);
+  return make_plan(input, options);
 }
 
 /// Counts the pairs of an area and a kind of line (parallel, radial, tie) of which the area owns none.

@@ -22,8 +22,9 @@ constexpr std::size_t kPairsPerArea = 8;
 
 class HostSearch {
  public:
-  HostSearch(const PartitionProblem& problem, const std::vector<HostPair>& hosts)
+  HostSearch(const PartitionProblem& problem, const std::vector<HostPair>& hosts, std::uint64_t seed)
       : problem_(problem),
+        random_(seed),
         hosts_(hosts),
         assignment_(problem.positions.size(), problem.limits),
         covered_corridors_(hosts.size()),
@@ -213,7 +214,7 @@ class HostSearch {
   }
 
   const PartitionProblem& problem_;
-  Random random_{1};
+  Random random_;
   DelayUs radius_us_ = 0;
   std::vector<HostPair> hosts_;
   AreaAssignment assignment_;
@@ -229,9 +230,9 @@ class HostSearch {
 }  // namespace
 
 HostSearchResult search_hosts(const PartitionProblem& problem, const std::vector<HostPair>& initial_hosts,
-                              std::size_t step_count, const ProgressCallback& report_progress) {
+                              std::size_t step_count, std::uint64_t seed, const ProgressCallback& report_progress) {
   constexpr std::size_t kStepsPerReport = 1500;
-  HostSearch search(problem, initial_hosts);
+  HostSearch search(problem, initial_hosts, seed);
   for (std::size_t step = 0; step < step_count; ++step) {
     if (step % kStepsPerReport == 0) {
       report_progress(fmt::format("searching master sites: {}%, worst path {:.2f} ms", 100 * step / step_count,

@@ -11,8 +11,8 @@ struct HostSearchResult {
   DelayUs radius_us = kMaxDelayUs;
 };
 
-/// Minimizes the radius by a local search with constraint weighting, starting from `initial_hosts`. Deterministic.
+/// Minimizes the radius by a local search with constraint weighting, starting from `initial_hosts`.
 HostSearchResult search_hosts(const PartitionProblem& problem, const std::vector<HostPair>& initial_hosts,
-                              std::size_t step_count, const ProgressCallback& report_progress);
+                              std::size_t step_count, std::uint64_t seed, const ProgressCallback& report_progress);
 
 }  // namespace wabp

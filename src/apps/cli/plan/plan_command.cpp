@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <chrono>
+#include <future>
 
 #include "apps/cli/command.hpp"
 #include "grid/grid_generator.hpp"
@@ -44,8 +45,11 @@ ExitStatus report_plan(const PlanArguments& arguments, const Plan& plan, PlanAss
     report_progress(fmt::format("writing plan.json, report.html and {} nodes' files to {}", plan.nodes.size(),
                                 arguments.output_directory));
     try {
+      std::filesystem::create_directories(arguments.output_directory);
+      auto reports =
+          std::async(std::launch::async, [&] { write_plan_reports(plan, assessment, arguments.output_directory); });
       write_node_files(plan, addresses, arguments.output_directory);
-      write_plan_reports(plan, assessment, arguments.output_directory);
+      reports.get();
     } catch (const std::system_error& error) {
       throw InputError(fmt::format("--output {}: {}", arguments.output_directory, error.what()));
     }

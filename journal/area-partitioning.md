@@ -1,0 +1,63 @@
+# Area partitioning
+
+## Problem
+
+Choose areas of 60 to 120 substations, each with two master sites 50 km apart, so that the worst path is shortest and
+then the tie lines are fewest. Both ends of a tie line must reach its owner's masters, so the elements to cover are
+lines, not substations. This is a capacitated p-center problem with pairs of centers.
+
+## How published schemes do it
+
+"Wide-Area Backup Protection Area Division Method Considering Communication Constraints" (Electronics 2025, 14(20),
+3999; only its abstract was read) takes the number of masters from a delay limit of 10 to 15 ms and 50% bandwidth use,
+and scores sites by communication distance. From recollection, not checked: other schemes choose well-connected hubs,
+assign substations by shortest path under a hop limit, balance the sizes, check again with one link lost, overlap at tie
+lines, and put the standby at the next-ranked hub. The `hubs` baseline is the core of that, without the balancing.
+
+## Design
+
+1. METIS gives a start whose areas follow the density of substations.
+2. For a fixed radius, a local search with constraint weighting moves host pairs until every line is covered and a
+   bipartite matching meets the size limits. Then the radius shrinks by 0.5%.
+3. Simulated annealing minimizes the tie lines within the radius.
+4. Each area's hosts are chosen again exactly, now with link loads, cuts and handover time.
+
+## What each stage gains
+
+Worst path in ms / tie lines, before stage 4, with the first search settings:
+
+| | Velmora | case1354pegase | case_ACTIVSg2000 | scigrid-de |
+|---|---|---|---|---|
+| METIS | 4.45 / 196 | 3.50 / 125 | 4.42 / 243 | 4.54 / 37 |
+| Matching to METIS's hosts only | 3.19 / 262 | 2.89 / 279 | 3.40 / 344 | 3.97 / 73 |
+| Matching and annealing | 3.19 / 165 | 2.89 / 108 | 3.40 / 186 | 3.97 / 35 |
+| Host search without annealing | 2.51 / 232 | 2.43 / 413 | 2.81 / 767 | 3.26 / 76 |
+| Both | 2.51 / 172 | 2.17 / 182 | 2.71 / 312 | 3.15 / 65 |
+| Both, 10 times the annealing | 2.51 / 173 | 2.17 / 177 | 2.71 / 303 | 3.26 / 67 |
+| Both, 4 times the search | 2.51 / 172 | 2.17 / 182 | 2.71 / 312 | 3.15 / 65 |
+
+The trade-off is real: on the public grids, the last 0.7 to 0.8 ms costs 70 to 85% more tie lines. Delay has priority,
+so the search stays; a small `--effort` moves the other way. Annealing also lowers the worst path, because a covered
+line is of no use unless one of its ends is assigned to the covering area.
+
+## Failures and wrong guesses
+
+- **More steps would close the gap.** They changed nothing (last row). Three changes, each alone, on case_ACTIVSg2000
+  and scigrid-de, from 2.71 and 3.15 ms: resetting the weights every 400 steps, 2.71 and 3.04; skipping pairs that cover
+  less than the minimum size, 2.52 and 3.15; evaluating the size limits for 8 pairs an area instead of 2, 2.52 and 2.99.
+  The last was kept, with a third fewer steps.
+- **Link loads could wait for stage 4.** After that change, case1354pegase had a microwave link at 53%, and moving the
+  masters to relieve it gave 2.49 ms, 19% above the bound. The planner now tries up to three search seeds when loads
+  bind; the second gave 2.16 ms. Loads are still not part of the search itself.
+- **Bisecting the first radius from the largest delay** took about 120 s at 14,000 substations, because the matching is
+  slow when every area covers everything. Growing the radius from zero and ending each augmenting search at the first
+  area with slack, changed together, cut that phase with the delay matrix from 130 to 13 s.
+- With the machine oversubscribed (load average 50), 1,400 substations took 3.7 to 7.4 s and 14,000 took 59 to 63 s,
+  over a third of it writing files. The reports are now written while the node files are; that was not timed alone.
+
+## Lower bound
+
+A radius is infeasible if the lines can be weighted so that no valid host pair covers 1/k of the weight. The weights are
+dual values of the set cover's linear relaxation, and are checked against all pairs, so the bound does not depend on
+convergence. It ignores the maximum size, loads and cuts, and holds for the chosen k only. A test compares it with
+exhaustive search. docs/planning.md has the current figures.
