@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/errors.hpp"
-#include "testbed/launcher/scheduling_policy.hpp"
+#include "testbed/launcher/shard_plan.hpp"
 
 namespace wabp {
 namespace {
@@ -57,14 +57,14 @@ TEST_F(PlacementTest, RejectsImpossibleHosts) {
 
 TEST_F(PlacementTest, AssignsEachNodeToOneShard) {
   const std::vector<NodeId> nodes = place_on_one_machine(plan, kDefaultBasePort).get_host_nodes(0);
-  for (const int core_count : {2, 32}) {
+  for (const HostCapacity capacity : {HostCapacity::ample, HostCapacity::scarce}) {
     std::vector<NodeId> sources;
-    for (const ShardSettings& shard : plan_shards(plan, nodes, core_count)) {
+    for (const ShardSettings& shard : plan_shards(plan, nodes, capacity)) {
       sources.insert(sources.end(), shard.sources.begin(), shard.sources.end());
     }
     EXPECT_THAT(sources, UnorderedElementsAreArray(nodes));
   }
-  EXPECT_LT(plan_shards(plan, nodes, 2).size(), plan_shards(plan, nodes, 32).size());
+  EXPECT_LT(plan_shards(plan, nodes, HostCapacity::scarce).size(), plan_shards(plan, nodes, HostCapacity::ample).size());
 }
 
 }  // namespace

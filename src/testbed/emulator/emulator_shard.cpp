@@ -9,7 +9,7 @@ namespace wabp {
 namespace {
 
 constexpr Duration kMaxSleep = 20ms;
-constexpr Duration kActivityCheckInterval = 1ms;
+constexpr Duration kHolderCheckInterval = 1ms;
 constexpr Duration kStartupReportInterval = 50ms;
 /// With shorter path delays, a shard that has datagrams in flight still wakes for each arrival.
 constexpr Duration kMinDelayForTimedReceive = 1ms;
@@ -165,7 +165,7 @@ void EmulatorShard::report_activity(Timestamp now) {
   if (now < next_activity_check_) {
     return;
   }
-  next_activity_check_ = now + kActivityCheckInterval;
+  next_activity_check_ = now + (is_master(area_, settings_.sources.back()) ? kHolderCheckInterval : kStartupReportInterval);
   const bool is_report_due = is_starting_ && now >= next_activity_report_;
   if (is_report_due) {
     next_activity_report_ = now + kStartupReportInterval;
@@ -185,8 +185,10 @@ void EmulatorShard::wait_for_work(Timestamp woke_at, bool has_backlog) {
   const bool is_busy = queue_.get_next_due_time() != kNever;
   const bool is_receive_timed = is_busy && min_path_delay_ >= kMinDelayForTimedReceive;
   const Duration max_sleep = is_receive_timed ? std::min(min_path_delay_ / 2, kMaxSleep) : kMaxSleep;
-  const Timestamp wake_at = std::min(
-      {std::max(queue_.get_next_due_time(), woke_at + settings_.min_wake_interval), woke_at + max_sleep, stop_at_});
+  // Shards that share a core then share one timer interrupt.
+  const Duration interval = settings_.min_wake_interval;
+  const Timestamp next_multiple{(woke_at.time_since_epoch() / interval + 1) * interval};
+  const Timestamp wake_at = std::min({std::max(queue_.get_next_due_time(), next_multiple), woke_at + max_sleep, stop_at_});
   std::array descriptors{channel_.make_poll_entry(), pollfd{.fd = socket_.get_descriptor(), .events = POLLIN}};
   wait_for_events(std::span(descriptors).first(is_receive_timed ? 1 : 2),
                   has_backlog ? Duration{} : wake_at - read_system_time());

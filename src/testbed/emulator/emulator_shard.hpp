@@ -16,12 +16,12 @@ namespace wabp {
 inline constexpr UdpSocketOptions kShardSocketOptions{.batch_size = 32, .buffer_size = 32 << 20};
 
 struct ShardSettings {
-  /// The nodes, all of one area, that send their datagrams to this shard.
+  /// The nodes, all of one area and in ascending order, that send their datagrams to this shard.
   std::vector<NodeId> sources;
   /// Indexed by NodeId. A source's datagrams come from its entry.
   std::span<const SocketAddress> node_addresses;
-  /// Deliveries within this time of the previous wake-up are batched into the next one.
-  Duration min_wake_interval{};
+  /// The shard wakes for deliveries at most once in each such interval.
+  Duration min_wake_interval = 1us;
 };
 
 /// Forwards the datagrams of its sources through the network model in real time, and records them.

@@ -7,13 +7,12 @@
 #include "runtime/clock.hpp"
 #include "testbed/feed/grid_service.hpp"
 #include "testbed/launcher/host_connections.hpp"
-#include "testbed/launcher/scheduling_policy.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
 
 namespace wabp {
 namespace {
 
-constexpr std::chrono::seconds kProtectionTimeout{90};
+constexpr std::chrono::seconds kProtectionTimeout{45};
 constexpr std::chrono::seconds kFinishTimeout{300};
 /// A larger error would consume the witnesses' grant margin.
 constexpr Duration kMaxClockError = 2ms;
@@ -42,7 +41,7 @@ class Coordinator final : Testbed {
         hosts_(setup, std::move(local_agent), [this](const HostReport& report) { handle_report(report); }) {}
 
   void run_scenario() {
-    apply_priority(Priority::grid);
+    apply_scheduling(setup_.coordinator_scheduling);
     try {
       start_nodes();
     } catch (const std::exception& error) {

@@ -9,7 +9,6 @@
 #include "testbed/launcher/link_emulator.hpp"
 #include "testbed/launcher/node_deployment.hpp"
 #include "testbed/launcher/node_process.hpp"
-#include "testbed/launcher/scheduling_policy.hpp"
 #include "testbed/launcher/udp_probe.hpp"
 
 namespace wabp {
@@ -19,11 +18,11 @@ constexpr Duration kNodePollInterval = 200us;
 constexpr Duration kExitCheckInterval = 100ms;
 constexpr Duration kStopTimeout = 30s;
 
-[[noreturn]] int run_distributor(const RunSetup& setup, AreaId area) {
+[[noreturn]] int run_distributor(const RunSetup& setup, AreaId area, const ThreadScheduling& scheduling) {
   const SocketAddress& address = setup.placement.distributors[to_underlying(area)].address;
   Distributor distributor(area, UdpSocket(setup.placement.get_bind_address(address), kFeedSocketOptions),
                           setup.placement.grid_service.address);
-  apply_priority(Priority::grid);
+  apply_scheduling(scheduling);
   while (true) {
     distributor.process_events(read_system_time());
     pollfd descriptor{.fd = distributor.get_descriptor(), .events = POLLIN};
@@ -98,7 +97,7 @@ class HostAgent {
     }
     probe_ = WorkerProcess::fork_worker("wabp-probe", [this](ControlChannel& channel) {
       UdpProbe probe(setup_, channel);
-      apply_priority(Priority::emulator);
+      apply_scheduling({kEmulatorProcess.realtime_priority});
       probe.run_until_stopped();
       return EXIT_SUCCESS;
     });
@@ -108,19 +107,18 @@ class HostAgent {
     setup_.apply_clock_error(request.clock_error);
     for (const AreaConfig& area : setup_.plan.areas) {
       if (setup_.placement.distributors[to_underlying(area.id)].host_index == setup_.host_index) {
+        const ThreadScheduling scheduling = setup_.scheduler.assign_process(kGridProcess);
         distributors_.push_back(
-            ChildProcess::fork_function("wabp-distributor", [&] { return run_distributor(setup_, area.id); }));
+            ChildProcess::fork_function("wabp-distributor", [&] { return run_distributor(setup_, area.id, scheduling); }));
       }
     }
     const std::map<NodeId, SocketAddress> shard_addresses = emulator_.start_shards(setup_);
-    const bool is_realtime_permitted = apply_priority(Priority::agent);
-    restore_default_priority();
-    write_node_files(setup_, shard_addresses, request.key_seed, is_realtime_permitted);
+    write_node_files(setup_, shard_addresses, request.key_seed);
+    apply_scheduling({kAgentPriority});
     for (const NodeId node : node_ids_) {
       const std::size_t page_index = nodes_.size();
       nodes_.try_emplace(node, setup_, node, pages_, page_index, record_).first->second.start_daemon();
     }
-    apply_priority(Priority::agent);
   }
 
   void handle_request(const BeginScenario& request) {

@@ -64,6 +64,32 @@ WorkerProcess start_agent(RunSetup& setup) {
   return agent;
 }
 
+/// Bids and grants take more than one core an area at their default rate.
+void reduce_bid_rate(Plan& plan) {
+  AuthoritySettings settings;
+  settings.bid_interval = 2ms;
+  settings.failure_timeout = 3500us;
+  settings.idle_failure_timeout = 50ms;
+  settings.grant_margin = 6ms;
+  for (AreaConfig& area : plan.areas) {
+    area.authority = settings;
+  }
+  fmt::print(stderr,
+             "This machine has few cores for {} processes, so the masters bid every {:g} ms with a failure timeout of "
+             "{:g} ms. An [authority] table in the scenario overrides that.\n",
+             plan.nodes.size(), to_milliseconds(settings.bid_interval), to_milliseconds(settings.failure_timeout));
+}
+
+void adapt_to_host(RunSetup& setup) {
+  setup.scheduler = HostScheduler(setup.plan, setup.placement.get_host_nodes(setup.host_index));
+  if (setup.is_coordinator()) {
+    setup.coordinator_scheduling = setup.scheduler.assign_process(kGridProcess);
+  }
+  if (setup.scheduler.get_capacity() == HostCapacity::scarce && !setup.is_distributed() && !setup.scenario.authority) {
+    reduce_bid_rate(setup.plan);
+  }
+}
+
 AgentStatus run_processes(RunSetup& setup) {
   raise_descriptor_limit();
   WorkerProcess agent = start_agent(setup);
@@ -83,7 +109,6 @@ AgentStatus run_processes(RunSetup& setup) {
 int launch_scenario(Scenario scenario, const LaunchOptions& options) {
   RunSetup setup{.scenario = std::move(scenario), .output_directory = options.output_directory};
   setup.plan = make_plan(setup.scenario);
-  setup.topology = make_topology(setup.plan);
   setup.programs = find_programs();
   std::optional<UdpSocket> port_reservation;
   if (options.hosts_file.empty()) {
@@ -94,6 +119,8 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
     setup.host_index = find_host_index(setup.placement.hosts, options);
   }
   const FileDescriptor directory_lock = claim_output_directory(setup.output_directory, setup.is_distributed());
+  adapt_to_host(setup);
+  setup.topology = make_topology(setup.plan);
   if (setup.is_coordinator()) {
     write_plan_file(setup.plan, setup.output_directory / "plan.json");
   }

@@ -6,7 +6,7 @@
 #include "runtime/clock.hpp"
 #include "runtime/scheduling.hpp"
 #include "testbed/launcher/control_messages.hpp"
-#include "testbed/launcher/scheduling_policy.hpp"
+#include "testbed/launcher/shard_plan.hpp"
 
 namespace wabp {
 namespace {
@@ -30,9 +30,9 @@ std::vector<SocketAddress> get_node_addresses(const RunSetup& setup) {
   return addresses;
 }
 
-int run_shard(const RunSetup& setup, const ShardSettings& settings, UdpSocket& socket, ControlChannel& channel) {
+int run_shard(const RunSetup& setup, const ShardSettings& settings, const ThreadScheduling& scheduling, UdpSocket& socket, ControlChannel& channel) {
   EmulatorShard shard(setup.scenario, setup.plan, setup.topology, settings, socket, channel);
-  apply_priority(Priority::emulator);
+  apply_scheduling(scheduling);
   const RunRecord record{.traffic = shard.run_until_stopped()};
   restore_default_priority();
   write_run_record(setup.output_directory, fmt::format("traffic@{}", to_underlying(settings.sources.front())), record);
@@ -41,19 +41,20 @@ int run_shard(const RunSetup& setup, const ShardSettings& settings, UdpSocket& s
 
 }  // namespace
 
-std::map<NodeId, SocketAddress> LinkEmulator::start_shards(const RunSetup& setup) {
+std::map<NodeId, SocketAddress> LinkEmulator::start_shards(RunSetup& setup) {
   const std::vector<SocketAddress> node_addresses = get_node_addresses(setup);
   const std::vector<NodeId> nodes = setup.placement.get_host_nodes(setup.host_index);
   std::map<NodeId, SocketAddress> shard_addresses;
-  for (ShardSettings& settings : plan_shards(setup.plan, nodes, count_available_cores())) {
+  for (ShardSettings& settings : plan_shards(setup.plan, nodes, setup.scheduler.get_capacity())) {
     settings.node_addresses = node_addresses;
     UdpSocket socket(setup.placement.get_bind_address(SocketAddress{}), kShardSocketOptions);
     for (const NodeId source : settings.sources) {
       shard_indices_[source] = shards_.size();
       shard_addresses[source] = to_local_address(socket.get_local_address());
     }
+    const ThreadScheduling scheduling = setup.scheduler.assign_process(kEmulatorProcess, find_authority_area(setup.plan, settings.sources.front()));
     shards_.push_back(WorkerProcess::fork_worker(
-        "wabp-emulator", [&](ControlChannel& channel) { return run_shard(setup, settings, socket, channel); }));
+        "wabp-emulator", [&](ControlChannel& channel) { return run_shard(setup, settings, scheduling, socket, channel); }));
   }
   return shard_addresses;
 }

@@ -15,7 +15,7 @@ class LinkEmulator {
   explicit LinkEmulator(ControlChannel& coordinator) : coordinator_(coordinator) {}
 
   /// Returns the address to which each node of the host must send its datagrams.
-  std::map<NodeId, SocketAddress> start_shards(const RunSetup& setup);
+  std::map<NodeId, SocketAddress> start_shards(RunSetup& setup);
 
   void broadcast_request(const ShardRequest& request);
   void send_request(NodeId source, const ShardRequest& request);

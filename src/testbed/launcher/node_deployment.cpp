@@ -2,16 +2,42 @@
 
 #include "planner/deployment.hpp"
 #include "planner/node_config.hpp"
-#include "testbed/launcher/scheduling_policy.hpp"
 
 namespace wabp {
+namespace {
 
-void write_node_files(const RunSetup& setup, const std::map<NodeId, SocketAddress>& shard_addresses,
-                      std::optional<std::uint64_t> key_seed, bool is_realtime_permitted) {
+/// The frames of a larger area's storm would overload one core that both masters share with the witnesses.
+constexpr std::size_t kMaxSubstationsForSharedCore = 32;
+
+std::optional<AreaId> find_shared_core_area(const Plan& plan, NodeId node) {
+  const PlanNode& plan_node = get_node(plan, node);
+  const bool needs_own_core =
+      plan_node.is_master && get_area(plan, plan_node.area).substations.size() > kMaxSubstationsForSharedCore;
+  return needs_own_core ? std::nullopt : find_authority_area(plan, node);
+}
+
+std::map<NodeId, ThreadScheduling> assign_nodes(RunSetup& setup) {
+  std::map<NodeId, ThreadScheduling> schedulings;
+  for (const ProcessClass* process_class : {&kMasterProcess, &kWitnessProcess, &kSubstationProcess}) {
+    for (const NodeId node : setup.placement.get_host_nodes(setup.host_index)) {
+      if (&get_process_class(setup.plan, node) == process_class) {
+        schedulings[node] = setup.scheduler.assign_process(*process_class, find_shared_core_area(setup.plan, node));
+      }
+    }
+  }
+  return schedulings;
+}
+
+}  // namespace
+
+void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& shard_addresses,
+                      std::optional<std::uint64_t> key_seed) {
   const Placement& placement = setup.placement;
-  const auto set_scheduling = [&](RuntimeConfig& runtime, Priority priority) {
+  const std::map<NodeId, ThreadScheduling> schedulings = assign_nodes(setup);
+  const auto set_scheduling = [&](RuntimeConfig& runtime, NodeId node) {
     runtime.polling = PollingMode::sleep;
-    runtime.realtime_priority = is_realtime_permitted ? to_underlying(priority) : 0;
+    runtime.realtime_priority = schedulings.at(node).realtime_priority;
+    runtime.cpu_index = schedulings.at(node).cpu_index;
   };
   DeploymentOptions options;
   options.is_included = [&](NodeId node) { return shard_addresses.contains(node); };
@@ -19,11 +45,10 @@ void write_node_files(const RunSetup& setup, const std::map<NodeId, SocketAddres
     return to_string(placement.get_bind_address(placement.get_location(node).address));
   };
   options.get_peer_address = [&](NodeId node, NodeId /*peer*/) { return to_string(shard_addresses.at(node)); };
-  options.customize_master = [&](MasterDaemonConfig& config) { set_scheduling(config.runtime, Priority::master); };
+  options.customize_master = [&](MasterDaemonConfig& config) { set_scheduling(config.runtime, config.master.id); };
   options.customize_substation = [&](SubstationDaemonConfig& config) {
     const AreaConfig& area = config.substation.areas.front();
-    const bool is_witness = std::ranges::count(area.witnesses, config.substation.id) > 0;
-    set_scheduling(config.runtime, is_witness ? Priority::witness : Priority::substation);
+    set_scheduling(config.runtime, config.substation.id);
     config.equipment.simulated = {
         .distributor_address = to_string(placement.distributors[to_underlying(area.id)].address),
         .seed = static_cast<std::int64_t>(setup.scenario.seed)};

@@ -7,7 +7,7 @@
 namespace wabp {
 
 /// Writes the configuration and key files of the nodes in `shard_addresses`, which maps each to its emulator shard.
-void write_node_files(const RunSetup& setup, const std::map<NodeId, SocketAddress>& shard_addresses,
-                      std::optional<std::uint64_t> key_seed, bool is_realtime_permitted);
+void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& shard_addresses,
+                      std::optional<std::uint64_t> key_seed);
 
 }  // namespace wabp

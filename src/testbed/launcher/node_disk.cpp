@@ -40,7 +40,14 @@ void damage_file(const std::filesystem::path& path, Random& random) {
 
 }  // namespace
 
-NodeLog NodeDisk::read_node_log() const { return make_node_log(node_, read_log(data_directory_)); }
+NodeLog NodeDisk::read_node_log() const {
+  const EncodedLog stored_log = read_encoded_log(data_directory_);
+  NodeLog log = make_node_log(node_, stored_log.metadata);
+  for (const ByteVector& entry : stored_log.entries) {
+    log.encoded_entries.insert(log.encoded_entries.end(), entry.begin(), entry.end());
+  }
+  return log;
+}
 
 NodeLog NodeDisk::prepare_restart(DiskMode mode, std::uint64_t seed) const {
   std::filesystem::create_directories(data_directory_);
@@ -50,13 +57,12 @@ NodeLog NodeDisk::prepare_restart(DiskMode mode, std::uint64_t seed) const {
   if (mode == DiskMode::power_loss) {
     UndoJournal(undo_directory_).undo_unsynced_writes(data_directory_);
   }
-  LogContents contents = read_log(data_directory_);
-  NodeLog durable_log = make_node_log(node_, contents);
+  NodeLog durable_log = read_node_log();
   if (mode == DiskMode::empty) {
     std::filesystem::remove_all(data_directory_);
     std::filesystem::create_directory(data_directory_);
   } else if (mode == DiskMode::old) {
-    write_log(data_directory_, truncate_before_latest_epoch(std::move(contents)));
+    write_log(data_directory_, truncate_before_latest_epoch(read_log(data_directory_)));
   } else if (mode == DiskMode::corrupt) {
     Random random(seed, to_underlying(node_));
     for (const auto& entry : std::filesystem::directory_iterator(data_directory_)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "testbed/launcher/host_scheduler.hpp"
 #include "testbed/launcher/placement.hpp"
 #include "testbed/scenario/scenario.hpp"
 
@@ -23,6 +24,8 @@ struct RunSetup {
   std::size_t host_index = 0;
   std::filesystem::path output_directory;
   ProgramPaths programs;
+  HostScheduler scheduler;
+  ThreadScheduling coordinator_scheduling;
 
   const Host& get_host() const { return placement.hosts[host_index]; }
   const Host& get_coordinator() const { return placement.hosts[placement.grid_service.host_index]; }

@@ -12,8 +12,8 @@ constexpr const char* kDemoScenario =
 #include "demo.toml.inc"
     ;
 
-constexpr std::size_t kSubstationsPerCore = 12;
-constexpr std::size_t kMinSubstationCount = 20;
+constexpr std::size_t kSubstationsPerCore = 8;
+constexpr std::size_t kMinSubstationCount = 16;
 
 Scenario make_demo_scenario() {
   Scenario scenario = parse_scenario(kDemoScenario, "demo.toml");

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+
+#include "planner/plan.hpp"
+
+namespace wabp {
+
+/// A host's cores in relation to its nodes; journal/link-emulation.md has the measurements behind each policy.
+enum class HostCapacity : std::uint8_t {
+  /// Each busy process gets a core of its own.
+  ample,
+  /// The kernel balances the processes, and the emulator batches its deliveries.
+  moderate,
+  /// Each area's masters, witnesses and their shard share one core, which makes their wake-ups five times cheaper.
+  scarce
+};
+
+/// Every process of a run sleeps when it has no work, so a real-time priority starves nothing below full load.
+struct ProcessClass {
+  int realtime_priority = 0;
+  /// Relative weight when processes are distributed over cores.
+  int load_weight = 0;
+};
+
+inline constexpr ProcessClass kSubstationProcess{10, 1};
+inline constexpr ProcessClass kWitnessProcess{20, 3};
+inline constexpr ProcessClass kGridProcess{25, 6};
+inline constexpr ProcessClass kMasterProcess{30, 15};
+inline constexpr ProcessClass kEmulatorProcess{40, 20};
+inline constexpr int kAgentPriority = 45;
+
+const ProcessClass& get_process_class(const Plan& plan, NodeId node);
+
+struct ThreadScheduling {
+  /// SCHED_FIFO priority; 0 keeps the default scheduler.
+  int realtime_priority = 0;
+  std::optional<int> cpu_index;
+};
+
+/// Applies `scheduling` to the calling thread as far as the kernel permits.
+void apply_scheduling(const ThreadScheduling& scheduling);
+
+/// Precedes batch work, which must not delay another run.
+void restore_default_priority();
+
+/// Assigns priorities and cores to the processes of one host.
+class HostScheduler {
+ public:
+  HostScheduler() = default;
+  /// Uses the cores of the calling thread's affinity mask.
+  HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes);
+
+  HostCapacity get_capacity() const { return capacity_; }
+
+  /// Chooses the least loaded core, so the heaviest processes must be assigned first. `authority_area` is the area whose
+  /// bids and grants the process handles.
+  ThreadScheduling assign_process(const ProcessClass& process_class, std::optional<AreaId> authority_area = {});
+
+ private:
+  struct Core {
+    int cpu_index = 0;
+    int load_weight = 0;
+  };
+
+  int allocate_core(int load_weight);
+
+  std::vector<Core> cores_;
+  std::map<AreaId, int> authority_cpu_indices_;
+  HostCapacity capacity_ = HostCapacity::ample;
+  bool is_realtime_permitted_ = false;
+};
+
+/// Returns the area of a master or an initial witness.
+std::optional<AreaId> find_authority_area(const Plan& plan, NodeId node);
+
+}  // namespace wabp
