@@ -41,7 +41,9 @@ void MismatchClassifier::on_sample(const BusSample& sample, bool has_failed_vt) 
   if (state_ == BusState::balanced) {
     state_ = BusState::unbalanced;
     onset_ = sample.tick;
-    is_single_step_ = has_voltage_collapsed_ = false;
+    is_single_step_ = false;
+    has_voltage_collapsed_ =
+        get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) > kHeavyVoltageStepPu;
   }
   if (state_ == BusState::unbalanced) {
     state_ = classify_mismatch(sample, !has_failed_vt && onset_ - baseline_.tick <= kResetTime);
@@ -107,8 +109,8 @@ void MismatchClassifier::test_ramp(const BusSample& sample) {
   if (elapsed == kRampTestTime / 2) {
     extrapolated_change_ = scale_phasors(change, 2);
   } else if (elapsed == kRampTestTime) {
-    has_voltage_collapsed_ = get_magnitude(project_on_mismatch(sample.voltage, sample)) <
-                             get_magnitude(project_on_mismatch(get_load_sample().voltage, sample)) / 2;
+    has_voltage_collapsed_ &= get_magnitude(project_on_mismatch(sample.voltage, sample)) <
+                              get_magnitude(project_on_mismatch(get_load_sample().voltage, sample)) / 2;
     is_single_step_ = get_max_magnitude(subtract_phasors(change, extrapolated_change_)) <
                           kRampNoisePu + kRampToleranceRatio * sample.mismatch_pu &&
                       compute_voltage_drop(sample) > kMinVoltageChangePu && !is_load_mismatch(sample, baseline_);

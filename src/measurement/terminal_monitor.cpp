@@ -19,6 +19,7 @@ constexpr double kHealthyCtErrorRatio = 0.02;
 /// Inrush has a second harmonic of at least 15% of its fundamental.
 constexpr double kInrushToSecondHarmonicRatio = 1 / 0.15;
 constexpr double kMaxVoltagePu = 1.15;
+constexpr double kUnboundedCurrentPu = 2000;
 
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
@@ -155,20 +156,25 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
 }
 
 void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
-                                      std::uint8_t overcurrent_phases, TerminalRecord& record) const {
+                                      std::uint8_t overcurrent_phases, TerminalRecord& record) {
   const BusSample& sample = bus.sample;
   const ThreePhase current = compensator_.compensate_current(
       measurement.current, measurement.is_breaker_closed ? sample.voltage : ThreePhase{});
   // The bus VT does not measure the element behind an open breaker, and a low reading may be a blown fuse.
-  const double voltage_error_pu = std::max(
-      kMaxVoltagePu - (breaker_.is_steadily_closed(sample.tick) && !bus.is_faulted ? bus.lowest_voltage_pu : 0), 0.0);
-  const double current_error_pu = (bus.is_faulted ? 0 : kMismatchMargin * sample.mismatch_pu) +
+  const double voltage_error_pu =
+      std::max(kMaxVoltagePu - (breaker_.is_steadily_closed(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
+  // A clock error of up to one tick shifts the current by at most its change in one tick.
+  const double timing_error_pu = get_max_magnitude(subtract_phasors(measurement.current, previous_current_));
+  previous_current_ = measurement.current;
+  const double current_error_pu = timing_error_pu + kMismatchMargin * sample.mismatch_pu +
                                   kHealthyCtErrorRatio * sample.restraint_pu +
                                   (is_transformer_ ? kInrushToSecondHarmonicRatio * measurement.second_harmonic_pu : 0);
-  const CurrentUncertainty uncertainty{compensator_.get_current_gain() * current_error_pu,
-                                       compensator_.get_voltage_gain() * voltage_error_pu, overcurrent_phases};
+  CurrentUncertainty uncertainty{compensator_.get_current_gain() * current_error_pu,
+                                 compensator_.get_voltage_gain() * voltage_error_pu, overcurrent_phases};
   record.currents = encode_currents<std::int16_t>(bus.is_faulted ? measurement.current : current, uncertainty);
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
+    // No branch trips while its bus is faulted, so this checkpoint must let a window start after the bus has cleared.
+    uncertainty.charging_bound_pu += bus.is_faulted ? kUnboundedCurrentPu : 0;
     record.checkpoints.front() = {kCheckpointInterval.count(), encode_currents<std::int8_t>(current, uncertainty)};
   }
 }

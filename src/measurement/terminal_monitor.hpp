@@ -47,7 +47,7 @@ class TerminalMonitor {
   std::uint8_t encode_phases(PhaseSet phases) const;
   PhaseSet detect_overcurrent(Tick tick, const TerminalMeasurement& measurement, double current_pu);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
-                       std::uint8_t overcurrent_phases, TerminalRecord& record) const;
+                       std::uint8_t overcurrent_phases, TerminalRecord& record);
 
   CurrentCompensator compensator_;
   BreakerMonitor breaker_;
@@ -56,6 +56,7 @@ class TerminalMonitor {
   std::optional<ZoneId> element_zone_;
   std::size_t checkpoint_capacity_ = 0;
   Tick direction_since_;
+  ThreePhase previous_current_{};
   std::optional<double> load_pu_;
   std::array<Tick, 3> overcurrent_until_{};
 };

@@ -26,7 +26,7 @@ class ZoneEvaluation {
     }
   }
 
-  RuleResult evaluate_branch(ZoneKind kind) const {
+  RuleResult evaluate_branch() const {
     if (has_flag(TerminalFlag::breaker_failed) && has_flag(TerminalFlag::tripped)) {
       return {};
     }
@@ -35,9 +35,11 @@ class ZoneEvaluation {
       return is_answered ? RuleResult{.reason = get_evidence_defect()}
                          : make_candidate(find_pickup_start(), get_evidence_defect());
     }
-    // The currents of a faulted bus are not compensated, which only a line's charging bound allows for.
-    if (has_flag(TerminalFlag::bus_faulted) && (kind == ZoneKind::transformer || is_every_bus_faulted())) {
-      return {};
+    // A faulted bus cannot verify its CTs, so its branches wait until it has cleared. A failed breaker prevents that.
+    if (has_flag(TerminalFlag::bus_faulted)) {
+      return has_flag(TerminalFlag::breaker_failed) && exceeds_pickup(settings_, records_, kOperatePercent)
+                 ? make_candidate(find_pickup_start(), RefusalReason::contradictory_evidence)
+                 : RuleResult{};
     }
     if (!exceeds_pickup(settings_, records_, kDropoutPercent)) {
       return {.is_healthy = true};
@@ -112,7 +114,8 @@ class ZoneEvaluation {
   }
 
   RuleResult evaluate_operating_branch(const Differential& differential) const {
-    const bool is_faulted = (has_direction(Direction::forward) || has_direction(Direction::unpolarized)) &&
+    const bool is_faulted = (has_direction(Direction::forward) || has_direction(Direction::unpolarized) ||
+                             has_direction(Direction::open)) &&
                             differential.exceeds_threshold(kOperatePercent);
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_recent =
@@ -203,7 +206,7 @@ RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& setting
     case ZoneKind::breaker_failure:
       return evaluation.evaluate_breaker_failure();
     default:
-      return evaluation.evaluate_branch(kind);
+      return evaluation.evaluate_branch();
   }
 }
 

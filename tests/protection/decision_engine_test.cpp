@@ -57,9 +57,9 @@ TEST_F(DecisionEngineTest, DecidesOnceWhenTheLastRequiredRecordArrives) {
   run_engine(333ms);
   EXPECT_THAT(decisions, ElementsAre(window));
   EXPECT_THAT(refusals, IsEmpty());
-  EXPECT_EQ(last_evidence.tick, window.start);
+  EXPECT_EQ(last_evidence.tick, window.start + 1ms);
   EXPECT_THAT(last_evidence.records, SizeIs(2));
-  EXPECT_EQ(last_evidence_at, window.start + 2500us);
+  EXPECT_EQ(last_evidence_at, last_evidence.tick + 2500us);
   EXPECT_GT(engine.get_last_fault_tick(), window.start + 60ms);
 }
 
@@ -157,6 +157,7 @@ TEST_F(DecisionEngineTest, ReportsWhyAZoneIsUnprotected) {
 RC_GTEST_FIXTURE_PROP(DecisionEngineTest, AnySufficientFramesInAnyOrderGiveTheSameDecision, ()) {
   run_engine(1ms * *rc::gen::inRange(6, 70));
   const Window window = apply_line_fault();
+  model.advance_time(1ms);
   const std::vector<LineRecords> history = model.advance_time(60ms);
   const auto frame_generator = rc::gen::resize(rc::kNominalSize, rc::gen::inRange<std::size_t>(0, 2 * history.size()));
   std::vector<unsigned> delivered_ends(history.size());

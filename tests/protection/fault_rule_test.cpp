@@ -31,12 +31,12 @@ class FaultRuleTest : public testing::Test {
   LineModel model;
 };
 
-TEST_F(FaultRuleTest, TripsBoltedLineFaultAtItsFirstTickAndForAtLeast64Ticks) {
+TEST_F(FaultRuleTest, TripsBoltedLineFaultFromItsSecondTickToAtLeastIts64th) {
   model.advance_time(31ms);
   const Window expected = make_next_window(kLineZone);
   model.state.line_fault_pu = kBoltedGroundFault;
-  EXPECT_THAT(model.collect_trips(kLineZone, 1ms), repeats_window(expected, 1));
-  EXPECT_THAT(model.collect_trips(kLineZone, 400ms), repeats_window(expected, 63));
+  EXPECT_THAT(model.collect_trips(kLineZone, 2ms), repeats_window(expected, 1));
+  EXPECT_THAT(model.collect_trips(kLineZone, 400ms), repeats_window(expected, 62));
 }
 
 TEST_F(FaultRuleTest, TripsGroundFaultAtTheDocumentedPickupUnderHeavyLoad) {
@@ -81,6 +81,16 @@ TEST_F(FaultRuleTest, IgnoresThroughCurrentWithAnUndetectedClockError) {
   }
 }
 
+TEST_F(FaultRuleTest, IgnoresAnExternalFaultThatOneEndMeasuresOneTickEarly) {
+  model = LineModel(kDefaultLineSettings, {.load_angle_radians = 0.02});
+  LineRecords previous = model.advance_time(2ms).back();
+  model.state.external_fault_pu = kBoltedThreePhaseFault;
+  for (LineRecords current : model.advance_time(25ms)) {
+    std::swap(current.records[0], previous.records[0]);
+    EXPECT_FALSE(model.evaluate_rule(kLineZone, current).is_trip);
+  }
+}
+
 TEST_F(FaultRuleTest, IgnoresPoleSlip) {
   for (int step = 0; step < 1000; ++step) {
     model.state.load_angle_radians += 0.0063;
@@ -119,6 +129,15 @@ TEST_F(FaultRuleTest, TripsBoltedAndResistiveBusFaults) {
     model.state = {};
     model.advance_time(200ms);
   }
+}
+
+TEST_F(FaultRuleTest, LineFaultMaskedByABusFaultGetsItsWindowWhenTheBusClears) {
+  model.state.bus_fault_pu = kBoltedThreePhaseFault;
+  model.state.line_fault_pu = {20, 20, 20};
+  EXPECT_THAT(model.collect_trips(kLineZone, 110ms), IsEmpty());
+  model.state.bus_fault_pu = {};
+  const std::vector<Window> windows = model.collect_trips(kLineZone, 200ms);
+  EXPECT_THAT(windows, repeats_window(windows.at(0), 30));
 }
 
 TEST_F(FaultRuleTest, BadClockGivesACandidateWindowAndNoTrip) {
