@@ -148,6 +148,10 @@ void OrderTable::send_orders(NodeId substation, NodeId destination, std::size_t&
   }
 }
 
+void OrderTable::append_orders(std::vector<SignedOrder>& orders) const {
+  std::ranges::transform(settings_, std::back_inserter(orders), &Setting::signed_order);
+}
+
 void OrderTable::raise_alarms(AlarmSet& alarms) const {
   alarms.raise_if(Alarm::shadow_mode, is_shadow_mode());
   for (const Setting& setting : settings_) {

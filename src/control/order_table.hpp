@@ -34,6 +34,7 @@ class OrderTable {
   void send_orders(NodeId substation, NodeId destination, std::size_t& cursor, MessageSender& sender,
                    Timestamp now) const;
 
+  void append_orders(std::vector<SignedOrder>& orders) const;
   void raise_alarms(AlarmSet& alarms) const;
   /// Allocates only on the first call for each `orders`.
   void fill_active_orders(std::vector<OperatorOrder>& orders) const;

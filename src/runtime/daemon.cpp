@@ -19,7 +19,7 @@ std::atomic<bool> is_stop_requested{false};
 
 void install_signal_handlers() {
   for (const int signal_number : {SIGTERM, SIGINT}) {
-    std::signal(signal_number, [](int) { is_stop_requested = true; });
+    std::signal(signal_number, [](int) { request_stop(); });
   }
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -38,8 +38,12 @@ void configure_decision_thread(const RuntimeConfig& config) {
 int parse_and_serve(const DaemonProgram& program, int argc, char** argv) {
   CLI::App parser(program.description, program.name);
   parser.set_version_flag("--version", program.version);
-  std::string config_file;
-  parser.add_option("config,--config", config_file, "Configuration file")->required();
+  DaemonOptions options;
+  parser.add_option("config,--config", options.config_file, "Configuration file")->required();
+  if (program.supports_replacement) {
+    parser.add_flag("--replace", options.is_replacement,
+                    "Take over from this node's running process without a pause in protection");
+  }
   try {
     parser.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -47,7 +51,7 @@ int parse_and_serve(const DaemonProgram& program, int argc, char** argv) {
   }
   spdlog::set_default_logger(spdlog::stderr_logger_mt(program.name));
   install_signal_handlers();
-  program.serve_config(config_file);
+  program.serve_node(options);
   return EXIT_SUCCESS;
 }
 
@@ -61,6 +65,8 @@ int run_daemon(const DaemonProgram& program, int argc, char** argv) noexcept {
     return dynamic_cast<const InputError*>(&error) != nullptr ? kBadInputStatus : EXIT_FAILURE;
   }
 }
+
+void request_stop() { is_stop_requested = true; }
 
 void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
               const RuntimeConfig& config, bool prefers_busy_polling) {

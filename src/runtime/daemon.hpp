@@ -9,16 +9,25 @@
 
 namespace wabp {
 
+struct DaemonOptions {
+  std::string config_file;
+  bool is_replacement = false;
+};
+
 struct DaemonProgram {
   const char* name;
   const char* description;
   const char* version;
   /// Reads the configuration file, builds the node and calls run_node().
-  std::function<void(const std::filesystem::path& config_file)> serve_config;
+  std::function<void(const DaemonOptions& options)> serve_node;
+  bool supports_replacement = false;
 };
 
 /// The main function of a daemon. Returns 0 after SIGTERM or SIGINT, 2 for bad input and 1 for any other failure.
 int run_daemon(const DaemonProgram& program, int argc, char** argv) noexcept;
+
+/// Makes run_node() return.
+void request_stop();
 
 /// Makes the calling thread the decision thread of `node` until SIGTERM or SIGINT.
 void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,

@@ -75,7 +75,7 @@ class LockedLogStore final : public SqliteLogStore {
 
 class ThreadedLogService final : public QueuedLogService {
  public:
-  ThreadedLogService(const LogRole& role, const std::filesystem::path& data_directory)
+  ThreadedLogService(const LogRole& role, const std::filesystem::path& data_directory, bool waits_for_lock = false)
       : QueuedLogService(role),
         lock_(data_directory),
         store_(lock_, data_directory,
@@ -90,7 +90,8 @@ class ThreadedLogService final : public QueuedLogService {
     ::sem_init(&wakeup_, 0, 0);
     std::future<bool> is_directory_in_use = is_directory_in_use_.get_future();
     start_thread();
-    if (is_directory_in_use.wait_for(kStartTimeout) == std::future_status::ready && is_directory_in_use.get()) {
+    if (!waits_for_lock && is_directory_in_use.wait_for(kStartTimeout) == std::future_status::ready &&
+        is_directory_in_use.get()) {
       stop_thread();
       throw InputError(fmt::format("{}: another process uses this data directory", data_directory.string()));
     }
@@ -175,8 +176,8 @@ std::unique_ptr<LogService> open_log_service(const MasterConfig& config, const s
 }
 
 std::unique_ptr<LogService> open_log_service(const SubstationConfig& config,
-                                             const std::filesystem::path& data_directory) {
-  return std::make_unique<ThreadedLogService>(make_log_role(config), data_directory);
+                                             const std::filesystem::path& data_directory, bool waits_for_lock) {
+  return std::make_unique<ThreadedLogService>(make_log_role(config), data_directory, waits_for_lock);
 }
 
 }  // namespace wabp

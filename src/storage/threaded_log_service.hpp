@@ -13,7 +13,8 @@ namespace wabp {
 /// The thread inherits the caller's scheduling policy and CPU affinity, and blocks all signals.
 std::unique_ptr<LogService> open_log_service(const MasterConfig& config, const std::filesystem::path& data_directory,
                                              std::optional<double> replication_mbit_s = std::nullopt);
+/// With `waits_for_lock`, entries are queued until the other process has released the directory.
 std::unique_ptr<LogService> open_log_service(const SubstationConfig& config,
-                                             const std::filesystem::path& data_directory);
+                                             const std::filesystem::path& data_directory, bool waits_for_lock = false);
 
 }  // namespace wabp

@@ -73,6 +73,23 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   }
 }
 
+void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) const {
+  snapshot.areas.push_back({area_.id, executor_.get_current_epoch(), order_receiver_.has_caught_up()});
+  order_receiver_.get_orders().append_orders(snapshot.orders);
+}
+
+void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot) {
+  for (const SignedOrder& order : snapshot.orders) {
+    replay_order(order);
+  }
+  for (const SubstationSnapshot::AreaState& state : snapshot.areas) {
+    if (state.area == area_.id) {
+      executor_.resume_execution(state.epoch);
+      order_receiver_.set_caught_up(state.has_all_orders);
+    }
+  }
+}
+
 void AreaMember::add_status(SubstationStatus& status) const {
   executor_.add_status(status);
   order_receiver_.get_orders().raise_alarms(status.alarms);

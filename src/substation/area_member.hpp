@@ -3,6 +3,7 @@
 #include "substation/command_executor.hpp"
 #include "substation/frame_sender.hpp"
 #include "substation/refusal_reporter.hpp"
+#include "substation/substation_snapshot.hpp"
 
 namespace wabp {
 
@@ -32,6 +33,10 @@ class AreaMember {
   Timestamp get_next_deadline() const { return authority_.get_next_deadline(); }
   Tick get_next_send_tick(Tick tick) const { return frame_sender_.get_next_send_tick(tick); }
   void add_status(SubstationStatus& status) const;
+
+  bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
+  void add_to_snapshot(SubstationSnapshot& snapshot) const;
+  void restore_snapshot(const SubstationSnapshot& snapshot);
 
  private:
   StationServices& station_;

@@ -17,6 +17,16 @@ CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& are
   staged_decisions_.reserve(zones.size() * area.masters.size());
 }
 
+void CommandExecutor::resume_execution(Epoch epoch) {
+  started_at_ = {};
+  resumed_epoch_ = epoch;
+}
+
+bool CommandExecutor::has_executed_since(Timestamp time) const {
+  return std::ranges::any_of(executions_,
+                             [&](const ExecutionHistory& history) { return history.front().result.time >= time; });
+}
+
 std::optional<std::size_t> CommandExecutor::find_zone_index(ZoneId zone) const {
   const auto match = std::ranges::find_if(zones_, [&](const LocalZone& local) { return local.config->id == zone; });
   return match == zones_.end() ? std::nullopt : std::optional<std::size_t>(match - zones_.begin());
@@ -35,7 +45,7 @@ const TargetResult* CommandExecutor::find_execution(const Window& window) const 
 
 std::optional<Verdict> CommandExecutor::find_epoch_error(const Envelope& envelope, Epoch epoch, const EpochProof& proof,
                                                          Timestamp now) {
-  if (epoch < authority_.get_current_epoch()) {
+  if (epoch < get_current_epoch()) {
     return Verdict::stale_epoch;
   }
   if (epoch == Epoch{} || get_epoch_master(area_, epoch) != envelope.sender ||
@@ -94,7 +104,7 @@ CommandEntry CommandExecutor::make_entry(NodeId master, const ProvenDecision& co
           .area = area_.id,
           .decision = content.decision,
           .epoch = content.epoch,
-          .current_epoch = authority_.get_current_epoch(),
+          .current_epoch = get_current_epoch(),
           .config_hash = content.config_hash,
           .issued_at = issued_at,
           .deadline = content.deadline,
@@ -165,7 +175,7 @@ void CommandExecutor::report_command(const CommandEntry& entry) {
 
 void CommandExecutor::send_acknowledgement(NodeId master, const Window& window, Verdict verdict, Timestamp now) {
   const TargetResult* execution = find_execution(window);
-  const TargetResult rejection{station_.config.id, verdict, authority_.get_current_epoch(), now};
+  const TargetResult rejection{station_.config.id, verdict, get_current_epoch(), now};
   station_.endpoint.send_message(master, Acknowledgement{window, execution != nullptr ? *execution : rejection}, now);
 }
 

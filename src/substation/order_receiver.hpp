@@ -17,6 +17,8 @@ class OrderReceiver {
 
   /// Every breaker counts as blocked from the start until the substation has learnt the orders in force.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
+  bool has_caught_up() const { return has_caught_up_; }
+  void set_caught_up(bool value) { has_caught_up_ = value; }
   OrderTable& get_orders() { return orders_; }
   const OrderTable& get_orders() const { return orders_; }
 

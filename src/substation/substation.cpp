@@ -3,13 +3,26 @@
 #include "replication/log_alarms.hpp"
 
 namespace wabp {
+namespace {
+
+/// A replacement process must accept the commands that were in flight to its predecessor.
+constexpr Duration kMaxFlightTime = 20ms;
+
+template <class Config>
+auto collect_ids(const std::vector<Config>& configs) {
+  std::vector<decltype(Config::id)> ids;
+  std::ranges::transform(configs, std::back_inserter(ids), &Config::id);
+  return ids;
+}
+
+}  // namespace
 
 Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
                        MeasurementSource& measurement_source, BreakerDriver& breaker_driver, const ClockReading& start)
     : station_{.config = config,
                .log = log,
                .breaker_driver = breaker_driver,
-               .endpoint = Endpoint(config.id, keys, transport, start.time),
+               .endpoint = Endpoint(config.id, keys, transport, start.time - kMaxFlightTime),
                .authenticator = TagAuthenticator(config.id, keys),
                .clock_monitor = ClockMonitor(config.areas.front(), 2 * config.areas.size(), start),
                .monitor = StationMonitor(config),
@@ -122,6 +135,42 @@ Timestamp Substation::get_next_deadline() const {
     required_tick = std::min(required_tick, member->get_next_send_tick(last_read_tick_));
   }
   return std::min(deadline, measurement_source_.get_wakeup_time(required_tick));
+}
+
+bool Substation::is_replaceable() const {
+  return std::ranges::none_of(members_, [&](const auto& member) {
+    return member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
+                                      2 * member->get_area().timing.window_length);
+  });
+}
+
+SubstationSnapshot Substation::make_snapshot(std::vector<Measurement> measurements) const {
+  SubstationSnapshot snapshot{.is_clock_good = station_.clock_monitor.is_good(),
+                              .buses = collect_ids(station_.config.buses),
+                              .terminals = collect_ids(station_.config.terminals),
+                              .measurements = std::move(measurements)};
+  for (const auto& member : members_) {
+    member->add_to_snapshot(snapshot);
+  }
+  return snapshot;
+}
+
+void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
+  if (snapshot.is_clock_good) {
+    station_.clock_monitor.trust_clock();
+  }
+  for (const auto& member : members_) {
+    member->restore_snapshot(snapshot);
+  }
+  if (snapshot.buses != collect_ids(station_.config.buses) ||
+      snapshot.terminals != collect_ids(station_.config.terminals)) {
+    return;
+  }
+  for (const Measurement& measurement : snapshot.measurements) {
+    station_.history.store_records(measurement.tick,
+                                   station_.monitor.process_measurement(measurement, snapshot.is_clock_good));
+    last_recorded_tick_ = measurement.tick;
+  }
 }
 
 void Substation::fill_status(SubstationStatus& status) const {

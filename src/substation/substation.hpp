@@ -23,6 +23,13 @@ class Substation final : public Node {
   /// Describes the state at the latest event.
   void fill_status(SubstationStatus& status) const;
 
+  /// False while a trip's window or breaker-failure timer may still run; a snapshot holds neither.
+  bool is_replaceable() const;
+  /// `measurements` are the latest that the substation has read.
+  SubstationSnapshot make_snapshot(std::vector<Measurement> measurements) const;
+  /// Call before the first event.
+  void restore_snapshot(const SubstationSnapshot& snapshot);
+
  private:
   void update_clock(const ClockReading& clock);
   /// `master_area` is the area of which the sender is a master, or nullptr. Returns false for an unexpected message.

@@ -40,6 +40,11 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   return has_stepped || (was_good && !is_good_);
 }
 
+void ClockMonitor::trust_clock() {
+  is_good_ = true;
+  last_agreement_ = last_reading_.monotonic;
+}
+
 void ClockMonitor::rotate_minima() {
   if (last_reading_.monotonic < next_rotation_) {
     return;

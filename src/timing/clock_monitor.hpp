@@ -19,8 +19,8 @@ class ClockMonitor {
   /// Returns true if the clock stepped or turned bad since the previous call.
   bool detect_fault(const ClockReading& clock);
   bool is_good() const { return is_good_; }
-  /// Sum of the steps since the clock was last good.
-  Duration get_net_step() const { return net_step_; }
+  /// For a process that replaces one whose clock was good.
+  void trust_clock();
 
   void on_datagram(std::size_t peer_index, const Envelope& envelope) {
     Duration& minimum = peers_[peer_index].current_minimum;
@@ -48,6 +48,7 @@ class ClockMonitor {
   std::vector<Peer> peers_;
   ClockReading last_reading_;
   bool is_good_ = false;
+  /// Sum of the steps since the clock was last good.
   Duration net_step_{};
   // Monotonic times.
   Duration next_rotation_{};

@@ -4,10 +4,12 @@
 #include <bit>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
+#include <complex>
 #include <cstring>
 #include <optional>
 #include <type_traits>
 #include <variant>
+#include <vector>
 
 #include "core/enum_names.hpp"
 #include "core/node.hpp"
@@ -46,7 +48,7 @@ class Encoder {
 
   template <class T>
   void write(const T& value) {
-    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
       write_bytes(&value, sizeof value);
     } else {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
@@ -71,6 +73,14 @@ class Encoder {
     write(static_cast<LengthPrefix<Capacity>>(items.size()));
     write_items(items.data(), items.size());
   }
+
+  template <class T>
+  void write(const std::vector<T>& items) {
+    write(static_cast<std::uint32_t>(items.size()));
+    write_items(items.data(), items.size());
+  }
+
+  void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
 
   template <class T>
   void write(const std::optional<T>& value) {
@@ -130,7 +140,7 @@ class Decoder {
       bool is_enumerator = false;
       for_each_enumerator<T>([&](T enumerator) { is_enumerator |= enumerator == value; });
       check_condition(is_enumerator);
-    } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    } else if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
       read_bytes(&value, sizeof value);
     } else {
       boost::pfr::for_each_field(value, [this](auto& field) { this->read(field); });
@@ -170,6 +180,15 @@ class Decoder {
     items.resize(check_condition(count <= Capacity) ? count : 0, boost::container::default_init);
     read_items(items.data(), items.size());
   }
+
+  template <class T>
+  void read(std::vector<T>& items) {
+    const std::size_t count = read_value<std::uint32_t>();
+    items.resize(check_condition(count <= bytes_.size()) ? count : 0);
+    read_items(items.data(), items.size());
+  }
+
+  void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }
 
   template <class T>
   void read(std::optional<T>& value) {

@@ -1,12 +1,14 @@
 #include "area_harness/area_harness.hpp"
 
 #include "planner/node_config.hpp"
+#include "replacement/snapshot_format.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr Duration kPathDelay = 3ms;
 constexpr Duration kTimeStep = 100us;
+constexpr Duration kReplacementTime = 3ms;
 
 }  // namespace
 
@@ -70,19 +72,42 @@ void AreaHarness::kill_node(NodeId node) {
   get_host(node).log.reset();
 }
 
-void AreaHarness::start_node(NodeId node) {
+void AreaHarness::start_node(NodeId node, const std::optional<SubstationSnapshot>& snapshot) {
   Host& host = get_host(node);
   const Incarnation incarnation{static_cast<std::uint64_t>(now.time_since_epoch().count()) + to_underlying(node)};
   if (is_master(area, node)) {
     host.log = make_deterministic_log_service(host.master_config, host.disk, incarnation);
     host.process = std::make_unique<Master>(host.master_config, host.keys, host, *host.log, read_clock());
   } else {
-    equipment.get_source(node).discard_backlog();
+    host.source.emplace(equipment.get_source(node), host.substation_config);
     host.log = make_deterministic_log_service(host.substation_config, host.disk, incarnation);
-    host.process = std::make_unique<Substation>(host.substation_config, host.keys, host, *host.log,
-                                                equipment.get_source(node), host, read_clock());
+    auto substation = std::make_unique<Substation>(host.substation_config, host.keys, host, *host.log, *host.source,
+                                                   host, read_clock());
+    if (snapshot) {
+      substation->restore_snapshot(*snapshot);
+    } else {
+      equipment.get_source(node).discard_backlog();
+    }
+    host.process = std::move(substation);
   }
   host.process->on_timer(read_clock(), now);
+}
+
+void AreaHarness::replace_node(NodeId node) {
+  std::optional<SubstationSnapshot> snapshot;
+  if (const auto* substation = dynamic_cast<Substation*>(get_host(node).process.get())) {
+    while (!substation->is_replaceable()) {
+      run_for(1ms);
+    }
+    snapshot = decode_snapshot(encode_snapshot(substation->make_snapshot(get_host(node).source->copy_measurements())));
+  } else if (submit_order(node, {.action = OrderAction::handover, .target = to_underlying(node)}) ==
+             OrderResult::accepted) {
+    run_for(100ms);
+  }
+  kill_node(node);
+  run_for(kReplacementTime);
+  start_node(node, snapshot);
+  run_for(snapshot ? 100ms : 700ms);
 }
 
 OrderResult AreaHarness::submit_order(NodeId master, OperatorOrder order) {

@@ -5,6 +5,7 @@
 
 #include "control/order_signature.hpp"
 #include "master/master.hpp"
+#include "replacement/recording_source.hpp"
 #include "replication/deterministic_log_service.hpp"
 #include "replication/memory_log_store.hpp"
 #include "substation/substation.hpp"
@@ -29,6 +30,7 @@ class AreaHarness {
     KeyRing keys;
     MemoryLogStore disk;
     std::unique_ptr<DeterministicLogService> log;
+    std::optional<RecordingSource> source;
     std::unique_ptr<Node> process;
   };
 
@@ -37,7 +39,9 @@ class AreaHarness {
 
   void run_for(Duration duration);
   void kill_node(NodeId node);
-  void start_node(NodeId node);
+  void start_node(NodeId node, const std::optional<SubstationSnapshot>& snapshot = std::nullopt);
+  /// Restarts a node with its current configuration and keys, by the steps of docs/rolling-changes.md.
+  void replace_node(NodeId node);
   /// Signs `order` with the current time and gives it to `master`.
   OrderResult submit_order(NodeId master, OperatorOrder order);
 

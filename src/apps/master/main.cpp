@@ -12,8 +12,8 @@ namespace {
 /// The buffer holds about half a second of a storm's frames.
 constexpr UdpSocketOptions kSocketOptions{.batch_size = 32, .buffer_size = 32 << 20};
 
-void serve_master(const std::filesystem::path& config_file) {
-  const MasterDaemonConfig config = read_master_config(config_file);
+void serve_master(const DaemonOptions& options) {
+  const MasterDaemonConfig config = read_master_config(options.config_file);
   const KeyRing keys = read_peer_keys(config.runtime);
   const std::unique_ptr<LogService> log =
       open_log_service(config.master, config.runtime.data_directory, config.runtime.replication_mbit_s);

@@ -1,0 +1,1 @@
+wabp_add_library(replacement wabp_runtime wabp_substation)

@@ -1,0 +1,77 @@
+#include "replacement/replacement_channel.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <array>
+
+#include "runtime/daemon.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kCheckInterval = 1ms;
+
+FileDescriptor open_socket(int flags) {
+  return FileDescriptor(check_system_call(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | flags, 0), "socket"));
+}
+
+/// `operation` is bind or connect.
+bool apply_address(int (*operation)(int, const sockaddr*, socklen_t), const FileDescriptor& socket,
+                   const std::string& listen_address) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  ("wabp/" + listen_address).copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  return operation(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+bool is_same_user(const FileDescriptor& connection) {
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  return ::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
+         credentials.uid == ::geteuid();
+}
+
+}  // namespace
+
+ReplacementListener::ReplacementListener(const std::string& listen_address, std::function<bool()> is_replaceable)
+    : is_replaceable_(std::move(is_replaceable)), listener_(open_socket(SOCK_NONBLOCK)) {
+  if (!apply_address(::bind, listener_, listen_address) || ::listen(listener_.get(), 1) != 0) {
+    spdlog::warn("--replace cannot reach this process: {}", std::strerror(errno));
+    listener_ = FileDescriptor();
+  }
+}
+
+void ReplacementListener::process_events(Timestamp now) {
+  if (FileDescriptor connection(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      !has_replacement() && is_same_user(connection)) {
+    connection_ = std::move(connection);
+  }
+  if (char byte = 0; ::recv(connection_.get(), &byte, 1, MSG_DONTWAIT) == 0) {
+    connection_ = FileDescriptor();
+  }
+  next_check_at_ = has_replacement() ? now + kCheckInterval : kNever;
+  if (has_replacement() && is_replaceable_()) {
+    request_stop();
+  }
+}
+
+void ReplacementListener::send_snapshot(ByteSpan snapshot) {
+  listener_ = FileDescriptor();
+  // After a failed or partial send, the replacement rejects the snapshot and starts without one.
+  ::send(connection_.get(), snapshot.data(), snapshot.size(), MSG_NOSIGNAL);
+  connection_ = FileDescriptor();
+}
+
+std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address) {
+  std::vector<std::uint8_t> snapshot;
+  const FileDescriptor connection = open_socket(0);
+  if (apply_address(::connect, connection, listen_address) && is_same_user(connection)) {
+    std::array<std::uint8_t, 65536> buffer;
+    for (ssize_t size = 0; (size = ::recv(connection.get(), buffer.data(), buffer.size(), 0)) > 0;) {
+      snapshot.insert(snapshot.end(), buffer.begin(), buffer.begin() + size);
+    }
+  }
+  return snapshot;
+}
+
+}  // namespace wabp

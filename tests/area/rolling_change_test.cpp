@@ -1,0 +1,68 @@
+#include <gtest/gtest.h>
+
+#include "area_harness/area_harness.hpp"
+
+namespace wabp {
+namespace {
+
+class RollingChangeTest : public testing::Test, protected AreaHarness {
+ protected:
+  RollingChangeTest() : AreaHarness("[[event]]\nat_ms = 50\naction = 'fault'\nrepeat = 300\nevery_ms = 170\n") {}
+
+  void change_each_node(const std::function<void(Host&)>& change_host) {
+    for (const auto& host : hosts) {
+      change_host(*host);
+      replace_node(host->id);
+    }
+  }
+
+  void expect_no_missed_fault() {
+    const std::size_t fault_count = grid.get_record().faults.size();
+    run_for(600ms);
+    EXPECT_GT(fault_count, 20);
+    EXPECT_GE(count_faults_cleared_by(TripOrigin::wabp), fault_count);
+    EXPECT_EQ(count_faults_cleared_by(TripOrigin::backup_relay), 0);
+    EXPECT_FALSE(get_status(get_holder()).alarms.contains(Alarm::config_mismatch));
+  }
+};
+
+TEST_F(RollingChangeTest, RotatesKeysWithoutMissingAFault) {
+  const auto change_each_key = [&](void (*change_key)(PeerKey&)) {
+    change_each_node([&](Host& host) { std::ranges::for_each(host.keys, change_key); });
+  };
+  change_each_key([](PeerKey& key) { key.alternate_key = compute_mac(key.key, key.key); });
+  change_each_key([](PeerKey& key) { std::swap(key.key, *key.alternate_key); });
+  change_each_key([](PeerKey& key) { key.alternate_key.reset(); });
+  expect_no_missed_fault();
+}
+
+TEST_F(RollingChangeTest, ChangesSettingsWithoutMissingAFault) {
+  change_each_node([](Host& host) {
+    for (ZoneConfig& zone : host.substation_config.zones) {
+      ++zone.alternate_settings.emplace(zone.settings).pickup_milli_pu;
+    }
+  });
+  change_each_node([](Host& host) {
+    for (ZoneConfig& zone : host.master_config.zones) {
+      ++zone.settings.pickup_milli_pu;
+    }
+  });
+  expect_no_missed_fault();
+}
+
+TEST_F(RollingChangeTest, MismatchRaisesAnAlarmAndNeverTrips) {
+  for (const NodeId master : area.masters) {
+    kill_node(master);
+    for (ZoneConfig& zone : get_host(master).master_config.zones) {
+      ++zone.settings.pickup_milli_pu;
+    }
+    start_node(master);
+  }
+  run_for(2s);
+  EXPECT_TRUE(get_status(get_holder()).alarms.contains(Alarm::config_mismatch));
+  EXPECT_FALSE(read_entries<DecisionEntry>(get_holder()).empty());
+  EXPECT_EQ(count_remote_trips(), 0);
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,2 @@
+add_library(decision_thread_audit MODULE audit_preload.cpp)
+set_target_properties(decision_thread_audit PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
