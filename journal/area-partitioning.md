@@ -36,7 +36,7 @@ Worst path in ms / tie lines, before stage 4, with the first search settings:
 | Both, 10 times the annealing | 2.51 / 173 | 2.17 / 177 | 2.71 / 303 | 3.26 / 67 |
 | Both, 4 times the search | 2.51 / 172 | 2.17 / 182 | 2.71 / 312 | 3.15 / 65 |
 
-The trade-off is real: on the public grids, the last 0.7 to 0.8 ms costs 70 to 85% more tie lines. Delay has priority,
+The trade-off is real: on the public grids, the last 0.7 to 0.8 ms costs 68 to 86% more tie lines. Delay has priority,
 so the search stays; a small `--effort` moves the other way. Annealing also lowers the worst path, because a covered
 line is of no use unless one of its ends is assigned to the covering area.
 
