@@ -59,15 +59,18 @@ Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
   const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
   const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
   const Duration timeout = area_.authority.failure_timeout;
-  const bool is_urgent = !standby.bid.staged_targets.empty() ||
-                         !can_request_in_time(area_, standby.bid.witness_delay, standby.bid.connectivity);
   // Silence of both masters indicates a failure of this witness's own links.
-  const bool is_standby_heard = standby.received_at >= holder.claimed_at + timeout / 2;
-  if (!run.is_claimed || !is_urgent || !is_standby_heard) {
+  if (!run.is_claimed || standby.received_at < holder.claimed_at + timeout / 2) {
     return kNever;
   }
-  const Duration slack = standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay - kSiteDelaySpread;
-  return holder.claimed_at + timeout + std::max(slack, Duration{});
+  const Duration extra_delay = standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay;
+  const Duration slack = std::max(extra_delay - kSiteDelaySpread, Duration{});
+  if (!standby.bid.staged_targets.empty()) {
+    return holder.claimed_at + timeout + slack;
+  }
+  const bool is_standby_slow = extra_delay >= kMinDelayAdvantage &&
+                               !can_request_in_time(area_, standby.bid.witness_delay, standby.bid.connectivity);
+  return is_standby_slow ? holder.claimed_at + timeout + std::max(slack, kMinDelayAdvantage) : kNever;
 }
 
 bool BidArbiter::has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const {

@@ -15,7 +15,6 @@ constexpr std::size_t kMaxNominationBatchSize = 16;
 constexpr Duration kHandoverHoldTime = 50ms;
 /// In a dense storm, commands are always in flight.
 constexpr Duration kMaxHandoverHoldTime = 200ms;
-constexpr Duration kMinDelayAdvantage = 2ms;
 
 bool is_better_connected(const Connectivity& peer, const Connectivity& own) {
   return peer.substation_count == own.substation_count ? peer.mean_delay + kMinDelayAdvantage <= own.mean_delay
@@ -209,7 +208,6 @@ void MasterAuthority::send_bids(Timestamp now) {
                                        [&](const StagedTarget& target) { return target.deadline <= now; }),
                         staged_targets_.end());
   Message message = is_bidding_ ? Message(make_bid(now)) : Message(Probe{area_.id});
-  bool is_urgent = !staged_targets_.empty() || is_holding(now) || is_granted_by_any(now);
   const WitnessSet& witnesses = membership_.get_witnesses();
   StaticVector<NodeId, kMaxJointWitnesses> receivers;
   for (const NodeId witness : boost::join(witnesses.members, witnesses.previous_members)) {
@@ -220,11 +218,11 @@ void MasterAuthority::send_bids(Timestamp now) {
     if (auto* bid = std::get_if<Bid>(&message)) {
       bid->witness_delay = witness_links_.get_delay(witness);
       bid->needs_tags = proofs_.needs_tags(witness);
-      is_urgent |= !can_request_in_time(area_, bid->witness_delay, connectivity_);
     }
     sender_.send_message(witness, message, now);
   }
   timers_.bid_sent_at = now;
+  const bool is_urgent = !staged_targets_.empty() || is_holding(now) || is_granted_by_any(now);
   next_bid_at_ = now + (is_urgent ? area_.authority.bid_interval : get_idle_bid_interval(area_.authority));
 }
 

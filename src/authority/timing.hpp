@@ -17,6 +17,8 @@ inline constexpr std::size_t kBroadcastBatchSize = 20;
 inline constexpr Duration kBroadcastBatchInterval = 400us;
 /// A difference of the masters' mean delays up to this value leaves no slack for substations near the standby.
 inline constexpr Duration kSiteDelaySpread = 3ms;
+/// A master whose mean delay is shorter by this value counts as the faster one.
+inline constexpr Duration kMinDelayAdvantage = 2ms;
 
 inline Duration get_max_grant_length(const AreaConfig& area) {
   return kMaxWitnessDelay + area.timing.command_deadline + area.authority.grant_margin;

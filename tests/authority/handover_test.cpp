@@ -45,6 +45,14 @@ TEST_F(Handover, ShortPauseWithoutDecisionKeepsTheEpoch) {
   EXPECT_EQ(area.find_holder(), kPrimary);
 }
 
+TEST_F(Handover, ShortPauseKeepsTheEpochWhenBothMastersAreFar) {
+  area.set_paths(area.get_nodes(), area.get_nodes(), {9ms});
+  area.run_for(500ms);
+  area.pause_node(kPrimary, 10ms);
+  area.run_for(100ms);
+  EXPECT_EQ(count_handovers(), 0);
+}
+
 TEST_F(Handover, PauseOfBothMastersKeepsTheHolder) {
   area.pause_node(kPrimary, 32ms);
   area.pause_node(kSecondary, 30ms);
