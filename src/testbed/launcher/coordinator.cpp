@@ -83,16 +83,16 @@ class Coordinator final : Testbed {
     }
     const auto [clock_error, host_name] = hosts_.get_largest_clock_error();
     if (clock_error > kMaxClockError) {
-      throw std::runtime_error(fmt::format(
-          "the clock of host \"{}\" may differ from the coordinator's by {:.3f} ms; expected at most {} ms. "
-          "Synchronize the hosts with chrony",
-          host_name, to_milliseconds(clock_error), to_milliseconds(kMaxClockError)));
+      throw std::runtime_error(
+          fmt::format("the clock of host \"{}\" differs from the coordinator's by {:.3f} ms; expected at most {} ms. "
+                      "Synchronize the hosts with chrony",
+                      host_name, to_milliseconds(clock_error), to_milliseconds(kMaxClockError)));
     }
     setup_.apply_clock_error(clock_error);
     StartNodes request{.clock_error = clock_error};
     if (std::random_device source; setup_.is_distributed()) {
       request.key_seed = std::uniform_int_distribution<std::uint64_t>()(source);
-      fmt::print(stderr, "The clocks agree within {:.3f} ms\n", to_milliseconds(clock_error));
+      fmt::print(stderr, "The largest measured clock offset is {:.3f} ms\n", to_milliseconds(clock_error));
     }
     const std::size_t master_count = 2 * setup_.plan.areas.size();
     fmt::print(stderr, "Starting {} substations and {} masters\n", setup_.plan.nodes.size() - master_count,

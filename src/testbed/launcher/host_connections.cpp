@@ -77,8 +77,7 @@ void HostConnections::handle_join(Connection& connection, const JoinRequest& req
 void HostConnections::handle_host_report(std::size_t host_index, const HostReport& report) {
   if (const auto* clock = std::get_if<ClockMeasurement>(&report)) {
     phases_[host_index] = HostPhase::clock_measured;
-    largest_clock_error_ =
-        std::max(largest_clock_error_, {clock->error_bound, setup_.placement.hosts[host_index].name});
+    largest_clock_error_ = std::max(largest_clock_error_, {clock->offset, setup_.placement.hosts[host_index].name});
   } else if (const auto* failure = std::get_if<HostFailure>(&report)) {
     record_failure(host_index, failure->reason);
   } else if (std::holds_alternative<HostFinished>(report)) {

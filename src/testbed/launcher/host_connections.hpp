@@ -33,7 +33,7 @@ class HostConnections {
   std::string describe_hosts_before(HostPhase phase) const;
   const std::vector<std::string>& get_failures() const { return failures_; }
 
-  /// Returns the largest error bound of any host's clock, and that host's name.
+  /// Returns the largest measured offset of any host's clock, and that host's name.
   std::pair<Duration, std::string> get_largest_clock_error() const { return largest_clock_error_; }
 
  private:
