@@ -36,6 +36,17 @@ to a factor of two.
 | The same later, at a load average of 94 | 35 ms | 392 to 417 ms | |
 | Also a 7 ms time step, for this load only | | | 2.7 and 3.5 s; 4.0 to 6.3 s at a load average of 94 |
 
+A 7 ms step left no slack on a loaded host, so it was timed alternately with 15 ms, three times each, at a load average of
+about 46:
+
+| Step | 1,400 substations, s | 2,000 substations, s |
+|---|---|---|
+| 7 ms | 5.2, 4.5, 6.0 | 5.9, 6.9, 7.0 |
+| 15 ms (chosen) | 3.1, 2.8, 3.0 | 4.1, 4.3, 3.0 |
+
+That is several times the sum of the parts above. The samples fall on loads, so preemption probably empties the caches
+between steps. There is no measurement on an idle host yet.
+
 The profile was flat (refactorization 17%, back substitution 15%, change detection 17%, paths 13%), so no local change
 could give the missing factor. The time step can: breakers still open within 33 to 50 ms, and runs of one area keep
 single ticks. Its cost is that faults of different areas more often begin on the same tick. Taking the negative-sequence
@@ -47,6 +58,12 @@ Newton-Raphson may diverge on derived or incomplete data, and a testbed that ref
 source angles, and one linear AC solution then gives a state that satisfies Kirchhoff's laws exactly. On all ten public
 grids, up to case13659pegase, every voltage is between 0.86 and 1.2 pu. Loads are admittances, so the flows only
 approximate a case's own solution.
+
+## Detectability
+
+A fault first counted as detectable if its current exceeded the pickup in any solution. A random campaign then showed
+unreported faults that had 0.6 to 2.3 pu for one or two ticks, until a nearby fault took their voltage. No phasor ever
+showed the pickup current. The criterion is now the current's mean over a cycle.
 
 ## Validation
 

@@ -8,7 +8,7 @@ either: if one end of a line sees a fault and the other a stale state, the diffe
 ## Decisions
 
 - **States, not samples.** A substation gets a new steady state only when its readings change. That is 6,600 updates a
-  second for one storm on 120 substations. For 16 storms on 1,400 it is 176,000, or 117,000 with the 7 ms time step.
+  second for one storm on 120 substations. For 16 storms on 1,400 it is 176,000, or 76,000 with the 15 ms time step.
 - **Whole substations.** An update holds all of a substation's channels from one solution, so its bus sums are exact even
   when small changes are held back.
 - **The feed wakes nobody.** It runs 32 ms ahead and is sent every 10 ms, so a substation that sleeps 16.7 ms between idle

@@ -31,7 +31,8 @@ std::chrono::milliseconds select_time_step(const GridModel& grid, const std::vec
   if (load <= 100'000) {
     return 1ms;
   }
-  return load <= 250'000 ? 5ms : 7ms;
+  // A step over 17 ms would exceed the range of the breaker opening times.
+  return load <= 250'000 ? 5ms : 15ms;
 }
 
 }  // namespace
