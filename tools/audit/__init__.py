@@ -1,0 +1,1 @@
+"""An audit of real-process runs that shares no code with src/checker."""

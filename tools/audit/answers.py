@@ -1,0 +1,117 @@
+"""P3, P4, and the answers of `wabp decisions` and report.json. Each check yields its violations."""
+
+from collections import defaultdict
+from typing import Any, Iterator
+
+from .formats import MILLISECOND, Window
+from .history import NEVER, History, is_in_period, parse_window
+from .safety import find_evidence_delivery
+
+DEADLINE = 15 * MILLISECOND
+WINDOW_LENGTH = 90 * MILLISECOND
+TIMESTAMP_TOLERANCE = MILLISECOND // 20
+# From a restart event until the launcher has replaced the disk.
+RESTART_TIME = 100 * MILLISECOND
+
+
+def check_restarts(history: History) -> Iterator[str]:
+    for image in history.images:
+        if image.time != NEVER and not history.is_disk_replaced(image.node, image.time - RESTART_TIME,
+                                                                image.time + RESTART_TIME):
+            if lost := image.entries.keys() - history.get_next_image(image.node, image.time + 1).entries.keys():
+                yield f"node {image.node} lost {len(lost)} entries at {history.format_time(image.time)}"
+
+
+def check_reissues(history: History) -> Iterator[str]:
+    breaker_sets = defaultdict(set)
+    for decision in history.decisions + [command.content for command in history.capture.sent["Command"]]:
+        breaker_sets[decision.window].add(frozenset(decision.breakers))
+    for window, sets in breaker_sets.items():
+        if len(sets) > 1:
+            yield f"{history.format_window(window)} has the breaker sets {sets}"
+
+
+def were_both_disks_replaced(history: History, window: Window) -> bool:
+    primary, standby = history.get_masters(window.zone)
+    return any(event.is_disk_replaced and {primary, standby} <= set(event.targets) and event.time > window.start
+               for event in history.events)
+
+
+def check_saved_answers(history: History) -> Iterator[str]:
+    """A saved decision is in every later complete answer for its area, and in both final logs."""
+    saved: dict[Window, tuple[int, list[str]]] = {}
+    for answer in history.answers:
+        rows = {parse_window(row): row for row in answer["decisions"]}
+        source = answer["arguments"][1]
+        missing = [window for window, (saved_at, breakers) in saved.items()
+                   if saved_at < answer["started_at"] and rows.get(window, {}).get("breakers") != breakers
+                   and (not source.endswith(".toml") or f"/area{history.zones[window.zone].area}-" in source)]
+        if missing and answer["complete"]:
+            yield (f"the complete answer of {source} at {history.format_time(answer['started_at'])} lacks "
+                   f"{len(missing)} saved decisions, such as {history.format_window(missing[0])}")
+        for window, row in rows.items():
+            if row["saved"] and row["outcome"] != "refused" and not were_both_disks_replaced(history, window):
+                saved.setdefault(window, (answer["ended_at"], row["breakers"]))
+    for window in saved:
+        if any(window not in history.get_logged_windows(master) for master in history.get_masters(window.zone)):
+            yield f"the saved decision for {history.format_window(window)} is not in both final logs"
+
+
+def check_deadlines(history: History) -> Iterator[str]:
+    for entry in history.executions:
+        if entry.time > entry.deadline:
+            yield f"{history.format_window(entry.window)} was executed past its deadline"
+        delivered_at = find_evidence_delivery(history, entry, (entry.master,))
+        excess = history.to_true_time(entry.master, entry.deadline - DEADLINE) - delivered_at
+        if excess > TIMESTAMP_TOLERANCE:
+            yield f"the deadline of {history.format_window(entry.window)} starts {excess} ns after the last frame"
+    yield from history.unexpected_exits
+
+
+def find_last_execution(history: History, fault: Any) -> Any:
+    """Returns None unless every necessary breaker of `fault` accepted."""
+    substations = {item.substation for item in history.zones[fault.zone].breakers if item.terminal in fault.breakers}
+    executions = [entry for entry in history.executions if entry.window.zone == fault.zone
+                  and entry.substation in substations and is_in_period(fault.periods[0], entry.tick)]
+    is_complete = {entry.substation for entry in executions} == substations
+    return max(executions, key=lambda entry: int(entry.time), default=None) if is_complete else None
+
+
+def check_operator_outcomes(history: History) -> Iterator[str]:
+    """`wabp decisions` lists each detectable fault, or a refusal that names one of its substations."""
+    for fault in history.faults:
+        period = fault.periods[0]
+        names = {history.description.node_names[item.substation] for item in history.zones[fault.zone].terminals}
+        rows = [row for row in history.final_rows if is_in_period(period, parse_window(row).start)
+                or row["outcome"] == "refused" and is_in_period(period, parse_window(row).start + WINDOW_LENGTH)]
+        outcomes = {row["outcome"] for row in rows if row["zone_id"] == fault.zone
+                    or row["outcome"] == "refused" and names.intersection(row["missing_substations"])}
+        is_executed = find_last_execution(history, fault) is not None
+        window = Window(fault.zone, 1, period.start)
+        is_wrong = ("on_time" in outcomes) != is_executed or fault.is_detectable and outcomes <= {"unconfirmed"}
+        if is_wrong and not were_both_disks_replaced(history, window):
+            yield f"{history.format_window(window)}: is_executed is {is_executed}, and the outcomes are {outcomes}"
+
+
+def check_report(history: History) -> Iterator[str]:
+    report = history.report
+    if history.exit_status != 0 or report["violations"]:
+        yield f"exit status {history.exit_status}: {report['violations']} {report['invalid_reasons']}"
+    if (report["process_count"], len(report["faults"])) != (len(history.description.node_names), len(history.faults)):
+        yield f"unexpected process_count {report['process_count']} or fault count {len(report['faults'])}"
+    for fault, row in zip(history.faults, report["faults"]):
+        execution = find_last_execution(history, fault)
+        if (row["outcome"] == "on_time") != (execution is not None):
+            yield f"the fault at {row['at_ms']} ms has the unexpected outcome {row['outcome']}"
+        elif execution:
+            accepted_at = history.to_true_time(execution.substation, execution.time)
+            evidence_at = min(find_evidence_delivery(history, execution, (execution.master,)),
+                              history.to_true_time(execution.master, execution.deadline - DEADLINE))
+            expected = {"latency_ms": (accepted_at - evidence_at) / MILLISECOND,
+                        "inception_latency_ms": (accepted_at - fault.periods[0].start) / MILLISECOND,
+                        "epoch": execution.epoch, "event_index": fault.event_index,
+                        "saved": all(execution.window in history.get_logged_windows(master)
+                                     for master in history.get_masters(fault.zone))}
+            for key, value in expected.items():
+                if abs(row[key] - value) > TIMESTAMP_TOLERANCE / MILLISECOND:
+                    yield f"the fault at {row['at_ms']} ms has {key} {row[key]}; expected {value}"

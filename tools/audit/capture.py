@@ -1,0 +1,73 @@
+"""Indexes the datagrams that the nodes sent and that the link emulator delivered, from a pcap file."""
+
+import socket
+import struct
+from collections import defaultdict
+from pathlib import Path
+from typing import Any, Iterator
+
+from .formats import decode_messages
+
+NANOSECOND_PCAP_MAGIC = b"\x4d\x3c\xb2\xa1"
+DATAGRAM_PREFIX = b"\xb7\x01"
+HEADER = struct.Struct("<2xHH8xq")
+MAC_SIZE = 16
+
+
+def pack_address(address: str) -> bytes:
+    host, port = address.split(":")
+    return socket.inet_aton(host) + int(port).to_bytes(2, "big")
+
+
+def read_datagrams(path: Path) -> Iterator[tuple[int, bytes, bytes, bytes]]:
+    """Yields the capture time, source, destination and payload of each Ethernet frame with IPv4 and UDP."""
+    with path.open("rb") as file:
+        scale = 1 if file.read(24).startswith(NANOSECOND_PCAP_MAGIC) else 1000
+        while header := file.read(16):
+            seconds, fraction, size, _ = struct.unpack("<4I", header)
+            frame = file.read(size)
+            source, destination = frame[26:30] + frame[34:36], frame[30:34] + frame[36:38]
+            yield seconds * 10**9 + fraction * scale, source, destination, frame[42:]
+
+
+class Capture:
+    """`captured_at` is true time. `sent_at` is the sender's clock, from the datagram's header."""
+
+    def __init__(self, path: Path, nodes: dict[bytes, int], evidence_ticks: set[int]) -> None:
+        self.datagram_count = 0
+        self.sent: dict[str, list[Any]] = defaultdict(list)
+        self.delivered: dict[str, list[Any]] = defaultdict(list)
+        # By receiver and epoch.
+        self.delivered_grants: dict[tuple[int, int], list[Any]] = defaultdict(list)
+        # First delivery time by sender, receiver, tick and terminal record.
+        self.record_deliveries: dict[tuple[int, int, int, bytes], int] = {}
+        # First send time of a frame by substation, master and reported epoch.
+        self.epoch_reports: dict[tuple[int, int, int], int] = {}
+        self.evidence_ticks = evidence_ticks
+        for captured_at, source, destination, payload in read_datagrams(path):
+            if not payload.startswith(DATAGRAM_PREFIX) or (source not in nodes and destination not in nodes):
+                continue
+            self.datagram_count += source in nodes
+            for message in decode_messages(payload[HEADER.size:-MAC_SIZE]):
+                message.sender, message.receiver, message.sent_at = HEADER.unpack_from(payload)
+                message.captured_at = captured_at
+                if destination in nodes:
+                    self.add_delivered_message(message)
+                elif nodes[source] == message.sender:
+                    self.add_sent_message(message)
+
+    def add_sent_message(self, message: Any) -> None:
+        if message.schema == "Frame":
+            self.epoch_reports.setdefault((message.sender, message.receiver, message.epoch), message.captured_at)
+        elif message.schema in ("Command", "Acknowledgement", "Bid"):
+            self.sent[message.schema].append(message)
+
+    def add_delivered_message(self, message: Any) -> None:
+        if message.schema == "Frame" and message.tick in self.evidence_ticks:
+            for tagged in message.records:
+                key = (message.sender, message.receiver, message.tick, tagged.record)
+                self.record_deliveries.setdefault(key, message.captured_at)
+        elif message.schema == "Grant":
+            self.delivered_grants[message.receiver, message.epoch].append(message)
+        elif message.schema in ("Command", "StagedDecision"):
+            self.delivered[message.schema].append(message)

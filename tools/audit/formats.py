@@ -1,0 +1,148 @@
+"""Decoders of datagrams, log entries and run records.
+
+A schema lists `name:type` fields. A type is a `struct` format, `tick`, `record` (the bytes of a terminal record), `str`
+or a schema's name, with the prefix `*` for a list, `+` for a list with a 16-bit count, or `?` for an optional value.
+"""
+
+import struct
+from functools import cache
+from types import SimpleNamespace
+from typing import Any, NamedTuple
+
+MILLISECOND = 1_000_000
+SCHEMAS = {
+    "Tagged": "record:record _:*Q",
+    "Window": "zone:I stage:B start:tick",
+    "Proven": "window:Window breakers:*I epoch:Q _:Q deadline:q tick:tick records:*Tagged",
+    "Result": "substation:H verdict:B epoch:Q time:q",
+    "Witnesses": "_:Q members:*H previous_members:*H",
+    "Frame": "tick:tick _:B epoch:Q records:*Tagged",
+    "Command": "content:Proven _:*26s",
+    "StagedDecision": "content:Proven",
+    "Acknowledgement": "window:Window result:Result",
+    "ForwardedEvidence": "tick:tick records:*Tagged",
+    "RelayRequest": "_:+B",
+    "MasterHeartbeat": "_:28s _:?q",
+    "SubstationHeartbeat": "_:28s _:?q",
+    "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:28s _:Witnesses _:*H",
+    "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?26s",
+    "Probe": "_:H",
+    "GrantTags": "_:28s _:*10s",
+    "Nomination": "_:10s _:*H _:16s _:*26s",
+    "Appointment": "_:H _:Witnesses _:17s",
+    "DecisionEntry": "master:H window:Window breakers:*I tick:tick records:*Tagged epoch:Q _:9s evidence_at:q _:q",
+    "RefusalEntry": "reporter:H window:Window reason:B substations:*H time:q",
+    "CommandEntry": "substation:H master:H area:H window:Window breakers:*I tick:tick records:*Tagged epoch:Q "
+                    "current_epoch:Q _:Q issued_at:q deadline:q time:q was_staged:B verdict:B",
+    "Operator": "_:str _:str",
+    "Area": "id:H primary:H standby:H _:*H _:*H _:*H _:88s _:*Operator _:B",
+    "Terminal": "terminal:I substation:H",
+    "Zone": "id:I name:str kind:B area:H terminals:*Terminal breakers:*Terminal _:20s _:?20s",
+    "Link": "_:str _:d _:*I",
+    "Description": "_:str _:9s started_at:q ended_at:q areas:*Area zones:*Zone node_names:*str _:*str _:*Link",
+    "Lateness": "_:str _:40s",
+    "Measurement": "_:str _:d",
+    "Host": "_:str _:*H _:?q _:*Lateness _:*16s _:*Measurement",
+    "Period": "start:q end:?q _:B",
+    "Fault": "event_index:Q zone:I _:str _:str _:16s periods:*Period breakers:*I stuck_breaker:?I is_detectable:B",
+    "Trip": "breaker:I origin:B time:q _:?q",
+    "Instrument": "_:I _:str _:q _:?q",
+    "Event": "_:Q action:B area:H targets:*H _:*H time:q end:?q clock_offset:q _:d is_disk_replaced:B",
+    "Path": "_:36s _:*41s",
+    "CommandTraffic": "_:17s _:*I _:49s _:?q _:I",
+    "Trace": "_:12s _:*i",
+    "GrantInterval": "_:4s _:Witnesses _:33s",
+    "FrameCounts": "_:10s _:*I",
+    "Traffic": "_:*Path _:*CommandTraffic _:*40s _:*Trace _:*44s _:*GrantInterval _:*28s _:*FrameCounts",
+    "Log": "node:H _:9s entries:*B",
+    "Archive": "time:q log:Log",
+    "Run": "_:12s description:?Description _:*Host faults:*Fault trips:*Trip _:*Instrument events:*Event _:Traffic "
+           "_:*Log archives:*Archive _:*str unexpected_exits:*str",
+    "OutcomeEntry": "_:H _:Window _:B _:*Result",
+    "EpochEntry": "_:20s",
+    "OrderEntry": "_:16s _:*B _:*B _:64s",
+    "TripTestEntry": "_:21s",
+    "TraceEntry": "_:21s _:*21s",
+}
+MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
+                                "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
+MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment"], 32))
+FIRST_REPLICATION_TYPE = 64
+ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
+                              "OrderEntry", "TripTestEntry", "TraceEntry"], 1))
+RECORD_PREFIX_SIZE = 28
+CHECKPOINT_SIZE = 11
+
+
+class Window(NamedTuple):
+    zone: int
+    stage: int
+    start: int
+
+
+@cache
+def get_fields(schema: str) -> list[list[str]]:
+    return [field.split(":") for field in SCHEMAS[schema].split()]
+
+
+@cache
+def get_struct(layout: str) -> struct.Struct:
+    return struct.Struct("<" + layout)
+
+
+class Decoder:
+    """`count_type` is the type of a list's count: B in the wire format, I in a run record."""
+
+    def __init__(self, data: bytes, count_type: str = "B") -> None:
+        self.data = data
+        self.offset = 0
+        self.count_type = count_type
+
+    def has_data(self) -> bool:
+        return self.offset < len(self.data)
+
+    def read_bytes(self, size: int) -> bytes:
+        self.offset += size
+        if self.offset > len(self.data):
+            raise ValueError(f"a value ends at offset {self.offset}, past the data size {len(self.data)}")
+        return self.data[self.offset - size:self.offset]
+
+    def read_value(self, kind: str) -> Any:
+        if kind in SCHEMAS:
+            fields = {name: self.read_value(field_type) for name, field_type in get_fields(kind)}
+            return Window(**fields) if kind == "Window" else SimpleNamespace(schema=kind, **fields)
+        if kind[0] in "*+":
+            count = self.read_value(self.count_type if kind[0] == "*" else "H")
+            return [self.read_value(kind[1:]) for _ in range(count)]
+        if kind[0] == "?":
+            return self.read_value(kind[1:]) if self.read_value("B") else None
+        if kind == "tick":
+            return int.from_bytes(self.read_bytes(6), "little") * MILLISECOND
+        if kind == "record":
+            checkpoint_count = self.data[self.offset + RECORD_PREFIX_SIZE]
+            return self.read_bytes(RECORD_PREFIX_SIZE + 1 + CHECKPOINT_SIZE * checkpoint_count)
+        if kind == "str":
+            return self.read_bytes(self.read_value("I")).decode()
+        layout = get_struct(kind)
+        return layout.unpack(self.read_bytes(layout.size))[0]
+
+
+def decode_messages(payload: bytes) -> list[Any]:
+    """Returns the messages before the first replication or control message."""
+    decoder = Decoder(payload)
+    messages = []
+    while decoder.has_data() and (type_code := decoder.read_value("B")) < FIRST_REPLICATION_TYPE:
+        messages.append(decoder.read_value(MESSAGE_TYPES[type_code]))
+    return messages
+
+
+def decode_entries(data: bytes) -> dict[bytes, Any]:
+    """Returns the log entries in `data` by their encoding, without the frame traces."""
+    decoder = Decoder(data)
+    entries = {}
+    while decoder.has_data():
+        start = decoder.offset
+        entry = decoder.read_value(ENTRY_TYPES[decoder.read_value("B")])
+        if entry.schema != "TraceEntry":
+            entries[data[start:decoder.offset]] = entry
+    return entries

@@ -1,0 +1,72 @@
+"""Runs a scenario on real processes, and records its datagrams and the answers that an operator receives."""
+
+import json
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+POLL_INTERVAL_S = 0.3
+ORDER_PREFIX = "# order "
+
+
+def run_request(arguments: list[str]) -> dict[str, Any]:
+    started_at = time.time_ns()
+    result = subprocess.run(arguments, capture_output=True, text=True, check=False)
+    return {"arguments": arguments[1:], "started_at": started_at, "ended_at": time.time_ns(),
+            "exit_status": result.returncode, "stdout": result.stdout, "stderr": result.stderr}
+
+
+def poll_decisions(program: str, path: Path, run: "subprocess.Popen[str]") -> list[dict[str, Any]]:
+    requests = []
+    while run.poll() is None:
+        requests.append(run_request([program, "decisions", str(path), "--json"]))
+        time.sleep(POLL_INTERVAL_S)
+    return requests + [run_request([program, "decisions", str(path), "--json"])]
+
+
+def send_orders(program: str, scenario: Path, run_directory: Path) -> list[dict[str, Any]]:
+    """Runs each comment `# order AT_MS ARGUMENTS...` of `scenario` as an operator's command."""
+    start_s = time.monotonic()
+    requests = []
+    for line in scenario.read_text().splitlines():
+        if line.startswith(ORDER_PREFIX):
+            at_ms, *arguments = line.removeprefix(ORDER_PREFIX).split()
+            time.sleep(max(0.0, start_s + float(at_ms) / 1000 - time.monotonic()))
+            key_file = run_directory / "operator.key"
+            requests.append(run_request([program, *arguments, str(run_directory), "--key", str(key_file)]))
+    return requests
+
+
+def run_scenario(program: str, scenario: Path, run_directory: Path) -> dict[str, Any]:
+    command = [program, "run", str(scenario), "--output", str(run_directory)]
+    tasks = []
+    output = []
+    with ThreadPoolExecutor(64) as pool:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
+            for line in run.stdout or []:
+                output.append(line)
+                if line.startswith("Every area is protected"):
+                    paths = [run_directory, *run_directory.glob("nodes/area*/config.toml")]
+                    tasks = [pool.submit(poll_decisions, program, path, run) for path in paths]
+                    tasks.append(pool.submit(send_orders, program, scenario, run_directory))
+    if not tasks:
+        raise RuntimeError(f"{scenario} did not start: {''.join(output)}")
+    requests = sorted((request for task in tasks for request in task.result()), key=lambda item: item["started_at"])
+    return {"version": 1, "exit_status": run.returncode, "output": "".join(output), "requests": requests}
+
+
+def record_run(program: str, scenario: Path, output_directory: Path) -> None:
+    """Expects a network namespace without other processes, because it captures all UDP traffic on loopback."""
+    output_directory.mkdir(parents=True)
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", "512", "-f", "udp", "-w", f"{output_directory}/capture.pcap"]
+    with subprocess.Popen(command) as capture:
+        try:
+            time.sleep(1)
+            session = run_scenario(program, scenario, output_directory / "run")
+            time.sleep(0.5)
+        finally:
+            capture.terminate()
+    (output_directory / "requests.json").write_text(json.dumps(session))

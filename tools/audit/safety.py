@@ -1,0 +1,134 @@
+"""P1, P2, P5, P6 and operators' orders. Each check yields its violations."""
+
+from collections import Counter, defaultdict
+from typing import Any, Iterator
+
+from .formats import MILLISECOND
+from .history import EXECUTED, NEVER, History, is_in_period
+
+TRIP_TRANSFER_TIME = 100 * MILLISECOND
+
+
+def find_evidence_delivery(history: History, execution: Any, masters: tuple[int, ...]) -> int:
+    """Returns when the last record that `execution` requires had reached one of `masters`, byte for byte."""
+    records = {int.from_bytes(tagged.record[:4], "little"): tagged.record for tagged in execution.records}
+    deliveries = history.capture.record_deliveries
+    return max(min(deliveries.get((required.substation, master, execution.tick, records.get(required.terminal, b"")),
+                                  NEVER) for master in masters)
+               for required in history.zones[execution.window.zone].terminals)
+
+
+def check_evidence(history: History) -> Iterator[str]:
+    for execution in history.executions:
+        delivered_at = find_evidence_delivery(history, execution, history.get_masters(execution.window.zone))
+        if delivered_at > history.to_true_time(execution.substation, execution.time):
+            yield f"{history.format_window(execution.window)} was executed on a record that no master had received"
+
+
+def check_epochs(history: History) -> Iterator[str]:
+    commands = history.capture.delivered["Command"] + history.capture.delivered["StagedDecision"]
+    for execution in history.executions:
+        time = history.to_true_time(execution.substation, execution.time)
+        masters = history.get_masters(execution.window.zone)
+        epochs = [epoch for (sender, master, epoch), sent_at in history.capture.epoch_reports.items()
+                  if sender == execution.substation and master in masters and sent_at < time]
+        if execution.epoch != max([execution.current_epoch, *epochs]):
+            yield f"{history.format_window(execution.window)} was executed under the stale epoch {execution.epoch}"
+        if not any((command.receiver, command.content.window, command.content.epoch)
+                   == (execution.substation, execution.window, execution.epoch) and command.captured_at <= time
+                   for command in commands):
+            yield f"{history.format_window(execution.window)} was executed without a delivered command"
+
+
+def check_trip_signals(history: History) -> Iterator[str]:
+    results = [(entry.window, entry) for entry in history.executions]
+    results += [(message.window, message.result) for message in history.capture.sent["Acknowledgement"]]
+    times = defaultdict(set)
+    for window, result in results:
+        for breaker in history.zones[window.zone].breakers:
+            if result.verdict == EXECUTED and breaker.substation == result.substation:
+                times[breaker.terminal].add((result.substation, result.time))
+    for trip in history.trips:
+        if all(abs(trip.time - history.to_true_time(*item)) > TRIP_TRANSFER_TIME for item in times[trip.breaker]):
+            yield f"breaker {trip.breaker} tripped at {history.format_time(trip.time)} without an execution"
+
+
+def check_conflicts(history: History) -> Iterator[str]:
+    decisions = [command.content for command in history.capture.delivered["Command"]] + history.executions
+    for fault in history.faults:
+        for period in fault.periods:
+            received = {(decision.window, frozenset(decision.breakers)) for decision in decisions
+                        if decision.window.zone == fault.zone and is_in_period(period, decision.tick)}
+            if len(received) > 1:
+                yield f"the fault at {history.format_time(period.start)} has the decisions {received}"
+    for (_, window), count in Counter((entry.substation, entry.window) for entry in history.executions).items():
+        if count > 1:
+            yield f"one substation executed {history.format_window(window)} {count} times"
+
+
+def check_refusals(history: History) -> Iterator[str]:
+    for refusal in history.refusals:
+        periods = [period for fault in history.faults for period in fault.periods
+                   if fault.zone == refusal.window.zone and is_in_period(period, refusal.window.start)]
+        refused_at = history.to_true_time(refusal.reporter, refusal.time)
+        for entry in history.executions:
+            if (entry.window.zone == refusal.window.zone and any(is_in_period(item, entry.tick) for item in periods)
+                    and history.to_true_time(entry.substation, entry.time) > refused_at):
+                yield f"{history.format_window(entry.window)} was executed after its refusal"
+
+
+def has_quorum(history: History, receiver: int, epoch: int, instant: int, received_by: int) -> bool:
+    grants = [grant for grant in history.capture.delivered_grants[receiver, epoch]
+              if grant.start <= instant < grant.end and grant.captured_at <= received_by]
+    grantors = {grant.sender for grant in grants}
+    return any(all(2 * len(grantors.intersection(members)) > len(members)
+                   for members in (grant.witnesses.members, grant.witnesses.previous_members) if members)
+               for grant in grants)
+
+
+def check_issuers(history: History) -> Iterator[str]:
+    for command in history.capture.sent["Command"]:
+        if not has_quorum(history, command.sender, command.content.epoch, command.sent_at, command.captured_at):
+            yield f"node {command.sender} commanded at {history.format_time(command.sent_at)} without a quorum"
+    for entry in history.executions:
+        time = history.to_true_time(entry.substation, entry.time)
+        if entry.was_staged and not has_quorum(history, entry.substation, entry.epoch, entry.issued_at, time):
+            yield f"node {entry.substation} released {history.format_window(entry.window)} without a quorum"
+
+
+def check_exclusion(history: History) -> Iterator[str]:
+    """Compares the intervals that the masters claimed, and the instants at which they commanded, on their clocks."""
+    claims = [(bid.area, bid.sent_at, bid.held_until, bid.sender)
+              for bid in history.capture.sent["Bid"] if bid.holds_authority]
+    claims += [(entry.area, entry.issued_at, entry.issued_at, entry.master) for entry in history.executions]
+    held_until: dict[int, int] = defaultdict(int)
+    for area_index, start, end, master in sorted(claims):
+        area = history.description.areas[area_index]
+        if start < held_until[area.standby if master == area.primary else area.primary]:
+            yield f"both masters of area {area_index} held authority at {history.format_time(start)}"
+        held_until[master] = max(held_until[master], end)
+
+
+def check_selectivity(history: History) -> Iterator[str]:
+    for execution in history.executions:
+        zone = history.zones[execution.window.zone]
+        is_first_stage = execution.window.stage == 1
+        faults = [fault for fault in history.faults
+                  if (fault.zone == zone.id if is_first_stage else fault.stuck_breaker == zone.terminals[0].terminal)]
+        if not any(is_in_period(period, execution.tick) for fault in faults for period in fault.periods):
+            yield f"{history.format_window(execution.window)} was healthy"
+        if set(execution.breakers) != {item.terminal for item in (zone.terminals if is_first_stage else zone.breakers)}:
+            yield f"{history.format_window(execution.window)} has the unexpected breakers {execution.breakers}"
+
+
+def check_orders(history: History) -> Iterator[str]:
+    """Expects one area, and orders for that whole area."""
+    for index, order in enumerate(history.orders):
+        if order["exit_status"] != 0:
+            yield f"{order['arguments'][0]} ended with status {order['exit_status']}: {order['stderr']}"
+        elif order["arguments"][0] == "block" or order["arguments"][:2] == ["shadow", "on"]:
+            end = next((later["started_at"] for later in history.orders[index + 1:]
+                        if later["arguments"][0] in ("unblock", "shadow")), NEVER)
+            for trip in history.trips:
+                if order["ended_at"] < trip.time < end:
+                    yield f"breaker {trip.breaker} tripped at {history.format_time(trip.time)} while inhibited"
