@@ -24,6 +24,7 @@ constexpr double kUnboundedCurrentPu = 2000;
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;
+constexpr double kMinLoadVoltagePu = 0.9;
 /// A saturated CT's error stays in the phasor filter after the current has fallen.
 constexpr std::chrono::milliseconds kOvercurrentHoldTime = 20ms;
 /// Largest relative change of the load estimate in one tick: it doubles in 0.7 s, and a fault hardly moves it.
@@ -97,7 +98,7 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   update_since(bus.sample.tick, direction, record);
   record.direction = direction;
   record.set_flag(TerminalFlag::breaker_closed, measurement.is_breaker_closed);
-  const PhaseSet overcurrent = detect_overcurrent(bus.sample.tick, measurement, current_pu);
+  const PhaseSet overcurrent = detect_overcurrent(bus, measurement, current_pu);
   const PhaseSet reverse_fault =
       direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{};
   update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
@@ -123,10 +124,14 @@ std::uint8_t TerminalMonitor::encode_phases(PhaseSet phases) const {
   return (is_transformer_ && phases.any() ? phases.set() : phases).to_ulong();
 }
 
-TerminalMonitor::PhaseSet TerminalMonitor::detect_overcurrent(Tick tick, const TerminalMeasurement& measurement,
+TerminalMonitor::PhaseSet TerminalMonitor::detect_overcurrent(const BusConditions& bus,
+                                                              const TerminalMeasurement& measurement,
                                                               double current_pu) {
+  const Tick tick = bus.sample.tick;
   const double load_pu = load_pu_.value_or(current_pu);
-  if (measurement.is_breaker_closed) {
+  const bool is_fault_current =
+      bus.lowest_voltage_pu < kMinLoadVoltagePu && current_pu > 2 * load_pu + kOvercurrentMarginPu;
+  if (measurement.is_breaker_closed && !is_fault_current) {
     const double max_step_pu = kLoadSlewRatio * (load_pu + kOvercurrentMarginPu);
     load_pu_ = std::clamp(current_pu, load_pu - max_step_pu, load_pu + max_step_pu);
   }

@@ -45,7 +45,7 @@ class TerminalMonitor {
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
   PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
   std::uint8_t encode_phases(PhaseSet phases) const;
-  PhaseSet detect_overcurrent(Tick tick, const TerminalMeasurement& measurement, double current_pu);
+  PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
                        std::uint8_t overcurrent_phases, TerminalRecord& record);
 
