@@ -7,6 +7,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cstring>
 #include <fstream>
+#include <sstream>
 
 #include "config/config_validation.hpp"
 #include "config/toml_location.hpp"
@@ -81,8 +82,7 @@ void resolve_relative_paths(T& value, const std::filesystem::path& directory) {
 }
 
 template <class Config>
-Config read_daemon_config(const std::filesystem::path& file) {
-  const toml::table document = parse_toml_file(file);
+Config read_daemon_config(const std::filesystem::path& file, const toml::table& document) {
   auto config = read_document<Config>(document);
   validate_config(config, document);
   resolve_relative_paths(config, file.parent_path());
@@ -116,11 +116,34 @@ std::string format_key(std::span<const std::uint8_t> key) { return fmt::format("
 }  // namespace
 
 MasterDaemonConfig read_master_config(const std::filesystem::path& file) {
-  return read_daemon_config<MasterDaemonConfig>(file);
+  return read_daemon_config<MasterDaemonConfig>(file, parse_toml_file(file));
+}
+
+MasterDaemonConfig read_master_config_for_zone(const std::filesystem::path& file, ZoneId zone) {
+  constexpr std::string_view kZoneHeader = "\n[[master.zones]]\nid = ";
+  const std::string selected_header = fmt::format("{}{}", kZoneHeader, to_underlying(zone));
+  const std::string text = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
+  if (text.find("[master.zones.") != std::string::npos) {
+    return read_master_config(file);  // A subtable belongs to whichever zone precedes it.
+  }
+  // Skips the other zones' tables where they have the layout of write_config_file().
+  std::string kept_text;
+  for (std::string_view rest = text; !rest.empty();) {
+    const std::string_view table = rest.substr(0, rest.find("\n[", 1));
+    if (!table.starts_with(kZoneHeader) || table.starts_with(selected_header)) {
+      kept_text += table;
+    }
+    rest.remove_prefix(table.size());
+  }
+  try {
+    return read_daemon_config<MasterDaemonConfig>(file, parse_toml_text(kept_text, file));
+  } catch (const InputError&) {
+    return read_master_config(file);  // Reports the true line.
+  }
 }
 
 SubstationDaemonConfig read_substation_config(const std::filesystem::path& file) {
-  return read_daemon_config<SubstationDaemonConfig>(file);
+  return read_daemon_config<SubstationDaemonConfig>(file, parse_toml_file(file));
 }
 
 void write_config_file(const std::filesystem::path& file, const MasterDaemonConfig& config) {

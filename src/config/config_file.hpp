@@ -14,6 +14,9 @@ namespace wabp {
 MasterDaemonConfig read_master_config(const std::filesystem::path& file);
 SubstationDaemonConfig read_substation_config(const std::filesystem::path& file);
 
+/// As read_master_config(), but faster because it may omit the zones other than `zone`.
+MasterDaemonConfig read_master_config_for_zone(const std::filesystem::path& file, ZoneId zone);
+
 /// Paths are written as given.
 void write_config_file(const std::filesystem::path& file, const MasterDaemonConfig& config);
 void write_config_file(const std::filesystem::path& file, const SubstationDaemonConfig& config);

@@ -11,8 +11,10 @@ AreaCatalog::AreaCatalog(const MasterDaemonConfig& config) : config_(config) {
   }
   for (const ZoneConfig& zone : config.master.zones) {
     zones_[zone.id] = &zone;
-    for (const ZoneTerminal& breaker : zone.breakers) {
-      terminal_substations_[breaker.terminal] = breaker.substation;
+    for (const auto* terminals : {&zone.terminals, &zone.breakers}) {
+      for (const ZoneTerminal& terminal : *terminals) {
+        terminal_substations_[terminal.terminal] = terminal.substation;
+      }
     }
   }
 }

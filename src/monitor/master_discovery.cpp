@@ -14,14 +14,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-MasterClients read_master_configs(const fs::path& nodes_directory) {
+MasterDaemonConfig read_config(const fs::path& file, std::optional<ZoneId> zone) {
+  return zone ? read_master_config_for_zone(file, *zone) : read_master_config(file);
+}
+
+MasterClients read_master_configs(const fs::path& nodes_directory, std::optional<ZoneId> zone) {
   std::map<fs::path, std::future<MasterDaemonConfig>> configs;
   std::error_code ignored;
   for (const fs::directory_entry& node : fs::directory_iterator(nodes_directory, ignored)) {
     const fs::path file = node.path() / "config.toml";
     if ((node.path().native().ends_with("-primary") || node.path().native().ends_with("-standby")) &&
         fs::exists(file)) {
-      configs[file] = std::async(std::launch::async, read_master_config, file);
+      configs[file] = std::async(std::launch::async, read_config, file, zone);
     }
   }
   MasterClients masters;
@@ -49,10 +53,10 @@ MasterClients derive_master_configs(const fs::path& directory) {
 
 }  // namespace
 
-MasterClients find_masters(const fs::path& path) {
-  MasterClients masters = read_master_configs(path / "nodes");
+MasterClients find_masters(const fs::path& path, std::optional<ZoneId> zone) {
+  MasterClients masters = read_master_configs(path / "nodes", zone);
   if (!fs::is_directory(path)) {
-    masters.emplace_back(read_master_config(path));
+    masters.emplace_back(read_config(path, zone));
   } else if (masters.empty() && fs::exists(path / "plan.json")) {
     masters = derive_master_configs(path);
   } else if (masters.empty()) {

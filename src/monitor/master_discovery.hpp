@@ -5,7 +5,7 @@
 namespace wabp {
 
 /// `path` is a master's configuration file, or the output directory of `wabp plan`, `run` or `simulate`.
-/// Throws InputError.
-MasterClients find_masters(const std::filesystem::path& path);
+/// With `zone`, the catalogs may lack the other zones. Throws InputError.
+MasterClients find_masters(const std::filesystem::path& path, std::optional<ZoneId> zone = std::nullopt);
 
 }  // namespace wabp

@@ -41,29 +41,48 @@ void BatchSender::send_due_messages(LogStore& store, LogPosition log_end, Timest
   const bool is_first_response = !batch_;
   if (batch_ || prepare_batch(store, log_end)) {
     send_fragments(is_first_response, outbound);
+    if (is_first_response && !batch_->header.is_last) {
+      prefetch_batch(store, log_end);
+    }
     request_.reset();
     solicitation_timer_.restart_timeout(now);
   }
 }
 
 bool BatchSender::prepare_batch(LogStore& store, LogPosition log_end) {
-  const LogBatch batch = read_batch(store, log_end);
+  if (auto prefetched = std::exchange(prefetched_batch_, std::nullopt);
+      prefetched && prefetched_request_hash_ == request_hash_) {
+    batch_ = std::move(prefetched);
+    return true;
+  }
+  const LogBatch batch = read_batch(store, read_position_, log_end);
+  read_position_ = batch.header.end;
   const bool has_update = !batch.entries.get_bytes().empty() || !batch.header.is_last ||
                           (sends_empty_batches_ && batch.header.end != request_->position);
   if (request_->is_long_poll && !has_update) {
     return false;
   }
-  ByteVector bytes = encode_batch(batch);
-  batch_ = EncodedBatch{compute_log_hash(bytes), std::move(bytes)};
+  batch_.emplace(batch);
   return true;
 }
 
-LogBatch BatchSender::read_batch(LogStore& store, LogPosition log_end) {
+void BatchSender::prefetch_batch(LogStore& store, LogPosition log_end) {
+  LogBatch batch = read_batch(store, batch_->header.end, log_end);
+  // The log may grow before the batch is requested.
+  batch.header.is_last = false;
+  if (batch.header.end != batch_->header.end) {
+    prefetched_batch_.emplace(batch);
+    prefetched_request_hash_ = compute_request_hash(
+        {.incarnation = request_->incarnation, .position = batch_->header.end, .awaited_tick = request_->awaited_tick});
+  }
+}
+
+LogBatch BatchSender::read_batch(LogStore& store, LogPosition start, LogPosition log_end) const {
   const bool is_exclusion_valid = request_->incarnation == excluded_incarnation_;
   EntryList entries;
   LogEntry entry;
   std::size_t covered_size = 0;
-  read_position_ = read_verified_records(store, read_position_, log_end.entry_count, [&](const LogRecord& record) {
+  const LogPosition end = read_verified_records(store, start, log_end.entry_count, [&](const LogRecord& record) {
     const bool is_excluded =
         is_exclusion_valid && boost::icl::contains(excluded_sequences_, record.position.entry_count);
     // An entry that only a later version can decode is sent too, because a confirmation will cover it.
@@ -73,7 +92,7 @@ LogBatch BatchSender::read_batch(LogStore& store, LogPosition log_end) {
     covered_size += sizeof(std::uint16_t) + record.entry_bytes.size();
     return covered_size < subscriber_.limits.batch_size;
   });
-  return {{incarnation_, read_position_, read_position_ == log_end}, std::move(entries)};
+  return {{incarnation_, end, end == log_end}, std::move(entries)};
 }
 
 void BatchSender::send_fragments(bool is_first_response, MessageQueue& outbound) const {

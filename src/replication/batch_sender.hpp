@@ -26,13 +26,18 @@ class BatchSender {
 
  private:
   struct EncodedBatch {
-    std::uint64_t hash = 0;
+    explicit EncodedBatch(const LogBatch& batch) : header(batch.header), bytes(encode_batch(batch)) {}
+
+    BatchHeader header;
     ByteVector bytes;
+    std::uint64_t hash = compute_log_hash(bytes);
   };
 
   /// Returns false if the request is a long poll that has no answer yet.
   bool prepare_batch(LogStore& store, LogPosition log_end);
-  LogBatch read_batch(LogStore& store, LogPosition log_end);
+  /// Prepares the batch after `batch_` while that one is in transit.
+  void prefetch_batch(LogStore& store, LogPosition log_end);
+  LogBatch read_batch(LogStore& store, LogPosition start, LogPosition log_end) const;
   void send_fragments(bool is_first_response, MessageQueue& outbound) const;
 
   LogSubscriber subscriber_;
@@ -45,6 +50,8 @@ class BatchSender {
   std::optional<std::uint64_t> request_hash_;
   LogPosition read_position_;
   std::optional<EncodedBatch> batch_;
+  std::optional<EncodedBatch> prefetched_batch_;
+  std::uint64_t prefetched_request_hash_ = 0;
   Incarnation excluded_incarnation_{};
   boost::icl::interval_set<std::uint64_t> excluded_sequences_;
 };

@@ -173,9 +173,9 @@ void LogReplica::merge_batch(NodeId source, const LogBatch& batch) {
   append_entries(batch.entries);
   state_.merged_positions[source] = batch.header.end;
   if (source == role_.peer_master) {
-    // An empty batch only skips entries that came from this log, so it reveals no backlog.
-    state_.is_history_complete =
-        batch.header.is_last || (state_.is_history_complete && batch.entries.get_bytes().empty());
+    const Incarnation incarnation = batch.header.source_incarnation;
+    state_.is_history_complete &= std::exchange(merged_incarnation_, incarnation) == incarnation;
+    state_.is_history_complete |= batch.header.is_last;
     senders_.at(source).exclude_records(batch.header.source_incarnation, start, state_.end);
   }
 }

@@ -56,7 +56,9 @@ class LogReplica {
   std::vector<std::pair<NodeId, LogBatch>> received_batches_;
   /// The earliest time of the next request for a substation's backlog.
   Timestamp backlog_request_at_;
+  /// The peer's incarnation in its latest confirmation, and in its latest batch.
   std::optional<Incarnation> peer_incarnation_;
+  std::optional<Incarnation> merged_incarnation_;
   LogPosition confirmed_position_;
   Timestamp next_confirmation_at_;
   /// The records that the log had when it was opened are verified up to `scrub_position_`.

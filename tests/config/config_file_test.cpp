@@ -84,6 +84,15 @@ TEST_F(ConfigFile, SubstationConfigRoundTrips) {
   EXPECT_EQ(actual.substation.zones.at(0).alternate_settings, expected.substation.zones.at(0).alternate_settings);
 }
 
+TEST_F(ConfigFile, ReadingForOneZoneSkipsTheOthers) {
+  MasterDaemonConfig config = read_edited_example();
+  config.master.zones.push_back(config.master.zones.front());
+  config.master.zones.front().id = ZoneId{5};
+  write_config_file(file, config);
+  config.master.zones.pop_back();
+  EXPECT_EQ(format_toml_table(read_master_config_for_zone(file, ZoneId{5})), format_toml_table(config));
+}
+
 TEST_F(ConfigFile, TerminalOnAnUnknownBusIsRejected) {
   SubstationDaemonConfig config = make_substation_example();
   config.substation.terminals.at(0).bus = BusId{5};

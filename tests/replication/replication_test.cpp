@@ -95,6 +95,25 @@ TEST_F(Replication, EmptyDiskIsRefilledWithItsOwnFormerEntries) {
   expect_converged(100);
 }
 
+TEST_F(Replication, RefillOfSeveralBatchesKeepsTheSourcesHistoryComplete) {
+  for (int number = 0; number < 6000; ++number) {
+    DecisionEntry entry = make_decision_entry(kPrimary, number);
+    entry.evidence.records.resize(kMaxZoneTerminals);
+    get_service(kPrimary).append_entry(entry);
+    run_for(1ms);
+  }
+  get_disk(kStandby) = {};
+  restart_node(kStandby);
+  network.loss_probability = 0.05;
+  for (int number = 6000; number < 6200; ++number) {
+    append_decisions(kStandby, number, 1);
+    run_for(10ms);
+    ASSERT_TRUE(get_status(kPrimary).is_history_complete);
+  }
+  run_for(1s);
+  expect_converged(6200);
+}
+
 TEST_F(Replication, OldDiskThatRegrowsToItsFormerLengthIsMerged) {
   save_decisions(0, 10);
   const MemoryLogStore old_disk = get_disk(kStandby);

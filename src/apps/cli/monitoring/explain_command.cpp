@@ -35,7 +35,7 @@ void export_frames(const FaultHistory& fault, const ExplainOptions& options) {
 
 ExitStatus print_explanation(const ExplainOptions& options) {
   const Window window = parse_decision_id(options.id);
-  const MasterClients masters = find_masters(options.path);
+  const MasterClients masters = find_masters(options.path, window.zone);
   MergedHistory history(get_history_sources(masters, window.zone), make_fault_query(window));
   print_history_warnings(history);
   const std::optional<FaultHistory> fault = find_fault(history, window);
