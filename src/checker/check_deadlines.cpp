@@ -6,6 +6,9 @@
 namespace wabp {
 namespace {
 
+/// The socket of a paused simulated master holds at least this much of its traffic.
+constexpr Duration kSimulatedSocketCapacity = 50ms;
+
 void check_execution_times(const RunAnalysis& analysis, const IndexedWindow& window, Report& report) {
   const ZoneConfig& zone = analysis.get_zone(window.first.zone);
   const Timestamp closed_at =
@@ -26,7 +29,11 @@ void check_execution_times(const RunAnalysis& analysis, const IndexedWindow& win
 /// master, or dropped by the rate limit on a flooding substation.
 bool is_delivery_binding(const RunAnalysis& analysis, const CommandTraffic& command, TimeSpan span) {
   const auto is_disrupted = [&](NodeId node) { return analysis.get_timeline(node).is_disrupted(span); };
-  return analysis.record.hosts.size() <= 1 && (analysis.description.is_virtual_time || !is_disrupted(command.master)) &&
+  const Timestamp earlier = span.from - kSimulatedSocketCapacity;
+  const bool may_have_overflowed =
+      is_disrupted(command.master) && (!analysis.description.is_virtual_time ||
+                                       analysis.get_timeline(command.master).is_disrupted({earlier, earlier + 1ms}));
+  return analysis.record.hosts.size() <= 1 && !may_have_overflowed &&
          std::ranges::none_of(analysis.get_zone(command.window.zone).terminals, is_disrupted,
                               &ZoneTerminal::substation);
 }
