@@ -19,3 +19,9 @@ These were reasoned, not measured against each other.
 - Masters listen on a free port and publish it in a locked file, so that two runs share a machine. The lock keeps a
   client from sending its token to whichever process inherits a dead master's port.
 - `wabp status` reads the masters' 32 configuration files concurrently, not the whole plan.
+
+## The cost of `explain`
+
+With 1,000,000 decisions during a storm it first took 0.088, 0.110 and 0.099 s against a target of 0.1 s. The log was
+the wrong suspect: in a profile on a small log SQLite had 4% of the samples, and toml++ with the C library 54%. `explain`
+now drops the other zones' tables from the configuration text before parsing it.

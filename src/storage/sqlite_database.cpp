@@ -43,14 +43,27 @@ std::string make_uri(const std::filesystem::path& file, std::string_view query) 
 }  // namespace
 
 SqliteDatabase::SqliteDatabase(const std::filesystem::path& file, AccessMode mode) {
-  std::string_view query = "mode=rwc";
-  bool has_private_wal_index = false;
-  if (mode == AccessMode::read_only && !has_side_file(file, "-wal")) {
-    query = "mode=ro&immutable=1";
-  } else if (mode == AccessMode::read_only) {
-    has_private_wal_index = !has_side_file(file, "-shm");
-    query = has_private_wal_index ? "mode=ro&vfs=unix-none" : "mode=ro&readonly_shm=1";
+  constexpr const char* kBeginSnapshotSql = "BEGIN; PRAGMA schema_version";
+  if (mode == AccessMode::read_write || !has_side_file(file, "-wal")) {
+    open_handle(file, mode == AccessMode::read_write ? "mode=rwc" : "mode=ro&immutable=1");
+    return;
   }
+  if (has_side_file(file, "-shm")) {
+    open_handle(file, "mode=ro&readonly_shm=1");
+    const int result = sqlite3_exec(handle_.get(), kBeginSnapshotSql, nullptr, nullptr, nullptr);
+    // SQLITE_READONLY means that the shared index needs a recovery, which only a writer can do.
+    if (result != SQLITE_READONLY && result != SQLITE_CANTOPEN) {
+      check_result(handle_.get(), result);
+      return;
+    }
+  }
+  // Builds the index of the write-ahead log in private memory.
+  open_handle(file, "mode=ro&vfs=unix-none");
+  sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  execute_sql("PRAGMA locking_mode = EXCLUSIVE");
+}
+
+void SqliteDatabase::open_handle(const std::filesystem::path& file, std::string_view query) {
   sqlite3* handle = nullptr;
   const int result =
       sqlite3_open_v2(make_uri(file, query).c_str(), &handle,
@@ -58,10 +71,6 @@ SqliteDatabase::SqliteDatabase(const std::filesystem::path& file, AccessMode mod
   handle_.reset(handle);
   check_result(handle, result);
   sqlite3_busy_timeout(handle, kBusyTimeoutMs);
-  if (has_private_wal_index) {
-    sqlite3_db_config(handle, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-    execute_sql("PRAGMA locking_mode = EXCLUSIVE");
-  }
 }
 
 void SqliteDatabase::execute_sql(const std::string& sql) {

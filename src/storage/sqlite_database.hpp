@@ -22,6 +22,8 @@ class SqliteDatabase {
   sqlite3* get_handle() const { return handle_.get(); }
 
  private:
+  void open_handle(const std::filesystem::path& file, std::string_view query);
+
   std::unique_ptr<sqlite3, decltype(&sqlite3_close_v2)> handle_{nullptr, sqlite3_close_v2};
 };
 

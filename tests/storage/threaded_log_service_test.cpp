@@ -1,5 +1,6 @@
 #include "storage/threaded_log_service.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <thread>
@@ -7,6 +8,7 @@
 #include "core/errors.hpp"
 #include "replication/log_fixtures.hpp"
 #include "replication/message_network.hpp"
+#include "runtime/file_descriptor.hpp"
 #include "storage/log_directory.hpp"
 #include "storage/sqlite_log_store.hpp"
 #include "support/temporary_directory.hpp"
@@ -101,6 +103,20 @@ TEST_F(ThreadedLog, ReadingACrashImageChangesNoFile) {
   expect_unchanged_by_read(image);
   ASSERT_TRUE(fs::remove(image / "log.sqlite-shm"));
   expect_unchanged_by_read(image);
+}
+
+TEST_F(ThreadedLog, CrashImageIsReadableWhileAnotherReaderHoldsItsInvalidSharedIndex) {
+  start_master(kPrimary);
+  append_decisions(10);
+  ASSERT_TRUE(run_until_synced());
+  const fs::path image = root.get_path() / "image";
+  fs::copy(get_directory(kPrimary), image);
+  const fs::path index_file = root.write_file(image / "log.sqlite-shm", std::string(32768, '\0'));
+  const FileDescriptor other_reader(::open(index_file.c_str(), O_RDONLY));
+  // The byte that SQLite locks while a connection uses the index.
+  struct flock lock = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = 128, .l_len = 1};
+  ASSERT_EQ(::fcntl(other_reader.get(), F_OFD_SETLK, &lock), 0);
+  EXPECT_TRUE(read_log(image).entries == entries);
 }
 
 TEST_F(ThreadedLog, StallAtStartUpRaisesTheAlarmAndLosesNothing) {
