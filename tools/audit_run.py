@@ -8,6 +8,7 @@
 """
 
 import argparse
+import gc
 import sys
 from collections import Counter
 from pathlib import Path
@@ -24,13 +25,14 @@ CHECKS: dict[str, list[Check]] = {
     "P4": [answers.check_deadlines, answers.check_operator_outcomes],
     "P5": [safety.check_issuers, safety.check_exclusion],
     "P6": [safety.check_selectivity],
-    "orders": [safety.check_orders],
+    "operator": [safety.check_orders, answers.check_queries],
     "report.json": [answers.check_report],
     "mutations": [check_mutations],
 }
 
 
 def check_run(directory: Path) -> int:
+    gc.disable()  # The history has millions of objects and no reference cycles.
     history = History(directory)
     outcomes = Counter(fault["outcome"] for fault in history.report["faults"])
     print(f"{directory}: {history.capture.datagram_count} datagrams, {len(history.faults)} faults {dict(outcomes)}, "

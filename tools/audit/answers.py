@@ -4,7 +4,7 @@ from collections import defaultdict
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import NEVER, History, is_in_period, parse_window
+from .history import NEVER, History, is_in_period, is_window_of_period, parse_window
 from .safety import find_evidence_delivery
 
 DEADLINE = 15 * MILLISECOND
@@ -57,6 +57,11 @@ def check_saved_answers(history: History) -> Iterator[str]:
             yield f"the saved decision for {history.format_window(window)} is not in both final logs"
 
 
+def check_queries(history: History) -> Iterator[str]:
+    for query in history.failed_queries:
+        yield f"a query at {history.format_time(query['started_at'])} ended with status {query['exit_status']}"
+
+
 def check_deadlines(history: History) -> Iterator[str]:
     for entry in history.executions:
         if entry.time > entry.deadline:
@@ -82,7 +87,7 @@ def check_operator_outcomes(history: History) -> Iterator[str]:
     for fault in history.faults:
         period = fault.periods[0]
         names = {history.description.node_names[item.substation] for item in history.zones[fault.zone].terminals}
-        rows = [row for row in history.final_rows if is_in_period(period, parse_window(row).start)
+        rows = [row for row in history.final_rows if is_window_of_period(period, parse_window(row))
                 or row["outcome"] == "refused" and is_in_period(period, parse_window(row).start + WINDOW_LENGTH)]
         outcomes = {row["outcome"] for row in rows if row["zone_id"] == fault.zone
                     or row["outcome"] == "refused" and names.intersection(row["missing_substations"])}

@@ -3,6 +3,7 @@
 import socket
 import struct
 from collections import defaultdict
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -55,10 +56,15 @@ class Capture:
                     self.add_delivered_message(message)
                 elif nodes[source] == message.sender:
                     self.add_sent_message(message)
+        for grants in self.delivered_grants.values():
+            grants.sort(key=attrgetter("captured_at"))
 
     def add_sent_message(self, message: Any) -> None:
         if message.schema == "Frame":
             self.epoch_reports.setdefault((message.sender, message.receiver, message.epoch), message.captured_at)
+        elif message.schema == "Grant":
+            # A witness counts its own grant without a datagram.
+            self.delivered_grants[message.sender, message.epoch].append(message)
         elif message.schema in ("Command", "Acknowledgement", "Bid"):
             self.sent[message.schema].append(message)
 

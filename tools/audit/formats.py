@@ -67,6 +67,7 @@ SCHEMAS = {
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment"], 32))
+CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
                               "OrderEntry", "TripTestEntry", "TraceEntry"], 1))
@@ -86,8 +87,8 @@ def get_fields(schema: str) -> list[list[str]]:
 
 
 @cache
-def get_struct(layout: str) -> struct.Struct:
-    return struct.Struct("<" + layout)
+def get_struct(kind: str) -> struct.Struct | None:
+    return struct.Struct("<" + kind) if len(kind) == 1 or kind[0].isdigit() else None
 
 
 class Decoder:
@@ -108,6 +109,9 @@ class Decoder:
         return self.data[self.offset - size:self.offset]
 
     def read_value(self, kind: str) -> Any:
+        if layout := get_struct(kind):
+            self.offset += layout.size
+            return layout.unpack_from(self.data, self.offset - layout.size)[0]
         if kind in SCHEMAS:
             fields = {name: self.read_value(field_type) for name, field_type in get_fields(kind)}
             return Window(**fields) if kind == "Window" else SimpleNamespace(schema=kind, **fields)
@@ -121,18 +125,25 @@ class Decoder:
         if kind == "record":
             checkpoint_count = self.data[self.offset + RECORD_PREFIX_SIZE]
             return self.read_bytes(RECORD_PREFIX_SIZE + 1 + CHECKPOINT_SIZE * checkpoint_count)
-        if kind == "str":
-            return self.read_bytes(self.read_value("I")).decode()
-        layout = get_struct(kind)
-        return layout.unpack(self.read_bytes(layout.size))[0]
+        return self.read_bytes(self.read_value("I")).decode()
+
+
+def read_continuation(decoder: Decoder, previous: Any) -> Any:
+    """Returns the frame of the tick after `previous`, which has the same terminals and checkpoints."""
+    records = []
+    for tagged in previous.records:
+        record = tagged.record[:4] + decoder.read_bytes(RECORD_PREFIX_SIZE - 4) + tagged.record[RECORD_PREFIX_SIZE:]
+        records.append(SimpleNamespace(record=record, tags=decoder.read_value("*Q")))
+    return SimpleNamespace(schema="Frame", tick=previous.tick + MILLISECOND, epoch=previous.epoch, records=records)
 
 
 def decode_messages(payload: bytes) -> list[Any]:
     """Returns the messages before the first replication or control message."""
     decoder = Decoder(payload)
-    messages = []
+    messages: list[Any] = []
     while decoder.has_data() and (type_code := decoder.read_value("B")) < FIRST_REPLICATION_TYPE:
-        messages.append(decoder.read_value(MESSAGE_TYPES[type_code]))
+        messages.append(read_continuation(decoder, messages[-1]) if type_code == CONTINUATION_TYPE
+                        else decoder.read_value(MESSAGE_TYPES[type_code]))
     return messages
 
 

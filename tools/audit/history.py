@@ -16,6 +16,7 @@ EXECUTED = 0
 WABP_ORIGIN = 1
 NEVER = 2**63
 FILTER_MEMORY = 21 * MILLISECOND
+CHECKPOINT_INTERVAL = 32 * MILLISECOND
 
 
 @dataclass
@@ -41,7 +42,9 @@ class History:
         self.exit_status: int = session["exit_status"]
         self.orders = [request for request in session["requests"] if request["arguments"][0] != "decisions"]
         self.answers = [request | json.loads(request["stdout"]) for request in session["requests"]
-                        if request["arguments"][0] == "decisions" and request["stdout"]]
+                        if request["arguments"][0] == "decisions" and request["exit_status"] == 0]
+        self.failed_queries = [request for request in session["requests"]
+                               if request["arguments"][0] == "decisions" and request["exit_status"] != 0]
         self.final_rows = [answer["decisions"] for answer in self.answers
                            if not answer["arguments"][1].endswith(".toml")][-1]
         self.report = json.loads((directory / "run/report.json").read_text())
@@ -99,3 +102,8 @@ class History:
 
 def is_in_period(period: Any, time: int) -> bool:
     return bool(period.start - MILLISECOND <= time <= (period.end or NEVER) + FILTER_MEMORY)
+
+
+def is_window_of_period(period: Any, window: Window) -> bool:
+    """During other disturbances, a window starts up to one checkpoint interval before inception."""
+    return is_in_period(period, window.start) or is_in_period(period, window.start + CHECKPOINT_INTERVAL)

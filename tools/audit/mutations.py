@@ -12,7 +12,7 @@ Check = Callable[[History], Iterator[str]]
 
 def generate_mutations(history: History) -> Iterator[tuple[Check, dict[str, Any], str, Any]]:
     """Yields a check, the fields of a recorded item, a key, and the value that the check must reject."""
-    entry = next(filter(None, (answers.find_last_execution(history, fault) for fault in reversed(history.faults))))
+    entry = [execution for fault in history.faults if (execution := answers.find_last_execution(history, fault))][-1]
     fields = vars(entry)
     peer = sum(history.get_masters(entry.window.zone)) - entry.master
     refusal = SimpleNamespace(reporter=peer, window=entry.window, time=entry.window.start)

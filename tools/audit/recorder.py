@@ -1,9 +1,11 @@
 """Runs a scenario on real processes, and records its datagrams and the answers that an operator receives."""
 
 import json
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -53,7 +55,7 @@ def run_scenario(program: str, scenario: Path, run_directory: Path) -> dict[str,
                     tasks.append(pool.submit(send_orders, program, scenario, run_directory))
     if not tasks:
         raise RuntimeError(f"{scenario} did not start: {''.join(output)}")
-    requests = sorted((request for task in tasks for request in task.result()), key=lambda item: item["started_at"])
+    requests = sorted((request for task in tasks for request in task.result()), key=itemgetter("started_at"))
     return {"version": 1, "exit_status": run.returncode, "output": "".join(output), "requests": requests}
 
 
@@ -61,12 +63,15 @@ def record_run(program: str, scenario: Path, output_directory: Path) -> None:
     """Expects a network namespace without other processes, because it captures all UDP traffic on loopback."""
     output_directory.mkdir(parents=True)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", "512", "-f", "udp", "-w", f"{output_directory}/capture.pcap"]
-    with subprocess.Popen(command) as capture:
+    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", "2000", "-f", "udp", "-w", f"{output_directory}/capture.pcap"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as capture:
         try:
             time.sleep(1)
             session = run_scenario(program, scenario, output_directory / "run")
             time.sleep(0.5)
         finally:
             capture.terminate()
+        statistics = capture.communicate()[1]
+    if not re.search(r"Packets received/dropped .*: \d+/0 ", statistics):
+        raise RuntimeError(f"the capture is incomplete: {statistics}")
     (output_directory / "requests.json").write_text(json.dumps(session))

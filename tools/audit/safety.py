@@ -1,12 +1,15 @@
 """P1, P2, P5, P6 and operators' orders. Each check yields its violations."""
 
+from bisect import bisect_right
 from collections import Counter, defaultdict
+from operator import attrgetter
 from typing import Any, Iterator
 
 from .formats import MILLISECOND
-from .history import EXECUTED, NEVER, History, is_in_period
+from .history import EXECUTED, NEVER, History, is_in_period, is_window_of_period
 
 TRIP_TRANSFER_TIME = 100 * MILLISECOND
+MAX_GRANT_AGE = 600 * MILLISECOND
 
 
 def find_evidence_delivery(history: History, execution: Any, masters: tuple[int, ...]) -> int:
@@ -69,7 +72,7 @@ def check_conflicts(history: History) -> Iterator[str]:
 def check_refusals(history: History) -> Iterator[str]:
     for refusal in history.refusals:
         periods = [period for fault in history.faults for period in fault.periods
-                   if fault.zone == refusal.window.zone and is_in_period(period, refusal.window.start)]
+                   if fault.zone == refusal.window.zone and is_window_of_period(period, refusal.window)]
         refused_at = history.to_true_time(refusal.reporter, refusal.time)
         for entry in history.executions:
             if (entry.window.zone == refusal.window.zone and any(is_in_period(item, entry.tick) for item in periods)
@@ -78,8 +81,10 @@ def check_refusals(history: History) -> Iterator[str]:
 
 
 def has_quorum(history: History, receiver: int, epoch: int, instant: int, received_by: int) -> bool:
-    grants = [grant for grant in history.capture.delivered_grants[receiver, epoch]
-              if grant.start <= instant < grant.end and grant.captured_at <= received_by]
+    delivered = history.capture.delivered_grants[receiver, epoch]
+    start, end = (bisect_right(delivered, time, key=attrgetter("captured_at"))
+                  for time in (received_by - MAX_GRANT_AGE, received_by))
+    grants = [grant for grant in delivered[start:end] if grant.start <= instant < grant.end]
     grantors = {grant.sender for grant in grants}
     return any(all(2 * len(grantors.intersection(members)) > len(members)
                    for members in (grant.witnesses.members, grant.witnesses.previous_members) if members)
