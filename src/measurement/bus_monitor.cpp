@@ -9,7 +9,6 @@ namespace wabp {
 namespace {
 
 constexpr double kVoltagePickupPu = 0.02;
-constexpr double kLostVoltagePu = 0.5;
 constexpr double kHealthyVoltagePu = 0.8;
 constexpr double kMinLoadCurrentPu = 0.1;
 /// No instrument reads this much. The limit also rejects values that are not finite.

@@ -135,9 +135,11 @@ TerminalMonitor::PhaseSet TerminalMonitor::detect_overcurrent(const BusCondition
     const double max_step_pu = kLoadSlewRatio * (load_pu + kOvercurrentMarginPu);
     load_pu_ = std::clamp(current_pu, load_pu - max_step_pu, load_pu + max_step_pu);
   }
-  const double limit_pu = kOvercurrentRatio * load_pu + kOvercurrentMarginPu;
   PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    // A phase that has lost its voltage carries no load.
+    const bool has_voltage = get_magnitude(bus.sample.voltage[phase]) > kLostVoltagePu;
+    const double limit_pu = kOvercurrentMarginPu + (has_voltage ? kOvercurrentRatio * load_pu : 0);
     if (std::norm(measurement.current[phase]) > limit_pu * limit_pu) {
       overcurrent_until_[phase] = tick + kOvercurrentHoldTime;
     }

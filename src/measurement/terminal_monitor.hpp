@@ -7,6 +7,8 @@
 
 namespace wabp {
 
+inline constexpr double kLostVoltagePu = 0.5;
+
 /// What a terminal's record needs to know about its bus section at one tick.
 struct BusConditions {
   const BusSample& sample;

@@ -116,19 +116,20 @@ Differential::Thresholds Differential::compute_thresholds(int level_percent, boo
     return std::min(std::max(restrained, minimum), kMaxThreshold) * level_percent / 100;
   };
   Thresholds thresholds;
-  bool is_phase_picked_up = false;
+
   std::int64_t false_current_sum = 0;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
     const bool is_distorted = allows_for_errors && may_be_distorted(phase);
     const std::int64_t operate = compute_magnitude(elements_[phase].sum);
     thresholds[phase] =
         compute_threshold(phase, phase_pickup, is_distorted ? settings_.slope2_percent : settings_.slope1_percent);
-    is_phase_picked_up |= operate > phase_pickup * level_percent / 100;
-    false_current_sum +=
-        compute_magnitude(elements_[phase].largest) * kCtErrorPercent / 100 + (is_distorted ? operate : 0);
+    const bool is_picked_up = operate > phase_pickup * level_percent / 100;
+
+    false_current_sum += compute_magnitude(elements_[phase].largest) * kCtErrorPercent / 100 +
+                         (is_distorted || !is_picked_up ? operate : 0);
   }
-  // Load does not restrain the sequence elements, so they become sensitive only once a phase has picked up.
-  const std::int64_t sequence_pickup = is_phase_picked_up ? pickup / 4 + false_current_sum / 3 : phase_pickup;
+  // Load does not restrain the sequence elements, so only an undistorted phase that has picked up may operate them.
+  const std::int64_t sequence_pickup = pickup / 4 + false_current_sum / 3;
   for (std::size_t index = kPhaseCount; index < kDifferentialElementCount; ++index) {
     thresholds[index] = compute_threshold(index, sequence_pickup, settings_.slope1_percent);
   }
