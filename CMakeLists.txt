@@ -5,7 +5,7 @@ if(CCACHE_PROGRAM)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
 endif()
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
-set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG" CACHE STRING "Compiler flags of the Release build type")
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG" CACHE STRING "Compiler flags of the Release build type")
 
 project(wabp VERSION 0.1.0 DESCRIPTION "Wide-area backup protection" LANGUAGES C CXX)
 
@@ -17,6 +17,16 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-semantic-interposition)
 add_link_options(LINKER:--as-needed)
+
+# Each target is one translation unit, from which the linker removes the unused functions; see journal/build-time.md.
+option(CMAKE_UNITY_BUILD "Compile the sources of each target together" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+add_compile_options(-ffunction-sections -fdata-sections)
+add_link_options(LINKER:--gc-sections)
+if(CMAKE_UNITY_BUILD AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  # GCC takes an included source for a header.
+  add_compile_options(-Wno-subobject-linkage)
+endif()
 
 set(WABP_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 if(WABP_SANITIZERS)

@@ -1,34 +1,33 @@
-JOBS ?= $(shell nproc)
+export JOBS := $(shell tools/get_job_count.sh)
 
-.PHONY: all setup demo test lint sanitize fuzz bench package clean
+.PHONY: all setup setup-development build-tests demo test lint sanitize fuzz bench package clean
 
 all: build/build.ninja
 	cmake --build build --parallel $(JOBS) --target programs
 
 setup:
-	tools/install_packages.sh
+	tools/install_packages.sh tools/packages.txt
+
+setup-development:
+	tools/install_packages.sh tools/packages.txt tools/development_packages.txt
 
 build/build.ninja: | setup
-	cmake -S . -B build -G Ninja
+	cmake -S . -B build -G Ninja -DBUILD_TESTING=OFF
+
+build-tests: setup-development
+	cmake -S . -B build -G Ninja -DBUILD_TESTING=ON
+	cmake --build build --parallel $(JOBS)
 
 demo: all
 	build/bin/wabp demo
 
-test: build/build.ninja
-	cmake --build build --parallel $(JOBS)
+test: build-tests
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure
 
-lint: build/build.ninja
-	JOBS=$(JOBS) tools/lint.sh
+lint sanitize fuzz: setup-development
+	tools/$@.sh
 
-sanitize: | setup
-	JOBS=$(JOBS) tools/sanitize.sh
-
-fuzz: | setup
-	JOBS=$(JOBS) tools/fuzz.sh
-
-bench: build/build.ninja
-	cmake --build build --parallel $(JOBS)
+bench: build-tests
 	bench/system/run_benchmarks.py $(BENCH_OPTIONS)
 
 package: all

@@ -19,6 +19,16 @@ function(wabp_add_library name)
   set_property(GLOBAL APPEND PROPERTY WABP_LIBRARIES wabp_${name})
 endfunction()
 
+# Compiles the given sources of the current directory separately, so that a program can link one without the others.
+function(wabp_exclude_from_unity_build)
+  set_source_files_properties(${ARGN} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+endfunction()
+
+# Lowers the optimization level of `target`, which must contain no hot code, to compile it faster.
+function(wabp_reduce_optimization target)
+  target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-O1>)
+endfunction()
+
 # Builds the current directory's sources as the installed program `name`. Further arguments are its dependencies.
 function(wabp_add_program name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -37,6 +47,9 @@ function(wabp_add_tests name)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  # At -Og, GCC reports false uninitialized reads in Boost.Container.
+  target_compile_options(${name}_tests PRIVATE $<$<CONFIG:Release>:-Og>
+                                               $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   target_link_libraries(${name}_tests PRIVATE ${ARG_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   target_compile_definitions(${name}_tests PRIVATE WABP_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                                    WABP_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs the Debian packages of tools/packages.txt that are missing.
+# Usage: tools/install_packages.sh LIST_FILE...
+# Installs the listed Debian packages that are missing.
 set -euo pipefail
 
 missing_packages=()
@@ -7,7 +8,7 @@ while read -r package; do
   if [[ "$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null)" != installed ]]; then
     missing_packages+=("$package")
   fi
-done <"$(dirname "$0")/packages.txt"
+done < <(cat "${@:?expected a package list}")
 ((${#missing_packages[@]} > 0)) || exit 0
 
 as_root=(env DEBIAN_FRONTEND=noninteractive)

@@ -5,7 +5,8 @@
 namespace wabp {
 namespace {
 
-void check_window(const RunAnalysis& analysis, const Window& window, const WindowHistory& history, Report& report) {
+void check_window_conflicts(const RunAnalysis& analysis, const Window& window, const WindowHistory& history,
+                            Report& report) {
   const std::vector<BreakerSet> sets = history.get_received_breaker_sets();
   if (std::adjacent_find(sets.begin(), sets.end(), std::not_equal_to<>()) != sets.end()) {
     add_violation(report, Promise::p2, "breakers received different breaker sets for {}",
@@ -74,7 +75,7 @@ void check_no_trip_after_refusal(const RunAnalysis& analysis, const Demand& dema
 
 void check_conflicts(const RunAnalysis& analysis, Report& report) {
   for (const auto& [window, history] : analysis.windows) {
-    check_window(analysis, window, history, report);
+    check_window_conflicts(analysis, window, history, report);
   }
   for (const Demand& demand : analysis.demands) {
     if (demand.kind != DemandKind::breaker_failure) {

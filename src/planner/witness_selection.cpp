@@ -9,7 +9,7 @@
 namespace wabp {
 namespace {
 
-constexpr std::size_t kMaxCandidateCount = 20;
+constexpr std::size_t kMaxWitnessCandidateCount = 20;
 
 class WitnessSelector {
  public:
@@ -25,7 +25,7 @@ class WitnessSelector {
     std::iota(ranking_.begin(), ranking_.end(), 0);
     std::ranges::stable_sort(
         ranking_, {}, [&](std::size_t index) { return master_delays_ms_[0][index] + master_delays_ms_[1][index]; });
-    for (const std::size_t index : std::span(ranking_).first(std::min(kMaxCandidateCount, ranking_.size()))) {
+    for (const std::size_t index : std::span(ranking_).first(std::min(kMaxWitnessCandidateCount, ranking_.size()))) {
       if (candidates_.size() >= witness_count_ && master_delays_ms_[0][index] == kUnreachableMs) {
         break;
       }

@@ -8,7 +8,7 @@
 namespace wabp {
 namespace {
 
-constexpr Timestamp kStart{1'700'000'000s};
+constexpr Timestamp kWaveformStart{1'700'000'000s};
 constexpr Phasor kPhasor{0.6, -0.8};
 
 using Distortion = std::function<double(Timestamp time)>;
@@ -17,7 +17,7 @@ using Distortion = std::function<double(Timestamp time)>;
 PhasorEstimator make_estimator(double frequency_hz, int sample_rate, const Distortion& distortion) {
   PhasorEstimator estimator({frequency_hz, Duration(4500ms) / sample_rate, 10'000});
   for (int sample = 0; sample <= sample_rate / 10; ++sample) {
-    const Timestamp time = kStart + Duration(1s) * sample / sample_rate;
+    const Timestamp time = kWaveformStart + Duration(1s) * sample / sample_rate;
     PhaseSamples samples = sample_balanced_set(kPhasor, frequency_hz, time);
     samples[0] += distortion(time);
     estimator.add_sample(time, samples);
@@ -27,7 +27,7 @@ PhasorEstimator make_estimator(double frequency_hz, int sample_rate, const Disto
 
 double compute_max_error(const PhasorEstimator& estimator) {
   double error = 0;
-  for (Timestamp time = kStart + 23ms; time < kStart + 99ms; time += 1ms) {
+  for (Timestamp time = kWaveformStart + 23ms; time < kWaveformStart + 99ms; time += 1ms) {
     error = std::max(error, std::abs(estimator.estimate_phasors(time).value().fundamental[0] - kPhasor));
   }
   return error;
@@ -46,7 +46,7 @@ TEST(PhasorEstimatorTest, IsAccurateAtAnySampleRate) {
 TEST(PhasorEstimatorTest, RejectsAFullDcOffset) {
   for (const double time_constant_ms : {10, 20, 30, 50, 100, 300}) {
     const double error = compute_max_error(make_estimator(50, 4000, [&](Timestamp time) {
-      return std::numbers::sqrt2 * std::exp(-to_milliseconds(time - kStart) / time_constant_ms);
+      return std::numbers::sqrt2 * std::exp(-to_milliseconds(time - kWaveformStart) / time_constant_ms);
     }));
     fmt::print("time constant {} ms: error {:.2f}%\n", time_constant_ms, 100 * error);
     EXPECT_LT(error, time_constant_ms < 20 ? 0.05 : 0.015);
@@ -58,21 +58,21 @@ TEST(PhasorEstimatorTest, SeparatesHarmonics) {
     return sample_balanced_set(0.3, 120, time)[0] + sample_balanced_set(0.2, 300, time)[0];
   });
   EXPECT_LT(compute_max_error(estimator), 0.002);
-  EXPECT_NEAR(std::abs(estimator.estimate_phasors(kStart + 50ms).value().second_harmonic[0]), 0.3, 0.002);
+  EXPECT_NEAR(std::abs(estimator.estimate_phasors(kWaveformStart + 50ms).value().second_harmonic[0]), 0.3, 0.002);
 }
 
 TEST(PhasorEstimatorTest, BridgesThreeLostSamplesButNotFour) {
   const auto make_gap = [](int lost_count) {
     return make_estimator(50, 4000, [=](Timestamp time) {
-      return time >= kStart + 40ms && time < kStart + 40ms + lost_count * 250us ? std::nan("") : 0;
+      return time >= kWaveformStart + 40ms && time < kWaveformStart + 40ms + lost_count * 250us ? std::nan("") : 0;
     });
   };
   EXPECT_LT(compute_max_error(make_gap(3)), 0.01);
   const PhasorEstimator estimator = make_gap(4);
-  EXPECT_TRUE(estimator.estimate_phasors(kStart + 39ms));
-  EXPECT_FALSE(estimator.estimate_phasors(kStart + 40ms));
-  EXPECT_FALSE(estimator.estimate_phasors(kStart + 63ms));
-  EXPECT_LT(std::abs(estimator.estimate_phasors(kStart + 64ms).value().fundamental[0] - kPhasor), 1e-6);
+  EXPECT_TRUE(estimator.estimate_phasors(kWaveformStart + 39ms));
+  EXPECT_FALSE(estimator.estimate_phasors(kWaveformStart + 40ms));
+  EXPECT_FALSE(estimator.estimate_phasors(kWaveformStart + 63ms));
+  EXPECT_LT(std::abs(estimator.estimate_phasors(kWaveformStart + 64ms).value().fundamental[0] - kPhasor), 1e-6);
 }
 
 }  // namespace

@@ -1,17 +1,15 @@
-# Each *_fuzzer.cpp is a libFuzzer program in a build with WABP_SANITIZERS=fuzzer-no-link (see tools/fuzz.sh). Other
-# builds only compile them.
+# Each *_fuzzer.cpp is a libFuzzer program in a build with WABP_SANITIZERS=fuzzer-no-link; see tools/fuzz.sh. Other
+# builds only compile them, on request.
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 get_property(libraries GLOBAL PROPERTY WABP_LIBRARIES)
-add_custom_target(fuzzers)
 foreach(source IN LISTS sources)
   cmake_path(GET source STEM name)
   if(WABP_SANITIZERS MATCHES fuzzer)
     add_executable(${name} ${source})
     target_link_options(${name} PRIVATE -fsanitize=fuzzer)
   else()
-    add_library(${name} OBJECT ${source})
+    add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
   endif()
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE ${libraries})
-  add_dependencies(fuzzers ${name})
 endforeach()

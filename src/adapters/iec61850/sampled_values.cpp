@@ -3,10 +3,10 @@
 namespace wabp {
 namespace {
 
-namespace tag {
+namespace sv_tag {
 enum : std::uint8_t { sav_pdu = 0x60, no_asdu = 0x80, security = 0x81, seq_asdu = 0xA2, asdu = 0x30 };
 enum : std::uint8_t { sv_id = 0x80, dat_set, smp_cnt, conf_rev, refr_tm, smp_synch, smp_rate, seq_data };
-}  // namespace tag
+}  // namespace sv_tag
 
 void skip_optional(BerReader& reader, std::uint8_t element_tag) {
   if (reader.has_next(element_tag)) {
@@ -18,14 +18,14 @@ void skip_optional(BerReader& reader, std::uint8_t element_tag) {
 std::optional<SampledValuesAsdu> decode_asdu(ByteSpan content) {
   BerReader reader(content);
   SampledValuesAsdu asdu;
-  asdu.sv_id = reader.read_string(tag::sv_id);
-  skip_optional(reader, tag::dat_set);
-  asdu.smp_cnt = reader.read_unsigned<std::uint16_t>(tag::smp_cnt);
-  asdu.conf_rev = reader.read_unsigned<std::uint32_t>(tag::conf_rev);
-  skip_optional(reader, tag::refr_tm);
-  asdu.smp_synch = reader.has_next(tag::smp_synch) ? reader.read_unsigned<std::uint8_t>(tag::smp_synch) : 0;
-  skip_optional(reader, tag::smp_rate);
-  asdu.seq_data = reader.read_content(tag::seq_data);
+  asdu.sv_id = reader.read_string(sv_tag::sv_id);
+  skip_optional(reader, sv_tag::dat_set);
+  asdu.smp_cnt = reader.read_unsigned<std::uint16_t>(sv_tag::smp_cnt);
+  asdu.conf_rev = reader.read_unsigned<std::uint32_t>(sv_tag::conf_rev);
+  skip_optional(reader, sv_tag::refr_tm);
+  asdu.smp_synch = reader.has_next(sv_tag::smp_synch) ? reader.read_unsigned<std::uint8_t>(sv_tag::smp_synch) : 0;
+  skip_optional(reader, sv_tag::smp_rate);
+  asdu.seq_data = reader.read_content(sv_tag::seq_data);
   return reader.is_valid() ? std::optional(asdu) : std::nullopt;
 }
 
@@ -37,13 +37,13 @@ SampledValue SampledValuesAsdu::get_value(std::size_t index) const {
 }
 
 AsduList decode_sampled_values(ByteSpan apdu) {
-  BerReader pdu(BerReader(apdu).read_content(tag::sav_pdu));
-  const auto asdu_count = pdu.read_unsigned<std::uint8_t>(tag::no_asdu);
-  skip_optional(pdu, tag::security);
-  BerReader sequence(pdu.read_content(tag::seq_asdu));
+  BerReader pdu(BerReader(apdu).read_content(sv_tag::sav_pdu));
+  const auto asdu_count = pdu.read_unsigned<std::uint8_t>(sv_tag::no_asdu);
+  skip_optional(pdu, sv_tag::security);
+  BerReader sequence(pdu.read_content(sv_tag::seq_asdu));
   AsduList asdus;
   while (!sequence.is_at_end() && asdus.size() < AsduList::static_capacity) {
-    const std::optional<SampledValuesAsdu> asdu = decode_asdu(sequence.read_content(tag::asdu));
+    const std::optional<SampledValuesAsdu> asdu = decode_asdu(sequence.read_content(sv_tag::asdu));
     if (!asdu) {
       return {};
     }

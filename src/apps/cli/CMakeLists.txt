@@ -1,4 +1,5 @@
 wabp_add_program(wabp wabp_core)
+wabp_reduce_optimization(wabp)
 
 # Adds the current directory's subcommands to `wabp`. The arguments are their dependencies.
 function(wabp_add_commands)

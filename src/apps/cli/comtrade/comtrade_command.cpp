@@ -48,7 +48,7 @@ CommandHandler configure_comtrade(CLI::App& parser) {
   };
 }
 
-const CommandRegistration kRegistration("comtrade", "List the channels of a COMTRADE record", configure_comtrade);
+const CommandRegistration kComtradeCommand("comtrade", "List the channels of a COMTRADE record", configure_comtrade);
 
 }  // namespace
 }  // namespace wabp

@@ -29,14 +29,14 @@ ExitStatus print_audit_trail(const AuditOptions& options) {
   return ExitStatus::success;
 }
 
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_audit(CLI::App& parser) {
   const auto options = std::make_shared<AuditOptions>();
   add_deployment_option(parser, options->path);
   parser.add_flag("--json", options->is_json, "Print JSON, with the result of each trip test");
   return [options] { return print_audit_trail(*options); };
 }
 
-const CommandRegistration registration("audit", "List the operators' orders, newest first", configure_parser);
+const CommandRegistration kAuditCommand("audit", "List the operators' orders, newest first", configure_audit);
 
 }  // namespace
 }  // namespace wabp

@@ -92,7 +92,7 @@ ExitStatus print_decisions(const DecisionsOptions& options) {
   return ExitStatus::success;
 }
 
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_decisions(CLI::App& parser) {
   const auto options = std::make_shared<DecisionsOptions>();
   std::vector<std::string> outcomes{"refused"};
   for_each_enumerator<Outcome>([&](Outcome outcome) { outcomes.emplace_back(get_name(outcome)); });
@@ -112,8 +112,8 @@ CommandHandler configure_parser(CLI::App& parser) {
   return [options] { return print_decisions(*options); };
 }
 
-const CommandRegistration registration("decisions", "List or export decisions and refusals, newest first",
-                                       configure_parser);
+const CommandRegistration kDecisionsCommand("decisions", "List or export decisions and refusals, newest first",
+                                            configure_decisions);
 
 }  // namespace
 }  // namespace wabp

@@ -51,7 +51,7 @@ ExitStatus print_explanation(const ExplainOptions& options) {
   return ExitStatus::success;
 }
 
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_explain(CLI::App& parser) {
   const auto options = std::make_shared<ExplainOptions>();
   parser.add_option("id", options->id, "An id from `wabp decisions`")->required();
   add_deployment_option(parser, options->path);
@@ -63,8 +63,8 @@ CommandHandler configure_parser(CLI::App& parser) {
   return [options] { return print_explanation(*options); };
 }
 
-const CommandRegistration registration("explain", "Show the frames, rule values and steps of a decision or refusal",
-                                       configure_parser);
+const CommandRegistration kExplainCommand("explain", "Show the frames, rule values and steps of a decision or refusal",
+                                          configure_explain);
 
 }  // namespace
 }  // namespace wabp

@@ -24,14 +24,14 @@ ExitStatus create_key(const KeygenOptions& options) {
   return ExitStatus::success;
 }
 
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_keygen(CLI::App& parser) {
   const auto options = std::make_shared<KeygenOptions>();
   parser.add_option("name", options->name, "The operator's name in the audit trail")->required();
   parser.add_option("-o,--output", options->output_file, "The private key file; by default NAME.key");
   return [options] { return create_key(*options); };
 }
 
-const CommandRegistration registration("keygen", "Create an operator's key", configure_parser);
+const CommandRegistration kKeygenCommand("keygen", "Create an operator's key", configure_keygen);
 
 }  // namespace
 }  // namespace wabp

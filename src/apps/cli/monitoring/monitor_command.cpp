@@ -38,7 +38,7 @@ ExitStatus serve_page(const MonitorOptions& options) {
   return ExitStatus::success;
 }
 
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_monitor(CLI::App& parser) {
   const auto options = std::make_shared<MonitorOptions>();
   add_deployment_option(parser, options->path);
   parser.add_option("--listen", options->server.listen_address, "HOST:PORT; port 0 selects a free port")
@@ -48,7 +48,8 @@ CommandHandler configure_parser(CLI::App& parser) {
   return [options] { return serve_page(*options); };
 }
 
-const CommandRegistration registration("monitor", "Serve a live, read-only web page of all areas", configure_parser);
+const CommandRegistration kMonitorCommand("monitor", "Serve a live, read-only web page of all areas",
+                                          configure_monitor);
 
 }  // namespace
 }  // namespace wabp

@@ -50,7 +50,7 @@ void add_target_options(CLI::App& parser, OrderOptions& options) {
 }
 
 template <OrderAction Action>
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_order(CLI::App& parser) {
   const auto options = std::make_shared<OrderOptions>(OrderOptions{Action});
   if (Action == OrderAction::shadow_on) {
     const auto set_mode = [options](const std::string& mode) {
@@ -70,15 +70,15 @@ CommandHandler configure_parser(CLI::App& parser) {
 }
 
 const CommandRegistration handover("handover", "Pass an area's authority to its other master",
-                                   configure_parser<OrderAction::handover>);
+                                   configure_order<OrderAction::handover>);
 const CommandRegistration block("block", "Keep a breaker, zone or area from tripping",
-                                configure_parser<OrderAction::block>);
+                                configure_order<OrderAction::block>);
 const CommandRegistration unblock("unblock", "Remove the block of a breaker, zone or area",
-                                  configure_parser<OrderAction::unblock>);
+                                  configure_order<OrderAction::unblock>);
 const CommandRegistration shadow("shadow", "Turn an area's shadow mode on or off: it decides and logs, but never trips",
-                                 configure_parser<OrderAction::shadow_on>);
+                                 configure_order<OrderAction::shadow_on>);
 const CommandRegistration test_trip("test-trip", "Test the trip paths from both masters without opening a breaker",
-                                    configure_parser<OrderAction::trip_test>);
+                                    configure_order<OrderAction::trip_test>);
 
 }  // namespace
 }  // namespace wabp

@@ -21,7 +21,7 @@ ExitStatus print_status(const StatusOptions& options) {
   return has_holders ? ExitStatus::success : ExitStatus::violation;
 }
 
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_status(CLI::App& parser) {
   const auto options = std::make_shared<StatusOptions>();
   add_deployment_option(parser, options->path);
   parser.add_flag("--json", options->is_json, "Print JSON");
@@ -30,8 +30,8 @@ CommandHandler configure_parser(CLI::App& parser) {
   return [options] { return print_status(*options); };
 }
 
-const CommandRegistration registration("status", "Show each area's authority, alarms and unprotected zones",
-                                       configure_parser);
+const CommandRegistration kStatusCommand("status", "Show each area's authority, alarms and unprotected zones",
+                                         configure_status);
 
 }  // namespace
 }  // namespace wabp

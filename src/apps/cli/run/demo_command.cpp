@@ -45,7 +45,7 @@ CommandHandler configure_demo(CLI::App& parser) {
   };
 }
 
-const CommandRegistration registration("demo", "Run one storm with a master crash on real processes", configure_demo);
+const CommandRegistration kDemoCommand("demo", "Run one storm with a master crash on real processes", configure_demo);
 
 }  // namespace
 }  // namespace wabp

@@ -28,7 +28,7 @@ CommandHandler configure_run(CLI::App& parser) {
   };
 }
 
-const CommandRegistration registration("run", "Run a scenario on real processes, sockets and disks", configure_run);
+const CommandRegistration kRunCommand("run", "Run a scenario on real processes, sockets and disks", configure_run);
 
 }  // namespace
 }  // namespace wabp

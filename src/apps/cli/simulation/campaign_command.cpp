@@ -90,7 +90,7 @@ ExitStatus run_classes(const CampaignCommandOptions& options) {
   return status;
 }
 
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_campaign(CLI::App& parser) {
   const auto options = std::make_shared<CampaignCommandOptions>();
   CampaignOptions& campaign = options->campaign;
   std::vector<std::string> class_names;
@@ -117,7 +117,7 @@ CommandHandler configure_parser(CLI::App& parser) {
   return [options] { return run_classes(*options); };
 }
 
-const CommandRegistration registration("campaign", "Simulate and check many random scenarios", configure_parser);
+const CommandRegistration kCampaignCommand("campaign", "Simulate and check many random scenarios", configure_campaign);
 
 }  // namespace
 }  // namespace wabp

@@ -23,7 +23,7 @@ ExitStatus run_simulate(const SimulateOptions& options) {
   return static_cast<ExitStatus>(check_and_report(options.output_directory, result.record, options.check));
 }
 
-CommandHandler configure_parser(CLI::App& parser) {
+CommandHandler configure_simulate(CLI::App& parser) {
   const auto options = std::make_shared<SimulateOptions>();
   parser.add_option("scenario", options->scenario_file, "Scenario file")->required();
   parser.add_option("-o,--output", options->output_directory, "Directory for the record and the reports")->required();
@@ -33,7 +33,7 @@ CommandHandler configure_parser(CLI::App& parser) {
   return [options] { return run_simulate(*options); };
 }
 
-const CommandRegistration registration("simulate", "Run a scenario in virtual time", configure_parser);
+const CommandRegistration kSimulateCommand("simulate", "Run a scenario in virtual time", configure_simulate);
 
 }  // namespace
 }  // namespace wabp
