@@ -52,7 +52,8 @@ The transfer took 13,700 datagrams, where the uncompressed entries would fill ab
 `bench/log/restart_benchmark.py`, seeds 1 to 3, on an idle 32-core machine. The first version was equal after 57.1, 57.0
 and 57.8 s, which leaves no slack. Writing the same history locally takes about half of that, so the receiver's disk was
 not the limit: the sender read and compressed each batch only after it was requested. It now prepares the next batch
-while the previous one is in transit. Those runs also showed the source's `history_incomplete` alarm flapping about once
+while the previous one is in transit. The gain has not been measured yet.
+Those runs also showed the source's `history_incomplete` alarm flapping about once
 a second, because the peer's growing log looked like a backlog; the flag now falls only at a new incarnation of the peer.
 
 On a machine with a load average near 90 and a shared disk, the transfer had written 457 MB after 54 s, when it was

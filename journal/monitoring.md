@@ -24,4 +24,4 @@ These were reasoned, not measured against each other.
 
 With 1,000,000 decisions during a storm it first took 0.088, 0.110 and 0.099 s against a target of 0.1 s. The log was
 the wrong suspect: in a profile on a small log SQLite had 4% of the samples, and toml++ with the C library 54%. `explain`
-now drops the other zones' tables from the configuration text before parsing it.
+now drops the other zones' tables from the configuration text before parsing it. The gain has not been measured yet.
