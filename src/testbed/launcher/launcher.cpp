@@ -107,7 +107,9 @@ AgentStatus run_processes(RunSetup& setup) {
 }  // namespace
 
 int launch_scenario(Scenario scenario, const LaunchOptions& options) {
-  RunSetup setup{.scenario = std::move(scenario), .output_directory = options.output_directory};
+  RunSetup setup{.scenario = std::move(scenario),
+                 .output_directory = options.output_directory,
+                 .is_master_busy_polling = options.is_master_busy_polling};
   setup.plan = make_plan(setup.scenario);
   setup.programs = find_programs();
   std::optional<UdpSocket> port_reservation;

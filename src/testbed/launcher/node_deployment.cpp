@@ -35,8 +35,9 @@ void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& sh
   const Placement& placement = setup.placement;
   const std::map<NodeId, ThreadScheduling> schedulings = assign_nodes(setup);
   const auto set_scheduling = [&](RuntimeConfig& runtime, NodeId node) {
-    runtime.polling = PollingMode::sleep;
-    runtime.realtime_priority = schedulings.at(node).realtime_priority;
+    const bool is_busy_polling = setup.is_master_busy_polling && get_node(setup.plan, node).is_master;
+    runtime.polling = is_busy_polling ? PollingMode::busy : PollingMode::sleep;
+    runtime.realtime_priority = is_busy_polling ? 0 : schedulings.at(node).realtime_priority;
     runtime.cpu_index = schedulings.at(node).cpu_index;
   };
   DeploymentOptions options;

@@ -51,6 +51,8 @@ NodeLog NodeDisk::read_node_log() const {
 
 NodeLog NodeDisk::prepare_restart(DiskMode mode, std::uint64_t seed) const {
   std::filesystem::create_directories(data_directory_);
+  // The WAL index holds no durable data, and changing it in place would crash a reader that has it mapped.
+  std::filesystem::remove(data_directory_ / "log.sqlite-shm");
   if (mode != DiskMode::keep && mode != DiskMode::power_loss) {
     std::filesystem::remove_all(undo_directory_);
   }

@@ -23,6 +23,7 @@ struct RunSetup {
   Placement placement;
   std::size_t host_index = 0;
   std::filesystem::path output_directory;
+  bool is_master_busy_polling = false;
   ProgramPaths programs;
   HostScheduler scheduler;
   ThreadScheduling coordinator_scheduling;

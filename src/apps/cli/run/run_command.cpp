@@ -19,6 +19,8 @@ CommandHandler configure_run(CLI::App& parser) {
       ->required();
   parser.add_option("--seed", arguments->seed, "Replaces the scenario's seed");
   parser.add_flag("--strict", options.check.is_strict, "An avoidable late or refused fault is a violation");
+  parser.add_flag("--busy-polling", options.is_master_busy_polling,
+                  "Masters poll instead of sleeping; needs idle cores");
   CLI::Option* hosts = parser.add_option("--hosts", options.hosts_file, "Hosts file of a run on several machines");
   hosts->needs(parser.add_option("--host", options.host_name, "This machine's name in the hosts file")->needs(hosts));
   return [arguments] {
