@@ -11,6 +11,7 @@ namespace {
 constexpr double kVoltagePickupPu = 0.02;
 constexpr double kHealthyVoltagePu = 0.8;
 constexpr double kMinLoadCurrentPu = 0.1;
+constexpr double kLoadChangeRatio = 0.1;
 /// No instrument reads this much. The limit also rejects values that are not finite.
 constexpr double kMaxReadingPu = 1e6;
 /// One disturbance picks the voltage element up for less than this.
@@ -165,7 +166,8 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
 bool BusMonitor::is_voltage_loss_unexplained(const Reference& reference) const {
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     const ThreePhase& current = sample_.currents[position];
-    if (is_current_disturbed(subtract_phasors(current, reference.get_current(position)), get_max_magnitude(current))) {
+    if (get_max_magnitude(subtract_phasors(current, reference.get_current(position))) >
+        kLoadChangeRatio * sample_.restraint_pu) {
       return false;
     }
   }

@@ -19,9 +19,9 @@ bool is_branch_zone(const ZoneConfig& zone) {
   return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
 }
 
-std::size_t count_open_breakers(ZoneRecords records) {
-  return std::count_if(records.begin(), records.end(),
-                       [](const TerminalRecord* record) { return !record->has_flag(TerminalFlag::breaker_closed); });
+bool has_open_breaker(ZoneRecords records) {
+  return std::any_of(records.begin(), records.end(),
+                     [](const TerminalRecord* record) { return !record->has_flag(TerminalFlag::breaker_closed); });
 }
 
 bool has_usable_evidence(ZoneRecords records) {
@@ -68,7 +68,8 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
     // A reverse end alone proves nothing: an overlapping fault or a capacitive load reverses a faulted line's end too.
     add_candidate({{zone_.id, 1, tick}, result.reason, find_deficient_substations(records)}, tick, received_at);
   } else if (result.is_healthy || is_picked_up) {
-    on_answer(tick, zone_.kind == ZoneKind::breaker_failure || count_open_breakers(records) > 0, received_at);
+    on_answer(tick, zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records) || has_undervoltage(records),
+              received_at);
   }
   if (candidate_ && is_branch && tick >= candidate_->first_tick && has_tripped_terminal(records)) {
     candidate_.reset();
@@ -120,9 +121,10 @@ std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& win
 
 void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received_at) {
   last_answered_tick_ = std::max(last_answered_tick_, tick);
-  // An isolated zone is healthy whether or not it was faulted before.
+  // An isolated or de-energized zone is healthy whether or not it was faulted before.
   if (!candidate_ || tick < candidate_->first_tick || last_fault_tick_ >= candidate_->first_tick ||
-      (may_be_cleared && tick > candidate_->first_tick + kMinClearingTime)) {
+      (may_be_cleared && (tick > candidate_->first_tick + kMinClearingTime ||
+                          candidate_->refusal.reason == RefusalReason::contradictory_evidence))) {
     return;
   }
   if (tick >= candidate_->last_tick) {

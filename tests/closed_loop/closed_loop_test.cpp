@@ -17,7 +17,8 @@ Assessment assess_workload(WorkloadKind kind, const GridSpecification& grid, Dur
 }
 
 void expect_no_violation(Assessment& assessment) {
-  EXPECT_GT(assessment.counts[Finding::tripped], 5);
+  EXPECT_GT(assessment.counts[Finding::tripped] + assessment.counts[Finding::refused], 5);
+  EXPECT_GT(assessment.counts[Finding::tripped], assessment.counts[Finding::refused]);
   for (const Finding finding : {Finding::unreported, Finding::healthy_trip, Finding::second_decision,
                                 Finding::trip_after_refusal, Finding::missed_breaker_failure}) {
     EXPECT_EQ(assessment.counts[finding], 0) << get_name(finding) << "\n" << assessment.details;
@@ -45,6 +46,7 @@ TEST(StormTest, TripsEveryFaultInTwoAreasWithoutARefusal) {
   expect_no_violation(assessment);
   EXPECT_EQ(assessment.counts[Finding::tripped], 200) << assessment.details;
   EXPECT_EQ(assessment.counts[Finding::refusal_report], 0);
+  EXPECT_EQ(assessment.counts[Finding::degraded_tick], 0);
 }
 
 TEST(StormTest, TripsEveryDetectableFaultOnPublicGrids) {

@@ -116,6 +116,7 @@ void Assessment::add_history(const Plan& plan, const LoopHistory& history) {
     assessor.assess_window(timed);
   }
   counts[Finding::refusal_report] += history.refusals.size();
+  counts[Finding::degraded_tick] += history.degraded_tick_count;
 }
 
 }  // namespace wabp

@@ -23,9 +23,11 @@ enum class Finding : std::uint8_t {
   breaker_failure_trip,
   /// One for each refusal of either master.
   refusal_report,
+  degraded_tick,
 };
 BOOST_DESCRIBE_ENUM(Finding, tripped, undetectable, refused, unreported, healthy_trip, second_decision,
-                    trip_after_refusal, missed_breaker_failure, second_window, breaker_failure_trip, refusal_report)
+                    trip_after_refusal, missed_breaker_failure, second_window, breaker_failure_trip, refusal_report,
+                    degraded_tick)
 
 /// Compares closed-loop histories with their injected faults.
 struct Assessment {

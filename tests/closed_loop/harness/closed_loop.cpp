@@ -136,6 +136,7 @@ class ClosedLoop final : public DecisionListener {
         frame.records.push_back({record});
         current_records_[to_underlying(record.terminal)] = &record;
       }
+      history_.degraded_tick_count += static_cast<std::size_t>(now_ >= kTimeZero && station.monitor.has_bad_quality());
       frame.is_sent = !station.is_dead && (station.monitor.is_picked_up() || is_area_streaming(station.areas[0]) ||
                                            now_.time_since_epoch() % kIdleFrameInterval == 0ms);
     }

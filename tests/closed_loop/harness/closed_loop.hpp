@@ -49,6 +49,8 @@ struct LoopHistory {
   std::vector<TimedRefusal> refusals;
   /// Every window that the fault rule trips on the complete records of any tick, with the first such tick.
   std::vector<TimedWindow> rule_windows;
+  /// Ticks of any substation with bad quality or a failed instrument, from time 0.
+  std::size_t degraded_tick_count = 0;
 };
 
 /// Runs the grid simulator, every station monitor and each area's two decision engines, with fixed path delays in
