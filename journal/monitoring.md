@@ -25,3 +25,9 @@ These were reasoned, not measured against each other.
 With 1,000,000 decisions during a storm it first took 0.088, 0.110 and 0.099 s against a target of 0.1 s. The log was
 the wrong suspect: in a profile on a small log SQLite had 4% of the samples, and toml++ with the C library 54%. `explain`
 now drops the other zones' tables from the configuration text before parsing it. The gain has not been measured yet.
+
+## The cost of `status`
+
+On a stopped plan of 1,400 substations in 16 areas, so without the HTTP requests, and at a load average of 42, `status`
+took 1.16 to 1.60 s in five runs, 2.2 s of CPU each. Reading the configurations without their zones brought that to 0.082
+to 0.119 s. The zones are read after all if an area has no holder, to list them.

@@ -106,7 +106,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
                          {"standby_fit", nullptr},
                          {"unsaved_decisions", nullptr},
                          {"command_deadline_ms", to_milliseconds(catalog.get_area().timing.command_deadline)},
-                         {"zone_count", catalog.get_master().zones.size()}};
+                         {"zone_count", nullptr}};
   for (const char* key :
        {"witnesses", "active_orders", "alarms", "unreachable_substations", "unprotected_zones", "errors"}) {
     summary[key] = OrderedJson::array();
@@ -123,6 +123,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
   add_authority(catalog, statuses, summary);
   summary["unsaved_decisions"] =
       std::max(statuses.front().at("unsaved_decisions"), statuses.back().at("unsaved_decisions"));
+  summary["zone_count"] = statuses.front().at("zone_count");
   summary["active_orders"] = statuses.front().at("active_orders");
   summary["alarms"] = collect_alarms(statuses);
   summary["unreachable_substations"] = collect_unreachable_substations(statuses);

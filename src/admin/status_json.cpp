@@ -89,6 +89,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"peer_fit", status.authority.is_peer_fit},
                {"unsaved_decisions", status.log.unsaved_decision_count},
                {"history_complete", status.log.is_history_complete},
+               {"zone_count", status.zones.size()},
                {"witnesses", OrderedJson::array()},
                {"active_orders", OrderedJson::array()},
                {"substations", OrderedJson::array()},
