@@ -9,6 +9,7 @@ namespace {
 
 /// A running node with a working disk has synced an entry after this time.
 constexpr Duration kSyncTimeout = 1s;
+constexpr Duration kMaxRealDiskStall = 10s;
 /// Two connected masters have merged their logs after this time, plus kMergeTimePerEntry for each entry.
 constexpr Duration kMergeTimeout = 3s;
 constexpr Duration kMergeTimePerEntry = 60us;
@@ -84,7 +85,7 @@ void check_unlogged_action(const RunAnalysis& analysis, NodeId node, Timestamp t
     return;
   }
   // A real disk can stall without an event, and commands do not wait for it.
-  const std::optional<Timestamp> killed_at = timeline.find_kill({time, kNever});
+  const std::optional<Timestamp> killed_at = timeline.find_kill({time, time + kMaxRealDiskStall});
   if (killed_at && !analysis.description.is_virtual_time) {
     report.notes.push_back(
         fmt::format("{} and had not synced it when it was killed at {}", action, analysis.format_time(*killed_at)));

@@ -32,6 +32,9 @@ class OutcomeCheck {
         !is_breaker_failure_due(demand)) {
       return;
     }
+    if (result.outcome == FaultOutcome::unreported && is_unobservable(demand)) {
+      mark_unobservable(demand, result);
+    }
     check_result(demand, result);
     if (demand.kind == DemandKind::fault) {
       fault = std::move(result);
@@ -53,6 +56,30 @@ class OutcomeCheck {
     const auto trip = trips_.lower_bound({breaker, demand.span.from});
     return trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
            feasibility_.find_miss_cause(demand).empty();
+  }
+
+  /// Returns whether the zone's substations and all their neighbors were down from inception until clearance.
+  bool is_unobservable(const Demand& demand) const {
+    const SubstationSet own_substations = get_substations(analysis_.get_zone(demand.zone).terminals);
+    const auto is_own = [&](NodeId node) { return std::ranges::count(as_span(own_substations), node) > 0; };
+    const auto is_down = [&](NodeId node) {
+      const NodeTimeline& timeline = analysis_.get_timeline(node);
+      return timeline.is_down({demand.span.from, demand.span.from}) &&
+             timeline.is_down({demand.span.until, demand.span.until});
+    };
+    return std::ranges::all_of(analysis_.description.topology.zones, [&](const ZoneConfig& zone) {
+      return std::ranges::none_of(zone.terminals, is_own, &ZoneTerminal::substation) ||
+             std::ranges::all_of(zone.terminals, is_down, &ZoneTerminal::substation);
+    });
+  }
+
+  void mark_unobservable(const Demand& demand, FaultReport& result) {
+    const SubstationSet substations = get_substations(analysis_.get_zone(demand.zone).terminals);
+    result.outcome = FaultOutcome::refused;
+    result.refusal_reason = RefusalReason::missing_frames;
+    result.missing_substations.assign(substations.begin(), substations.end());
+    report_.notes.push_back(fmt::format("no log holds {}: every substation that could measure it was down",
+                                        analysis_.format_demand(demand)));
   }
 
   bool is_detectable(const Demand& demand) const {

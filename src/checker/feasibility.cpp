@@ -169,8 +169,14 @@ std::string FeasibilityJudge::find_command_obstacle(const Demand& demand) const 
     for (const CommandTraffic* command : window->second.commands) {
       const TimeSpan span{command->first_sent_at, command->first_sent_at + area.timing.command_deadline};
       const bool is_delayed = command->first_delivered_at.value_or(kNever) >= span.from + get_delay_limit(area);
+      const bool lacks_retransmission =
+          !command->first_delivered_at && command->last_issued_at == command->first_issued_at;
+      const bool is_necessary = std::ranges::any_of(demand.necessary_breakers, [&](TerminalId breaker) {
+        return analysis_.get_substation(breaker) == command->substation;
+      });
       // A master that lost authority in this span is no cause: its peer had to take over.
-      if (is_delayed && window->second.find_execution(command->substation) == nullptr &&
+      if (is_delayed && is_necessary && !lacks_retransmission &&
+          window->second.find_execution(command->substation) == nullptr &&
           !analysis_.get_timeline(command->master).is_disrupted(span) &&
           analysis_.is_holder(command->master, {span.until, span.until})) {
         return fmt::format("the network delayed or lost the command from {} to {}",

@@ -56,11 +56,33 @@ Duration get_evidence_lifetime(const Demand& demand, const TimingSettings& timin
              : kFilterMemory;
 }
 
-void match_windows(RunAnalysis& analysis) {
-  std::map<std::pair<ZoneId, Timestamp>, Demand*> demands_by_start;
+using DemandGroups = std::map<std::pair<ZoneId, Timestamp>, std::vector<Demand*>>;
+
+/// A fault on a zone that already has a detectable fault needs no decision of its own, so both get the same span.
+DemandGroups merge_overlapping_demands(RunAnalysis& analysis) {
+  std::multimap<std::pair<ZoneId, Timestamp>, Demand*> sorted_demands;
   for (Demand& demand : analysis.demands) {
-    demands_by_start[{demand.zone, demand.span.from}] = &demand;
+    sorted_demands.emplace(std::pair(demand.zone, demand.span.from), &demand);
   }
+  DemandGroups groups;
+  const Demand* first = nullptr;
+  for (const auto& [key, demand] : sorted_demands) {
+    if (first == nullptr || first->zone != demand->zone || first->span.until <= demand->span.from ||
+        !analysis.record.grid.faults[first->fault_index].is_detectable) {
+      first = demand;
+    }
+    const TimeSpan span{first->span.from, std::max(first->span.until, demand->span.until)};
+    std::vector<Demand*>& group = groups[{demand->zone, span.from}];
+    group.push_back(demand);
+    for (Demand* member : group) {
+      member->span = span;
+    }
+  }
+  return groups;
+}
+
+void match_windows(RunAnalysis& analysis) {
+  const DemandGroups demands_by_start = merge_overlapping_demands(analysis);
   for (const IndexedWindow& window : analysis.windows) {
     const std::optional<Tick> tick = window.second.get_first_evidence_tick();
     if (!tick) {
@@ -71,11 +93,13 @@ void match_windows(RunAnalysis& analysis) {
     const Duration tolerance = 1ms + analysis.get_host_clock_tolerance() +
                                analysis.get_clock_error(zone, TimeSpan{*tick, *tick}.widen_by(0s, 1ms));
     const auto next = demands_by_start.upper_bound({zone.id, measured_at + tolerance});
-    Demand* demand = next == demands_by_start.begin() ? nullptr : std::prev(next)->second;
+    const Demand* demand = next == demands_by_start.begin() ? nullptr : std::prev(next)->second.front();
     if (demand != nullptr && demand->zone == zone.id &&
         measured_at <=
             demand->span.until + get_evidence_lifetime(*demand, analysis.get_area(zone.area).timing) + tolerance) {
-      demand->windows.push_back(&window);
+      for (Demand* member : std::prev(next)->second) {
+        member->windows.push_back(&window);
+      }
     } else {
       analysis.unmatched_windows.push_back(&window);
     }

@@ -10,10 +10,13 @@
 namespace wabp {
 namespace {
 
+/// One run on three areas of 120 substations would take longer than all other tests together.
+constexpr AreaSizes kAreaSizes{{7, 20}};
+
 class MixedCampaign : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(MixedCampaign, KeepsEveryPromiseAndRecovers) {
-  const CampaignRun run = execute_campaign_run({}, GetParam());
+  const CampaignRun run = execute_campaign_run({.area_sizes = kAreaSizes}, GetParam());
   EXPECT_THAT(run.failures, testing::IsEmpty());
 }
 
@@ -40,7 +43,8 @@ TEST(Campaign, GeneratesEveryAction) {
 
 TEST(Campaign, ResultIsIndependentOfThreadCount) {
   const auto run_on_threads = [](std::size_t thread_count) {
-    const CampaignOptions options{.min_run_count = 2, .min_fault_count = 1, .thread_count = thread_count};
+    const CampaignOptions options{
+        .area_sizes = kAreaSizes, .min_run_count = 2, .min_fault_count = 1, .thread_count = thread_count};
     return make_campaign_json(run_campaign(options, [](const auto&, const auto&) {}));
   };
   const nlohmann::ordered_json result = run_on_threads(1);

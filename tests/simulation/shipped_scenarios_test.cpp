@@ -45,6 +45,7 @@ INSTANTIATE_TEST_SUITE_P(Misoperations, ShippedScenario,
                              {"misoperations/vt_fuse", 2, 0},
                              {"misoperations/evolving_fault", 3, 0},
                              {"misoperations/simultaneous_faults", 2, 0},
+                             {"misoperations/second_fault_on_one_line", 2, 0},
                              {"misoperations/primary_relays_clear", 1, 0},
                          }),
                          get_case_name);
@@ -113,6 +114,13 @@ TEST(FailureScenarios, EveryDecisionIsSavedAfterRecovery) {
     EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), run.report.faults.size());
     EXPECT_THAT(run.report.faults, Each(Field(&FaultReport::is_saved, true)));
   }
+}
+
+TEST(FailureScenarios, FaultThatNoSubstationMeasuresIsNoted) {
+  const SimulatedRun run = simulate_shipped_scenario("failures/all_substations_down");
+  EXPECT_EQ(run.report.faults.at(0).outcome, FaultOutcome::refused);
+  EXPECT_THAT(run.report.notes, Contains(testing::HasSubstr("every substation that could measure it was down")));
+  EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
 }
 
 TEST(FailureScenarios, AuthorityReturnsToTheCloserMaster) {
