@@ -120,7 +120,14 @@ def compute_storm_metrics(runs: Runs) -> list[Metric]:
         Metric("of those, within 15 ms of inception, %",
                100 * compute_mean([latency <= DEADLINE_MS for latency in bolted_latencies_ms]), (">=", 99)),
         *compute_bandwidth_metrics(runs),
+        *compute_memory_metrics(runs),
     ]
+
+
+def compute_monitored_metrics(runs: Runs) -> list[Metric]:
+    times_ms = [time_ms for run in runs for time_ms in run.poll_times_ms]
+    return [*compute_storm_metrics(runs), Metric("successful polls", len(times_ms), (">=", len(runs))),
+            Metric("wabp status and two /metrics requests, p50, ms", compute_percentile(times_ms, 50))]
 
 
 def compute_on_time_metrics(runs: Runs, min_percent: float) -> list[Metric]:

@@ -5,7 +5,9 @@ import argparse
 import math
 import os
 import random
+import re
 import shutil
+import subprocess
 import sys
 import time
 from dataclasses import dataclass
@@ -18,11 +20,13 @@ import plots
 import scenario
 from etcd_cluster import measure_etcd
 from metrics import Metric, Runs, compute_percentile
+from summarize_runs import format_run
 from wabp_run import RunResult, run_scenario
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 QUICK_DURATION_S = 12
 COMPARISON_DELAY_MS = 4
+MAX_DETAIL_COUNT = 30
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,8 @@ class Benchmark:
 
 BENCHMARKS = {
     "storm": Benchmark("Storms of 20 faults a second", scenario.make_storm, metrics.compute_storm_metrics, 500),
+    "monitored": Benchmark("Storms while wabp status and /metrics are polled",
+                           partial(scenario.make_storm, is_monitored=True), metrics.compute_monitored_metrics, 60),
     "pause": Benchmark("Holder paused for 5 to 500 ms in a storm", scenario.make_pauses,
                        partial(metrics.compute_on_time_metrics, min_percent=99.9), 60),
     "overload": Benchmark("Three times the frame rate and ten times the fault rate", scenario.make_overload,
@@ -50,16 +56,18 @@ BENCHMARKS = {
                       metrics.compute_kill_metrics, 30),
     "memory": Benchmark("Memory during storms", scenario.make_storm, metrics.compute_memory_metrics, 3600, run_count=1),
 }
+ROW_NAMES = ["ingest", *BENCHMARKS]
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rows", nargs="+", choices=BENCHMARKS, default=list(BENCHMARKS), help="default: all")
+    parser.add_argument("--rows", nargs="+", choices=ROW_NAMES, default=ROW_NAMES, help="default: all")
     parser.add_argument("--quick", action="store_true", help=f"one run of {QUICK_DURATION_S} s for each row")
     parser.add_argument("--seconds", type=int, help="length of each run")
     parser.add_argument("--runs", type=int, help="number of runs of each row")
     parser.add_argument("--seed", type=int, help="seed of the first run (default: random)")
     parser.add_argument("--wabp", type=Path, default=BUILD_DIRECTORY / "bin" / "wabp", help="the program to measure")
+    parser.add_argument("--polling", choices=("busy", "sleep"), default="busy", help="the masters' polling mode")
     parser.add_argument("--baseline", type=Path, help="another build's wabp, run alternately on the same scenarios")
     parser.add_argument("--etcd", type=Path, default="etcd", help="etcd, as in Debian's package etcd-server")
     parser.add_argument("--output", type=Path, default=BUILD_DIRECTORY / time.strftime("benchmarks/%Y%m%d-%H%M%S"))
@@ -99,8 +107,8 @@ def format_results(title: str, benchmark: Benchmark, runs: Runs) -> str:
 
     rows = [[*format_metric(total), " / ".join(format_value(part.value) for part in parts)]
             for total, *parts in zip(compute_metrics(runs), *(compute_metrics([run]) for run in runs))]
-    seeds = ", ".join(str(run.report["seed"]) for run in runs)
-    return f"## {title}\n\nSeeds: {seeds}\n\n" + format_table(["Figure", "All runs", "Target", "Each run"], rows)
+    summaries = "\n".join(format_run(run.report, MAX_DETAIL_COUNT) for run in runs)
+    return f"## {title}\n\n{summaries}\n\n" + format_table(["Figure", "All runs", "Target", "Each run"], rows)
 
 
 def compare_with_etcd(program: Path, runs: Runs, output_directory: Path) -> str:
@@ -123,20 +131,31 @@ def compare_with_etcd(program: Path, runs: Runs, output_directory: Path) -> str:
     return format_table(header, rows) + "\n" + format_table(["Figure", "Value", "Target"], [format_metric(ratio)])
 
 
+def measure_ingest(program: Path, run_count: int) -> str:
+    """Raises CalledProcessError if the master drops a frame or misses a fault."""
+    output = "".join("- " + subprocess.check_output([program], text=True) for _ in range(run_count))
+    rates = [float(rate) for rate in re.findall(r"(\d+) frames/s", output)]
+    median = Metric("frames/s, median", compute_percentile(rates, 50), (">=", 1_000_000))
+    return (f"## ingest: One master core, one frame a datagram\n\n{output}\n"
+            + format_table(["Figure", "Value", "Target"], [format_metric(median)]))
+
+
 def run_benchmark(name: str, arguments: argparse.Namespace) -> dict[str, list[RunResult]]:
     """Returns the runs of `--wabp` under the key `name`, and those of `--baseline` under another."""
     benchmark = BENCHMARKS[name]
     duration_s = arguments.seconds or (QUICK_DURATION_S if arguments.quick else benchmark.duration_s)
     run_count = arguments.runs or (1 if arguments.quick else benchmark.run_count)
-    programs = {name: arguments.wabp} | ({f"{name}-baseline": arguments.baseline} if arguments.baseline else {})
+    commands = {name: [str(arguments.wabp), "run", *(["--busy-polling"] if arguments.polling == "busy" else [])]}
+    if arguments.baseline:
+        commands[f"{name}-baseline"] = [str(arguments.baseline), "run"]
     first_seed = random.SystemRandom().randrange(10**9) if arguments.seed is None else arguments.seed
-    results: dict[str, list[RunResult]] = {label: [] for label in programs}
+    results: dict[str, list[RunResult]] = {label: [] for label in commands}
     for seed in range(first_seed, first_seed + run_count):
         random.seed(seed)
         seeded_scenario = benchmark.make_scenario(duration_s)
-        for label, program in programs.items():
+        for label, command in commands.items():
             print(f"{label}: running seed {seed} for {duration_s} s", file=sys.stderr)
-            results[label].append(run_scenario(program, seeded_scenario, seed, arguments.output / label / str(seed)))
+            results[label].append(run_scenario(command, seeded_scenario, seed, arguments.output / label / str(seed)))
     return results
 
 
@@ -154,6 +173,10 @@ def main() -> int:
                  f"load average {os.getloadavg()[0]:.1f} at the start\n")
     exit_statuses = set()
     for name in dict.fromkeys(arguments.rows):
+        if name == "ingest":
+            publish_text(measure_ingest(arguments.wabp.with_name("ingest_benchmark"),
+                                        arguments.runs or (1 if arguments.quick else Benchmark.run_count)))
+            continue
         results = run_benchmark(name, arguments)
         for label, runs in results.items():
             publish_text(format_results(f"{label}: {BENCHMARKS[name].title}", BENCHMARKS[name], runs))

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 Event = dict[str, str | float]
 
 FAULTS_PER_SECOND = 20
-KILL_CYCLE_S = 3
+# A restarted master has 1 s to become fit before its peer is killed.
+KILL_CYCLE_MS = 1200
 
 
 @dataclass(frozen=True)
@@ -16,6 +17,8 @@ class Scenario:
     events: list[Event]
     substation_count: int = 120
     delay_ms: tuple[float, float] = (2, 9)
+    # Whether `wabp status` and the masters' /metrics are polled during the run.
+    is_monitored: bool = False
 
     def format_toml(self, seed: int) -> str:
         lines = [
@@ -34,8 +37,8 @@ def make_storm_event(duration_s: int, faults_per_second: int = FAULTS_PER_SECOND
             "zipf_exponent": 1.2}
 
 
-def make_storm(duration_s: int) -> Scenario:
-    return Scenario(duration_s, [make_storm_event(duration_s)])
+def make_storm(duration_s: int, is_monitored: bool = False) -> Scenario:
+    return Scenario(duration_s, [make_storm_event(duration_s)], is_monitored=is_monitored)
 
 
 def make_overload(duration_s: int) -> Scenario:
@@ -54,15 +57,15 @@ def make_pauses(duration_s: int) -> Scenario:
 
 
 def make_kills(duration_s: int, delay_ms: tuple[float, float] = (2, 9), standby_extra_ms: float = 0) -> Scenario:
-    """Kills the holder in mid-decision and restarts it after a power loss, once in each KILL_CYCLE_S."""
+    """Kills the holder in mid-decision and restarts it after a power loss, once in each KILL_CYCLE_MS."""
     cycle: list[Event] = [
-        {"action": "kill", "at_ms": 500, "target": "holder", "on": "decision"},
-        {"action": "restart", "at_ms": 1500, "target": "killed", "disk": "power_loss"},
+        {"action": "kill", "at_ms": 400, "target": "holder", "on": "decision"},
+        {"action": "restart", "at_ms": 600, "target": "killed", "disk": "power_loss"},
     ]
     if standby_extra_ms:
         cycle.append({"action": "impair", "at_ms": 0, "target": "standby", "extra_delay_ms": standby_extra_ms,
-                      "duration_ms": 1500})
-    repetition: Event = {"repeat": duration_s // KILL_CYCLE_S, "every_ms": 1000 * KILL_CYCLE_S}
+                      "duration_ms": 600})
+    repetition: Event = {"repeat": 1000 * duration_s // KILL_CYCLE_MS, "every_ms": KILL_CYCLE_MS}
     return Scenario(duration_s, [make_storm_event(duration_s), *(event | repetition for event in cycle)],
                     delay_ms=delay_ms)
 

@@ -10,12 +10,14 @@ from typing import Any
 
 import psutil
 
+from monitoring import poll_monitoring
 from scenario import Scenario
 
 Json = dict[str, Any]
 
 DAEMON_NAMES = ("wabp-master", "wabp-substation")
 MEMORY_SAMPLE_COUNT = 60
+POLL_INTERVAL_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,8 @@ class RunResult:
     report: Json
     # For each of DAEMON_NAMES: (seconds since the launch, largest resident set size in MB).
     memory_samples: dict[str, list[tuple[float, float]]]
+    # The wall time of each successful poll of a monitored run.
+    poll_times_ms: list[float]
 
 
 def read_resident_sizes_mb(launcher_pid: int) -> dict[str, float]:
@@ -37,26 +41,32 @@ def read_resident_sizes_mb(launcher_pid: int) -> dict[str, float]:
     return sizes_mb
 
 
-def run_scenario(program: Path, scenario: Scenario, seed: int, run_directory: Path) -> RunResult:
+def run_scenario(command: list[str], scenario: Scenario, seed: int, run_directory: Path) -> RunResult:
     """Keeps the nodes' data directories only if the run fails. Raises RuntimeError if it writes no report."""
     run_directory.mkdir(parents=True)
     scenario_file = run_directory / f"{run_directory.parent.name}.toml"
     scenario_file.write_text(scenario.format_toml(seed))
     output_file = run_directory / "output.txt"
     samples: dict[str, list[tuple[float, float]]] = {name: [] for name in DAEMON_NAMES}
-    started_at = time.monotonic()
+    poll_times_ms = []
+    started_at = sampled_at = time.monotonic()
     with output_file.open("w") as output, subprocess.Popen(
-            [program, "run", scenario_file, "--output", run_directory], stdout=output, stderr=output) as launcher:
+            [*command, scenario_file, "--output", run_directory], stdout=output, stderr=output) as launcher:
         while launcher.returncode is None:
             try:
-                launcher.wait(max(2, scenario.duration_s / MEMORY_SAMPLE_COUNT))
+                launcher.wait(POLL_INTERVAL_S)
             except subprocess.TimeoutExpired:
+                if scenario.is_monitored and (poll_time_ms := poll_monitoring(command[0], run_directory)):
+                    poll_times_ms.append(poll_time_ms)
+                if time.monotonic() - sampled_at < max(2, scenario.duration_s / MEMORY_SAMPLE_COUNT):
+                    continue
+                sampled_at = time.monotonic()
                 for name, size_mb in read_resident_sizes_mb(launcher.pid).items():
                     if name in samples and size_mb > 0:
-                        samples[name].append((time.monotonic() - started_at, size_mb))
+                        samples[name].append((sampled_at - started_at, size_mb))
     report_file = run_directory / "report.json"
     if not report_file.exists():
-        raise RuntimeError(f"{program} exited with status {launcher.returncode}:\n{output_file.read_text()}")
+        raise RuntimeError(f"{command[0]} exited with status {launcher.returncode}:\n{output_file.read_text()}")
     if launcher.returncode == 0:
         shutil.rmtree(run_directory / "nodes", ignore_errors=True)
-    return RunResult(json.loads(report_file.read_text()), samples)
+    return RunResult(json.loads(report_file.read_text()), samples, poll_times_ms)
