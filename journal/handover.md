@@ -69,5 +69,7 @@ storms of 140 faults, with 2,324 and 1,321 stalls, had 88 and 53 needless handov
 | A slow new holder at once handed back to a dead peer | Scripted test | It had been counting the peer as better while still the standby |
 | A relayed command arrived stale, after the new holder's deadline; 2 in 6,000 cuts | Campaign | A planned handover overtook it. Commands in flight now defer the handover |
 | All paths got 3 ms longer, and a fault was late | Simulation | Grants arrived expired until the master had reported the new delay. The witness now also uses the bid's own delay; that fault takes 12.6 ms |
+| With 2 ms of jitter, 40 handovers in 50 decisions; now none up to 5 ms | Independent check, then a test | Gaps between bids exceeded the fixed timeout. Witnesses now add the measured jitter |
+| After the holder's paths got 6 ms longer, a handover made its commands stale | Independent check | Witnesses switched for a staged decision that expired before their grants did. They no longer do. In 2,400 pauses on 10 to 13 substations this gave 8% fewer handovers, and 121 late faults against 105, which is within the sampling error |
 
 `spec/grants.pml` found no further error: 546,934 states with three failures and 2,606,719 with four.

@@ -8,18 +8,31 @@ namespace {
 
 /// With no claim for this time plus a round trip, every witness grants the primary, which ends a split vote.
 constexpr Duration kVacancyTimeout = 40ms;
+/// With these values, one stall or route change does not count as jitter.
+constexpr Duration kMaxJitterSample = 3ms;
+constexpr int kJitterSmoothingLength = 64;
 
 }  // namespace
 
 void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
   const std::size_t master_index = get_master_index(bid.epoch);
   Bidder& bidder = bidders_[master_index];
+  const Duration delay_change = (envelope.received_at - bidder.received_at) - (envelope.sent_at - bidder.sent_at);
+  bidder.jitter +=
+      (std::min(std::chrono::abs(delay_change), kMaxJitterSample) - bidder.jitter) / kJitterSmoothingLength;
   if (envelope.sent_at < bidder.sent_at && is_bidding(master_index, envelope.received_at)) {
     return;
   }
-  bidder = {bid, envelope.sent_at, envelope.received_at, bid.holds_authority ? envelope.received_at : bidder.claimed_at,
-            bidder.unopposed_bid_count + 1};
+  bidder.bid = bid;
+  bidder.sent_at = envelope.sent_at;
+  bidder.received_at = envelope.received_at;
+  bidder.claimed_at = bid.holds_authority ? envelope.received_at : bidder.claimed_at;
+  ++bidder.unopposed_bid_count;
   bidders_[1 - master_index].unopposed_bid_count = 0;
+}
+
+Duration BidArbiter::get_jitter_margin(const Bidder& bidder) const {
+  return std::max(4 * bidder.jitter - area_.authority.bid_interval, Duration{});
 }
 
 bool BidArbiter::is_bidding(std::size_t master_index, Timestamp drained_until) const {
@@ -58,14 +71,15 @@ BidArbiter::Selection BidArbiter::select_master(const GrantRun& run, Timestamp d
 Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
   const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
   const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
-  const Duration timeout = area_.authority.failure_timeout;
+  const Duration timeout = area_.authority.failure_timeout + get_jitter_margin(holder);
   // Silence of both masters indicates a failure of this witness's own links.
   if (!run.is_claimed || standby.received_at < holder.claimed_at + timeout / 2) {
     return kNever;
   }
   const Duration extra_delay = standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay;
   const Duration slack = std::max(extra_delay - kSiteDelaySpread, Duration{});
-  if (!standby.bid.staged_targets.empty()) {
+  // A switch cannot serve a decision that expires before the current grant, and would make the holder's commands stale.
+  if (standby.bid.staged_until > run.grant.until) {
     return holder.claimed_at + timeout + slack;
   }
   const bool is_standby_slow = extra_delay >= kMinDelayAdvantage &&

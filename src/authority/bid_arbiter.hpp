@@ -27,6 +27,8 @@ class BidArbiter {
     Timestamp claimed_at;
     /// Bids received since the other master's latest.
     std::int64_t unopposed_bid_count = 0;
+    /// Smoothed difference between the delays of consecutive bids.
+    Duration jitter{};
   };
 
   struct Selection {
@@ -42,6 +44,8 @@ class BidArbiter {
 
   const Bidder& get_bidder(std::size_t master_index) const { return bidders_[master_index]; }
   bool is_bidding(std::size_t master_index, Timestamp drained_until) const;
+  /// Returns what the master's jitter adds to the failure timeout and to the grant margin.
+  Duration get_jitter_margin(const Bidder& bidder) const;
   Selection select_master(const GrantRun& run, Timestamp drained_until) const;
   /// Returns when the master of `run` loses this witness under AuthoritySettings::failure_timeout, or kNever.
   Timestamp get_failure_deadline(const GrantRun& run) const;

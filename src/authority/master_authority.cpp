@@ -263,6 +263,7 @@ Bid MasterAuthority::make_bid(Timestamp now) const {
   } else {
     for (const StagedTarget& target : staged_targets_) {
       bid.staged_targets.push_back(target.node);
+      bid.staged_until = std::max(bid.staged_until, target.deadline);
     }
   }
   return bid;

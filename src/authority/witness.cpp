@@ -90,7 +90,8 @@ void Witness::update_grant(Timestamp now, Timestamp drained_until) {
 void Witness::extend_run(const BidArbiter::Bidder& bidder, Timestamp now) {
   const Bid& bid = bidder.bid;
   // The bid's own delay shows a longer route one round trip before the master can report it.
-  const Duration delay = std::max(bid.witness_delay, bidder.received_at - bidder.sent_at - kJitterAllowance);
+  const Duration delay = std::max(bid.witness_delay, bidder.received_at - bidder.sent_at - kJitterAllowance) +
+                         arbiter_.get_jitter_margin(bidder);
   const Timestamp until = bid.staged_targets.empty() ? bidder.received_at + delay + area_.authority.grant_margin
                                                      : compute_release_horizon(bid, run_.grant.from, now);
   const Timestamp limit = std::min(bid.until, now + get_max_grant_length(area_));

@@ -63,6 +63,8 @@ struct Bid {
   WitnessSet witnesses;
   /// The substations at which a staged decision of the sender awaits release.
   StaticVector<NodeId, kMaxStagedTargets> staged_targets;
+  /// The latest deadline of those decisions.
+  Timestamp staged_until;
 };
 
 /// What a witness tells one master of the other's current bid.

@@ -53,6 +53,17 @@ TEST_F(Handover, ShortPauseKeepsTheEpochWhenBothMastersAreFar) {
   EXPECT_EQ(count_handovers(), 0);
 }
 
+TEST_F(Handover, JitterCausesNoHandoverDuringDecisions) {
+  for (const Duration jitter : {500us, 1000us, 2000us, 5000us}) {
+    area.set_paths(area.get_nodes(), area.get_nodes(), {kNormalPath.delay, jitter});
+    area.run_for(200ms);
+    for (int index = 0; index < 50; ++index) {
+      EXPECT_TRUE(area.run_decision(kTarget));
+    }
+    EXPECT_EQ(count_handovers(), 0) << to_milliseconds(jitter) << " ms of jitter";
+  }
+}
+
 TEST_F(Handover, PauseOfBothMastersKeepsTheHolder) {
   area.pause_node(kPrimary, 32ms);
   area.pause_node(kSecondary, 30ms);
