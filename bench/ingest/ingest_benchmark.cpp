@@ -2,7 +2,9 @@
 // those of a storm. They are queued in the socket one tick at a time, and only the draining is timed.
 
 #include <fmt/core.h>
+#include <barrier>
 #include <random>
+#include <thread>
 
 #include "master/master.hpp"
 #include "measurement/station_monitor.hpp"
@@ -10,6 +12,7 @@
 #include "replication/deterministic_log_service.hpp"
 #include "replication/memory_log_store.hpp"
 #include "runtime/clock.hpp"
+#include "runtime/scheduling.hpp"
 #include "runtime/udp_socket.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 #include "testbed/scenario/scenario.hpp"
@@ -105,7 +108,10 @@ bool run_benchmark(std::uint32_t seed) {
 
   Timings timings;
   std::uint64_t sent_count = 0;
-  for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
+// The senders have their own thread, so that they do not evict the master's data from its core's cache.
+std::barrier turn(2);
+std::jthread sender([&] {
+for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
     equipment.advance_to(now);
     for (FrameSource& source : sources) {
       while (const Measurement* measurement = equipment.get_source(source.config.id).read_measurement(now)) {
@@ -113,8 +119,16 @@ bool run_benchmark(std::uint32_t seed) {
         ++sent_count;
       }
     }
-    drain_socket(master_socket, master, timings);
+    turn.arrive_and_wait();
+turn.arrive_and_wait();
+}
+});
+pin_to_core(::sched_getcpu());
+for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
+turn.arrive_and_wait();
+drain_socket(master_socket, master, timings);
     master.on_timer({now, now - kStart}, now);
+turn.arrive_and_wait();
   }
 
   MasterStatus status;

@@ -96,7 +96,7 @@ class Encoder {
   }
 
   template <class T>
-  void write_with_type_code(const T& value) {
+  [[gnu::flatten]] void write_with_type_code(const T& value) {
     write(T::kTypeCode);
     write(value);
   }
@@ -118,7 +118,7 @@ class Encoder {
 };
 
 template <class T>
-std::size_t get_encoded_size(const T& value) {
+[[gnu::flatten]] std::size_t get_encoded_size(const T& value) {
   Encoder encoder({});
   encoder.write(value);
   return encoder.get_size();
