@@ -59,6 +59,7 @@ void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& 
   OpenDecision& decision = open_decision(zone, window, evidence, evidence_at);
   const Role role = get_role(now);
   const Timestamp sent_at = transmit_decision(decision, role, now);
+  decision.evidence = evidence;
   forward_evidence(decision, now);
   ++counters_.decision_count;
   log_.append_entry(DecisionEntry{.master = config_.id,
@@ -77,13 +78,11 @@ CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConf
     const auto oldest = std::ranges::min_element(open_decisions_, {}, &OpenDecision::close_at);
     close_decision(oldest - open_decisions_.begin());
   }
-  OpenDecision& decision = open_decisions_.emplace_back();
-  decision.content.decision.window = window;
+  OpenDecision& decision =
+      open_decisions_.emplace_back(window, get_window_close_time(window, zone.settings, config_.area.timing));
   decision.content.config_hash = zone_hashes_[&zone - config_.zones.data()];
   decision.content.deadline = evidence_at + config_.area.timing.command_deadline;
   decision.content.evidence_tick = evidence.tick;
-  decision.evidence = evidence;
-  decision.close_at = get_window_close_time(window, zone.settings, config_.area.timing);
   for (const ZoneTerminal& breaker : zone.breakers) {
     decision.content.decision.breakers.push_back(breaker.terminal);
   }

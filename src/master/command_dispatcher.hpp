@@ -49,6 +49,11 @@ class CommandDispatcher {
   };
 
   struct OpenDecision {
+    /// A user-provided constructor avoids zeroing 10 KB of inline storage before the first send.
+    OpenDecision(const Window& window, Timestamp close_time) : close_at(close_time) {
+      content.decision.window = window;
+    }
+
     /// Its epoch and remote records are set for each transmission.
     ProvenDecision content;
     StaticVector<Target, kMaxZoneSubstations> targets;

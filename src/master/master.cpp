@@ -188,7 +188,7 @@ void Master::send_heartbeats(Timestamp drained_until) {
 
 Timestamp Master::get_next_deadline() const {
   return std::min(
-      {now_ + 1ms, authority_.get_next_deadline(), dispatcher_.get_next_deadline(), links_.get_next_send_time()});
+      {now_ + 1ms, authority_.get_next_deadline(), dispatcher_.get_next_deadline(), links_.get_next_deadline()});
 }
 
 void Master::fill_status(MasterStatus& status) const {

@@ -65,7 +65,7 @@ void SubstationLinks::expedite_heartbeats() {
 }
 
 void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, Tick durable_until, Timestamp now) {
-  next_send_at_ = now;
+  next_send_at_ = std::max(next_send_at_, expedited_count_ > 0 ? now : now - 1ms);
   for (int count = 0; count < kHeartbeatsPerCall; ++count) {
     const Link& link = links_[next_index_];
     heartbeat.reported_from = link.first_tick;

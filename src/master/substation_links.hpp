@@ -36,6 +36,8 @@ class SubstationLinks {
   /// Makes the next round of heartbeats start now and run at the highest rate.
   void expedite_heartbeats();
   Timestamp get_next_send_time() const { return next_send_at_; }
+  /// Ordinary heartbeats wait for an event that wakes the master anyway.
+  Timestamp get_next_deadline() const { return expedited_count_ > 0 ? next_send_at_ : next_send_at_ + 500us; }
 
   void fill_status(std::vector<SubstationLinkStatus>& statuses, Timestamp now) const;
 

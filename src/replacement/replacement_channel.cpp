@@ -11,17 +11,22 @@ namespace wabp {
 namespace {
 
 constexpr Duration kCheckInterval = 1ms;
+constexpr const char* kSocketPrefix = "@wabp/";
 
-FileDescriptor open_socket(int flags) {
-  return FileDescriptor(check_system_call(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | flags, 0), "socket"));
+FileDescriptor open_socket(int type) {
+  return FileDescriptor(check_system_call(::socket(AF_UNIX, type | SOCK_CLOEXEC, 0), "socket"));
 }
 
-/// `operation` is bind or connect.
+/// `operation` is bind or connect. A leading "@" in `path` selects the abstract namespace.
 bool apply_address(int (*operation)(int, const sockaddr*, socklen_t), const FileDescriptor& socket,
-                   const std::string& listen_address) {
+                   const std::string& path) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  ("wabp/" + listen_address).copy(&address.sun_path[1], sizeof address.sun_path - 1);
-  return operation(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  const std::size_t size = path.copy(address.sun_path, sizeof address.sun_path - 1);
+  if (path.starts_with('@')) {
+    address.sun_path[0] = 0;
+  }
+  return operation(socket.get(), reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + size) ==
+         0;
 }
 
 bool is_same_user(const FileDescriptor& connection) {
@@ -31,11 +36,23 @@ bool is_same_user(const FileDescriptor& connection) {
          credentials.uid == ::geteuid();
 }
 
+/// Makes systemd supervise this process instead of the one that it replaces; see sd_notify(3).
+void notify_service_manager() {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) {
+    return;
+  }
+  const std::string message = "MAINPID=" + std::to_string(::getpid());
+  if (const FileDescriptor socket = open_socket(SOCK_DGRAM); apply_address(::connect, socket, path)) {
+    ::send(socket.get(), message.data(), message.size(), 0);
+  }
+}
+
 }  // namespace
 
 ReplacementListener::ReplacementListener(const std::string& listen_address, std::function<bool()> is_replaceable)
-    : is_replaceable_(std::move(is_replaceable)), listener_(open_socket(SOCK_NONBLOCK)) {
-  if (!apply_address(::bind, listener_, listen_address) || ::listen(listener_.get(), 1) != 0) {
+    : is_replaceable_(std::move(is_replaceable)), listener_(open_socket(SOCK_STREAM | SOCK_NONBLOCK)) {
+  if (!apply_address(::bind, listener_, kSocketPrefix + listen_address) || ::listen(listener_.get(), 1) != 0) {
     spdlog::warn("--replace cannot reach this process: {}", std::strerror(errno));
     listener_ = FileDescriptor();
   }
@@ -63,9 +80,10 @@ void ReplacementListener::send_snapshot(ByteSpan snapshot) {
 }
 
 std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address) {
+  notify_service_manager();
   std::vector<std::uint8_t> snapshot;
-  const FileDescriptor connection = open_socket(0);
-  if (apply_address(::connect, connection, listen_address) && is_same_user(connection)) {
+  const FileDescriptor connection = open_socket(SOCK_STREAM);
+  if (apply_address(::connect, connection, kSocketPrefix + listen_address) && is_same_user(connection)) {
     std::array<std::uint8_t, 65536> buffer;
     for (ssize_t size = 0; (size = ::recv(connection.get(), buffer.data(), buffer.size(), 0)) > 0;) {
       snapshot.insert(snapshot.end(), buffer.begin(), buffer.begin() + size);

@@ -64,13 +64,15 @@ void AreaMember::on_clock_fault(Timestamp now) {
 }
 
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
-  SubstationHeartbeat heartbeat{.alarms = alarms,
-                                .zone_digests = compute_zone_digests(zones_),
-                                .order_digest = order_receiver_.get_orders().get_digest(station_.config.id)};
+  const SubstationHeartbeat heartbeat{.alarms = alarms,
+                                      .zone_digests = compute_zone_digests(zones_),
+                                      .order_digest = order_receiver_.get_orders().get_digest(station_.config.id)};
+  std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
-    heartbeat.inbound_delay = station_.clock_monitor.get_inbound_delay(get_clock_peer_index(master));
-    station_.endpoint.send_message(master, heartbeat, now);
+    heartbeats[get_master_index(area_, master)].inbound_delay =
+        station_.clock_monitor.get_inbound_delay(get_clock_peer_index(master));
   }
+  frame_sender_.queue_heartbeats(heartbeats, now);
 }
 
 void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) const {

@@ -89,11 +89,32 @@ void FrameSender::send_due_frames(Timestamp now) {
 void FrameSender::flush_frames(Timestamp now) {
   const TrafficClass traffic_class = has_urgent_frame_ ? TrafficClass::urgent : TrafficClass::bulk;
   has_urgent_frame_ = is_send_due_ = false;
-  if (const ByteSpan payload = packer_.take_payload(); !payload.empty()) {
-    for (const NodeId master : area_.masters) {
-      station_.endpoint.send_payload(master, payload, traffic_class, now);
+  const ByteSpan frames = packer_.take_payload();
+  if (frames.empty()) {
+    return;
+  }
+  for (std::size_t index = 0; index < area_.masters.size(); ++index) {
+    std::array<std::uint8_t, kMaxPayloadSize> buffer;
+    Encoder encoder(buffer);
+    if (heartbeats_) {
+      encoder.write_bytes(frames.data(), frames.size());
+      encoder.write_with_type_code((*heartbeats_)[index]);
+    }
+    const ByteSpan payload = encoder.get_bytes();
+    station_.endpoint.send_payload(area_.masters[index], payload.empty() ? frames : payload, traffic_class, now);
+    if (!encoder.is_valid()) {
+      station_.endpoint.send_message(area_.masters[index], (*heartbeats_)[index], now);
     }
   }
+  heartbeats_.reset();
+}
+
+void FrameSender::queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now) {
+  // No frame has taken the previous heartbeats, so the measurement source is silent.
+  for (std::size_t index = 0; heartbeats_ && index < heartbeats.size(); ++index) {
+    station_.endpoint.send_message(area_.masters[index], heartbeats[index], now);
+  }
+  heartbeats_ = heartbeats;
 }
 
 }  // namespace wabp

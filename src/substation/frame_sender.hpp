@@ -15,6 +15,8 @@ class FrameSender {
   void on_tick(Tick tick, bool is_urgent, Epoch epoch, Timestamp now);
   /// Sends the queued frames if one of them is urgent or idle, or has waited long enough.
   void send_due_frames(Timestamp now);
+  /// `heartbeats` are in the order of AreaConfig::masters. They share the next datagram of frames if it has room.
+  void queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now);
   void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
 
   /// Returns the first tick after `tick` at which a datagram may be due.
@@ -35,6 +37,7 @@ class FrameSender {
   std::vector<TaggedRecord> tagged_records_;
   Frame frame_;
   FramePacker packer_;
+  std::optional<std::array<SubstationHeartbeat, 2>> heartbeats_;
   Tick oldest_queued_tick_;
   bool has_urgent_frame_ = false;
   bool is_send_due_ = false;

@@ -1,0 +1,66 @@
+# Frame packing
+
+## Problem
+
+Between VMs, 120,000 datagrams a second into one master gave 35 ms at p99, and the same bytes in 20,000 gave 3.5 ms. Frames
+must share datagrams, yet a frame that completes a decision must not wait. A substation cannot know which frame that is,
+because the far end holds the other half of the evidence.
+
+## First screening
+
+Three simulated storms of 200 faults in 120 substations recorded each substation's measurements and the 1,200 frames that
+decisions rested on. Each policy was replayed on that record. Frames averaged 300 bytes, so holding every frame still takes
+39,800 datagrams a second.
+
+| A frame is urgent if | Datagrams/s | Decisive frames delayed |
+|---|---|---|
+| always | 120,000 | 0 |
+| any terminal is picked up | 98,900 | 3 |
+| a terminal points towards its line | 97,400 | 9 |
+| any phasor is moving | 64,600 | 0 |
+| a phasor changed its slope in the last 3 / 8 ticks | 48,100 / 61,500 | 15 / 2 |
+| a voltage falls 0.001 or a current rises 0.02 pu a tick | 53,000 | 0 |
+| the same with 0.003 / 0.02 | 47,300 | 0 |
+| the same with 0.01 / 0.1 | 42,000 | 29 |
+| never | 39,800 | 620 |
+
+The obvious rule, direction, is the worst on both counts. In a storm three quarters of the area point towards some line at any
+time, and an overlapping fault makes a decisive end read reverse. What marks a decisive tick is that fault current is still
+building up in the one-cycle filter.
+
+## Wrong guess: the screening data was enough
+
+Falling voltage (0.002) or rising current (0.012) was built. New seeds with 40 faults of 100 ohm added to each storm delayed 15
+of 720 faults by 1 to 6 ms. At the receiving end of a loaded line, a weak fault makes the current fall or only turn. Second
+round, on the running system, 480 faults compared one by one with the unpacked run:
+
+| Variant | Datagrams/s | Faults delayed |
+|---|---|---|
+| Rise and fall against a low-pass reference (gain 1/4) | 59,600 | 6 |
+| The same with a voltage threshold of 0.0006 | 67,000 | 3 |
+| Low-pass, coarse thresholds, sensitive rise on terminals that are not reverse | 51,400 | 17 |
+| The same, and any movement of 0.03 on those terminals | 55,200 | 3 |
+| **Per tick: voltage falls 0.001; current moves 0.012, or rises 0.012 if reverse** | **49,900** | **0** |
+
+More sensitivity did not help; looking at the right quantity did. The datagram rates of this table are derived from the runs'
+total datagram counts. Flag changes, bus faults, breaker failures and zones with a trip delay are always urgent, since timers
+decide them.
+
+The rule is empirical. A fault that builds up by less than the thresholds, or is unmasked by another fault's clearing while
+its own currents fall, can wait up to `max_frame_hold_ms` (6 ms). That never changes the decision.
+
+## Continuations
+
+Half of a line terminal's record is its checkpoints, which change once in 32 ticks. A frame that follows another in the same
+datagram omits them, the terminal identifiers, the tick and the epoch. With the first built rule, total traffic fell from 2.99
+to 1.39 million datagrams and from 983 to 671 MB in one 10 s storm. Fewer headers explain about 60 MB of that, and continuations
+the other 250 MB.
+
+## Alternatives not built
+
+- **A second socket for urgent traffic.** Urgent datagrams carry their own DSCP, but share the socket. Between VMs the queue
+  forms in the host's network path, before any socket.
+- **Repeating earlier frames.** Any later tick also completes the decision, with the same window, and arrives no later than a
+  repeat would. A repeat adds only bytes.
+
+Both judgements are reasoned, not measured.
