@@ -24,6 +24,7 @@ demo: all
 test: build-tests
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure
 
+sanitize: all
 lint sanitize fuzz: setup-development
 	tools/$@.sh
 

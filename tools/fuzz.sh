@@ -1,28 +1,46 @@
 #!/usr/bin/env bash
-# Usage: tools/fuzz.sh [SECONDS [NAME...]]
+# Usage: tools/fuzz.sh [SECONDS|--reproducible [NAME...]]
 # Runs tests/fuzz/NAME_fuzzer.cpp (default: all) under ASan and UBSan, with the seed inputs in tests/fuzz/corpus/NAME.
+# A timed run (default: 60 s) extends the corpus of the previous run. --reproducible fixes the seed and the run count.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+# shellcheck source=tools/sanitizer_functions.sh
+source tools/sanitizer_functions.sh
 
-export duration_s=${1:-20}
-job_count=${JOBS:-$(nproc)}
+export limit=${1:-60}
 names=("${@:2}")
 ((${#names[@]} > 0)) || mapfile -t names < <(basename --suffix _fuzzer.cpp tests/fuzz/*_fuzzer.cpp)
+if [[ ! $limit =~ ^([1-9][0-9]*|--reproducible)$ ]]; then
+  echo "$0: expected a duration in seconds or --reproducible, got '$limit'" >&2
+  exit 2
+fi
 
-cmake -S . -B build-fuzz -G Ninja -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
-  -DCMAKE_CXX_FLAGS_RELEASE='-O1 -g1' -DWABP_SANITIZERS=fuzzer-no-link,address,undefined
-cmake --build build-fuzz --parallel "$job_count" --target "${names[@]/%/_fuzzer}"
+get_run_count() {
+  case $1 in
+    node) echo 5000 ;;
+    grid_tables | http_request | log_replication) echo 10000 ;;
+    *) echo 100000 ;;
+  esac
+}
 
 run_fuzzer() {
   local output_directory=build-fuzz/runs/$1
+  local options=(-max_total_time="$limit")
+  if [[ $limit == --reproducible ]]; then
+    rm -rf "$output_directory"
+    options=(-seed=1 -runs="$(get_run_count "$1")" -reload=0)
+  fi
   mkdir -p "$output_directory/corpus"
-  [[ ! -d tests/fuzz/corpus/$1 ]] || cp -r "tests/fuzz/corpus/$1/." "$output_directory/corpus"
-  if ! "build-fuzz/bin/$1_fuzzer" -max_total_time="$duration_s" -timeout=60 -artifact_prefix="$output_directory/" \
+  [[ ! -d tests/fuzz/corpus/$1 ]] || cp -rL "tests/fuzz/corpus/$1/." "$output_directory/corpus"
+  if ! "build-fuzz/bin/$1_fuzzer" "${options[@]}" -len_control=0 -timeout=120 -artifact_prefix="$output_directory/" \
     "$output_directory/corpus" >"$output_directory/log" 2>&1; then
-    tail -n 60 "$output_directory/log"
+    tail -n 80 "$output_directory/log"
+    echo "$1: failed; see $output_directory/log"
     return 1
   fi
-  echo "$1: $(tail -n 1 "$output_directory/log")"
+  echo "$1: $(grep -a 'DONE .*cov:' "$output_directory/log")"
 }
-export -f run_fuzzer
-printf '%s\n' "${names[@]}" | xargs -P "$job_count" -I NAME bash -c 'run_fuzzer NAME'
+
+build_with_sanitizers build-fuzz fuzzer-no-link,address,undefined "${names[@]/%/_fuzzer}"
+export -f get_run_count run_fuzzer
+printf '%s\n' "${names[@]}" | run_without_aslr xargs -P "$job_count" -I NAME bash -c 'run_fuzzer NAME'

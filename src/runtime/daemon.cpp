@@ -15,7 +15,7 @@ namespace {
 constexpr int kBadInputStatus = 2;
 constexpr int kMinBusyPollingCores = 4;
 
-std::atomic<bool> is_stop_requested{false};
+std::atomic<bool> has_received_stop_signal{false};
 
 void install_signal_handlers() {
   for (const int signal_number : {SIGTERM, SIGINT}) {
@@ -66,7 +66,7 @@ int run_daemon(const DaemonProgram& program, int argc, char** argv) noexcept {
   }
 }
 
-void request_stop() { is_stop_requested = true; }
+void request_stop() { has_received_stop_signal = true; }
 
 void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
               const RuntimeConfig& config, bool prefers_busy_polling) {
@@ -77,7 +77,7 @@ void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollabl
   spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
                get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
   configure_decision_thread(config);
-  loop.run_until(is_stop_requested);
+  loop.run_until(has_received_stop_signal);
 }
 
 }  // namespace wabp

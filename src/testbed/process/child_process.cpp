@@ -54,7 +54,7 @@ struct ExecutionRequest {
 };
 
 /// Runs in the child while it shares the parent's memory, so it makes only system calls.
-[[gnu::no_sanitize("address", "thread")]] int execute_program(void* argument) {
+[[gnu::no_sanitize_address]] int execute_program(void* argument) {
   auto& request = *static_cast<ExecutionRequest*>(argument);
   exit_with_parent(request.parent_id);
   ::dup2(request.output_descriptor, STDOUT_FILENO);

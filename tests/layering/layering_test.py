@@ -1,0 +1,57 @@
+"""Checks the dependency rules of docs/architecture.md against the #include lines and the CMake targets in src/."""
+
+import re
+import unittest
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
+SANS_IO_MODULES = {"core", "wire", "timing", "measurement", "protection", "decision", "authority", "control",
+                   "replication", "master", "substation"}
+IO_PATTERN = (r"#include <(?:sys/|net|arpa/|spdlog/|unistd|fcntl|poll|fstream|iostream|cstdio|thread|fmt/os).*"
+              r"|_clock::now|clock_gettime|random_device")
+MODULE_BY_LIBRARY = {library: str(path.parent.relative_to(SOURCE_DIRECTORY))
+                     for path in SOURCE_DIRECTORY.rglob("CMakeLists.txt")
+                     for library in re.findall(r"wabp_add_library\((\w+)", path.read_text())}
+
+
+def find_matches(module: str, file_glob: str, pattern: str) -> set[str]:
+    paths = list((SOURCE_DIRECTORY / module).glob(file_glob))
+    assert paths, f"module {module} has no file matching {file_glob}"
+    return {match for path in paths for match in re.findall(pattern, path.read_text())}
+
+
+def find_direct_dependencies(module: str) -> set[str]:
+    libraries = find_matches(module, "CMakeLists.txt", r"\bwabp_(\w+)") & MODULE_BY_LIBRARY.keys()
+    return find_matches(module, "*.?pp", r'#include "(.+)/\w+\.hpp"') | {MODULE_BY_LIBRARY[name] for name in libraries}
+
+
+def find_dependencies(root_module: str) -> set[str]:
+    """Returns the top-level directories that `root_module` includes or links, directly or transitively."""
+    modules = [root_module]
+    for module in modules:
+        modules.extend(find_direct_dependencies(module) - set(modules))
+    return {module.split("/")[0] for module in modules}
+
+
+class LayeringTest(unittest.TestCase):
+    def test_daemons_do_not_depend_on_the_testbed(self) -> None:
+        for daemon in ("apps/master", "apps/substation"):
+            with self.subTest(daemon):
+                self.assertEqual(find_dependencies(daemon) & {"testbed", "record", "checker"}, set())
+
+    def test_checker_does_not_depend_on_the_fault_rule(self) -> None:
+        self.assertEqual(find_dependencies("checker") & {"protection", "decision", "measurement"}, set())
+
+    def test_state_machines_do_no_io(self) -> None:
+        for module in sorted(SANS_IO_MODULES):
+            with self.subTest(module):
+                self.assertEqual(find_dependencies(module) - SANS_IO_MODULES, set())
+                self.assertEqual(find_matches(module, "*.?pp", IO_PATTERN), set())
+
+    def test_transitive_dependencies_and_io_are_detected(self) -> None:
+        self.assertLessEqual({"testbed", "protection"}, find_dependencies("apps/cli/simulation"))
+        self.assertIn("clock_gettime", find_matches("runtime", "*.?pp", IO_PATTERN))
+
+
+if __name__ == "__main__":
+    unittest.main()
