@@ -21,7 +21,8 @@ from audit.recorder import record_run
 CHECKS: dict[str, list[Check]] = {
     "P1": [safety.check_evidence, safety.check_epochs, safety.check_trip_signals],
     "P2": [safety.check_conflicts, safety.check_refusals],
-    "P3": [answers.check_restarts, answers.check_reissues, answers.check_saved_answers],
+    "P3": [answers.check_restarts, answers.check_reissues, answers.check_saved_answers,
+           answers.check_recovery_answers],
     "P4": [answers.check_deadlines, answers.check_operator_outcomes],
     "P5": [safety.check_issuers, safety.check_exclusion],
     "P6": [safety.check_selectivity],

@@ -1,10 +1,11 @@
 """P3, P4, and the answers of `wabp decisions` and report.json. Each check yields its violations."""
 
 from collections import defaultdict
+from pathlib import Path
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import NEVER, History, is_in_period, is_window_of_period, parse_window
+from .history import KILL, NEVER, RESTART, History, is_in_period, is_window_of_period, parse_window
 from .safety import find_evidence_delivery
 
 DEADLINE = 15 * MILLISECOND
@@ -12,6 +13,7 @@ WINDOW_LENGTH = 90 * MILLISECOND
 TIMESTAMP_TOLERANCE = MILLISECOND // 20
 # From a restart event until the launcher has replaced the disk.
 RESTART_TIME = 100 * MILLISECOND
+STARTUP_TIME = 500 * MILLISECOND
 
 
 def check_restarts(history: History) -> Iterator[str]:
@@ -55,6 +57,20 @@ def check_saved_answers(history: History) -> Iterator[str]:
     for window in saved:
         if any(window not in history.get_logged_windows(master) for master in history.get_masters(window.zone)):
             yield f"the saved decision for {history.format_window(window)} is not in both final logs"
+
+
+def check_recovery_answers(history: History) -> Iterator[str]:
+    """A master that restarted while its peer was down gives no complete answer until the peer has returned."""
+    for answer in history.answers:
+        name = Path(answer["arguments"][1]).parent.name
+        for area in history.description.areas:
+            for master, peer in ((area.primary, area.standby), (area.standby, area.primary)):
+                if name != history.description.node_names[master] or not answer["complete"]:
+                    continue
+                restarted_at = history.find_last_event_time(master, RESTART, answer["started_at"] - STARTUP_TIME)
+                if (history.find_last_event_time(peer, RESTART, answer["ended_at"])
+                        < history.find_last_event_time(peer, KILL, restarted_at)):
+                    yield f"{name} answered as complete at {history.format_time(answer['started_at'])} before a merge"
 
 
 def check_queries(history: History) -> Iterator[str]:

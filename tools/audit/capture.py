@@ -7,12 +7,14 @@ from operator import attrgetter
 from pathlib import Path
 from typing import Any, Iterator
 
-from .formats import decode_messages
+from .formats import MILLISECOND, Decoder, decode_messages
 
 NANOSECOND_PCAP_MAGIC = b"\x4d\x3c\xb2\xa1"
 DATAGRAM_PREFIX = b"\xb7\x01"
 HEADER = struct.Struct("<2xHH8xq")
 MAC_SIZE = 16
+FRAME_TYPE = 1
+MAX_PACKED_FRAMES = 16
 
 
 def pack_address(address: str) -> bytes:
@@ -45,11 +47,21 @@ class Capture:
         # First send time of a frame by substation, master and reported epoch.
         self.epoch_reports: dict[tuple[int, int, int], int] = {}
         self.evidence_ticks = evidence_ticks
+        first_ticks = {tick - index * MILLISECOND for tick in evidence_ticks for index in range(MAX_PACKED_FRAMES)}
         for captured_at, source, destination, payload in read_datagrams(path):
             if not payload.startswith(DATAGRAM_PREFIX) or (source not in nodes and destination not in nodes):
                 continue
             self.datagram_count += source in nodes
-            for message in decode_messages(payload[HEADER.size:-MAC_SIZE]):
+            body = payload[HEADER.size:-MAC_SIZE]
+            if body[0] == FRAME_TYPE:
+                # For speed, a datagram of frames is decoded only if it can deliver the evidence of an execution.
+                frame = Decoder(body).read_value("FrameHeader")
+                if source in nodes:
+                    sender, receiver, _ = HEADER.unpack_from(payload)
+                    self.epoch_reports.setdefault((sender, receiver, frame.epoch), captured_at)
+                if source in nodes or frame.tick not in first_ticks:
+                    continue
+            for message in decode_messages(body):
                 message.sender, message.receiver, message.sent_at = HEADER.unpack_from(payload)
                 message.captured_at = captured_at
                 if destination in nodes:
@@ -60,9 +72,7 @@ class Capture:
             grants.sort(key=attrgetter("captured_at"))
 
     def add_sent_message(self, message: Any) -> None:
-        if message.schema == "Frame":
-            self.epoch_reports.setdefault((message.sender, message.receiver, message.epoch), message.captured_at)
-        elif message.schema == "Grant":
+        if message.schema == "Grant":
             # A witness counts its own grant without a datagram.
             self.delivered_grants[message.sender, message.epoch].append(message)
         elif message.schema in ("Command", "Acknowledgement", "Bid"):

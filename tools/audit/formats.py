@@ -16,6 +16,7 @@ SCHEMAS = {
     "Proven": "window:Window breakers:*I epoch:Q _:Q deadline:q tick:tick records:*Tagged",
     "Result": "substation:H verdict:B epoch:Q time:q",
     "Witnesses": "_:Q members:*H previous_members:*H",
+    "FrameHeader": "_:B tick:tick _:B epoch:Q",
     "Frame": "tick:tick _:B epoch:Q records:*Tagged",
     "Command": "content:Proven _:*26s",
     "StagedDecision": "content:Proven",

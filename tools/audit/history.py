@@ -14,6 +14,8 @@ from .formats import MILLISECOND, Decoder, Window, decode_entries
 
 EXECUTED = 0
 WABP_ORIGIN = 1
+KILL = 0
+RESTART = 1
 NEVER = 2**63
 FILTER_MEMORY = 21 * MILLISECOND
 CHECKPOINT_INTERVAL = 32 * MILLISECOND
@@ -85,6 +87,10 @@ class History:
     def is_disk_replaced(self, node: int, start: int, end: int) -> bool:
         return any(event.is_disk_replaced and node in event.targets and start <= event.time <= end
                    for event in self.events)
+
+    def find_last_event_time(self, node: int, action: int, end: int) -> int:
+        return max((event.time for event in self.events
+                    if event.action == action and node in event.targets and event.time <= end), default=0)
 
     def get_next_image(self, node: int, time: int) -> LogImage:
         return next(image for image in self.images if image.node == node and image.time >= time)

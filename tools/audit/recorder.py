@@ -63,12 +63,13 @@ def record_run(program: str, scenario: Path, output_directory: Path) -> None:
     """Expects a network namespace without other processes, because it captures all UDP traffic on loopback."""
     output_directory.mkdir(parents=True)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", "2000", "-f", "udp", "-w", f"{output_directory}/capture.pcap"]
+    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", "1500", "-f", "udp", "-w", f"{output_directory}/capture.pcap"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as capture:
         try:
-            time.sleep(1)
+            if not any(line.startswith("File:") for line in capture.stderr or []):
+                raise RuntimeError(f"{command} did not start capturing")
             session = run_scenario(program, scenario, output_directory / "run")
-            time.sleep(0.5)
+            time.sleep(2)
         finally:
             capture.terminate()
         statistics = capture.communicate()[1]
