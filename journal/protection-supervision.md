@@ -32,6 +32,29 @@ from an internal fault, so the simulator changed, not the rule. The third row's 
 cleared: the current fell below the overcurrent limit while the error was still in the one-cycle filter. In the last one
 the fault current had not yet lifted the measured current over the limit.
 
+The random campaign then found three rarer healthy trips. Long faults had inflated the load estimate, so it now ignores
+fault current. Small errors in two phases added up in the negative sequence, so phases under their pickup now restrain it.
+And a CT saturated below its overcurrent limit while the voltage was already low. That fix costs dependability
+(`dense_storm --first-seed 4 --seeds 3 --seconds 10`, 6,000 faults):
+
+| Overcurrent limit of a phase under 0.5 pu voltage | Refused |
+|---|---|
+| Unchanged (the healthy line trips) | 1 |
+| 0.5 pu | 9 |
+| At most 1 pu, the simulator's lowest knee (kept) | 3 |
+
+## Clock errors
+
+A slope of 30% was expected to cover 0.5 ms, which rotates a current by 19%. Healthy lines tripped under clock drift all the
+same. A time shift also moves the filter's ramp, so at its first tick one end sees the fault and the other does not. The
+error bound now includes each tick's change. That moved the usual pickup of a bolted fault from 0 to 1 ms.
+
+## A line beside a faulted bus
+
+The bus mismatch restrains its lines, so their windows closed before the bus cleared. Dropping the bound once the bus was
+classified as faulted was a mistake: a property test failed at once, because a misclassified CT then trips the line too. The
+checkpoints of a faulted bus now read healthy instead, and the line gets its window when the bus has cleared.
+
 ## Buses: no second opinion
 
 A bus zone has one substation, so nothing checks its CTs. The first classifier tripped when the voltage collapsed in the

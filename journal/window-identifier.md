@@ -42,6 +42,8 @@ narrowing when the slope rises. Its two changes were not measured separately.
 
 ## What remains
 
+A later run of the 12,000 faults, with other thresholds, gave one fault two windows and one decision.
+
 The property test "every tick of one fault gives one window" failed after 7,432 cases: a line fault at 1% of the line
 tripped, then a bolted fault behind the same bus took its current for a whole checkpoint. No record of a later tick
 can show that the rule tripped between two checkpoints. Two guards cover the case: a tripped terminal reports its window,

@@ -24,6 +24,7 @@ constexpr double kUnboundedCurrentPu = 2000;
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;
+constexpr double kUndervoltageCurrentLimitPu = 1;
 constexpr double kMinLoadVoltagePu = 0.9;
 /// A saturated CT's error stays in the phasor filter after the current has fallen.
 constexpr std::chrono::milliseconds kOvercurrentHoldTime = 20ms;
@@ -135,11 +136,12 @@ TerminalMonitor::PhaseSet TerminalMonitor::detect_overcurrent(const BusCondition
     const double max_step_pu = kLoadSlewRatio * (load_pu + kOvercurrentMarginPu);
     load_pu_ = std::clamp(current_pu, load_pu - max_step_pu, load_pu + max_step_pu);
   }
+  const double load_limit_pu = kOvercurrentRatio * load_pu + kOvercurrentMarginPu;
   PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
     // A phase that has lost its voltage carries no load.
-    const bool has_voltage = get_magnitude(bus.sample.voltage[phase]) > kLostVoltagePu;
-    const double limit_pu = kOvercurrentMarginPu + (has_voltage ? kOvercurrentRatio * load_pu : 0);
+    const bool has_voltage = std::norm(bus.sample.voltage[phase]) > kLostVoltagePu * kLostVoltagePu;
+    const double limit_pu = has_voltage ? load_limit_pu : std::min(load_limit_pu, kUndervoltageCurrentLimitPu);
     if (std::norm(measurement.current[phase]) > limit_pu * limit_pu) {
       overcurrent_until_[phase] = tick + kOvercurrentHoldTime;
     }
