@@ -40,3 +40,13 @@ carry signatures, so keys are pairwise. And one sleeping process on the command 
 
 The first commit at which the demo ran from start to finish is `0c23ef2f67f34fc6fad5bc0cf1527bf87b75e12e`, tagged `baseline`.
 It sends one frame a datagram and one copy of a command a millisecond.
+
+## Ingest
+
+On a quiet machine, a storm's frames cost 2.0 us each at one frame a datagram, 0.84 us of it in `recvmmsg`. They average 300
+bytes, not the 200 of the roofline, and the MAC takes about 0.2 us more. One million a second is therefore out of reach through
+`recvmmsg` even with a free rule; it would take AF_XDP. Packing removes 58% of the datagrams instead.
+
+The rest is mostly cache misses along zone, terminal list and configuration. Storing the list inline and prefetching the others
+when a zone is selected gave 7.1, 6.0 and 5.6 us against 8.0, 7.2 and 6.6 us, side by side on a heavily loaded host. Moving the
+benchmark's senders to another thread showed no gain there.

@@ -5,6 +5,10 @@
 
 namespace wabp {
 
+/// After a smaller backward clock step, no tick is processed until the clock has caught up. After a larger one, ticks
+/// repeat.
+inline constexpr Duration kMaxTickRegression = 2s;
+
 class MeasurementSource {
  public:
   virtual ~MeasurementSource() = default;

@@ -13,6 +13,7 @@ constexpr Duration kRefusalScanInterval = 2ms;
 
 DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener)
     : listener_(listener),
+      zone_configs_(config.zones),
       store_(config.zones),
       terminal_zones_(store_.get_terminal_count()),
       active_until_(config.zones.size(), to_tick(started_at + kMaxTickAge)) {
@@ -25,7 +26,7 @@ DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at,
 }
 
 void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& tracker) {
-  std::vector<std::uint32_t> terminal_indexes;
+  TerminalIndexes terminal_indexes;
   for (const ZoneTerminal& member : zone.terminals) {
     TerminalZones& membership = terminal_zones_[terminal_indexes.emplace_back(*store_.find_index(member.terminal))];
     if (zone.kind == ZoneKind::bus) {
@@ -42,7 +43,7 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
       substation_zones_[to_underlying(substation)].push_back(zones_.size());
     }
   }
-  zones_.push_back({zone, std::move(terminal_indexes), false, tracker});
+  zones_.push_back({zone, terminal_indexes, false, tracker});
 }
 
 void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
@@ -83,6 +84,10 @@ inline void DecisionEngine::select_zone(const std::optional<std::uint32_t>& zone
   if (tick <= active_until &&
       std::find(selected_zones_.begin(), selected_zones_.end(), *zone_index) == selected_zones_.end()) {
     selected_zones_.push_back(*zone_index);
+    __builtin_prefetch(&zones_[*zone_index]);
+    __builtin_prefetch(&zones_[*zone_index].tracker);
+    __builtin_prefetch(&zone_configs_[*zone_index].kind);
+    __builtin_prefetch(&zone_configs_[*zone_index].settings);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <span>
 #include <vector>
@@ -61,10 +62,13 @@ class DecisionEngine {
   const DecisionCounters& get_counters() const { return counters_; }
 
  private:
+  /// Inline for a line or transformer, which saves a cache miss in each evaluation.
+  using TerminalIndexes = boost::container::small_vector<std::uint32_t, kMaxZoneSubstations>;
+
   struct Zone {
     const ZoneConfig& config;
     /// Indexes in `store_`, in the order of ZoneConfig::terminals.
-    std::vector<std::uint32_t> terminal_indexes;
+    TerminalIndexes terminal_indexes;
     bool is_pending = false;
     WindowTracker tracker;
   };
@@ -86,6 +90,7 @@ class DecisionEngine {
   void add_unobservable_candidates(const Refusal& cause, Timestamp now);
 
   DecisionListener& listener_;
+  std::span<const ZoneConfig> zone_configs_;
   RecordStore store_;
   std::vector<Zone> zones_;
   std::vector<TerminalZones> terminal_zones_;

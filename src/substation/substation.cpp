@@ -113,7 +113,11 @@ void Substation::process_measurement(const Measurement& measurement) {
   last_read_tick_ = measurement.tick;
   // A tick never repeats, except after a clock so far ahead that every master dropped its frames as stale.
   const Duration regression = last_recorded_tick_ - measurement.tick;
-  if (regression >= Duration{} && regression < 2 * kMaxDatagramAge) {
+  if (regression >= kMaxTickRegression) {
+    // The monitor's timers lie in the future. This allocates, but only while the clock step keeps the station out of
+    // service.
+    station_.monitor = StationMonitor(station_.config);
+  } else if (regression >= Duration{}) {
     return;
   }
   last_recorded_tick_ = measurement.tick;

@@ -120,6 +120,9 @@ Tick SimulatedSource::get_first_tick_past_horizon() const { return to_tick(horiz
 
 const Measurement* SimulatedSource::read_measurement(Timestamp now) {
   last_read_at_ = to_tick(now);
+  if (next_tick_ > last_read_at_ + kMaxTickRegression) {
+    discard_backlog();
+  }
   Tick tick = std::max(next_tick_.value_or(last_read_at_), last_read_at_ - kMaxBacklog);
   if (tick > last_read_at_) {
     return nullptr;
