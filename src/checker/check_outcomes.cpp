@@ -85,7 +85,7 @@ class OutcomeCheck {
   bool is_detectable(const Demand& demand) const {
     const bool is_too_short =
         demand.span.until < std::min(demand.span.from + kPickupTime, analysis_.description.ended_at);
-    return analysis_.record.grid.faults[demand.fault_index].is_detectable && !is_too_short;
+    return demand.is_detectable && !is_too_short;
   }
 
   FaultReport compute_result(const Demand& demand) const {

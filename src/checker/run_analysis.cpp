@@ -12,7 +12,8 @@ void add_fault_demands(const RunFacts& facts, std::size_t fault_index, std::vect
                        &period == &fault.periods.front() ? DemandKind::fault : DemandKind::reclose,
                        fault.zone,
                        {period.from, period.until.value_or(std::max(period.from, facts.description.ended_at))},
-                       fault.necessary_breakers});
+                       fault.necessary_breakers,
+                       fault.is_detectable && period.is_detectable});
   }
 }
 
@@ -24,7 +25,8 @@ Demand make_breaker_failure_demand(const Demand& demand, const ZoneConfig& zone)
       further_breakers.push_back(breaker.terminal);
     }
   }
-  return {demand.fault_index, DemandKind::breaker_failure, zone.id, demand.span, further_breakers};
+  return {demand.fault_index, DemandKind::breaker_failure, zone.id, demand.span,
+          further_breakers,   demand.is_detectable};
 }
 
 std::vector<Demand> make_demands(const RunFacts& facts) {
@@ -68,7 +70,7 @@ DemandGroups merge_overlapping_demands(RunAnalysis& analysis) {
   const Demand* first = nullptr;
   for (const auto& [key, demand] : sorted_demands) {
     if (first == nullptr || first->zone != demand->zone || first->span.until <= demand->span.from ||
-        !analysis.record.grid.faults[first->fault_index].is_detectable) {
+        !first->is_detectable) {
       first = demand;
     }
     const TimeSpan span{first->span.from, std::max(first->span.until, demand->span.until)};

@@ -18,6 +18,7 @@ struct Demand {
   ZoneId zone{};
   TimeSpan span;
   std::vector<TerminalId> necessary_breakers;
+  bool is_detectable = true;
   /// The decided windows whose evidence lies in `span`.
   std::vector<const IndexedWindow*> windows;
 };

@@ -20,6 +20,8 @@ struct FaultPeriod {
   /// Absent if the run ended first.
   std::optional<Timestamp> until;
   TripOrigin cleared_by = TripOrigin::none;
+  /// False if the current of this period stayed under the pickup, as after a reclose onto a de-energized bus.
+  bool is_detectable = true;
 };
 
 /// The ground truth of one fault.

@@ -51,7 +51,8 @@ bool FaultInjector::is_faulted(ZoneId zone) const {
 
 void FaultInjector::begin_period(const ActiveFault& fault) {
   const std::shared_ptr<ActiveFault>& period = active_faults_.emplace_back(std::make_shared<ActiveFault>(fault));
-  system_.record.faults[fault.record_index].periods.push_back({system_.timeline.get_present()});
+  system_.record.faults[fault.record_index].periods.push_back(
+      {.from = system_.timeline.get_present(), .is_detectable = false});
   set_isolating(fault, true);
   schedule_local_relays(period);
   if (fault.action->ct_saturation) {
@@ -125,8 +126,9 @@ void FaultInjector::update_detectability(ActiveFault& fault, const ThreePhase& c
     fault.pickup_integral_ms +=
         fault.pickup_multiple * to_milliseconds(system_.timeline.get_present() - fault.solved_at);
   }
-  record.is_detectable |=
+  record.periods.back().is_detectable =
       fault.pickup_integral_ms >= to_milliseconds(get_filter_length(system_.plan.grid.frequency_hz));
+  record.is_detectable |= record.periods.back().is_detectable;
   fault.solved_at = system_.timeline.get_present();
   fault.pickup_multiple =
       get_max_magnitude(current) / get_detectable_current_pu(system_.plan.zones[to_underlying(record.zone)].settings);
@@ -167,6 +169,7 @@ void FaultInjector::reclose_element(const ActiveFault& fault) {
   if (fault.action->permanent) {
     ActiveFault next_period = fault;
     next_period.is_extinguished = false;
+    next_period.pickup_multiple = next_period.pickup_integral_ms = 0;
     begin_period(next_period);
   }
 }
