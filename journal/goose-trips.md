@@ -25,3 +25,11 @@ An open end permits a line trip. Three options for an expired or bad position:
 libiec61850 is GPLv3, and the decision thread must not allocate, so the BER subset is written here in about 150 lines. All
 827 GOOSE frames of a capture of real relays decode, and tshark reads the same fields from their re-encoded form. The
 first version had no structured entries, but the capture has 48, so an index now counts the members of structures.
+
+## Clock steps
+
+The adapters first kept their timers on the system clock. A backward step then held a trip asserted and stopped the heartbeat
+for the length of the step, and a forward step ended a pulse early. The publisher now uses the monotonic clock, and the
+system clock only for the frame's `t`. Reading the other adapters for the same defect found two more: an open position stayed
+valid, and the Sampled Values source gave no measurement, for the length of a backward step. Their inputs have kernel
+timestamps on the system clock, so they detect the step and discard their state. Each case has a test with a step of one hour.

@@ -31,3 +31,21 @@ now drops the other zones' tables from the configuration text before parsing it.
 On a stopped plan of 1,400 substations in 16 areas, so without the HTTP requests, and at a load average of 42, `status`
 took 1.16 to 1.60 s in five runs, 2.2 s of CPU each. Reading the configurations without their zones brought that to 0.082
 to 0.119 s. The zones are read after all if an area has no holder, to list them.
+
+## When an answer is complete
+
+The first version trusted the `is_history_complete` flag stored in the log, which a master clears in its first commit. The
+audit (`tools/audit/scenarios/stale_history.toml`) restarted a master on an old disk that was also full, with its peer down.
+The flag could not be cleared, and for 1.5 s `wabp decisions` answered `complete: true` with 8 rows of about 14. A stopped
+master's flag was likewise true for ever.
+
+The client now asks the running master before it reads the first page. Asking afterwards would accept a page read just
+before the merge ended. Ignoring the flag of a stopped master altogether would mark every finished run as incomplete, so it
+counts if the peer's log was read too.
+
+## Which refusals join a decision's row
+
+Every refusal within one window length of a decision joined its row, so that a cut-off standby's refusal does not appear as a
+second fault. That hid a reclose onto a fault, refused 70 ms after the first inception, inside an `on_time` row. A
+`window_closed` refusal that starts more than one command deadline after the decision's window now has its own row. Time
+alone does not separate them, because a refusal for another reason has only a candidate start.

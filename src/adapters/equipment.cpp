@@ -10,6 +10,7 @@
 #include "adapters/iec61850/sampled_values_source.hpp"
 #include "adapters/simulated/simulated_equipment.hpp"
 #include "core/errors.hpp"
+#include "runtime/clock.hpp"
 
 namespace wabp {
 namespace {
@@ -56,8 +57,11 @@ Equipment open_equipment(const SubstationDaemonConfig& config) {
   }
   if (const auto& trips = config.equipment.goose_trips) {
     const auto socket = std::make_shared<PacketSocket>(trips->interface, std::nullopt);
-    const auto driver = std::make_shared<GooseTripDriver>(config.substation, *trips, socket->get_local_address(),
-                                                          [socket](ByteSpan frame) { socket->send_frame(frame); });
+    const auto driver = std::make_shared<GooseTripDriver>(
+        config.substation, *trips, socket->get_local_address(), [socket](ByteSpan frame) { socket->send_frame(frame); },
+        [] {
+          return ClockReading{read_system_time(), read_monotonic_time()};
+        });
     equipment.breaker_driver = driver;
     equipment.pollables.push_back(driver);
   }

@@ -12,7 +12,14 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
                                                            std::function<void(MasterStatus&)> fill_status,
                                                            OrderGateway::SubmitFunction submit_order) {
   const auto catalog = std::make_shared<const AreaCatalog>(config);
-  const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory)};
+  // The history routes run on the thread that may block, which is not the sampler's reader.
+  const auto is_complete = std::make_shared<std::atomic<bool>>(false);
+  const auto sample_status = [is_complete, fill_status = std::move(fill_status)](MasterStatus& status) {
+    fill_status(status);
+    *is_complete = is_stored_history_complete(status.log);
+  };
+  const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory),
+                          [is_complete] { return is_complete->load(); }};
   const auto gateway = std::make_shared<OrderGateway>(config.master.area.operators, std::move(submit_order));
   const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {
     const auto get_status = [catalog, &sampler] { return make_status_json(*catalog, sampler.get_current_status()); };
@@ -29,8 +36,8 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
     routes[kOrdersPath] = {.handle_request = std::bind_front(&OrderGateway::handle_request, gateway), .method = "POST"};
     return routes;
   };
-  return {gateway, std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory,
-                                                             std::move(fill_status), make_routes)};
+  return {gateway, std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory, sample_status,
+                                                             make_routes)};
 }
 
 }  // namespace wabp

@@ -25,8 +25,9 @@ HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
   }
   const Submission submission = verify_order(signed_order, operators_) ? submit_and_wait(signed_order) : Submission{};
   const OperatorOrder& order = signed_order.order;
-  spdlog::info("order {} of {} {} from operator {:?}: {}", get_name(order.action), get_name(order.scope), order.target,
-               std::string_view(order.operator_name.data(), order.operator_name.size()), get_name(submission.result));
+  spdlog::info("order {} (scope {}, target {}) from operator {:?}: {}", get_name(order.action), get_name(order.scope),
+               order.target, std::string_view(order.operator_name.data(), order.operator_name.size()),
+               get_name(submission.result));
   HttpResponse response =
       make_json_response({{"result", get_name(submission.result)}, {"time", format_time(submission.time)}});
   if (submission.result != OrderResult::accepted) {

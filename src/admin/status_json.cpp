@@ -81,6 +81,10 @@ OrderedJson describe_unprotected_zone(const AreaCatalog& catalog, const Unprotec
           {"substations", catalog.get_node_names(unprotected.substations)}};
 }
 
+bool is_stored_history_complete(const LogStatus& log) {
+  return log.is_history_complete && !log.is_disk_stalled && !log.is_disk_failed;
+}
+
 OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& status) {
   OrderedJson json = describe_node(catalog.get_node_name(catalog.get_master().id), catalog.get_area().id,
                                    status.authority.epoch, status);
@@ -88,7 +92,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"fit", status.authority.is_fit},
                {"peer_fit", status.authority.is_peer_fit},
                {"unsaved_decisions", status.log.unsaved_decision_count},
-               {"history_complete", status.log.is_history_complete},
+               {"history_complete", is_stored_history_complete(status.log)},
                {"zone_count", status.zones.size()},
                {"witnesses", OrderedJson::array()},
                {"active_orders", OrderedJson::array()},

@@ -21,4 +21,7 @@ OrderedJson describe_unprotected_zone(const AreaCatalog& catalog, const Unprotec
 OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& status);
 OrderedJson make_status_json(const SubstationConfig& config, const SubstationStatus& status);
 
+/// True if the log on disk has merged the peer's since the master started, and still takes new entries.
+bool is_stored_history_complete(const LogStatus& log);
+
 }  // namespace wabp

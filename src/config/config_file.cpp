@@ -83,6 +83,11 @@ void resolve_relative_paths(T& value, const std::filesystem::path& directory) {
 
 template <class Config>
 Config read_daemon_config(const std::filesystem::path& file, const toml::table& document) {
+  const char* other_role = std::is_same_v<Config, MasterDaemonConfig> ? "substation" : "master";
+  if (const toml::table* table = document[other_role].as_table()) {
+    throw InputError(fmt::format("{0}:{1}: [{2}]: this is a configuration for wabp-{2}", file.string(),
+                                 table->source().begin.line, other_role));
+  }
   auto config = read_document<Config>(document);
   validate_config(config, document);
   resolve_relative_paths(config, file.parent_path());

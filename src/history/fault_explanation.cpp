@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "history/decision_record.hpp"
+#include "history/frame_traces.hpp"
 #include "history/record_values.hpp"
 #include "history/text_formats.hpp"
 #include "protection/config_hash.hpp"
@@ -74,6 +75,47 @@ void add_evidence(const FaultHistory& fault, const std::vector<Entry>& entries, 
   }
 }
 
+/// Returns the records of the first traced tick with the most picked-up terminals, and among those the most terminals.
+Evidence select_traced_evidence(const FaultHistory& fault, const ZoneConfig& zone) {
+  std::map<TerminalId, Trace> traces = collect_traces(fault);
+  std::map<Tick, std::pair<int, int>> ranks;
+  for (const auto& [terminal, trace] : traces) {
+    for (const auto& [tick, sample] : trace) {
+      ranks[tick].first += TerminalRecord{terminal, sample.direction, sample.flags}.is_picked_up() ? 1 : 0;
+      ++ranks[tick].second;
+    }
+  }
+  if (ranks.empty()) {
+    return {};
+  }
+  Evidence evidence{.tick = std::ranges::max_element(ranks, {}, [](const auto& rank) { return rank.second; })->first};
+  for (const ZoneTerminal& member : zone.terminals) {
+    if (const Trace& trace = traces[member.terminal]; trace.contains(evidence.tick)) {
+      const TraceSample& sample = trace.at(evidence.tick);
+      evidence.records.push_back({{.terminal = member.terminal,
+                                   .direction = sample.direction,
+                                   .flags = sample.flags,
+                                   .currents = sample.currents}});
+    }
+  }
+  return evidence;
+}
+
+/// A refusal is logged without evidence, so its frames come from the traces, which omit `since`.
+void add_traced_evidence(const FaultHistory& fault, const ZoneConfig& zone, OrderedJson& explanation) {
+  const Evidence evidence = select_traced_evidence(fault, zone);
+  if (evidence.records.empty()) {
+    return;
+  }
+  explanation["frame_time"] = format_time(evidence.tick);
+  for (const TaggedRecord& tagged : evidence.records) {
+    explanation["frames"].emplace_back(describe_record(*fault.catalog, tagged.record))["since_ms"] = nullptr;
+  }
+  if (evidence.records.size() == zone.terminals.size()) {
+    explanation["rule"] = describe_rule(zone.settings, evidence);
+  }
+}
+
 }  // namespace
 
 OrderedJson make_timeline(const FaultHistory& fault) {
@@ -131,6 +173,10 @@ OrderedJson explain_fault(const FaultHistory& fault) {
   explanation["timeline"] = make_timeline(fault);
   add_evidence(fault, fault.get_entries<CommandEntry>(), explanation);
   add_evidence(fault, fault.get_entries<DecisionEntry>(), explanation);
+  const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
+  if (zone != nullptr && fault.decision_copy_count == 0) {
+    add_traced_evidence(fault, *zone, explanation);
+  }
   return explanation;
 }
 

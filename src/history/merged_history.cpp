@@ -20,6 +20,15 @@ void merge_history(FaultHistory& target, FaultHistory& source) {
   target.merged_substations.merge(source.merged_substations);
 }
 
+/// True if `refused` has sufficient evidence of a fault that began after `decided` was commanded, as after a reclose.
+bool is_subsequent_fault(const FaultHistory& refused, const FaultHistory& decided) {
+  const Timestamp commanded_until = decided.window.start + decided.catalog->get_area().timing.command_deadline;
+  return decided.decision_copy_count > 0 && decided.window.zone == refused.window.zone &&
+         std::ranges::any_of(refused.get_entries<RefusalEntry>(), [&](const RefusalEntry& entry) {
+           return entry.refusal.reason == RefusalReason::window_closed && entry.refusal.window.start > commanded_until;
+         });
+}
+
 std::set<NodeId> find_merged_substations(const FaultHistory& fault, const LogState& state) {
   std::set<NodeId> substations;
   if (const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone)) {
@@ -39,12 +48,15 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Pa
   for (const HistorySource& source : sources) {
     AreaCoverage& coverage = areas_[source.catalog->get_area().id];
     try {
+      // Asked first, because a merge that ends after the page is read says nothing about the page.
+      const std::optional<bool> is_complete = coverage.is_confirmed_complete ? true : source.query_completeness();
       const LogPage page = source.read_page(query);
       Cursor cursor{source};
       load_page(cursor, page);
       cursors_.push_back(std::move(cursor));
       ++coverage.log_count;
-      coverage.is_complete |= page.state.is_history_complete;
+      coverage.is_confirmed_complete |= page.state.is_history_complete && is_complete.value_or(false);
+      coverage.has_unconfirmed_flag |= page.state.is_history_complete && !is_complete.has_value();
     } catch (const std::runtime_error& error) {
       errors_.push_back(fmt::format("cannot read the log of {}: {}", source.catalog->get_master().name, error.what()));
     }
@@ -52,7 +64,10 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Pa
 }
 
 bool MergedHistory::is_complete() const {
-  return std::all_of(areas_.begin(), areas_.end(), [](const auto& area) { return area.second.is_complete; });
+  return std::all_of(areas_.begin(), areas_.end(), [](const auto& area) {
+    const AreaCoverage& coverage = area.second;
+    return coverage.is_confirmed_complete || (coverage.has_unconfirmed_flag && coverage.log_count > 1);
+  });
 }
 
 std::vector<HistorySource> MergedHistory::get_readable_sources() const {
@@ -71,7 +86,8 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
   const Tick start = fault.window.start;
   for (std::size_t index = 0; index < lookahead_.size() || merge_next_window();) {
     FaultHistory& other = lookahead_[index];
-    if (std::chrono::abs(other.window.start - start) > fault.catalog->get_area().timing.window_length) {
+    if (std::chrono::abs(other.window.start - start) > fault.catalog->get_area().timing.window_length ||
+        is_subsequent_fault(fault, other) || is_subsequent_fault(other, fault)) {
       break;
     }
     if (other.window.zone == fault.window.zone && std::min(fault.decision_copy_count, other.decision_copy_count) == 0) {

@@ -12,6 +12,8 @@ namespace wabp {
 struct HistorySource {
   const AreaCatalog* catalog = nullptr;
   std::function<LogPage(const PageQuery&)> read_page;
+  /// Asks the running master whether its log is complete. Returns nullopt if it does not answer.
+  std::function<std::optional<bool>()> query_completeness;
 };
 
 /// What the masters of an area logged about one fault in one zone.
@@ -47,7 +49,8 @@ class MergedHistory {
   /// Returns nullopt after the last fault. Throws if a source fails after its first page.
   std::optional<FaultHistory> read_fault();
 
-  /// True if, in every area, a readable log has merged its peer's.
+  /// True if, in every area, a readable log has merged its peer's. The flag stored in a log may be of any age, so if
+  /// its master does not answer, it counts only together with the peer's log.
   bool is_complete() const;
   std::vector<HistorySource> get_readable_sources() const;
   /// One message for each source that could not be read.
@@ -62,7 +65,8 @@ class MergedHistory {
 
   struct AreaCoverage {
     std::size_t log_count = 0;
-    bool is_complete = false;
+    bool is_confirmed_complete = false;
+    bool has_unconfirmed_flag = false;
   };
 
   bool is_before(const Window& first, const Window& second) const;

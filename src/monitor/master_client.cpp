@@ -39,6 +39,12 @@ OrderedJson MasterClient::fetch_status() const {
   }
 }
 
+std::optional<bool> MasterClient::query_completeness() const {
+  const OrderedJson status = fetch_status();
+  return status.contains("history_complete") ? std::optional(status["history_complete"] == OrderedJson(true))
+                                             : std::nullopt;
+}
+
 LogPage MasterClient::read_page(const PageQuery& query) const {
   if (::access((config_.runtime.data_directory / kLogFileNames[0]).c_str(), R_OK) == 0) {
     return read_log_page(config_.runtime.data_directory, query);
@@ -109,7 +115,8 @@ std::vector<HistorySource> get_history_sources(const MasterClients& masters, std
   std::vector<HistorySource> sources;
   for (const MasterClient& master : masters) {
     if (!zone || master.get_catalog().find_zone(*zone) != nullptr) {
-      sources.push_back({&master.get_catalog(), std::bind_front(&MasterClient::read_page, &master)});
+      sources.push_back({&master.get_catalog(), std::bind_front(&MasterClient::read_page, &master),
+                         std::bind_front(&MasterClient::query_completeness, &master)});
     }
   }
   return zone && sources.empty() ? get_history_sources(masters) : sources;

@@ -19,6 +19,9 @@ class MasterClient {
   /// Returns an element for summarize_area().
   OrderedJson fetch_status() const;
 
+  /// Returns nullopt if the master does not answer.
+  std::optional<bool> query_completeness() const;
+
   /// Reads the log's files if this machine has them, and otherwise asks the master. Throws std::runtime_error.
   LogPage read_page(const PageQuery& query) const;
 

@@ -59,8 +59,10 @@ MasterClients find_masters(const fs::path& path, std::optional<ZoneId> zone) {
     masters.emplace_back(read_config(path, zone));
   } else if (masters.empty() && fs::exists(path / "plan.json")) {
     masters = derive_master_configs(path);
+  } else if (masters.empty() && fs::exists(path / "config.toml")) {
+    masters.emplace_back(read_config(path / "config.toml", zone));
   } else if (masters.empty()) {
-    throw InputError(fmt::format("{}: found neither plan.json nor nodes/<master>/config.toml", path.string()));
+    throw InputError(fmt::format("{}: found no plan.json, config.toml or nodes/<master>/config.toml", path.string()));
   }
   return masters;
 }

@@ -4,7 +4,7 @@
 
 namespace wabp {
 
-/// `path` is a master's configuration file, or the output directory of `wabp plan`, `run` or `simulate`.
+/// `path` is a master's configuration file or directory, or the output directory of `wabp plan`, `run` or `simulate`.
 /// With `zone`, the catalogs may lack the other zones. Throws InputError.
 MasterClients find_masters(const std::filesystem::path& path, std::optional<ZoneId> zone = std::nullopt);
 

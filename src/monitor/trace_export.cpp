@@ -3,29 +3,12 @@
 #include <fmt/core.h>
 
 #include "core/errors.hpp"
+#include "history/frame_traces.hpp"
 #include "history/record_values.hpp"
 #include "history/text_formats.hpp"
 
 namespace wabp {
 namespace {
-
-using Trace = std::map<Tick, TraceSample>;
-
-std::map<TerminalId, Trace> collect_traces(const FaultHistory& fault) {
-  std::map<TerminalId, Trace> traces;
-  for (const TraceEntry& entry : fault.get_entries<TraceEntry>()) {
-    for (const TraceSample& sample : entry.samples) {
-      traces[entry.terminal][entry.first_tick + sample.offset_ms * 1ms] = sample;
-    }
-  }
-  // Traces are not replicated, so the evidence may be all that is left.
-  for (const DecisionEntry& entry : fault.get_entries<DecisionEntry>()) {
-    for (const auto& [record, tags] : entry.evidence.records) {
-      traces[record.terminal][entry.evidence.tick] = {0, record.direction, record.flags, record.currents};
-    }
-  }
-  return traces;
-}
 
 void add_terminal_channels(const std::string& terminal, const Trace& trace, const std::set<Tick>& ticks,
                            ComtradeRecord& record) {

@@ -16,16 +16,22 @@ constexpr Timestamp kStart{1'700'000'000s};
 class GooseTripTest : public testing::Test {
  protected:
   GooseTripDriver make_driver() {
-    return {make_test_station(), config, {2}, [this](ByteSpan frame) {
+    return {make_test_station(),
+            config,
+            {2},
+            [this](ByteSpan frame) {
               frames.emplace_back(frame.begin(), frame.end());
               send_times_ms.push_back(to_milliseconds(now - kStart));
+            },
+            [this] {
+              return ClockReading{now + clock_offset, now - kStart};
             }};
   }
 
   void advance_to(GooseTripDriver& driver, Duration time) {
-    while (driver.get_next_deadline() < kStart + time) {
-      now = std::max(now, driver.get_next_deadline());
-      driver.process_events(now);
+    while (driver.get_next_deadline() - clock_offset < kStart + time) {
+      now = std::max(now, driver.get_next_deadline() - clock_offset);
+      driver.process_events(now + clock_offset);
     }
     now = kStart + time;
   }
@@ -42,6 +48,7 @@ class GooseTripTest : public testing::Test {
                          .max_interval = 200ms,
                          .sends_test_frames = true};
   Timestamp now = kStart;
+  Duration clock_offset{};
   std::vector<FrameBuffer> frames;
   std::vector<double> send_times_ms;
 };
@@ -58,6 +65,17 @@ TEST_F(GooseTripTest, TripIsARetransmittedPulseThatTsharkDecodes) {
                             {"goose.stNum", "goose.sqNum", "goose.timeAllowedtoLive", "goose.boolean"}),
               ElementsAre("2|0|50|0,1", "2|1|50|0,1", "2|2|50|0,1", "2|3|50|0,1", "2|4|64|0,1", "2|5|128|0,1",
                           "2|6|256|0,1", "3|0|50|0,0", "3|1|50|0,0"));
+}
+
+TEST_F(GooseTripTest, ClockStepsChangeNeitherThePulseNorTheHeartbeat) {
+  GooseTripDriver driver = make_driver();
+  driver.trip_breaker(TerminalId{8}, now);
+  advance_to(driver, 20ms);
+  clock_offset = 1h;
+  advance_to(driver, 100ms);
+  clock_offset = -1h;
+  advance_to(driver, 900ms);
+  EXPECT_THAT(send_times_ms, ElementsAre(0, 2, 6, 14, 30, 62, 126, 150, 152, 156, 164, 180, 212, 276, 404, 604, 804));
 }
 
 TEST_F(GooseTripTest, TestAssertsTheTripOnlyInSimulatedFrames) {
@@ -145,6 +163,13 @@ TEST_F(GoosePositionTest, OpenPositionExpiresWithItsTimeAllowedToLive) {
   EXPECT_FALSE(is_open());
   EXPECT_TRUE(source.has_failed_input(now));
   EXPECT_TRUE(receive_position({.st_num = 1}, kOff));
+}
+
+TEST_F(GoosePositionTest, OpenPositionExpiresAtABackwardClockStep) {
+  EXPECT_TRUE(receive_position({.st_num = 9}, kOff));
+  now -= 1h;
+  EXPECT_FALSE(is_open());
+  EXPECT_TRUE(receive_position({.st_num = 9, .sq_num = 1}, kOff));
 }
 
 TEST_F(GoosePositionTest, IgnoresOldMessagesButFollowsRolloverAndRestart) {

@@ -93,6 +93,12 @@ TEST(SampledValuesTest, ToleratesDuplicatesAndShortLosses) {
   EXPECT_EQ(StreamRun().count_valid_ticks(200ms, [](int index) { return index % 50 < 3 ? 0 : 1 + index % 2; }), 200);
 }
 
+TEST(SampledValuesTest, RecoversOneEstimatorWindowAfterABackwardClockStep) {
+  StreamRun run;
+  run.unit.next_sample -= std::int64_t{3600} * run.unit.sample_rate;
+  EXPECT_THAT(run.count_valid_ticks(100ms), testing::AllOf(testing::Ge(76), testing::Le(77)));
+}
+
 TEST(SampledValuesTest, UnusableSamplesGiveInvalidTicksUntilTheStreamRecovers) {
   const std::vector<void (*)(MergingUnit&)> defects{[](MergingUnit& unit) { unit.quality = 0x1; },
                                                     [](MergingUnit& unit) { unit.quality = 0x800; },

@@ -51,6 +51,11 @@ TEST_F(ConfigFile, ReadsValuesDefaultsAndRelativePaths) {
   EXPECT_EQ(config.runtime.data_directory, directory.get_path() / "data");
 }
 
+TEST_F(ConfigFile, ConfigurationOfTheOtherDaemonIsNamedAsSuch) {
+  EXPECT_THAT([] { read_substation_config(WABP_SOURCE_DIRECTORY "/tests/config/data/master.toml"); },
+              throws_input_error("master.toml:3: [master]: this is a configuration for wabp-master"));
+}
+
 TEST_F(ConfigFile, ErrorsNameFileLineAndValue) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"version = 1", "version = 2", "master.toml:1: version = 2: this program reads version 1"},

@@ -98,6 +98,23 @@ TEST_F(AdminService, StoppedDecisionThreadIsAnErrorInsteadOfAnOldStatus) {
   EXPECT_THAT(fetch_area()["errors"][0]["error"].get<std::string>(), HasSubstr("the decision thread has not run"));
 }
 
+TEST_F(AdminService, RunningMasterOverridesTheCompletenessStoredInItsLog) {
+  write_log(primary.runtime.data_directory, {.entries = {make_command_entry(5)}, .is_history_complete = true});
+  const std::vector<std::pair<LogStatus, bool>> cases{{{.is_disk_failed = true}, false},
+                                                      {{}, false},
+                                                      {{.is_disk_stalled = true, .is_history_complete = true}, false},
+                                                      {{.is_history_complete = true}, true}};
+  for (const auto& [log_status, expected] : cases) {
+    MasterStatus status = make_status(true);
+    status.log = log_status;
+    httplib::Client client(start_master(primary, status));
+    EXPECT_EQ(OrderedJson::parse(client.Get("/api/v1/decisions")->body)["complete"], expected);
+    EXPECT_EQ(list_faults().size(), 1);
+    EXPECT_EQ(is_complete, expected);
+    event_loops.clear();
+  }
+}
+
 TEST_F(AdminService, MetricsHaveLabelsAndCumulativeBuckets) {
   MasterStatus status = make_status(true);
   status.outcomes.latency_counts = {1, 2};

@@ -62,11 +62,29 @@ TEST_F(History, RefusalsOfOneFaultAreOneRow) {
   EXPECT_EQ(faults[0]["timeline"].size(), 2);
 }
 
-TEST_F(History, IsIncompleteUntilALogHasMergedItsPeer) {
-  write_logs({.entries = {make_decision_entry(kPrimary, 1)}}, {});
+TEST_F(History, RefusedRecloseIsNotPartOfTheEarlierTrip) {
+  RefusalEntry reclose = make_refusal_entry(kPrimary, 170);
+  reclose.refusal.reason = RefusalReason::window_closed;
+  RefusalEntry slow_standby = make_refusal_entry(kStandby, 99);
+  slow_standby.refusal.reason = RefusalReason::window_closed;
+  write_logs({.entries = {make_command_entry(100), reclose}}, {.entries = {slow_standby}});
+  for (const SortOrder order : {SortOrder::ascending, SortOrder::descending}) {
+    const OrderedJson faults = list_faults({.order = order});
+    ASSERT_EQ(faults.size(), 2);
+    const OrderedJson& latest = faults[order == SortOrder::ascending ? 1 : 0];
+    EXPECT_EQ(latest["id"], "7-1-170");
+    EXPECT_EQ(latest["reason"], "window_closed");
+  }
+}
+
+TEST_F(History, StoppedMastersAreCompleteOnlyWithAMergedLogAndItsPeersLog) {
+  write_logs({.entries = {make_decision_entry(kPrimary, 1)}}, {.entries = {EpochEntry{}}});
   list_faults();
   EXPECT_FALSE(is_complete);
   write_logs({.entries = {make_decision_entry(kPrimary, 1)}, .is_history_complete = true}, {});
+  list_faults();
+  EXPECT_FALSE(is_complete);
+  write_log(standby.runtime.data_directory, {.entries = {EpochEntry{}}});
   list_faults();
   EXPECT_TRUE(is_complete);
 }
@@ -104,6 +122,18 @@ TEST_F(History, ExplanationUsesOnlyTheSettingsOfTheDecision) {
   EXPECT_EQ(explanation["rule"][1]["operates"], false);
   ++zone.settings.pickup_milli_pu;
   EXPECT_THAT(format_explanation(list_faults()[0]), HasSubstr("settings have changed"));
+}
+
+TEST_F(History, ExplanationOfARefusalShowsTheFirstDisturbedFrame) {
+  const RefusalEntry refusal = make_refusal_entry(kPrimary, 20);
+  const TraceSample fault{.offset_ms = 1, .direction = Direction::forward, .currents = {.mantissas = {0, 8192}}};
+  write_logs(
+      {.entries = {refusal, TraceEntry{refusal.refusal.window, TerminalId{1}, Tick{30ms}, {TraceSample{}, fault}}}},
+      {});
+  const OrderedJson explanation = list_faults({.includes_local_entries = true})[0];
+  EXPECT_EQ(explanation["frame_time"], format_time(Tick{31ms}));
+  EXPECT_EQ(explanation["frames"].at(0)["direction"], "forward");
+  EXPECT_EQ(explanation["rule"].at(0)["operate_pu"], 2.0);
 }
 
 TEST_F(History, TraceExportJoinsBothMastersAndMarksMissingFrames) {

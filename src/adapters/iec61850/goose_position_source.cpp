@@ -37,6 +37,10 @@ bool is_later_counter(std::uint32_t counter, std::uint32_t previous) {
 
 }  // namespace
 
+bool GoosePositionSource::Subscription::is_expired(Timestamp now) const {
+  return now > expires_at || now < received_at;
+}
+
 bool GoosePositionSource::Subscription::is_newer(const GoosePdu& pdu) const {
   // A later change time with a lower stNum is a restart of the publisher.
   return pdu.t > changed_at ||
@@ -62,7 +66,8 @@ void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
   }
   for (Subscription& subscription : subscriptions_) {
     if (pdu->gocb_ref == subscription.input.gocb_ref &&
-        (received_at > subscription.expires_at || subscription.is_newer(*pdu))) {
+        (subscription.is_expired(received_at) || subscription.is_newer(*pdu))) {
+      subscription.received_at = received_at;
       subscription.expires_at = received_at + pdu->time_allowed_to_live_ms * 1ms;
       subscription.changed_at = pdu->t;
       subscription.st_num = pdu->st_num;
@@ -80,14 +85,14 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
   measurement_ = *measurement;
   for (const Subscription& subscription : subscriptions_) {
     measurement_.terminals[subscription.terminal_index].is_breaker_closed =
-        now > subscription.expires_at || !subscription.is_open.value_or(false);
+        subscription.is_expired(now) || !subscription.is_open.value_or(false);
   }
   return &measurement_;
 }
 
 bool GoosePositionSource::has_failed_input(Timestamp now) const {
   return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
-    return now > subscription.expires_at || !subscription.is_open.has_value();
+    return subscription.is_expired(now) || !subscription.is_open.has_value();
   });
 }
 

@@ -28,6 +28,7 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
   struct Subscription {
     GoosePositionInput input;
     std::size_t terminal_index = 0;
+    Timestamp received_at;
     /// The end of the last message's time allowed to live.
     Timestamp expires_at;
     Timestamp changed_at;
@@ -36,6 +37,8 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     /// Empty if the last message had no usable position.
     std::optional<bool> is_open;
 
+    /// Also true after a backward clock step, which leaves the age of the last message unknown.
+    bool is_expired(Timestamp now) const;
     bool is_newer(const GoosePdu& pdu) const;
   };
 

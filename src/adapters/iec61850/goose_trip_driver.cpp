@@ -60,13 +60,14 @@ std::vector<TerminalId> list_breakers(const SubstationConfig& substation, const 
 }  // namespace
 
 GooseTripDriver::GooseTripDriver(const SubstationConfig& substation, GooseTripConfig config, const MacAddress& source,
-                                 FrameSender send_frame)
+                                 FrameSender send_frame, ClockReader read_clock)
     : config_(std::move(config)),
       header_(make_header(config_, source)),
       send_frame_(std::move(send_frame)),
+      read_clock_(std::move(read_clock)),
       breakers_(list_breakers(substation, config_.terminals)),
-      trips_{.pulse_ends = std::vector(breakers_.size(), kNever)},
-      tests_{.is_simulated = true, .pulse_ends = trips_.pulse_ends, .next_send_at = kNever} {
+      trips_{.pulse_ends = std::vector(breakers_.size(), kNoDeadline)},
+      tests_{.is_simulated = true, .pulse_ends = trips_.pulse_ends, .next_send_at = kNoDeadline} {
   check_range("the length of gocb_ref", config_.gocb_ref.size(), 1, kMaxReferenceLength);
   check_range("the length of dat_set", config_.dat_set.size(), 1, kMaxReferenceLength);
   check_range("the length of go_id", config_.go_id.size(), 0, kMaxReferenceLength);
@@ -75,58 +76,62 @@ GooseTripDriver::GooseTripDriver(const SubstationConfig& substation, GooseTripCo
   check_range("min_interval_ms", to_milliseconds(config_.min_interval), 1, to_milliseconds(config_.max_interval));
 }
 
-void GooseTripDriver::trip_breaker(TerminalId breaker, Timestamp now) { start_pulse(trips_, breaker, now); }
+void GooseTripDriver::trip_breaker(TerminalId breaker, Timestamp /*now*/) { start_pulse(trips_, breaker); }
 
-void GooseTripDriver::test_breaker(TerminalId breaker, Timestamp now) {
+void GooseTripDriver::test_breaker(TerminalId breaker, Timestamp /*now*/) {
   if (config_.sends_test_frames) {
-    start_pulse(tests_, breaker, now);
+    start_pulse(tests_, breaker);
   }
 }
 
-void GooseTripDriver::start_pulse(Stream& stream, TerminalId breaker, Timestamp now) {
+void GooseTripDriver::start_pulse(Stream& stream, TerminalId breaker) {
+  const ClockReading clock = read_clock_();
   bool has_changed = false;
   for (std::size_t index = 0; index < breakers_.size(); ++index) {
     if (breakers_[index] == breaker) {
-      has_changed |= std::exchange(stream.pulse_ends[index], now + config_.pulse) == kNever;
+      has_changed |= std::exchange(stream.pulse_ends[index], clock.monotonic + config_.pulse) == kNoDeadline;
     }
   }
   if (has_changed) {
-    publish_change(stream, now);
+    publish_change(stream, clock);
   }
 }
 
-void GooseTripDriver::process_events(Timestamp now) {
+void GooseTripDriver::process_events(Timestamp /*now*/) {
+  const ClockReading clock = read_clock_();
   if (trips_.st_num == 0) {
-    publish_change(trips_, now);
+    publish_change(trips_, clock);
   }
   for (Stream* stream : {&trips_, &tests_}) {
-    if (stream->get_first_pulse_end() <= now) {
+    if (stream->get_first_pulse_end() <= clock.monotonic) {
       std::ranges::replace_if(
-          stream->pulse_ends, [&](Timestamp end) { return end <= now; }, kNever);
-      publish_change(*stream, now);
-    } else if (stream->next_send_at <= now) {
-      publish_state(*stream, now);
+          stream->pulse_ends, [&](Duration end) { return end <= clock.monotonic; }, kNoDeadline);
+      publish_change(*stream, clock);
+    } else if (stream->next_send_at <= clock.monotonic) {
+      publish_state(*stream, clock);
     }
   }
 }
 
 Timestamp GooseTripDriver::get_next_deadline() const {
-  return std::min(
-      {trips_.next_send_at, trips_.get_first_pulse_end(), tests_.next_send_at, tests_.get_first_pulse_end()});
+  const Duration deadline =
+      std::min({trips_.next_send_at, trips_.get_first_pulse_end(), tests_.next_send_at, tests_.get_first_pulse_end()});
+  const ClockReading clock = read_clock_();
+  return clock.time + (deadline - clock.monotonic);
 }
 
-void GooseTripDriver::publish_change(Stream& stream, Timestamp now) {
-  stream.changed_at = now;
+void GooseTripDriver::publish_change(Stream& stream, const ClockReading& clock) {
+  stream.changed_at = clock.time;
   stream.st_num = increment_goose_counter(stream.st_num);
   stream.sq_num = 0;
   stream.interval = config_.min_interval;
-  publish_state(stream, now);
+  publish_state(stream, clock);
 }
 
-void GooseTripDriver::publish_state(Stream& stream, Timestamp now) {
+void GooseTripDriver::publish_state(Stream& stream, const ClockReading& clock) {
   FrameBuffer all_data;
-  for (const Timestamp pulse_end : stream.pulse_ends) {
-    append_unsigned(all_data, kBooleanDataTag, pulse_end != kNever);
+  for (const Duration pulse_end : stream.pulse_ends) {
+    append_unsigned(all_data, kBooleanDataTag, pulse_end != kNoDeadline);
   }
   const Duration time_allowed_to_live = std::max(2 * stream.interval, kMinTimeAllowedToLive);
   const FrameBuffer apdu =
@@ -145,8 +150,8 @@ void GooseTripDriver::publish_state(Stream& stream, Timestamp now) {
   send_frame_(as_span(encode_ethernet_frame({header_, as_span(apdu)})));
 
   const bool has_test_ended =
-      stream.is_simulated && stream.interval == config_.max_interval && stream.get_first_pulse_end() == kNever;
-  stream.next_send_at = has_test_ended ? kNever : now + stream.interval;
+      stream.is_simulated && stream.interval == config_.max_interval && stream.get_first_pulse_end() == kNoDeadline;
+  stream.next_send_at = has_test_ended ? kNoDeadline : clock.monotonic + stream.interval;
   stream.sq_num = increment_goose_counter(stream.sq_num);
   stream.interval = std::min(2 * stream.interval, config_.max_interval);
 }

@@ -11,13 +11,15 @@
 namespace wabp {
 
 /// Publishes a data set with one boolean for each breaker, which is true for a pulse after a trip. Does no I/O itself.
+/// Pulses and retransmissions follow the monotonic clock, so that a clock step neither lengthens nor shortens them.
 class GooseTripDriver final : public BreakerDriver, public Pollable {
  public:
   using FrameSender = std::function<void(ByteSpan frame)>;
+  using ClockReader = std::function<ClockReading()>;
 
   /// Throws InputError if `config` is invalid or does not fit the substation.
   GooseTripDriver(const SubstationConfig& substation, GooseTripConfig config, const MacAddress& source,
-                  FrameSender send_frame);
+                  FrameSender send_frame, ClockReader read_clock);
 
   void trip_breaker(TerminalId breaker, Timestamp now) override;
   void test_breaker(TerminalId breaker, Timestamp now) override;
@@ -27,27 +29,30 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
   Timestamp get_next_deadline() const override;
 
  private:
+  static constexpr Duration kNoDeadline = Duration::max();
+
   /// The state of the control block. Test frames have their own, so that they leave no gap in the real counters.
   struct Stream {
     bool is_simulated = false;
-    /// For each entry of the data set, the end of its pulse, or kNever while it is false.
-    std::vector<Timestamp> pulse_ends;
-    Timestamp next_send_at;
+    /// For each entry of the data set, the end of its pulse, or kNoDeadline while it is false.
+    std::vector<Duration> pulse_ends;
+    Duration next_send_at{};
     Timestamp changed_at;
     std::uint32_t st_num = 0;
     std::uint32_t sq_num = 0;
     Duration interval{};
 
-    Timestamp get_first_pulse_end() const { return std::ranges::min(pulse_ends); }
+    Duration get_first_pulse_end() const { return std::ranges::min(pulse_ends); }
   };
 
-  void start_pulse(Stream& stream, TerminalId breaker, Timestamp now);
-  void publish_change(Stream& stream, Timestamp now);
-  void publish_state(Stream& stream, Timestamp now);
+  void start_pulse(Stream& stream, TerminalId breaker);
+  void publish_change(Stream& stream, const ClockReading& clock);
+  void publish_state(Stream& stream, const ClockReading& clock);
 
   GooseTripConfig config_;
   EthernetHeader header_;
   FrameSender send_frame_;
+  ClockReader read_clock_;
   std::vector<TerminalId> breakers_;
   Stream trips_;
   Stream tests_;

@@ -94,7 +94,12 @@ bool SampledValuesSource::is_tick_complete(Tick tick) const {
 }
 
 const Measurement* SampledValuesSource::read_measurement(Timestamp now) {
-  if (next_tick_ + kMaxBacklog < now) {
+  const bool has_clock_stepped_back = next_tick_ > now + 1ms;
+  if (has_clock_stepped_back) {
+    assembler_.clear_samples();
+    drained_until_ = std::min(drained_until_, now);
+  }
+  if (has_clock_stepped_back || next_tick_ + kMaxBacklog < now) {
     next_tick_ = to_tick(now);
   }
   if (next_tick_ > now || (drained_until_ < get_drain_deadline() && !is_tick_complete(next_tick_))) {

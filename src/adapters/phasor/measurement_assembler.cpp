@@ -80,6 +80,12 @@ void MeasurementAssembler::add_sample(std::size_t input_index, Timestamp time, P
   input.estimator.add_sample(time, values);
 }
 
+void MeasurementAssembler::clear_samples() {
+  for (Input& input : inputs_) {
+    input.estimator.clear_samples();
+  }
+}
+
 Measurement& MeasurementAssembler::assemble_measurement(Tick tick) {
   measurement_.tick = tick;
   for (const Input& input : inputs_) {

@@ -17,6 +17,7 @@ class MeasurementAssembler {
 
   /// `values` are in primary volts or amperes.
   void add_sample(std::size_t input_index, Timestamp time, PhaseSamples values);
+  void clear_samples();
   const PhasorEstimator& get_estimator(std::size_t input_index) const { return inputs_[input_index].estimator; }
 
   /// Returns the phasors of the window that ends at `tick`. Leaves the breaker positions unchanged.

@@ -30,6 +30,7 @@ class PhasorEstimator {
 
   /// Ignores a sample that is not finite, or not later than the last one.
   void add_sample(Timestamp time, const PhaseSamples& values);
+  void clear_samples() { history_.clear(); }
   /// Returns nothing unless the samples cover the window that ends at `time`.
   std::optional<PhasorEstimate> estimate_phasors(Timestamp time) const;
 

@@ -11,9 +11,11 @@ namespace {
 ExitStatus run_command_line(int argc, char** argv) {
   CLI::App parser("Wide-area backup protection", "wabp");
   parser.set_version_flag("--version", WABP_VERSION);
-  parser.require_subcommand(1);
+  parser.require_subcommand(0, 1);
   std::map<const CLI::App*, CommandHandler> handlers;
-  for (const CommandRegistration* command : CommandRegistration::get_registry()) {
+  auto commands = CommandRegistration::get_registry();
+  std::ranges::sort(commands, {}, [](const CommandRegistration* command) { return std::string_view(command->name); });
+  for (const CommandRegistration* command : commands) {
     CLI::App* subcommand = parser.add_subcommand(command->name, command->description);
     handlers[subcommand] = command->configure_parser(*subcommand);
   }
@@ -21,6 +23,10 @@ ExitStatus run_command_line(int argc, char** argv) {
     parser.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return parser.exit(error) == 0 ? ExitStatus::success : ExitStatus::bad_input;
+  }
+  if (parser.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", parser.help());
+    return ExitStatus::bad_input;
   }
   return handlers.at(parser.get_subcommands().front())();
 }

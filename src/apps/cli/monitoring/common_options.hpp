@@ -22,7 +22,8 @@ inline void print_history_warnings(const MergedHistory& history) {
     fmt::print(stderr, "wabp: {}\n", error);
   }
   if (!history.is_complete()) {
-    fmt::print(stderr, "wabp: the history is incomplete: an area has no readable log that has merged its peer's\n");
+    fmt::print(stderr,
+               "wabp: the history is incomplete: an area has no log that is known to hold its peer's entries\n");
   }
 }
 

@@ -103,7 +103,7 @@ CommandHandler configure_decisions(CLI::App& parser) {
   parser.add_flag_callback(
       "--json", [options] { options->format = "json"; }, "Same as --format json");
   parser.add_option("--limit", options->limit, "Most rows; by default 50 in a table and all in an export")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1, 1'000'000'000));
   parser.add_option("--area", options->area, "Only this area");
   parser.add_option("--zone", options->zone, "Only the zone with this name");
   parser.add_option("--outcome", options->outcome, "Only this outcome")->check(CLI::IsMember(outcomes));
