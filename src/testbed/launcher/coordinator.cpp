@@ -16,7 +16,7 @@ constexpr std::chrono::seconds kProtectionTimeout{45};
 constexpr std::chrono::seconds kFinishTimeout{300};
 /// A larger error would consume the witnesses' grant margin.
 constexpr Duration kMaxClockError = 2ms;
-/// After a longer stall of the grid simulator, the substations report bad quality.
+/// After a longer stall of the grid simulator, the substations report bad quality, so the run ends as invalid.
 constexpr Duration kMaxGridStall = 200ms;
 
 /// Margins that are larger between machines.
@@ -53,7 +53,7 @@ class Coordinator final : Testbed {
     executor_.emplace(setup_.scenario, setup_.plan, static_cast<Testbed&>(*this), time_zero);
     hosts_.broadcast_request(BeginScenario{});
     grid_lateness_ = {};
-    while (read_system_time() < executor_->get_end_time() && hosts_.get_failures().empty()) {
+    while (read_system_time() < executor_->get_end_time() && hosts_.get_failures().empty() && grid_lateness_.maximum <= kMaxGridStall) {
       process_events(executor_->get_next_deadline());
       executor_->advance_to(read_system_time());
     }

@@ -107,7 +107,7 @@ class HostAgent {
     setup_.apply_clock_error(request.clock_error);
     for (const AreaConfig& area : setup_.plan.areas) {
       if (setup_.placement.distributors[to_underlying(area.id)].host_index == setup_.host_index) {
-        const ThreadScheduling scheduling = setup_.scheduler.assign_process(kGridProcess);
+        const ThreadScheduling scheduling = setup_.scheduler.assign_process(kDistributorProcess);
         distributors_.push_back(
             ChildProcess::fork_function("wabp-distributor", [&] { return run_distributor(setup_, area.id, scheduling); }));
       }

@@ -82,8 +82,11 @@ void reduce_bid_rate(Plan& plan) {
 
 void adapt_to_host(RunSetup& setup) {
   setup.scheduler = HostScheduler(setup.plan, setup.placement.get_host_nodes(setup.host_index));
-  if (setup.is_coordinator()) {
-    setup.coordinator_scheduling = setup.scheduler.assign_process(kGridProcess);
+  // The grid simulator can fill a core. At a real-time priority it would then starve that core's kernel threads, which
+  // may carry the host's network traffic.
+  if (!setup.is_distributed()) {
+    setup.coordinator_scheduling = setup.scheduler.assign_process(
+        {kGridProcess.realtime_priority, kGridProcess.load_weight * static_cast<int>(setup.plan.areas.size())});
   }
   if (setup.scheduler.get_capacity() == HostCapacity::scarce && !setup.is_distributed() && !setup.scenario.authority) {
     reduce_bid_rate(setup.plan);

@@ -10,7 +10,8 @@ struct ShardClass {
 };
 
 constexpr ShardClass kMasterShards{2, 25us};
-constexpr ShardClass kWitnessShards{5, 25us};
+/// At a handover each witness sends a grant to every substation at once.
+constexpr ShardClass kWitnessShards{1, 25us};
 constexpr ShardClass kSubstationShards{30, 50us};
 // Without ample capacity, the cost of wake-ups matters more than lateness.
 constexpr ShardClass kModerateAuthorityShards{7, 250us};
