@@ -64,7 +64,8 @@ TEST_F(PlacementTest, AssignsEachNodeToOneShard) {
     }
     EXPECT_THAT(sources, UnorderedElementsAreArray(nodes));
   }
-  EXPECT_LT(plan_shards(plan, nodes, HostCapacity::scarce).size(), plan_shards(plan, nodes, HostCapacity::ample).size());
+  EXPECT_LT(plan_shards(plan, nodes, HostCapacity::scarce).size(),
+            plan_shards(plan, nodes, HostCapacity::ample).size());
 }
 
 }  // namespace

@@ -165,7 +165,8 @@ void EmulatorShard::report_activity(Timestamp now) {
   if (now < next_activity_check_) {
     return;
   }
-  next_activity_check_ = now + (is_master(area_, settings_.sources.back()) ? kHolderCheckInterval : kStartupReportInterval);
+  next_activity_check_ =
+      now + (is_master(area_, settings_.sources.back()) ? kHolderCheckInterval : kStartupReportInterval);
   const bool is_report_due = is_starting_ && now >= next_activity_report_;
   if (is_report_due) {
     next_activity_report_ = now + kStartupReportInterval;
@@ -188,7 +189,8 @@ void EmulatorShard::wait_for_work(Timestamp woke_at, bool has_backlog) {
   // Shards that share a core then share one timer interrupt.
   const Duration interval = settings_.min_wake_interval;
   const Timestamp next_multiple{(woke_at.time_since_epoch() / interval + 1) * interval};
-  const Timestamp wake_at = std::min({std::max(queue_.get_next_due_time(), next_multiple), woke_at + max_sleep, stop_at_});
+  const Timestamp wake_at =
+      std::min({std::max(queue_.get_next_due_time(), next_multiple), woke_at + max_sleep, stop_at_});
   std::array descriptors{channel_.make_poll_entry(), pollfd{.fd = socket_.get_descriptor(), .events = POLLIN}};
   wait_for_events(std::span(descriptors).first(is_receive_timed ? 1 : 2),
                   has_backlog ? Duration{} : wake_at - read_system_time());

@@ -53,7 +53,8 @@ class Coordinator final : Testbed {
     executor_.emplace(setup_.scenario, setup_.plan, static_cast<Testbed&>(*this), time_zero);
     hosts_.broadcast_request(BeginScenario{});
     grid_lateness_ = {};
-    while (read_system_time() < executor_->get_end_time() && hosts_.get_failures().empty() && grid_lateness_.maximum <= kMaxGridStall) {
+    while (read_system_time() < executor_->get_end_time() && hosts_.get_failures().empty() &&
+           grid_lateness_.maximum <= kMaxGridStall) {
       process_events(executor_->get_next_deadline());
       executor_->advance_to(read_system_time());
     }

@@ -108,8 +108,8 @@ class HostAgent {
     for (const AreaConfig& area : setup_.plan.areas) {
       if (setup_.placement.distributors[to_underlying(area.id)].host_index == setup_.host_index) {
         const ThreadScheduling scheduling = setup_.scheduler.assign_process(kDistributorProcess);
-        distributors_.push_back(
-            ChildProcess::fork_function("wabp-distributor", [&] { return run_distributor(setup_, area.id, scheduling); }));
+        distributors_.push_back(ChildProcess::fork_function(
+            "wabp-distributor", [&] { return run_distributor(setup_, area.id, scheduling); }));
       }
     }
     const std::map<NodeId, SocketAddress> shard_addresses = emulator_.start_shards(setup_);

@@ -55,7 +55,8 @@ void restore_default_priority() {
   ::sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters);
 }
 
-HostScheduler::HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes) : is_realtime_permitted_(set_realtime_priority(kAgentPriority)) {
+HostScheduler::HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes)
+    : is_realtime_permitted_(set_realtime_priority(kAgentPriority)) {
   if (is_realtime_permitted_) {
     restore_default_priority();
   }
@@ -71,7 +72,8 @@ HostScheduler::HostScheduler(const Plan& plan, const std::vector<NodeId>& host_n
   capacity_ = estimate_capacity(plan, host_nodes, cores_.size());
 }
 
-ThreadScheduling HostScheduler::assign_process(const ProcessClass& process_class, std::optional<AreaId> authority_area) {
+ThreadScheduling HostScheduler::assign_process(const ProcessClass& process_class,
+                                               std::optional<AreaId> authority_area) {
   if (!is_realtime_permitted_ || cores_.empty()) {
     return {};
   }

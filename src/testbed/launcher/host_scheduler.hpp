@@ -55,8 +55,8 @@ class HostScheduler {
 
   HostCapacity get_capacity() const { return capacity_; }
 
-  /// Chooses the least loaded core, so the heaviest processes must be assigned first. `authority_area` is the area whose
-  /// bids and grants the process handles.
+  /// Chooses the least loaded core, so the heaviest processes must be assigned first. `authority_area` is the area
+  /// whose bids and grants the process handles.
   ThreadScheduling assign_process(const ProcessClass& process_class, std::optional<AreaId> authority_area = {});
 
  private:

@@ -30,7 +30,8 @@ std::vector<SocketAddress> get_node_addresses(const RunSetup& setup) {
   return addresses;
 }
 
-int run_shard(const RunSetup& setup, const ShardSettings& settings, const ThreadScheduling& scheduling, UdpSocket& socket, ControlChannel& channel) {
+int run_shard(const RunSetup& setup, const ShardSettings& settings, const ThreadScheduling& scheduling,
+              UdpSocket& socket, ControlChannel& channel) {
   EmulatorShard shard(setup.scenario, setup.plan, setup.topology, settings, socket, channel);
   apply_scheduling(scheduling);
   const RunRecord record{.traffic = shard.run_until_stopped()};
@@ -52,9 +53,11 @@ std::map<NodeId, SocketAddress> LinkEmulator::start_shards(RunSetup& setup) {
       shard_indices_[source] = shards_.size();
       shard_addresses[source] = to_local_address(socket.get_local_address());
     }
-    const ThreadScheduling scheduling = setup.scheduler.assign_process(kEmulatorProcess, find_authority_area(setup.plan, settings.sources.front()));
-    shards_.push_back(WorkerProcess::fork_worker(
-        "wabp-emulator", [&](ControlChannel& channel) { return run_shard(setup, settings, scheduling, socket, channel); }));
+    const ThreadScheduling scheduling =
+        setup.scheduler.assign_process(kEmulatorProcess, find_authority_area(setup.plan, settings.sources.front()));
+    shards_.push_back(WorkerProcess::fork_worker("wabp-emulator", [&](ControlChannel& channel) {
+      return run_shard(setup, settings, scheduling, socket, channel);
+    }));
   }
   return shard_addresses;
 }

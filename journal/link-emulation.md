@@ -1,0 +1,80 @@
+# Link emulation and scheduling
+
+## Problem
+
+Real processes need paths of 2 to 9 ms with loss, cuts and detours, without root, on a kernel without netem. The
+emulator's lateness counts against the product's target of 0.35 ms above the path delay. The same launcher must work on
+2 cores, and with 1,432 processes on 32.
+
+## Design
+
+Delaying datagrams inside the sender was rejected without a trial: they would die with a killed sender, and the checker
+needs an observer outside the daemons. So shards are processes, divided by sender, and a command never queues behind
+frames. A delay counts from the kernel's receive timestamp. A busy shard therefore reads its socket only when it wakes
+to deliver, and senders never pay for waking it.
+
+## Wrong guess: SCHED_FIFO for everything
+
+The first version ran every process unpinned under SCHED_FIFO, with shards that woke every 25 to 50 us. The demo worked
+at once on 32 cores. But 1,432 processes used 29 cores for 90 s and never became protected; 30% of the profile was in
+`finish_task_switch`. Moving ordinary substations to the default scheduler did not cure it, and neither did pinning
+alone. On 2 cores, 7 to 14 of the demo's 20 faults were on time under each of four scheduling variants.
+
+Two small benchmarks on an idle 8-core VM showed that wake-ups cost far more than datagrams:
+
+| Processor time of a timer wake-up, 350 processes | Unpinned | Pinned |
+|---|---|---|
+| Default scheduler | 26 us | 20 us |
+| SCHED_FIFO | 56 us | 18 us |
+
+| One hop of a UDP ping-pong | No timeout | `ppoll` timeout of 0.5 ms |
+|---|---|---|
+| Same core | 12 us | 26 us |
+| Another core | 58 us | 62 us |
+
+An idle area of 88 substations took 2.8 cores when spread over 8, and 1.9 when confined to 2. Masters, witnesses and
+the emulator were three quarters of that.
+
+## Ample cores
+
+120 substations, 80 faults in 4 s, an idle 32-core VM, three alternating runs of each. All faults were on time.
+
+| Scheduling | Processor, s | Mean above path, ms | Master p50, us | Emulator p99 / p99.9, ms | Handovers |
+|---|---|---|---|---|---|
+| **Pinned FIFO** | 44 to 47 | 0.26 to 0.30 | 58 to 65 | 0.11 to 0.14 / 0.17 to 0.44 | 0, 0, 0 |
+| Unpinned FIFO | 63 to 68 | 0.27 to 0.32 | 60 to 65 | 0.16 to 0.50 / 1.8 to 2.2 | 4, 2, 1 |
+| Default scheduler | 53 to 55 | 0.36 to 0.41 | 73 to 97 | 0.40 to 1.19 / 3.8 to 5.9 | 7, 10, 4 |
+| Pinned, masters polling | 48 to 51 | 0.21 to 0.25 | 26 to 36 | 0.11 to 0.16 / 0.44 to 2.0 | 0, 2, 1 |
+| Pinned, a SCHED_IDLE spinner a core | all cores | 0.25 to 0.27 | 54 to 68 | 0.10 to 0.15 / 1.5 to 4.2 | 1, 2, 1 |
+
+The emulator's median lateness was 37 to 53 us in all. The spinners were meant to keep virtual cores from halting; they
+gained 20 us and worsened the tail. Polling masters are the fastest, but a spinning thread cannot have a real-time
+priority without starving its core, so they are an option, `--busy-polling`.
+
+## Few cores
+
+Pinning fails when cores are nearly full, because a substation starves behind a shard while another core is idle. With
+50 substations on 8 cores, six runs of 100 faults each: pinned FIFO 73 to 88 on time; unpinned FIFO 98 to 100; pinned
+with ordinary substations on the default scheduler 92 to 100; all on the default scheduler 90 to 100, with about 100
+handovers a run. Hence the moderate policy is unpinned. It also batches deliveries, which was not measured by itself.
+
+The scarce policy puts an area's witnesses and their shard on one core, with the masters too in a small area. Sharing
+that core with the masters of 120 substations gave 59 and 77 of 100 on time on 8 cores, against 97 unpinned, so those
+masters are placed separately. The demo with 24 substations on 2 cores, two runs of each, faults on time of 20:
+
+| Variant | On time |
+|---|---|
+| Shared core, bids every 2 ms, shards wake every 0.25 to 0.5 ms | 18, 18 |
+| The same, unpinned FIFO | 12, 12 |
+| The same, default scheduler | 16, 15 |
+| Bids every 1 ms | 8, 19 |
+| Bids every 1.5 ms | 19, 19 |
+| **Shards wake every 0.5 to 1 ms** | 20, 20 |
+
+350 substations in 4 areas on 8 cores never became protected under SCHED_FIFO with bids every 0.5 ms, and always did
+with bids every 2 ms. So the launcher lowers the bid rate on such a machine, and says so.
+
+1,432 processes on the idle 32-core VM are then protected after 2.2 to 3.2 s. In three runs there was no violation, and
+13, 14 and 18 of 20 faults were on time. Unpinned substations gave 12, 16 and 13. Bids every 4 ms gave 15, 18 and 19,
+but their failure timeout of 7 ms leaves no time for a handover, so 2 ms stays. Stalls of 30 to 60 ms remain: this size
+tests the promises, not the latency.
