@@ -21,6 +21,7 @@ namespace {
 constexpr int kSubstationCacheSizeKib = 64;
 /// How long a killed predecessor may take to release the directory's lock.
 constexpr Duration kLockTimeout = 150ms;
+constexpr Duration kReplacementLockTimeout = 10s;
 constexpr Duration kLockRetryInterval = 5ms;
 /// How long start-up waits to learn whether the directory is locked, in case the disk is stalled.
 constexpr Duration kStartTimeout = 400ms;
@@ -77,6 +78,7 @@ class ThreadedLogService final : public QueuedLogService {
  public:
   ThreadedLogService(const LogRole& role, const std::filesystem::path& data_directory, bool waits_for_lock = false)
       : QueuedLogService(role),
+        lock_timeout_(waits_for_lock ? kReplacementLockTimeout : kLockTimeout),
         lock_(data_directory),
         store_(lock_, data_directory,
                role.peer_master ? SqliteLogStore::kDefaultCacheSizeKib : kSubstationCacheSizeKib),
@@ -137,8 +139,8 @@ class ThreadedLogService final : public QueuedLogService {
 
   bool is_locked_elsewhere() {
     try {
-      for (const Timestamp deadline = read_steady_time() + kLockTimeout;
-           read_steady_time() < deadline && !lock_.try_lock();) {
+      for (const Timestamp deadline = read_steady_time() + lock_timeout_;
+           !is_stopping_ && read_steady_time() < deadline && !lock_.try_lock();) {
         std::this_thread::sleep_for(kLockRetryInterval);
       }
       return !lock_.try_lock();
@@ -157,6 +159,7 @@ class ThreadedLogService final : public QueuedLogService {
     }
   }
 
+  Duration lock_timeout_;
   DirectoryLock lock_;
   LockedLogStore store_;
   LogWorker worker_;

@@ -139,7 +139,7 @@ TEST_F(Handover, LateGrantsDoNotEndALoneMastersEpoch) {
     for (const std::size_t witness : {0, 1, 2}) {
       area.pause_node(witness, pause);
     }
-    EXPECT_LE(measure_vacancy(100ms), pause + recovery_time);
+    EXPECT_LE(measure_vacancy(100ms), pause - area.get_config().authority.grant_margin + 2ms);
     area.pause_node(kPrimary, pause);
     EXPECT_LE(measure_vacancy(100ms), pause + recovery_time);
   }

@@ -26,13 +26,18 @@ TEST_F(ReplacementTest, ReplacedSubstationsKeepTripping) {
 
   const auto report = nlohmann::json::parse(directory.read_file("run/report.json"));
   // The launcher does not expect its daemons to exit, so it reports each one that was replaced, and nothing else.
-EXPECT_EQ(report["violations"].size(), replacements.size());
-for (const auto& violation : report["violations"]) {
-EXPECT_THAT(violation["detail"].dump(), testing::HasSubstr("exited with status 0"));
-}
-  EXPECT_TRUE(std::any_of(report["faults"].end() - 10, report["faults"].end(),
-                          [](const auto& fault) { return fault["cleared_by"] == "wabp"; }))
-      << read_output();
+  EXPECT_EQ(report["violations"].size(), replacements.size());
+  for (const auto& violation : report["violations"]) {
+    EXPECT_THAT(violation["detail"].dump(), testing::HasSubstr("exited with status 0"));
+  }
+  EXPECT_THAT(report["invalid_reasons"], testing::IsEmpty());
+  // A plain restart refuses faults for bad quality; a host stall makes them late or loses frames.
+  for (const auto& fault : report["faults"]) {
+    EXPECT_NE(fault["refusal_reason"], "bad_quality") << fault;
+  }
+  EXPECT_TRUE(std::any_of(report["faults"].end() - 10, report["faults"].end(), [](const auto& fault) {
+    return fault["cleared_by"] == "wabp";
+  })) << read_output();
 }
 
 }  // namespace
