@@ -56,11 +56,20 @@ datagram omits them, the terminal identifiers, the tick and the epoch. With the 
 to 1.39 million datagrams and from 983 to 671 MB in one 10 s storm. Fewer headers explain about 60 MB of that, and continuations
 the other 250 MB.
 
-## Alternatives not built
+## Repeating earlier frames
 
-- **A second socket for urgent traffic.** Urgent datagrams carry their own DSCP, but share the socket. Between VMs the queue
+`bench/packing/repeated_frames.patch` sends each urgent datagram again with the next one. Mean latency from inception in
+simulation, 60 substations, 200 faults for each of three seeds, all on time:
+
+| Loss, bursts of 2 | Without, ms | With, ms |
+|---|---|---|
+| 0.1% | 13.39, 13.36, 13.48 | 13.38, 13.36, 13.49 |
+| 3% | 13.57, 13.94, 13.63 | 13.97, 13.83, 13.74 |
+
+It costs 47% more bytes and gains nothing: the next tick completes the same decision, and arrives no later than the repeat.
+
+## Not built
+
+A second socket for urgent traffic. Urgent datagrams carry their own DSCP, but share the socket. Between VMs the queue
   forms in the host's network path, before any socket.
-- **Repeating earlier frames.** Any later tick also completes the decision, with the same window, and arrives no later than a
-  repeat would. A repeat adds only bytes.
-
-Both judgements are reasoned, not measured.
+That judgement is reasoned, not measured.

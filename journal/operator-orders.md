@@ -31,3 +31,7 @@ standby; substations do not.
 Measurements are a stable format, and the new version derives its own state from them. Waiting until 300 ms after a trip removes
 breaker-failure timers, executed windows and GOOSE retransmission from the snapshot altogether. In virtual time with a 3 ms gap,
 three rounds over all nodes (keys) and two (settings) missed no fault.
+
+Wrong guess: that replay reproduces the old process's records exactly. On real processes, a replacement between a frame and its
+command made the two ends verify different records for one tick, which the checker reported under P1. The old process now also
+waits until nothing is picked up, and replayed records are never used as evidence.

@@ -142,7 +142,9 @@ Timestamp Substation::get_next_deadline() const {
 }
 
 bool Substation::is_replaceable() const {
-  return std::ranges::none_of(members_, [&](const auto& member) {
+  // A failed instrument can keep a terminal picked up indefinitely.
+  const bool is_disturbed = station_.monitor.is_picked_up() && !station_.monitor.has_bad_quality();
+  return !is_disturbed && std::ranges::none_of(members_, [&](const auto& member) {
     return member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
                                       2 * member->get_area().timing.window_length);
   });
@@ -171,8 +173,8 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
     return;
   }
   for (const Measurement& measurement : snapshot.measurements) {
-    station_.history.store_records(measurement.tick,
-                                   station_.monitor.process_measurement(measurement, snapshot.is_clock_good));
+    // These records may differ from those that the predecessor sent, so they are not kept as evidence.
+    station_.monitor.process_measurement(measurement, snapshot.is_clock_good);
     last_recorded_tick_ = measurement.tick;
   }
 }

@@ -23,7 +23,7 @@ class Substation final : public Node {
   /// Describes the state at the latest event.
   void fill_status(SubstationStatus& status) const;
 
-  /// False while a trip's window or breaker-failure timer may still run; a snapshot holds neither.
+  /// False while a window may be open or a breaker-failure timer may run; a snapshot holds neither.
   bool is_replaceable() const;
   /// `measurements` are the latest that the substation has read.
   SubstationSnapshot make_snapshot(std::vector<Measurement> measurements) const;

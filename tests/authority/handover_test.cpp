@@ -139,7 +139,10 @@ TEST_F(Handover, LateGrantsDoNotEndALoneMastersEpoch) {
     for (const std::size_t witness : {0, 1, 2}) {
       area.pause_node(witness, pause);
     }
-    EXPECT_LE(measure_vacancy(100ms), pause - area.get_config().authority.grant_margin + 2ms);
+    // After a longer silence the master sends probes, so its next bid costs a round trip.
+    const Duration witness_recovery_time =
+        pause <= 25ms ? 2ms - area.get_config().authority.grant_margin : recovery_time;
+    EXPECT_LE(measure_vacancy(100ms), pause + witness_recovery_time);
     area.pause_node(kPrimary, pause);
     EXPECT_LE(measure_vacancy(100ms), pause + recovery_time);
   }
