@@ -13,11 +13,13 @@ list_translation_units() {
   done | sort -u
 }
 
-select_files '\.(cpp|hpp)$' | xargs -r clang-format --dry-run --Werror
-select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck
-select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8 --max-line-length 120
-select_files '\.py$' | xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports
+status=0
+select_files '\.(cpp|hpp)$' | xargs -r clang-format --dry-run --Werror || status=1
+select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck || status=1
+select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8 --max-line-length 120 || status=1
+select_files '\.py$' | xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports || status=1
 rm -rf build-lint
 cmake -S . -B build-lint -G Ninja >/dev/null
 list_translation_units | xargs -r -n 1 -P "$(tools/get_job_count.sh)" clang-tidy -p build-lint --quiet 2>&1 |
-  sed -u '/ warnings\? generated\.$/d'
+  sed -u '/ warnings\? generated\.$/d' || status=1
+exit $status

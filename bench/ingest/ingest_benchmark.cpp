@@ -108,27 +108,27 @@ bool run_benchmark(std::uint32_t seed) {
 
   Timings timings;
   std::uint64_t sent_count = 0;
-// The senders have their own thread, so that they do not evict the master's data from its core's cache.
-std::barrier turn(2);
-std::jthread sender([&] {
-for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
-    equipment.advance_to(now);
-    for (FrameSource& source : sources) {
-      while (const Measurement* measurement = equipment.get_source(source.config.id).read_measurement(now)) {
-        source.send_frame(*measurement, config.id);
-        ++sent_count;
+  // The senders have their own thread, so that they do not evict the master's data from its core's cache.
+  std::barrier turn(2);
+  std::jthread sender([&] {
+    for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
+      equipment.advance_to(now);
+      for (FrameSource& source : sources) {
+        while (const Measurement* measurement = equipment.get_source(source.config.id).read_measurement(now)) {
+          source.send_frame(*measurement, config.id);
+          ++sent_count;
+        }
       }
+      turn.arrive_and_wait();
+      turn.arrive_and_wait();
     }
+  });
+  pin_to_core(::sched_getcpu());
+  for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
     turn.arrive_and_wait();
-turn.arrive_and_wait();
-}
-});
-pin_to_core(::sched_getcpu());
-for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
-turn.arrive_and_wait();
-drain_socket(master_socket, master, timings);
+    drain_socket(master_socket, master, timings);
     master.on_timer({now, now - kStart}, now);
-turn.arrive_and_wait();
+    turn.arrive_and_wait();
   }
 
   MasterStatus status;

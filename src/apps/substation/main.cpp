@@ -71,7 +71,7 @@ void serve_substation(const DaemonOptions& options) {
 }  // namespace wabp
 
 int main(int argc, char** argv) {
-  return wabp::run_daemon(
-      {"wabp-substation", "Measures one substation and trips its breakers", WABP_VERSION, wabp::serve_substation, /*supports_replacement=*/true}, argc,
-      argv);
+  return wabp::run_daemon({"wabp-substation", "Measures one substation and trips its breakers", WABP_VERSION,
+                           wabp::serve_substation, /*supports_replacement=*/true},
+                          argc, argv);
 }
