@@ -49,7 +49,7 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Pa
     AreaCoverage& coverage = areas_[source.catalog->get_area().id];
     try {
       // Asked first, because a merge that ends after the page is read says nothing about the page.
-      const std::optional<bool> is_complete = coverage.is_confirmed_complete ? true : source.query_completeness();
+      const std::optional<bool> is_complete = source.query_completeness();
       const LogPage page = source.read_page(query);
       Cursor cursor{source};
       load_page(cursor, page);

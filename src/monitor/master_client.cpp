@@ -40,13 +40,15 @@ OrderedJson MasterClient::fetch_status() const {
 }
 
 std::optional<bool> MasterClient::query_completeness() const {
+  const bool is_running_here = read_published_address(config_.runtime.data_directory).has_value();
   const OrderedJson status = fetch_status();
+  is_running_elsewhere_ = !is_running_here && !status.contains("error");
   return status.contains("history_complete") ? std::optional(status["history_complete"] == OrderedJson(true))
                                              : std::nullopt;
 }
 
 LogPage MasterClient::read_page(const PageQuery& query) const {
-  if (::access((config_.runtime.data_directory / kLogFileNames[0]).c_str(), R_OK) == 0) {
+  if (!is_running_elsewhere_ && ::access((config_.runtime.data_directory / kLogFileNames[0]).c_str(), R_OK) == 0) {
     return read_log_page(config_.runtime.data_directory, query);
   }
   fetch_verified_status();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <list>
 
 #include "history/decision_record.hpp"
@@ -22,7 +23,8 @@ class MasterClient {
   /// Returns nullopt if the master does not answer.
   std::optional<bool> query_completeness() const;
 
-  /// Reads the log's files if this machine has them, and otherwise asks the master. Throws std::runtime_error.
+  /// Reads the log's files, unless this machine lacks them or the master last answered from another one.
+  /// Throws std::runtime_error.
   LogPage read_page(const PageQuery& query) const;
 
   /// Returns the answer of kOrdersPath. Throws std::runtime_error unless the master accepts the order.
@@ -33,6 +35,8 @@ class MasterClient {
   /// Uses POST if there is a `request_body`.
   std::string fetch_body(const std::string& target, const std::string& request_body = "") const;
 
+  /// Set by query_completeness(). If true, a log on this machine is an outdated copy.
+  mutable std::atomic<bool> is_running_elsewhere_ = false;
   MasterDaemonConfig config_;
   AreaCatalog catalog_{config_};
 };

@@ -158,6 +158,17 @@ TEST_F(AdminService, TokenGuardsStatusAndRemoteHistory) {
   EXPECT_EQ(list_faults()[0]["saved"], true);
 }
 
+TEST_F(AdminService, RemoteMasterTakesPrecedenceOverALocalCopyOfItsLog) {
+  write_log(primary.runtime.data_directory, {.entries = {make_command_entry(5), make_command_entry(900)}});
+  const std::string url = start_master(primary, make_status(true));
+  primary.admin.listen_address = url.substr(url.rfind('/') + 1);
+  primary.runtime.data_directory = directory.get_path() / "copy";
+  write_log(primary.runtime.data_directory, {.entries = {make_command_entry(5)}});
+  EXPECT_EQ(list_faults().size(), 2);
+  event_loops.clear();
+  EXPECT_EQ(list_faults().size(), 1);
+}
+
 TEST_F(AdminService, BlockNeedsAKnownKeyAndTheSubstationsConfirmation) {
   const OperatorKey key = generate_operator_key("ada");
   primary.master.area.operators = standby.master.area.operators = {make_operator_config(key)};

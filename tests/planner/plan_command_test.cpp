@@ -1,3 +1,4 @@
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "end_to_end/program_test.hpp"
@@ -42,6 +43,22 @@ TEST_F(PlanCommand, WritesFilesThatVerifyAndKeepsKeysWhenRepeated) {
   ASSERT_FALSE(keys.empty());
   plan_example();
   EXPECT_EQ(directory.read_file("plan/nodes/Calder/keys.toml"), keys);
+}
+
+TEST_F(PlanCommand, KeepsEditedSiteSettingsWhenRepeated) {
+  plan_example();
+  const std::string master_file = "plan/nodes/area0-primary/config.toml";
+  std::string master = directory.read_file(master_file);
+  boost::replace_first(master, "[admin]\n", "[admin]\ntoken_file = \"token\"\n");
+  boost::replace_first(master, "[runtime]\n", "[runtime]\ncpu_index = 1\n");
+  directory.write_file(master_file, master);
+  const std::string substation_file = "plan/nodes/Calder/config.toml";
+  directory.write_file(substation_file,
+                       directory.read_file(substation_file) + "[equipment.comtrade]\nfile = \"east.cfg\"\n");
+  plan_example({"--first-port", "20000"});
+  EXPECT_THAT(directory.read_file(master_file),
+              testing::AllOf(HasSubstr("token_file = \"token\""), HasSubstr("cpu_index = 1"), HasSubstr(":20000")));
+  EXPECT_THAT(directory.read_file(substation_file), HasSubstr("file = \"east.cfg\""));
 }
 
 TEST_F(PlanCommand, AnInfeasibleInputGetsAPlanAndAdvice) {

@@ -40,12 +40,12 @@ def parse_window(row: dict[str, Any]) -> Window:
 
 class History:
     def __init__(self, directory: Path) -> None:
-        session = json.loads((directory / "requests.json").read_text())
-        self.exit_status: int = session["exit_status"]
-        self.orders = [request for request in session["requests"] if request["arguments"][0] != "decisions"]
-        self.answers = [request | json.loads(request["stdout"]) for request in session["requests"]
+        recording = json.loads((directory / "requests.json").read_text())
+        self.exit_status: int = recording["exit_status"]
+        self.orders = [request for request in recording["requests"] if request["arguments"][0] != "decisions"]
+        self.answers = [request | json.loads(request["stdout"]) for request in recording["requests"]
                         if request["arguments"][0] == "decisions" and request["exit_status"] == 0]
-        self.failed_queries = [request for request in session["requests"]
+        self.failed_queries = [request for request in recording["requests"]
                                if request["arguments"][0] == "decisions" and request["exit_status"] != 0]
         self.final_rows = [answer["decisions"] for answer in self.answers
                            if not answer["arguments"][1].endswith(".toml")][-1]

@@ -68,11 +68,11 @@ def record_run(program: str, scenario: Path, output_directory: Path) -> None:
         try:
             if not any(line.startswith("File:") for line in capture.stderr or []):
                 raise RuntimeError(f"{command} did not start capturing")
-            session = run_scenario(program, scenario, output_directory / "run")
+            recording = run_scenario(program, scenario, output_directory / "run")
             time.sleep(2)
         finally:
             capture.terminate()
         statistics = capture.communicate()[1]
     if not re.search(r"Packets received/dropped .*: \d+/0 ", statistics):
         raise RuntimeError(f"the capture is incomplete: {statistics}")
-    (output_directory / "requests.json").write_text(json.dumps(session))
+    (output_directory / "requests.json").write_text(json.dumps(recording))

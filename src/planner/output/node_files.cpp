@@ -152,10 +152,16 @@ std::vector<std::string> read_address_table(const Plan& plan, const fs::path& pa
 void write_node_files(const Plan& plan, const std::vector<std::string>& addresses, const fs::path& directory) {
   DeploymentOptions options;
   options.get_listen_address = [&](NodeId node) { return addresses[to_underlying(node)]; };
+  options.customize_master = [&](MasterDaemonConfig& config) {
+    const fs::path path = get_node_config_path(directory, get_node(plan, config.master.id));
+    if (fs::exists(path)) {
+      copy_site_settings(path, config);
+    }
+  };
   options.customize_substation = [&](SubstationDaemonConfig& config) {
     const fs::path path = get_node_config_path(directory, get_node(plan, config.substation.id));
     if (fs::exists(path)) {
-      config.equipment = read_substation_config(path).equipment;
+      copy_site_settings(path, config);
     } else {
       config.equipment.simulated = {.distributor_address = std::string(kPlaceholderDistributorAddress)};
     }

@@ -12,7 +12,7 @@ std::vector<std::string> make_loopback_addresses(const Plan& plan, std::size_t f
 /// Returns each node's "host:port" from a table with the columns `node` and `address`. Throws InputError.
 std::vector<std::string> read_address_table(const Plan& plan, const std::filesystem::path& path);
 
-/// Writes each node's configuration and keys. Keys and equipment settings that are already in `directory` are kept.
+/// Writes each node's configuration and keys. Keys and site settings that are already in `directory` are kept.
 /// Deletes the configuration and keys, but not the data, of nodes that are no longer in the plan.
 void write_node_files(const Plan& plan, const std::vector<std::string>& addresses,
                       const std::filesystem::path& directory);
