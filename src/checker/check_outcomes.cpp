@@ -55,7 +55,18 @@ class OutcomeCheck {
     const Timestamp latest_trip = demand.span.until - MeasurementSettings{}.breaker_failure_timeout - kReportTime;
     const auto trip = trips_.lower_bound({breaker, demand.span.from});
     return trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
+           !has_adjacent_fault(demand, breaker, trip->second + MeasurementSettings{}.breaker_failure_timeout) &&
            feasibility_.find_miss_cause(demand).empty();
+  }
+
+  /// Another fault at the substation of `breaker` can take all current from it, so that its timer expires without
+  /// effect.
+  bool has_adjacent_fault(const Demand& demand, TerminalId breaker, Timestamp time) const {
+    return std::ranges::any_of(analysis_.demands, [&](const Demand& other) {
+      return other.fault_index != demand.fault_index && other.span.from <= time && time <= other.span.until &&
+             std::ranges::count(analysis_.get_zone(other.zone).terminals, analysis_.get_substation(breaker),
+                                &ZoneTerminal::substation) > 0;
+    });
   }
 
   /// Returns whether the zone's substations and all their neighbors were down from inception until clearance.

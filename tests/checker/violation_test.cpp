@@ -91,6 +91,14 @@ TEST_F(Violations, P2TripAfterRefusalButNotRefusalAfterTrip) {
   expect_violation(Promise::p2, "had been refused");
 }
 
+TEST_F(Violations, P2TripAfterStandbyRefusalUnlessItLackedFrames) {
+  add_trip();
+  add_refusal(kStandby, {kWindow, RefusalReason::missing_frames}, kEvidenceTime);
+  expect_no_violation();
+  add_refusal(kStandby, {kWindow, RefusalReason::contradictory_evidence}, kEvidenceTime);
+  expect_violation(Promise::p2, "had been refused");
+}
+
 TEST_F(Violations, P2AllowsRecloseAndP6AllowsBreakerFailureStage) {
   record.grid.faults[0].stuck_breaker = TerminalId{1};
   record.grid.faults[0].periods.push_back({kInception + 800ms, kInception + 860ms});

@@ -78,6 +78,12 @@ class GridSimulator::Implementation {
     return schedule_.draw_placement(fault, [this](TerminalId end) { return system_.switchgear.is_settled(end); });
   }
 
+  bool is_every_breaker_tripped(ZoneId zone) const {
+    return std::ranges::all_of(elements_.get_zone(zone).terminals, [this](const ZoneTerminal& end) {
+      return system_.switchgear.is_opening(end.terminal) || !system_.solver.is_breaker_closed(end.terminal);
+    });
+  }
+
   void start_fault(const PlannedFault& fault) {
     const FaultAction& action = fault.action;
     const auto placement = fault.is_placed_in_advance() ? fault.placement : draw_settled_placement(fault);
@@ -93,6 +99,8 @@ class GridSimulator::Implementation {
       report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is de-energized");
     } else if (!fault.repeats_element() && injector_.is_faulted(placement->zone)) {
       report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is still faulted");
+    } else if (!injector_.is_faulted(placement->zone) && is_every_breaker_tripped(placement->zone)) {
+      report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is already tripped");
     } else {
       injector_.inject_fault(fault, *placement);
     }
