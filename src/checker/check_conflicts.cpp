@@ -39,41 +39,30 @@ void check_single_window(const RunAnalysis& analysis, const Demand& demand, Repo
   }
 }
 
-/// A standby that lacks frames cannot know what the holder received, so that refusal does not bind the holder.
-bool is_final_for(const RunAnalysis& analysis, const RefusalEntry& entry, NodeId master) {
-  const Window& window = entry.refusal.window;
-  const TimeSpan span{window.start, std::max<Timestamp>(window.start, entry.time)};
-  return entry.reporter != get_peer_master(analysis.get_area(window.zone), master) ||
-         entry.refusal.reason != RefusalReason::missing_frames || analysis.is_holder(entry.reporter, span) ||
-         !analysis.is_holder(master, {span.until, span.until});
-}
-
-/// Returns the true time of the first refusal of `demand` that binds `master`, or kNever.
-Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand, NodeId master) {
+/// Returns the true time of the first refusal of `demand`, or kNever.
+Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand) {
   Timestamp refused_at = kNever;
   const auto add_refusals = [&](const WindowHistory& history) {
     for (const RefusalEntry& refusal : history.refusals) {
-      if (is_final_for(analysis, refusal, master)) {
-        refused_at = std::min(refused_at, analysis.get_timeline(refusal.reporter).to_latest_true_time(refusal.time));
-      }
+      refused_at = std::min(refused_at, analysis.get_timeline(refusal.reporter).to_latest_true_time(refusal.time));
     }
   };
   for (const IndexedWindow* window : demand.windows) {
     add_refusals(window->second);
   }
+  // A window that starts while the fault is still masked concerns another disturbance.
+  const Tick first_tick = to_tick(demand.span.from + demand.masked_duration);
   const auto end = analysis.windows.upper_bound({demand.zone, 1, to_tick(demand.span.until)});
-  for (auto window = analysis.windows.lower_bound({demand.zone, 1, to_tick(demand.span.from)}); window != end;
-       ++window) {
+  for (auto window = analysis.windows.lower_bound({demand.zone, 1, first_tick}); window != end; ++window) {
     add_refusals(window->second);
   }
   return refused_at;
 }
 
 void check_no_trip_after_refusal(const RunAnalysis& analysis, const Demand& demand, Report& report) {
+  const Timestamp refused_at = find_first_refusal(analysis, demand);
   for (const IndexedWindow* window : demand.windows) {
     for (const CommandResult& execution : window->second.executions) {
-      const NodeId master = get_epoch_master(analysis.get_area(demand.zone), execution.result.epoch);
-      const Timestamp refused_at = find_first_refusal(analysis, demand, master);
       if (execution.true_time - analysis.get_host_clock_tolerance() > refused_at) {
         add_violation(report, Promise::p2, "{}, after {} had been refused at {}",
                       analysis.format_execution(window->first, execution), analysis.format_demand(demand),

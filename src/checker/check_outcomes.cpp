@@ -59,11 +59,14 @@ class OutcomeCheck {
            feasibility_.find_miss_cause(demand).empty();
   }
 
-  /// Another fault at the substation of `breaker` can take all current from it, so that its timer expires without
+  /// A bolted fault at the substation of `breaker` can take all current from it, so that its timer expires without
   /// effect.
   bool has_adjacent_fault(const Demand& demand, TerminalId breaker, Timestamp time) const {
     return std::ranges::any_of(analysis_.demands, [&](const Demand& other) {
-      return other.fault_index != demand.fault_index && other.span.from <= time && time <= other.span.until &&
+      const std::vector<InjectedFault>& faults = analysis_.record.grid.faults;
+      return other.span.from <= time && demand.span.until <= other.span.until + kReportTime && other.is_detectable &&
+             faults[other.fault_index].resistance_ohm == 0 &&
+             faults[other.fault_index].zone != faults[demand.fault_index].zone &&
              std::ranges::count(analysis_.get_zone(other.zone).terminals, analysis_.get_substation(breaker),
                                 &ZoneTerminal::substation) > 0;
     });
@@ -73,11 +76,7 @@ class OutcomeCheck {
   bool is_unobservable(const Demand& demand) const {
     const SubstationSet own_substations = get_substations(analysis_.get_zone(demand.zone).terminals);
     const auto is_own = [&](NodeId node) { return std::ranges::count(as_span(own_substations), node) > 0; };
-    const auto is_down = [&](NodeId node) {
-      const NodeTimeline& timeline = analysis_.get_timeline(node);
-      return timeline.is_down({demand.span.from, demand.span.from}) &&
-             timeline.is_down({demand.span.until, demand.span.until});
-    };
+    const auto is_down = [&](NodeId node) { return analysis_.get_timeline(node).is_down_throughout(demand.span); };
     return std::ranges::all_of(analysis_.description.topology.zones, [&](const ZoneConfig& zone) {
       return std::ranges::none_of(zone.terminals, is_own, &ZoneTerminal::substation) ||
              std::ranges::all_of(zone.terminals, is_down, &ZoneTerminal::substation);

@@ -13,7 +13,8 @@ void add_fault_demands(const RunFacts& facts, std::size_t fault_index, std::vect
                        fault.zone,
                        {period.from, period.until.value_or(std::max(period.from, facts.description.ended_at))},
                        fault.necessary_breakers,
-                       fault.is_detectable && period.is_detectable});
+                       fault.is_detectable && period.is_detectable,
+                       period.is_detectable ? period.masked_duration : Duration{}});
   }
 }
 

@@ -22,6 +22,8 @@ struct FaultPeriod {
   TripOrigin cleared_by = TripOrigin::none;
   /// False if the current of this period stayed under the pickup, as after a reclose onto a de-energized bus.
   bool is_detectable = true;
+  /// Time from `from` until the current first reached the pickup, while another fault held the voltage down.
+  Duration masked_duration{};
 };
 
 /// The ground truth of one fault.

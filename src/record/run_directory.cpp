@@ -18,7 +18,7 @@ constexpr std::string_view kRecordExtension = ".record";
 
 struct FileHeader {
   std::array<char, 8> magic{'w', 'a', 'b', 'p', '-', 'r', 'u', 'n'};
-  std::uint32_t version = 2;
+  std::uint32_t version = 3;
 };
 
 void write_compressed_file(const fs::path& path, ByteSpan bytes) {

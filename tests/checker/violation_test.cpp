@@ -91,12 +91,14 @@ TEST_F(Violations, P2TripAfterRefusalButNotRefusalAfterTrip) {
   expect_violation(Promise::p2, "had been refused");
 }
 
-TEST_F(Violations, P2TripAfterStandbyRefusalUnlessItLackedFrames) {
+TEST_F(Violations, P2IgnoresARefusalWhileTheFaultWasMasked) {
+  FaultPeriod& period = record.grid.faults[0].periods[0];
+  period.from -= 100ms;
+  add_refusal(kStandby, {{kWestLine, 1, kInception - 100ms}}, kInception - 10ms);
   add_trip();
-  add_refusal(kStandby, {kWindow, RefusalReason::missing_frames}, kEvidenceTime);
-  expect_no_violation();
-  add_refusal(kStandby, {kWindow, RefusalReason::contradictory_evidence}, kEvidenceTime);
   expect_violation(Promise::p2, "had been refused");
+  period.masked_duration = 100ms;
+  expect_no_violation();
 }
 
 TEST_F(Violations, P2AllowsRecloseAndP6AllowsBreakerFailureStage) {

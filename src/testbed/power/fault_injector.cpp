@@ -125,6 +125,8 @@ void FaultInjector::update_detectability(ActiveFault& fault, const ThreePhase& c
   if (fault.pickup_multiple >= 1) {
     fault.pickup_integral_ms +=
         fault.pickup_multiple * to_milliseconds(system_.timeline.get_present() - fault.solved_at);
+  } else if (fault.pickup_integral_ms == 0) {
+    record.periods.back().masked_duration = system_.timeline.get_present() - record.periods.back().from;
   }
   record.periods.back().is_detectable =
       fault.pickup_integral_ms >= to_milliseconds(get_filter_length(system_.plan.grid.frequency_hz));

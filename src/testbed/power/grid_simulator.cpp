@@ -80,7 +80,7 @@ class GridSimulator::Implementation {
 
   bool is_every_breaker_tripped(ZoneId zone) const {
     return std::ranges::all_of(elements_.get_zone(zone).terminals, [this](const ZoneTerminal& end) {
-      return system_.switchgear.is_opening(end.terminal) || !system_.solver.is_breaker_closed(end.terminal);
+      return system_.switchgear.is_opening_or_stuck(end.terminal) || !system_.solver.is_breaker_closed(end.terminal);
     });
   }
 

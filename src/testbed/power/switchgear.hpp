@@ -41,7 +41,10 @@ class Switchgear {
 
   /// Returns whether the breaker has been closed for kSettlingTime, and is neither opening nor next to a fault.
   bool is_settled(TerminalId terminal) const;
-  bool is_opening(TerminalId terminal) const { return breakers_[to_underlying(terminal)].is_opening; }
+  bool is_opening_or_stuck(TerminalId terminal) const {
+    const Breaker& breaker = breakers_[to_underlying(terminal)];
+    return breaker.is_opening || breaker.has_condition(BreakerCondition::stuck);
+  }
   Duration get_opening_time(TerminalId terminal) const;
   /// Returns what tripped a breaker that opened on the present tick, preferring one of `preferred_breakers`.
   TripOrigin find_opening_origin(const std::vector<TerminalId>& preferred_breakers) const;
