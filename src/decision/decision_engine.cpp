@@ -57,12 +57,27 @@ void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::sp
     const std::optional<std::uint32_t> index = store_.find_index(tagged.record.terminal);
     if (!index || (source && *source != store_.get_substation(*index))) {
       ++counters_.foreign_record_count;
-    } else if (store_.add_record(*index, tick, tagged, !source, received_at)) {
+      continue;
+    }
+    if (source && store_.is_silent(*index, received_at)) {
+      lock_unobserved_zones(*index, received_at);
+    }
+    if (store_.add_record(*index, tick, tagged, !source, received_at)) {
       select_zones(*index, tagged.record, tick);
     }
   }
   for (const std::uint32_t zone_index : selected_zones_) {
-    update_zone(zone_index, tick, received_at);
+    update_zone(zone_index, tick, received_at, !source);
+  }
+}
+
+void DecisionEngine::lock_unobserved_zones(std::uint32_t terminal_index, Timestamp now) {
+  const TerminalZones& membership = terminal_zones_[terminal_index];
+  for (const std::optional<std::uint32_t>& zone_index : {membership.branch, membership.bus}) {
+    if (zone_index && is_unobservable(zones_[*zone_index], now)) {
+      zones_[*zone_index].tracker.lock_zone(now);
+      active_until_[*zone_index] = to_tick(now + kMaxTickAge);
+    }
   }
 }
 
@@ -91,14 +106,14 @@ inline void DecisionEngine::select_zone(const std::optional<std::uint32_t>& zone
   }
 }
 
-void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at) {
+void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at, bool is_forwarded) {
   Zone& zone = zones_[zone_index];
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
   for (const std::uint32_t index : zone.terminal_indexes) {
     const TaggedRecord* tagged = store_.find_record(index, tick);
     records.push_back(tagged == nullptr ? nullptr : &tagged->record);
   }
-  const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
+  const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at, is_forwarded);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   if (window) {
     evidence_.tick = tick;
@@ -122,7 +137,13 @@ void DecisionEngine::track_candidate(std::uint32_t zone_index) {
   }
 }
 
-void DecisionEngine::on_timer(Timestamp drained_until) {
+void DecisionEngine::on_clock_fault(Timestamp now) {
+  for (Zone& zone : zones_) {
+    zone.tracker.on_clock_fault(now);
+  }
+}
+
+void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
   // The absolute value keeps the scan running after the clock has stepped back.
   if (std::chrono::abs(drained_until - last_refusal_scan_at_) < kRefusalScanInterval) {
     return;
@@ -130,7 +151,7 @@ void DecisionEngine::on_timer(Timestamp drained_until) {
   last_refusal_scan_at_ = drained_until;
   for (std::size_t position = 0; position < pending_zones_.size();) {
     Zone& zone = zones_[pending_zones_[position]];
-    if (const std::optional<Refusal> refusal = zone.tracker.take_refusal(drained_until)) {
+    if (const std::optional<Refusal> refusal = zone.tracker.take_refusal(drained_until, is_clock_good)) {
       listener_.on_refusal(*refusal);
       if (!is_unobservable(zone, drained_until)) {
         add_unobservable_candidates(*refusal, drained_until);

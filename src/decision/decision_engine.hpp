@@ -48,7 +48,10 @@ class DecisionEngine {
 
   /// Reports refusals. Every record received before `drained_until` has been passed to on_records(). Call it at least
   /// every few milliseconds.
-  void on_timer(Timestamp drained_until);
+  void on_timer(Timestamp drained_until, bool is_clock_good = true);
+
+  /// Notes that earlier readings of the local clock are not comparable with `now`.
+  void on_clock_fault(Timestamp now);
 
   /// Returns the latest tick at which one of the area's zones was faulted; Tick{} if none.
   Tick get_last_fault_tick() const { return last_fault_tick_; }
@@ -81,9 +84,11 @@ class DecisionEngine {
   };
 
   void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);
+  /// The peer may have refused a fault while this master received none of the zone's records.
+  void lock_unobserved_zones(std::uint32_t terminal_index, Timestamp now);
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(const std::optional<std::uint32_t>& zone_index, bool is_picked_up, Tick tick);
-  void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
+  void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at, bool is_forwarded);
   void track_candidate(std::uint32_t zone_index);
   bool is_unobservable(const Zone& zone, Timestamp now) const;
   /// A fault in the direction of the substations of `cause` may be in any of their zones that no terminal observes.

@@ -33,6 +33,7 @@ void Master::update_clock(const ClockReading& clock) {
   if (clock_monitor_.detect_fault(clock)) {
     authority_.on_clock_fault(now_);
     dispatcher_.on_clock_fault();
+    engine_.on_clock_fault(now_);
     links_.on_clock_fault();
   }
 }
@@ -150,7 +151,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
   authority_.on_timer(now_, clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog);
   dispatcher_.on_timer(now_, drained_until);
-  engine_.on_timer(drained_until);
+  engine_.on_timer(drained_until, clock_monitor_.is_good());
   send_heartbeats(drained_until);
   trace_recorder_.on_timer(drained_until);
   process_log();

@@ -1,6 +1,7 @@
 #include "measurement/bus_monitor.hpp"
 
 #include <fmt/core.h>
+#include <utility>
 
 #include "core/errors.hpp"
 #include "measurement/record_encoding.hpp"
@@ -16,6 +17,7 @@ constexpr double kLoadChangeRatio = 0.1;
 constexpr double kMaxReadingPu = 1e6;
 /// One disturbance picks the voltage element up for less than this.
 constexpr Duration kMaxPickupDuration = 4 * kCheckpointInterval;
+constexpr Duration kMaxSaturationDuration = 200ms;
 
 double sum_norms(const ThreePhase& phasors) { return compute_complex_power(phasors, phasors).real(); }
 
@@ -155,11 +157,26 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
   classifier_.on_sample(sample_, has_failed_vt_);
   return {.sample = sample_,
           .superimposed_voltage = superimposed_voltage,
+          .voltage_step = subtract_phasors(sample_.voltage, std::exchange(previous_voltage_, sample_.voltage)),
+          .ct_error_pu = estimate_ct_error(),
           .lowest_voltage_pu = lowest_voltage_pu,
           .is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu,
           .has_failed_vt = has_failed_vt_,
           .has_failed_ct = classifier_.get_state() == BusState::ct_failed,
           .is_faulted = classifier_.get_state() == BusState::faulted};
+}
+
+/// A mismatch that has changed sign may be the difference of two errors: that of a saturated CT, then a failed one.
+double BusMonitor::estimate_ct_error() {
+  if (classifier_.get_state() != BusState::unbalanced ||
+      sample_.tick >= classifier_.get_onset() + kMaxSaturationDuration) {
+    peak_mismatch_ = {};
+  } else if (compute_complex_power(sample_.mismatch, peak_mismatch_).real() < 0) {
+    return std::max(sample_.mismatch_pu, get_max_magnitude(subtract_phasors(sample_.mismatch, peak_mismatch_)));
+  } else if (sample_.mismatch_pu > get_max_magnitude(peak_mismatch_)) {
+    peak_mismatch_ = sample_.mismatch;
+  }
+  return sample_.mismatch_pu;
 }
 
 /// A real loss of voltage changes the load currents.

@@ -36,6 +36,7 @@ class BusMonitor {
   bool read_sample(const Measurement& measurement);
   void advance_checkpoints(Tick tick, std::span<TerminalRecord> records);
   BusConditions assess_conditions(const Reference& reference);
+  double estimate_ct_error();
   bool is_voltage_loss_unexplained(const Reference& reference) const;
   std::uint8_t compute_flags(const BusConditions& conditions, bool is_clock_good);
 
@@ -44,6 +45,8 @@ class BusMonitor {
   ReferenceHistory references_;
   MismatchClassifier classifier_;
   BusSample sample_;
+  ThreePhase previous_voltage_{};
+  ThreePhase peak_mismatch_{};
   Tick newest_checkpoint_tick_;
   /// The records have a usable checkpoint before this tick.
   Tick reference_expiry_;

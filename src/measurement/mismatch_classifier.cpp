@@ -20,9 +20,9 @@ constexpr double kRampToleranceRatio = 0.005;
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
 constexpr int kSteadySampleCount = 22;
 constexpr double kResistanceTolerance = 0.12;
-/// Largest ratio of a fault's reactance to its resistance, and the limit if a failed CT fits the currents as well.
-constexpr double kMaxReactanceRatio = 0.25;
-constexpr double kMaxAmbiguousReactanceRatio = 0.01;
+/// The limit for any bus fault, and for one whose currents a failed CT explains as well.
+constexpr ReactanceLimit kReactanceLimit{kVoltageErrorPu, 0.25};
+constexpr ReactanceLimit kAmbiguousReactanceLimit{0.0005, 0.01};
 
 }  // namespace
 
@@ -75,17 +75,25 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
     return BusState::faulted;
   }
   test_ramp(sample);
-  suspect_cts_ = find_unverified_cts(sample, get_load_sample());
-  // Such a mismatch could come from a CT only if it failed in the very tick in which a fault began next to it.
-  if (!is_single_step_ || !is_resistive_mismatch(sample, kMaxAmbiguousReactanceRatio)) {
-    suspect_cts_ |= find_suspect_cts(sample, get_load_sample(), has_voltage_collapsed_);
-  }
+  suspect_cts_ = find_suspect_cts(sample);
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
   count_steady_fault_sample(sample, has_baseline && suspect_cts_.none());
   if (steady_fault_count_ >= kSteadySampleCount) {
     return BusState::faulted;
   }
   return ct_failure_count_ >= kSteadySampleCount ? BusState::ct_failed : BusState::unbalanced;
+}
+
+/// In a bus fault, a load reads like an open CT and each of two equal sources like a reversed one. They are exempt only
+/// if no reactance lies between the bus and the fault.
+TerminalSet MismatchClassifier::find_suspect_cts(const BusSample& sample) const {
+  const BusSample& load_sample = get_load_sample();
+  const bool is_fault_at_bus = is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
+  const TerminalSet reversed_cts = find_reversed_cts(sample);
+  const bool has_equal_sources = is_fault_at_bus && is_single_step_ && has_parallel_pair(reversed_cts, load_sample);
+  return find_unverified_cts(sample, load_sample) |
+         find_open_cts(sample, load_sample, is_fault_at_bus && has_voltage_collapsed_) |
+         (has_equal_sources ? TerminalSet{} : reversed_cts);
 }
 
 /// Returns the voltage drop that the mismatch causes in an inductive source; 0 if the drop began before the mismatch.
@@ -123,7 +131,7 @@ void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool
   // The error of a saturated CT decays, and a fault's resistance does not.
   const bool is_constant = voltage_pu < kCollapsedVoltagePu ||
                            std::abs(resistance_pu - steady_resistance_pu_) < kResistanceTolerance * resistance_pu;
-  if (may_be_fault && is_constant && is_resistive_mismatch(sample, kMaxReactanceRatio) &&
+  if (may_be_fault && is_constant && is_resistive_mismatch(sample, kReactanceLimit) &&
       get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) > kMinVoltageChangePu) {
     ++steady_fault_count_;
   } else {

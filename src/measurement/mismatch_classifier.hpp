@@ -31,6 +31,7 @@ class MismatchClassifier {
   void on_balanced_sample(const BusSample& sample);
   const BusSample& get_load_sample() const;
   BusState classify_mismatch(const BusSample& sample, bool has_baseline);
+  TerminalSet find_suspect_cts(const BusSample& sample) const;
   double compute_voltage_drop(const BusSample& sample) const;
   bool is_heavy_fault_inception(const BusSample& sample) const;
   void test_ramp(const BusSample& sample);

@@ -9,6 +9,7 @@ constexpr double kMismatchPickupPu = 0.04;
 constexpr double kMismatchPickupRatio = 0.03;
 /// An open CT reads less than this.
 constexpr double kNoiseCurrentPu = 0.012;
+constexpr double kParallelCurrentTolerance = 0.5;
 constexpr double kMaxOutflowRatio = 0.12;
 /// Share of a step that a one-cycle filter has passed after kRampTestTime, between those of 50 and 60 Hz.
 constexpr double kRampTestShare = 0.65;
@@ -28,24 +29,25 @@ TerminalSet find_matching_terminals(const BusSample& sample, Predicate predicate
   return matches;
 }
 
+}  // namespace
+
 TerminalSet find_reversed_cts(const BusSample& sample) {
   return find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
     return get_magnitude(sample.mismatch[phase] + 2.0 * sample.currents[index][phase]) < get_mismatch_pickup(sample);
   });
 }
 
-/// A terminal that reads no current has an open CT, unless it is a load whose current fell with the voltage.
 TerminalSet find_open_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed) {
   return find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
     const double load_pu = std::max(get_magnitude(baseline.currents[index][phase]), 4 * kNoiseCurrentPu);
+    const bool is_load =
+        multiply_phasor(baseline.voltage[phase], std::conj(baseline.currents[index][phase])).real() > -kNoiseCurrentPu;
     const bool has_lost_voltage =
-        has_voltage_collapsed &&
+        has_voltage_collapsed && is_load &&
         load_pu * get_magnitude(sample.voltage[phase]) < 2 * kNoiseCurrentPu * get_magnitude(baseline.voltage[phase]);
     return get_magnitude(sample.currents[index][phase]) < kNoiseCurrentPu && !has_lost_voltage;
   });
 }
-
-}  // namespace
 
 double get_mismatch_pickup(const BusSample& sample) {
   return kMismatchPickupPu + kMismatchPickupRatio * sample.restraint_pu;
@@ -68,8 +70,17 @@ TerminalSet find_unverified_cts(const BusSample& sample, const BusSample& baseli
          });
 }
 
-TerminalSet find_suspect_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed) {
-  return find_open_cts(sample, baseline, has_voltage_collapsed) | find_reversed_cts(sample);
+bool has_parallel_pair(TerminalSet terminals, const BusSample& baseline) {
+  for (std::size_t first = 0; first < baseline.currents.size(); ++first) {
+    for (std::size_t second = 0; terminals[first] && second < first; ++second) {
+      if (terminals[second] &&
+          get_max_magnitude(subtract_phasors(baseline.currents[first], baseline.currents[second])) <
+              kParallelCurrentTolerance * get_max_magnitude(baseline.currents[first])) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 TerminalSet find_failing_cts(const BusSample& sample, const BusSample& baseline) {
@@ -110,11 +121,11 @@ bool has_outflow(const BusSample& sample) {
   });
 }
 
-bool is_resistive_mismatch(const BusSample& sample, double max_reactance_ratio) {
+bool is_resistive_mismatch(const BusSample& sample, ReactanceLimit limit) {
   const Phasor voltage = project_on_mismatch(sample.voltage, sample);
   // Between two phases the fault's voltage can be zero while theirs are not, and errors scale with the latter.
   const double tolerance_pu =
-      kVoltageErrorPu + max_reactance_ratio * std::max(voltage.real(), get_min_magnitude(sample.voltage));
+      limit.voltage_pu + limit.ratio * std::max(voltage.real(), get_min_magnitude(sample.voltage));
   return std::abs(voltage.imag()) < tolerance_pu && voltage.real() > -tolerance_pu &&
          (voltage.real() > kCollapsedVoltagePu || !has_outflow(sample));
 }

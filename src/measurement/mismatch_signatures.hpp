@@ -11,6 +11,12 @@ inline constexpr Duration kRampTestTime = 12ms;
 inline constexpr double kVoltageErrorPu = 0.005;
 inline constexpr double kCollapsedVoltagePu = 0.3;
 
+/// Bounds the voltage in quadrature with the mismatch: a constant, plus a share of the bus voltage.
+struct ReactanceLimit {
+  double voltage_pu = 0;
+  double ratio = 0;
+};
+
 double get_mismatch_pickup(const BusSample& sample);
 
 /// Returns the component of `phasors` in the unbalanced phases, with the mismatch as the angle reference.
@@ -19,9 +25,15 @@ Phasor project_on_mismatch(const ThreePhase& phasors, const BusSample& sample);
 /// Returns the terminals whose CT may have failed unnoticed before `baseline`, for lack of load, and fits the mismatch.
 TerminalSet find_unverified_cts(const BusSample& sample, const BusSample& baseline);
 
-/// Returns the terminals whose CT, if open or reversed, would cause this mismatch in a steady state.
-/// `has_voltage_collapsed`: the voltage fell steeply as the mismatch began.
-TerminalSet find_suspect_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed);
+/// Returns the terminals that read no current. With `has_voltage_collapsed`, omits the loads whose current fell with
+/// the voltage.
+TerminalSet find_open_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed);
+
+/// Returns the terminals whose CT, if reversed, would cause this mismatch in a steady state.
+TerminalSet find_reversed_cts(const BusSample& sample);
+
+/// Returns whether two of `terminals` carry the same current in `baseline`, as parallel circuits do.
+bool has_parallel_pair(TerminalSet terminals, const BusSample& baseline);
 
 /// Returns the terminals whose CT may have failed just after `baseline`, whatever else happened then.
 TerminalSet find_failing_cts(const BusSample& sample, const BusSample& baseline);
@@ -33,6 +45,6 @@ bool is_load_mismatch(const BusSample& sample, const BusSample& baseline);
 bool has_outflow(const BusSample& sample);
 
 /// Returns whether the mismatch is in phase with the bus voltage, or that voltage is zero, as in a fault.
-bool is_resistive_mismatch(const BusSample& sample, double max_reactance_ratio);
+bool is_resistive_mismatch(const BusSample& sample, ReactanceLimit limit);
 
 }  // namespace wabp

@@ -24,12 +24,33 @@ constexpr double kUnboundedCurrentPu = 2000;
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;
+/// Changes in one tick. Over the phasor filter's ramp they add up to about 0.5 and 0.05 pu.
+constexpr double kInceptionStepRatio = 0.03;
+constexpr double kMinReverseVoltageStepPu = 0.003;
 constexpr double kUndervoltageCurrentLimitPu = 1;
 constexpr double kMinLoadVoltagePu = 0.9;
 /// A saturated CT's error stays in the phasor filter after the current has fallen.
 constexpr std::chrono::milliseconds kOvercurrentHoldTime = 20ms;
+constexpr std::chrono::milliseconds kMaxReferenceAge = 3 * kCheckpointInterval;
 /// Largest relative change of the load estimate in one tick: it doubles in 0.7 s, and a fault hardly moves it.
 constexpr double kLoadSlewRatio = 0.001;
+
+/// Returns whether the changes locate a disturbance behind the terminal that moved the voltage by `min_voltage_pu`.
+bool is_reverse_change(const ThreePhase& voltage_change, const ThreePhase& current_change, double min_voltage_pu) {
+  // The sum over the phases equals the sum over the positive, negative and zero sequences.
+  const Phasor power = compute_complex_power(voltage_change, current_change);
+  return multiply_phasor(power, std::conj(kImpedanceAngle)).real() > min_voltage_pu * get_max_magnitude(current_change);
+}
+
+bool has_voltage_fallen(const ThreePhase& voltage, const ThreePhase& voltage_change) {
+  return compute_complex_power(voltage_change, subtract_phasors(voltage, voltage_change)).real() < 0;
+}
+
+bool is_forward_inception(const ThreePhase& current_step, const BusConditions& bus) {
+  return get_max_magnitude(current_step) > kCurrentPickupPu &&
+         has_voltage_fallen(bus.sample.voltage, bus.voltage_step) &&
+         is_reverse_change(bus.voltage_step, scale_phasors(current_step, -1), kMinReverseVoltageStepPu);
+}
 
 Direction compute_direction(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
                             double current_pu, const BusConditions& bus) {
@@ -42,11 +63,8 @@ Direction compute_direction(const TerminalMeasurement& measurement, const ThreeP
   if (bus.has_failed_vt || bus.has_failed_ct) {
     return Direction::unpolarized;
   }
-  // The sum over the phases equals the sum over the positive, negative and zero sequences.
-  const Phasor power = compute_complex_power(bus.superimposed_voltage, superimposed_current);
-  const double torque = multiply_phasor(power, std::conj(kImpedanceAngle)).real();
-  return torque > kMinReverseVoltagePu * get_max_magnitude(superimposed_current) ? Direction::reverse
-                                                                                 : Direction::forward;
+  return is_reverse_change(bus.superimposed_voltage, superimposed_current, kMinReverseVoltagePu) ? Direction::reverse
+                                                                                                 : Direction::forward;
 }
 
 bool is_element_zone(const ZoneConfig& zone, TerminalId terminal) {
@@ -96,12 +114,17 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   const double current_pu = get_max_magnitude(measurement.current);
   breaker_.on_sample(bus.sample.tick, measurement.is_breaker_closed, current_pu);
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
-  update_since(bus.sample.tick, direction, record);
-  record.direction = direction;
+  // The superimposed quantities are wrong while an earlier fault is in their reference. One tick's changes are not.
+  const ThreePhase current_step = subtract_phasors(measurement.current, previous_current_);
+  const Direction corrected_direction =
+      direction == Direction::reverse && is_forward_inception(current_step, bus) ? Direction::forward : direction;
+  update_since(bus.sample.tick, corrected_direction, record);
+  record.direction = corrected_direction;
   record.set_flag(TerminalFlag::breaker_closed, measurement.is_breaker_closed);
   const PhaseSet overcurrent = detect_overcurrent(bus, measurement, current_pu);
   const PhaseSet reverse_fault =
-      direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{};
+      detect_reverse_inception(current_step, bus) |
+      (direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{});
   update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
                   record);
 }
@@ -110,12 +133,30 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
 TerminalMonitor::PhaseSet TerminalMonitor::detect_fault_infeed(const ThreePhase& superimposed_current,
                                                                const BusConditions& bus) const {
   const double limit_pu = kInfeedRatio * (load_pu_.value_or(0) + 1);
-  const bool has_voltage_fallen =
-      compute_complex_power(bus.superimposed_voltage, subtract_phasors(bus.sample.voltage, bus.superimposed_voltage))
-          .real() < 0;
+  const bool is_voltage_lower = has_voltage_fallen(bus.sample.voltage, bus.superimposed_voltage);
   PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] = has_voltage_fallen && std::norm(superimposed_current[phase]) > limit_pu * limit_pu;
+    phases[phase] = is_voltage_lower && std::norm(superimposed_current[phase]) > limit_pu * limit_pu;
+  }
+  return phases;
+}
+
+TerminalMonitor::PhaseSet TerminalMonitor::detect_reverse_inception(const ThreePhase& current_step,
+                                                                    const BusConditions& bus) {
+  const double limit_pu = kInceptionStepRatio * (load_pu_.value_or(0) + 1);
+  const bool has_voltage_stepped = get_max_magnitude(bus.voltage_step) > kMinReverseVoltageStepPu;
+  const bool is_clearing = has_voltage_stepped && !has_voltage_fallen(bus.sample.voltage, bus.voltage_step);
+  const bool is_inception = has_voltage_stepped && !is_clearing &&
+                            is_reverse_change(bus.voltage_step, current_step, kMinReverseVoltageStepPu);
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    Tick& until = reverse_inception_until_[phase];
+    if (is_inception && std::norm(current_step[phase]) > limit_pu * limit_pu) {
+      until = bus.sample.tick + kMaxReferenceAge;
+    } else if (is_clearing && bus.lowest_voltage_pu > kMinLoadVoltagePu) {
+      until = std::min(until, bus.sample.tick);
+    }
+    phases[phase] = bus.sample.tick < until;
   }
   return phases;
 }
@@ -175,7 +216,7 @@ void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, co
   // A clock error of up to one tick shifts the current by at most its change in one tick.
   const double timing_error_pu = get_max_magnitude(subtract_phasors(measurement.current, previous_current_));
   previous_current_ = measurement.current;
-  const double current_error_pu = timing_error_pu + kMismatchMargin * sample.mismatch_pu +
+  const double current_error_pu = timing_error_pu + kMismatchMargin * bus.ct_error_pu +
                                   kHealthyCtErrorRatio * sample.restraint_pu +
                                   (is_transformer_ ? kInrushToSecondHarmonicRatio * measurement.second_harmonic_pu : 0);
   CurrentUncertainty uncertainty{compensator_.get_current_gain() * current_error_pu,
@@ -184,7 +225,8 @@ void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, co
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
     // No branch trips while its bus is faulted, so this checkpoint must let a window start after the bus has cleared.
     uncertainty.charging_bound_pu += bus.is_faulted ? kUnboundedCurrentPu : 0;
-    record.checkpoints.front() = {kCheckpointInterval.count(), encode_currents<std::int8_t>(current, uncertainty)};
+    record.checkpoints.front() = {static_cast<std::uint8_t>(bus.is_faulted ? 1 : kCheckpointInterval.count()),
+                                  encode_currents<std::int8_t>(current, uncertainty)};
   }
 }
 

@@ -13,6 +13,10 @@ inline constexpr double kLostVoltagePu = 0.5;
 struct BusConditions {
   const BusSample& sample;
   ThreePhase superimposed_voltage{};
+  /// The change since the previous tick.
+  ThreePhase voltage_step{};
+  /// The largest error of one CT that the mismatch allows.
+  double ct_error_pu = 0;
   double lowest_voltage_pu = 0;
   bool is_voltage_disturbed = false;
   bool has_failed_vt = false;
@@ -46,6 +50,7 @@ class TerminalMonitor {
 
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
   PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
+  PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
   std::uint8_t encode_phases(PhaseSet phases) const;
   PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
@@ -61,6 +66,7 @@ class TerminalMonitor {
   ThreePhase previous_current_{};
   std::optional<double> load_pu_;
   std::array<Tick, 3> overcurrent_until_{};
+  std::array<Tick, 3> reverse_inception_until_{};
 };
 
 }  // namespace wabp

@@ -42,6 +42,8 @@ IntegerPhasor compute_zero_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPha
 constexpr std::size_t kPhaseCount = 3;
 /// Unequal CT errors turn at most this share of a balanced current into negative or zero sequence.
 constexpr std::int64_t kCtErrorPercent = 2;
+/// Covers a CT that a second fault saturates before it has recovered from the first.
+constexpr std::int64_t kSaturatedSlopePercent = 95;
 /// 7 degrees.
 constexpr std::int64_t kMinLeadCotangent = 8;
 /// Above any sum of one zone's currents, and small enough to square.
@@ -88,6 +90,9 @@ void Differential::add_uncertainty(const BlockCurrents<Mantissa>& currents) {
 void Differential::add_record(const TerminalRecord& record) {
   add_currents(record.currents);
   add_uncertainty(record.currents);
+  if (record.has_flag(TerminalFlag::bus_unbalanced)) {
+    saturated_phases_ |= record.currents.overcurrent_phases >> kPhaseCount;
+  }
 }
 
 void Differential::add_checkpoint(const Checkpoint& checkpoint) {
@@ -107,6 +112,11 @@ bool Differential::may_be_distorted(std::size_t phase) const {
   return may_be_saturated || may_be_rotated;
 }
 
+std::int64_t Differential::get_distorted_slope(std::size_t phase) const {
+  return std::max<std::int64_t>(settings_.slope2_percent,
+                                (saturated_phases_ >> phase & 1U) != 0 ? kSaturatedSlopePercent : 0);
+}
+
 Differential::Thresholds Differential::compute_thresholds(int level_percent, bool allows_for_errors) const {
   const std::int64_t pickup = get_pickup(settings_);
   const std::int64_t phase_pickup =
@@ -122,7 +132,7 @@ Differential::Thresholds Differential::compute_thresholds(int level_percent, boo
     const bool is_distorted = allows_for_errors && may_be_distorted(phase);
     const std::int64_t operate = compute_magnitude(elements_[phase].sum);
     thresholds[phase] =
-        compute_threshold(phase, phase_pickup, is_distorted ? settings_.slope2_percent : settings_.slope1_percent);
+        compute_threshold(phase, phase_pickup, is_distorted ? get_distorted_slope(phase) : settings_.slope1_percent);
     const bool is_picked_up = operate > phase_pickup * level_percent / 100;
 
     false_current_sum += compute_magnitude(elements_[phase].largest) * kCtErrorPercent / 100 +

@@ -64,6 +64,7 @@ class Differential {
   template <class Mantissa>
   void add_uncertainty(const BlockCurrents<Mantissa>& currents);
   bool may_be_distorted(std::size_t phase) const;
+  std::int64_t get_distorted_slope(std::size_t phase) const;
   Thresholds compute_thresholds(int level_percent, bool allows_for_errors) const;
   bool exceeds_level(int level_percent, bool allows_for_errors) const;
 
@@ -74,6 +75,8 @@ class Differential {
   /// Bit sets of the phases with overcurrent at one or more terminals, and at two or more.
   unsigned overcurrent_phases_ = 0;
   unsigned through_fault_phases_ = 0;
+  /// The phases that feed a fault behind a terminal whose bus is unbalanced, so that a CT of that bus is saturated.
+  unsigned saturated_phases_ = 0;
 };
 
 /// Returns the differential of the present currents. No record may be missing.

@@ -35,10 +35,10 @@ class ZoneEvaluation {
       return is_answered ? RuleResult{.reason = get_evidence_defect()}
                          : make_candidate(find_pickup_start(), get_evidence_defect());
     }
-    // A faulted bus cannot verify its CTs, so its branches wait until it has cleared. A failed breaker prevents that.
+    // A faulted bus cannot verify its CTs, so its branches wait until it has cleared.
     if (has_flag(TerminalFlag::bus_faulted)) {
-      return has_flag(TerminalFlag::breaker_failed) && exceeds_pickup(settings_, records_, kOperatePercent)
-                 ? make_candidate(find_pickup_start(), RefusalReason::contradictory_evidence)
+      return make_differential(settings_, records_).exceeds_characteristic(kOperatePercent)
+                 ? make_candidate(find_pickup_start().value_or(tick_), RefusalReason::contradictory_evidence)
                  : RuleResult{};
     }
     if (!exceeds_pickup(settings_, records_, kDropoutPercent)) {

@@ -1,6 +1,7 @@
 #include "protection/window_tracker.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace wabp {
@@ -14,6 +15,10 @@ constexpr Duration kAnswerTimeout = 40ms;
 constexpr Duration kDropoutTime = 40ms;
 /// Breakers take longer than this to interrupt a fault.
 constexpr Duration kMinClearingTime = 20ms;
+/// A detectable fault has twice the pickup current, so it operates the differential within half a cycle.
+constexpr Duration kMaxOperateTime = 10ms;
+/// In current units. Only the checkpoints of a faulted bus have a larger charging bound.
+constexpr double kMaxChargingBound = 1000.0 * kCurrentUnitsPerPu;
 
 bool is_branch_zone(const ZoneConfig& zone) {
   return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
@@ -40,9 +45,17 @@ bool has_disturbed_terminal(ZoneRecords records) {
                      [](const TerminalRecord* record) { return record != nullptr && is_disturbed(record->direction); });
 }
 
-bool has_tripped_terminal(ZoneRecords records) {
+bool has_flagged_terminal(ZoneRecords records, TerminalFlag flag) {
+  return std::any_of(records.begin(), records.end(),
+                     [flag](const TerminalRecord* record) { return record != nullptr && record->has_flag(flag); });
+}
+
+/// The checkpoints of a faulted bus read healthy, so a window that follows one may start long after its fault.
+bool follows_bus_fault(ZoneRecords records) {
   return std::any_of(records.begin(), records.end(), [](const TerminalRecord* record) {
-    return record != nullptr && record->has_flag(TerminalFlag::tripped);
+    return std::ranges::any_of(as_span(record->checkpoints), [](const Checkpoint& checkpoint) {
+      return std::ldexp(checkpoint.currents.charging_bound, checkpoint.currents.exponent) > kMaxChargingBound;
+    });
   });
 }
 
@@ -51,13 +64,14 @@ bool has_tripped_terminal(ZoneRecords records) {
 WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at)
     : zone_(zone), timing_(timing), started_at_(started_at), locked_until_(started_at + kMaxFaultDuration) {}
 
-std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at) {
+std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at,
+                                                bool is_forwarded) {
   const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, records);
   const bool is_usable = has_usable_evidence(records);
   const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && has_disturbed_terminal(records);
   if (is_usable) {
-    update_lock(result, tick, records);
+    update_lock(result, tick, records, is_forwarded);
   }
   std::optional<Window> decision;
   if (result.is_trip) {
@@ -71,18 +85,32 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
     on_answer(tick, zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records) || has_undervoltage(records),
               received_at);
   }
-  if (candidate_ && is_branch && tick >= candidate_->first_tick && has_tripped_terminal(records)) {
+  if (is_usable && is_branch) {
+    track_differential(result, tick, records);
+  }
+  if (candidate_ && is_branch && tick >= candidate_->first_tick &&
+      has_flagged_terminal(records, TerminalFlag::tripped)) {
     candidate_.reset();
   }
   return decision;
 }
 
-void WindowTracker::update_lock(const RuleResult& result, Tick tick, ZoneRecords records) {
+void WindowTracker::track_differential(const RuleResult& result, Tick tick, ZoneRecords records) {
+  if (result.window) {
+    if (candidate_ && tick >= candidate_->first_tick) {
+      candidate_->first_operate_tick = std::min(candidate_->first_operate_tick, tick);
+    }
+  } else if (result.is_healthy || has_flagged_terminal(records, TerminalFlag::bus_faulted)) {
+    last_restrained_tick_ = std::max(last_restrained_tick_, tick);
+  }
+}
+
+void WindowTracker::update_lock(const RuleResult& result, Tick tick, ZoneRecords records, bool is_forwarded) {
   if (tick >= locked_until_ || tick <= std::max(last_fault_tick_, last_refusal_tick_)) {
     return;
   }
-  // A trip rests on a healthy checkpoint, which find_trip_obstacle() compares with the refusal and the start.
-  const bool is_new_fault = std::exchange(is_lock_provisional_, false) && result.is_trip;
+  // The peer forwards only the evidence of its decisions, so it has seen the zone healthy.
+  const bool is_new_fault = std::exchange(is_lock_provisional_, false) && is_forwarded && result.is_trip;
   // Undervoltage or through current can hide a fault that is still there.
   const bool may_hide_fault = (zone_.kind != ZoneKind::breaker_failure && has_undervoltage(records)) ||
                               (is_branch_zone(zone_) && exceeds_pickup(zone_.settings, records, 100));
@@ -97,7 +125,7 @@ std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, Zo
   if (window.start <= last_trip_start_) {
     return std::nullopt;
   }
-  const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, received_at);
+  const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, records, received_at);
   last_trip_start_ = window.start;
   locked_until_ = window.start + kMaxFaultDuration;
   if (obstacle) {
@@ -108,15 +136,29 @@ std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, Zo
   return window;
 }
 
-std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& window, Timestamp received_at) const {
+std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& window, ZoneRecords records,
+                                                               Timestamp received_at) const {
   if (window.start < started_at_) {
     return RefusalReason::before_start;
   }
   if (window.start <= last_refusal_tick_ || window.start < locked_until_ ||
-      received_at >= get_window_close_time(window, zone_.settings, timing_)) {
+      received_at >= get_window_close_time(window, zone_.settings, timing_) ||
+      may_follow_peer_refusal(window, records, received_at)) {
     return RefusalReason::window_closed;
   }
   return std::nullopt;
+}
+
+bool WindowTracker::may_follow_peer_refusal(const Window& window, ZoneRecords records, Timestamp received_at) const {
+  Tick operate_tick = candidate_ ? candidate_->first_operate_tick : Tick::max();
+  if (is_branch_zone(zone_) && follows_bus_fault(records)) {
+    operate_tick = std::min(operate_tick, last_restrained_tick_ + 1ms);
+  }
+  if (operate_tick >= window.start) {
+    return false;
+  }
+  const Window earliest_window{window.zone, window.stage, to_tick(operate_tick - kMaxOperateTime)};
+  return received_at + timing_.command_deadline >= get_window_close_time(earliest_window, zone_.settings, timing_);
 }
 
 void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received_at) {
@@ -133,6 +175,9 @@ void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received
   }
   candidate_->first_tick = candidate_->refusal.window.start = tick + 1ms;
   candidate_->opened_at = received_at;
+  if (candidate_->first_operate_tick <= tick) {
+    candidate_->first_operate_tick = Tick::max();
+  }
 }
 
 void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
@@ -158,16 +203,37 @@ void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp r
   }
 }
 
-std::optional<Refusal> WindowTracker::take_refusal(Timestamp now) {
-  if (!candidate_ || now < candidate_->opened_at + kAnswerTimeout ||
-      now < get_window_close_time(candidate_->refusal.window, zone_.settings, timing_)) {
-    return std::nullopt;
-  }
-  last_refusal_tick_ = to_tick(now);
+void WindowTracker::lock_zone(Timestamp now) {
   if (is_lock_provisional_ || now >= locked_until_) {
     is_lock_provisional_ = true;
     locked_until_ = now + kMaxFaultDuration;
   }
+}
+
+void WindowTracker::on_clock_fault(Timestamp now) {
+  started_at_ = std::min(started_at_, now);
+  last_refusal_tick_ = std::min(last_refusal_tick_, to_tick(now));
+  locked_until_ = std::min(locked_until_, now + kMaxFaultDuration);
+  if (candidate_) {
+    candidate_->opened_at = now;
+  }
+}
+
+Timestamp WindowTracker::get_refusal_time(const Candidate& candidate, bool is_clock_good) const {
+  const Window& window = candidate.refusal.window;
+  const Timestamp close_at = get_window_close_time(window, zone_.settings, timing_);
+  // A wrong clock still measures intervals, and the window started before the candidate opened.
+  return is_clock_good ? std::max(close_at, candidate.opened_at + kAnswerTimeout)
+                       : candidate.opened_at + (close_at - window.start);
+}
+
+std::optional<Refusal> WindowTracker::take_refusal(Timestamp now, bool is_clock_good) {
+  if (!candidate_ || now < get_refusal_time(*candidate_, is_clock_good)) {
+    return std::nullopt;
+  }
+  last_refusal_tick_ = to_tick(now);
+  lock_zone(now);
+  is_lock_provisional_ &= candidate_->first_operate_tick == Tick::max();
   return std::exchange(candidate_, std::nullopt)->refusal;
 }
 

@@ -125,6 +125,48 @@ TEST_F(DecisionEngineTest, DoesNotTripAnOlderFaultWhoseCurrentIsInterruptedAndRe
   EXPECT_THAT(refusals, testing::Not(IsEmpty()));
 }
 
+TEST_F(DecisionEngineTest, RefusesALineFaultWhileItsBusStaysFaulted) {
+  run_engine(10ms);
+  model.state.bus_fault_pu = kBoltedGroundFault;
+  run_engine(200ms);
+  EXPECT_THAT(refusals, IsEmpty());
+  const Window window{kLineZone, 1, model.get_next_tick()};
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  run_engine(95ms);
+  EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::contradictory_evidence}));
+  model.state.bus_fault_pu = {};
+  run_engine(200ms);
+  EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBusZones[0])));
+}
+
+TEST_F(DecisionEngineTest, RefusesAFaultThatIsTheFirstEvidenceAfterASilence) {
+  run_engine(10ms);
+  model.advance_time(200ms);
+  const Window window = apply_line_fault();
+  model.advance_time(5ms);
+  run_engine(100ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::window_closed}));
+}
+
+TEST_F(DecisionEngineTest, TripsAFaultAfterARefusalOnlyOnThePeersEvidence) {
+  run_engine(10ms);
+  model.state.external_fault_pu = kBoltedGroundFault;
+  run_engine(50ms, 1);
+  model.state.external_fault_pu = {};
+  run_engine(300ms, 1);
+  ASSERT_THAT(refusals, testing::Not(IsEmpty()));
+  const Window window = apply_line_fault();
+  const LineRecords records = model.advance_time(5ms).back();
+  const std::array evidence{TaggedRecord{records.records[0]}, TaggedRecord{records.records[1]}};
+  DecisionEngine reconnected_engine = engine;
+  reconnected_engine.on_records(NodeId{0}, records.tick, evidence, records.tick);
+  reconnected_engine.on_records(NodeId{1}, records.tick, evidence, records.tick);
+  EXPECT_THAT(decisions, IsEmpty());
+  engine.on_records(std::nullopt, records.tick, evidence, records.tick);
+  EXPECT_THAT(decisions, ElementsAre(window));
+}
+
 TEST_F(DecisionEngineTest, AcceptsForwardedRecordsButNotThoseOfAnotherSubstation) {
   run_engine(10ms);
   const Window window = apply_line_fault();

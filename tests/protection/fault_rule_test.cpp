@@ -70,6 +70,36 @@ TEST_F(FaultRuleTest, IgnoresTwoSaturatedCtsWhoseErrorsCancelInTheBusSum) {
   EXPECT_FALSE(model.has_any_trip(80ms));
 }
 
+TEST_F(FaultRuleTest, IgnoresTwoCtsThatAGroundFaultSaturatesInItsPhase) {
+  model.state.external_fault_pu = kBoltedGroundFault;
+  model.advance_time(4ms);
+  model.state.phase_a_ct_gain = std::polar(0.45, 0.6);
+  EXPECT_FALSE(model.has_any_trip(80ms));
+}
+
+TEST_F(FaultRuleTest, IgnoresSaturationWhileAnEarlierFaultIsInTheReference) {
+  for (const double conductance_pu : {20.0, 50.0, 200.0}) {
+    model = LineModel(kDefaultLineSettings, {.load_angle_radians = -0.4});
+    model.state.external_fault_pu = kBoltedGroundFault;
+    model.advance_time(64ms);
+    model.state.external_fault_pu = {};
+    model.advance_time(45ms);
+    model.state.external_fault_pu = {conductance_pu, 0, 0};
+    model.advance_time(4ms);
+    model.state.phase_a_ct_gain = std::polar(0.45, 0.6);
+    EXPECT_FALSE(model.has_any_trip(40ms)) << "conductance " << conductance_pu << " pu";
+  }
+}
+
+TEST_F(FaultRuleTest, IgnoresAReversedCtWhoseErrorASaturatedCtPartlyCancels) {
+  model.state.external_fault_pu = kBoltedThreePhaseFault;
+  model.advance_time(4ms);
+  model.state.feeder_ct_gain = std::polar(0.45, 0.6);
+  model.advance_time(30ms);
+  model.state.line_ct_gain = -1;
+  EXPECT_THAT(model.collect_trips(kLineZone, 60ms), IsEmpty());
+}
+
 TEST_F(FaultRuleTest, IgnoresThroughCurrentWithAnUndetectedClockError) {
   for (const double clock_error_ms : {-2.0, -0.9, -0.8, 0.8, 0.9, 2.0}) {
     const Phasor rotation = std::polar(1.0, 0.377 * clock_error_ms);

@@ -69,6 +69,8 @@ LineModel::Channels LineModel::solve_circuit() const {
     channels[4][phase] = far_current;
     channels[5][phase] = -far_current;
   }
+  channels[1][0] *= state.phase_a_ct_gain;
+  channels[2][0] *= state.phase_a_ct_gain;
   return channels;
 }
 

@@ -32,6 +32,8 @@ struct LineState {
   Phasor line_ct_gain = 1;
   Phasor feeder_ct_gain = 1;
   Phasor vt_gain = 1;
+  /// A further gain of phase A in both CTs.
+  Phasor phase_a_ct_gain = 1;
 };
 
 inline constexpr std::array<double, 3> kBoltedGroundFault{1e4, 0, 0};

@@ -91,12 +91,14 @@ RC_GTEST_PROP(RuleProperty, OneFaultGivesOneDecisionAndOneWindowWhileItsCurrentF
   RC_ASSERT(decision_count == 1U);
 }
 
-// A CT that fails within one cycle of a fault directly behind it gives exactly the measurements of a bus fault.
+// A CT that fails within one cycle of a fault at position 0 can give exactly the measurements of a bus fault.
 RC_GTEST_PROP(RuleProperty, FailedCtNeverTripsTheBusUnlessAFaultCoincidesInTimeAndPosition, ()) {
   const bool is_simultaneous = *rc::gen::arbitrary<bool>();
-  const int position_percent = is_simultaneous ? draw_integer(30, 99) : std::max(draw_integer(-30, 99), 0);
+  const int position_percent =
+      is_simultaneous ? draw_integer(1, *rc::gen::element(3, 99)) : std::max(draw_integer(-30, 99), 0);
   LineModel model(kDefaultLineSettings,
-                  {.fault_position = position_percent / 100.0, .load_angle_radians = draw_integer(-40, 40) / 100.0});
+                  {.fault_position = position_percent / 100.0,
+                   .load_angle_radians = draw_integer(-40, 40) / *rc::gen::element(100.0, 1000.0)});
   const int inception = 60;
   const int offset = is_simultaneous ? draw_integer(0, 1 << draw_integer(0, 4)) : draw_integer(18, 60);
   const int failure = inception + offset * *rc::gen::element(-1, 1);

@@ -1,0 +1,36 @@
+#include "simulation/simulated_run.hpp"
+
+namespace wabp {
+namespace {
+
+Report simulate_regression(const std::string& name) {
+  const Scenario scenario = read_scenario(WABP_SOURCE_DIRECTORY "/tests/simulation/regressions/" + name + ".toml");
+  Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record, {});
+  EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
+  EXPECT_FALSE(report.faults.empty());
+  return report;
+}
+
+class ProtectionRegression : public testing::TestWithParam<std::string> {};
+
+TEST_P(ProtectionRegression, KeepsEveryPromise) {
+  for (const Violation& violation : simulate_regression(GetParam()).violations) {
+    ADD_FAILURE() << get_name(violation.promise) << ": " << violation.detail;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
+                         testing::Values("line_fault_refused_during_bus_fault", "line_fault_outlasts_bus_fault",
+                                         "line_fault_begins_with_bus_fault", "standby_clock_steps_forward",
+                                         "reversed_ct_near_fault", "reversed_ct_at_bolted_fault",
+                                         "open_ct_at_resistive_fault", "open_ct_near_bolted_fault",
+                                         "ct_saturated_twice"),
+                         [](const auto& parameter) { return parameter.param; });
+
+TEST(DirectionRegression, FaultTripsWhileAnEarlierFaultIsInTheReference) {
+  EXPECT_THAT(simulate_regression("earlier_fault_in_reference").faults,
+              testing::Each(testing::Field(&FaultReport::outcome, FaultOutcome::on_time)));
+}
+
+}  // namespace
+}  // namespace wabp
