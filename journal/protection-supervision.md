@@ -67,4 +67,39 @@ Accepting such a fault if it began as one straight ramp and is resistive within 
 
 A property test then found two more cases. A CT that opened 18 ms before a bolted fault was excused as a load that had
 lost its voltage; that was fixed. A lightly loaded CT that opens 1 ms before a fault at position 0 cannot be told from a bus
-fault by any local measurement. The test excludes that coincidence, and docs/fault-rule.md states it as a limit.
+fault by any local measurement. The test excluded that coincidence on the first 30% of the line.
+
+## The excluded coincidence was mostly avoidable
+
+A sweep of the line model over position, load, resistance and time offset tripped the healthy bus in 828 of 19,968 cases,
+some at 60% of the line. All took the slow path, through its two exemptions. Refusing every such case would refuse each bolted
+fault of a bus with a radial line, so the exemptions were narrowed. The table counts simulated CT failures within 18 ms of a
+fault, half of them in the first 5% of the line, and single bus faults:
+
+| Exemption | Runs with a healthy bus trip, of 24 with 8 failures each | Bus faults refused, of 384 |
+|---|---|---|
+| Before | 8 | 3 |
+| Reactive tolerance 0.0005 pu, from 0.005; no current is exempt only for a load that lost its voltage | 1 | 6 |
+| Equal sources also need a parallel circuit or a collapsed voltage | 1 (5 of 100) | 7 |
+| Equal sources always need a parallel circuit (kept) | 0 (1 of 100) | 11 |
+
+The first test for parallel circuits used an absolute tolerance, which took the opposite currents of a lightly loaded bus for
+equal ones: 173 cases of the sweep tripped. With a relative one, 86 remain, all with an open CT at position 0. The property
+test now starts at 1% of the line.
+
+## An earlier fault in the reference
+
+For 96 ms after a fault, the superimposed quantities compare with that fault. Two campaign runs tripped a healthy element
+because the terminal that fed an external fault did not detect it before two CTs saturated. One bolted fault was refused
+because both ends read reverse. One tick's changes need no reference, and now supplement both tests. Holding the result
+for 20 ms was too short for a sustained saturation; it is held until the voltage recovers, for at most 96 ms.
+
+Two rarer healthy trips had other causes:
+
+- Two faults 51 ms apart saturated one CT, whose error reached 80.3%. The slope is 95% while its bus is unbalanced.
+- A CT reversed while others of its bus were saturated, so that the mismatch was two thirds of its error. Restraining equal
+  currents at both ends failed during the filter's ramp. Bounding the error by the mismatch's distance from its peak
+  works. Doing so only after a change of sign missed the campaign's case; 45 degrees of rotation covers it.
+
+Together with the changes in refusal-rule.md, refusals rose from 4 to 7 of 12,000 in `dense_storm`, and from 2 to 7 of 1,404
+in `bus_faults_in_storm`. `storm` still has none.

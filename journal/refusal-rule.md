@@ -27,5 +27,33 @@ zone for 500 ms after every refusal would also block new faults just after a lin
 provisional: the first usable evidence after the refusal releases it if it is healthy, and confirms it otherwise.
 A zone under undervoltage does not count as healthy, and a restarted master starts with every zone locked in this way.
 
-One case is open. Of a line fault beside a bus fault, the standby refused and the holder did not, and the holder tripped the
-fault 60 ms later. The masters would have to share their locks.
+## Trips after a refusal
+
+In 2,706 mixed campaign runs, 9 tripped a fault after its refusal. A failing seed often stops failing after an unrelated
+change, so each cause got a generator of short scenarios: 24 runs of 8 cases on 10 to 16 substations. The shortest
+failures are in `tests/simulation/regressions/`.
+
+**A forward clock step** closed the standby's open windows at once: 6 of 24 runs failed. A master with a bad clock now
+waits a window length from the step: 0 of 24.
+
+**A line fault beside a bus fault** gets a window that starts when the bus clears. A master that lacked frames refused it,
+and the other tripped it. If the bus never cleared, nobody reported it. Of 384 faults, half of them on buses:
+
+| Step | Runs with P2, with cuts | Refused, without cuts |
+|---|---|---|
+| Before | 4 | 64 |
+| A line whose differential operates on a faulted bus is a candidate; no decision from 55 ms after that | 1 | not measured |
+| Such a refusal's lock is final, and the window starts without waiting for a change of current | 0 | 131 |
+| 65 ms, since a detectable fault operates within half a cycle (kept) | 0 | 113 |
+
+Safety thus costs about a quarter of these line faults, which local relays clear. Two options were rejected on paper.
+Sharing refusals fails when the standby is cut off, which is when it refuses, and lets its outage block the holder.
+Delaying every refusal by 500 ms would be final under any loss, but would delay each report and lose more in a crash.
+
+**The provisional lock** was released by a first usable tick that tripped, although its healthy checkpoint could be one
+under undervoltage. Removing that release would stop a holder that is cut from one end from tripping on forwarded evidence,
+so only the peer's decision releases it now. A master that had received none of a zone's records had no lock at all, and
+now sets one. These two changes have unit tests, and were not measured separately.
+
+**A fault under its pickup** (0.03 to 0.19 pu in three traced runs) was refused by a standby without frames, and tripped by
+the holder when its current appeared. The rule must treat that as a fault that begins then, so the checker changed.

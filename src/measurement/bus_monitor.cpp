@@ -18,6 +18,8 @@ constexpr double kMaxReadingPu = 1e6;
 /// One disturbance picks the voltage element up for less than this.
 constexpr Duration kMaxPickupDuration = 4 * kCheckpointInterval;
 constexpr Duration kMaxSaturationDuration = 200ms;
+/// A saturated CT's error rotates by less than 45 degrees as it decays.
+constexpr double kMinDecayCosine = 0.7;
 
 double sum_norms(const ThreePhase& phasors) { return compute_complex_power(phasors, phasors).real(); }
 
@@ -166,12 +168,14 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
           .is_faulted = classifier_.get_state() == BusState::faulted};
 }
 
-/// A mismatch that has changed sign may be the difference of two errors: that of a saturated CT, then a failed one.
+/// A mismatch that has rotated away from its peak may be the sum of two errors: that of a saturated CT, then a failed
+/// one.
 double BusMonitor::estimate_ct_error() {
   if (classifier_.get_state() != BusState::unbalanced ||
       sample_.tick >= classifier_.get_onset() + kMaxSaturationDuration) {
     peak_mismatch_ = {};
-  } else if (compute_complex_power(sample_.mismatch, peak_mismatch_).real() < 0) {
+  } else if (compute_complex_power(sample_.mismatch, peak_mismatch_).real() <
+             kMinDecayCosine * std::sqrt(sum_norms(sample_.mismatch) * sum_norms(peak_mismatch_))) {
     return std::max(sample_.mismatch_pu, get_max_magnitude(subtract_phasors(sample_.mismatch, peak_mismatch_)));
   } else if (sample_.mismatch_pu > get_max_magnitude(peak_mismatch_)) {
     peak_mismatch_ = sample_.mismatch;

@@ -6,7 +6,6 @@ namespace {
 Report simulate_regression(const std::string& name) {
   const Scenario scenario = read_scenario(WABP_SOURCE_DIRECTORY "/tests/simulation/regressions/" + name + ".toml");
   Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record, {});
-  EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
   EXPECT_FALSE(report.faults.empty());
   return report;
 }
@@ -14,7 +13,9 @@ Report simulate_regression(const std::string& name) {
 class ProtectionRegression : public testing::TestWithParam<std::string> {};
 
 TEST_P(ProtectionRegression, KeepsEveryPromise) {
-  for (const Violation& violation : simulate_regression(GetParam()).violations) {
+  const Report report = simulate_regression(GetParam());
+  EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
+  for (const Violation& violation : report.violations) {
     ADD_FAILURE() << get_name(violation.promise) << ": " << violation.detail;
   }
 }
@@ -26,6 +27,11 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
                                          "open_ct_at_resistive_fault", "open_ct_near_bolted_fault",
                                          "ct_saturated_twice"),
                          [](const auto& parameter) { return parameter.param; });
+
+// The campaign generated this scenario, so some of its events have no valid target.
+TEST(ErrorBoundRegression, SaturatedCtsDoNotHideAReversedCt) {
+  EXPECT_THAT(simulate_regression("reversed_and_saturated_cts").violations, testing::IsEmpty());
+}
 
 TEST(DirectionRegression, FaultTripsWhileAnEarlierFaultIsInTheReference) {
   EXPECT_THAT(simulate_regression("earlier_fault_in_reference").faults,
