@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/errors.hpp"
+#include "record/record_codec.hpp"
 #include "record/recorded_network.hpp"
 #include "record/run_directory.hpp"
 #include "support/temporary_directory.hpp"
@@ -122,16 +123,35 @@ TEST_F(RunDirectory, RejectsIncompleteAndMixedRuns) {
 
 TEST_F(RunDirectory, NamesADamagedFile) {
   write_run_record(directory.get_path(), "a", coordinator);
-  std::string bytes = directory.read_file("record/a.record");
+  const std::string bytes = directory.read_file("record/a.record");
   directory.write_file("record/a.record", bytes.substr(0, bytes.size() / 2));
-  expect_input_error("a.record");
-  bytes[bytes.size() / 2] ^= 1;
-  directory.write_file("record/a.record", bytes);
   expect_input_error("a.record");
   directory.write_file("record/a.record", "seed = 7\nduration_ms = 100\n");
   expect_input_error("not a wabp run record");
   directory.write_file("record/a.record", std::string("wabp-run\x63\0\0\0", 12));
   expect_input_error("version 99");
+}
+
+// Some bits of a gzip file, such as those of its time stamp, do not affect the decompressed bytes.
+TEST_F(RunDirectory, RejectsEachBitErrorThatChangesTheRecord) {
+  const auto read_encoded_record = [&] {
+    std::vector<std::uint8_t> encoded_record;
+    encode_record_value(read_run_record(directory.get_path()), encoded_record);
+    return encoded_record;
+  };
+  write_run_record(directory.get_path(), "a", coordinator);
+  const std::string original_bytes = directory.read_file("record/a.record");
+  const std::vector<std::uint8_t> expected_record = read_encoded_record();
+  for (std::size_t offset = 0; offset < original_bytes.size(); ++offset) {
+    std::string bytes = original_bytes;
+    bytes[offset] ^= 1;
+    directory.write_file("record/a.record", bytes);
+    try {
+      EXPECT_EQ(read_encoded_record(), expected_record) << "offset " << offset;
+    } catch (const InputError& error) {
+      EXPECT_THAT(error.what(), HasSubstr("a.record")) << "offset " << offset;
+    }
+  }
 }
 
 }  // namespace
