@@ -81,7 +81,7 @@ void EmulatorShard::handle_request(const DecisionTrigger& trigger) { detectors_.
 void EmulatorShard::handle_request(const SetFloodRate& request) {
   floods_.erase(request.node);
   if (request.datagrams_per_second > 0) {
-    floods_[request.node] = {from_milliseconds(1000 / request.datagrams_per_second), read_system_time()};
+    floods_.try_emplace(request.node, request.node, request.datagrams_per_second, read_system_time());
   }
 }
 
@@ -112,7 +112,7 @@ void EmulatorShard::accept_datagram(NodeId source, NodeId destination, const Rec
   recorder_.record_datagram(
       {source, datagram.bytes, datagram.received_at, transmission.get_first_delivery(), transmission.conditions});
   if (const auto flood = floods_.find(source); flood != floods_.end() && is_master(area_, destination)) {
-    flood->second.datagrams[destination].assign(datagram.bytes.begin(), datagram.bytes.end());
+    flood->second.set_datagram(destination, datagram.bytes, transmission);
   }
 }
 
@@ -141,11 +141,7 @@ Transmission EmulatorShard::transmit_datagram(NodeId source, NodeId destination,
 
 void EmulatorShard::generate_floods(Timestamp now) {
   for (auto& [source, flood] : floods_) {
-    for (; flood.next_at <= now; flood.next_at += flood.interval) {
-      for (const auto& [master, bytes] : flood.datagrams) {
-        transmit_datagram(source, master, as_span(bytes), flood.next_at);
-      }
-    }
+    flood.send_due_copies(now, recorder_, [this](auto... arguments) { return this->transmit_datagram(arguments...); });
   }
 }
 

@@ -7,7 +7,7 @@
 #include "runtime/udp_socket.hpp"
 #include "testbed/emulator/delay_queue.hpp"
 #include "testbed/emulator/emulator_messages.hpp"
-#include "testbed/network/network_model.hpp"
+#include "testbed/network/flood.hpp"
 #include "testbed/process/control_channel.hpp"
 #include "testbed/scenario/scenario.hpp"
 
@@ -35,13 +35,6 @@ class EmulatorShard {
   TrafficRecord run_until_stopped();
 
  private:
-  struct Flood {
-    Duration interval{};
-    Timestamp next_at;
-    /// The source's latest datagram to each master of its area.
-    std::map<NodeId, DatagramBuffer> datagrams;
-  };
-
   void handle_request(const BeginScenario& request);
   void handle_request(const StopRun& request);
   void handle_request(const NetworkChange& change);

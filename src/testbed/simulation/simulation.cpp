@@ -5,7 +5,7 @@
 
 #include "planner/node_config.hpp"
 #include "record/traffic_recorder.hpp"
-#include "testbed/network/network_model.hpp"
+#include "testbed/network/flood.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
 #include "testbed/simulation/simulated_node.hpp"
@@ -18,13 +18,6 @@ constexpr std::uint64_t kRandomStream = 0x7369'6D00;
 /// A simulation starts in the second that follows this instant.
 constexpr Timestamp kEarliestStart = std::chrono::sys_days{std::chrono::year{2027} / 1 / 1};
 constexpr Duration kStartupTimeout = 10s;
-
-/// A node that repeats its latest datagram to each master.
-struct Flood {
-  Duration interval{};
-  Timestamp next_send;
-  std::map<NodeId, std::vector<std::uint8_t>> latest_datagrams;
-};
 
 class Simulation final : private Testbed, private NodeEnvironment {
  public:
@@ -103,7 +96,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
       next_event_ = executor_ ? executor_->get_next_deadline() : kNever;
       Timestamp limit = std::min(end, next_grid_advance_);
       for (const auto& [node, flood] : floods_) {
-        limit = std::min(limit, flood.next_send);
+        limit = std::min(limit, flood.get_next_send_time());
       }
       run_nodes_until(limit);
       if (now_ >= next_grid_advance_) {
@@ -152,11 +145,8 @@ class Simulation final : private Testbed, private NodeEnvironment {
 
   void send_floods() {
     for (auto& [source, flood] : floods_) {
-      for (; flood.next_send <= now_; flood.next_send += flood.interval) {
-        for (const auto& [destination, datagram] : flood.latest_datagrams) {
-          deliver_datagram(source, destination, datagram, now_);
-        }
-      }
+      flood.send_due_copies(now_, recorder_,
+                            [this](auto... arguments) { return this->deliver_datagram(arguments...); });
     }
   }
 
@@ -247,7 +237,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
     recorder_.record_datagram({source, datagram, now, transmission.get_first_delivery(), transmission.conditions});
     const auto flood = floods_.find(source);
     if (flood != floods_.end() && !is_source_stopped && get_node(plan_, destination).is_master) {
-      flood->second.latest_datagrams[destination].assign(datagram.begin(), datagram.end());
+      flood->second.set_datagram(destination, datagram, transmission);
     }
     return !is_source_stopped;
   }
@@ -270,7 +260,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
     get_simulated_node(node).kill_process();
     update_schedule(node);
     if (floods_.contains(node)) {
-      floods_[node].latest_datagrams.clear();
+      floods_.at(node).clear_datagrams();
     }
   }
 
@@ -294,7 +284,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
   void set_flood_rate(NodeId node, double datagrams_per_second) override {
     floods_.erase(node);
     if (datagrams_per_second > 0) {
-      floods_[node] = {.interval = from_milliseconds(1000 / datagrams_per_second), .next_send = now_};
+      floods_.try_emplace(node, node, datagrams_per_second, now_);
     }
   }
 
