@@ -55,11 +55,14 @@ void restore_default_priority() {
   ::sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters);
 }
 
+bool is_realtime_permitted() {
+  const bool is_permitted = set_realtime_priority(kAgentPriority);
+  restore_default_priority();
+  return is_permitted;
+}
+
 HostScheduler::HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes)
-    : is_realtime_permitted_(set_realtime_priority(kAgentPriority)) {
-  if (is_realtime_permitted_) {
-    restore_default_priority();
-  }
+    : is_realtime_permitted_(is_realtime_permitted()) {
   cpu_set_t mask{};
   ::sched_getaffinity(0, sizeof mask, &mask);
   for (int cpu_index = 0; cpu_index < CPU_SETSIZE; ++cpu_index) {

@@ -46,6 +46,9 @@ void apply_scheduling(const ThreadScheduling& scheduling);
 /// Precedes batch work, which must not delay another run.
 void restore_default_priority();
 
+/// Leaves the calling thread at the default priority.
+bool is_realtime_permitted();
+
 /// Assigns priorities and cores to the processes of one host.
 class HostScheduler {
  public:

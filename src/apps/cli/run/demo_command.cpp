@@ -1,8 +1,10 @@
 #include <fmt/core.h>
+#include <fstream>
 
 #include "apps/cli/command.hpp"
 #include "runtime/file_descriptor.hpp"
 #include "runtime/scheduling.hpp"
+#include "testbed/launcher/host_scheduler.hpp"
 #include "testbed/launcher/launcher.hpp"
 
 namespace wabp {
@@ -15,9 +17,19 @@ constexpr const char* kDemoScenario =
 constexpr std::size_t kSubstationsPerCore = 8;
 constexpr std::size_t kMinSubstationCount = 16;
 
+/// Without a real-time priority, a core that another task is using does not count.
+int count_usable_cores() {
+  int running_count = 1;
+  if (!is_realtime_permitted()) {
+    double load_average = 0;
+    std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> running_count;
+  }
+  return std::max(1, count_available_cores() - (running_count - 1));
+}
+
 Scenario make_demo_scenario() {
   Scenario scenario = parse_scenario(kDemoScenario, "demo.toml");
-  const int core_count = count_available_cores();
+  const int core_count = count_usable_cores();
   const std::size_t supported_count = std::max(kMinSubstationCount, kSubstationsPerCore * core_count);
   if (supported_count < scenario.grid.substation_count) {
     fmt::print("This machine offers {} core{}, so the demo runs a smaller area: {} substations instead of {}.\n",
