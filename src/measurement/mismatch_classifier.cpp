@@ -77,7 +77,8 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
   test_ramp(sample);
   suspect_cts_ = find_suspect_cts(sample);
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
-  count_steady_fault_sample(sample, has_baseline && suspect_cts_.none());
+  count_steady_fault_sample(sample,
+                            has_baseline && suspect_cts_.none() && !has_through_fault(sample, get_load_sample()));
   if (steady_fault_count_ >= kSteadySampleCount) {
     return BusState::faulted;
   }

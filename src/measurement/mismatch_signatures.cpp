@@ -10,6 +10,7 @@ constexpr double kMismatchPickupRatio = 0.03;
 /// An open CT reads less than this.
 constexpr double kNoiseCurrentPu = 0.012;
 constexpr double kParallelCurrentTolerance = 0.5;
+constexpr double kMaxCurrentRiseRatio = 2;
 constexpr double kMaxOutflowRatio = 0.12;
 /// Share of a step that a one-cycle filter has passed after kRampTestTime, between those of 50 and 60 Hz.
 constexpr double kRampTestShare = 0.65;
@@ -109,6 +110,16 @@ bool is_load_mismatch(const BusSample& sample, const BusSample& baseline) {
     };
     if (get_magnitude(mismatch) > get_mismatch_pickup(sample) &&
         std::any_of(baseline.currents.begin(), baseline.currents.end(), matches_load)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool has_through_fault(const BusSample& sample, const BusSample& baseline) {
+  for (std::size_t index = 0; index < sample.currents.size(); ++index) {
+    if (get_max_magnitude(sample.currents[index]) - get_max_magnitude(baseline.currents[index]) >
+        kMaxCurrentRiseRatio * sample.mismatch_pu) {
       return true;
     }
   }

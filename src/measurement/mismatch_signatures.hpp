@@ -41,6 +41,9 @@ TerminalSet find_failing_cts(const BusSample& sample, const BusSample& baseline)
 /// Returns whether the mismatch, kRampTestTime after `baseline`, is one terminal's load current lost or reversed.
 bool is_load_mismatch(const BusSample& sample, const BusSample& baseline);
 
+/// Returns whether a terminal's current has risen by far more than the mismatch, which a bus fault cannot cause.
+bool has_through_fault(const BusSample& sample, const BusSample& baseline);
+
 /// Returns whether a terminal carries fault current out of the bus, as a saturated CT still shows in an external fault.
 bool has_outflow(const BusSample& sample);
 

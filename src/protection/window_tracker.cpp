@@ -169,6 +169,10 @@ void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received
                           candidate_->refusal.reason == RefusalReason::contradictory_evidence))) {
     return;
   }
+  // A differential that operated for this long may have been a fault that ended without an open breaker.
+  if (to_tick(tick - 2 * kMinClearingTime) > candidate_->first_operate_tick) {
+    return;
+  }
   if (tick >= candidate_->last_tick) {
     candidate_.reset();
     return;
@@ -204,10 +208,8 @@ void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp r
 }
 
 void WindowTracker::lock_zone(Timestamp now) {
-  if (is_lock_provisional_ || now >= locked_until_) {
-    is_lock_provisional_ = true;
-    locked_until_ = now + kMaxFaultDuration;
-  }
+  is_lock_provisional_ |= now >= locked_until_;
+  locked_until_ = now + kMaxFaultDuration;
 }
 
 void WindowTracker::on_clock_fault(Timestamp now) {

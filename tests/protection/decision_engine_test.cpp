@@ -167,6 +167,34 @@ TEST_F(DecisionEngineTest, TripsAFaultAfterARefusalOnlyOnThePeersEvidence) {
   EXPECT_THAT(decisions, ElementsAre(window));
 }
 
+TEST_F(DecisionEngineTest, EveryRefusalExtendsTheLock) {
+  run_engine(10ms);
+  const Window window = apply_line_fault();
+  run_engine(300ms);
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  run_engine(150ms);
+  ASSERT_THAT(refusals, testing::Not(IsEmpty()));
+  model.state.line_fault_pu = {5, 0, 0};
+  model.state.external_fault_pu = kBoltedGroundFault;
+  model.state.fault_position = 0.01;
+  run_engine(130ms);
+  model.state.external_fault_pu = {};
+  EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 30ms), testing::Not(IsEmpty()));
+  run_engine(150ms);
+  EXPECT_THAT(decisions, ElementsAre(window));
+}
+
+TEST_F(DecisionEngineTest, RefusesARestrainedFaultThatEndsWithoutAnOpenBreaker) {
+  run_engine(10ms);
+  model.state.feeder_ct_gain = 0.2;
+  model.state.line_fault_pu = {1, 0, 0};
+  run_engine(55ms);
+  model.state = {};
+  run_engine(100ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_THAT(refusals, testing::Contains(testing::Field(&Refusal::window, testing::Field(&Window::zone, kLineZone))));
+}
+
 TEST_F(DecisionEngineTest, AcceptsForwardedRecordsButNotThoseOfAnotherSubstation) {
   run_engine(10ms);
   const Window window = apply_line_fault();

@@ -28,9 +28,13 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
                                          "ct_saturated_twice"),
                          [](const auto& parameter) { return parameter.param; });
 
-// The campaign generated this scenario, so some of its events have no valid target.
+// The campaign generated the next two scenarios, so some of their events have no valid target.
 TEST(ErrorBoundRegression, SaturatedCtsDoNotHideAReversedCt) {
   EXPECT_THAT(simulate_regression("reversed_and_saturated_cts").violations, testing::IsEmpty());
+}
+
+TEST(BusRegression, SteadySaturationErrorIsNotABusFault) {
+  EXPECT_THAT(simulate_regression("steady_saturation_error").violations, testing::IsEmpty());
 }
 
 TEST(DirectionRegression, FaultTripsWhileAnEarlierFaultIsInTheReference) {
