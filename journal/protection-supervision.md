@@ -94,12 +94,16 @@ because the terminal that fed an external fault did not detect it before two CTs
 because both ends read reverse. One tick's changes need no reference, and now supplement both tests. Holding the result
 for 20 ms was too short for a sustained saturation; it is held until the voltage recovers, for at most 96 ms.
 
-Two rarer healthy trips had other causes:
+Three rarer healthy trips had other causes:
 
+- A CT saturated just above its knee had a steady, resistive error, and tripped the bus. The slow path is now blocked while
+  a current has risen by twice the mismatch. It refused no further bus fault in `bus_faults_in_storm`.
 - Two faults 51 ms apart saturated one CT, whose error reached 80.3%. The slope is 95% while its bus is unbalanced.
 - A CT reversed while others of its bus were saturated, so that the mismatch was two thirds of its error. Restraining equal
   currents at both ends failed during the filter's ramp. Bounding the error by the mismatch's distance from its peak
   works. Doing so only after a change of sign missed the campaign's case; 45 degrees of rotation covers it.
+
+One healthy trip in 5,620 runs remains: an open CT and a reversed CT on one bus, whose errors cancel.
 
 Together with the changes in refusal-rule.md, refusals rose from 4 to 7 of 12,000 in `dense_storm`, and from 2 to 7 of 1,404
 in `bus_faults_in_storm`. `storm` still has none.

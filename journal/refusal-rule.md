@@ -55,5 +55,10 @@ under undervoltage. Removing that release would stop a holder that is cut from o
 so only the peer's decision releases it now. A master that had received none of a zone's records had no lock at all, and
 now sets one. These two changes have unit tests, and were not measured separately.
 
+**Two more defects** appeared in 5,620 runs. A refusal did not extend a confirmed lock, which then expired during the
+fault. And a healthy tick cancelled the candidate of a restrained fault that ended without an open breaker. Such a candidate
+is now kept once 40 ms have passed since the differential operated. Healthy lines with a saturated CT are refused more often:
+the `complications` workload logs 919 refusals instead of 675, and trips 1 fault fewer of 2,218.
+
 **A fault under its pickup** (0.03 to 0.19 pu in three traced runs) was refused by a standby without frames, and tripped by
 the holder when its current appeared. The rule must treat that as a fault that begins then, so the checker changed.
