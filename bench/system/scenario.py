@@ -7,8 +7,8 @@ from dataclasses import dataclass
 Event = dict[str, str | float]
 
 FAULTS_PER_SECOND = 20
-# A restarted master has 1 s to become fit before its peer is killed.
-KILL_CYCLE_MS = 1200
+# An armed kill has 0.5 s to meet a fault, and the restarted master has 1 s to become fit before its peer is killed.
+KILL_CYCLE_MS = 1500
 
 
 @dataclass(frozen=True)
@@ -60,11 +60,11 @@ def make_kills(duration_s: int, delay_ms: tuple[float, float] = (2, 9), standby_
     """Kills the holder in mid-decision and restarts it after a power loss, once in each KILL_CYCLE_MS."""
     cycle: list[Event] = [
         {"action": "kill", "at_ms": 400, "target": "holder", "on": "decision"},
-        {"action": "restart", "at_ms": 600, "target": "killed", "disk": "power_loss"},
+        {"action": "restart", "at_ms": 900, "target": "killed", "disk": "power_loss"},
     ]
     if standby_extra_ms:
         cycle.append({"action": "impair", "at_ms": 0, "target": "standby", "extra_delay_ms": standby_extra_ms,
-                      "duration_ms": 600})
+                      "duration_ms": 900})
     repetition: Event = {"repeat": 1000 * duration_s // KILL_CYCLE_MS, "every_ms": KILL_CYCLE_MS}
     return Scenario(duration_s, [make_storm_event(duration_s), *(event | repetition for event in cycle)],
                     delay_ms=delay_ms)

@@ -9,7 +9,7 @@ struct ShardClass {
   Duration min_wake_interval;
 };
 
-constexpr ShardClass kMasterShards{2, 25us};
+constexpr ShardClass kMasterShards{1, 25us};
 /// At a handover each witness sends a grant to every substation at once.
 constexpr ShardClass kWitnessShards{1, 25us};
 constexpr ShardClass kSubstationShards{30, 50us};
