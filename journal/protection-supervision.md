@@ -103,7 +103,9 @@ Three rarer healthy trips had other causes:
   currents at both ends failed during the filter's ramp. Bounding the error by the mismatch's distance from its peak
   works. Doing so only after a change of sign missed the campaign's case; 45 degrees of rotation covers it.
 
-One healthy trip in 5,620 runs remains: an open CT and a reversed CT on one bus, whose errors cancel.
+One healthy trip in 5,620 runs remains: an open CT and a reversed CT on one bus, whose errors cancel. A bus fault
+can cancel a CT's error likewise: one that began 10 ms after a transformer's CT opened tripped the transformer, in 1 of 1,200
+runs with a single failure.
 
 Together with the changes in refusal-rule.md, refusals rose from 4 to 7 of 12,000 in `dense_storm`, and from 2 to 7 of 1,404
 in `bus_faults_in_storm`. `storm` still has none.
