@@ -44,7 +44,7 @@ SCHEMAS = {
     "Lateness": "_:str _:40s",
     "Measurement": "_:str _:d",
     "Host": "_:str _:*H _:?q _:*Lateness _:*16s _:*Measurement",
-    "Period": "start:q end:?q _:B",
+    "Period": "start:q end:?q _:10s",
     "Fault": "event_index:Q zone:I _:str _:str _:16s periods:*Period breakers:*I stuck_breaker:?I is_detectable:B",
     "Trip": "breaker:I origin:B time:q _:?q",
     "Instrument": "_:I _:str _:q _:?q",

@@ -1,0 +1,117 @@
+# Independent promise check
+
+The checker and the product come from the same design, so they can share a mistake. A model that had not written the
+code therefore listed the promises, recorded real processes while they failed under storms, and judged that record with
+its own script, `tools/audit_run.py`. It did so twice: before and after the last fixes.
+
+## Promises and checks
+
+| Promise | The script demands |
+|---|---|
+| P1: current epoch, every required frame | Each executed record equals, byte for byte, one that its substation had delivered to a master. A command had been delivered. The substation's frames had reported no higher epoch. Each trip signal has an execution. |
+| P2: no conflicting decisions | One window and breaker set for each fault among delivered commands and executions. No second execution. No execution after a refusal. |
+| P3: decisions survive, unchanged | A kept disk loses no entry. A decision that any answer showed as saved is in every later complete answer and in both final logs, unless both disks were replaced at once. |
+| A returning node catches up before it answers | A master that restarted while its peer was down never answers `complete: true`. |
+| P4: on time, or reported | No execution past its deadline. The deadline starts at most 50 us after the captured delivery of the evidence, also during pauses. `wabp decisions` lists every fault, as `on_time` only if every necessary breaker accepted. |
+| P5: one holder | Every command and release follows the delivery, to that node, of a quorum's grants for that instant. The masters' claims never overlap. |
+| P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. |
+| Blocks and shadow mode survive failover and lost disks | No trip signal between a confirmed order and its reversal. |
+| `report.json` is true | Each fault's outcome, epoch, `saved` and two latencies (to 50 us) equal the script's own. |
+
+## Method
+
+```sh
+unshare -rn tools/audit_run.py record tools/audit/scenarios/crashes.toml DIR
+tools/audit_run.py check DIR
+```
+
+`record` captures every UDP datagram with dumpcap, queries `wabp decisions --json` for each master and for the whole run
+about three times a second, and sends the scenario's operator orders. `check` decodes the capture and the SQLite logs
+itself. From the testbed's record it takes only the topology, the injected faults and events, the trip signals,
+unexpected exits, and the copies of the logs from before each restart. It does not verify MACs or evaluate the fault
+rule, and it does not support clock drift.
+
+The scenarios in `tools/audit/scenarios/` cover kills mid-decision, a standby 6 ms slower, all five disk modes, both
+masters at once, pauses, cuts, 40% loss, three of five witnesses lost, clock steps, stalled and full disks, tie lines, a
+stuck breaker, and orders across failover. The host was overloaded throughout, so late faults were not counted as defects.
+
+To show that it can fail, every `check` also alters 15 to 17 recorded values one at a time, such as an epoch, a record
+or a deadline, and demands a new violation from each. All were caught. The check of returning masters failed on
+defect 1 below.
+
+Separately, 363 scenarios written from the public scenario specification ran through `wabp simulate --strict`: every
+action, key and target form, odd combinations, bad input, one and two areas, and three MATPOWER cases.
+
+Two alarms were the audit's own errors. It first missed that a witness counts its own grant without a datagram. And with a
+large buffer dumpcap started seconds after the run, so `record` now waits for it and rejects a capture with drops.
+
+## First pass
+
+Six runs with 16 to 24 substations an area, 656 faults and 4.9 million datagrams showed no breach of P1, P2, P4, P5, P6
+or an order, no lost decision, and no wrong figure in `report.json`. The runs and simulations found:
+
+| | Defect | In the second pass |
+|---|---|---|
+| 1 | A master with an old, full disk answered `complete: true` without a merge: the flag was read from that disk. | Fixed |
+| 2 | `wabp decisions` beside a restart failed with an SQLite error or SIGBUS, and twice made `wabp run` abort. | Fixed. The cause of the SIGBUS was not confirmed; it did not recur. |
+| 3 | A second fault on a faulted line (`relation = "same"`) was a false `unreported`. | Fixed |
+| 4 | After every substation's clock stepped back by 5 s, a fault was unreported. | Fixed |
+| 5 | Jitter of 1 or 2 ms alone caused 10 or 61 handovers in a scenario of 1.2 s. | Fixed |
+| 6 | A handover for an expiring staged decision made a live holder's timely command stale. | Fixed |
+| 7 | In a dense sequence, 1 of 2,640 bolted faults was refused with no failure injected. | None on the same seeds; the cause was not confirmed |
+| 8 | A reclose onto a fault within 20 ms was refused, and `wabp decisions` hid that refusal. | Still refused. It has its own row by a change that was not checked again. |
+| 9 | A kill mid-decision can make the fault late in a very small area. | Open |
+
+## The checker's relaxations
+
+| Relaxation | Judgement |
+|---|---|
+| A fault period under 3 ms is `undetectable` | Sound. That is the documented pickup time, and the fault stays in the denominator. |
+| The deadline check ignores deliveries that a pause or a flood may have dropped | It could hide a deadline restarted after a pause. The audit has no such exception and found none. Floods were not run. |
+| A decision that was sent, never logged, and followed by a kill is a note | Too wide: a kill at any later time excused it. Now limited to 10 s. |
+| `--strict` excuses a command that the network lost | Too wide: it would have excused a holder that never retransmitted. Narrowed. |
+| A refusal whose window starts before inception does not conflict with a later trip | A gap, because a window can start 32 ms early. Kept, as such a refusal may concern an earlier disturbance. The audit includes those 32 ms and found no conflict. |
+| A fault between silent substations is `refused` on the refusal of another zone | Documented. The operator learns the substation, not the faulted zone. |
+| A breach of P5 during a clock error is a note | Within the promise's assumptions. The audit has no such exception, on the nodes' own clocks, and found none. |
+| A fault is `refused`, with a note, if every substation that could measure it was down | No log holds it, so strictly it is unreported. No design could report it. |
+| No breaker-failure stage is due beside another fault | Too wide at first: any fault counted, and for good. Now only a bolted one on another zone that lasts about as long. |
+| A standby's refusal for missing frames does not bind the holder | Judged acceptable, but withdrawn. Its replacement ignores refusals that start before the fault carries the pickup current, and is sound. |
+| Overlapping faults share a decision; detectability is judged for each period; claims are converted across a clock step | Sound. |
+
+Four changed tests were reviewed by reading, without running them. The bound of `StepInPathDelayCostsOnlyTheAddedRoundTripTime` is tight,
+and so is that of `LateGrantsDoNotEndALoneMastersEpoch` for a paused holder; for paused witnesses it had about 6 ms of
+slack. `ReplacedSubstationsKeepTripping` is as strict about violations as before, but passed with one trip in ten faults.
+Both were tightened. The review itself missed that the original bound is needed beyond 25 ms, when the master sends
+probes. `RejectsEachBitErrorThatChangesTheRecord` is stricter than the assertion that it replaced.
+
+## Second pass
+
+Commit `5226fae`, on a shared 32-core AMD EPYC VM. Each scenario was recorded once. Neither the script nor the product's
+checker found a violation, and the two agreed on every fault.
+
+| Scenario | Substations | Datagrams | Answers | Faults | On time | Late | Refused or inhibited |
+|---|---|---|---|---|---|---|---|
+| `crashes` | 24 | 887,988 | 192 | 152 | 146 | 0 | 6 |
+| `partitions` | 24 | 926,085 | 171 | 136 | 126 | 5 | 5 |
+| `clocks_and_disks` | 24 | 875,353 | 180 | 136 | 134 | 0 | 2 |
+| `operator_orders` | 24 | 766,772 | 164 | 120 | 55 | 0 | 65 |
+| `two_areas` | 44 | 908,242 | 177 | 72 | 72 | 0 | 0 |
+| `stale_history` | 16 | 338,150 | 107 | 40 | 38 | 2 | 0 |
+| `full_area` | 120 | 986,816 | 54 | 120 | 72 | 40 | 8 |
+
+During `full_area`, with the capture and three simulations running, the host stalled for up to 753 ms and the link
+emulator was 76 ms late at p99. One more run without them, which only the product's checker judged, had 111 faults on
+time; the other 9 fell in the 0.5 s after three witnesses were killed.
+
+Of the 363 simulations, 7 ended with status 1, each for a late or refused fault under `--strict` alone. Three more ended
+with status 3, because they placed a fault on a de-energized line.
+
+## What remains open
+
+- A kill mid-decision was late in 3 of 48 simulations of 8 to 24 substations, against 1 in the first pass, and once in
+  `case10ba`. On 40 further seeds it was late twice with 12 substations, and never with 24 or 120.
+- A reclose onto a fault within 20 ms is refused. So was one onto a bus fault with a stuck breaker and a saturated CT,
+  which the first pass had on time.
+- [promises.md](../docs/promises.md#assumptions-about-faults-and-instruments) excludes two cases from P2, one from P4 and
+  three from P6. The original requirements make P2 unconditional and let P6 tolerate any one failed instrument, so most
+  of these are gaps against them. The audit's scenarios did not exercise them.
