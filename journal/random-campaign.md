@@ -23,6 +23,7 @@ overlap, so the evidence has to come from combinations that nobody chose.
 | Areas of 7 to 14 only (stopped early) | | 6 of about 600 |
 | Default sizes again | 481,166 | 18 of 2,706 |
 | After more fixes to the rule and the checker | 1,003,057 | 14 of 5,620 |
+| After four of those were fixed in the rule; new seeds | 1,003,448 | 6 of 5,703 |
 
 The expectation was that authority and replication would fail. They did not: the only P1, P3 and P5 findings were errors
 of the testbed. Nearly every real violation was in the fault rule, where faults overlap or a CT saturates.
@@ -49,9 +50,24 @@ of the testbed. Nearly every real violation was in the fault rule, where faults 
 | P3: an entry lost in a restart | The archived log included unsynced entries, which a power loss 8 ms later rightly dropped. |
 | P5: two holders for up to a second | A bid built before a clock step and sent after it was converted with the new offset. |
 | P1: a trip without a frame | A flood's copy of a lost frame was delivered and not recorded. The emulator had the same gap; both now share one `Flood`. |
+| P2: two decisions for one fault | A clock step of 1.7 s widened the matching tolerance, and a later fault on that line took the window. The exact match is now tried first. |
 | P4: a deadline counted too late | The socket of a paused master had overflowed, so it never read the earlier frame. |
 | Unreported | The fault was masked within 2 ms, reclosed onto a dead bus, was the second on one line, or was placed on a line that was already opening. |
 | P2: a trip after a refusal | The refusal's window began while the fault carried less than the pickup current. The first guess, that a standby's refusal should not bind the holder, explained none of the three runs and was reverted. |
+
+## Open findings
+
+The last campaign drew none of the first three kinds, so its zero counts do not show their absence. Seeds below 300,000
+are from commit eb5a4c7.
+
+| Seeds | Finding |
+|---|---|
+| 121209 | P6, with two failed CTs on one bus. |
+| 107099, 111133 | P2: one master refused a masked fault for missing frames, and the other tripped it 76 to 170 ms later. |
+| 102132, 121105 | A substation's clock drifted, a healthy line tripped repeatedly, and a fault during one such trip was unreported. |
+| 110094, 323062 | A standby counted a deadline 25 ms and 0.1 ms too late. The cause is not known. |
+| 106136, 304123, 309110 | A reclose onto a bus fault of 3 to 17 ms was not reported. |
+| 108187, 306065, 323167 | No breaker-failure stage. In the one traced run the stuck breaker carried under 0.01 pu, which the record does not hold. |
 
 ## Lessons
 

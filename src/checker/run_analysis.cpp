@@ -84,6 +84,18 @@ DemandGroups merge_overlapping_demands(RunAnalysis& analysis) {
   return groups;
 }
 
+const std::vector<Demand*>* find_demand_group(const RunAnalysis& analysis, const DemandGroups& groups,
+                                              const ZoneConfig& zone, Timestamp measured_at, Duration tolerance) {
+  const auto next = groups.upper_bound({zone.id, measured_at + tolerance});
+  if (next == groups.begin()) {
+    return nullptr;
+  }
+  const std::vector<Demand*>& group = std::prev(next)->second;
+  const Demand& demand = *group.front();
+  const Timestamp end = demand.span.until + get_evidence_lifetime(demand, analysis.get_area(zone.area).timing);
+  return demand.zone == zone.id && measured_at <= end + tolerance ? &group : nullptr;
+}
+
 void match_windows(RunAnalysis& analysis) {
   const DemandGroups demands_by_start = merge_overlapping_demands(analysis);
   for (const IndexedWindow& window : analysis.windows) {
@@ -93,14 +105,14 @@ void match_windows(RunAnalysis& analysis) {
     }
     const ZoneConfig& zone = analysis.get_zone(window.first.zone);
     const Timestamp measured_at = analysis.get_timeline(zone.terminals.at(0).substation).to_true_time(*tick);
-    const Duration tolerance = 1ms + analysis.get_host_clock_tolerance() +
-                               analysis.get_clock_error(zone, TimeSpan{*tick, *tick}.widen_by(0s, 1ms));
-    const auto next = demands_by_start.upper_bound({zone.id, measured_at + tolerance});
-    const Demand* demand = next == demands_by_start.begin() ? nullptr : std::prev(next)->second.front();
-    if (demand != nullptr && demand->zone == zone.id &&
-        measured_at <=
-            demand->span.until + get_evidence_lifetime(*demand, analysis.get_area(zone.area).timing) + tolerance) {
-      for (Demand* member : std::prev(next)->second) {
+    const Duration tolerance = 1ms + analysis.get_host_clock_tolerance();
+    const std::vector<Demand*>* group = find_demand_group(analysis, demands_by_start, zone, measured_at, tolerance);
+    if (group == nullptr) {
+      const Duration clock_error = analysis.get_clock_error(zone, TimeSpan{*tick, *tick}.widen_by(0s, 1ms));
+      group = find_demand_group(analysis, demands_by_start, zone, measured_at, tolerance + clock_error);
+    }
+    if (group != nullptr) {
+      for (Demand* member : *group) {
         member->windows.push_back(&window);
       }
     } else {
