@@ -109,3 +109,21 @@ runs with a single failure.
 
 Together with the changes in refusal-rule.md, refusals rose from 4 to 7 of 12,000 in `dense_storm`, and from 2 to 7 of 1,404
 in `bus_faults_in_storm`. `storm` still has none.
+
+## A CT that fails just before a bus fault
+
+One of 1,200 random single-failure runs tripped a healthy transformer. The error bound assumes that the bus mismatch equals
+the failed CT's error, but a bus fault adds its own current with the opposite sign. A sweep aimed at the case (10 grids; the CT
+opens or reverses from 35 ms before to 10 ms after the fault) showed that it was no rarity there.
+
+| Of 320 bus faults and 320 line faults | Before | After |
+|---|---|---|
+| Bus faults with a healthy trip | 74 | 25 |
+| The same, with the failure 10 ms or more before the fault (of 120) | 32 | 0 |
+| Bus faults tripped on time | 131 | 92 |
+| Line faults tripped on time | 233 | 143 |
+
+The fix distrusts every CT that could explain a mismatch that began without a voltage change. Keeping all of them distrusted
+after the failed one was identified refused a fault on a neighbouring line, so the set then narrows to that CT. The lost trips
+are faults beside a CT that has just failed, which are refused 40 ms later anyway. The 25 that remain have the failure at most
+5 ms before the fault, or after it; they need an error bound that does not rest on the mismatch alone.

@@ -56,6 +56,7 @@ void MismatchClassifier::on_balanced_sample(const BusSample& sample) {
     state_ = BusState::balanced;
   }
   if (state_ == BusState::balanced) {
+    distrusted_cts_.reset();
     baseline_voltage_step_pu_ = get_max_magnitude(subtract_phasors(sample.voltage, baseline_.voltage));
     baseline_ = sample;
     if (sample.tick == get_checkpoint_tick(sample.tick) && get_min_magnitude(sample.voltage) > kEnergizedVoltagePu) {
@@ -75,6 +76,10 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
     return BusState::faulted;
   }
   test_ramp(sample);
+  // A bus fault that follows can cancel such a CT's error in the mismatch, which then no longer bounds that error.
+  if (has_baseline && get_max_magnitude(subtract_phasors(sample.voltage, baseline_.voltage)) < kMinVoltageChangePu) {
+    distrusted_cts_ |= find_failing_cts(sample, baseline_) | suspect_cts_;
+  }
   suspect_cts_ = find_suspect_cts(sample);
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
   count_steady_fault_sample(sample,

@@ -23,7 +23,9 @@ class MismatchClassifier {
 
   BusState get_state() const { return state_; }
   /// Returns whether a failure of this terminal's CT explains a standing mismatch.
-  bool has_failed_ct(std::size_t index) const { return state_ == BusState::ct_failed && suspect_cts_[index]; }
+  bool has_failed_ct(std::size_t index) const {
+    return (state_ == BusState::ct_failed ? suspect_cts_ : distrusted_cts_)[index];
+  }
   /// Returns the first tick of the present mismatch.
   Tick get_onset() const { return onset_; }
 
@@ -44,6 +46,8 @@ class MismatchClassifier {
   double baseline_voltage_step_pu_ = 0;
   BusSample energized_sample_;
   TerminalSet suspect_cts_;
+  /// CTs whose change explained the present mismatch while the voltage was still undisturbed.
+  TerminalSet distrusted_cts_;
   /// The mismatch and a voltage drop began as one step, which is not a load current.
   bool is_single_step_ = false;
   bool has_voltage_collapsed_ = false;

@@ -25,7 +25,7 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
                                          "line_fault_begins_with_bus_fault", "standby_clock_steps_forward",
                                          "reversed_ct_near_fault", "reversed_ct_at_bolted_fault",
                                          "open_ct_at_resistive_fault", "open_ct_near_bolted_fault",
-                                         "ct_saturated_twice"),
+                                         "ct_saturated_twice", "open_ct_before_bus_fault"),
                          [](const auto& parameter) { return parameter.param; });
 
 // The campaign generated the next two scenarios, so some of their events have no valid target.
