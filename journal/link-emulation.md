@@ -78,3 +78,22 @@ with bids every 2 ms. So the launcher lowers the bid rate on such a machine, and
 13, 14 and 18 of 20 faults were on time. Unpinned substations gave 12, 16 and 13. Bids every 4 ms gave 15, 18 and 19,
 but their failure timeout of 7 ms leaves no time for a handover, so 2 ms stays. Stalls of 30 to 60 ms remain: this size
 tests the promises, not the latency.
+
+## One shard for each witness and master
+
+On an idle 32-core VM, every handover stalled the emulator for 5 to 13 ms. Two guesses were wrong: the killed process's
+exit (the stalls' times matched the handovers, with or without a kill), and the substations' disk syncs (the stalls were
+the same on tmpfs). Five witnesses each announce the new epoch to 120 substations, and they shared one shard. Three
+alternating pairs of runs, 10 holder kills each:
+
+| Witnesses a shard | Interrupted faults on time | Emulator's maximum lateness, ms |
+|---|---|---|
+| 5 | 11 of 13, 11 of 11, 13 of 14 | 9.1, 10.3, 9.3 |
+| **1** | 13 of 13, 11 of 11, 14 of 14 | 2.2, 1.9, 9.2 |
+
+With 120 substations and 200 faults a second, 240 of 1,183 faults were on time with shared shards, and 596 of 600, in a
+run half as long, with a shard for each witness and each master. The masters' split was not measured by itself.
+
+Smaller shards did not suffice for 360 substations in one area at 20 faults a second. On time were 23 of 120 under the
+moderate policy; 8 of 60 with its shards reduced to 1 and 30 sources, which moved the backlog into the masters; and 47 of
+60 under the ample policy. Each is one run, so the policies' thresholds stayed.

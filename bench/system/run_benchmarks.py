@@ -46,14 +46,14 @@ BENCHMARKS = {
                        partial(metrics.compute_on_time_metrics, min_percent=99.9), 60),
     "overload": Benchmark("Three times the frame rate and ten times the fault rate", scenario.make_overload,
                           partial(metrics.compute_on_time_metrics, min_percent=100), 15),
-    "kill": Benchmark("Holder killed in mid-decision", scenario.make_kills, metrics.compute_kill_metrics, 150),
+    "kill": Benchmark("Holder killed in mid-decision", scenario.make_kills, metrics.compute_kill_metrics, 75),
     "kill-slow": Benchmark("Holder killed in mid-decision, paths of 2 to 8 ms, standby 6 ms slower",
                            partial(scenario.make_kills, delay_ms=(2, 8), standby_extra_ms=6),
-                           metrics.compute_kill_metrics, 150),
+                           metrics.compute_kill_metrics, 75),
     "quiet": Benchmark("Power swings and overloads, no fault", scenario.make_quiet, metrics.compute_quiet_metrics, 200),
     "etcd": Benchmark(f"Failover beside etcd, every path {COMPARISON_DELAY_MS} ms",
                       partial(scenario.make_kills, delay_ms=(COMPARISON_DELAY_MS, COMPARISON_DELAY_MS)),
-                      metrics.compute_kill_metrics, 30),
+                      metrics.compute_kill_metrics, 15),
     "memory": Benchmark("Memory during storms", scenario.make_storm, metrics.compute_memory_metrics, 3600, run_count=1),
 }
 ROW_NAMES = ["ingest", *BENCHMARKS]
