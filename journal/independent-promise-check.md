@@ -2,7 +2,8 @@
 
 The checker and the product come from the same design, so they can share a mistake. A model that had not written the
 code therefore listed the promises, recorded real processes while they failed under storms, and judged that record with
-its own script, `tools/audit_run.py`. It did so twice: before and after the last fixes.
+its own script, `tools/audit_run.py`. It did so twice: before and after the fixes that followed. Another such model
+repeated the recordings after a final fix in `src/measurement`.
 
 ## Promises and checks
 
@@ -106,12 +107,35 @@ time; the other 9 fell in the 0.5 s after three witnesses were killed.
 Of the 363 simulations, 7 ended with status 1, each for a late or refused fault under `--strict` alone. Three more ended
 with status 3, because they placed a fault on a de-energized line.
 
+## Third pass
+
+Commit `3affc3f`, which distrusts a CT from the first tick of a mismatch, on a loaded 32-core VM. Each scenario was
+recorded once, while earlier recordings were being checked. In 7 runs with 776 faults and 5.7 million datagrams, neither
+the script nor the product's checker found a violation. The two agreed on every fault, and every mutation was caught.
+
+| Scenario | Datagrams | Answers | Faults | On time | Late | Refused or inhibited | Longest host stall, ms |
+|---|---|---|---|---|---|---|---|
+| `crashes` | 879,145 | 199 | 152 | 146 | 0 | 6 | 7 |
+| `partitions` | 916,502 | 175 | 136 | 125 | 6 | 5 | 9 |
+| `clocks_and_disks` | 873,015 | 180 | 136 | 134 | 0 | 2 | 4 |
+| `operator_orders` | 760,538 | 163 | 120 | 54 | 0 | 66 | 3 |
+| `two_areas` | 902,979 | 173 | 72 | 72 | 0 | 0 | 36 |
+| `stale_history` | 334,967 | 108 | 40 | 38 | 2 | 0 | 4 |
+| `full_area` | 1,002,273 | 63 | 120 | 86 | 33 | 1 | 646 |
+
+None of these scenarios injects an instrument failure, so they test that commit only for regressions. Its own scenario,
+`tests/simulation/regressions/open_ct_before_bus_fault.toml`, was therefore recorded once too. No healthy element
+tripped: the bus fault was refused with `bad_quality`, and a backup relay cleared it. The promise checks found no
+violation. `check` then raised `IndexError` in its mutation step, which requires at least one execution.
+
+The simulations were not repeated.
+
 ## What remains open
 
 - A kill mid-decision was late in 3 of 48 simulations of 8 to 24 substations, against 1 in the first pass, and once in
   `case10ba`. On 40 further seeds it was late twice with 12 substations, and never with 24 or 120.
 - A reclose onto a fault within 20 ms is refused. So was one onto a bus fault with a stuck breaker and a saturated CT,
   which the first pass had on time.
-- [promises.md](../docs/promises.md#assumptions-about-faults-and-instruments) excludes two cases from P2, one from P4 and
-  three from P6. The original requirements make P2 unconditional and let P6 tolerate any one failed instrument, so most
+- [promises.md](../docs/promises.md#assumptions-about-faults-and-instruments) excludes three cases from P2, four from P4 and
+  four from P6. The original requirements make P2 unconditional and let P6 tolerate any one failed instrument, so most
   of these are gaps against them. The audit's scenarios did not exercise them.
