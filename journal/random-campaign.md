@@ -76,5 +76,6 @@ are from commit eb5a4c7.
   whole campaign.
 - The `holder_crash` class at first passed `--strict` while `holder_pause` failed it with the same 1.1% of late
   faults. The checker excused every miss within a second of a restart. Comparing classes found that.
-- All five mutants are caught within two runs. The required-set mutant edits master and substation together, since
+- All five mutants were first caught within two runs. After later changes the epoch mutant survived three runs and was
+  caught in the ninth, so the check keeps its default of 50. The required-set mutant edits master and substation together, since
   either check alone prevents the trip.
