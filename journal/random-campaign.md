@@ -24,6 +24,7 @@ overlap, so the evidence has to come from combinations that nobody chose.
 | Default sizes again | 481,166 | 18 of 2,706 |
 | After more fixes to the rule and the checker | 1,003,057 | 14 of 5,620 |
 | After four of those were fixed in the rule; new seeds | 1,003,448 | 6 of 5,703 |
+| After one more fix; new seeds | 1,002,625 | 14 of 5,689 |
 
 The expectation was that authority and replication would fail. They did not: the only P1, P3 and P5 findings were errors
 of the testbed. Nearly every real violation was in the fault rule, where faults overlap or a CT saturates.
@@ -57,8 +58,10 @@ of the testbed. Nearly every real violation was in the fault rule, where faults 
 
 ## Open findings
 
-The last campaign drew none of the first three kinds, so its zero counts do not show their absence. Seeds below 300,000
-are from commit eb5a4c7.
+The second campaign of a million faults had no real P2 or P6 finding and no unreported fault. The third had all three,
+so one clean sample of this size does not show their absence. Its 14 seeds (commit ba65da5) are in
+`docs/simulation.md`; their causes have not been established. 409150 may be an error of the checker, since it dates the
+refusal before the fault. The earlier seeds below are from commit eb5a4c7 (under 300,000) and 5226fae.
 
 | Seeds | Finding |
 |---|---|
