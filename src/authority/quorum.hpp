@@ -14,8 +14,6 @@ using boost::algorithm::any_of_equal;
 /// Most distinct witnesses in one WitnessSet.
 inline constexpr std::size_t kMaxJointWitnesses = 2 * kMaxWitnesses;
 
-inline std::size_t get_master_index(const AreaConfig& area, NodeId master) { return area.masters[0] == master ? 0 : 1; }
-
 inline std::size_t get_master_index(Epoch epoch) { return to_underlying(epoch) % 2; }
 
 inline bool has_witness(const WitnessSet& witnesses, NodeId node) {
