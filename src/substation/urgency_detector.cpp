@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/phasor_math.hpp"
+
 namespace wabp {
 namespace {
 
@@ -9,25 +11,11 @@ namespace {
 constexpr double kVoltageFallPu = 0.001;
 constexpr double kCurrentChangePu = 0.012;
 
-double get_squared_magnitude(const Phasor& phasor) {
-  return phasor.real() * phasor.real() + phasor.imag() * phasor.imag();
-}
-
-bool exceeds_distance(const ThreePhase& left, const ThreePhase& right, double threshold) {
-  return !std::ranges::equal(left, right, [&](const Phasor& first, const Phasor& second) {
-    return get_squared_magnitude(first - second) <= threshold * threshold;
-  });
-}
-
 /// Returns whether the magnitude of any phase is more than `threshold` greater in `high` than in `low`.
 bool exceeds_magnitude(const ThreePhase& high, const ThreePhase& low, double threshold) {
-  for (std::size_t phase = 0; phase < high.size(); ++phase) {
-    if (get_squared_magnitude(high[phase] - low[phase]) > threshold * threshold &&
-        std::sqrt(get_squared_magnitude(high[phase])) > std::sqrt(get_squared_magnitude(low[phase])) + threshold) {
-      return true;
-    }
-  }
-  return false;
+  return !std::ranges::equal(high, low, [&](const Phasor& first, const Phasor& second) {
+    return get_magnitude(first) <= get_magnitude(second) + threshold;
+  });
 }
 
 }  // namespace
@@ -51,7 +39,7 @@ bool UrgencyDetector::Terminal::is_urgent(const ThreePhase& new_current, const T
   }
   const bool is_current_building = record.direction == Direction::reverse
                                        ? exceeds_magnitude(new_current, current, kCurrentChangePu)
-                                       : exceeds_distance(new_current, current, kCurrentChangePu);
+                                       : get_max_magnitude(subtract_phasors(new_current, current)) > kCurrentChangePu;
   return is_branch &&
          ((has_trip_delay && record.is_picked_up()) ||
           (record.direction == Direction::forward && direction != Direction::forward) || is_current_building);
