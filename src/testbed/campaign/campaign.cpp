@@ -39,6 +39,9 @@ void judge_run(const SimulationResult& result, FailureClass failure_class, Campa
       run.failures.push_back("recovery: " + run.misses.back());
     }
   }
+  if (failure_class == FailureClass::classic) {
+    std::ranges::copy(run.report.invalid_reasons, std::back_inserter(run.misses));
+  }
   if (run.report.faults.empty()) {
     run.failures.emplace_back("start-up: no fault was injected");
   }

@@ -29,7 +29,7 @@ struct CampaignRun {
   Report report;
   /// Each violation, and in a mixed scenario whatever had not recovered at the end.
   std::vector<std::string> failures;
-  /// Describes each eligible fault that was not on time.
+  /// Describes each eligible fault that was not on time, and in a classic scenario each event that was not placed.
   std::vector<std::string> misses;
 };
 

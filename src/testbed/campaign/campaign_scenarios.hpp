@@ -11,6 +11,7 @@ namespace wabp {
 /// The families of random scenarios; docs/simulation.md describes them.
 enum class FailureClass : std::uint8_t {
   mixed,
+  classic,
   storm,
   holder_crash,
   holder_pause,
@@ -22,8 +23,9 @@ enum class FailureClass : std::uint8_t {
   masters_cut,
   end_cut
 };
-BOOST_DESCRIBE_ENUM(FailureClass, mixed, storm, holder_crash, holder_pause, holder_isolation, holder_crash_slow_standby,
-                    holder_pause_slow_standby, holder_isolation_slow_standby, standby_crash, masters_cut, end_cut)
+BOOST_DESCRIBE_ENUM(FailureClass, mixed, classic, storm, holder_crash, holder_pause, holder_isolation,
+                    holder_crash_slow_standby, holder_pause_slow_standby, holder_isolation_slow_standby, standby_crash,
+                    masters_cut, end_cut)
 
 /// The name of the faults that a mixed scenario injects after every failure has been repaired.
 inline constexpr std::string_view kProbeFaultName = "probe";
@@ -31,8 +33,9 @@ inline constexpr std::string_view kProbeFaultName = "probe";
 /// The least and the most substations of an area. Each class has its own default.
 using AreaSizes = std::optional<std::array<int, 2>>;
 
-/// Both return the text of a scenario file, which depends only on their arguments.
+/// These return the text of a scenario file, which depends only on their arguments.
 std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
+std::string generate_classic_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 
 }  // namespace wabp
