@@ -13,6 +13,7 @@
 #include "core/errors.hpp"
 #include "replication/log_worker.hpp"
 #include "replication/queued_log_service.hpp"
+#include "runtime/clock.hpp"
 #include "storage/sqlite_log_store.hpp"
 
 namespace wabp {
@@ -25,8 +26,6 @@ constexpr Duration kReplacementLockTimeout = 10s;
 constexpr Duration kLockRetryInterval = 5ms;
 /// How long start-up waits to learn whether the directory is locked, in case the disk is stalled.
 constexpr Duration kStartTimeout = 400ms;
-
-Timestamp read_steady_time() { return Timestamp{std::chrono::steady_clock::now().time_since_epoch()}; }
 
 Incarnation draw_incarnation() {
   std::random_device device;
@@ -132,15 +131,15 @@ class ThreadedLogService final : public QueuedLogService {
     get_channel().operation_number = std::numeric_limits<std::uint64_t>::max();
     is_directory_in_use_.set_value(is_locked_elsewhere());
     while (!is_stopping_) {
-      wait_until(worker_.run_step(read_steady_time()));
+      wait_until(worker_.run_step(Timestamp{read_monotonic_time()}).time_since_epoch());
     }
     worker_.flush_entries();
   }
 
   bool is_locked_elsewhere() {
     try {
-      for (const Timestamp deadline = read_steady_time() + lock_timeout_;
-           !is_stopping_ && read_steady_time() < deadline && !lock_.try_lock();) {
+      for (const Duration deadline = read_monotonic_time() + lock_timeout_;
+           !is_stopping_ && read_monotonic_time() < deadline && !lock_.try_lock();) {
         std::this_thread::sleep_for(kLockRetryInterval);
       }
       return !lock_.try_lock();
@@ -149,10 +148,9 @@ class ThreadedLogService final : public QueuedLogService {
     }
   }
 
-  void wait_until(Timestamp deadline) {
-    const Duration time = deadline.time_since_epoch();
-    const timespec timeout{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-    if (deadline > read_steady_time()) {
+  void wait_until(Duration deadline) {
+    const timespec timeout = to_timespec(deadline);
+    if (deadline > read_monotonic_time()) {
       ::sem_clockwait(&wakeup_, CLOCK_MONOTONIC, &timeout);
     }
     while (::sem_trywait(&wakeup_) == 0) {
