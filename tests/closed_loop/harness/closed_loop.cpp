@@ -173,21 +173,9 @@ class ClosedLoop final : public DecisionListener {
         history_.rule_windows.push_back({*result.window, now_});
       }
       if (zone.id == workload_.traced_zone && now_ >= kTimeZero) {
-        print_zone(zone, as_span(records), result);
+        fmt::print("{} {}\n", now_.time_since_epoch().count(), format_zone_state(zone, as_span(records), result));
       }
     }
-  }
-
-  void print_zone(const ZoneConfig& zone, ZoneRecords records, const RuleResult& result) const {
-    fmt::print("{} trip={:d} start={}", now_.time_since_epoch().count(), result.is_trip,
-               result.window.value_or(Window{}).start.time_since_epoch().count());
-    for (const TerminalRecord* record : records) {
-      fmt::print(" {}:{:02x}", get_name(record->direction), record->flags);
-    }
-    for (const DifferentialValues& values : compute_differential(zone.settings, records)) {
-      fmt::print(" {}/{}/{}", values.operate_milli_pu, values.threshold_milli_pu, values.restraint_milli_pu);
-    }
-    fmt::print("\n");
   }
 
   const Plan& plan_;
@@ -209,6 +197,19 @@ class ClosedLoop final : public DecisionListener {
 };
 
 }  // namespace
+
+std::string format_zone_state(const ZoneConfig& zone, ZoneRecords records, const RuleResult& result) {
+  std::string text = fmt::format("trip={:d} start={}", result.is_trip,
+                                 result.window.value_or(Window{}).start.time_since_epoch().count());
+  for (const TerminalRecord* record : records) {
+    text += fmt::format(" {}:{:02x}:{:02x}", get_name(record->direction), record->flags,
+                        record->currents.overcurrent_phases);
+  }
+  for (const DifferentialValues& values : compute_differential(zone.settings, records)) {
+    text += fmt::format(" {}/{}/{}", values.operate_milli_pu, values.threshold_milli_pu, values.restraint_milli_pu);
+  }
+  return text;
+}
 
 LoopHistory run_closed_loop(const Plan& plan, const Workload& workload, std::uint64_t seed) {
   return ClosedLoop(plan, workload, seed).run_workload();

@@ -4,6 +4,7 @@
 
 #include "core/refusal.hpp"
 #include "planner/plan.hpp"
+#include "protection/fault_rule.hpp"
 #include "record/grid_record.hpp"
 #include "testbed/power/grid_events.hpp"
 
@@ -52,6 +53,9 @@ struct LoopHistory {
   /// Ticks of any substation with bad quality or a failed instrument, from time 0.
   std::size_t degraded_tick_count = 0;
 };
+
+/// Returns each terminal's direction and flags, and each differential element's current, threshold and restraint.
+std::string format_zone_state(const ZoneConfig& zone, ZoneRecords records, const RuleResult& result);
 
 /// Runs the grid simulator, every station monitor and each area's two decision engines, with fixed path delays in
 /// place of a network and without authority.

@@ -1,0 +1,24 @@
+// Aims instrument failures at faults, and prints each healthy trip and each missed fault.
+
+#include <fmt/core.h>
+#include <CLI/CLI.hpp>
+
+#include "closed_loop/harness/failure_sweep.hpp"
+
+int main(int argc, char** argv) try {
+  wabp::SweepOptions options;
+  CLI::App app("Sweep of instrument failures around faults");
+  app.add_option("--first-case", options.first_case, "Seed of the first case");
+  app.add_option("--cases", options.case_count, "Number of cases");
+  app.add_option("--grid", options.grid.case_path, "Grid file or directory, in place of generated grids");
+  app.add_flag("--trace", options.is_traced, "Print the measurements and the zones' records at each tick");
+  CLI11_PARSE(app, argc, argv);
+  wabp::SweepResult result = wabp::run_failure_sweep(options);
+  fmt::print("{}total:", result.details);
+  wabp::for_each_enumerator<wabp::SweepFinding>(
+      [&](wabp::SweepFinding finding) { fmt::print(" {}={}", wabp::get_name(finding), result.counts[finding]); });
+  fmt::print("\n");
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
+}

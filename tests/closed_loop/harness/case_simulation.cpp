@@ -1,0 +1,193 @@
+#include "closed_loop/harness/case_simulation.hpp"
+
+#include "adapters/simulated/simulated_source.hpp"
+#include "testbed/power/state_publisher.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr int kCaseWarmUpMs = 130;
+constexpr int kCaseEndMs = 200;
+constexpr int kSaturationStartMs = 4;
+constexpr int kSaturationStepMs = 17;
+constexpr ChangeTolerance kCaseTolerance{.voltage_pu = 1e-6, .current_pu = 1e-6};
+
+class CaseSimulation {
+ public:
+  CaseSimulation(const Plan& plan, const OperatingPoint& operating_point, const FailureCase& failure_case)
+      : plan_(plan), case_(failure_case), solver_(plan, operating_point), publisher_(plan, solver_) {
+    Random random(case_.seed, 3);
+    result_.inception = Tick{1'000'000ms} + 1ms * static_cast<int>(random.draw_index(kCheckpointInterval.count()));
+    result_.detectable_durations.resize(case_.faults.size());
+    for (const ZoneTerminal& member : get_bus_zone(plan, case_.bus).terminals) {
+      add_source(member.substation, random);
+      for (const NodeId remote : get_terminal(plan, member.terminal).config.remote_substations) {
+        add_source(remote, random);
+      }
+    }
+  }
+
+  CaseMeasurements run_case() {
+    int first_ms = std::min(0, case_.faults.back().inception_ms);
+    for (const CaseFailure& failure : case_.failures) {
+      first_ms = std::min(first_ms, failure.from_ms);
+    }
+    for (int time_ms = first_ms - kCaseWarmUpMs; time_ms < kCaseEndMs; ++time_ms) {
+      apply_faults(time_ms);
+      apply_failures(time_ms);
+      if (case_.has_saturation && time_ms > 0 && time_ms % kSaturationStepMs == kSaturationStartMs) {
+        apply_saturation(time_ms - kSaturationStartMs);
+      }
+      read_sources(time_ms);
+    }
+    return std::move(result_);
+  }
+
+ private:
+  void add_source(NodeId substation, Random& random) {
+    const std::size_t index = to_underlying(substation);
+    const SimulatedSourceConfig config{substation, plan_.substation_buses[index].size(),
+                                       plan_.substation_terminals[index].size(), plan_.grid.frequency_hz, case_.seed};
+    sources_.try_emplace(substation, config)
+        .first->second.set_clock_offset(50us * static_cast<int>(random.draw_index(3)));
+  }
+
+  void apply_faults(int time_ms) {
+    std::vector<ShortCircuit> short_circuits;
+    std::vector<std::size_t> fault_indexes;
+    for (std::size_t index = 0; index < case_.faults.size(); ++index) {
+      const CaseFault& fault = case_.faults[index];
+      bool is_cleared = true;
+      for (const auto& [breaker, opening_ms] : fault.openings) {
+        is_cleared &= time_ms >= opening_ms;
+        if (time_ms == opening_ms) {
+          solver_.set_breaker_closed(breaker, false);
+        }
+      }
+      if (time_ms >= fault.inception_ms && !is_cleared) {
+        short_circuits.push_back(fault.short_circuit);
+        fault_indexes.push_back(index);
+      }
+    }
+    const std::vector<ShortCircuitResult>& results = solver_.solve_network(short_circuits);
+    feeder_fault_current_ = {};
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      if (get_max_magnitude(results[index].current) > get_detectable_current_pu({})) {
+        result_.detectable_durations[fault_indexes[index]] += 1ms;
+      }
+      if (!case_.faults[fault_indexes[index]].zone) {
+        feeder_fault_current_ = results[index].current;
+      }
+    }
+  }
+
+  void apply_failures(int time_ms) {
+    for (std::size_t index = 0; index < case_.failures.size(); ++index) {
+      const CaseFailure& failure = case_.failures[index];
+      if (time_ms != failure.from_ms && time_ms != failure.until_ms) {
+        continue;
+      }
+      const ThreePhase gain = time_ms == failure.from_ms ? failure.gain : StatePublisher::kUnitGain;
+      if (failure.kind == InstrumentFailureKind::vt_fuse) {
+        publisher_.set_voltage_gain(case_.bus, index, gain);
+      } else {
+        set_current_gain(failure.terminal, index, gain);
+      }
+    }
+  }
+
+  void set_current_gain(TerminalId terminal, StatePublisher::DistortionId distortion, const ThreePhase& gain) {
+    publisher_.set_current_gain(terminal, distortion, gain);
+    if (terminal == case_.faults[0].terminal) {
+      fault_terminal_gains_[distortion] = gain;
+    }
+  }
+
+  /// The solver has a feeder's fault on its bus.
+  ThreePhase get_true_current(TerminalId terminal) const {
+    return subtract_phasors(to_phase_values(solver_.get_current(terminal)),
+                            scale_phasors(feeder_fault_current_, terminal == case_.faults[0].terminal ? -1 : 0));
+  }
+
+  void select_saturated_terminals() {
+    std::vector<ZoneTerminal> members = get_bus_zone(plan_, case_.bus).terminals;
+    std::ranges::sort(members, std::greater{},
+                      [&](const ZoneTerminal& member) { return get_max_magnitude(get_true_current(member.terminal)); });
+    const std::size_t count = case_.faults[0].zone == get_bus_zone(plan_, case_.bus).id ? 1 : 2;
+    members.resize(std::min(members.size(), count));
+    for (const ZoneTerminal& member : members) {
+      const Measurement& load = result_.stations[member.substation].front();
+      knees_pu_[member.terminal] =
+          2 * get_max_magnitude(load.terminals[get_terminal_index(member.terminal)].current) + 1;
+    }
+  }
+
+  /// The gain starts at 0.45 with a lead of 35 degrees, and never takes a current below the knee.
+  void apply_saturation(int elapsed_ms) {
+    if (elapsed_ms == 0) {
+      select_saturated_terminals();
+    }
+    for (const auto& [terminal, knee_pu] : knees_pu_) {
+      ThreePhase gain = get_true_current(terminal);
+      for (Phasor& value : gain) {
+        const double loss =
+            std::min(0.55 * std::exp(-elapsed_ms / 50.0), 1 - knee_pu / std::max(std::abs(value), knee_pu));
+        value = std::polar(1 - loss, 1.11 * loss);
+      }
+      set_current_gain(terminal, case_.failures.size(), gain);
+    }
+  }
+
+  std::size_t get_terminal_index(TerminalId terminal) const {
+    const auto& terminals = plan_.substation_terminals[to_underlying(get_terminal(plan_, terminal).substation)];
+    return std::ranges::find(terminals, terminal) - terminals.begin();
+  }
+
+  void add_feeder_fault_current(StationUpdate& update) const {
+    const std::size_t bus_count = plan_.substation_buses[to_underlying(update.substation)].size();
+    auto& parts = update.channels[bus_count + get_terminal_index(case_.faults[0].terminal)].parts;
+    for (std::size_t phase = 0; phase < feeder_fault_current_.size(); ++phase) {
+      Phasor current = feeder_fault_current_[phase] * kChannelUnitsPerPu;
+      for (const auto& [distortion, gain] : fault_terminal_gains_) {
+        current *= gain[phase];
+      }
+      parts[2 * phase] += static_cast<std::int32_t>(current.real());
+      parts[2 * phase + 1] += static_cast<std::int32_t>(current.imag());
+    }
+  }
+
+  void read_sources(int time_ms) {
+    const Tick tick = result_.inception + 1ms * time_ms;
+    publisher_.publish_changes(tick, kCaseTolerance, [&](StationUpdate update) {
+      if (update.substation == get_terminal(plan_, case_.faults[0].terminal).substation) {
+        add_feeder_fault_current(update);
+      }
+      if (const auto source = sources_.find(update.substation); source != sources_.end()) {
+        source->second.add_update(update);
+      }
+    });
+    for (auto& [substation, source] : sources_) {
+      source.set_horizon(tick);
+      result_.stations[substation].push_back(*source.read_measurement(tick));
+    }
+  }
+
+  const Plan& plan_;
+  const FailureCase& case_;
+  NetworkSolver solver_;
+  StatePublisher publisher_;
+  std::map<NodeId, SimulatedSource> sources_;
+  std::map<TerminalId, double> knees_pu_;
+  std::map<StatePublisher::DistortionId, ThreePhase> fault_terminal_gains_;
+  ThreePhase feeder_fault_current_{};
+  CaseMeasurements result_;
+};
+
+}  // namespace
+
+CaseMeasurements simulate_case(const Plan& plan, const OperatingPoint& operating_point,
+                               const FailureCase& failure_case) {
+  return CaseSimulation(plan, operating_point, failure_case).run_case();
+}
+
+}  // namespace wabp

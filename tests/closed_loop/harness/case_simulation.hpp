@@ -1,0 +1,22 @@
+#pragma once
+
+#include <map>
+
+#include "closed_loop/harness/failure_case.hpp"
+
+namespace wabp {
+
+struct CaseMeasurements {
+  /// Of the first fault.
+  Tick inception;
+  /// Each tick's measurement, for the bus's substation and its neighbors.
+  std::map<NodeId, std::vector<Measurement>> stations;
+  /// For each fault, how long its current exceeded the documented pickup.
+  std::vector<Duration> detectable_durations;
+};
+
+/// Runs `failure_case` in an open loop, with clock errors of up to 100 us between the substations.
+CaseMeasurements simulate_case(const Plan& plan, const OperatingPoint& operating_point,
+                               const FailureCase& failure_case);
+
+}  // namespace wabp

@@ -1,0 +1,156 @@
+#include "closed_loop/harness/failure_case.hpp"
+
+#include <fmt/core.h>
+
+#include "core/random.hpp"
+
+namespace wabp {
+namespace {
+
+class CaseBuilder {
+ public:
+  CaseBuilder(const Plan& plan, std::uint64_t seed) : plan_(plan), random_(seed, 2) {
+    case_.seed = seed;
+    case_.bus = static_cast<BusIndex>(random_.draw_index(plan.grid.buses.size()));
+  }
+
+  FailureCase build_case() {
+    const TerminalId terminal = draw_terminal(get_bus_zone(plan_, case_.bus));
+    add_fault(terminal, random_.draw_bernoulli(0.4), 0);
+    case_.has_saturation = random_.draw_bernoulli(0.2);
+    if (random_.draw_bernoulli(0.3)) {
+      add_second_fault();
+    } else if (case_.faults[0].short_circuit.site.branch && random_.draw_bernoulli(0.2)) {
+      case_.unprotected_zone = case_.faults[0].zone;
+    }
+    if (random_.draw_bernoulli(0.75)) {
+      add_failures(random_.draw_bernoulli(0.7) ? terminal : draw_terminal(get_bus_zone(plan_, case_.bus)));
+    }
+    return case_;
+  }
+
+ private:
+  int draw_integer(int low, int high) { return low + static_cast<int>(random_.draw_index(high - low + 1)); }
+
+  TerminalId draw_terminal(const ZoneConfig& zone) {
+    return zone.terminals[random_.draw_index(zone.terminals.size())].terminal;
+  }
+
+  int draw_offset_ms() {
+    const int limit = std::array{1, 5, 20, 80, 200}[random_.draw_index(5)];
+    return draw_integer(-limit, std::min(limit, 100));
+  }
+
+  double draw_position() {
+    return std::array{0.0, std::pow(10, random_.draw_uniform(-3, -1)), random_.draw_uniform(),
+                      random_.draw_uniform()}[random_.draw_index(4)];
+  }
+
+  void add_fault(TerminalId terminal, bool is_on_bus, int inception_ms) {
+    const PlanTerminal& end = get_terminal(plan_, terminal);
+    CaseFault fault{.terminal = terminal, .inception_ms = inception_ms};
+    FaultSite site{to_underlying(end.config.bus)};
+    if (is_on_bus) {
+      fault.zone = get_bus_zone(plan_, site.bus).id;
+    } else if (end.branch) {
+      fault.zone = get_branch_zone(plan_, *end.branch).id;
+      fault.position = draw_position();
+      site = make_branch_site(plan_, terminal, fault.position);
+    }
+    const auto type = static_cast<FaultType>(random_.draw_index(4));
+    fault.short_circuit = make_short_circuit(
+        plan_.grid, site, type, random_.draw_bernoulli(0.5) ? 0 : std::pow(10, random_.draw_uniform(-0.5, 2)));
+    const int clearance_ms = inception_ms + draw_integer(50, 110);
+    for (const ZoneTerminal& breaker :
+         fault.zone ? plan_.zones[to_underlying(*fault.zone)].breakers : std::vector{ZoneTerminal{terminal}}) {
+      fault.openings.emplace_back(breaker.terminal, clearance_ms + draw_integer(0, 17));
+    }
+    case_.faults.push_back(fault);
+  }
+
+  /// On a branch of the same bus or of a neighboring one.
+  void add_second_fault() {
+    TerminalId terminal = draw_terminal(get_bus_zone(plan_, case_.bus));
+    if (const auto branch = get_terminal(plan_, terminal).branch; branch && random_.draw_bernoulli(0.7)) {
+      const BusId bus = get_terminal(plan_, draw_terminal(get_branch_zone(plan_, *branch))).config.bus;
+      terminal = draw_terminal(get_bus_zone(plan_, to_underlying(bus)));
+    }
+    const auto branch = get_terminal(plan_, terminal).branch;
+    if (branch && branch != case_.faults[0].short_circuit.site.branch) {
+      add_fault(terminal, false, draw_integer(-140, 60));
+    }
+  }
+
+  void add_failures(TerminalId terminal) {
+    const int from_ms = draw_offset_ms();
+    if (random_.draw_bernoulli(0.1)) {
+      add_failure(terminal, InstrumentFailureKind::vt_fuse, from_ms);
+      return;
+    }
+    const auto draw_kind = [this] {
+      return random_.draw_bernoulli(0.5) ? InstrumentFailureKind::ct_open : InstrumentFailureKind::ct_reversed;
+    };
+    add_failure(terminal, draw_kind(), from_ms);
+    const TerminalId second = draw_terminal(get_bus_zone(plan_, case_.bus));
+    if (second != terminal && random_.draw_bernoulli(0.3)) {
+      const InstrumentFailureKind kind = draw_kind();
+      add_failure(second, kind, from_ms + std::abs(draw_offset_ms()));
+    }
+  }
+
+  void add_failure(TerminalId terminal, InstrumentFailureKind kind, int from_ms) {
+    const double failed_gain = kind == InstrumentFailureKind::ct_reversed ? -1 : 0;
+    ThreePhase gain;
+    gain.fill(random_.draw_bernoulli(0.5) ? failed_gain : 1);
+    gain[random_.draw_index(gain.size())] = failed_gain;
+    const int duration_ms = random_.draw_bernoulli(0.8) ? 1000 : draw_integer(5, 200);
+    case_.failures.push_back({terminal, kind, gain, from_ms, from_ms + duration_ms});
+  }
+
+  const Plan& plan_;
+  Random random_;
+  FailureCase case_;
+};
+
+}  // namespace
+
+FailureCase draw_failure_case(const Plan& plan, std::uint64_t seed) { return CaseBuilder(plan, seed).build_case(); }
+
+std::optional<FailureCase> make_ordinary_case(const Plan& plan, const FailureCase& original, std::size_t fault_index,
+                                              const ZoneConfig& zone) {
+  const auto end = std::ranges::find_if(zone.terminals, [&](const ZoneTerminal& member) {
+    return get_terminal(plan, member.terminal).config.bus == BusId{original.bus};
+  });
+  if (end == zone.terminals.end()) {
+    return std::nullopt;
+  }
+  FailureCase ordinary = original;
+  ordinary.failures.clear();
+  CaseFault& fault = ordinary.faults[fault_index];
+  fault.zone = zone.id;
+  fault.short_circuit.site =
+      zone.kind == ZoneKind::bus ? FaultSite{original.bus} : make_branch_site(plan, end->terminal, 0);
+  return ordinary;
+}
+
+std::string format_failure_case(const Plan& plan, const FailureCase& failure_case) {
+  std::string text = fmt::format(
+      "case {}, {} terminals{}{}", failure_case.seed, get_bus_zone(plan, failure_case.bus).terminals.size(),
+      failure_case.has_saturation ? ", saturation" : "", failure_case.unprotected_zone ? ", line as feeder" : "");
+  for (const CaseFault& fault : failure_case.faults) {
+    const std::string element = fault.zone ? fmt::format("{} {}", get_name(plan.zones[to_underlying(*fault.zone)].kind),
+                                                         to_underlying(*fault.zone))
+                                           : "feeder";
+    text += fmt::format("; {} {:.3f} pu on {} at {:.3f} from t{}, {}..{} ms", get_name(fault.short_circuit.type),
+                        fault.short_circuit.resistance_pu, element, fault.position, to_underlying(fault.terminal),
+                        fault.inception_ms, fault.openings[0].second);
+  }
+  for (const CaseFailure& failure : failure_case.failures) {
+    text += fmt::format("; {} t{} ({} {} {}), {}..{} ms", get_name(failure.kind), to_underlying(failure.terminal),
+                        failure.gain[0].real(), failure.gain[1].real(), failure.gain[2].real(), failure.from_ms,
+                        failure.until_ms);
+  }
+  return text;
+}
+
+}  // namespace wabp

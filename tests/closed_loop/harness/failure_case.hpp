@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "testbed/power/network_solver.hpp"
+
+namespace wabp {
+
+/// Times are in milliseconds from the inception of the case's first fault.
+struct CaseFault {
+  /// Empty for a fault on a feeder.
+  std::optional<ZoneId> zone;
+  /// The terminal from which `position` is measured; for a bus fault, any terminal of the bus.
+  TerminalId terminal{};
+  double position = 0;
+  ShortCircuit short_circuit;
+  int inception_ms = 0;
+  /// When each breaker opens.
+  std::vector<std::pair<TerminalId, int>> openings;
+};
+
+struct CaseFailure {
+  TerminalId terminal{};
+  InstrumentFailureKind kind = InstrumentFailureKind::ct_open;
+  ThreePhase gain{};
+  int from_ms = 0;
+  int until_ms = 0;
+};
+
+/// Faults and instrument failures around one bus section.
+struct FailureCase {
+  std::uint64_t seed = 0;
+  BusIndex bus = 0;
+  std::vector<CaseFault> faults;
+  std::vector<CaseFailure> failures;
+  /// Whether the first fault saturates its own CT and that of the strongest other terminal.
+  bool has_saturation = false;
+  /// A line that the substations treat as a feeder, which gives a feeder fault a reactance.
+  std::optional<ZoneId> unprotected_zone;
+};
+
+/// Returns a case whose failures are concentrated near the fault, in time and in position.
+FailureCase draw_failure_case(const Plan& plan, std::uint64_t seed);
+
+/// Returns `original` without its instrument failures, and with fault `fault_index` moved into `zone`, next to the CT.
+std::optional<FailureCase> make_ordinary_case(const Plan& plan, const FailureCase& original, std::size_t fault_index,
+                                              const ZoneConfig& zone);
+
+std::string format_failure_case(const Plan& plan, const FailureCase& failure_case);
+
+}  // namespace wabp

@@ -1,0 +1,227 @@
+#include "closed_loop/harness/failure_sweep.hpp"
+
+#include <fmt/core.h>
+
+#include "closed_loop/harness/case_simulation.hpp"
+#include "closed_loop/harness/closed_loop.hpp"
+#include "measurement/station_monitor.hpp"
+#include "planner/node_config.hpp"
+#include "protection/fault_rule.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::uint64_t kCasesPerGrid = 500;
+/// A fault that another one masks or clears sooner need not trip.
+constexpr Duration kMinDetectableDuration = 45ms;
+/// Readings are equal if they differ by less than a constant plus a share of the substation's largest reading.
+constexpr double kEqualCurrentPu = 0.03;
+constexpr double kEqualCurrentRatio = 0.03;
+constexpr double kEqualVoltagePu = 0.001;
+constexpr double kEqualVoltageRatio = 0.01;
+
+template <class Reading>
+bool are_readings_equal(const std::vector<Reading>& left, const std::vector<Reading>& right,
+                        ThreePhase Reading::*phasors, double tolerance_pu, double tolerance_ratio) {
+  double difference_pu = 0;
+  double largest_pu = 0;
+  for (std::size_t index = 0; index < left.size(); ++index) {
+    difference_pu =
+        std::max(difference_pu, get_max_magnitude(subtract_phasors(left[index].*phasors, right[index].*phasors)));
+    largest_pu = std::max(largest_pu, get_max_magnitude(left[index].*phasors));
+  }
+  return difference_pu < tolerance_pu + tolerance_ratio * largest_pu;
+}
+
+bool are_measurements_equal(const Measurement& left, const Measurement& right) {
+  return are_readings_equal(left.buses, right.buses, &BusMeasurement::voltage, kEqualVoltagePu, kEqualVoltageRatio) &&
+         are_readings_equal(left.terminals, right.terminals, &TerminalMeasurement::current, kEqualCurrentPu,
+                            kEqualCurrentRatio);
+}
+
+std::string format_phasors(const ThreePhase& phasors) {
+  std::string text;
+  for (const Phasor phasor : phasors) {
+    text += fmt::format(" {:.3f}{:+.3f}j", phasor.real(), phasor.imag());
+  }
+  return text;
+}
+
+/// Runs and judges the cases of one grid.
+class GridSweep {
+ public:
+  GridSweep(const SweepOptions& options, std::uint64_t grid_seed, SweepResult& result)
+      : options_(options),
+        plan_(make_scenario_plan(options.grid, grid_seed, std::nullopt)),
+        operating_point_(compute_operating_point(plan_.grid)),
+        records_(plan_.terminals.size()),
+        result_(result) {}
+
+  void run_case(std::uint64_t seed) {
+    case_ = draw_failure_case(plan_, seed);
+    measurements_ = simulate_case(plan_, operating_point_, case_);
+    std::map<ZoneId, std::optional<Tick>> trips = find_trips();
+    for (std::size_t index = 0; index < case_.faults.size(); ++index) {
+      const CaseFault& fault = case_.faults[index];
+      const auto trip = fault.zone ? trips.find(*fault.zone) : trips.end();
+      if (trip != trips.end() && (!trip->second || *trip->second >= get_tick(fault.inception_ms))) {
+        if (measurements_.detectable_durations[index] >= kMinDetectableDuration) {
+          judge_faulted_zone(get_zone(trip->first), trip->second.has_value());
+        }
+        trips.erase(trip);
+      }
+    }
+    for (const auto& [zone, tick] : trips) {
+      if (tick) {
+        judge_healthy_trip(get_zone(zone), *tick);
+      }
+    }
+  }
+
+ private:
+  const ZoneConfig& get_zone(ZoneId zone) const { return plan_.zones[to_underlying(zone)]; }
+  Tick get_tick(int time_ms) const { return measurements_.inception + 1ms * time_ms; }
+
+  /// Returns the zones that have at most one failed instrument.
+  std::map<ZoneId, std::optional<Tick>> list_judged_zones() const {
+    std::map<ZoneId, std::optional<Tick>> zones;
+    const ZoneConfig& bus_zone = get_bus_zone(plan_, case_.bus);
+    if (case_.failures.size() < 2) {
+      zones[bus_zone.id];
+    }
+    for (const ZoneTerminal& member : bus_zone.terminals) {
+      const auto branch = get_terminal(plan_, member.terminal).branch;
+      if (branch && get_branch_zone(plan_, *branch).id != case_.unprotected_zone) {
+        zones[get_branch_zone(plan_, *branch).id];
+      }
+    }
+    return zones;
+  }
+
+  /// Returns the first tick at which each judged zone trips in an open window.
+  std::map<ZoneId, std::optional<Tick>> find_trips() {
+    std::map<ZoneId, std::optional<Tick>> trips = list_judged_zones();
+    std::map<NodeId, StationMonitor> monitors;
+    for (const auto& [substation, history] : measurements_.stations) {
+      SubstationConfig config = make_substation_config(plan_, substation);
+      std::erase_if(config.zones, [&](const ZoneConfig& zone) { return zone.id == case_.unprotected_zone; });
+      monitors.emplace(substation, config);
+    }
+    const std::vector<Measurement>& ticks = measurements_.stations.begin()->second;
+    for (std::size_t index = 0; index < ticks.size(); ++index) {
+      for (auto& [substation, monitor] : monitors) {
+        for (const TerminalRecord& record :
+             monitor.process_measurement(measurements_.stations[substation][index], true)) {
+          records_[to_underlying(record.terminal)] = &record;
+        }
+      }
+      if (options_.is_traced) {
+        print_bus(index);
+      }
+      for (auto& [zone, trip] : trips) {
+        if (is_trip(get_zone(zone), ticks[index].tick) && !trip) {
+          trip = ticks[index].tick;
+        }
+      }
+    }
+    return trips;
+  }
+
+  bool is_trip(const ZoneConfig& zone, Tick tick) const {
+    StaticVector<const TerminalRecord*, kMaxZoneTerminals> records(zone.terminals.size());
+    std::ranges::transform(zone.terminals, records.data(),
+                           [&](const ZoneTerminal& member) { return records_[to_underlying(member.terminal)]; });
+    const RuleResult result = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(records));
+    if (options_.is_traced) {
+      fmt::print("{} zone {} {}\n", (tick - measurements_.inception).count(), to_underlying(zone.id),
+                 format_zone_state(zone, as_span(records), result));
+    }
+    return result.is_trip && tick < get_window_close_time(*result.window, zone.settings, {});
+  }
+
+  void print_bus(std::size_t tick_index) const {
+    const std::size_t substation = plan_.grid.buses[case_.bus].substation;
+    const Measurement& measurement = measurements_.stations.at(static_cast<NodeId>(substation))[tick_index];
+    const auto& buses = plan_.substation_buses[substation];
+    fmt::print("{} bus{}", (measurement.tick - measurements_.inception).count(),
+               format_phasors(measurement.buses[std::ranges::find(buses, BusId{case_.bus}) - buses.begin()].voltage));
+    for (std::size_t index = 0; index < measurement.terminals.size(); ++index) {
+      const TerminalId terminal = plan_.substation_terminals[substation][index];
+      if (get_terminal(plan_, terminal).config.bus == BusId{case_.bus}) {
+        fmt::print(" | t{}{}", to_underlying(terminal), format_phasors(measurement.terminals[index].current));
+      }
+    }
+    fmt::print("\n");
+  }
+
+  void judge_faulted_zone(const ZoneConfig& zone, bool has_tripped) {
+    using enum SweepFinding;
+    if (!case_.failures.empty()) {
+      ++result_.counts[has_tripped ? tripped_with_failure : missed_with_failure];
+    } else if (has_tripped) {
+      ++result_.counts[tripped];
+    } else {
+      add_finding(zone.kind == ZoneKind::bus ? missed_bus_fault : missed_branch_fault, zone, measurements_.inception);
+    }
+  }
+
+  void judge_healthy_trip(const ZoneConfig& zone, Tick tick) {
+    using enum SweepFinding;
+    for (std::size_t index = 0; index < case_.faults.size(); ++index) {
+      if (equals_ordinary_fault(index, zone)) {
+        add_finding(indistinguishable_trip, zone, tick);
+        return;
+      }
+    }
+    add_finding(zone.kind == ZoneKind::bus ? healthy_bus_trip : healthy_branch_trip, zone, tick);
+  }
+
+  /// Compares until the fault's first breaker opens, so that a trip that a longer wait would have avoided is no excuse.
+  bool equals_ordinary_fault(std::size_t fault_index, const ZoneConfig& zone) const {
+    const std::optional<FailureCase> ordinary = make_ordinary_case(plan_, case_, fault_index, zone);
+    if (!ordinary) {
+      return false;
+    }
+    const CaseMeasurements expected = simulate_case(plan_, operating_point_, *ordinary);
+    const Tick end =
+        get_tick(std::ranges::min(case_.faults[fault_index].openings, {}, &std::pair<TerminalId, int>::second).second);
+    return std::ranges::all_of(zone.terminals, [&](const ZoneTerminal& member) {
+      return std::ranges::equal(measurements_.stations.at(member.substation), expected.stations.at(member.substation),
+                                [&](const Measurement& left, const Measurement& right) {
+                                  return left.tick >= end || are_measurements_equal(left, right);
+                                });
+    });
+  }
+
+  void add_finding(SweepFinding finding, const ZoneConfig& zone, Tick tick) {
+    ++result_.counts[finding];
+    result_.details +=
+        fmt::format("{}: {} {} at {} ms: {}\n", get_name(finding), get_name(zone.kind), to_underlying(zone.id),
+                    (tick - measurements_.inception).count(), format_failure_case(plan_, case_));
+  }
+
+  const SweepOptions& options_;
+  Plan plan_;
+  OperatingPoint operating_point_;
+  FailureCase case_;
+  CaseMeasurements measurements_;
+  /// By TerminalId.
+  std::vector<const TerminalRecord*> records_;
+  SweepResult& result_;
+};
+
+}  // namespace
+
+SweepResult run_failure_sweep(const SweepOptions& options) {
+  SweepResult result;
+  std::optional<GridSweep> sweep;
+  for (std::uint64_t seed = options.first_case; seed < options.first_case + options.case_count; ++seed) {
+    if (!sweep || seed % kCasesPerGrid == 0) {
+      sweep.emplace(options, seed / kCasesPerGrid, result);
+    }
+    sweep->run_case(seed);
+  }
+  return result;
+}
+
+}  // namespace wabp

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "core/enum_names.hpp"
+#include "planner/scenario_plan.hpp"
+
+namespace wabp {
+
+enum class SweepFinding : std::uint8_t {
+  // For each detectable fault of a case without an instrument failure.
+  tripped,
+  missed_bus_fault,
+  missed_branch_fault,
+  // For each detectable fault of a case with one.
+  tripped_with_failure,
+  missed_with_failure,
+  /// A healthy zone tripped on measurements that equal, within the instruments' accuracy, those of a fault in that zone
+  /// with no failed instrument.
+  indistinguishable_trip,
+  healthy_bus_trip,
+  healthy_branch_trip,
+};
+BOOST_DESCRIBE_ENUM(SweepFinding, tripped, missed_bus_fault, missed_branch_fault, tripped_with_failure,
+                    missed_with_failure, indistinguishable_trip, healthy_bus_trip, healthy_branch_trip)
+
+struct SweepOptions {
+  GridSpecification grid{.substation_count = 30};
+  std::uint64_t first_case = 0;
+  std::uint64_t case_count = 10'000;
+  /// Prints the bus's measurements and the state of the zones at each tick.
+  bool is_traced = false;
+};
+
+struct SweepResult {
+  std::map<SweepFinding, std::size_t> counts;
+  /// One line for each healthy trip, and for each fault missed without an instrument failure.
+  std::string details;
+};
+
+/// Evaluates the fault rule at every tick of each case, for the bus section and its branches. A case's number is its
+/// seed, and selects the grid too.
+SweepResult run_failure_sweep(const SweepOptions& options);
+
+}  // namespace wabp
