@@ -1,10 +1,12 @@
 #!/usr/bin/python3
 """Records a run on real processes, and checks it against the promises without src/checker.
 
-    unshare -rn tools/audit_run.py record tools/audit/scenarios/crashes.toml DIR
+    tools/audit_run.py all DIR [SCENARIO...]
+    unshare -rn tools/audit_run.py record SCENARIO DIR
     tools/audit_run.py check DIR
 
-`record` needs dumpcap and ip. `check` exits with status 1 if it finds a violation.
+`all` records and checks each scenario, by default those in tools/audit/scenarios. Recording needs dumpcap and ip.
+The exit status is 1 if a check finds a violation.
 """
 
 import argparse
@@ -13,20 +15,24 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from audit import answers, safety
+from audit import answers, operation, safety
 from audit.history import History
-from audit.mutations import Check, check_mutations
+from audit.mutations import Check, check_mutations, generate_mutations
 from audit.recorder import record_run
+from audit.suite import SCENARIOS, run_suite
 
 CHECKS: dict[str, list[Check]] = {
-    "P1": [safety.check_evidence, safety.check_epochs, safety.check_trip_signals],
+    "P1": [safety.check_evidence, safety.check_frames, safety.check_epochs, safety.check_trip_signals],
     "P2": [safety.check_conflicts, safety.check_refusals],
     "P3": [answers.check_restarts, answers.check_reissues, answers.check_saved_answers,
            answers.check_recovery_answers],
-    "P4": [answers.check_deadlines, answers.check_operator_outcomes],
+    "P4": [answers.check_deadlines, answers.check_operator_outcomes, answers.check_breaker_failures],
     "P5": [safety.check_issuers, safety.check_exclusion],
     "P6": [safety.check_selectivity],
-    "operator": [safety.check_orders, answers.check_queries],
+    "orders": [operation.check_order_results, operation.check_inhibited_trips, operation.check_inhibited_verdicts,
+               operation.check_audit_trail],
+    "queries": [answers.check_queries, answers.check_listed_executions, operation.check_status_holders,
+                operation.check_status_orders, operation.check_alarms],
     "report.json": [answers.check_report],
     "mutations": [check_mutations],
 }
@@ -38,7 +44,10 @@ def check_run(directory: Path) -> int:
     outcomes = Counter(fault["outcome"] for fault in history.report["faults"])
     print(f"{directory}: {history.capture.datagram_count} datagrams, {len(history.faults)} faults {dict(outcomes)}, "
           f"{len(history.executions)} executions, {len(history.report['handovers'])} handovers, "
-          f"{len(history.answers)} answers")
+          f"{len(history.instrument_failures)} instrument failures, {len(history.orders)} orders, "
+          f"{len(history.answers) + len(history.statuses)} answers, "
+          f"{len(list(generate_mutations(history)))} mutations, "
+          f"{safety.count_excused_trips(history)} healthy trips under undetectable clock drift")
     exit_status = 0
     for name, checks in CHECKS.items():
         violations = [violation for check in checks for violation in check(history)]
@@ -53,11 +62,17 @@ def main() -> int:
     record = commands.add_parser("record")
     record.add_argument("scenario", type=Path)
     record.add_argument("directory", type=Path)
-    record.add_argument("--program", default="build/bin/wabp")
+    suite = commands.add_parser("all")
+    suite.add_argument("directory", type=Path)
+    suite.add_argument("scenarios", type=Path, nargs="*", default=SCENARIOS)
+    for command in (record, suite):
+        command.add_argument("--program", default="build/bin/wabp")
     commands.add_parser("check").add_argument("directory", type=Path)
     arguments = parser.parse_args()
     if arguments.command == "check":
         return check_run(arguments.directory)
+    if arguments.command == "all":
+        return run_suite(arguments.program, arguments.scenarios, arguments.directory)
     record_run(arguments.program, arguments.scenario, arguments.directory)
     return 0
 

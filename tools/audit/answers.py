@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import KILL, NEVER, RESTART, History, is_in_period, is_window_of_period, parse_window
+from .history import EXECUTED, KILL, NEVER, RESTART, History, is_in_period, is_window_of_period, parse_window
 from .safety import find_evidence_delivery
 
 DEADLINE = 15 * MILLISECOND
@@ -14,6 +14,8 @@ TIMESTAMP_TOLERANCE = MILLISECOND // 20
 # From a restart event until the launcher has replaced the disk.
 RESTART_TIME = 100 * MILLISECOND
 STARTUP_TIME = 500 * MILLISECOND
+PICKUP_TIME = 3 * MILLISECOND
+BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
 
 
 def check_restarts(history: History) -> Iterator[str]:
@@ -34,9 +36,7 @@ def check_reissues(history: History) -> Iterator[str]:
 
 
 def were_both_disks_replaced(history: History, window: Window) -> bool:
-    primary, standby = history.get_masters(window.zone)
-    return any(event.is_disk_replaced and {primary, standby} <= set(event.targets) and event.time > window.start
-               for event in history.events)
+    return history.were_both_disks_replaced(history.get_masters(window.zone), window.start)
 
 
 def check_saved_answers(history: History) -> Iterator[str]:
@@ -75,7 +75,8 @@ def check_recovery_answers(history: History) -> Iterator[str]:
 
 def check_queries(history: History) -> Iterator[str]:
     for query in history.failed_queries:
-        yield f"a query at {history.format_time(query['started_at'])} ended with status {query['exit_status']}"
+        yield (f"{query['arguments'][0]} at {history.format_time(query['started_at'])} ended with status "
+               f"{query['exit_status']}: {query['stderr']}")
 
 
 def check_deadlines(history: History) -> Iterator[str]:
@@ -89,29 +90,55 @@ def check_deadlines(history: History) -> Iterator[str]:
     yield from history.unexpected_exits
 
 
-def find_last_execution(history: History, fault: Any) -> Any:
+def find_last_execution(history: History, fault: Any, period_index: int = 0) -> Any:
     """Returns None unless every necessary breaker of `fault` accepted."""
     substations = {item.substation for item in history.zones[fault.zone].breakers if item.terminal in fault.breakers}
-    executions = [entry for entry in history.executions if entry.window.zone == fault.zone
-                  and entry.substation in substations and is_in_period(fault.periods[0], entry.tick)]
+    executions = [entry for entry in history.executions if entry.window.zone == fault.zone and entry.verdict == EXECUTED
+                  and entry.substation in substations and is_in_period(fault.periods[period_index], entry.tick)]
     is_complete = {entry.substation for entry in executions} == substations
     return max(executions, key=lambda entry: int(entry.time), default=None) if is_complete else None
 
 
 def check_operator_outcomes(history: History) -> Iterator[str]:
-    """`wabp decisions` lists each detectable fault, or a refusal that names one of its substations."""
+    """`wabp decisions` lists each detectable fault and reclose, or a refusal that names one of its substations."""
     for fault in history.faults:
-        period = fault.periods[0]
         names = {history.description.node_names[item.substation] for item in history.zones[fault.zone].terminals}
-        rows = [row for row in history.final_rows if is_window_of_period(period, parse_window(row))
-                or row["outcome"] == "refused" and is_in_period(period, parse_window(row).start + WINDOW_LENGTH)]
-        outcomes = {row["outcome"] for row in rows if row["zone_id"] == fault.zone
-                    or row["outcome"] == "refused" and names.intersection(row["missing_substations"])}
-        is_executed = find_last_execution(history, fault) is not None
-        window = Window(fault.zone, 1, period.start)
-        is_wrong = ("on_time" in outcomes) != is_executed or fault.is_detectable and outcomes <= {"unconfirmed"}
-        if is_wrong and not were_both_disks_replaced(history, window):
-            yield f"{history.format_window(window)}: is_executed is {is_executed}, and the outcomes are {outcomes}"
+        for period_index, period in enumerate(fault.periods):
+            rows = [row for row in history.final_rows if is_window_of_period(period, parse_window(row))
+                    or row["outcome"] == "refused" and is_in_period(period, parse_window(row).start + WINDOW_LENGTH)]
+            outcomes = {row["outcome"] for row in rows if row["zone_id"] == fault.zone
+                        or row["outcome"] == "refused" and names.intersection(row["missing_substations"])}
+            is_executed = find_last_execution(history, fault, period_index) is not None
+            is_detectable = period.is_detectable and (period.end or NEVER) - period.start >= PICKUP_TIME
+            window = Window(fault.zone, 1, period.start)
+            is_wrong = ("on_time" in outcomes) != is_executed or is_detectable and outcomes <= {"unconfirmed"}
+            if is_wrong and not were_both_disks_replaced(history, window):
+                yield f"{history.format_window(window)}: is_executed is {is_executed}, and the outcomes are {outcomes}"
+
+
+def check_breaker_failures(history: History) -> Iterator[str]:
+    """A fault that outlasts the timer of its stuck breaker by one command deadline has a row for stage 2."""
+    windows = [window for row in history.final_rows if (window := parse_window(row)).stage == 2]
+    for fault in history.faults:
+        for period in fault.periods:
+            latest_trip_time = (period.end or NEVER) - BREAKER_FAILURE_TIMEOUT - DEADLINE
+            is_due = any(trip.breaker == fault.stuck_breaker and period.start <= trip.time <= latest_trip_time
+                         for trip in history.trips)
+            if is_due and not any(history.zones[window.zone].terminals[0].terminal == fault.stuck_breaker
+                                  and is_window_of_period(period, window) for window in windows):
+                yield f"the stuck breaker of the fault at {history.format_time(period.start)} has no row"
+
+
+def check_listed_executions(history: History) -> Iterator[str]:
+    """No answer lists an execution that did not take place, a conflict, or `on_time` with a latency over 15 ms."""
+    names = history.description.node_names
+    executions = {(entry.window, names[entry.substation]) for entry in history.executions}
+    executions |= {(message.window, names[message.result.substation])
+                   for message in history.capture.sent["Acknowledgement"] if message.result.verdict == EXECUTED}
+    yield from sorted({
+        f"an answer has the wrong row {row}" for answer in history.answers for row in answer["decisions"]
+        if any((parse_window(row), name) not in executions for name in row["executed_substations"]) or row["conflict"]
+        or row["outcome"] == "on_time" and (row["latency_ms"] or 0) * MILLISECOND > DEADLINE})
 
 
 def check_report(history: History) -> Iterator[str]:

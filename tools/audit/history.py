@@ -11,11 +11,15 @@ from typing import Any
 
 from .capture import Capture, pack_address
 from .formats import MILLISECOND, Decoder, Window, decode_entries
+from .recorder import UNKNOWN_KEY_NAME
 
-EXECUTED = 0
+EXECUTED, BLOCKED, PARTLY_BLOCKED, SHADOW = 0, 11, 12, 13
+TRIPPING_VERDICTS = (EXECUTED, PARTLY_BLOCKED)
+INHIBITED_VERDICTS = (BLOCKED, PARTLY_BLOCKED, SHADOW)
 WABP_ORIGIN = 1
-KILL = 0
-RESTART = 1
+KILL, RESTART, CLOCK_STEP, CLOCK_DRIFT, DISK_STALL, DISK_FULL = 0, 1, 3, 4, 5, 6
+# The highest exit status of each query that comes with an answer.
+QUERY_EXIT_STATUSES = {"decisions": 0, "audit": 0, "status": 1}
 NEVER = 2**63
 FILTER_MEMORY = 21 * MILLISECOND
 CHECKPOINT_INTERVAL = 32 * MILLISECOND
@@ -38,15 +42,27 @@ def parse_window(row: dict[str, Any]) -> Window:
     return Window(zone, stage, tick * MILLISECOND)
 
 
+def has_answer(query: dict[str, Any]) -> bool:
+    return bool(query["stdout"] and 0 <= query["exit_status"] <= QUERY_EXIT_STATUSES[query["arguments"][0]])
+
+
+def parse_answers(queries: list[dict[str, Any]], command: str) -> list[dict[str, Any]]:
+    return [query | json.loads(query["stdout"]) for query in queries
+            if query["arguments"][0] == command and has_answer(query)]
+
+
 class History:
     def __init__(self, directory: Path) -> None:
         recording = json.loads((directory / "requests.json").read_text())
         self.exit_status: int = recording["exit_status"]
-        self.orders = [request for request in recording["requests"] if request["arguments"][0] != "decisions"]
-        self.answers = [request | json.loads(request["stdout"]) for request in recording["requests"]
-                        if request["arguments"][0] == "decisions" and request["exit_status"] == 0]
-        self.failed_queries = [request for request in recording["requests"]
-                               if request["arguments"][0] == "decisions" and request["exit_status"] != 0]
+        queries = [request for request in recording["requests"] if request["arguments"][0] in QUERY_EXIT_STATUSES]
+        orders = [request for request in recording["requests"] if request["arguments"][0] not in QUERY_EXIT_STATUSES]
+        self.unauthorized_orders = [order for order in orders if order["arguments"][-1].endswith(UNKNOWN_KEY_NAME)]
+        self.orders = [order for order in orders if order not in self.unauthorized_orders]
+        self.answers = parse_answers(queries, "decisions")
+        self.statuses = parse_answers(queries, "status")
+        self.audit_trail = [row for answer in parse_answers(queries, "audit") for row in answer["orders"]]
+        self.failed_queries = [query for query in queries if not has_answer(query)]
         self.final_rows = [answer["decisions"] for answer in self.answers
                            if not answer["arguments"][1].endswith(".toml")][-1]
         self.report = json.loads((directory / "run/report.json").read_text())
@@ -57,6 +73,8 @@ class History:
         self.faults = [fault for part in parts for fault in part.faults]
         self.trips = [trip for part in parts for trip in part.trips if trip.origin == WABP_ORIGIN]
         self.events = [event for part in parts for event in part.events]
+        self.clock_events = [event for event in self.events if event.action in (CLOCK_STEP, CLOCK_DRIFT)]
+        self.instrument_failures = [failure for part in parts for failure in part.instrument_failures]
         self.unexpected_exits: list[str] = [message for part in parts for message in part.unexpected_exits]
         self.images = sorted((LogImage(archive.log.node, archive.time, decode_entries(bytes(archive.log.entries)))
                               for part in parts for archive in part.archives), key=lambda image: image.time)
@@ -66,7 +84,8 @@ class History:
             addresses[pack_address(config["runtime"]["listen_address"])] = node
             self.images.append(LogImage(node, NEVER, read_log(directory / "run/nodes" / name / "data/log.sqlite")))
         entries = {key: entry for image in self.images for key, entry in image.entries.items()}.values()
-        self.executions = [entry for entry in entries if entry.schema == "CommandEntry" and entry.verdict == EXECUTED]
+        self.commands = [entry for entry in entries if entry.schema == "CommandEntry"]
+        self.executions = [entry for entry in self.commands if entry.verdict in TRIPPING_VERDICTS]
         self.decisions = [entry for entry in entries if entry.schema == "DecisionEntry"]
         self.refusals = [entry for entry in entries if entry.schema == "RefusalEntry"]
         self.capture = Capture(directory / "capture.pcap", addresses, {entry.tick for entry in self.executions})
@@ -75,14 +94,32 @@ class History:
         area = self.description.areas[self.zones[zone].area]
         return area.primary, area.standby
 
+    def get_local_breakers(self, command: Any) -> list[int]:
+        return [item.terminal for item in self.zones[command.window.zone].breakers
+                if item.substation == command.substation]
+
     def get_clock_offset(self, node: int, time: int) -> int:
-        return sum(event.clock_offset for event in self.events if node in event.targets and event.time <= time)
+        return sum(event.clock_offset + round((min(time, event.end or NEVER) - event.time) * event.drift_ppm / 1e6)
+                   for event in self.clock_events if node in event.targets and event.time <= time)
 
     def to_true_time(self, node: int, node_time: int) -> int:
         """Returns the latest instant at which the clock of `node` showed `node_time`."""
-        offsets = {0} | {self.get_clock_offset(node, event.time) for event in self.events}
-        return max((node_time - offset for offset in offsets
-                    if self.get_clock_offset(node, node_time - offset) == offset), default=node_time)
+        starts = [event.time for event in self.clock_events if node in event.targets]
+        times = []
+        for start, end in zip([0, *sorted(starts)], [*sorted(starts), NEVER]):
+            time = node_time
+            for _ in range(3):  # Converges, because a drift is far below 1.
+                time = node_time - self.get_clock_offset(node, min(max(time, start), end - 1))
+            if start <= time < end:
+                times.append(time)
+        return max(times, default=node_time)
+
+    def get_true_time(self, command: Any) -> int:
+        return self.to_true_time(command.substation, command.time)
+
+    def were_both_disks_replaced(self, masters: tuple[int, int], start: int) -> bool:
+        return any(event.is_disk_replaced and set(masters) <= set(event.targets) and event.time > start
+                   for event in self.events)
 
     def is_disk_replaced(self, node: int, start: int, end: int) -> bool:
         return any(event.is_disk_replaced and node in event.targets and start <= event.time <= end

@@ -3,43 +3,81 @@
 from types import SimpleNamespace
 from typing import Any, Callable, Iterator
 
-from . import answers, safety
+from . import answers, operation, safety
 from .formats import MILLISECOND
-from .history import NEVER, History
+from .history import BLOCKED, NEVER, History
 
 Check = Callable[[History], Iterator[str]]
+# A check, the fields of a recorded item, a key, and the value that the check must reject.
+Mutation = tuple[Check, dict[str, Any], str, Any]
 
 
-def generate_mutations(history: History) -> Iterator[tuple[Check, dict[str, Any], str, Any]]:
-    """Yields a check, the fields of a recorded item, a key, and the value that the check must reject."""
-    entry = [execution for fault in history.faults if (execution := answers.find_last_execution(history, fault))][-1]
+def generate_execution_mutations(history: History, entry: Any) -> Iterator[Mutation]:
     fields = vars(entry)
     peer = sum(history.get_masters(entry.window.zone)) - entry.master
     refusal = SimpleNamespace(reporter=peer, window=entry.window, time=entry.window.start)
     yield safety.check_evidence, fields, "records", entry.records[1:]
+    yield safety.check_frames, vars(history.capture), "record_deliveries", history.capture.record_deliveries | {
+        (entry.substation, entry.master, entry.tick, entry.records[0].record + b"altered"): 0}
     yield safety.check_epochs, fields, "epoch", entry.epoch - 2
     yield safety.check_trip_signals, vars(history.trips[0]), "time", 0
     yield safety.check_conflicts, fields, "window", entry.window._replace(start=entry.window.start + MILLISECOND)
     yield safety.check_refusals, vars(history), "refusals", [refusal]
-    yield safety.check_issuers, vars(history.capture.sent["Command"][0]), "sent_at", NEVER
     yield safety.check_exclusion, vars(history), "executions", [
         SimpleNamespace(**vars(other) | {"master": sum(history.get_masters(other.window.zone)) - other.master})
         for other in history.executions]
     yield safety.check_selectivity, fields, "tick", 0
     yield safety.check_selectivity, fields, "breakers", [*entry.breakers, max(entry.breakers) + 1]
-    yield answers.check_reissues, vars(history.capture.sent["Command"][-1].content), "breakers", []
-    yield answers.check_saved_answers, [item for item in history.answers if item["complete"]][-1], "decisions", []
     yield answers.check_deadlines, fields, "time", entry.deadline + 1
     yield answers.check_deadlines, fields, "deadline", entry.deadline + 10 * MILLISECOND
-    yield answers.check_operator_outcomes, vars(history), "final_rows", []
-    row = next(row for row in history.report["faults"] if row["outcome"] == "on_time")
-    yield answers.check_report, row, "latency_ms", row["latency_ms"] - 0.1
-    if history.orders:
-        yield safety.check_orders, vars(history.trips[0]), "time", history.orders[0]["ended_at"] + 1
+    yield answers.check_listed_executions, history.final_rows[0], "executed_substations", ["unknown"]
+    if not any(item.may_be_in_force(entry.time) for item in operation.find_inhibitions(history)):
+        yield operation.check_inhibited_verdicts, fields, "verdict", BLOCKED
+    for row in [row for row in history.report["faults"] if row["outcome"] == "on_time"][:1]:
+        yield answers.check_report, row, "latency_ms", row["latency_ms"] - 0.1
+
+
+def generate_answer_mutations(history: History) -> Iterator[Mutation]:
+    if any(row["saved"] for row in history.final_rows):
+        yield answers.check_saved_answers, [item for item in history.answers if item["complete"]][-1], "decisions", []
+    if history.final_rows and any(fault.is_detectable for fault in history.faults):
+        yield answers.check_operator_outcomes, vars(history), "final_rows", []
+    if any(entry.window.stage == 2 for entry in history.executions):
+        yield answers.check_breaker_failures, vars(history), "final_rows", []
     for image in history.images:
         if image.time != NEVER and not history.is_disk_replaced(image.node, image.time - answers.RESTART_TIME, NEVER):
-            yield answers.check_restarts, vars(image), "entries", image.entries | {b"lost": entry}
+            yield answers.check_restarts, vars(image), "entries", image.entries | {b"lost": None}
             break
+
+
+def generate_operation_mutations(history: History) -> Iterator[Mutation]:
+    for area in [area for status in history.statuses for area in status["areas"] if area["holder"]][:1]:
+        yield operation.check_status_holders, area, "epoch", area["epoch"] + 1
+    if any(operation.find_alarm_events(history)):
+        yield operation.check_alarms, vars(history), "statuses", []
+    if history.orders:
+        yield operation.check_audit_trail, vars(history), "audit_trail", []
+    for order in history.unauthorized_orders:
+        yield operation.check_order_results, order, "exit_status", 0
+    for inhibition in operation.find_inhibitions(history):
+        # Each inhibition must also have been exercised: without the order, some verdict is unexplained.
+        other_orders = [order for order in history.orders if order is not inhibition.order]
+        yield operation.check_inhibited_verdicts, vars(history), "orders", other_orders
+        if inhibition.reversal["started_at"] != NEVER:
+            yield operation.check_status_orders, inhibition.reversal, "ended_at", NEVER
+            yield operation.check_inhibited_trips, inhibition.reversal, "started_at", NEVER
+
+
+def generate_mutations(history: History) -> Iterator[Mutation]:
+    """Yields the mutations of the items that `history` has."""
+    executions = [execution for fault in history.faults if (execution := answers.find_last_execution(history, fault))]
+    if executions:
+        yield from generate_execution_mutations(history, executions[-1])
+    for command in history.capture.sent["Command"][-1:]:
+        yield safety.check_issuers, vars(command), "sent_at", NEVER
+        yield answers.check_reissues, vars(command.content), "breakers", []
+    yield from generate_answer_mutations(history)
+    yield from generate_operation_mutations(history)
 
 
 def check_mutations(history: History) -> Iterator[str]:

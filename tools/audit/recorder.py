@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 POLL_INTERVAL_S = 0.3
-ORDER_PREFIX = "# order "
+UNKNOWN_KEY_NAME = "unknown.key"
 
 
 def run_request(arguments: list[str]) -> dict[str, Any]:
@@ -20,24 +20,27 @@ def run_request(arguments: list[str]) -> dict[str, Any]:
             "exit_status": result.returncode, "stdout": result.stdout, "stderr": result.stderr}
 
 
-def poll_decisions(program: str, path: Path, run: "subprocess.Popen[str]") -> list[dict[str, Any]]:
+def poll_query(arguments: list[str], run: "subprocess.Popen[str]") -> list[dict[str, Any]]:
     requests = []
     while run.poll() is None:
-        requests.append(run_request([program, "decisions", str(path), "--json"]))
+        requests.append(run_request(arguments))
         time.sleep(POLL_INTERVAL_S)
-    return requests + [run_request([program, "decisions", str(path), "--json"])]
+    return requests + [run_request(arguments)]
 
 
 def send_orders(program: str, scenario: Path, run_directory: Path) -> list[dict[str, Any]]:
-    """Runs each comment `# order AT_MS ARGUMENTS...` of `scenario` as an operator's command."""
+    """Runs each comment `# order AT_MS ARGUMENTS...` of `scenario` as an operator's command.
+
+    `# unauthorized_order` signs it with a key that no node knows.
+    """
     start_s = time.monotonic()
+    key_files = {"order": run_directory / "operator.key", "unauthorized_order": run_directory.parent / UNKNOWN_KEY_NAME}
+    subprocess.run([program, "keygen", "operator", "--output", key_files["unauthorized_order"]],
+                   capture_output=True, check=True)
     requests = []
-    for line in scenario.read_text().splitlines():
-        if line.startswith(ORDER_PREFIX):
-            at_ms, *arguments = line.removeprefix(ORDER_PREFIX).split()
-            time.sleep(max(0.0, start_s + float(at_ms) / 1000 - time.monotonic()))
-            key_file = run_directory / "operator.key"
-            requests.append(run_request([program, *arguments, str(run_directory), "--key", str(key_file)]))
+    for kind, at_ms, arguments in re.findall(r"^# (\w*order) (\d+) (.*)", scenario.read_text(), re.MULTILINE):
+        time.sleep(max(0.0, start_s + float(at_ms) / 1000 - time.monotonic()))
+        requests.append(run_request([program, *arguments.split(), str(run_directory), "--key", str(key_files[kind])]))
     return requests
 
 
@@ -51,12 +54,15 @@ def run_scenario(program: str, scenario: Path, run_directory: Path) -> dict[str,
                 output.append(line)
                 if line.startswith("Every area is protected"):
                     paths = [run_directory, *run_directory.glob("nodes/area*/config.toml")]
-                    tasks = [pool.submit(poll_decisions, program, path, run) for path in paths]
+                    tasks = [pool.submit(poll_query, [program, "decisions", str(path), "--json"], run)
+                             for path in paths]
+                    tasks.append(pool.submit(poll_query, [program, "status", str(run_directory), "--json"], run))
                     tasks.append(pool.submit(send_orders, program, scenario, run_directory))
     if not tasks:
         raise RuntimeError(f"{scenario} did not start: {''.join(output)}")
     requests = sorted((request for task in tasks for request in task.result()), key=itemgetter("started_at"))
-    return {"version": 1, "exit_status": run.returncode, "output": "".join(output), "requests": requests}
+    requests.append(run_request([program, "audit", str(run_directory), "--json"]))
+    return {"version": 2, "exit_status": run.returncode, "output": "".join(output), "requests": requests}
 
 
 def record_run(program: str, scenario: Path, output_directory: Path) -> None:

@@ -1,4 +1,4 @@
-"""P1, P2, P5, P6 and operators' orders. Each check yields its violations."""
+"""P1, P2, P5 and P6. Each check yields its violations."""
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
@@ -6,10 +6,14 @@ from operator import attrgetter
 from typing import Any, Iterator
 
 from .formats import MILLISECOND
-from .history import EXECUTED, NEVER, History, is_in_period, is_window_of_period
+from .history import NEVER, TRIPPING_VERDICTS, History, is_in_period, is_window_of_period
 
 TRIP_TRANSFER_TIME = 100 * MILLISECOND
 MAX_GRANT_AGE = 600 * MILLISECOND
+MAX_MISALIGNMENT = MILLISECOND // 10
+CLOCK_OFFSET_TOLERANCE = MILLISECOND // 2
+# The documented second, and two heartbeat intervals for the measurement.
+DRIFT_DETECTION_TIME = 1100 * MILLISECOND
 
 
 def find_evidence_delivery(history: History, execution: Any, masters: tuple[int, ...]) -> int:
@@ -24,14 +28,22 @@ def find_evidence_delivery(history: History, execution: Any, masters: tuple[int,
 def check_evidence(history: History) -> Iterator[str]:
     for execution in history.executions:
         delivered_at = find_evidence_delivery(history, execution, history.get_masters(execution.window.zone))
-        if delivered_at > history.to_true_time(execution.substation, execution.time):
+        if delivered_at > history.get_true_time(execution):
             yield f"{history.format_window(execution.window)} was executed on a record that no master had received"
+
+
+def check_frames(history: History) -> Iterator[str]:
+    """A frame never changes: each terminal has one record for each tick on which an execution rests."""
+    records = {(tick, record) for _, _, tick, record in history.capture.record_deliveries}
+    for (tick, terminal), count in Counter((tick, record[:4]) for tick, record in records).items():
+        if count > 1:
+            yield f"terminal {int.from_bytes(terminal, 'little')} has {count} records for {history.format_time(tick)}"
 
 
 def check_epochs(history: History) -> Iterator[str]:
     commands = history.capture.delivered["Command"] + history.capture.delivered["StagedDecision"]
     for execution in history.executions:
-        time = history.to_true_time(execution.substation, execution.time)
+        time = history.get_true_time(execution)
         masters = history.get_masters(execution.window.zone)
         epochs = [epoch for (sender, master, epoch), sent_at in history.capture.epoch_reports.items()
                   if sender == execution.substation and master in masters and sent_at < time]
@@ -49,7 +61,7 @@ def check_trip_signals(history: History) -> Iterator[str]:
     times = defaultdict(set)
     for window, result in results:
         for breaker in history.zones[window.zone].breakers:
-            if result.verdict == EXECUTED and breaker.substation == result.substation:
+            if result.verdict in TRIPPING_VERDICTS and breaker.substation == result.substation:
                 times[breaker.terminal].add((result.substation, result.time))
     for trip in history.trips:
         if all(abs(trip.time - history.to_true_time(*item)) > TRIP_TRANSFER_TIME for item in times[trip.breaker]):
@@ -76,7 +88,7 @@ def check_refusals(history: History) -> Iterator[str]:
         refused_at = history.to_true_time(refusal.reporter, refusal.time)
         for entry in history.executions:
             if (entry.window.zone == refusal.window.zone and any(is_in_period(item, entry.tick) for item in periods)
-                    and history.to_true_time(entry.substation, entry.time) > refused_at):
+                    and history.get_true_time(entry) > refused_at):
                 yield f"{history.format_window(entry.window)} was executed after its refusal"
 
 
@@ -84,11 +96,16 @@ def has_quorum(history: History, receiver: int, epoch: int, instant: int, receiv
     delivered = history.capture.delivered_grants[receiver, epoch]
     start, end = (bisect_right(delivered, time, key=attrgetter("captured_at"))
                   for time in (received_by - MAX_GRANT_AGE, received_by))
-    grants = [grant for grant in delivered[start:end] if grant.start <= instant < grant.end]
-    grantors = {grant.sender for grant in grants}
-    return any(all(2 * len(grantors.intersection(members)) > len(members)
-                   for members in (grant.witnesses.members, grant.witnesses.previous_members) if members)
-               for grant in grants)
+    grantors = set()
+    witness_sets = set()
+    for grant in reversed(delivered[start:end]):
+        if grant.start <= instant < grant.end:
+            grantors.add(grant.sender)
+            witness_sets.add((tuple(grant.witnesses.members), tuple(grant.witnesses.previous_members)))
+            if any(all(2 * len(grantors.intersection(members)) > len(members) for members in lists if members)
+                   for lists in witness_sets):
+                return True
+    return False
 
 
 def check_issuers(history: History) -> Iterator[str]:
@@ -96,7 +113,7 @@ def check_issuers(history: History) -> Iterator[str]:
         if not has_quorum(history, command.sender, command.content.epoch, command.sent_at, command.captured_at):
             yield f"node {command.sender} commanded at {history.format_time(command.sent_at)} without a quorum"
     for entry in history.executions:
-        time = history.to_true_time(entry.substation, entry.time)
+        time = history.get_true_time(entry)
         if entry.was_staged and not has_quorum(history, entry.substation, entry.epoch, entry.issued_at, time):
             yield f"node {entry.substation} released {history.format_window(entry.window)} without a quorum"
 
@@ -114,26 +131,34 @@ def check_exclusion(history: History) -> Iterator[str]:
         held_until[master] = max(held_until[master], end)
 
 
+def is_healthy(history: History, execution: Any) -> bool:
+    zone = history.zones[execution.window.zone]
+    faults = [fault for fault in history.faults if (
+        fault.zone == zone.id if execution.window.stage == 1 else fault.stuck_breaker == zone.terminals[0].terminal)]
+    return not any(is_in_period(period, execution.tick) for fault in faults for period in fault.periods)
+
+
+def has_undetectable_drift(history: History, execution: Any) -> bool:
+    """Returns whether the zone's clocks were misaligned, and no substation had had the time to notice it."""
+    nodes = {item.substation for item in history.zones[execution.window.zone].terminals}
+    offsets = [history.get_clock_offset(node, execution.tick) for node in nodes]
+    earlier = execution.tick - DRIFT_DETECTION_TIME
+    return (max(offsets) - min(offsets) > MAX_MISALIGNMENT
+            and all(abs(history.get_clock_offset(node, earlier)) <= CLOCK_OFFSET_TOLERANCE for node in nodes)
+            and not any(event.clock_offset and nodes.intersection(event.targets)
+                        and earlier <= event.time <= execution.tick for event in history.clock_events))
+
+
+def count_excused_trips(history: History) -> int:
+    return len({entry.window for entry in history.executions
+                if is_healthy(history, entry) and has_undetectable_drift(history, entry)})
+
+
 def check_selectivity(history: History) -> Iterator[str]:
     for execution in history.executions:
         zone = history.zones[execution.window.zone]
         is_first_stage = execution.window.stage == 1
-        faults = [fault for fault in history.faults
-                  if (fault.zone == zone.id if is_first_stage else fault.stuck_breaker == zone.terminals[0].terminal)]
-        if not any(is_in_period(period, execution.tick) for fault in faults for period in fault.periods):
+        if is_healthy(history, execution) and not has_undetectable_drift(history, execution):
             yield f"{history.format_window(execution.window)} was healthy"
         if set(execution.breakers) != {item.terminal for item in (zone.terminals if is_first_stage else zone.breakers)}:
             yield f"{history.format_window(execution.window)} has the unexpected breakers {execution.breakers}"
-
-
-def check_orders(history: History) -> Iterator[str]:
-    """Expects one area, and orders for that whole area."""
-    for index, order in enumerate(history.orders):
-        if order["exit_status"] != 0:
-            yield f"{order['arguments'][0]} ended with status {order['exit_status']}: {order['stderr']}"
-        elif order["arguments"][0] == "block" or order["arguments"][:2] == ["shadow", "on"]:
-            end = next((later["started_at"] for later in history.orders[index + 1:]
-                        if later["arguments"][0] in ("unblock", "shadow")), NEVER)
-            for trip in history.trips:
-                if order["ended_at"] < trip.time < end:
-                    yield f"breaker {trip.breaker} tripped at {history.format_time(trip.time)} while inhibited"

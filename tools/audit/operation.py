@@ -1,0 +1,142 @@
+"""Operators' orders, and the answers of `wabp status` and `wabp audit`. Each check yields its violations.
+
+The checks of orders expect one area, and zones and breakers that are named by their identifiers.
+"""
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, Iterator
+
+from .formats import MILLISECOND
+from .history import CLOCK_STEP, DISK_FULL, DISK_STALL, INHIBITED_VERDICTS, NEVER, History
+
+# A status is a snapshot that is taken every 100 ms; the rest allows for a stalled host.
+MAX_STATUS_AGE = 500 * MILLISECOND
+# The detection time of a stalled disk, one snapshot interval and two polling intervals.
+ALARM_TIME = 1200 * MILLISECOND
+EVENT_ALARMS = {CLOCK_STEP: "clock_fault", DISK_STALL: "disk_stalled", DISK_FULL: "disk_failed"}
+
+
+@dataclass
+class Inhibition:
+    """A block or shadow mode, between the request that set it and the request that reversed it."""
+
+    order: dict[str, Any]
+    reversal: dict[str, Any]
+
+    def is_confirmed(self, time: int) -> bool:
+        return bool(self.order["exit_status"] == 0 and self.order["ended_at"] < time < self.reversal["started_at"])
+
+    def may_be_in_force(self, time: int) -> bool:
+        return bool(self.order["started_at"] <= time <= self.reversal["ended_at"])
+
+    def covers_breaker(self, breaker: int, zone: int | None = None) -> bool:
+        command, option, *values = self.order["arguments"]
+        if command == "shadow" or option == "--area":
+            return True
+        return int(values[0].split("/")[-1]) == (zone if option == "--zone" else breaker)
+
+
+def find_inhibitions(history: History) -> Iterator[Inhibition]:
+    for index, order in enumerate(history.orders):
+        arguments = order["arguments"]
+        if arguments[0] == "block" or arguments[:2] == ["shadow", "on"]:
+            prefix = ["unblock", *arguments[1:3]] if arguments[0] == "block" else ["shadow", "off"]
+            reversals = (later for later in history.orders[index:] if later["arguments"][:len(prefix)] == prefix)
+            yield Inhibition(order, next(reversals, {"started_at": NEVER, "ended_at": NEVER}))
+
+
+def check_order_results(history: History) -> Iterator[str]:
+    for order in history.orders:
+        if order["exit_status"] != 0:
+            yield (f"{order['arguments'][0]} at {history.format_time(order['started_at'])} ended with status "
+                   f"{order['exit_status']}: {order['stdout']}{order['stderr']}")
+    for order in history.unauthorized_orders:
+        if order["exit_status"] == 0:
+            yield f"{order['arguments'][0]} succeeded with an unknown key"
+
+
+def check_inhibited_trips(history: History) -> Iterator[str]:
+    for inhibition in find_inhibitions(history):
+        for trip in history.trips:
+            if inhibition.is_confirmed(trip.time) and inhibition.covers_breaker(trip.breaker):
+                yield f"breaker {trip.breaker} tripped at {history.format_time(trip.time)} while inhibited"
+        for entry in history.executions:
+            if (entry.verdict not in INHIBITED_VERDICTS and inhibition.is_confirmed(history.get_true_time(entry))
+                    and any(inhibition.covers_breaker(breaker, entry.window.zone)
+                            for breaker in history.get_local_breakers(entry))):
+                yield f"{history.format_window(entry.window)} was executed while inhibited"
+
+
+def check_inhibited_verdicts(history: History) -> Iterator[str]:
+    """An order that was reversed or rejected, or that has another target, inhibits nothing."""
+    inhibitions = list(find_inhibitions(history))
+    for entry in history.commands:
+        if entry.verdict in INHIBITED_VERDICTS and not any(
+                inhibition.may_be_in_force(history.get_true_time(entry))
+                and inhibition.covers_breaker(breaker, entry.window.zone)
+                for inhibition in inhibitions for breaker in history.get_local_breakers(entry)):
+            yield f"{history.format_window(entry.window)} was inhibited without an order in force"
+
+
+def contains_order(rows: list[dict[str, Any]], order: dict[str, Any]) -> bool:
+    return any(order["started_at"] - MILLISECOND <= datetime.fromisoformat(row["time"]).timestamp() * 1e9
+               <= order["ended_at"] for row in rows)
+
+
+def check_audit_trail(history: History) -> Iterator[str]:
+    """Only the masters log a handover or a trip test, and a substation keeps only the orders in force."""
+    area = history.description.areas[0]
+    for order in history.orders:
+        is_lost = history.were_both_disks_replaced((area.primary, area.standby), order["started_at"])
+        if order["exit_status"] == 0 and not is_lost and not contains_order(history.audit_trail, order):
+            yield f"the audit trail lacks the {order['arguments'][0]} at {history.format_time(order['started_at'])}"
+
+
+def check_status_orders(history: History) -> Iterator[str]:
+    """The last status with a holder lists exactly the orders in force."""
+    status = next((item for item in reversed(history.statuses) if item["areas"][0]["holder"]), None)
+    if status is None:
+        yield "no status names a holder"
+        return
+    for inhibition in find_inhibitions(history):
+        is_listed = contains_order(status["areas"][0]["active_orders"], inhibition.order)
+        if is_listed != inhibition.may_be_in_force(status["started_at"]):
+            yield f"is_listed is {is_listed} for {inhibition.order['arguments'][:3]} in the last status"
+
+
+def check_status_holders(history: History) -> Iterator[str]:
+    """The holder and epoch that a status names have recently been claimed in a bid."""
+    claims: dict[tuple[str, int], tuple[int, int]] = {}
+    for bid in history.capture.sent["Bid"]:
+        if bid.holds_authority:
+            key = (history.description.node_names[bid.sender], bid.epoch)
+            claims[key] = (claims.get(key, (bid.captured_at,))[0], bid.captured_at)
+    for status in history.statuses:
+        for area in status["areas"]:
+            first_at, last_at = claims.get((area["holder"], area["epoch"]), (NEVER, 0))
+            if area["holder"] and not (first_at <= status["ended_at"]
+                                       and status["started_at"] - MAX_STATUS_AGE <= last_at):
+                yield (f"the status at {history.format_time(status['started_at'])} names {area['holder']}, which did "
+                       f"not hold epoch {area['epoch']}")
+
+
+def find_alarm_events(history: History) -> Iterator[tuple[Any, int]]:
+    """Yields each clock step, and each long failure of a master's disk, with a node that it affects."""
+    masters = {master for area in history.description.areas for master in (area.primary, area.standby)}
+    for event in history.events:
+        is_long_disk_failure = (event.action in (DISK_STALL, DISK_FULL)
+                                and (event.end or NEVER) - event.time >= ALARM_TIME)
+        for node in event.targets:
+            if (is_long_disk_failure and node in masters or event.action == CLOCK_STEP
+                    and abs(history.get_clock_offset(node, event.time)) >= MILLISECOND):
+                yield event, node
+
+
+def check_alarms(history: History) -> Iterator[str]:
+    for event, node in find_alarm_events(history):
+        name, expected_alarm = history.description.node_names[node], EVENT_ALARMS[event.action]
+        if not any(alarm["alarm"] == expected_alarm and name in alarm["nodes"] for status in history.statuses
+                   if event.time <= status["ended_at"] and status["started_at"] <= event.time + ALARM_TIME
+                   for area in status["areas"] for alarm in area["alarms"]):
+            yield f"no status shows {expected_alarm} for {name} after {history.format_time(event.time)}"
