@@ -34,6 +34,7 @@ void check_single_window(const RunAnalysis& analysis, const Demand& demand, Repo
     first_received = &window->first;
   }
   if (demand.windows.size() > 1) {
+    ++report.unexecuted_wrong_decision_count;
     report.notes.push_back(fmt::format("{} has {} decided windows, of which at most one reached a breaker",
                                        analysis.format_demand(demand), demand.windows.size()));
   }
@@ -41,22 +42,25 @@ void check_single_window(const RunAnalysis& analysis, const Demand& demand, Repo
 
 /// Returns the true time of the first refusal of `demand`, or kNever.
 Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand) {
-  Timestamp refused_at = kNever;
-  const auto add_refusals = [&](const WindowHistory& history) {
-    for (const RefusalEntry& refusal : history.refusals) {
-      refused_at = std::min(refused_at, analysis.get_timeline(refusal.reporter).to_latest_true_time(refusal.time));
+  // A fault's window starts at most one checkpoint interval before its current. An earlier one concerns another
+  // disturbance.
+  const TimeSpan start_span{demand.span.from + demand.masked_duration - kCheckpointInterval, demand.span.until};
+  Timestamp first_refused_at = kNever;
+  const auto end = analysis.windows.upper_bound({demand.zone, 1, Tick::max()});
+  for (auto window = analysis.windows.lower_bound({demand.zone, 1, Tick::min()}); window != end; ++window) {
+    for (const RefusalEntry& refusal : window->second.refusals) {
+      const NodeTimeline& timeline = analysis.get_timeline(refusal.reporter);
+      const Timestamp refused_at = timeline.to_latest_true_time(refusal.time);
+      const Timestamp started_at =
+          std::ranges::min(timeline.find_true_times(window->first.start), {},
+                           [&](Timestamp time) { return std::pair(time > refused_at, refused_at - time); });
+      if (refused_at >= demand.span.from &&
+          (start_span.contains(started_at) || std::ranges::count(demand.windows, &*window) > 0)) {
+        first_refused_at = std::min(first_refused_at, refused_at);
+      }
     }
-  };
-  for (const IndexedWindow* window : demand.windows) {
-    add_refusals(window->second);
   }
-  // A window that starts while the fault is still masked concerns another disturbance.
-  const Tick first_tick = to_tick(demand.span.from + demand.masked_duration);
-  const auto end = analysis.windows.upper_bound({demand.zone, 1, to_tick(demand.span.until)});
-  for (auto window = analysis.windows.lower_bound({demand.zone, 1, first_tick}); window != end; ++window) {
-    add_refusals(window->second);
-  }
-  return refused_at;
+  return first_refused_at;
 }
 
 void check_no_trip_after_refusal(const RunAnalysis& analysis, const Demand& demand, Report& report) {

@@ -50,10 +50,14 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
     Timestamp latest = *find_stated_evidence_time(analysis, window, command->master);
     const auto delivery = find_evidence_delivery(analysis, window.first.zone, command->master, command->evidence_tick);
     if (delivery && is_delivery_binding(analysis, *command, span)) {
-      latest = std::min(latest, *delivery + analysis.get_delivery_tolerance());
+      latest = std::min(latest, analysis.get_latest_arrival(*delivery));
     }
     const Timestamp stated = timeline.to_true_time(command->deadline - command_deadline, command->evidence_tick);
-    if (stated > latest + timeline.get_clock_error(span)) {
+    const Duration offset_change =
+        timeline.has_clock_step(span)
+            ? timeline.get_clock_error(span)
+            : std::chrono::abs(timeline.get_clock_offset(span.until) - timeline.get_clock_offset(span.from));
+    if (stated > latest + offset_change) {
       add_violation(report, Promise::p4,
                     "{} counted the deadline for {} from {}, but held the last required frame by {}",
                     analysis.get_node_name(command->master), analysis.format_window(window.first),

@@ -13,6 +13,7 @@ constexpr Duration kMaxRealDiskStall = 10s;
 /// Two connected masters have merged their logs after this time, plus kMergeTimePerEntry for each entry.
 constexpr Duration kMergeTimeout = 3s;
 constexpr Duration kMergeTimePerEntry = 60us;
+constexpr Duration kMergeSearchStep = 100ms;
 
 std::string format_entry(const RunAnalysis& analysis, const LogImage::Entry& entry) {
   return entry.window ? "an entry for " + analysis.format_window(*entry.window) : "an entry without a window";
@@ -123,13 +124,14 @@ void check_window(const RunAnalysis& analysis, const Window& window, const Windo
   }
 }
 
-/// Returns the time before which every decision of `area` must be in both final logs.
-Timestamp find_merge_horizon(const RunAnalysis& analysis, const AreaConfig& area, LogImages& images) {
+/// Returns the time before which every decision of `area` must be in both logs at `time`; Timestamp{} if there is none.
+Timestamp find_merge_horizon(const RunAnalysis& analysis, const AreaConfig& area, LogImages& images, Timestamp time) {
   Duration timeout = kMergeTimeout;
   for (const NodeId master : area.masters) {
-    timeout += images[master].empty() ? 0s : kMergeTimePerEntry * std::ssize(images[master].back().entries);
+    const auto image = std::ranges::lower_bound(images[master], time, {}, &LogImage::taken_at);
+    timeout += image == images[master].end() ? 0s : kMergeTimePerEntry * std::ssize(image->entries);
   }
-  const TimeSpan span{analysis.description.ended_at - timeout, analysis.description.ended_at};
+  const TimeSpan span{time - timeout, time};
   const auto was_able_to_merge = [&](NodeId master) {
     const NodeTimeline& timeline = analysis.get_timeline(master);
     return analysis.is_observed(master) && !timeline.is_disrupted(span) && !timeline.is_disk_impaired(span) &&
@@ -137,6 +139,45 @@ Timestamp find_merge_horizon(const RunAnalysis& analysis, const AreaConfig& area
            is_usable(analysis.get_worst_conditions(master, get_peer_master(area, master), span));
   };
   return std::ranges::all_of(area.masters, was_able_to_merge) ? span.from : Timestamp{};
+}
+
+/// Returns the latest merge horizon between the last loss of the peer's disk and `image`, a log of `master`.
+Timestamp find_last_merge_horizon(const RunAnalysis& analysis, const AreaConfig& area, NodeId master,
+                                  const LogImage& image, LogImages& images) {
+  const NodeId peer = get_peer_master(area, master);
+  Timestamp peer_replaced_at = analysis.description.started_at;
+  for (const LogImage& peer_image : images[peer]) {
+    if (peer_image.taken_at <= image.taken_at &&
+        analysis.get_timeline(peer).is_disk_replaced_near(peer_image.taken_at)) {
+      peer_replaced_at = peer_image.taken_at;
+    }
+  }
+  Timestamp horizon;
+  for (Timestamp time = image.taken_at; time > peer_replaced_at && horizon == Timestamp{}; time -= kMergeSearchStep) {
+    horizon = find_merge_horizon(analysis, area, images, time);
+  }
+  return horizon;
+}
+
+/// A decision may vanish with the disk of `master` only if its peer had no opportunity to copy it.
+void check_disk_losses(const RunAnalysis& analysis, const AreaConfig& area, NodeId master, LogImages& images,
+                       Report& report) {
+  const NodeId peer = get_peer_master(area, master);
+  for (const LogImage& image : images[master]) {
+    const auto copy = std::ranges::lower_bound(images[peer], image.taken_at, {}, &LogImage::taken_at);
+    if (image.taken_at == kNever || copy == images[peer].end() ||
+        !analysis.get_timeline(master).is_disk_replaced_near(image.taken_at)) {
+      continue;
+    }
+    const Timestamp horizon = find_last_merge_horizon(analysis, area, master, image, images);
+    for (const LogImage::Entry& entry : image.entries) {
+      if (entry.is_decision && entry.window->start < horizon && !copy->hashes.contains(entry.hash)) {
+        add_violation(report, Promise::p3, "the decision for {} was lost with the disk of {} at {}: {} never copied it",
+                      analysis.format_window(*entry.window), analysis.get_node_name(master),
+                      analysis.format_time(image.taken_at), analysis.get_node_name(peer));
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -151,8 +192,9 @@ void check_durability(const RunAnalysis& analysis, Report& report) {
   for (const AreaConfig& area : analysis.description.topology.areas) {
     for (const NodeId master : area.masters) {
       check_saved_marks(analysis, master, get_peer_master(area, master), images, report);
+      check_disk_losses(analysis, area, master, images, report);
     }
-    merge_horizons.push_back(find_merge_horizon(analysis, area, images));
+    merge_horizons.push_back(find_merge_horizon(analysis, area, images, analysis.description.ended_at));
   }
   for (const auto& [window, history] : analysis.windows) {
     check_window(analysis, window, history, report);

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <boost/range/join.hpp>
 
 #include "checker/promise_checks.hpp"
 
@@ -80,9 +79,8 @@ std::map<TerminalId, std::vector<TimeSpan>> find_commanded_trips(const RunAnalys
     }
   };
   for (const auto& [window, history] : analysis.windows) {
-    for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
-      const Verdict verdict = command.result.verdict;
-      if (command.logged && (verdict == Verdict::executed || verdict == Verdict::partly_blocked)) {
+    for (const CommandResult& command : history.executions) {
+      if (command.logged) {
         add_trips(command.result.substation, command.logged->breakers, command.true_time);
       }
     }

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/range/join.hpp>
 #include <set>
 
 #include "checker/evidence_times.hpp"
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kReportTime = 60ms;
 /// The documented pickup time of a bolted fault.
 constexpr Duration kPickupTime = 3ms;
+/// From the first acceptance of an on-time command until the last breaker is open.
+constexpr Duration kMaxBreakerTime = 65ms;
 
 class OutcomeCheck {
  public:
@@ -28,8 +31,7 @@ class OutcomeCheck {
   void judge_demand(const Demand& demand) {
     FaultReport& fault = report_.faults[demand.fault_index];
     FaultReport result = compute_result(demand);
-    if (demand.kind == DemandKind::breaker_failure && result.outcome == FaultOutcome::unreported &&
-        !is_breaker_failure_due(demand)) {
+    if (demand.kind == DemandKind::breaker_failure && demand.windows.empty() && !is_breaker_failure_due(demand)) {
       return;
     }
     if (result.outcome == FaultOutcome::unreported && is_unobservable(demand)) {
@@ -49,14 +51,14 @@ class OutcomeCheck {
   }
 
  private:
-  /// The stage is due if wabp tripped the stuck breaker, the fault outlasted its timer, and nothing else had failed.
+  /// The stage is due if wabp tripped the stuck breaker, the fault outlasted its timer, and its substation could tell.
   bool is_breaker_failure_due(const Demand& demand) const {
     const TerminalId breaker = analysis_.get_zone(demand.zone).terminals.at(0).terminal;
     const Timestamp latest_trip = demand.span.until - MeasurementSettings{}.breaker_failure_timeout - kReportTime;
     const auto trip = trips_.lower_bound({breaker, demand.span.from});
     return trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
            !has_adjacent_fault(demand, breaker, trip->second + MeasurementSettings{}.breaker_failure_timeout) &&
-           feasibility_.find_miss_cause(demand).empty();
+           feasibility_.can_detect_breaker_failure(demand);
   }
 
   /// A bolted fault at the substation of `breaker` can take all current from it, so that its timer expires without
@@ -98,6 +100,22 @@ class OutcomeCheck {
     return demand.is_detectable && !is_too_short;
   }
 
+  /// The grid simulator runs ahead, so it can place a fault on a healthy zone whose breakers are already opening.
+  /// Returns the window of that trip, which P6 judges, or nullptr. P2 allows the fault no decision of its own.
+  const IndexedWindow* find_clearing_window(const Demand& demand) const {
+    const auto is_clearing = [&](const IndexedWindow* window) {
+      const auto is_opening = [&](const ZoneTerminal& breaker) {
+        const CommandResult* execution = window->second.find_execution(breaker.substation);
+        return execution != nullptr && execution->true_time <= demand.span.until &&
+               demand.span.until <= execution->true_time + kMaxBreakerTime;
+      };
+      return window->first.zone == demand.zone &&
+             std::ranges::all_of(analysis_.get_zone(demand.zone).breakers, is_opening);
+    };
+    const auto window = std::ranges::find_if(analysis_.unmatched_windows, is_clearing);
+    return window == analysis_.unmatched_windows.end() ? nullptr : *window;
+  }
+
   FaultReport compute_result(const Demand& demand) const {
     FaultReport result{.area = analysis_.get_zone(demand.zone).area};
     const auto window = std::ranges::max_element(demand.windows, {}, [](const IndexedWindow* candidate) {
@@ -105,6 +123,9 @@ class OutcomeCheck {
     });
     if (window != demand.windows.end()) {
       add_decision(demand, **window, result);
+    } else if (const IndexedWindow* earlier_window = find_clearing_window(demand)) {
+      add_decision(demand, *earlier_window, result);
+      result.inception_latency.reset();
     }
     if (result.outcome == FaultOutcome::on_time) {
       return result;
@@ -144,16 +165,16 @@ class OutcomeCheck {
     }
     result.outcome = FaultOutcome::late;
     result.is_saved = history.is_in_final_log[0] && history.is_in_final_log[1];
-    for (const CommandResult& rejection : history.rejections) {
-      if (is_inhibited(rejection.result.verdict)) {
-        result.inhibition = rejection.result.verdict;
+    for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
+      if (is_inhibited(command.result.verdict)) {
+        result.inhibition = command.result.verdict;
       }
     }
     const CommandResult* last_execution = nullptr;
     std::size_t accepted_count = 0;
     for (const ZoneTerminal& breaker : analysis_.get_zone(demand.zone).breakers) {
       const CommandResult* execution = history.find_execution(breaker.substation);
-      if (execution == nullptr ||
+      if (execution == nullptr || is_inhibited(execution->result.verdict) ||
           (execution->logged && !std::ranges::binary_search(execution->logged->breakers, breaker.terminal))) {
         continue;
       }

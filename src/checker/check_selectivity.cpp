@@ -1,20 +1,44 @@
 #include <algorithm>
 
+#include "checker/feasibility.hpp"
 #include "checker/promise_checks.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr Duration kMaxMisalignment = 100us;
+/// The documented 1 s of disagreement, and the 0.7 s for which older measurements of the offset remain in use.
+constexpr Duration kOffsetDetectionTime = 1700ms;
 
-/// A step that a running substation saw does not count: it must then report bad quality.
+/// Returns whether a master's timestamps showed `substation` its clock error for long enough before `time`, or ever
+/// since its restart.
+bool is_offset_observable(const RunAnalysis& analysis, const AreaConfig& area, NodeId substation, Timestamp time) {
+  const NodeTimeline& timeline = analysis.get_timeline(substation);
+  const TimeSpan span{std::max(time - kOffsetDetectionTime, timeline.get_restart_time(time)), time};
+  const Duration offset = std::min(std::chrono::abs(timeline.get_clock_offset(span.from)),
+                                   std::chrono::abs(timeline.get_clock_offset(span.until)));
+  const auto has_good_clock = [&](NodeId master) {
+    return analysis.get_timeline(master).get_clock_error(span) <= area.authority.clock_error_bound;
+  };
+  const auto reveals_offset = [&](NodeId master) {
+    const InjectedConditions inbound = analysis.get_worst_conditions(master, substation, span);
+    const InjectedConditions outbound = analysis.get_worst_conditions(substation, master, span);
+    return is_usable(inbound) && is_usable(outbound) && !analysis.get_timeline(master).is_down(span) &&
+           offset > area.timing.clock_offset_tolerance + area.authority.clock_error_bound +
+                        std::chrono::abs(inbound.delay - outbound.delay) / 2;
+  };
+  return std::ranges::all_of(area.masters, has_good_clock) && std::ranges::any_of(area.masters, reveals_offset);
+}
+
+/// A step or an offset that a substation could observe does not count: it must then report bad quality.
 bool has_unobservable_misalignment(const RunAnalysis& analysis, const ZoneConfig& zone, Timestamp time) {
   std::vector<Duration> offsets;
   for (const NodeId substation : get_substations(zone.terminals)) {
     const NodeTimeline& timeline = analysis.get_timeline(substation);
     offsets.push_back(timeline.get_clock_offset(time));
     if (std::min(std::chrono::abs(timeline.get_observable_step(time)), std::chrono::abs(offsets.back())) >
-        kMaxMisalignment) {
+            kMaxMisalignment ||
+        is_offset_observable(analysis, analysis.get_area(zone.area), substation, time)) {
       return false;
     }
   }
@@ -38,6 +62,7 @@ std::optional<std::string_view> find_broken_assumption(const RunAnalysis& analys
 
 void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window, Report& report) {
   if (window.second.executions.empty()) {
+    ++report.unexecuted_wrong_decision_count;
     report.notes.push_back(fmt::format("a master decided to trip the healthy zone {}; no breaker executed it",
                                        analysis.format_window(window.first)));
     return;
@@ -47,6 +72,7 @@ void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window
       fmt::format("{}, but {}", analysis.format_execution(window.first, window.second.executions.front()),
                   zone.kind == ZoneKind::breaker_failure ? "that breaker had not failed" : "that element was healthy");
   if (const auto assumption = find_broken_assumption(analysis, zone, *window.second.get_first_evidence_tick())) {
+    ++report.excused_healthy_trip_count;
     report.notes.push_back(fmt::format("outside the assumptions of P6, as {}: {}", *assumption, detail));
   } else {
     report.violations.push_back({Promise::p6, detail});

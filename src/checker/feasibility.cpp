@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "checker/evidence_times.hpp"
+
 namespace wabp {
 namespace {
 
@@ -25,15 +27,21 @@ Duration get_usable_delay(const InjectedConditions& conditions) {
   return is_usable(conditions) ? conditions.delay + conditions.jitter : Duration::max();
 }
 
-TimeSpan get_decision_span(const Demand& demand, const ZoneConfig& zone) {
+TimeSpan get_decision_span(const RunAnalysis& analysis, const Demand& demand) {
+  const ZoneConfig& zone = analysis.get_zone(demand.zone);
   TimeSpan span{demand.span.from, demand.span.from + zone.settings.trip_delay};
   if (demand.kind == DemandKind::breaker_failure) {
     span.until += kDecisionTime + MeasurementSettings{}.breaker_failure_timeout;
   }
+  const AreaConfig& area = analysis.get_area(zone.area);
+  std::optional<Timestamp> last_evidence_at;
   for (const IndexedWindow* window : demand.windows) {
-    span.until = std::max<Timestamp>(span.until, *window->second.get_first_evidence_tick());
+    for (const NodeId master : area.masters) {
+      last_evidence_at = std::max(last_evidence_at, find_stated_evidence_time(analysis, *window, master));
+    }
   }
-  return span.widen_by(kReconnectionTime, kDecisionTime);
+  return {span.from - kReconnectionTime,
+          last_evidence_at ? *last_evidence_at + area.timing.command_deadline : span.until + kDecisionTime};
 }
 
 TimeSpan add_recovery_time(TimeSpan span) { return span.widen_by(kRecoveryTime - kReconnectionTime, 0s); }
@@ -50,7 +58,15 @@ bool is_usable(const InjectedConditions& conditions) {
   return !conditions.is_cut && conditions.loss_percent < kMaxUsableLossPercent;
 }
 
-FeasibilityJudge::FeasibilityJudge(const RunAnalysis& analysis) : analysis_(analysis) {
+FeasibilityJudge::FeasibilityJudge(const RunAnalysis& analysis)
+    : analysis_(analysis), bus_zones_(analysis.description.topology.terminal_names.size()) {
+  for (const ZoneConfig& zone : analysis.description.topology.zones) {
+    for (const ZoneTerminal& member : zone.terminals) {
+      if (zone.kind == ZoneKind::bus) {
+        bus_zones_.at(to_underlying(member.terminal)) = zone.id;
+      }
+    }
+  }
   std::map<std::pair<AreaId, Generation>, const GrantInterval*> first_grants;
   for (const GrantInterval& grant : analysis.record.traffic.grants) {
     const GrantInterval*& first = first_grants[{grant.area, grant.witnesses.generation}];
@@ -66,12 +82,12 @@ FeasibilityJudge::FeasibilityJudge(const RunAnalysis& analysis) : analysis_(anal
 std::string FeasibilityJudge::find_miss_cause(const Demand& demand) const {
   const ZoneConfig& zone = analysis_.get_zone(demand.zone);
   const AreaConfig& area = analysis_.get_area(zone.area);
-  const TimeSpan span = get_decision_span(demand, zone);
+  const TimeSpan span = get_decision_span(analysis_, demand);
   std::vector<std::string> causes;
   for (const auto* terminals : {&zone.terminals, &zone.breakers}) {
     for (const NodeId substation : get_substations(*terminals)) {
       causes.push_back(find_node_failure(substation, area, span));
-      causes.push_back(find_instrument_failure(substation, span));
+      causes.push_back(find_instrument_failure(zone, substation, span));
     }
   }
   const std::string primary_obstacle = find_master_obstacle(area.masters[0], demand, span);
@@ -87,18 +103,29 @@ std::string FeasibilityJudge::find_miss_cause(const Demand& demand) const {
 std::vector<NodeId> FeasibilityJudge::find_silent_substations(const Demand& demand) const {
   const ZoneConfig& zone = analysis_.get_zone(demand.zone);
   const AreaConfig& area = analysis_.get_area(zone.area);
-  const TimeSpan span = get_decision_span(demand, zone);
+  const TimeSpan span = get_decision_span(analysis_, demand);
   std::vector<NodeId> substations;
   for (const NodeId substation : get_substations(zone.terminals)) {
     const auto is_cut_off = [&](NodeId master) {
       return get_usable_delay(analysis_.get_worst_conditions(substation, master, span)) > kDecisionTime;
     };
     if (std::ranges::any_of(area.masters, is_cut_off) || !find_node_failure(substation, area, span).empty() ||
-        !find_instrument_failure(substation, span).empty()) {
+        !find_instrument_failure(zone, substation, span).empty()) {
       substations.push_back(substation);
     }
   }
   return substations;
+}
+
+bool FeasibilityJudge::can_detect_breaker_failure(const Demand& demand) const {
+  const ZoneConfig& zone = analysis_.get_zone(demand.zone);
+  const ZoneTerminal& breaker = zone.terminals.at(0);
+  const auto is_ct_open = [&](const InstrumentFailure& failure) {
+    return failure.terminal == breaker.terminal && failure.kind == "ct_open" && failure.from <= demand.span.until &&
+           failure.until.value_or(kNever) >= demand.span.from;
+  };
+  return !analysis_.get_timeline(breaker.substation).is_down(demand.span) &&
+         std::ranges::none_of(analysis_.record.grid.instrument_failures, is_ct_open);
 }
 
 std::string FeasibilityJudge::find_node_failure(NodeId node, const AreaConfig& area, TimeSpan span) const {
@@ -122,9 +149,14 @@ std::string FeasibilityJudge::find_failure_in_spans(NodeId node, const AreaConfi
   return "";
 }
 
-std::string FeasibilityJudge::find_instrument_failure(NodeId substation, TimeSpan span) const {
+std::string FeasibilityJudge::find_instrument_failure(const ZoneConfig& zone, NodeId substation, TimeSpan span) const {
   for (const InstrumentFailure& failure : analysis_.record.grid.instrument_failures) {
-    if (analysis_.get_substation(failure.terminal) == substation && failure.from <= span.until &&
+    const auto shares_bus = [&](const ZoneTerminal& member) {
+      return bus_zones_.at(to_underlying(member.terminal)) == bus_zones_.at(to_underlying(failure.terminal));
+    };
+    const bool is_needed =
+        (zone.kind == ZoneKind::bus || failure.kind != "vt_fuse") && std::ranges::any_of(zone.terminals, shares_bus);
+    if (is_needed && analysis_.get_substation(failure.terminal) == substation && failure.from <= span.until &&
         failure.until.value_or(kNever) >= span.from - kRecoveryTime) {
       return fmt::format("{} at {}", failure.kind, analysis_.get_terminal_name(failure.terminal));
     }

@@ -18,11 +18,15 @@ class FeasibilityJudge {
   /// Returns the required substations of `demand` that were dead, cut off from a master or unable to measure.
   std::vector<NodeId> find_silent_substations(const Demand& demand) const;
 
+  /// Returns whether the substation of the stuck breaker of `demand` kept its timer and measured the breaker's current.
+  bool can_detect_breaker_failure(const Demand& demand) const;
+
  private:
   std::string find_node_failure(NodeId node, const AreaConfig& area, TimeSpan span) const;
   /// Pauses count in `span`; kills and clock errors count in `recovery_span`.
   std::string find_failure_in_spans(NodeId node, const AreaConfig& area, TimeSpan span, TimeSpan recovery_span) const;
-  std::string find_instrument_failure(NodeId substation, TimeSpan span) const;
+  /// Every CT of a bus section supervises the others. A line or transformer needs no VT.
+  std::string find_instrument_failure(const ZoneConfig& zone, NodeId substation, TimeSpan span) const;
   std::string find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const;
   std::string find_command_obstacle(const Demand& demand) const;
   /// Returns the least delay of a usable path, direct or through `relay`; Duration::max() if there is none.
@@ -32,6 +36,8 @@ class FeasibilityJudge {
   Duration compute_majority_delay(NodeId master, const AreaConfig& area, TimeSpan span) const;
 
   const RunAnalysis& analysis_;
+  /// By TerminalId.
+  std::vector<ZoneId> bus_zones_;
   /// The witness sets of each area, by the time of their first grant.
   std::map<AreaId, std::map<Timestamp, const WitnessSet*>> witness_sets_;
 };

@@ -10,7 +10,8 @@ LogImage::LogImage(const NodeLog& node_log, Timestamp time) : log(&node_log), ta
     const std::uint64_t hash = compute_log_hash(bytes);
     const Window* window = get_window(entry);
     digest += hash;
-    entries.push_back({hash, digest, is_replicated(entry), window == nullptr ? std::nullopt : std::optional(*window)});
+    entries.push_back({hash, digest, is_replicated(entry), std::holds_alternative<DecisionEntry>(entry),
+                       window == nullptr ? std::nullopt : std::optional(*window)});
     hashes.insert(hash);
   });
 }

@@ -14,6 +14,7 @@ struct LogImage {
     /// LogPosition::digest of the prefix that ends with this entry.
     std::uint64_t digest = 0;
     bool is_replicated = false;
+    bool is_decision = false;
     std::optional<Window> window;
   };
 

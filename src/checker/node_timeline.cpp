@@ -50,6 +50,11 @@ std::optional<Timestamp> NodeTimeline::find_kill(TimeSpan span) const {
   return outage != down_.get_spans().end() && outage->from <= span.until ? std::optional(outage->from) : std::nullopt;
 }
 
+Timestamp NodeTimeline::get_restart_time(Timestamp time) const {
+  const auto next = std::ranges::upper_bound(restarts_, time, {}, &InjectedEvent::at);
+  return next == restarts_.begin() ? Timestamp{} : (*std::prev(next))->at;
+}
+
 bool NodeTimeline::is_disk_replaced_near(Timestamp time) const {
   const auto restart = std::ranges::min_element(
       restarts_, {}, [&](const InjectedEvent* event) { return std::chrono::abs(event->at - time); });
@@ -95,22 +100,28 @@ Duration NodeTimeline::get_observable_step(Timestamp time) const {
   return step;
 }
 
-Timestamp NodeTimeline::to_true_time(Timestamp node_time, Timestamp estimate) const {
+std::vector<Timestamp> NodeTimeline::find_true_times(Timestamp node_time) const {
   // Each interval between clock events yields one candidate, which is valid if the clock showed `node_time` then.
-  const auto rank_candidate = [&](Timestamp candidate) {
-    const Duration residual = std::chrono::abs(candidate + get_clock_offset(candidate) - node_time);
-    return std::pair(std::max<Duration>(residual, 1us), std::chrono::abs(candidate - estimate));
-  };
-  Timestamp best = node_time;
+  std::vector<Timestamp> candidates{node_time};
   for (const InjectedEvent* event : clock_events_) {
     Timestamp candidate = event->at;
     for (int iteration = 0; iteration < 3; ++iteration) {
       const Timestamp time = std::max(candidate, event->at);
       candidate = node_time - get_step_sum(event->at) - (get_clock_offset(time) - get_step_sum(time));
     }
-    best = rank_candidate(candidate) < rank_candidate(best) ? candidate : best;
+    candidates.push_back(candidate);
   }
-  return best;
+  const auto get_residual = [&](Timestamp candidate) {
+    return std::max<Duration>(std::chrono::abs(candidate + get_clock_offset(candidate) - node_time), 1us);
+  };
+  const Duration least_residual = get_residual(std::ranges::min(candidates, {}, get_residual));
+  std::erase_if(candidates, [&](Timestamp candidate) { return get_residual(candidate) > least_residual; });
+  return candidates;
+}
+
+Timestamp NodeTimeline::to_true_time(Timestamp node_time, Timestamp estimate) const {
+  return std::ranges::min(find_true_times(node_time), {},
+                          [&](Timestamp time) { return std::chrono::abs(time - estimate); });
 }
 
 Duration NodeTimeline::get_step_sum(Timestamp time) const {

@@ -15,6 +15,8 @@ class NodeTimeline {
   bool is_down_throughout(TimeSpan span) const { return down_.covers(span); }
   /// Returns the first instant in `span` at which the node was killed.
   std::optional<Timestamp> find_kill(TimeSpan span) const;
+  /// Returns when the process that runs at `time` was restarted; Timestamp{} for the first process.
+  Timestamp get_restart_time(Timestamp time) const;
   /// Down, paused or flooding.
   bool is_disrupted(TimeSpan span) const { return is_down(span) || suspended_.intersects(span); }
   /// Stalled or full.
@@ -29,6 +31,8 @@ class NodeTimeline {
   /// Returns the sum of the steps since the process that runs at `time` started, all of which it could detect.
   Duration get_observable_step(Timestamp time) const;
   bool has_clock_step(TimeSpan span) const;
+  /// Returns each instant at which the clock showed `node_time`; if a step skipped it, the best approximation.
+  std::vector<Timestamp> find_true_times(Timestamp node_time) const;
   /// A clock that stepped backwards shows some values more than once; this returns the instant nearest to `estimate`.
   Timestamp to_true_time(Timestamp node_time, Timestamp estimate) const;
   /// Returns the instant at which the clock showed `node_time` with the least error.

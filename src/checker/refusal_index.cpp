@@ -29,15 +29,18 @@ RefusalIndex::RefusalIndex(const RunAnalysis& analysis) : analysis_(analysis) {
 
 const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const Demand& demand) const {
   const AreaConfig& area = analysis_.get_area(demand.zone);
+  const auto follows_inception = [&](const RefusalEntry& entry) {
+    return analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time) >= demand.span.from;
+  };
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
-    return std::tuple(entry.first >= to_tick(demand.span.from), !entry.second->refusal.substations.empty(),
-                      is_master(area, entry.second->reporter));
+    return std::tuple(follows_inception(*entry.second), entry.first >= to_tick(demand.span.from),
+                      !entry.second->refusal.substations.empty(), is_master(area, entry.second->reporter));
   };
   const auto end = refusals.upper_bound(demand.span.until + kFilterMemory);
   const auto best =
-      std::max_element(refusals.lower_bound(demand.span.from - area.timing.window_length), end,
+      std::max_element(refusals.upper_bound(demand.span.from - area.timing.window_length), end,
                        [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
-  return best == end ? nullptr : best->second;
+  return best != end && follows_inception(*best->second) ? best->second : nullptr;
 }
 
 const RefusalEntry* RefusalIndex::find_refusal(const Demand& demand,

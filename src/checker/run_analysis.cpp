@@ -85,7 +85,8 @@ DemandGroups merge_overlapping_demands(RunAnalysis& analysis) {
 }
 
 const std::vector<Demand*>* find_demand_group(const RunAnalysis& analysis, const DemandGroups& groups,
-                                              const ZoneConfig& zone, Timestamp measured_at, Duration tolerance) {
+                                              const ZoneConfig& zone, Timestamp measured_at) {
+  const Duration tolerance = 1ms + analysis.get_host_clock_tolerance();
   const auto next = groups.upper_bound({zone.id, measured_at + tolerance});
   if (next == groups.begin()) {
     return nullptr;
@@ -96,6 +97,21 @@ const std::vector<Demand*>* find_demand_group(const RunAnalysis& analysis, const
   return demand.zone == zone.id && measured_at <= end + tolerance ? &group : nullptr;
 }
 
+/// Returns the demands during which the clock of one of the substations of `zone` showed `tick`, or nullptr.
+const std::vector<Demand*>* find_group_of_tick(const RunAnalysis& analysis, const DemandGroups& groups,
+                                               const ZoneConfig& zone, Tick tick) {
+  for (const NodeId substation : get_substations(zone.terminals)) {
+    std::vector<Timestamp> times = analysis.get_timeline(substation).find_true_times(tick);
+    std::ranges::stable_sort(times, {}, [&](Timestamp time) { return std::chrono::abs(time - tick); });
+    for (const Timestamp time : times) {
+      if (const auto* group = find_demand_group(analysis, groups, zone, time)) {
+        return group;
+      }
+    }
+  }
+  return nullptr;
+}
+
 void match_windows(RunAnalysis& analysis) {
   const DemandGroups demands_by_start = merge_overlapping_demands(analysis);
   for (const IndexedWindow& window : analysis.windows) {
@@ -104,14 +120,7 @@ void match_windows(RunAnalysis& analysis) {
       continue;
     }
     const ZoneConfig& zone = analysis.get_zone(window.first.zone);
-    const Timestamp measured_at = analysis.get_timeline(zone.terminals.at(0).substation).to_true_time(*tick);
-    const Duration tolerance = 1ms + analysis.get_host_clock_tolerance();
-    const std::vector<Demand*>* group = find_demand_group(analysis, demands_by_start, zone, measured_at, tolerance);
-    if (group == nullptr) {
-      const Duration clock_error = analysis.get_clock_error(zone, TimeSpan{*tick, *tick}.widen_by(0s, 1ms));
-      group = find_demand_group(analysis, demands_by_start, zone, measured_at, tolerance + clock_error);
-    }
-    if (group != nullptr) {
+    if (const auto* group = find_group_of_tick(analysis, demands_by_start, zone, *tick)) {
       for (Demand* member : *group) {
         member->windows.push_back(&window);
       }
@@ -131,14 +140,6 @@ RunAnalysis::RunAnalysis(const RunRecord& run_record)
       held_times(compute_held_times(*this, tenures)),
       demands(make_demands(*this)) {
   match_windows(*this);
-}
-
-Duration RunAnalysis::get_clock_error(const ZoneConfig& zone, TimeSpan span) const {
-  Duration error{};
-  for (const NodeId substation : get_substations(zone.terminals)) {
-    error = std::max(error, get_timeline(substation).get_clock_error(span));
-  }
-  return error;
 }
 
 bool RunAnalysis::is_holder(NodeId master, TimeSpan span) const { return held_times.at(master).intersects(span); }

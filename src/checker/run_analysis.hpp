@@ -29,8 +29,6 @@ struct Demand {
 struct RunAnalysis : RunFacts {
   explicit RunAnalysis(const RunRecord& run_record);
 
-  /// Returns the largest clock error in `span` among the substations of `zone`.
-  Duration get_clock_error(const ZoneConfig& zone, TimeSpan span) const;
   /// Returns whether a majority granted `master` any instant of `span`.
   bool is_holder(NodeId master, TimeSpan span) const;
   std::string format_demand(const Demand& demand) const;

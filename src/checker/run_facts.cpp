@@ -56,19 +56,30 @@ RunFacts::RunFacts(const RunRecord& run_record)
     }
   }
   Duration lateness{};
+  std::vector<TimeSpan> stalls;
   for (const HostRecord& host : record.hosts) {
+    for (const HostStall& stall : host.stalls) {
+      stalls.push_back(TimeSpan{stall.at, stall.at + stall.duration}.widen_by(kSendTolerance, kSendTolerance));
+    }
     for (const NodeId node : host.nodes) {
       is_observed_.at(to_underlying(node)) = true;
     }
     host_clock_tolerance_ = std::max(host_clock_tolerance_, 2 * host.clock_error.value_or(Duration{}));
     lateness = std::max(lateness, get_max_lateness(host));
   }
+  stalls_ = TimeSet(stalls);
   delivery_tolerance_ = description.is_virtual_time ? kTraceResolution : lateness + kSendTolerance;
   for (const PathTraffic& path : record.traffic.paths) {
     std::vector<PathSegment>& segments = path_segments_[{path.source, path.destination}];
     segments.insert(segments.end(), path.segments.begin(), path.segments.end());
     std::ranges::sort(segments, {}, &PathSegment::last_at);
   }
+}
+
+Timestamp RunFacts::get_latest_arrival(Timestamp scheduled_at) const {
+  const Timestamp arrival = scheduled_at + (description.is_virtual_time ? kTraceResolution : kSendTolerance);
+  const auto stall = std::ranges::upper_bound(stalls_.get_spans(), arrival, {}, &TimeSpan::until);
+  return stall != stalls_.get_spans().end() && stall->from <= scheduled_at ? stall->until : arrival;
 }
 
 bool RunFacts::are_witnesses_observed(const AreaConfig& area) const {

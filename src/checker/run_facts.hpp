@@ -43,6 +43,8 @@ class RunFacts {
   }
   /// How long after its scheduled delivery a datagram may have reached the receiver's kernel.
   Duration get_delivery_tolerance() const { return delivery_tolerance_; }
+  /// The same as an instant, counting only the stalls that can have delayed a delivery at `scheduled_at`.
+  Timestamp get_latest_arrival(Timestamp scheduled_at) const;
 
   double to_scenario_ms(Timestamp time) const { return to_milliseconds(time - description.started_at); }
   std::string format_time(Timestamp time) const;
@@ -58,6 +60,8 @@ class RunFacts {
   std::map<std::pair<NodeId, NodeId>, std::vector<PathSegment>> path_segments_;
   Duration host_clock_tolerance_{};
   Duration delivery_tolerance_{};
+  /// Each stall of the testbed, widened by the send tolerance.
+  TimeSet stalls_;
 };
 
 }  // namespace wabp

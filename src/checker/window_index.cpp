@@ -6,6 +6,8 @@
 namespace wabp {
 namespace {
 
+bool has_tripped_breaker(Verdict verdict) { return verdict == Verdict::executed || verdict == Verdict::partly_blocked; }
+
 class WindowIndexBuilder {
  public:
   explicit WindowIndexBuilder(const RunFacts& facts) : facts_(facts) {}
@@ -28,7 +30,7 @@ class WindowIndexBuilder {
 
   void add_acknowledgement(const AcknowledgementTraffic& acknowledgement) {
     const TargetResult& result = acknowledgement.result;
-    if (result.verdict != Verdict::executed) {
+    if (!has_tripped_breaker(result.verdict)) {
       return;
     }
     std::vector<CommandResult>& executions = index[acknowledgement.window].executions;
@@ -88,7 +90,7 @@ class WindowIndexBuilder {
     }
     const TargetResult result{command.substation, command.verdict, command.epoch, command.time};
     WindowHistory& history = index[command.decision.window];
-    (command.verdict == Verdict::executed ? history.executions : history.rejections)
+    (has_tripped_breaker(command.verdict) ? history.executions : history.rejections)
         .push_back({result, to_true_time(result), std::move(logged)});
   }
 

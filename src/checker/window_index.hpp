@@ -52,6 +52,7 @@ struct WindowHistory {
   std::vector<LoggedDecision> decisions;
   std::vector<OutcomeEntry> outcomes;
   std::vector<RefusalEntry> refusals;
+  /// Including those that an operator's block limited to some of the breakers.
   std::vector<CommandResult> executions;
   std::vector<CommandResult> rejections;
   std::vector<const CommandTraffic*> commands;

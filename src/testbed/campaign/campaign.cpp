@@ -35,9 +35,14 @@ void judge_run(const SimulationResult& result, FailureClass failure_class, Campa
       continue;
     }
     run.misses.push_back(format_miss(result.record, index, fault));
-    if (result.record.grid.faults[index].name == kProbeFaultName && fault.miss_cause.empty()) {
+    // Only a burst of random loss can delay a probe.
+    if (result.record.grid.faults[index].name == kProbeFaultName &&
+        (fault.outcome != FaultOutcome::late || fault.miss_cause.empty())) {
       run.failures.push_back("recovery: " + run.misses.back());
     }
+  }
+  if (run.report.excused_healthy_trip_count + run.report.unexecuted_wrong_decision_count > 0) {
+    std::ranges::copy(run.report.notes, std::back_inserter(run.misses));
   }
   if (failure_class == FailureClass::classic) {
     std::ranges::copy(run.report.invalid_reasons, std::back_inserter(run.misses));
@@ -45,8 +50,13 @@ void judge_run(const SimulationResult& result, FailureClass failure_class, Campa
   if (run.report.faults.empty()) {
     run.failures.emplace_back("start-up: no fault was injected");
   }
-  if (failure_class != FailureClass::mixed) {
-    return;
+}
+
+void judge_recovery(const SimulationResult& result, CampaignRun& run) {
+  const auto probe_count = std::ranges::count(result.record.grid.faults, kProbeFaultName, &InjectedFault::name);
+  const auto area_count = std::ssize(result.record.description->topology.areas);
+  if (probe_count != area_count) {
+    run.failures.push_back(fmt::format("recovery: {} of {} probe faults were placed", probe_count, area_count));
   }
   for (const std::string& degradation : result.degradations) {
     run.failures.push_back("recovery: " + degradation);
@@ -73,6 +83,9 @@ CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t s
     const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario));
     run.report = check_run(result.record, options.check);
     judge_run(result, failure_class, run);
+    if (failure_class == FailureClass::mixed) {
+      judge_recovery(result, run);
+    }
   } catch (const std::exception& error) {
     run.failures.push_back(fmt::format("exception: {}", error.what()));
   }

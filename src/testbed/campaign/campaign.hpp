@@ -29,7 +29,8 @@ struct CampaignRun {
   Report report;
   /// Each violation, and in a mixed scenario whatever had not recovered at the end.
   std::vector<std::string> failures;
-  /// Describes each eligible fault that was not on time, and in a classic scenario each event that was not placed.
+  /// Describes each eligible fault that was not on time, each wrong decision that is no violation, and in a classic
+  /// scenario each event that was not placed.
   std::vector<std::string> misses;
 };
 
@@ -40,6 +41,9 @@ struct CampaignStatistics {
   std::size_t needless_handover_count = 0;
   /// Random events for which there was no target, such as the kill of a master that was down.
   std::size_t unplaced_event_count = 0;
+  /// See Report.
+  std::size_t excused_healthy_trip_count = 0;
+  std::size_t unexecuted_wrong_decision_count = 0;
   std::map<FaultOutcome, std::size_t> outcome_counts;
   /// Detectable faults, except those with a command path of 14 ms or more.
   std::size_t eligible_count = 0;

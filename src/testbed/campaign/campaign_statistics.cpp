@@ -41,6 +41,8 @@ void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
   statistics.needless_handover_count +=
       static_cast<std::size_t>(std::ranges::count_if(report.handovers, &Handover::is_needless));
   statistics.unplaced_event_count += report.invalid_reasons.size();
+  statistics.excused_healthy_trip_count += report.excused_healthy_trip_count;
+  statistics.unexecuted_wrong_decision_count += report.unexecuted_wrong_decision_count;
   if (!run.failures.empty()) {
     statistics.failed_seeds.push_back(run.seed);
   }
@@ -68,6 +70,8 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           {"handover_count", statistics.handover_count},
           {"needless_handover_count", statistics.needless_handover_count},
           {"unplaced_event_count", statistics.unplaced_event_count},
+          {"excused_healthy_trip_count", statistics.excused_healthy_trip_count},
+          {"unexecuted_wrong_decision_count", statistics.unexecuted_wrong_decision_count},
           {"outcomes", outcomes},
           {"on_time_percent", compute_percent(outcomes["on_time"], statistics.fault_count)},
           {"eligible_count", statistics.eligible_count},

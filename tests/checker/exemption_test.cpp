@@ -1,0 +1,141 @@
+#include "checker/scripted_run.hpp"
+
+namespace wabp {
+namespace {
+
+class ExemptionLimits : public ScriptedRun {
+ protected:
+  ExemptionLimits() { add_tenure(); }
+};
+
+TEST_F(ExemptionLimits, ClockStepDoesNotMatchAHealthyTripToAnotherFault) {
+  // No clock showed the evidence tick during the fault.
+  record.grid.faults[0].periods[0] = {kInception + 1s, kInception + 1400ms};
+  add_refusal(kPrimary, {{kWestLine, 1, kInception + 1s}}, kInception + 1090ms);
+  add_trip({.targets = {kWest}});
+  expect_violation(Promise::p6, "healthy");
+  add_event(InjectedAction::clock_step, kMiddle, kInception - 500ms).clock_offset = 2s;
+  expect_violation(Promise::p6, "healthy");
+}
+
+TEST_F(ExemptionLimits, RefusalOfAWindowThatStartsBeforeInceptionIsFinal) {
+  record.grid.faults[0].periods[0].from -= 100ms;
+  add_refusal(kPrimary, {{kWestLine, 1, kInception - 101ms}}, kInception - 11ms);
+  add_trip();
+  expect_violation(Promise::p2, "had been refused");
+}
+
+TEST_F(ExemptionLimits, ShortMaskingDoesNotExcuseATripAfterARefusal) {
+  record.grid.faults[0].periods[0].from -= 100ms;
+  record.grid.faults[0].periods[0].masked_duration = 1ms;
+  add_refusal(kPrimary, {{kWestLine, 1, kInception - 100ms}}, kInception - 10ms);
+  add_trip();
+  expect_violation(Promise::p2, "had been refused");
+}
+
+TEST_F(ExemptionLimits, PartlyBlockedTripOfAHealthyZoneIsAViolation) {
+  record.grid.faults.clear();
+  add_trip({.verdict = Verdict::partly_blocked});
+  record.grid.breaker_operations.push_back({TerminalId{0}, TripOrigin::wabp, kEvidenceTime + kPathDelay});
+  expect_violation(Promise::p6, "healthy");
+}
+
+TEST_F(ExemptionLimits, SavedDecisionSurvivesTwoSeparateDiskLosses) {
+  add_trip();
+  restart_node(kPrimary, kStart + 3s).is_disk_replaced = true;
+  logs[kPrimary] = {};
+  restart_node(kStandby, kStart + 6900ms).is_disk_replaced = true;
+  logs[kStandby] = {};
+  expect_violation(Promise::p3, "");
+}
+
+TEST_F(ExemptionLimits, DecisionMayVanishWithBothDisksAtOnce) {
+  add_trip();
+  for (const NodeId master : {kPrimary, kStandby}) {
+    restart_node(master, kStart + 6s + 100ms * to_underlying(master)).is_disk_replaced = true;
+    logs[master] = {};
+  }
+  expect_no_violation();
+}
+
+TEST_F(ExemptionLimits, RefusalFromAClockThatWasAheadConcernsAnEarlierWindow) {
+  add_event(InjectedAction::clock_step, kWest, kInception - 900ms).clock_offset = 800ms;
+  add_event(InjectedAction::clock_step, kWest, kInception - 700ms).clock_offset = -800ms;
+  add_refusal(kWest, {{kWestLine, 1, kInception + 10ms}, RefusalReason::no_holder}, kInception - 300ms);
+  add_refusal(kMiddle, {kWindow, RefusalReason::no_holder}, kInception - 300ms);
+  add_trip();
+  expect_no_violation();
+}
+
+TEST_F(ExemptionLimits, ObservableClockOffsetDoesNotExcuseAHealthyTrip) {
+  record.grid.faults.clear();
+  add_trip();
+  InjectedEvent& drift = add_event(InjectedAction::clock_drift, kWest, kStart + 1s);
+  drift.drift_ppm = -8000;
+  drift.until = drift.at + 100ms;
+  EXPECT_EQ(expect_no_violation().excused_healthy_trip_count, 1);
+  restart_node(kWest, kStart + 1500ms);
+  expect_violation(Promise::p6, "healthy");
+  record.events.resize(1);
+  record.events[0].at = kStart;
+  record.events[0].until = kStart + 100ms;
+  expect_violation(Promise::p6, "healthy");
+}
+
+TEST_F(ExemptionLimits, FaultOnOpeningBreakersDoesNotExcuseTheirHealthyTrip) {
+  add_trip();
+  record.grid.faults[0].periods[0] = {kInception + 30ms, kInception + 55ms};
+  EXPECT_THAT(check_record().violations, testing::ElementsAre(testing::Field(&Violation::promise, Promise::p6)));
+  record.grid.faults[0].periods[0].until = kInception + 333ms;
+  expect_violation(Promise::p4, "neither decided nor refused");
+}
+
+TEST_F(ExemptionLimits, BlownVtFuseDoesNotExcuseARefusedLine) {
+  add_refusal(kPrimary, {kWindow});
+  record.grid.instrument_failures = {{TerminalId{0}, "ct_open", kStart}};
+  expect_no_violation();
+  record.grid.instrument_failures[0].kind = "vt_fuse";
+  expect_violation(Promise::p4, "allowed it on time", {.is_strict = true});
+}
+
+TEST_F(ExemptionLimits, FailureAfterTheDeadlineDoesNotExcuseALateFault) {
+  add_trip({.targets = {kWest}});
+  add_event(InjectedAction::kill, kMiddle, kEvidenceTime + 1ms);
+  expect_no_violation();
+  record.events[0].at = kEvidenceTime + 16ms;
+  expect_violation(Promise::p4, "allowed it on time", {.is_strict = true});
+}
+
+TEST_F(ExemptionLimits, DeadMastersDoNotExcuseAnUnreportedBreakerFailure) {
+  record.grid.faults[0].stuck_breaker = TerminalId{1};
+  add_trip();
+  add_event(InjectedAction::kill, kPrimary, kInception + 50ms).targets.push_back(kStandby);
+  expect_violation(Promise::p4, "breaker_failure stage");
+  add_event(InjectedAction::kill, kMiddle, kInception + 50ms);
+  expect_no_violation();
+}
+
+TEST_F(ExemptionLimits, RefusalDoesNotMakeABreakerFailureStageDue) {
+  record.grid.faults[0].stuck_breaker = TerminalId{1};
+  record.grid.faults[0].periods[0].until = kInception + 50ms;
+  add_trip();
+  add_refusal(kPrimary, {{kBreakerFailure, 2, kInception}});
+  EXPECT_THAT(expect_no_violation().faults[0].later_stages, testing::IsEmpty());
+}
+
+TEST_F(ExemptionLimits, WindowThatClosedAtInceptionDoesNotReportTheFault) {
+  add_refusal(kPrimary, {{kWestLine, 1, kInception - 90ms}}, kInception);
+  expect_violation(Promise::p4, "neither decided nor refused");
+}
+
+TEST_F(ExemptionLimits, OnlyAStallAtTheDeliveryExcusesALaterDeadline) {
+  record.description->is_virtual_time = false;
+  add_trip({.evidence_time_error = 20ms});
+  record.hosts[0].stalls = {{kEvidenceTime, 20ms}};
+  expect_no_violation();
+  record.hosts[0].stalls[0].at += 1s;
+  expect_violation(Promise::p4, "counted the deadline");
+}
+
+}  // namespace
+}  // namespace wabp
