@@ -7,6 +7,7 @@ from typing import Iterator, Sequence
 
 import numpy
 
+from latency_stages import STAGES, read_stage_times
 from wabp_run import DAEMON_NAMES, Json, RunResult
 
 Runs = Sequence[RunResult]
@@ -98,6 +99,16 @@ def compute_bandwidth_metrics(runs: Runs) -> list[Metric]:
         Metric("highest link load, %", find_peak("link_peak_load_percent", "max"))]
 
 
+def compute_stage_metrics(runs: Runs) -> list[Metric]:
+    entries = [entry for run in runs for entry in read_stage_times(run.directory, run.report)]
+    metrics = []
+    for stage in STAGES:
+        times_ms = [entry[f"{stage}_ms"] for entry in entries]
+        metrics += [Metric(f"of that in the {stage}, mean, ms", compute_mean(times_ms)),
+                    Metric(f"of that in the {stage}, p99.9, ms", compute_percentile(times_ms, 99.9))]
+    return metrics
+
+
 def compute_storm_metrics(runs: Runs) -> list[Metric]:
     faults = get_faults(runs)
     outcomes = [fault["outcome"] for fault in faults]
@@ -110,6 +121,7 @@ def compute_storm_metrics(runs: Runs) -> list[Metric]:
         Metric("latency above path delay, mean, ms", compute_mean(above_path_ms), ("<=", 0.35)),
         Metric("latency above path delay, p99, ms", compute_percentile(above_path_ms, 99)),
         Metric("latency above path delay, p99.9, ms", compute_percentile(above_path_ms, 99.9), ("<=", 1)),
+        *compute_stage_metrics(runs),
         Metric("last required frame to command sent, p50, us", compute_percentile(master_latencies_us, 50), ("<=", 25)),
         Metric("last required frame to command sent, p99.9, us", compute_percentile(master_latencies_us, 99.9),
                ("<=", 200)),
@@ -140,8 +152,10 @@ def compute_kill_metrics(runs: Runs) -> list[Metric]:
     interrupted = [fault for _, fault in find_interrupted_faults(runs)]
     eligible = [fault for fault in interrupted if (fault["path_delay_ms"] or 0) < DEADLINE_MS - 1]
     times_ms = get_kill_to_command_times_ms(runs)
+    missed_kills = {kill_ms for kill_ms, fault in find_interrupted_faults(runs) if fault["outcome"] != "on_time"}
     return [
         Metric("holder kills", sum(event["action"] == "kill" for run in runs for event in run.report["events"])),
+        Metric("kills with an interrupted fault that was not on time", len(missed_kills)),
         Metric("interrupted faults with a command path under 14 ms", len(eligible)),
         Metric("of those, on time, %", compute_on_time_percent(eligible), (">=", 99)),
         Metric("all interrupted faults on time, %", compute_on_time_percent(interrupted)),

@@ -27,6 +27,7 @@ BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 QUICK_DURATION_S = 12
 COMPARISON_DELAY_MS = 4
 MAX_DETAIL_COUNT = 30
+POLLING_OPTIONS = {"automatic": [], "busy": ["--busy-polling"], "sleep": ["--no-busy-polling"]}
 
 
 @dataclass(frozen=True)
@@ -67,7 +68,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, help="number of runs of each row")
     parser.add_argument("--seed", type=int, help="seed of the first run (default: random)")
     parser.add_argument("--wabp", type=Path, default=BUILD_DIRECTORY / "bin" / "wabp", help="the program to measure")
-    parser.add_argument("--polling", choices=("busy", "sleep"), default="busy", help="the masters' polling mode")
+    parser.add_argument("--polling", choices=POLLING_OPTIONS, default="automatic", help="the masters' polling mode")
+    parser.add_argument("--run-options", type=str.split, default=[], help="further options of `wabp run`")
     parser.add_argument("--baseline", type=Path, help="another build's wabp, run alternately on the same scenarios")
     parser.add_argument("--etcd", type=Path, default="etcd", help="etcd, as in Debian's package etcd-server")
     parser.add_argument("--output", type=Path, default=BUILD_DIRECTORY / time.strftime("benchmarks/%Y%m%d-%H%M%S"))
@@ -107,7 +109,7 @@ def format_results(title: str, benchmark: Benchmark, runs: Runs) -> str:
 
     rows = [[*format_metric(total), " / ".join(format_value(part.value) for part in parts)]
             for total, *parts in zip(compute_metrics(runs), *(compute_metrics([run]) for run in runs))]
-    summaries = "\n".join(format_run(run.report, MAX_DETAIL_COUNT) for run in runs)
+    summaries = "\n".join(format_run(run.directory, run.report, MAX_DETAIL_COUNT) for run in runs)
     return f"## {title}\n\n{summaries}\n\n" + format_table(["Figure", "All runs", "Target", "Each run"], rows)
 
 
@@ -145,7 +147,7 @@ def run_benchmark(name: str, arguments: argparse.Namespace) -> dict[str, list[Ru
     benchmark = BENCHMARKS[name]
     duration_s = arguments.seconds or (QUICK_DURATION_S if arguments.quick else benchmark.duration_s)
     run_count = arguments.runs or (1 if arguments.quick else benchmark.run_count)
-    commands = {name: [str(arguments.wabp), "run", *(["--busy-polling"] if arguments.polling == "busy" else [])]}
+    commands = {name: [str(arguments.wabp), "run", *POLLING_OPTIONS[arguments.polling], *arguments.run_options]}
     if arguments.baseline:
         commands[f"{name}-baseline"] = [str(arguments.baseline), "run"]
     first_seed = random.SystemRandom().randrange(10**9) if arguments.seed is None else arguments.seed

@@ -57,17 +57,19 @@ def make_pauses(duration_s: int) -> Scenario:
 
 
 def make_kills(duration_s: int, delay_ms: tuple[float, float] = (2, 9), standby_extra_ms: float = 0) -> Scenario:
-    """Kills the holder in mid-decision and restarts it after a power loss, once in each KILL_CYCLE_MS."""
-    cycle: list[Event] = [
-        {"action": "kill", "at_ms": 400, "target": "holder", "on": "decision"},
-        {"action": "restart", "at_ms": 900, "target": "killed", "disk": "power_loss"},
-    ]
+    """Kills the holder in mid-decision and restarts it after a power loss, once in each KILL_CYCLE_MS.
+
+    The kills alternate between before its first command and between its first two commands."""
+    cycle: list[Event] = [{"action": "restart", "at_ms": 900, "target": "killed", "disk": "power_loss"}]
     if standby_extra_ms:
         cycle.append({"action": "impair", "at_ms": 0, "target": "standby", "extra_delay_ms": standby_extra_ms,
                       "duration_ms": 900})
-    repetition: Event = {"repeat": 1000 * duration_s // KILL_CYCLE_MS, "every_ms": KILL_CYCLE_MS}
-    return Scenario(duration_s, [make_storm_event(duration_s), *(event | repetition for event in cycle)],
-                    delay_ms=delay_ms)
+    kill_count = 1000 * duration_s // KILL_CYCLE_MS
+    events = [make_storm_event(duration_s)]
+    events += [{"action": "kill", "at_ms": 400 + index * KILL_CYCLE_MS, "target": "holder", "on": "decision",
+                "sent_count": index % 2} for index in range(kill_count)]
+    events += [event | {"repeat": kill_count, "every_ms": KILL_CYCLE_MS} for event in cycle]
+    return Scenario(duration_s, events, delay_ms=delay_ms)
 
 
 def make_quiet(duration_s: int) -> Scenario:

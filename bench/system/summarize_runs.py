@@ -6,11 +6,13 @@ import collections
 import json
 from pathlib import Path
 
+from latency_stages import find_longest_stage, read_stage_times
 from wabp_run import Json
 
 OUTCOMES = ("late", "refused", "undetectable", "unreported")
 # A stall counts as concurrent with a fault if it overlaps this interval after inception.
 DECISION_INTERVAL_MS = 40
+TAIL_THRESHOLD_MS = 1
 
 
 def format_statistics(distribution: Json | None, *keys: str) -> str:
@@ -26,7 +28,13 @@ def format_miss(fault: Json, stalls: list[Json]) -> str:
                                   fault["miss_cause"]]))
 
 
-def format_run(report: Json, max_detail_count: int | None = None) -> str:
+def format_tail(run_directory: Path, report: Json) -> str:
+    counts = collections.Counter(find_longest_stage(entry) for entry in read_stage_times(run_directory, report)
+                                 if entry["above_path_ms"] > TAIL_THRESHOLD_MS)
+    return "tail " + (" + ".join(f"{count} {stage}" for stage, count in counts.most_common()) or "-")
+
+
+def format_run(run_directory: Path, report: Json, max_detail_count: int | None = None) -> str:
     """Returns a Markdown list item. Times are in ms unless marked."""
     summary, testbed = report["summary"], report["testbed"]
     stalls = [stall for host in testbed["hosts"] for stall in host["longest_stalls"]]
@@ -38,8 +46,11 @@ def format_run(report: Json, max_detail_count: int | None = None) -> str:
           collections.Counter(violation["promise"] for violation in report["violations"]).items()),
         f"handovers {summary['handover_count']} ({summary['needless_handover_count']} needless)",
         "above path " + format_statistics(summary["latency_above_path_ms"], "mean", "max"),
+        format_tail(run_directory, report),
         "master us " + format_statistics(summary["master_latency_us"], "p50", "max"),
         "stalls " + format_statistics(testbed["stall_ms"], "count", "max"),
+        *(f"steal {steal_ms / 1000:.1f} s" for host in testbed["hosts"][:1]
+          if (steal_ms := host["measurements"].get("steal_time_ms")) is not None),
         *(lateness["component"] + " " + format_statistics(lateness, "p99_ms", "max_ms")
           for host in testbed["hosts"] for lateness in host["lateness"]),
     ]
@@ -57,7 +68,7 @@ def main() -> None:
     arguments = parser.parse_args()
     for directory in arguments.directories:
         for report_file in sorted(directory.rglob("report.json")):
-            print(format_run(json.loads(report_file.read_text()), arguments.details))
+            print(format_run(report_file.parent, json.loads(report_file.read_text()), arguments.details))
 
 
 if __name__ == "__main__":

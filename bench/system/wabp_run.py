@@ -22,6 +22,7 @@ POLL_INTERVAL_S = 0.5
 
 @dataclass(frozen=True)
 class RunResult:
+    directory: Path
     report: Json
     # For each of DAEMON_NAMES: (seconds since the launch, largest resident set size in MB).
     memory_samples: dict[str, list[tuple[float, float]]]
@@ -69,4 +70,4 @@ def run_scenario(command: list[str], scenario: Scenario, seed: int, run_director
         raise RuntimeError(f"{command[0]} exited with status {launcher.returncode}:\n{output_file.read_text()}")
     if launcher.returncode == 0:
         shutil.rmtree(run_directory / "nodes", ignore_errors=True)
-    return RunResult(json.loads(report_file.read_text()), samples, poll_times_ms)
+    return RunResult(run_directory, json.loads(report_file.read_text()), samples, poll_times_ms)

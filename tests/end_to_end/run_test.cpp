@@ -38,8 +38,8 @@ class RunTest : public ProgramTest {
     return read_report();
   }
 
-  ChildProcess start_protected_run(int duration_ms) const {
-    write_scenario(duration_ms, "");
+  ChildProcess start_protected_run(int duration_ms, const std::string& events = "") const {
+    write_scenario(duration_ms, events);
     ChildProcess launcher = start_run();
     EXPECT_TRUE(wait_until([&] { return read_output().find("is protected") != std::string::npos; })) << read_output();
     return launcher;
@@ -119,6 +119,34 @@ TEST_F(RunTest, ProtectsATieLineBetweenTwoAreas) {
 
 TEST_F(RunTest, IsInvalidIfAnEventNeverFires) {
   run_scenario(100, R"({at_ms = 0, action = "kill", area = 0, target = "holder", on = "decision"})", 3);
+}
+
+TEST_F(RunTest, IsInvalidWithoutAViolationIfTheGridSimulatorStalls) {
+  ChildProcess launcher =
+      start_protected_run(20'000, R"({at_ms = 0, action = "fault", area = 0, repeat = 130, every_ms = 150})");
+  std::this_thread::sleep_for(400ms);
+  launcher.send_signal(SIGSTOP);
+  std::this_thread::sleep_for(800ms);
+  launcher.send_signal(SIGCONT);
+  expect_exit_status(launcher, 3);
+  EXPECT_THAT(read_report()["invalid_reasons"].dump(), HasSubstr("behind real time"));
+}
+
+TEST_F(RunTest, DividesTheLatencyOfEachCommandAmongItsStages) {
+  const json report = run_scenario(800, kFaults);
+  const json timing = json::parse(directory.read_file("run/command_timing.json"));
+  std::vector<double> latencies_ms;
+  for (const json& command : timing["commands"]) {
+    double& latency_ms = latencies_ms.emplace_back();
+    for (const char* key : {"master_ms", "network_ms", "emulator_ms", "substation_ms"}) {
+      latency_ms += command[key].get<double>();
+    }
+  }
+  for (const json& fault : report["faults"]) {
+    if (fault["outcome"] == "on_time") {
+      EXPECT_THAT(latencies_ms, testing::Contains(testing::DoubleNear(fault["latency_ms"], 0.01)));
+    }
+  }
 }
 
 TEST_F(RunTest, RejectsAnUnknownKeyBeforeItWritesAnything) {

@@ -1,4 +1,4 @@
-#include "testbed/emulator/emulator_shard.hpp"
+#include "testbed/emulator/shard_pool.hpp"
 
 #include <gtest/gtest.h>
 #include <future>
@@ -9,21 +9,22 @@
 namespace wabp {
 namespace {
 
-class EmulatorShardTest : public testing::Test {
+/// The parameter is the number of threads.
+class EmulatorShardTest : public testing::TestWithParam<std::size_t> {
  protected:
   EmulatorShardTest() {
-    addresses[to_underlying(substation)] = substation_socket.get_local_address();
-    shard.emplace(scenario, plan, topology, ShardSettings{{substation}, addresses}, shard_socket, channels.first);
+    context.node_addresses[to_underlying(substation)] = substation_socket.get_local_address();
+    shards.emplace_back(context, ShardSettings{{substation}}, std::move(shard_socket));
   }
 
-  ~EmulatorShardTest() override { channels.second.send_message(ShardRequest{StopRun{}}); }
+  ~EmulatorShardTest() override { channels.second.send_message(EmulatorRequest{StopRun{}}); }
 
-  void start_shard() {
-    result = std::async(std::launch::async, [this] { return shard->run_until_stopped(); });
+  void start_pool(const std::function<void(std::size_t)>& configure_thread = [](std::size_t) {}) {
+    result = std::async(std::launch::async, [=, this] { return pool.run_until_stopped(GetParam(), configure_thread); });
   }
 
   void send_frame(const UdpSocket& socket, NodeId destination) const {
-    socket.send_datagram(shard_socket.get_local_address(), make_test_datagram(substation, destination, Frame{}));
+    socket.send_datagram(shard_address, make_test_datagram(substation, destination, Frame{}));
   }
 
   ReceivedDatagram receive_datagram() {
@@ -42,28 +43,77 @@ class EmulatorShardTest : public testing::Test {
   /// Receives for every node except `substation`.
   UdpSocket master_socket{SocketAddress{}, {.batch_size = 1}};
   UdpSocket shard_socket{SocketAddress{}};
-  std::vector<SocketAddress> addresses{plan.nodes.size(), master_socket.get_local_address()};
+  SocketAddress shard_address = shard_socket.get_local_address();
+  ShardContext context{scenario, plan, topology, {plan.nodes.size(), master_socket.get_local_address()}};
   std::pair<ControlChannel, ControlChannel> channels = ControlChannel::create_pair();
-  std::optional<EmulatorShard> shard;
+  std::deque<EmulatorShard> shards;
+  ShardPool pool{shards, channels.first};
   std::future<TrafficRecord> result;
 };
 
-TEST_F(EmulatorShardTest, DeliversUnchangedAfterThePathDelayAlthoughTheSenderHasClosed) {
+TEST_P(EmulatorShardTest, DeliversUnchangedAfterThePathDelayAlthoughTheSenderHasClosed) {
   const Timestamp sent_at = read_system_time();
   send_frame(UdpSocket(std::move(substation_socket)), masters[0]);
-  start_shard();
+  start_pool();
   const ReceivedDatagram datagram = receive_datagram();
   EXPECT_TRUE(std::ranges::equal(datagram.bytes, make_test_datagram(substation, masters[0], Frame{})));
   EXPECT_GE(datagram.received_at - sent_at, 20ms);
 }
 
-TEST_F(EmulatorShardTest, DropsDatagramsOfUnknownSourcesAndDestinations) {
-  start_shard();
+TEST_P(EmulatorShardTest, DropsDatagramsOfUnknownSourcesAndDestinations) {
+  start_pool();
   send_frame(UdpSocket(SocketAddress{}), masters[0]);
   send_frame(substation_socket, NodeId{5000});
   send_frame(substation_socket, masters[1]);
   EXPECT_TRUE(std::ranges::equal(receive_datagram().bytes, make_test_datagram(substation, masters[1], Frame{})));
 }
+
+TEST_P(EmulatorShardTest, KeepsTheOrderOfAPathAndNeverDeliversEarly) {
+  const auto make_datagram = [&](int index) {
+    return make_test_datagram(substation, masters[0], Frame{.tick = Tick{index * 1ms}});
+  };
+  start_pool();
+  std::array<Timestamp, 100> send_times;
+  for (int index = 0; index < std::ssize(send_times); ++index) {
+    send_times[index] = read_system_time();
+    substation_socket.send_datagram(shard_address, make_datagram(index));
+  }
+  for (int index = 0; index < std::ssize(send_times); ++index) {
+    const ReceivedDatagram datagram = receive_datagram();
+    ASSERT_TRUE(std::ranges::equal(datagram.bytes, make_datagram(index))) << index;
+    EXPECT_GE(datagram.received_at - send_times[index], 20ms);
+  }
+}
+
+TEST_P(EmulatorShardTest, DeliversWhileAllThreadsButTheLastAreBlocked) {
+  std::promise<void> delivery;
+  start_pool([is_delivered = delivery.get_future().share(), thread_count = GetParam()](std::size_t index) {
+    if (index + 1 < thread_count) {
+      is_delivered.wait();
+    }
+  });
+  send_frame(substation_socket, masters[0]);
+  EXPECT_FALSE(receive_datagram().bytes.empty());
+  delivery.set_value();
+}
+
+TEST_P(EmulatorShardTest, DeliversToAMasterAheadOfABacklogToSubstations) {
+  for (int index = 0; index < 20; ++index) {
+    send_frame(substation_socket, plan.areas[0].substations[1]);
+  }
+  send_frame(substation_socket, masters[0]);
+  std::this_thread::sleep_for(30ms);
+  std::vector<EmulatorReport> reports;
+  DeliveryLog log;
+  shards.front().poll_socket(read_system_time(), {}, reports);
+  shards.front().send_due_datagrams(read_system_time() + 1s, log);
+  for (std::size_t index = 0; index < DeliveryQueue::kMaxBatchSize; ++index) {
+    receive_datagram();
+  }
+  EXPECT_TRUE(std::ranges::equal(receive_datagram().bytes, make_test_datagram(substation, masters[0], Frame{})));
+}
+
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, EmulatorShardTest, testing::Values(1, 3));
 
 }  // namespace
 }  // namespace wabp

@@ -3,13 +3,12 @@
 #include <gmock/gmock.h>
 
 #include "core/errors.hpp"
-#include "testbed/launcher/shard_plan.hpp"
+#include "testbed/scenario/scenario.hpp"
 
 namespace wabp {
 namespace {
 
 using testing::ElementsAre;
-using testing::UnorderedElementsAreArray;
 
 class PlacementTest : public testing::Test {
  protected:
@@ -53,19 +52,6 @@ TEST_F(PlacementTest, FollowsTheRoles) {
 TEST_F(PlacementTest, RejectsImpossibleHosts) {
   EXPECT_THROW(place_with_roles({{HostRole::substation}}), InputError);
   EXPECT_THROW(place_with_roles({{}}, 65500), InputError);
-}
-
-TEST_F(PlacementTest, AssignsEachNodeToOneShard) {
-  const std::vector<NodeId> nodes = place_on_one_machine(plan, kDefaultBasePort).get_host_nodes(0);
-  for (const HostCapacity capacity : {HostCapacity::ample, HostCapacity::scarce}) {
-    std::vector<NodeId> sources;
-    for (const ShardSettings& shard : plan_shards(plan, nodes, capacity)) {
-      sources.insert(sources.end(), shard.sources.begin(), shard.sources.end());
-    }
-    EXPECT_THAT(sources, UnorderedElementsAreArray(nodes));
-  }
-  EXPECT_LT(plan_shards(plan, nodes, HostCapacity::scarce).size(),
-            plan_shards(plan, nodes, HostCapacity::ample).size());
 }
 
 }  // namespace

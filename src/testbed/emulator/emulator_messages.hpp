@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "record/traffic_recorder.hpp"
+#include "runtime/socket_address.hpp"
 #include "testbed/process/lateness_recorder.hpp"
 #include "testbed/scenario/decision_trigger.hpp"
 
@@ -39,13 +40,31 @@ struct TriggerFiring {
   Timestamp at;
 };
 
-struct ShardSummary {
+struct EmulatorSummary {
+  /// Of the deliveries.
   LatenessRecorder lateness;
-  /// Datagrams that the kernel dropped at the shard's socket, in either direction.
+  /// Of the threads' wake-ups, including those for which another thread made the deliveries.
+  LatenessRecorder wake_lateness;
+  /// Datagrams that the kernel dropped at the shards' sockets, in either direction.
   std::uint64_t overflow_count = 0;
+
+  void add_samples(const EmulatorSummary& other) {
+    lateness.add_samples(other.lateness);
+    wake_lateness.add_samples(other.wake_lateness);
+    overflow_count += other.overflow_count;
+  }
 };
 
-using ShardRequest = std::variant<BeginScenario, StopRun, NetworkChange, DecisionTrigger, SetFloodRate, UnsentDatagram>;
-using ShardReport = std::variant<ActivityReport, TriggerFiring, ShardSummary>;
+/// A datagram with a command or a staged decision.
+struct CommandDelivery {
+  SocketAddress destination;
+  Timestamp due_at;
+  /// When the send call returned.
+  Timestamp sent_at;
+};
+
+using EmulatorRequest =
+    std::variant<BeginScenario, StopRun, NetworkChange, DecisionTrigger, SetFloodRate, UnsentDatagram>;
+using EmulatorReport = std::variant<ActivityReport, TriggerFiring, EmulatorSummary, CommandDelivery>;
 
 }  // namespace wabp

@@ -8,86 +8,141 @@
 namespace wabp {
 namespace {
 
-constexpr Duration kMaxSleep = 20ms;
 constexpr Duration kHolderCheckInterval = 1ms;
 constexpr Duration kStartupReportInterval = 50ms;
-/// With shorter path delays, a shard that has datagrams in flight still wakes for each arrival.
-constexpr Duration kMinDelayForTimedReceive = 1ms;
+/// While a datagram is overdue by more than this, the shard leaves new ones in its socket, which bounds its memory.
+constexpr Duration kMaxDeliveryBacklog = 100ms;
+/// Lets several threads deliver one broadcast.
+constexpr std::size_t kBroadcastQueueCount = 4;
 
-std::uint64_t count_receive_overflows(const UdpSocket& socket) {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof values;
-  ::getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return values[SK_MEMINFO_DROPS];
+bool has_command(ByteSpan datagram) {
+  MessageReader reader(datagram);
+  for (Message message; reader.read_message(message);) {
+    if (std::holds_alternative<Command>(message) || std::holds_alternative<StagedDecision>(message)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
 
-EmulatorShard::EmulatorShard(const Scenario& scenario, const Plan& plan, const Topology& topology,
-                             ShardSettings settings, UdpSocket& socket, ControlChannel& channel)
-    : settings_(std::move(settings)),
-      area_(get_area(plan, get_node(plan, settings_.sources.front()).area)),
-      socket_(socket),
-      channel_(channel),
-      network_(plan, scenario.network, scenario.seed, to_underlying(settings_.sources.front())),
-      recorder_(topology) {
-  const Timestamp now = read_system_time();
-  const auto prepare_paths = [&](NodeId source, std::span<const NodeId> destinations) {
+EmulatorShard::EmulatorShard(const ShardContext& context, ShardSettings settings, UdpSocket socket)
+    : context_(context),
+      settings_(std::move(settings)),
+      area_(get_area(context.plan, get_node(context.plan, settings_.sources.front()).area)),
+      socket_(std::move(socket)),
+      network_(context.plan, context.scenario.network, context.scenario.seed, to_underlying(settings_.sources.front())),
+      recorder_(context.topology) {
+  const auto add_exclusive_queues = [this](std::span<const NodeId> destinations) {
     for (const NodeId destination : destinations) {
-      if (destination != source) {
-        min_path_delay_ = std::min(min_path_delay_, network_.get_conditions(source, destination, now).delay);
-      }
+      exclusive_queues_.emplace(destination, exclusive_queues_.size());
     }
   };
   for (const NodeId source : settings_.sources) {
-    sources_by_address_[settings_.node_addresses[to_underlying(source)]] = source;
-    for (const AreaConfig& area : plan.areas) {
+    sources_by_address_[context.node_addresses[to_underlying(source)]] = source;
+    for (const AreaConfig& area : context.plan.areas) {
       if (area.id == area_.id || std::ranges::count(area.tie_substations, source) > 0) {
         prepare_paths(source, area.masters);
+        add_exclusive_queues(area.masters);
         reported_epochs_[area.id] = {};
       }
     }
+    if (is_master(area_, source)) {
+      add_exclusive_queues({area_.witnesses.data(), area_.witnesses.size()});
+    }
     if (is_master(area_, source) || std::ranges::count(area_.witnesses, source) > 0) {
-      prepare_paths(source, area_.substations);
-      prepare_paths(source, area_.tie_substations);
+      prepare_paths(source, get_served_substations(area_));
+      shared_queue_count_ = kBroadcastQueueCount;
+    }
+  }
+  queues_.resize(shared_queue_count_ + exclusive_queues_.size());
+  std::ranges::generate(queues_, [] { return std::make_unique<DeliveryQueue>(); });
+}
+
+void EmulatorShard::prepare_paths(NodeId source, std::span<const NodeId> destinations) {
+  const Timestamp now = read_system_time();
+  for (const NodeId destination : destinations) {
+    if (destination != source) {
+      min_path_delay_ = std::min(min_path_delay_, network_.get_conditions(source, destination, now).delay);
     }
   }
 }
 
-TrafficRecord EmulatorShard::run_until_stopped() {
-  for (Timestamp now = read_system_time(); now < stop_at_; now = read_system_time()) {
-    deliver_due_datagrams();
-    const bool has_backlog = receive_datagrams();
-    generate_floods(now);
-    report_activity(now);
-    wait_for_work(now, has_backlog);
+DeliveryQueue& EmulatorShard::select_queue(NodeId destination) {
+  const auto entry = exclusive_queues_.find(destination);
+  return *queues_[entry != exclusive_queues_.end() ? shared_queue_count_ + entry->second
+                                                   : to_underlying(destination) % shared_queue_count_];
+}
+
+void EmulatorShard::apply_request(const EmulatorRequest& request) {
+  const std::lock_guard lock(receive_mutex_);
+  std::visit([this](const auto& alternative) { this->handle_request(alternative); }, request);
+}
+
+bool EmulatorShard::poll_socket(Timestamp now, Duration min_interval, std::vector<EmulatorReport>& reports) {
+  std::unique_lock lock(receive_mutex_, std::defer_lock);
+  if (now <= drained_at_.load() + min_interval || get_next_due_time() < now - kMaxDeliveryBacklog || !lock.try_lock()) {
+    return false;
   }
-  summary_.overflow_count += count_receive_overflows(socket_);
-  channel_.send_message(ShardReport{summary_});
-  return recorder_.take_record();
+  const bool has_backlog = receive_datagrams();
+  if (!has_backlog) {
+    drained_at_ = now;
+  }
+  generate_floods(now);
+  report_activity(now);
+  std::ranges::move(reports_, std::back_inserter(reports));
+  reports_.clear();
+  return has_backlog;
+}
+
+bool EmulatorShard::send_due_datagrams(Timestamp now, DeliveryLog& log) {
+  std::size_t sent_count = 0;
+  for (const std::unique_ptr<DeliveryQueue>& queue : queues_) {
+    sent_count += queue->send_due_datagrams(now, socket_, log);
+  }
+  return sent_count > 0;
+}
+
+Timestamp EmulatorShard::get_next_due_time() const {
+  Timestamp due_at = kNever;
+  for (const std::unique_ptr<DeliveryQueue>& queue : queues_) {
+    due_at = std::min(due_at, queue->get_next_due_time());
+  }
+  return due_at;
+}
+
+std::uint64_t EmulatorShard::count_receive_overflows() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  ::getsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_DROPS] - startup_overflow_count_;
 }
 
 void EmulatorShard::handle_request(const BeginScenario& /*request*/) {
   is_starting_ = false;
-  summary_ = {.overflow_count = -count_receive_overflows(socket_)};
+  startup_overflow_count_ = count_receive_overflows();
 }
-
-void EmulatorShard::handle_request(const StopRun& request) { stop_at_ = request.at; }
 
 void EmulatorShard::handle_request(const NetworkChange& change) { network_.add_change(change); }
 
-void EmulatorShard::handle_request(const DecisionTrigger& trigger) { detectors_.emplace_back(trigger); }
+void EmulatorShard::handle_request(const DecisionTrigger& trigger) {
+  if (has_source(trigger.master)) {
+    detectors_.emplace_back(trigger);
+  }
+}
 
 void EmulatorShard::handle_request(const SetFloodRate& request) {
   floods_.erase(request.node);
-  if (request.datagrams_per_second > 0) {
+  if (request.datagrams_per_second > 0 && has_source(request.node)) {
     floods_.try_emplace(request.node, request.node, request.datagrams_per_second, read_system_time());
   }
 }
 
 void EmulatorShard::handle_request(const UnsentDatagram& datagram) {
-  receive_datagrams();
-  if (const std::optional<DatagramHeader> header = decode_header(datagram.bytes)) {
+  if (const std::optional<DatagramHeader> header = decode_header(datagram.bytes);
+      header && has_source(datagram.source)) {
+    receive_datagrams();
     recorder_.record_datagram({datagram.source, datagram.bytes, datagram.at, std::nullopt,
                                network_.get_conditions(datagram.source, header->receiver, datagram.at)});
   }
@@ -99,7 +154,7 @@ bool EmulatorShard::receive_datagrams() {
     const auto source = sources_by_address_.find(datagram.source);
     const std::optional<DatagramHeader> header = decode_header(datagram.bytes);
     if (source != sources_by_address_.end() && header &&
-        to_underlying(header->receiver) < settings_.node_addresses.size()) {
+        to_underlying(header->receiver) < context_.node_addresses.size()) {
       accept_datagram(source->second, header->receiver, datagram);
     }
   }
@@ -126,7 +181,7 @@ void EmulatorShard::check_triggers(NodeId source, const ReceivedDatagram& datagr
       cut->from = datagram.received_at;
       network_.add_change(*cut);
     }
-    channel_.send_message(ShardReport{TriggerFiring{trigger.id, datagram.received_at}});
+    reports_.emplace_back(TriggerFiring{trigger.id, datagram.received_at});
     return true;
   });
 }
@@ -134,7 +189,9 @@ void EmulatorShard::check_triggers(NodeId source, const ReceivedDatagram& datagr
 Transmission EmulatorShard::transmit_datagram(NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at) {
   Transmission transmission = network_.transmit_datagram(source, destination, bytes.size(), sent_at);
   for (const Timestamp due_at : transmission.delivery_times) {
-    queue_.push_datagram(due_at, settings_.node_addresses[to_underlying(destination)], bytes);
+    select_queue(destination)
+        .push_datagram(due_at, context_.node_addresses[to_underlying(destination)], bytes,
+                       is_master(area_, source) && has_command(bytes));
   }
   return transmission;
 }
@@ -142,18 +199,6 @@ Transmission EmulatorShard::transmit_datagram(NodeId source, NodeId destination,
 void EmulatorShard::generate_floods(Timestamp now) {
   for (auto& [source, flood] : floods_) {
     flood.send_due_copies(now, recorder_, [this](auto... arguments) { return this->transmit_datagram(arguments...); });
-  }
-}
-
-void EmulatorShard::deliver_due_datagrams() {
-  Timestamp now = read_system_time();
-  for (Timestamp due_at; (due_at = queue_.get_next_due_time()) <= now;) {
-    const DelayedDatagram& datagram = queue_.pop_datagram();
-    if (!socket_.send_datagram(datagram.destination, as_span(datagram.bytes)) && errno == EAGAIN) {
-      ++summary_.overflow_count;
-    }
-    now = read_system_time();
-    summary_.lateness.record_action(due_at, now);
   }
 }
 
@@ -171,27 +216,8 @@ void EmulatorShard::report_activity(Timestamp now) {
     const AreaActivity activity = recorder_.get_area_activity(area, now);
     const Epoch epoch = std::max(activity.masters[0].claimed_epoch, activity.masters[1].claimed_epoch);
     if (std::exchange(reported_epoch, epoch) != epoch || is_report_due) {
-      channel_.send_message(ShardReport{ActivityReport{area, settings_.sources.front(), activity}});
+      reports_.emplace_back(ActivityReport{area, settings_.sources.front(), activity});
     }
-  }
-}
-
-void EmulatorShard::wait_for_work(Timestamp woke_at, bool has_backlog) {
-  // A delay counts from the kernel's receive timestamp, so a busy shard need not wake for each arrival. That also
-  // spares each sender the cost of a wake-up.
-  const bool is_busy = queue_.get_next_due_time() != kNever;
-  const bool is_receive_timed = is_busy && min_path_delay_ >= kMinDelayForTimedReceive;
-  const Duration max_sleep = is_receive_timed ? std::min(min_path_delay_ / 2, kMaxSleep) : kMaxSleep;
-  // Shards that share a core then share one timer interrupt.
-  const Duration interval = settings_.min_wake_interval;
-  const Timestamp next_multiple{(woke_at.time_since_epoch() / interval + 1) * interval};
-  const Timestamp wake_at =
-      std::min({std::max(queue_.get_next_due_time(), next_multiple), woke_at + max_sleep, stop_at_});
-  std::array descriptors{channel_.make_poll_entry(), pollfd{.fd = socket_.get_descriptor(), .events = POLLIN}};
-  wait_for_events(std::span(descriptors).first(is_receive_timed ? 1 : 2),
-                  has_backlog ? Duration{} : wake_at - read_system_time());
-  if (descriptors[0].revents != 0) {
-    channel_.receive_messages<ShardRequest>([this](const auto& request) { this->handle_request(request); });
   }
 }
 

@@ -4,72 +4,101 @@
 #include <list>
 #include <map>
 
-#include "runtime/udp_socket.hpp"
-#include "testbed/emulator/delay_queue.hpp"
-#include "testbed/emulator/emulator_messages.hpp"
+#include "testbed/emulator/delivery_queue.hpp"
 #include "testbed/network/flood.hpp"
-#include "testbed/process/control_channel.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {
 
 inline constexpr UdpSocketOptions kShardSocketOptions{.batch_size = 32, .buffer_size = 32 << 20};
 
+/// What all shards of a host share. It must outlive them.
+struct ShardContext {
+  const Scenario& scenario;
+  const Plan& plan;
+  const Topology& topology;
+  /// Indexed by NodeId. A source's datagrams come from its entry.
+  std::vector<SocketAddress> node_addresses;
+};
+
 struct ShardSettings {
   /// The nodes, all of one area and in ascending order, that send their datagrams to this shard.
   std::vector<NodeId> sources;
-  /// Indexed by NodeId. A source's datagrams come from its entry.
-  std::span<const SocketAddress> node_addresses;
-  /// The shard wakes for deliveries at most once in each such interval.
+  /// The primary thread wakes for the shard's deliveries at most once in each such interval.
   Duration min_wake_interval = 1us;
+  /// Of the primary thread.
+  std::size_t thread_index = 0;
 };
 
-/// Forwards the datagrams of its sources through the network model in real time, and records them.
+/// Forwards the datagrams of its sources through the network model, and records them. Thread-safe.
 class EmulatorShard {
  public:
-  /// The arguments that are references must outlive the shard.
-  EmulatorShard(const Scenario& scenario, const Plan& plan, const Topology& topology, ShardSettings settings,
-                UdpSocket& socket, ControlChannel& channel);
+  EmulatorShard(const ShardContext& context, ShardSettings settings, UdpSocket socket);
 
-  /// Serves ShardRequest messages and sends ShardReport messages until the time of a StopRun.
-  TrafficRecord run_until_stopped();
+  /// Ignores a request for a node that is not one of the sources.
+  void apply_request(const EmulatorRequest& request);
+
+  /// Receives one batch and appends any reports to `reports`. Does nothing while another thread is receiving, or within
+  /// `min_interval` of draining the socket. Returns true if more datagrams may be queued.
+  bool poll_socket(Timestamp now, Duration min_interval, std::vector<EmulatorReport>& reports);
+  /// Sends one batch from each queue. Returns false if it sent nothing.
+  bool send_due_datagrams(Timestamp now, DeliveryLog& log);
+
+  const ShardSettings& get_settings() const { return settings_; }
+  int get_descriptor() const { return socket_.get_descriptor(); }
+  Duration get_min_path_delay() const { return min_path_delay_; }
+  /// Returns kNever if no datagram is in flight.
+  Timestamp get_next_due_time() const;
+
+  /// These two require that no other thread uses the shard.
+  std::uint64_t count_receive_overflows() const;
+  TrafficRecord take_record() { return recorder_.take_record(); }
 
  private:
+  void prepare_paths(NodeId source, std::span<const NodeId> destinations);
+  DeliveryQueue& select_queue(NodeId destination);
+  bool has_source(NodeId node) const { return std::ranges::binary_search(settings_.sources, node); }
+
   void handle_request(const BeginScenario& request);
-  void handle_request(const StopRun& request);
+  void handle_request(const StopRun& /*request*/) {}
   void handle_request(const NetworkChange& change);
   void handle_request(const DecisionTrigger& trigger);
   void handle_request(const SetFloodRate& request);
   void handle_request(const UnsentDatagram& datagram);
 
-  /// Returns true if more datagrams may be queued.
   bool receive_datagrams();
   void accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram);
   void check_triggers(NodeId source, const ReceivedDatagram& datagram);
   Transmission transmit_datagram(NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at);
   void generate_floods(Timestamp now);
-  void deliver_due_datagrams();
   void report_activity(Timestamp now);
-  void wait_for_work(Timestamp woke_at, bool has_backlog);
 
+  const ShardContext& context_;
   ShardSettings settings_;
   const AreaConfig& area_;
-  UdpSocket& socket_;
-  ControlChannel& channel_;
-  NetworkModel network_;
-  TrafficRecorder recorder_;
+  UdpSocket socket_;
   boost::container::flat_map<SocketAddress, NodeId> sources_by_address_;
   Duration min_path_delay_ = Duration::max();
-  DelayQueue queue_;
+  /// The first `shared_queue_count_` serve the destinations that are not in `exclusive_queues_`.
+  std::vector<std::unique_ptr<DeliveryQueue>> queues_;
+  std::size_t shared_queue_count_ = 1;
+  /// Bids and grants never wait behind the broadcasts of a handover, which would cause the next handover.
+  boost::container::flat_map<NodeId, std::size_t> exclusive_queues_;
+  alignas(64) std::atomic<Timestamp> drained_at_{};
+
+  /// Guards the receive buffers of `socket_` and the members below.
+  std::mutex receive_mutex_;
+  NetworkModel network_;
+  TrafficRecorder recorder_;
   std::list<DecisionDetector> detectors_;
   std::map<NodeId, Flood> floods_;
+  std::vector<EmulatorReport> reports_;
   /// For the sources' own area, and for each area that owns one of their tie lines.
   std::map<AreaId, Epoch> reported_epochs_;
   Timestamp next_activity_check_;
   Timestamp next_activity_report_;
   bool is_starting_ = true;
-  Timestamp stop_at_ = kNever;
-  ShardSummary summary_;
+  std::uint64_t startup_overflow_count_ = 0;
 };
 
 }  // namespace wabp

@@ -6,6 +6,8 @@ namespace wabp {
 namespace {
 
 constexpr Duration kAdvanceInterval = 2ms;
+/// A service that is behind real time publishes its progress in steps of this length.
+constexpr Duration kMaxCatchUpStep = 8ms;
 constexpr std::size_t kRecentTripCount = 1024;
 
 }  // namespace
@@ -26,13 +28,14 @@ void GridService::process_events(Timestamp now) {
       on_trip(*trip, received);
     }
   });
-  simulator_.advance_to(now, [this](const StationUpdate& update) {
+  const Timestamp target = next_deadline_ == Timestamp{} ? now : std::min(now, next_deadline_ + kMaxCatchUpStep);
+  simulator_.advance_to(target, [this](const StationUpdate& update) {
     senders_[to_underlying(get_node(plan_, update.substation).area)].append_update(update);
   });
   for (FeedSender& sender : senders_) {
     sender.send_if_due(socket_, simulator_.get_horizon(), kAdvanceInterval);
   }
-  next_deadline_ = to_tick(now) + kAdvanceInterval;
+  next_deadline_ = to_tick(target) + kAdvanceInterval;
 }
 
 void GridService::on_trip(const FeedTrip& trip, const ReceivedDatagram& received) {

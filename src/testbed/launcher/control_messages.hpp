@@ -65,8 +65,8 @@ struct SetClockError {
   ClockError error;
 };
 
-using HostReport =
-    std::variant<JoinRequest, ClockMeasurement, ActivityReport, TriggerFiring, HostFailure, HostFinished>;
+using HostReport = std::variant<JoinRequest, ClockMeasurement, ActivityReport, TriggerFiring, HostFailure, HostFinished,
+                                CommandDelivery>;
 /// A LatenessSummary is the grid simulator's, for the record of the coordinator's host.
 using HostRequest =
     std::variant<AbortRun, JoinAccepted, StartNodes, BeginScenario, StopRun, KillNode, RestartNode, SetNodeCondition,

@@ -18,6 +18,8 @@ constexpr std::chrono::seconds kFinishTimeout{300};
 constexpr Duration kMaxClockError = 2ms;
 /// After a longer stall of the grid simulator, the substations report bad quality, so the run ends as invalid.
 constexpr Duration kMaxGridStall = 200ms;
+/// Such a run continues for this long without new faults, so that the nodes can report those that they measured.
+constexpr Duration kOverloadDrainTime = 3s;
 
 /// Margins that are larger between machines.
 struct CoordinationTiming {
@@ -30,6 +32,15 @@ struct CoordinationTiming {
 constexpr CoordinationTiming kLocalTiming{kDefaultLookahead, 50ms, 0ms};
 constexpr CoordinationTiming kDistributedTiming{45ms, 500ms, 500ms};
 
+/// After `feed_failed_at` the instruments may have given no valid measurement, so no node could detect a fault.
+void mark_unmeasured_faults(GridRecord& grid, Timestamp feed_failed_at) {
+  for (InjectedFault& fault : grid.faults) {
+    for (FaultPeriod& period : fault.periods) {
+      period.is_detectable &= period.from + period.masked_duration <= feed_failed_at;
+    }
+  }
+}
+
 class Coordinator final : Testbed {
  public:
   Coordinator(RunSetup& setup, ControlChannel local_agent)
@@ -40,7 +51,7 @@ class Coordinator final : Testbed {
                  UdpSocket(setup.placement.get_bind_address(setup.placement.grid_service.address), kFeedSocketOptions)),
         hosts_(setup, std::move(local_agent), [this](const HostReport& report) { handle_report(report); }) {}
 
-  void run_scenario() {
+  std::vector<CommandDelivery> run_scenario() {
     apply_scheduling(setup_.coordinator_scheduling);
     try {
       start_nodes();
@@ -53,8 +64,7 @@ class Coordinator final : Testbed {
     executor_.emplace(setup_.scenario, setup_.plan, static_cast<Testbed&>(*this), time_zero);
     hosts_.broadcast_request(BeginScenario{});
     grid_lateness_ = {};
-    while (read_system_time() < executor_->get_end_time() && hosts_.get_failures().empty() &&
-           grid_lateness_.maximum <= kMaxGridStall) {
+    while (read_system_time() < drain_until_.value_or(executor_->get_end_time()) && hosts_.get_failures().empty()) {
       process_events(executor_->get_next_deadline());
       executor_->advance_to(read_system_time());
     }
@@ -70,6 +80,7 @@ class Coordinator final : Testbed {
     restore_default_priority();
     write_run_record(setup_.output_directory, "scenario@" + setup_.get_host().name, record);
     throw_if_host_failed();
+    return std::move(command_deliveries_);
   }
 
  private:
@@ -146,6 +157,11 @@ class Coordinator final : Testbed {
     if (now >= grid_deadline) {
       grid_lateness_.record_action(grid_deadline, now);
     }
+    if (executor_ && !feed_failed_at_ && now - grid_deadline > kMaxGridStall) {
+      feed_failed_at_ = grid_deadline;
+      drain_until_ = now + kOverloadDrainTime;
+      grid_.cancel_pending_events();
+    }
     if (now >= grid_deadline || entries.back().revents != 0) {
       service_.process_events(now);
     }
@@ -156,6 +172,8 @@ class Coordinator final : Testbed {
       activities_[activity->area][activity->first_source] = activity->activity;
     } else if (const auto* firing = std::get_if<TriggerFiring>(&report); firing != nullptr && executor_) {
       executor_->fire_trigger(firing->trigger_id, firing->at);
+    } else if (const auto* delivery = std::get_if<CommandDelivery>(&report)) {
+      command_deliveries_.push_back(*delivery);
     }
   }
 
@@ -188,7 +206,8 @@ class Coordinator final : Testbed {
                      .events = executor_->get_injected_events(),
                      .invalid_reasons = grid_.get_invalid_reasons()};
     std::ranges::copy(executor_->get_invalid_reasons(), std::back_inserter(record.invalid_reasons));
-    if (grid_lateness_.maximum > kMaxGridStall) {
+    if (feed_failed_at_) {
+      mark_unmeasured_faults(record.grid, *feed_failed_at_);
       record.invalid_reasons.push_back(
           fmt::format("the grid simulator fell {:.0f} ms behind real time; the limit is {} ms",
                       to_milliseconds(grid_lateness_.maximum), to_milliseconds(kMaxGridStall)));
@@ -242,12 +261,16 @@ class Coordinator final : Testbed {
   /// By area and then by shard.
   std::map<AreaId, std::map<NodeId, AreaActivity>> activities_;
   std::optional<ScenarioExecutor> executor_;
+  std::optional<Timestamp> drain_until_;
+  /// The start of the first stall of the grid simulator that exceeded kMaxGridStall.
+  std::optional<Timestamp> feed_failed_at_;
+  std::vector<CommandDelivery> command_deliveries_;
 };
 
 }  // namespace
 
-void run_coordinator(RunSetup& setup, ControlChannel local_agent) {
-  Coordinator(setup, std::move(local_agent)).run_scenario();
+std::vector<CommandDelivery> run_coordinator(RunSetup& setup, ControlChannel local_agent) {
+  return Coordinator(setup, std::move(local_agent)).run_scenario();
 }
 
 }  // namespace wabp

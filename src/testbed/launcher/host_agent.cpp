@@ -6,6 +6,7 @@
 #include "record/run_directory.hpp"
 #include "runtime/clock.hpp"
 #include "testbed/feed/distributor.hpp"
+#include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/link_emulator.hpp"
 #include "testbed/launcher/node_deployment.hpp"
 #include "testbed/launcher/node_process.hpp"
@@ -114,6 +115,9 @@ class HostAgent {
     }
     const std::map<NodeId, SocketAddress> shard_addresses = emulator_.start_shards(setup_);
     write_node_files(setup_, shard_addresses, request.key_seed);
+    if (setup_.scheduling.is_idle_polling) {
+      start_idle_pollers();
+    }
     apply_scheduling({kAgentPriority});
     for (const NodeId node : node_ids_) {
       const std::size_t page_index = nodes_.size();
@@ -121,7 +125,14 @@ class HostAgent {
     }
   }
 
+  void start_idle_pollers() {
+    for (const int cpu_index : setup_.scheduler.get_dedicated_cpu_indices()) {
+      idle_pollers_.push_back(ChildProcess::fork_function("wabp-idle", [=]() -> int { poll_while_idle(cpu_index); }));
+    }
+  }
+
   void handle_request(const BeginScenario& request) {
+    initial_steal_time_ = read_steal_time();
     is_starting_ = false;
     emulator_.broadcast_request(request);
     if (probe_) {
@@ -212,6 +223,7 @@ class HostAgent {
       }
     }
     std::this_thread::sleep_until(request.at);
+    host_record_.measurements.push_back({"steal_time_ms", to_milliseconds(read_steal_time() - initial_steal_time_)});
     record_peak_memory();
     for (auto& [id, node] : nodes_) {
       node.request_stop();
@@ -235,10 +247,12 @@ class HostAgent {
   HostRecord host_record_{.name = setup_.get_host().name, .nodes = node_ids_};
   std::optional<WorkerProcess> probe_;
   std::vector<ChildProcess> distributors_;
+  std::vector<ChildProcess> idle_pollers_;
   LinkEmulator emulator_;
   std::map<NodeId, NodeProcess> nodes_;
   std::set<NodeId> polled_nodes_;
   Duration next_exit_check_{};
+  Duration initial_steal_time_{};
   bool is_starting_ = true;
   std::optional<StopRun> stop_request_;
 };

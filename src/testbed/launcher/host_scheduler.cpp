@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <random>
 
+#include "runtime/clock.hpp"
 #include "runtime/scheduling.hpp"
 
 namespace wabp {
@@ -11,6 +12,9 @@ namespace {
 
 constexpr int kAuthorityGroupWeight =
     kEmulatorProcess.load_weight + 2 * kMasterProcess.load_weight + 5 * kWitnessProcess.load_weight;
+
+/// The frames of a larger area's storm would overload one core that both masters share with the witnesses.
+constexpr std::size_t kMaxSubstationsForSharedCore = 32;
 
 HostCapacity estimate_capacity(const Plan& plan, const std::vector<NodeId>& nodes, std::size_t core_count) {
   // The cores that a node and its share of the emulator use during a storm, under the policy of HostCapacity::ample.
@@ -50,6 +54,35 @@ void apply_scheduling(const ThreadScheduling& scheduling) {
   }
 }
 
+std::vector<int> get_cpu_affinity() {
+  cpu_set_t mask{};
+  ::sched_getaffinity(0, sizeof mask, &mask);
+  std::vector<int> cpu_indices;
+  for (int cpu_index = 0; cpu_index < CPU_SETSIZE; ++cpu_index) {
+    if (CPU_ISSET(cpu_index, &mask)) {
+      cpu_indices.push_back(cpu_index);
+    }
+  }
+  return cpu_indices;
+}
+
+void set_cpu_affinity(const std::vector<int>& cpu_indices) {
+  cpu_set_t mask{};
+  for (const int cpu_index : cpu_indices) {
+    CPU_SET(cpu_index, &mask);
+  }
+  ::sched_setaffinity(0, sizeof mask, &mask);
+}
+
+void poll_while_idle(int cpu_index) {
+  pin_to_core(cpu_index);
+  const sched_param parameters{};
+  ::sched_setscheduler(0, SCHED_IDLE, &parameters);
+  while (true) {
+    read_monotonic_time();  // A PAUSE instruction would make the hypervisor deschedule the core.
+  }
+}
+
 void restore_default_priority() {
   const sched_param parameters{};
   ::sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters);
@@ -61,40 +94,87 @@ bool is_realtime_permitted() {
   return is_permitted;
 }
 
-HostScheduler::HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes)
-    : is_realtime_permitted_(is_realtime_permitted()) {
-  cpu_set_t mask{};
-  ::sched_getaffinity(0, sizeof mask, &mask);
-  for (int cpu_index = 0; cpu_index < CPU_SETSIZE; ++cpu_index) {
-    if (CPU_ISSET(cpu_index, &mask)) {
-      cores_.push_back({cpu_index});
-    }
+HostScheduler::HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes,
+                             const std::vector<int>& cpu_indices, DedicatedCores dedicated)
+    : dedicated_(std::move(dedicated)), is_realtime_permitted_(is_realtime_permitted()) {
+  for (const int cpu_index : cpu_indices) {
+    shared_cores_.push_back({cpu_index});
   }
   // Two runs on one machine are then unlikely to put their heaviest processes on the same cores.
-  std::shuffle(cores_.begin(), cores_.end(), std::random_device());
-  capacity_ = estimate_capacity(plan, host_nodes, cores_.size());
+  std::shuffle(shared_cores_.begin(), shared_cores_.end(), std::random_device());
+  // The first and the last core get most device interrupts, so they stay shared.
+  std::ranges::stable_partition(shared_cores_, [&](const Core& core) {
+    return core.cpu_index != cpu_indices.front() && core.cpu_index != cpu_indices.back();
+  });
+  master_cores_ = take_shared_cores(dedicated_.master_core_count);
+  emulator_cores_ = take_shared_cores(dedicated_.emulator_core_count);
+  substation_cores_ = take_shared_cores(dedicated_.substation_core_count);
+  std::vector<NodeId> shared_nodes = host_nodes;
+  std::erase_if(shared_nodes, [this](NodeId node) { return is_dedicated(node); });
+  capacity_ = estimate_capacity(plan, shared_nodes, shared_cores_.size());
+}
+
+std::vector<HostScheduler::Core> HostScheduler::take_shared_cores(std::size_t count) {
+  const auto end = shared_cores_.begin() + static_cast<std::ptrdiff_t>(count);
+  std::vector<Core> cores(shared_cores_.begin(), end);
+  shared_cores_.erase(shared_cores_.begin(), end);
+  return cores;
+}
+
+std::vector<int> HostScheduler::get_shared_cpu_indices() const {
+  std::vector<int> cpu_indices;
+  std::ranges::transform(shared_cores_, std::back_inserter(cpu_indices), &Core::cpu_index);
+  return cpu_indices;
+}
+
+std::vector<int> HostScheduler::get_dedicated_cpu_indices() const {
+  std::vector<int> cpu_indices;
+  for (const std::vector<Core>* cores : {&master_cores_, &emulator_cores_, &substation_cores_}) {
+    std::ranges::transform(*cores, std::back_inserter(cpu_indices), &Core::cpu_index);
+  }
+  return cpu_indices;
+}
+
+std::vector<ThreadScheduling> HostScheduler::get_emulator_threads() const {
+  std::vector<ThreadScheduling> threads;
+  std::ranges::transform(emulator_cores_, std::back_inserter(threads), [](const Core& core) {
+    return ThreadScheduling{kEmulatorProcess.realtime_priority, core.cpu_index};
+  });
+  return threads;
+}
+
+ThreadScheduling HostScheduler::assign_node(const Plan& plan, NodeId node) {
+  const ProcessClass& process_class = get_process_class(plan, node);
+  const PlanNode& plan_node = get_node(plan, node);
+  if (is_dedicated(node)) {
+    return {process_class.realtime_priority,
+            allocate_core(plan_node.is_master ? master_cores_ : substation_cores_, process_class.load_weight)};
+  }
+  const bool needs_own_core =
+      plan_node.is_master && get_area(plan, plan_node.area).substations.size() > kMaxSubstationsForSharedCore;
+  return assign_process(process_class, needs_own_core ? std::nullopt : find_authority_area(plan, node));
 }
 
 ThreadScheduling HostScheduler::assign_process(const ProcessClass& process_class,
                                                std::optional<AreaId> authority_area) {
-  if (!is_realtime_permitted_ || cores_.empty()) {
+  if (!is_realtime_permitted_ || shared_cores_.empty()) {
     return {};
   }
   if (capacity_ == HostCapacity::moderate) {
     return {process_class.realtime_priority};
   }
   if (capacity_ == HostCapacity::ample || !authority_area) {
-    return {process_class.realtime_priority, allocate_core(process_class.load_weight)};
+    return {process_class.realtime_priority, allocate_core(shared_cores_, process_class.load_weight)};
   }
   const auto [entry, is_first] = authority_cpu_indices_.try_emplace(*authority_area);
   if (is_first) {
-    entry->second = allocate_core(kAuthorityGroupWeight);
+    entry->second = allocate_core(shared_cores_, kAuthorityGroupWeight);
   }
   return {process_class.realtime_priority, entry->second};
 }
 
-int HostScheduler::allocate_core(int load_weight) {
-  Core& core = *std::ranges::min_element(cores_, {}, &Core::load_weight);
+int HostScheduler::allocate_core(std::vector<Core>& cores, int load_weight) {
+  Core& core = *std::ranges::min_element(cores, {}, &Core::load_weight);
   core.load_weight += load_weight;
   return core.cpu_index;
 }

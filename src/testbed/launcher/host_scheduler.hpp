@@ -2,11 +2,11 @@
 
 #include <map>
 
-#include "planner/plan.hpp"
+#include "testbed/launcher/dedicated_cores.hpp"
 
 namespace wabp {
 
-/// A host's cores in relation to its nodes; journal/link-emulation.md has the measurements behind each policy.
+/// The shared cores in relation to their nodes; journal/link-emulation.md has the measurements behind each policy.
 enum class HostCapacity : std::uint8_t {
   /// Each busy process gets a core of its own.
   ample,
@@ -43,24 +43,39 @@ struct ThreadScheduling {
 /// Applies `scheduling` to the calling thread as far as the kernel permits.
 void apply_scheduling(const ThreadScheduling& scheduling);
 
+/// Both act on the affinity mask of the calling thread, which its children inherit.
+std::vector<int> get_cpu_affinity();
+void set_cpu_affinity(const std::vector<int>& cpu_indices);
+
+/// Spins on `cpu_index` at the lowest priority, so that the core never halts.
+[[noreturn]] void poll_while_idle(int cpu_index);
+
 /// Precedes batch work, which must not delay another run.
 void restore_default_priority();
 
 /// Leaves the calling thread at the default priority.
 bool is_realtime_permitted();
 
-/// Assigns priorities and cores to the processes of one host.
+/// Assigns priorities and cores to the processes of one host. The cores that are not dedicated are shared.
 class HostScheduler {
  public:
   HostScheduler() = default;
-  /// Uses the cores of the calling thread's affinity mask.
-  HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes);
+  /// `cpu_indices` must hold more cores than `dedicated` takes.
+  HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes, const std::vector<int>& cpu_indices,
+                DedicatedCores dedicated = {});
 
   HostCapacity get_capacity() const { return capacity_; }
+  bool is_dedicated(NodeId node) const { return dedicated_.nodes.contains(node); }
+  std::vector<int> get_shared_cpu_indices() const;
+  std::vector<int> get_dedicated_cpu_indices() const;
+  /// Returns one element for each dedicated core of the link emulator.
+  std::vector<ThreadScheduling> get_emulator_threads() const;
 
-  /// Chooses the least loaded core, so the heaviest processes must be assigned first. `authority_area` is the area
-  /// whose bids and grants the process handles.
+  /// Chooses the least loaded shared core, so the heaviest processes must be assigned first. `authority_area` is the
+  /// area whose bids and grants the process handles.
   ThreadScheduling assign_process(const ProcessClass& process_class, std::optional<AreaId> authority_area = {});
+  /// The same for the decision thread of `node`, which may get a dedicated core.
+  ThreadScheduling assign_node(const Plan& plan, NodeId node);
 
  private:
   struct Core {
@@ -68,9 +83,14 @@ class HostScheduler {
     int load_weight = 0;
   };
 
-  int allocate_core(int load_weight);
+  static int allocate_core(std::vector<Core>& cores, int load_weight);
+  std::vector<Core> take_shared_cores(std::size_t count);
 
-  std::vector<Core> cores_;
+  DedicatedCores dedicated_;
+  std::vector<Core> shared_cores_;
+  std::vector<Core> master_cores_;
+  std::vector<Core> emulator_cores_;
+  std::vector<Core> substation_cores_;
   std::map<AreaId, int> authority_cpu_indices_;
   HostCapacity capacity_ = HostCapacity::ample;
   bool is_realtime_permitted_ = false;

@@ -12,8 +12,10 @@
 #include "record/run_directory.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/udp_socket.hpp"
+#include "testbed/launcher/command_timing.hpp"
 #include "testbed/launcher/coordinator.hpp"
 #include "testbed/launcher/host_agent.hpp"
+#include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/output_directory.hpp"
 #include "testbed/process/worker_process.hpp"
 
@@ -65,23 +67,46 @@ WorkerProcess start_agent(RunSetup& setup) {
 }
 
 /// Bids and grants take more than one core an area at their default rate.
-void reduce_bid_rate(Plan& plan) {
+void reduce_bid_rate(Plan& plan, const HostScheduler& scheduler) {
   AuthoritySettings settings;
   settings.bid_interval = 2ms;
   settings.failure_timeout = 3500us;
   settings.idle_failure_timeout = 50ms;
   settings.grant_margin = 6ms;
+  std::size_t area_count = 0;
   for (AreaConfig& area : plan.areas) {
-    area.authority = settings;
+    if (!scheduler.is_dedicated(area.masters.front())) {
+      area.authority = settings;
+      ++area_count;
+    }
   }
   fmt::print(stderr,
-             "This machine has few cores for {} processes, so the masters bid every {:g} ms with a failure timeout of "
+             "This machine has few cores for {} processes, so the masters of {} of its {} areas bid every {:g} ms with "
+             "a failure timeout of "
              "{:g} ms. An [authority] table in the scenario overrides that.\n",
-             plan.nodes.size(), to_milliseconds(settings.bid_interval), to_milliseconds(settings.failure_timeout));
+             plan.nodes.size(), area_count, plan.areas.size(), to_milliseconds(settings.bid_interval),
+             to_milliseconds(settings.failure_timeout));
+}
+
+HostScheduler make_scheduler(const RunSetup& setup) {
+  const std::vector<int> cpu_indices = get_cpu_affinity();
+  DedicatedCores dedicated;
+  if (setup.scheduling.uses_dedicated_cores && !setup.is_distributed() && is_realtime_permitted()) {
+    std::set<AreaId> active_areas;
+    for (const GridEvent& event : make_grid_events(setup.scenario)) {
+      active_areas.insert(event.area);
+    }
+    dedicated = plan_dedicated_cores(setup.plan, active_areas, cpu_indices.size(), setup.scheduling);
+  }
+  return {setup.plan, setup.placement.get_host_nodes(setup.host_index), cpu_indices, std::move(dedicated)};
 }
 
 void adapt_to_host(RunSetup& setup) {
-  setup.scheduler = HostScheduler(setup.plan, setup.placement.get_host_nodes(setup.host_index));
+  setup.scheduler = make_scheduler(setup);
+  if (setup.scheduling.master_polling == PollingMode::automatic &&
+      count_other_runnable_threads() > std::ssize(setup.scheduler.get_shared_cpu_indices()) / 2) {
+    setup.scheduling.master_polling = PollingMode::sleep;
+  }
   // The grid simulator can fill a core. At a real-time priority it would then starve that core's kernel threads, which
   // may carry the host's network traffic.
   if (!setup.is_distributed()) {
@@ -89,16 +114,17 @@ void adapt_to_host(RunSetup& setup) {
         {kGridProcess.realtime_priority, kGridProcess.load_weight * static_cast<int>(setup.plan.areas.size())});
   }
   if (setup.scheduler.get_capacity() == HostCapacity::scarce && !setup.is_distributed() && !setup.scenario.authority) {
-    reduce_bid_rate(setup.plan);
+    reduce_bid_rate(setup.plan, setup.scheduler);
   }
 }
 
-AgentStatus run_processes(RunSetup& setup) {
+AgentStatus run_processes(RunSetup& setup, std::vector<CommandDelivery>& deliveries) {
   raise_descriptor_limit();
+  set_cpu_affinity(setup.scheduler.get_shared_cpu_indices());
   WorkerProcess agent = start_agent(setup);
   const ProcessGroupGuard group_guard(agent.process);
   if (setup.is_coordinator()) {
-    run_coordinator(setup, std::move(agent.channel));
+    deliveries = run_coordinator(setup, std::move(agent.channel));
   }
   const int wait_status = agent.process.wait_for_exit();
   if (WIFSIGNALED(wait_status) || WEXITSTATUS(wait_status) == EXIT_FAILURE) {
@@ -110,9 +136,8 @@ AgentStatus run_processes(RunSetup& setup) {
 }  // namespace
 
 int launch_scenario(Scenario scenario, const LaunchOptions& options) {
-  RunSetup setup{.scenario = std::move(scenario),
-                 .output_directory = options.output_directory,
-                 .is_master_busy_polling = options.is_master_busy_polling};
+  RunSetup setup{
+      .scenario = std::move(scenario), .output_directory = options.output_directory, .scheduling = options.scheduling};
   setup.plan = make_plan(setup.scenario);
   setup.programs = find_programs();
   std::optional<UdpSocket> port_reservation;
@@ -130,7 +155,8 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
     write_plan_file(setup.plan, setup.output_directory / "plan.json");
   }
 
-  if (const AgentStatus status = run_processes(setup); status != AgentStatus::finished) {
+  std::vector<CommandDelivery> deliveries;
+  if (const AgentStatus status = run_processes(setup, deliveries); status != AgentStatus::finished) {
     return to_underlying(status);
   }
   if (setup.is_distributed()) {
@@ -138,7 +164,9 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
                options.host_name, (setup.output_directory / "record").string());
     return EXIT_SUCCESS;
   }
-  return check_and_report(setup.output_directory, read_run_record(setup.output_directory), options.check);
+  const RunRecord record = read_run_record(setup.output_directory);
+  write_command_timing(setup, record, deliveries);
+  return check_and_report(setup.output_directory, record, options.check);
 }
 
 }  // namespace wabp

@@ -10,9 +10,7 @@ struct LaunchOptions {
   /// Both are empty for a run on one machine.
   std::filesystem::path hosts_file;
   std::string host_name;
-  /// Halves a master's median latency. Off by default, because a polling master has no real-time priority and so loses
-  /// milliseconds to any other load; turn it on for an idle machine with ample cores. See journal/link-emulation.md.
-  bool is_master_busy_polling = false;
+  SchedulingOptions scheduling;
   CheckOptions check;
 };
 

@@ -4,7 +4,7 @@
 
 #include "record/run_directory.hpp"
 #include "runtime/clock.hpp"
-#include "runtime/scheduling.hpp"
+#include "testbed/emulator/shard_pool.hpp"
 #include "testbed/launcher/control_messages.hpp"
 #include "testbed/launcher/shard_plan.hpp"
 
@@ -30,88 +30,98 @@ std::vector<SocketAddress> get_node_addresses(const RunSetup& setup) {
   return addresses;
 }
 
-int run_shard(const RunSetup& setup, const ShardSettings& settings, const ThreadScheduling& scheduling,
-              UdpSocket& socket, ControlChannel& channel) {
-  EmulatorShard shard(setup.scenario, setup.plan, setup.topology, settings, socket, channel);
-  apply_scheduling(scheduling);
-  const RunRecord record{.traffic = shard.run_until_stopped()};
-  restore_default_priority();
-  write_run_record(setup.output_directory, fmt::format("traffic@{}", to_underlying(settings.sources.front())), record);
+int run_pool(const RunSetup& setup, const PoolPlan& plan, std::vector<UdpSocket>& sockets, ControlChannel& channel) {
+  const ShardContext context{setup.scenario, setup.plan, setup.topology, get_node_addresses(setup)};
+  std::deque<EmulatorShard> shards;
+  for (std::size_t index = 0; index < sockets.size(); ++index) {
+    shards.emplace_back(context, plan.shards[index], std::move(sockets[index]));
+  }
+  const auto configure_thread = [&](std::size_t index) { apply_scheduling(plan.threads[index]); };
+  const RunRecord record{.traffic =
+                             ShardPool(shards, channel).run_until_stopped(plan.threads.size(), configure_thread)};
+  write_run_record(setup.output_directory,
+                   fmt::format("traffic@{}", to_underlying(plan.shards.front().sources.front())), record);
   return EXIT_SUCCESS;
+}
+
+/// These are measurements, because the checker widens its tolerances by the maximum of each LatenessSummary.
+void add_wake_measurements(const LatenessRecorder& lateness, HostRecord& host) {
+  host.measurements.push_back({"link_emulator_thread_stall_count", static_cast<double>(lateness.stalls.size())});
+  host.measurements.push_back({"link_emulator_wake_p99.9_ms", to_milliseconds(lateness.make_summary("").p999)});
+  host.measurements.push_back({"link_emulator_wake_max_ms", to_milliseconds(lateness.maximum)});
 }
 
 }  // namespace
 
 std::map<NodeId, SocketAddress> LinkEmulator::start_shards(RunSetup& setup) {
-  const std::vector<SocketAddress> node_addresses = get_node_addresses(setup);
-  const std::vector<NodeId> nodes = setup.placement.get_host_nodes(setup.host_index);
+  is_distributed_ = setup.is_distributed();
   std::map<NodeId, SocketAddress> shard_addresses;
-  for (ShardSettings& settings : plan_shards(setup.plan, nodes, setup.scheduler.get_capacity())) {
-    settings.node_addresses = node_addresses;
-    UdpSocket socket(setup.placement.get_bind_address(SocketAddress{}), kShardSocketOptions);
-    for (const NodeId source : settings.sources) {
-      shard_indices_[source] = shards_.size();
-      shard_addresses[source] = to_local_address(socket.get_local_address());
+  for (const PoolPlan& plan :
+       plan_pools(setup.plan, setup.placement.get_host_nodes(setup.host_index), setup.scheduler)) {
+    std::vector<UdpSocket> sockets;
+    for (const ShardSettings& shard : plan.shards) {
+      sockets.emplace_back(setup.placement.get_bind_address(SocketAddress{}), kShardSocketOptions);
+      for (const NodeId source : shard.sources) {
+        pool_indices_[source] = pools_.size();
+        shard_addresses[source] = to_local_address(sockets.back().get_local_address());
+      }
     }
-    const ThreadScheduling scheduling =
-        setup.scheduler.assign_process(kEmulatorProcess, find_authority_area(setup.plan, settings.sources.front()));
-    shards_.push_back(WorkerProcess::fork_worker("wabp-emulator", [&](ControlChannel& channel) {
-      return run_shard(setup, settings, scheduling, socket, channel);
-    }));
+    pools_.push_back(WorkerProcess::fork_worker(
+        "wabp-emulator", [&](ControlChannel& channel) { return run_pool(setup, plan, sockets, channel); }));
   }
   return shard_addresses;
 }
 
-void LinkEmulator::broadcast_request(const ShardRequest& request) {
-  for (WorkerProcess& shard : shards_) {
-    shard.channel.send_message(request);
+void LinkEmulator::broadcast_request(const EmulatorRequest& request) {
+  for (WorkerProcess& pool : pools_) {
+    pool.channel.send_message(request);
   }
 }
 
-void LinkEmulator::send_request(NodeId source, const ShardRequest& request) {
-  shards_[shard_indices_.at(source)].channel.send_message(request);
+void LinkEmulator::send_request(NodeId source, const EmulatorRequest& request) {
+  pools_[pool_indices_.at(source)].channel.send_message(request);
 }
 
 void LinkEmulator::append_poll_entries(std::vector<pollfd>& entries) const {
-  for (const WorkerProcess& shard : shards_) {
-    entries.push_back(shard.channel.make_poll_entry());
+  for (const WorkerProcess& pool : pools_) {
+    entries.push_back(pool.channel.make_poll_entry());
   }
 }
 
 void LinkEmulator::receive_reports() {
-  for (WorkerProcess& shard : shards_) {
-    shard.channel.receive_messages<ShardReport>([this]<class Report>(const Report& report) {
-      if constexpr (std::is_same_v<Report, ShardSummary>) {
-        total_.lateness.add_samples(report.lateness);
-        total_.overflow_count += report.overflow_count;
-      } else {
+  for (WorkerProcess& pool : pools_) {
+    pool.channel.receive_messages<EmulatorReport>([this]<class Report>(const Report& report) {
+      if constexpr (std::is_same_v<Report, EmulatorSummary>) {
+        total_.add_samples(report);
+      } else if (!is_distributed_ || !std::is_same_v<Report, CommandDelivery>) {
         coordinator_.send_message(HostReport{report});
       }
     });
-    if (shard.channel.is_closed() && shard.process.wait_for_exit() != 0) {
-      throw std::runtime_error("a link emulator shard " + describe_wait_status(shard.process.wait_for_exit()));
+    if (pool.channel.is_closed() && pool.process.wait_for_exit() != 0) {
+      throw std::runtime_error("a link emulator process " + describe_wait_status(pool.process.wait_for_exit()));
     }
   }
 }
 
 std::optional<std::string> LinkEmulator::wait_for_shards(HostRecord& host) {
-  for (const WorkerProcess& shard : shards_) {
-    while (!shard.channel.is_closed()) {
-      shard.channel.wait_for_input(1s);
+  for (const WorkerProcess& pool : pools_) {
+    while (!pool.channel.is_closed()) {
+      pool.channel.wait_for_input(1s);
       receive_reports();
     }
   }
   const LatenessSummary& lateness = host.lateness.emplace_back(total_.lateness.make_summary("link emulator"));
   std::ranges::copy(total_.lateness.stalls, std::back_inserter(host.stalls));
   host.measurements.push_back({"link_emulator_overflow_count", static_cast<double>(total_.overflow_count)});
+  add_wake_measurements(total_.wake_lateness, host);
   if (lateness.p50 <= kMaxMedianLateness &&
       total_.overflow_count <= lateness.sample_count / kDatagramsPerToleratedOverflow) {
     return std::nullopt;
   }
   return fmt::format(
-      "the link emulator of host \"{}\" could not carry the load on {} cores: it forwarded {} datagrams with a median "
+      "the link emulator of host \"{}\" could not carry the load: it forwarded {} datagrams with a median "
       "lateness of {:.1f} ms and lost {} to buffer overflow",
-      host.name, count_available_cores(), lateness.sample_count, to_milliseconds(lateness.p50), total_.overflow_count);
+      host.name, lateness.sample_count, to_milliseconds(lateness.p50), total_.overflow_count);
 }
 
 }  // namespace wabp

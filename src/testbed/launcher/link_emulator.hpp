@@ -8,7 +8,7 @@
 
 namespace wabp {
 
-/// The emulator shards of one host, each a process that writes a record file of its own.
+/// The shard pools of one host, each a process that writes a record file of its own.
 class LinkEmulator {
  public:
   /// Activity reports and trigger firings are forwarded to `coordinator`, which must outlive the emulator.
@@ -17,8 +17,8 @@ class LinkEmulator {
   /// Returns the address to which each node of the host must send its datagrams.
   std::map<NodeId, SocketAddress> start_shards(RunSetup& setup);
 
-  void broadcast_request(const ShardRequest& request);
-  void send_request(NodeId source, const ShardRequest& request);
+  void broadcast_request(const EmulatorRequest& request);
+  void send_request(NodeId source, const EmulatorRequest& request);
 
   void append_poll_entries(std::vector<pollfd>& entries) const;
   /// Throws std::runtime_error if a shard has failed.
@@ -29,9 +29,10 @@ class LinkEmulator {
 
  private:
   ControlChannel& coordinator_;
-  std::vector<WorkerProcess> shards_;
-  std::map<NodeId, std::size_t> shard_indices_;
-  ShardSummary total_;
+  bool is_distributed_ = false;
+  std::vector<WorkerProcess> pools_;
+  std::map<NodeId, std::size_t> pool_indices_;
+  EmulatorSummary total_;
 };
 
 }  // namespace wabp

@@ -6,22 +6,12 @@
 namespace wabp {
 namespace {
 
-/// The frames of a larger area's storm would overload one core that both masters share with the witnesses.
-constexpr std::size_t kMaxSubstationsForSharedCore = 32;
-
-std::optional<AreaId> find_shared_core_area(const Plan& plan, NodeId node) {
-  const PlanNode& plan_node = get_node(plan, node);
-  const bool needs_own_core =
-      plan_node.is_master && get_area(plan, plan_node.area).substations.size() > kMaxSubstationsForSharedCore;
-  return needs_own_core ? std::nullopt : find_authority_area(plan, node);
-}
-
 std::map<NodeId, ThreadScheduling> assign_nodes(RunSetup& setup) {
   std::map<NodeId, ThreadScheduling> schedulings;
   for (const ProcessClass* process_class : {&kMasterProcess, &kWitnessProcess, &kSubstationProcess}) {
     for (const NodeId node : setup.placement.get_host_nodes(setup.host_index)) {
       if (&get_process_class(setup.plan, node) == process_class) {
-        schedulings[node] = setup.scheduler.assign_process(*process_class, find_shared_core_area(setup.plan, node));
+        schedulings[node] = setup.scheduler.assign_node(setup.plan, node);
       }
     }
   }
@@ -35,7 +25,7 @@ void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& sh
   const Placement& placement = setup.placement;
   const std::map<NodeId, ThreadScheduling> schedulings = assign_nodes(setup);
   const auto set_scheduling = [&](RuntimeConfig& runtime, NodeId node) {
-    const bool is_busy_polling = setup.is_master_busy_polling && get_node(setup.plan, node).is_master;
+    const bool is_busy_polling = setup.is_busy_polling(node);
     runtime.polling = is_busy_polling ? PollingMode::busy : PollingMode::sleep;
     runtime.realtime_priority = is_busy_polling ? 0 : schedulings.at(node).realtime_priority;
     runtime.cpu_index = schedulings.at(node).cpu_index;

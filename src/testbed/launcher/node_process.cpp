@@ -1,6 +1,7 @@
 #include "testbed/launcher/node_process.hpp"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 #include <algorithm>
 #include <csignal>
 #include <fstream>
@@ -43,6 +44,7 @@ NodeProcess::NodeProcess(const RunSetup& setup, NodeId node, const SharedArray<I
       record_(record),
       disk_(node, get_node_directory(setup.output_directory, node_)),
       journals_writes_(uses_power_loss(setup.scenario)),
+      is_busy_polling_(setup.is_busy_polling(node)),
       next_damage_seed_(setup.scenario.seed) {
   const std::filesystem::path& library = setup.programs.injection_library;
   invocation_ = {.arguments = {node_.is_master ? setup.programs.master : setup.programs.substation, "--config",
@@ -67,6 +69,9 @@ void NodeProcess::start_daemon() {
   }
   page_.is_send_paused = false;
   process_ = ChildProcess::spawn_program(invocation_);
+  if (is_busy_polling_) {
+    ::setpriority(PRIO_PROCESS, process_->get_id(), PRIO_MIN);
+  }
   if (is_paused_) {
     process_->send_signal(SIGSTOP);
   }

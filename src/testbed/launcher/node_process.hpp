@@ -62,6 +62,7 @@ class NodeProcess {
   NodeDisk disk_;
   ProgramInvocation invocation_;
   bool journals_writes_;
+  bool is_busy_polling_;
   std::uint64_t next_damage_seed_;
   std::optional<ChildProcess> process_;
   /// A killed process that may not have ended yet.

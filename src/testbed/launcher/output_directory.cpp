@@ -6,6 +6,7 @@
 #include <array>
 
 #include "core/errors.hpp"
+#include "testbed/launcher/command_timing.hpp"
 
 namespace wabp {
 namespace {
@@ -31,6 +32,7 @@ void remove_earlier_output(const fs::path& directory) {
   }
   fs::remove(directory / "report.json");
   fs::remove(directory / "report.html");
+  fs::remove(directory / kCommandTimingFileName);
   fs::create_directories(directory / "record");
   for (const fs::directory_entry& entry : fs::directory_iterator(directory / "record")) {
     if (entry.path().extension() == ".record") {

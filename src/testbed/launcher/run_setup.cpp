@@ -19,6 +19,12 @@ ProgramPaths find_programs() {
   return {find_file("wabp-master"), find_file("wabp-substation"), find_file("../lib/wabp/libwabp-injection.so")};
 }
 
+bool RunSetup::is_busy_polling(NodeId node) const {
+  const PollingMode mode = scheduling.master_polling;
+  return get_node(plan, node).is_master &&
+         (mode == PollingMode::automatic ? scheduler.is_dedicated(node) : mode == PollingMode::busy);
+}
+
 std::uint64_t RunSetup::compute_fingerprint() const {
   std::vector<std::uint8_t> bytes;
   encode_record_value(scenario.seed, bytes);

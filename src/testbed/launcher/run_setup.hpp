@@ -23,7 +23,7 @@ struct RunSetup {
   Placement placement;
   std::size_t host_index = 0;
   std::filesystem::path output_directory;
-  bool is_master_busy_polling = false;
+  SchedulingOptions scheduling;
   ProgramPaths programs;
   HostScheduler scheduler;
   ThreadScheduling coordinator_scheduling;
@@ -32,6 +32,7 @@ struct RunSetup {
   const Host& get_coordinator() const { return placement.hosts[placement.grid_service.host_index]; }
   bool is_coordinator() const { return host_index == placement.grid_service.host_index; }
   bool is_distributed() const { return placement.hosts.size() > 1; }
+  bool is_busy_polling(NodeId node) const;
 
   /// Returns a hash that differs between hosts whose scenarios, plans or placements differ.
   std::uint64_t compute_fingerprint() const;

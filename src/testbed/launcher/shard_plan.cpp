@@ -12,12 +12,15 @@ struct ShardClass {
 constexpr ShardClass kMasterShards{1, 25us};
 /// At a handover each witness sends a grant to every substation at once.
 constexpr ShardClass kWitnessShards{1, 25us};
-constexpr ShardClass kSubstationShards{30, 50us};
+constexpr ShardClass kSubstationShards{15, 100us};
 // Without ample capacity, the cost of wake-ups matters more than lateness.
 constexpr ShardClass kModerateAuthorityShards{7, 250us};
 constexpr ShardClass kModerateSubstationShards{60, 500us};
 constexpr ShardClass kScarceAuthorityShards{7, 500us};
 constexpr ShardClass kScarceSubstationShards{60, 1ms};
+
+/// Spreads the shards of the witnesses over the threads.
+constexpr std::size_t kShardOverheadInSources = 10;
 
 const ShardClass& select_shard_class(const Plan& plan, NodeId node, HostCapacity capacity) {
   const bool handles_authority = find_authority_area(plan, node).has_value();
@@ -33,21 +36,51 @@ const ShardClass& select_shard_class(const Plan& plan, NodeId node, HostCapacity
   return handles_authority ? kWitnessShards : kSubstationShards;
 }
 
+/// The first thread delivers the commands, so it gets no shard with the frames of ordinary substations.
+void assign_primary_threads(const Plan& plan, PoolPlan& pool) {
+  std::vector<std::size_t> source_counts(pool.threads.size());
+  const auto frame_threads = std::span(source_counts).subspan(source_counts.size() > 1 ? 1 : 0);
+  std::ranges::stable_sort(pool.shards, std::greater<>(), [](const auto& shard) { return shard.sources.size(); });
+  for (ShardSettings& shard : pool.shards) {
+    if (!get_node(plan, shard.sources.front()).is_master) {
+      std::size_t& source_count = *std::ranges::min_element(frame_threads);
+      source_count += shard.sources.size() + kShardOverheadInSources;
+      shard.thread_index = &source_count - source_counts.data();
+    }
+  }
+}
+
 }  // namespace
 
-std::vector<ShardSettings> plan_shards(const Plan& plan, const std::vector<NodeId>& nodes, HostCapacity capacity) {
-  std::vector<ShardSettings> shards;
-  std::map<std::pair<AreaId, const ShardClass*>, std::size_t> latest_shard_indices;
+std::vector<PoolPlan> plan_pools(const Plan& plan, const std::vector<NodeId>& nodes, HostScheduler& scheduler) {
+  std::map<std::tuple<bool, AreaId, const ShardClass*>, std::vector<ShardSettings>> groups;
   for (const NodeId node : nodes) {
-    const ShardClass& shard_class = select_shard_class(plan, node, capacity);
-    const auto [latest, is_first] = latest_shard_indices.try_emplace({get_node(plan, node).area, &shard_class});
-    if (is_first || shards[latest->second].sources.size() == shard_class.max_source_count) {
-      latest->second = shards.size();
+    const bool is_dedicated = scheduler.is_dedicated(node);
+    const ShardClass& shard_class =
+        select_shard_class(plan, node, is_dedicated ? HostCapacity::ample : scheduler.get_capacity());
+    auto& shards = groups[{is_dedicated, get_node(plan, node).area, &shard_class}];
+    if (shards.empty() || shards.back().sources.size() == shard_class.max_source_count) {
       shards.push_back({.min_wake_interval = shard_class.min_wake_interval});
     }
-    shards[latest->second].sources.push_back(node);
+    shards.back().sources.push_back(node);
   }
-  return shards;
+  std::vector<PoolPlan> pools;
+  PoolPlan dedicated_pool{.threads = scheduler.get_emulator_threads()};
+  for (const auto& [key, shards] : groups) {
+    for (const ShardSettings& shard : shards) {
+      if (std::get<bool>(key)) {
+        dedicated_pool.shards.push_back(shard);
+      } else {
+        pools.push_back(
+            {{shard}, {scheduler.assign_process(kEmulatorProcess, find_authority_area(plan, shard.sources.front()))}});
+      }
+    }
+  }
+  if (!dedicated_pool.shards.empty()) {
+    assign_primary_threads(plan, dedicated_pool);
+    pools.push_back(std::move(dedicated_pool));
+  }
+  return pools;
 }
 
 }  // namespace wabp

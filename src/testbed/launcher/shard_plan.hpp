@@ -5,7 +5,13 @@
 
 namespace wabp {
 
-/// Divides the nodes of one host among emulator shards. Leaves ShardSettings::node_addresses empty.
-std::vector<ShardSettings> plan_shards(const Plan& plan, const std::vector<NodeId>& nodes, HostCapacity capacity);
+/// One process of the link emulator.
+struct PoolPlan {
+  std::vector<ShardSettings> shards;
+  std::vector<ThreadScheduling> threads;
+};
+
+/// Divides the nodes of one host among emulator shards and processes.
+std::vector<PoolPlan> plan_pools(const Plan& plan, const std::vector<NodeId>& nodes, HostScheduler& scheduler);
 
 }  // namespace wabp

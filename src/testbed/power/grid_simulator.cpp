@@ -61,9 +61,11 @@ class GridSimulator::Implementation {
   void schedule_occurrence(std::size_t event_index, Timestamp at, Timeline::Action action) {
     EventProgress& progress = progress_[event_index];
     ++progress.pending_count;
-    system_.timeline.schedule_at(at, [&progress, handler = std::move(action)] {
-      --progress.pending_count;
-      handler();
+    system_.timeline.schedule_at(at, [this, &progress, handler = std::move(action)] {
+      if (!is_cancelled_) {
+        --progress.pending_count;
+        handler();
+      }
     });
   }
 
@@ -172,6 +174,7 @@ class GridSimulator::Implementation {
   std::map<std::size_t, EventProgress> progress_;
   Tick refresh_tick_;
   bool is_started_ = false;
+  bool is_cancelled_ = false;
 };
 
 GridSimulator::GridSimulator(const Plan& plan, const std::vector<GridEvent>& events, std::uint64_t seed,
@@ -192,6 +195,8 @@ void GridSimulator::start_scenario(Timestamp time_zero) {
     self.schedule_occurrence(fault.event_index, time_zero + fault.at, [&] { self.start_fault(fault); });
   }
 }
+
+void GridSimulator::cancel_pending_events() { implementation_->is_cancelled_ = true; }
 
 void GridSimulator::advance_to(Timestamp now, const UpdateHandler& handle_update) {
   Implementation& self = *implementation_;

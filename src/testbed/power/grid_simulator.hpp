@@ -28,6 +28,8 @@ class GridSimulator {
   /// Schedules the events. Before this call the grid is in its steady state. An event that falls inside the lookahead
   /// strikes just after it.
   void start_scenario(Timestamp time_zero);
+  /// No further fault or disturbance starts. Those in progress continue.
+  void cancel_pending_events();
 
   /// Simulates to at least `now` plus the lookahead. The first call emits the state of every substation.
   void advance_to(Timestamp now, const UpdateHandler& handle_update);

@@ -14,11 +14,10 @@ void LatenessRecorder::record_action(Timestamp due_at, Timestamp performed_at) {
   if (lateness <= kStallThreshold) {
     return;
   }
-  if (!stalls.empty() && due_at <= stalls.back().at + stalls.back().duration) {
-    stalls.back().duration = performed_at - stalls.back().at;
-  } else {
-    stalls.push_back({due_at, lateness});
+  for (; !stalls.empty() && due_at <= stalls.back().at + stalls.back().duration; stalls.pop_back()) {
+    due_at = std::min(due_at, stalls.back().at);
   }
+  stalls.push_back({due_at, performed_at - due_at});
 }
 
 void LatenessRecorder::add_samples(const LatenessRecorder& other) {

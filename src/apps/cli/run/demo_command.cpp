@@ -1,9 +1,9 @@
 #include <fmt/core.h>
-#include <fstream>
 
 #include "apps/cli/command.hpp"
 #include "runtime/file_descriptor.hpp"
 #include "runtime/scheduling.hpp"
+#include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/host_scheduler.hpp"
 #include "testbed/launcher/launcher.hpp"
 
@@ -19,12 +19,7 @@ constexpr std::size_t kMinSubstationCount = 16;
 
 /// Without a real-time priority, a core that another task is using does not count.
 int count_usable_cores() {
-  int running_count = 1;
-  if (!is_realtime_permitted()) {
-    double load_average = 0;
-    std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> running_count;
-  }
-  return std::max(1, count_available_cores() - (running_count - 1));
+  return std::max(1, count_available_cores() - (is_realtime_permitted() ? 0 : count_other_runnable_threads()));
 }
 
 Scenario make_demo_scenario() {

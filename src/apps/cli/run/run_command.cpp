@@ -10,6 +10,19 @@ struct RunArguments {
   LaunchOptions options;
 };
 
+void add_scheduling_options(CLI::App& parser, SchedulingOptions& options) {
+  parser.add_flag_function(
+      "--busy-polling,!--no-busy-polling",
+      [&options](std::int64_t count) { options.master_polling = count > 0 ? PollingMode::busy : PollingMode::sleep; },
+      "Masters poll instead of sleeping (default: on dedicated cores of an idle machine)");
+  parser.add_flag("!--no-dedicated-cores", options.uses_dedicated_cores, "All processes share all cores");
+  parser.add_option("--emulator-cores", options.emulator_core_count, "Dedicated cores of the link emulator")
+      ->check(CLI::Range(1, CPU_SETSIZE));
+  parser.add_option("--substation-cores", options.substation_core_count, "Dedicated cores of the substations")
+      ->check(CLI::Range(1, CPU_SETSIZE));
+  parser.add_flag("--idle-polling,!--no-idle-polling", options.is_idle_polling, "Dedicated cores never halt");
+}
+
 CommandHandler configure_run(CLI::App& parser) {
   const auto arguments = std::make_shared<RunArguments>();
   LaunchOptions& options = arguments->options;
@@ -19,8 +32,7 @@ CommandHandler configure_run(CLI::App& parser) {
       ->required();
   parser.add_option("--seed", arguments->seed, "Replaces the scenario's seed");
   parser.add_flag("--strict", options.check.is_strict, "An avoidable late or refused fault is a violation");
-  parser.add_flag("--busy-polling", options.is_master_busy_polling,
-                  "Masters poll instead of sleeping; needs idle cores");
+  add_scheduling_options(parser, options.scheduling);
   CLI::Option* hosts = parser.add_option("--hosts", options.hosts_file, "Hosts file of a run on several machines");
   hosts->needs(parser.add_option("--host", options.host_name, "This machine's name in the hosts file")->needs(hosts));
   return [arguments] {

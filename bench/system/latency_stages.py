@@ -1,0 +1,33 @@
+"""Divides each fault's latency above its path delay among the stages of its last command."""
+
+import collections
+import json
+from pathlib import Path
+
+from wabp_run import Json
+
+STAGES = ("master", "network", "emulator", "substation")
+
+
+def read_stage_times(run_directory: Path, report: Json) -> list[Json]:
+    """Returns, for each fault with a latency, its last command's entry of command_timing.json without the path delay.
+
+    The result is empty for a run without that file: a simulation, or a run on several machines."""
+    timing_file = run_directory / "command_timing.json"
+    commands = collections.defaultdict(list)
+    for command in json.loads(timing_file.read_text())["commands"] if timing_file.exists() else []:
+        commands[command["element"]].append(command)
+    entries = []
+    for fault in report["faults"]:
+        if fault["latency_ms"] is not None and commands[fault["element"]]:
+            accepted_ms = fault["at_ms"] + fault["inception_latency_ms"]
+            last = min(commands[fault["element"]], key=lambda entry: float(abs(entry["executed_at_ms"] - accepted_ms)))
+            entries.append(last | {"network_ms": last["network_ms"] - fault["path_delay_ms"],
+                                   "above_path_ms": fault["latency_ms"] - fault["path_delay_ms"]})
+    return entries
+
+
+def find_longest_stage(entry: Json) -> str:
+    """A staged decision waits in its substation for the grants, which counts as the stage "handover"."""
+    stage = max(STAGES, key=lambda name: float(entry[f"{name}_ms"]))
+    return "handover" if stage == "substation" and entry["staged"] else stage

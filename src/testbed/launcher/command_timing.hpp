@@ -1,0 +1,14 @@
+#pragma once
+
+#include "testbed/emulator/emulator_messages.hpp"
+#include "testbed/launcher/run_setup.hpp"
+
+namespace wabp {
+
+inline constexpr const char* kCommandTimingFileName = "command_timing.json";
+
+/// Writes how the latency of each executed command divides among the master, the network model, the link emulator and
+/// the substation. For a run on one machine.
+void write_command_timing(const RunSetup& setup, const RunRecord& record, std::span<const CommandDelivery> deliveries);
+
+}  // namespace wabp

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <set>
+
+#include "config/daemon_config.hpp"
+#include "planner/plan.hpp"
+
+namespace wabp {
+
+/// journal/emulator-stalls.md has the measurements behind each default.
+struct SchedulingOptions {
+  /// Polling halves a master's median latency, but a polling master has no real-time priority. `automatic` selects it
+  /// for a master with a dedicated core on an otherwise idle machine.
+  PollingMode master_polling = PollingMode::automatic;
+  bool uses_dedicated_cores = true;
+  /// Of the dedicated cores; absent to derive them from the number of substations.
+  std::optional<std::size_t> emulator_core_count;
+  std::optional<std::size_t> substation_core_count;
+  /// Keeps the dedicated cores from halting.
+  bool is_idle_polling = false;
+};
+
+/// The nodes whose decision threads, and the emulator threads that serve them, run on cores that nothing else of the
+/// run uses.
+struct DedicatedCores {
+  std::set<NodeId> nodes;
+  std::size_t master_core_count = 0;
+  std::size_t emulator_core_count = 0;
+  std::size_t substation_core_count = 0;
+
+  std::size_t get_core_count() const { return master_core_count + emulator_core_count + substation_core_count; }
+};
+
+/// Selects all nodes if `core_count` suffices, otherwise those that serve `active_areas`, otherwise none.
+DedicatedCores plan_dedicated_cores(const Plan& plan, const std::set<AreaId>& active_areas, std::size_t core_count,
+                                    const SchedulingOptions& options);
+
+}  // namespace wabp

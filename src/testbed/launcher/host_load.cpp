@@ -1,0 +1,26 @@
+#include "testbed/launcher/host_load.hpp"
+
+#include <unistd.h>
+#include <fstream>
+
+namespace wabp {
+namespace {
+
+/// Returns the integer at the start of the whitespace-separated field `field_index`, or 0 if it cannot be read.
+std::int64_t read_integer_field(const char* path, int field_index) {
+  std::ifstream file(path);
+  for (std::string skipped; field_index > 0; --field_index) {
+    file >> skipped;
+  }
+  std::int64_t value = 0;
+  file >> value;
+  return value;
+}
+
+}  // namespace
+
+int count_other_runnable_threads() { return std::max(static_cast<int>(read_integer_field("/proc/loadavg", 3)) - 1, 0); }
+
+Duration read_steal_time() { return read_integer_field("/proc/stat", 8) * (Duration{1s} / ::sysconf(_SC_CLK_TCK)); }
+
+}  // namespace wabp
