@@ -3,40 +3,43 @@
 The checker and the product come from the same design, so they can share a mistake. A model that had not written the
 code therefore listed the promises, recorded real processes while they failed under storms, and judged that record with
 its own script, `tools/audit_run.py`. It did so twice: before and after the fixes that followed. Another such model
-repeated the recordings after a final fix in `src/measurement`.
+repeated the recordings after a fix in `src/measurement`, and a third extended the script and reviewed the checker again.
 
 ## Promises and checks
 
 | Promise | The script demands |
 |---|---|
-| P1: current epoch, every required frame | Each executed record equals, byte for byte, one that its substation had delivered to a master. A command had been delivered. The substation's frames had reported no higher epoch. Each trip signal has an execution. |
+| P1: current epoch, every required frame | Each executed record equals, byte for byte, one that its substation had delivered to a master. A command had been delivered. The substation's frames had reported no higher epoch. Each trip signal has an execution. No terminal has two records for one executed tick. |
 | P2: no conflicting decisions | One window and breaker set for each fault among delivered commands and executions. No second execution. No execution after a refusal. |
 | P3: decisions survive, unchanged | A kept disk loses no entry. A decision that any answer showed as saved is in every later complete answer and in both final logs, unless both disks were replaced at once. |
 | A returning node catches up before it answers | A master that restarted while its peer was down never answers `complete: true`. |
-| P4: on time, or reported | No execution past its deadline. The deadline starts at most 50 us after the captured delivery of the evidence, also during pauses. `wabp decisions` lists every fault, as `on_time` only if every necessary breaker accepted. |
+| P4: on time, or reported | No execution past its deadline. The deadline starts at most 50 us after the captured delivery of the evidence, also during pauses. `wabp decisions` lists every fault, reclose and due breaker-failure stage, as `on_time` only if every necessary breaker accepted. |
 | P5: one holder | Every command and release follows the delivery, to that node, of a quorum's grants for that instant. The masters' claims never overlap. |
-| P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. |
-| Blocks and shadow mode survive failover and lost disks | No trip signal between a confirmed order and its reversal. |
+| P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. No failed instrument is an excuse. Drift is one for 1.1 s after it exceeds 0.5 ms, and those trips are counted. |
+| Blocks and shadow mode survive failover and lost disks | No trip of the area, zone or breaker between a confirmed order and its reversal, and no inhibited command at any other time or target. |
+| Orders need an operator's key and are audited | An order with an unknown key fails and has no effect. `wabp audit` lists each confirmed order, unless both disks were replaced at once. |
+| `wabp status` and `wabp decisions` are true | The named holder claimed that epoch within 0.5 s. The last status lists the orders in force. A clock step and a master's stalled disk raise their alarm within 1.2 s. Every listed execution took place. |
 | `report.json` is true | Each fault's outcome, epoch, `saved` and two latencies (to 50 us) equal the script's own. |
 
 ## Method
 
 ```sh
+tools/audit_run.py all DIR    # every scenario; or one of them:
 unshare -rn tools/audit_run.py record tools/audit/scenarios/crashes.toml DIR
 tools/audit_run.py check DIR
 ```
 
-`record` captures every UDP datagram with dumpcap, queries `wabp decisions --json` for each master and for the whole run
+`record` captures every UDP datagram with dumpcap, queries `wabp status`, and `wabp decisions` for each master and for the whole run,
 about three times a second, and sends the scenario's operator orders. `check` decodes the capture and the SQLite logs
 itself. From the testbed's record it takes only the topology, the injected faults and events, the trip signals,
 unexpected exits, and the copies of the logs from before each restart. It does not verify MACs or evaluate the fault
-rule, and it does not support clock drift.
+rule.
 
 The scenarios in `tools/audit/scenarios/` cover kills mid-decision, a standby 6 ms slower, all five disk modes, both
 masters at once, pauses, cuts, 40% loss, three of five witnesses lost, clock steps, stalled and full disks, tie lines, a
-stuck breaker, and orders across failover. The host was overloaded throughout, so late faults were not counted as defects.
+stuck breaker, orders across failover, failed CTs and VTs around line and bus faults, floods and clock drift. The host was overloaded throughout, so late faults were not counted as defects.
 
-To show that it can fail, every `check` also alters 15 to 17 recorded values one at a time, such as an epoch, a record
+To show that it can fail, every `check` also alters up to 28 recorded values one at a time, such as an epoch, a record
 or a deadline, and demands a new violation from each. All were caught. The check of returning masters failed on
 defect 1 below.
 

@@ -96,7 +96,7 @@ def find_last_execution(history: History, fault: Any, period_index: int = 0) -> 
     executions = [entry for entry in history.executions if entry.window.zone == fault.zone and entry.verdict == EXECUTED
                   and entry.substation in substations and is_in_period(fault.periods[period_index], entry.tick)]
     is_complete = {entry.substation for entry in executions} == substations
-    return max(executions, key=lambda entry: int(entry.time), default=None) if is_complete else None
+    return max(executions, key=history.get_true_time, default=None) if is_complete else None
 
 
 def check_operator_outcomes(history: History) -> Iterator[str]:

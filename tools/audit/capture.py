@@ -2,6 +2,7 @@
 
 import socket
 import struct
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from operator import attrgetter
 from pathlib import Path
@@ -47,7 +48,7 @@ class Capture:
         # First send time of a frame by substation, master and reported epoch.
         self.epoch_reports: dict[tuple[int, int, int], int] = {}
         self.evidence_ticks = evidence_ticks
-        first_ticks = {tick - index * MILLISECOND for tick in evidence_ticks for index in range(MAX_PACKED_FRAMES)}
+        sorted_ticks = sorted(evidence_ticks)
         for captured_at, source, destination, payload in read_datagrams(path):
             if not payload.startswith(DATAGRAM_PREFIX) or (source not in nodes and destination not in nodes):
                 continue
@@ -56,10 +57,12 @@ class Capture:
             if body[0] == FRAME_TYPE:
                 # For speed, a datagram of frames is decoded only if it can deliver the evidence of an execution.
                 frame = Decoder(body).read_value("FrameHeader")
+                sender, receiver, sent_at = HEADER.unpack_from(payload)
                 if source in nodes:
-                    sender, receiver, _ = HEADER.unpack_from(payload)
                     self.epoch_reports.setdefault((sender, receiver, frame.epoch), captured_at)
-                if source in nodes or frame.tick not in first_ticks:
+                # The ticks of packed frames can have gaps, and can follow `sent_at` after a clock step.
+                last_tick = max(sent_at, frame.tick + MAX_PACKED_FRAMES * MILLISECOND)
+                if source in nodes or bisect_left(sorted_ticks, frame.tick) == bisect_right(sorted_ticks, last_tick):
                     continue
             for message in decode_messages(body):
                 message.sender, message.receiver, message.sent_at = HEADER.unpack_from(payload)

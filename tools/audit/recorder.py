@@ -58,8 +58,8 @@ def run_scenario(program: str, scenario: Path, run_directory: Path) -> dict[str,
                              for path in paths]
                     tasks.append(pool.submit(poll_query, [program, "status", str(run_directory), "--json"], run))
                     tasks.append(pool.submit(send_orders, program, scenario, run_directory))
-    if not tasks:
-        raise RuntimeError(f"{scenario} did not start: {''.join(output)}")
+    if not tasks or not (run_directory / "report.json").exists():
+        raise RuntimeError(f"{scenario} did not run to its end: {''.join(output)}")
     requests = sorted((request for task in tasks for request in task.result()), key=itemgetter("started_at"))
     requests.append(run_request([program, "audit", str(run_directory), "--json"]))
     return {"version": 2, "exit_status": run.returncode, "output": "".join(output), "requests": requests}
