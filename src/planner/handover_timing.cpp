@@ -29,8 +29,9 @@ HandoverTiming::HandoverTiming(const AreaConfig& area, std::vector<double> holde
     : area_(&area), holder_delays_ms_(std::move(holder_delays_ms)), standby_delays_ms_(std::move(standby_delays_ms)) {
   const double total_lag_ms = std::reduce(standby_delays_ms_.begin(), standby_delays_ms_.end()) -
                               std::reduce(holder_delays_ms_.begin(), holder_delays_ms_.end());
-  const double slack_ms =
-      total_lag_ms / static_cast<double>(holder_delays_ms_.size()) - to_milliseconds(kSiteDelaySpread);
+  const double extra_delay_ms = total_lag_ms / static_cast<double>(holder_delays_ms_.size());
+  const double slack_ms = extra_delay_ms - to_milliseconds(kSiteDelaySpread);
+  is_standby_slow_ = extra_delay_ms >= to_milliseconds(kMinDelayAdvantage);
   standby_connectivity_.max_delay =
       from_milliseconds(std::min(std::ranges::max(standby_delays_ms_), to_milliseconds(kMaxWitnessDelay)));
   failure_timeout_ms_ = to_milliseconds(area.authority.failure_timeout) + std::max(0.0, slack_ms);
@@ -46,23 +47,16 @@ double HandoverTiming::compute_grant_time_ms(double crash_ms, std::size_t witnes
   // wait for that bid if the standby is too slow for it.
   const double request_ms = std::min(standby_delays_ms_[witness], to_milliseconds(kMaxWitnessDelay));
   double sent_ms = std::max(timeout_ms, request_ms);
-  if (sent_ms > timeout_ms + queue_ms &&
-      !can_request_in_time(*area_, from_milliseconds(request_ms), standby_connectivity_)) {
+  if (is_standby_slow_ && sent_ms > timeout_ms + queue_ms &&
+      !is_detour_timely(*area_, from_milliseconds(request_ms), standby_connectivity_)) {
     sent_ms = timeout_ms + queue_ms;
   }
-  const double expiry_ms = last_bid_ms + holder_delays_ms_[witness] + to_milliseconds(settings.grant_margin);
+  // As in BidArbiter::compute_grant_end().
+  const double arrival_ms = last_bid_ms + holder_delays_ms_[witness];
+  const double latest_end_ms = to_milliseconds(area_->timing.command_deadline - get_release_allowance(settings));
+  const double expiry_ms = std::min(arrival_ms + to_milliseconds(settings.grant_margin),
+                                    std::max(arrival_ms + to_milliseconds(settings.failure_timeout), latest_end_ms));
   return std::max(sent_ms + receiver_delay_ms, expiry_ms + 2 * to_milliseconds(settings.clock_error_bound));
-}
-
-double HandoverTiming::compute_total_excess_ms(std::span<const WitnessDelays> witnesses) const {
-  constexpr double kMarginMs = 1;
-  const double limit_ms = to_milliseconds(area_->timing.command_deadline) - kMarginMs;
-  double excess_ms = 0;
-  for (std::size_t target = 0; target < holder_delays_ms_.size(); ++target) {
-    const double latency_ms = predict_latency_ms({&target, 1}, witnesses);
-    excess_ms += std::isfinite(latency_ms) ? std::max(0.0, latency_ms - limit_ms) : 0;
-  }
-  return excess_ms;
 }
 
 double HandoverTiming::predict_latency_ms(std::span<const std::size_t> ends,

@@ -28,10 +28,6 @@ class HandoverTiming {
   [[nodiscard]] double predict_latency_ms(std::span<const std::size_t> ends,
                                           std::span<const WitnessDelays> witnesses) const;
 
-  /// Returns the sum over the substations of the time by which the latency, with a margin for jitter and for one lost
-  /// grant, exceeds the command deadline.
-  [[nodiscard]] double compute_total_excess_ms(std::span<const WitnessDelays> witnesses) const;
-
  private:
   /// Returns the time from which the grant of `witness` to the standby is in effect at a receiver. `queue_ms` is the
   /// receiver's wait for its batch of the witness's broadcast.
@@ -43,6 +39,7 @@ class HandoverTiming {
   std::vector<double> holder_delays_ms_;
   std::vector<double> standby_delays_ms_;
   double failure_timeout_ms_;
+  bool is_standby_slow_;
 };
 
 }  // namespace wabp

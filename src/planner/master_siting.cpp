@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "planner/handover_timing.hpp"
+#include "planner/handover_cost.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/storm_traffic.hpp"
 #include "planner/witness_selection.hpp"
@@ -16,7 +16,14 @@ constexpr std::size_t kMaxCandidateCount = 160;
 constexpr double kUnreachableCostMs = 1e6;
 
 /// The factor by which the worst path may grow so that a handover meets the deadline.
-constexpr double kMaxDelayConcession = 1.25;
+constexpr double kMaxDelayConcession = 1.5;
+/// Bounds the number of host pairs whose witnesses are optimized, times the number of the area's zones.
+constexpr std::size_t kWitnessSearchBudget = 12000;
+constexpr std::size_t kWitnessSearchCandidateCount = 10;
+/// An area gets kReducedWitnessCount witnesses if its excess cost is above this value, at which one zone has used half
+/// of its margin, and falls by kMinReductionGain.
+constexpr double kToleratedExcessCost = 0.25;
+constexpr double kMinReductionGain = 2;
 
 struct HostCandidate {
   SubstationIndex substation = 0;
@@ -36,8 +43,8 @@ struct PairCost {
   /// Whether some cut separates a substation from both hosts.
   bool allows_isolation = false;
   double overload_mbit_s = 0;
-  /// By how much trips miss the deadline after a crash of either master. Infinite beyond kMaxDelayConcession.
-  double handover_excess_ms = 0;
+  /// HandoverCost::compute_excess_cost(). Infinite beyond kMaxDelayConcession or kWitnessSearchBudget.
+  double handover_excess_cost = 0;
   double worst_delay_ms = 0;
   /// Masters that are close in delay have close witnesses, which shortens a handover.
   double tie_break_ms = 0;
@@ -48,18 +55,21 @@ struct PairCost {
 struct CandidatePair {
   std::array<HostCandidate*, 2> hosts{};
   PairCost cost;
+  /// The witnesses that `cost` assumes.
+  std::vector<NodeId> witnesses;
 };
 
 class AreaSiting {
  public:
   /// `loads_mbit_s` has the storm load of all areas, and is kept up to date.
-  AreaSiting(Plan& plan, const AreaConfig& area, Router& router, std::vector<double>& loads_mbit_s)
+  AreaSiting(Plan& plan, AreaConfig& area, Router& router, std::vector<double>& loads_mbit_s)
       : plan_(plan),
         area_(area),
         router_(router),
         loads_mbit_s_(loads_mbit_s),
         sites_(get_sites(plan, get_served_substations(area))),
-        rates_mbit_s_(compute_storm_rates_mbit_s(plan, area)) {}
+        rates_mbit_s_(compute_storm_rates_mbit_s(plan, area)),
+        zone_ends_(list_zone_ends(plan, area)) {}
 
   void select_hosts(const CutAnalysis& cuts, SitingResult& result) {
     for (const NodeId master : area_.masters) {
@@ -67,7 +77,16 @@ class AreaSiting {
       add_loads(current, -1);
     }
     candidates_ = list_candidates();
-    CandidatePair best = find_best_pair(list_pairs(candidates_), cuts.find_splitting_cuts(sites_));
+    const std::vector<CandidatePair> pairs = list_pairs(candidates_);
+    const std::vector<const SplittingCut*> splits = cuts.find_splitting_cuts(sites_);
+    CandidatePair best = find_best_pair(pairs, splits, get_witness_count(area_.substations.size()));
+    if (best.witnesses.size() > kReducedWitnessCount && best.cost.handover_excess_cost > kToleratedExcessCost) {
+      CandidatePair reduced = find_best_pair(pairs, splits, kReducedWitnessCount);
+      if (kMinReductionGain * reduced.cost.handover_excess_cost < best.cost.handover_excess_cost) {
+        best = std::move(reduced);
+      }
+    }
+    area_.witnesses = best.witnesses;
     result.overload_mbit_s += best.cost.overload_mbit_s;
     if (best.cost.worst_delay_ms > result.worst_delay_ms) {
       result.worst_delay_ms = best.cost.worst_delay_ms;
@@ -124,28 +143,32 @@ class AreaSiting {
     return pairs;
   }
 
-  CandidatePair find_best_pair(const std::vector<CandidatePair>& pairs,
-                               const std::vector<const SplittingCut*>& splits) {
+  CandidatePair find_best_pair(const std::vector<CandidatePair>& pairs, const std::vector<const SplittingCut*>& splits,
+                               std::size_t witness_count) {
     CandidatePair best{pairs[0].hosts, {.distance_deficit_km = kUnreachableMs}};
+    // Both count from the first pair that meets the constraints as well as `best`.
+    double max_delay_ms = 0;
+    std::size_t search_work = 0;
     for (CandidatePair pair : pairs) {
       if (pair.cost >= best.cost) {
         break;
       }
-      const bool is_near_best = pair.cost.worst_delay_ms <= kMaxDelayConcession * pairs[0].cost.worst_delay_ms;
-      pair.cost.handover_excess_ms = is_near_best ? estimate_handover_excess_ms(pair) : kUnreachableMs;
+      if (pair.cost.worst_delay_ms > max_delay_ms || search_work > kWitnessSearchBudget) {
+        pair.cost.handover_excess_cost = kUnreachableMs;
+      }
+      if (pair.cost < best.cost) {
+        check_constraints(pair, splits);
+      }
       if (pair.cost >= best.cost) {
         continue;
       }
-      const std::array hosts{pair.hosts[0]->substation, pair.hosts[1]->substation};
-      pair.cost.allows_isolation = std::ranges::any_of(splits, [&](const SplittingCut* split) {
-        return split->get_component(hosts[0]) == split->get_component(hosts[1]) ||
-               !split->find_isolated_sites(sites_, hosts).empty();
-      });
-      pair.cost.overload_mbit_s =
-          std::round(1000 * (add_loads(*pair.hosts[0], 1) + add_loads(*pair.hosts[1], 1))) / 1000;
-      has_overloaded_pair_ = has_overloaded_pair_ || pair.cost.overload_mbit_s > 0;
-      add_loads(*pair.hosts[0], -1);
-      add_loads(*pair.hosts[1], -1);
+      pair.cost.handover_excess_cost = kUnreachableMs;
+      if (pair.cost < best.cost) {
+        max_delay_ms = kMaxDelayConcession * pair.cost.worst_delay_ms;
+        search_work = 0;
+      }
+      search_work += zone_ends_.size();
+      estimate_handover(pair, witness_count);
       if (pair.cost < best.cost) {
         best = pair;
       }
@@ -153,8 +176,21 @@ class AreaSiting {
     return best;
   }
 
-  /// Assumes that the witnesses are the candidates nearest to both hosts.
-  [[nodiscard]] double estimate_handover_excess_ms(const CandidatePair& pair) const {
+  /// Sets the isolation and the overload of `pair`.
+  void check_constraints(CandidatePair& pair, const std::vector<const SplittingCut*>& splits) {
+    const std::array hosts{pair.hosts[0]->substation, pair.hosts[1]->substation};
+    pair.cost.allows_isolation = std::ranges::any_of(splits, [&](const SplittingCut* split) {
+      return split->get_component(hosts[0]) == split->get_component(hosts[1]) ||
+             !split->find_isolated_sites(sites_, hosts).empty();
+    });
+    pair.cost.overload_mbit_s = std::round(1000 * (add_loads(*pair.hosts[0], 1) + add_loads(*pair.hosts[1], 1))) / 1000;
+    has_overloaded_pair_ = has_overloaded_pair_ || pair.cost.overload_mbit_s > 0;
+    add_loads(*pair.hosts[0], -1);
+    add_loads(*pair.hosts[1], -1);
+  }
+
+  /// Selects the witnesses of `pair` among the substations nearest to both hosts, and sets its cost.
+  void estimate_handover(CandidatePair& pair, std::size_t witness_count) const {
     const auto map_delays = [&](std::vector<double> delays_ms) {
       for (double& delay_ms : delays_ms) {
         delay_ms =
@@ -170,13 +206,17 @@ class AreaSiting {
     }
     std::ranges::sort(ranked);
     std::vector<WitnessDelays> witnesses;
-    for (const auto& [total_ms, witness] : std::span(ranked).first(get_witness_count(ranked.size()))) {
+    for (const auto& [total_ms, witness] :
+         std::span(ranked).first(std::min(kWitnessSearchCandidateCount, ranked.size()))) {
       witnesses.push_back({witness->served_index, map_delays(witness->delays_ms)});
     }
-    const std::vector<double> first_ms = map_delays(pair.hosts[0]->delays_ms);
-    const std::vector<double> second_ms = map_delays(pair.hosts[1]->delays_ms);
-    return HandoverTiming(area_, first_ms, second_ms).compute_total_excess_ms(witnesses) +
-           HandoverTiming(area_, second_ms, first_ms).compute_total_excess_ms(witnesses);
+    const HandoverCost cost(area_, zone_ends_,
+                            {map_delays(pair.hosts[0]->delays_ms), map_delays(pair.hosts[1]->delays_ms)});
+    pair.cost.handover_excess_cost = minimize_witness_cost(
+        witnesses, witness_count, [&](auto selected) { return cost.compute_excess_cost(selected); });
+    for (const WitnessDelays& witness : std::span(witnesses).first(witness_count)) {
+      pair.witnesses.push_back(area_.substations[witness.index]);
+    }
   }
 
   /// Adds `factor` times the traffic to `host` to the loads. Returns the increase of the load above the links' limits.
@@ -197,11 +237,12 @@ class AreaSiting {
   }
 
   Plan& plan_;
-  const AreaConfig& area_;
+  AreaConfig& area_;
   Router& router_;
   std::vector<double>& loads_mbit_s_;
   std::vector<SiteIndex> sites_;
   std::vector<double> rates_mbit_s_;
+  std::vector<ZoneEnds> zone_ends_;
   std::vector<HostCandidate> candidates_;
   bool has_overloaded_pair_ = false;
 };
@@ -212,7 +253,7 @@ SitingResult select_master_hosts(Plan& plan, const CutAnalysis& cuts) {
   SitingResult result;
   Router router(plan.communication);
   std::vector<double> loads_mbit_s = compute_storm_loads_mbit_s(plan);
-  for (const AreaConfig& area : plan.areas) {
+  for (AreaConfig& area : plan.areas) {
     AreaSiting(plan, area, router, loads_mbit_s).select_hosts(cuts, result);
   }
   return result;

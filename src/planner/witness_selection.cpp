@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <numeric>
-#include <utility>
 
-#include "planner/handover_timing.hpp"
+#include "planner/handover_cost.hpp"
 
 namespace wabp {
 namespace {
@@ -13,15 +12,16 @@ constexpr std::size_t kMaxWitnessCandidateCount = 20;
 
 class WitnessSelector {
  public:
-  WitnessSelector(AreaConfig& area, PathModel& paths, const CutAnalysis& cuts)
+  WitnessSelector(const Plan& plan, AreaConfig& area, PathModel& paths, const CutAnalysis& cuts)
       : area_(area),
         served_(get_served_substations(area)),
         master_delays_ms_{paths.compute_delays_ms(area.masters[0], served_),
                           paths.compute_delays_ms(area.masters[1], served_)},
-        timings_{
-            {{area, master_delays_ms_[0], master_delays_ms_[1]}, {area, master_delays_ms_[1], master_delays_ms_[0]}}},
-        witness_count_(get_witness_count(area.substations.size())),
-        ranking_(area.substations.size()) {
+        zone_ends_(list_zone_ends(plan, area)),
+        handover_cost_(area, zone_ends_, master_delays_ms_),
+        witness_count_(area.witnesses.empty() ? get_witness_count(area.substations.size()) : area.witnesses.size()),
+        ranking_(area.substations.size()),
+        candidate_cuts_(area.substations.size()) {
     std::iota(ranking_.begin(), ranking_.end(), 0);
     std::ranges::stable_sort(
         ranking_, {}, [&](std::size_t index) { return master_delays_ms_[0][index] + master_delays_ms_[1][index]; });
@@ -30,23 +30,12 @@ class WitnessSelector {
         break;
       }
       candidates_.push_back({index, paths.compute_delays_ms(served_[index], served_)});
-      candidate_cuts_.push_back(cuts.find_witness_cuts(paths, area, served_[index]));
-    }
-  }
-
-  /// Swaps witnesses with other candidates while that lowers the cost.
-  void improve_selection() {
-    Cost best_cost = compute_cost();
-    for (bool is_improved = true; std::exchange(is_improved, false);) {
-      for (std::size_t selected = 0; selected < witness_count_; ++selected) {
-        for (std::size_t other = witness_count_; other < candidates_.size(); ++other) {
-          is_improved = try_swap(selected, other, best_cost) || is_improved;
-        }
-      }
+      candidate_cuts_[index] = cuts.find_witness_cuts(paths, area, served_[index]);
     }
   }
 
   void update_area() {
+    minimize_witness_cost(candidates_, witness_count_, [&](auto witnesses) { return compute_cost(witnesses); });
     std::ranges::transform(candidates_, ranking_.begin(), &WitnessDelays::index);
     std::ranges::transform(ranking_, area_.substations.begin(), [&](std::size_t index) { return served_[index]; });
     area_.witnesses = area_.substations;
@@ -56,50 +45,26 @@ class WitnessSelector {
  private:
   using Cost = std::tuple<double, std::size_t, double>;
 
-  void swap_candidates(std::size_t first, std::size_t second) {
-    std::swap(candidates_[first], candidates_[second]);
-    std::swap(candidate_cuts_[first], candidate_cuts_[second]);
-  }
-
-  bool try_swap(std::size_t selected, std::size_t other, Cost& best_cost) {
-    swap_candidates(selected, other);
-    if (const Cost cost = compute_cost(); cost < best_cost) {
-      best_cost = cost;
-      return true;
+  [[nodiscard]] Cost compute_cost(std::span<const WitnessDelays> witnesses) const {
+    std::vector<WitnessCuts> cuts;
+    for (const WitnessDelays& witness : witnesses) {
+      cuts.push_back(candidate_cuts_[witness.index]);
     }
-    swap_candidates(selected, other);
-    return false;
-  }
-
-  [[nodiscard]] Cost compute_cost() const {
-    const auto witnesses = std::span(candidates_).first(witness_count_);
-    return {timings_[0].compute_total_excess_ms(witnesses) + timings_[1].compute_total_excess_ms(witnesses),
-            find_majority_cuts(std::span(candidate_cuts_).first(witness_count_)).size(), compute_handover_cost()};
-  }
-
-  /// Returns a smooth maximum of the latency after a crash of either master, over the substations.
-  [[nodiscard]] double compute_handover_cost() const {
-    constexpr int kNormOrder = 16;
-    double cost = 0;
-    for (const HandoverTiming& timing : timings_) {
-      for (std::size_t target = 0; target < served_.size(); ++target) {
-        const double latency_ms = timing.predict_latency_ms({&target, 1}, std::span(candidates_).first(witness_count_));
-        cost += std::isfinite(latency_ms) ? std::pow(latency_ms, kNormOrder) : 0;
-      }
-    }
-    return cost;
+    return {handover_cost_.compute_excess_cost(witnesses), find_majority_cuts(cuts).size(),
+            handover_cost_.compute_latency_norm(witnesses)};
   }
 
   AreaConfig& area_;
   std::vector<NodeId> served_;
   std::array<std::vector<double>, 2> master_delays_ms_;
-  /// With either master as the holder.
-  std::array<HandoverTiming, 2> timings_;
+  std::vector<ZoneEnds> zone_ends_;
+  HandoverCost handover_cost_;
   std::size_t witness_count_;
   /// Indices of the area's own substations, by the sum of their delays to the masters.
   std::vector<std::size_t> ranking_;
   /// The first witness_count_ are selected.
   std::vector<WitnessDelays> candidates_;
+  /// Indexed like `served_`.
   std::vector<WitnessCuts> candidate_cuts_;
 };
 
@@ -108,9 +73,7 @@ class WitnessSelector {
 void select_witnesses(Plan& plan, const CutAnalysis& cuts) {
   PathModel paths(plan);
   for (AreaConfig& area : plan.areas) {
-    WitnessSelector selector(area, paths, cuts);
-    selector.improve_selection();
-    selector.update_area();
+    WitnessSelector(plan, area, paths, cuts).update_area();
   }
 }
 

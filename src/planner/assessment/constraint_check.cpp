@@ -26,7 +26,7 @@ class AreaCheck {
       add_violation(PlanConstraint::area_size, fmt::format("{} substations; the limits are {} to {}", size,
                                                            limits_.min_area_size, limits_.max_area_size));
     }
-    if (area_.witnesses.size() != get_witness_count(size)) {
+    if (area_.witnesses.size() != get_witness_count(size) && area_.witnesses.size() != kReducedWitnessCount) {
       add_violation(PlanConstraint::witnesses,
                     fmt::format("{} witnesses; expected {}", area_.witnesses.size(), get_witness_count(size)));
     }
@@ -140,6 +140,11 @@ std::vector<std::string> list_witness_warnings(const Plan& plan, const CutAnalys
   std::vector<std::string> warnings;
   PathModel paths(plan);
   for (const AreaConfig& area : plan.areas) {
+    if (area.witnesses.size() < get_witness_count(area.substations.size())) {
+      warnings.push_back(
+          fmt::format("area {}: its {} witnesses shorten a handover, but tolerate only {} failure at once",
+                      to_underlying(area.id), area.witnesses.size(), (area.witnesses.size() - 1) / 2));
+    }
     std::vector<WitnessCuts> witness_cuts(area.witnesses.size());
     std::ranges::transform(area.witnesses, witness_cuts.begin(),
                            [&](NodeId witness) { return cuts.find_witness_cuts(paths, area, witness); });

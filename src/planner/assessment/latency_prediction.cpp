@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "planner/handover_timing.hpp"
+#include "planner/handover_cost.hpp"
 
 namespace wabp {
 namespace {
@@ -38,10 +38,7 @@ class AreaPredictor {
   }
 
   ZonePrediction predict_zone(const ZoneConfig& zone) {
-    Ends ends;
-    for (const NodeId substation : get_substations(zone.terminals)) {
-      ends.push_back(find_index(substation));
-    }
+    const ZoneEnds ends = find_zone_ends(zone, served_);
     ZonePrediction prediction{zone.name,
                               zone.kind,
                               to_underlying(zone.area),
@@ -62,13 +59,11 @@ class AreaPredictor {
   }
 
  private:
-  using Ends = std::vector<std::size_t>;
-
   [[nodiscard]] std::size_t find_index(NodeId substation) const {
     return std::ranges::find(served_, substation) - served_.begin();
   }
 
-  double predict_cut_ms(const Ends& ends, CutIndex cut) {
+  double predict_cut_ms(const ZoneEnds& ends, CutIndex cut) {
     for (const NodeId master : area_.masters) {
       const auto [entry, is_new] = cut_delays_ms_.try_emplace({cut, master});
       if (is_new) {
