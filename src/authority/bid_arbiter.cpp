@@ -11,6 +11,12 @@ constexpr Duration kVacancyTimeout = 40ms;
 /// With these values, one stall or route change does not count as jitter.
 constexpr Duration kMaxJitterSample = 3ms;
 constexpr int kJitterSmoothingLength = 64;
+/// A bid that is slower than the reported return path by up to this value indicates jitter, not a longer route.
+constexpr Duration kJitterAllowance = 1ms;
+
+Duration get_extra_delay(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder) {
+  return standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay;
+}
 
 }  // namespace
 
@@ -29,6 +35,37 @@ void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
   bidder.claimed_at = bid.holds_authority ? envelope.received_at : bidder.claimed_at;
   ++bidder.unopposed_bid_count;
   bidders_[1 - master_index].unopposed_bid_count = 0;
+  if (bidder.first_staged_until < get_answer_arrival(bidders_[1 - master_index]) + area_.authority.failure_timeout) {
+    bidder.first_staged_until = bid.staged_until;
+  }
+}
+
+Timestamp BidArbiter::get_answer_arrival(const Bidder& bidder) const {
+  // The bid's own delay shows a longer route one round trip before the master can report it.
+  return bidder.received_at + get_jitter_margin(bidder) +
+         std::max(bidder.bid.witness_delay, bidder.received_at - bidder.sent_at - kJitterAllowance);
+}
+
+Timestamp BidArbiter::compute_grant_end(std::size_t master_index) const {
+  const Bidder& holder = bidders_[master_index];
+  const Bidder& standby = bidders_[1 - master_index];
+  const AuthoritySettings& settings = area_.authority;
+  const Timestamp arrival = get_answer_arrival(holder);
+  const Timestamp earliest_end = arrival + settings.failure_timeout;
+  Timestamp end = arrival + settings.grant_margin;
+  if (!is_bidding(1 - master_index, holder.received_at)) {
+    return end;
+  }
+  // The age of the oldest decision that the standby has not yet announced and that the holder may not have commanded.
+  const Duration max_decision_age = std::min(
+      standby.bid.witness_delay, holder.bid.witness_delay + kSiteDelaySpread - get_extra_delay(standby, holder));
+  const Timestamp unannounced_deadline = holder.received_at - max_decision_age + area_.timing.command_deadline;
+  for (const Timestamp deadline : {standby.first_staged_until, standby.bid.staged_until, unannounced_deadline}) {
+    if (deadline > earliest_end) {
+      end = std::min(end, std::max(earliest_end, deadline - get_release_allowance(settings)));
+    }
+  }
+  return end;
 }
 
 Duration BidArbiter::get_jitter_margin(const Bidder& bidder) const {
@@ -76,14 +113,14 @@ Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
   if (!run.is_claimed || standby.received_at < holder.claimed_at + timeout / 2) {
     return kNever;
   }
-  const Duration extra_delay = standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay;
+  const Duration extra_delay = get_extra_delay(standby, holder);
   const Duration slack = std::max(extra_delay - kSiteDelaySpread, Duration{});
   // A switch cannot serve a decision that expires before the current grant, and would make the holder's commands stale.
   if (standby.bid.staged_until > run.grant.until) {
     return holder.claimed_at + timeout + slack;
   }
   const bool is_standby_slow = extra_delay >= kMinDelayAdvantage &&
-                               !can_request_in_time(area_, standby.bid.witness_delay, standby.bid.connectivity);
+                               !is_detour_timely(area_, standby.bid.witness_delay, standby.bid.connectivity);
   return is_standby_slow ? holder.claimed_at + timeout + std::max(slack, kMinDelayAdvantage) : kNever;
 }
 

@@ -29,6 +29,8 @@ class BidArbiter {
     std::int64_t unopposed_bid_count = 0;
     /// Smoothed difference between the delays of consecutive bids.
     Duration jitter{};
+    /// The earliest `staged_until` of its bids that a switch can still serve.
+    Timestamp first_staged_until;
   };
 
   struct Selection {
@@ -44,13 +46,18 @@ class BidArbiter {
 
   const Bidder& get_bidder(std::size_t master_index) const { return bidders_[master_index]; }
   bool is_bidding(std::size_t master_index, Timestamp drained_until) const;
-  /// Returns what the master's jitter adds to the failure timeout and to the grant margin.
-  Duration get_jitter_margin(const Bidder& bidder) const;
+  /// Returns when the answer to the latest bid reaches `bidder`.
+  Timestamp get_answer_arrival(const Bidder& bidder) const;
+  /// Returns the end of the grant for the master's latest bid. Its margin shrinks, down to
+  /// AuthoritySettings::failure_timeout, where that lets the other master's decision meet its deadline.
+  Timestamp compute_grant_end(std::size_t master_index) const;
   Selection select_master(const GrantRun& run, Timestamp drained_until) const;
   /// Returns when the master of `run` loses this witness under AuthoritySettings::failure_timeout, or kNever.
   Timestamp get_failure_deadline(const GrantRun& run) const;
 
  private:
+  /// Returns what the master's jitter adds to the failure timeout and to the grant margin.
+  Duration get_jitter_margin(const Bidder& bidder) const;
   bool has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const;
 
   const AreaConfig& area_;

@@ -40,6 +40,8 @@ void MasterAuthority::on_message(const Envelope& envelope, const AuthorityMessag
     membership_.on_appointment(envelope, *appointment, now);
   } else if (is_master(area_, envelope.sender)) {
     if (const auto* nomination = std::get_if<Nomination>(&message)) {
+      timers_.peer_heard_until = envelope.received_at + 2 * kNominationRoundLength;
+      peer_delay_ = envelope.received_at - envelope.sent_at;
       const WitnessLease& lease = membership_.answer_nomination(*nomination, now);
       sender_.send_message(envelope.sender, Appointment{area_.id, lease, is_holding(now)}, now);
     }
@@ -140,6 +142,21 @@ std::optional<Epoch> MasterAuthority::get_held_epoch(Timestamp now) const {
 
 EpochProof MasterAuthority::get_proof(NodeId target, Timestamp now) const {
   return is_holding(now) ? proofs_.get_proof(target) : EpochProof{};
+}
+
+WitnessList MasterAuthority::list_relay_witnesses(NodeId target, Timestamp now) const {
+  const WitnessSet& witnesses = membership_.get_witnesses();
+  const bool is_peer_detour_timely =
+      now < timers_.peer_heard_until && witness_links_.has_quorum(witnesses, now, [&](const WitnessLink& link) {
+        return link.answer.peer_bid && is_detour_timely(area_, peer_delay_, link.answer.peer_bid->connectivity);
+      });
+  WitnessList relays;
+  for (const NodeId witness : witnesses.members) {
+    if (!is_peer_detour_timely && witness != target && witness_links_.find_heard_link(witness, now) != nullptr) {
+      relays.push_back(witness);
+    }
+  }
+  return relays;
 }
 
 MasterAuthorityStatus MasterAuthority::get_status(Timestamp now) const {

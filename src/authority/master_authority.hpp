@@ -48,6 +48,8 @@ class MasterAuthority {
   /// Returns the epoch for staged decisions, or Epoch{} while this master has none.
   Epoch get_bid_epoch() const { return tenure_.get_epoch(); }
   EpochProof get_proof(NodeId target, Timestamp now) const;
+  /// Returns the witnesses that can relay a command to `target`; none while the detour through the peer is timely.
+  WitnessList list_relay_witnesses(NodeId target, Timestamp now) const;
   MasterAuthorityStatus get_status(Timestamp now) const;
 
  private:
@@ -86,11 +88,13 @@ class MasterAuthority {
   bool is_bidding_ = false;
   std::size_t nomination_index_ = 0;
   Timestamp next_bid_at_;
+  Duration peer_delay_{};
 
   struct Timers {
     Timestamp frames_arriving_until;
     Timestamp bid_sent_at;
     Timestamp commanding_until;
+    Timestamp peer_heard_until;
     /// Up to this time, missing answers are explained by a pause of this master.
     Timestamp answers_excused_until;
     Timestamp next_review_at;

@@ -26,10 +26,15 @@ inline Duration get_max_grant_length(const AreaConfig& area) {
 
 inline Duration get_idle_bid_interval(const AuthoritySettings& settings) { return 4 * settings.bid_interval; }
 
-/// Returns whether a standby can request a handover after it has decided and still meet the command deadline.
-inline bool can_request_in_time(const AreaConfig& area, Duration witness_delay, const Connectivity& connectivity) {
+/// Returns whether a first hop, followed by the longest path of `connectivity`, meets the command deadline.
+inline bool is_detour_timely(const AreaConfig& area, Duration first_hop_delay, const Connectivity& connectivity) {
   constexpr Duration kProcessingAllowance = 1250us;
-  return witness_delay + connectivity.max_delay + kProcessingAllowance <= area.timing.command_deadline;
+  return first_hop_delay + connectivity.max_delay + kProcessingAllowance <= area.timing.command_deadline;
+}
+
+/// A grant should end this long before a staged decision's deadline, so that the successor's grant can release it.
+inline Duration get_release_allowance(const AuthoritySettings& settings) {
+  return 2 * settings.clock_error_bound + 800us;
 }
 
 /// Returns an Epoch or Generation that exceeds `highest` and twice the current tick, with the parity `master_index`.

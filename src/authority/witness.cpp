@@ -7,8 +7,9 @@ namespace wabp {
 namespace {
 
 constexpr Duration kMinTagsInterval = 4ms;
-/// A bid that is slower than the reported return path by up to this value indicates jitter, not a longer route.
-constexpr Duration kJitterAllowance = 1ms;
+/// The first grant to the targets of staged decisions is repeated against a burst of loss.
+constexpr int kGrantRepeatCount = 3;
+constexpr Duration kGrantRepeatInterval = 100us;
 
 bool has_valid_delays(const Bid& bid) {
   const auto delays = {bid.witness_delay, bid.connectivity.mean_delay, bid.connectivity.max_delay};
@@ -32,8 +33,8 @@ Witness::Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& au
 void Witness::suspend_granting() {
   run_ = {{.highest_epoch = run_.grant.highest_epoch}};
   arbiter_.clear_bids();
-  quarantined_until_ = failure_deadline_ = next_broadcast_at_ = kNever;
-  next_tags_at_ = {};
+  quarantined_until_ = failure_deadline_ = next_repeat_at_ = next_broadcast_at_ = kNever;
+  next_tags_at_ = lapse_ended_at_ = {};
 }
 
 void Witness::resume_at(Timestamp now) {
@@ -69,6 +70,9 @@ void Witness::on_timer(Timestamp now, Timestamp drained_until) {
     const Timestamp deadline = arbiter_.get_failure_deadline(run_);
     failure_deadline_ = deadline > drained_until ? deadline : kNever;
   }
+  if (now >= next_repeat_at_) {
+    repeat_first_grant(now);
+  }
   if (now >= next_broadcast_at_) {
     continue_broadcast(now);
   }
@@ -83,17 +87,25 @@ void Witness::update_grant(Timestamp now, Timestamp drained_until) {
   if (bidder.bid.epoch != run_.grant.epoch) {
     start_run(selection, now);
   } else if (is_answer_due_[selection.master_index]) {
-    extend_run(bidder, now);
+    if (const Timestamp arrival = arbiter_.get_answer_arrival(bidder); arrival > run_.grant.until) {
+      lapse_ended_at_ = arrival;
+    }
+    extend_run(bidder.bid, now);
+    // A master stages its decisions during a lapse, and its peer may name their targets sooner than it does.
+    if (now < lapse_ended_at_ + area_.timing.command_deadline) {
+      send_to_staged_targets(1 - selection.master_index, now);
+    }
   }
 }
 
-void Witness::extend_run(const BidArbiter::Bidder& bidder, Timestamp now) {
-  const Bid& bid = bidder.bid;
-  // The bid's own delay shows a longer route one round trip before the master can report it.
-  const Duration delay = std::max(bid.witness_delay, bidder.received_at - bidder.sent_at - kJitterAllowance) +
-                         arbiter_.get_jitter_margin(bidder);
-  const Timestamp until = bid.staged_targets.empty() ? bidder.received_at + delay + area_.authority.grant_margin
-                                                     : compute_release_horizon(bid, run_.grant.from, now);
+void Witness::extend_run(const Bid& bid, Timestamp now) {
+  Timestamp until = arbiter_.compute_grant_end(get_master_index(bid.epoch));
+  if (!bid.staged_targets.empty()) {
+    // A grant beyond the staged decisions' deadlines would only delay a successor.
+    const Timestamp last_release =
+        std::min(bid.staged_until, now + area_.timing.command_deadline) + 2 * area_.authority.clock_error_bound;
+    until = std::max(until, std::min(compute_release_horizon(bid, run_.grant.from, now), last_release));
+  }
   const Timestamp limit = std::min(bid.until, now + get_max_grant_length(area_));
   if (limit >= run_.grant.until) {
     run_.grant.until = bid.is_final ? limit : std::clamp(until, run_.grant.until, limit);
@@ -131,7 +143,20 @@ void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
   if (!bid.holds_authority) {
     send_to_substations(as_span(bid.staged_targets), now);
     send_tags(now);
+    repeat_count_ = 0;
+    next_repeat_at_ = now + kGrantRepeatInterval;
   }
+}
+
+void Witness::send_to_staged_targets(std::size_t master_index, Timestamp now) {
+  if (const Bid& bid = arbiter_.get_bidder(master_index).bid; now < bid.staged_until) {
+    send_to_substations(as_span(bid.staged_targets), now);
+  }
+}
+
+void Witness::repeat_first_grant(Timestamp now) {
+  send_to_staged_targets(get_master_index(run_.grant.epoch), now);
+  next_repeat_at_ = ++repeat_count_ < kGrantRepeatCount ? now + kGrantRepeatInterval : kNever;
 }
 
 /// Substations need a valid grant until the master has learned of it and its own commands arrive.

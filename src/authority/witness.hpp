@@ -21,15 +21,17 @@ class Witness {
   void on_epoch_adopted(Epoch epoch);
   void on_timer(Timestamp now, Timestamp drained_until);
 
-  Timestamp get_next_deadline() const { return std::min(failure_deadline_, next_broadcast_at_); }
+  Timestamp get_next_deadline() const { return std::min({failure_deadline_, next_repeat_at_, next_broadcast_at_}); }
   const Grant& get_latest_grant() const { return run_.grant; }
 
  private:
   void update_grant(Timestamp now, Timestamp drained_until);
-  void extend_run(const BidArbiter::Bidder& bidder, Timestamp now);
+  void extend_run(const Bid& bid, Timestamp now);
   void start_run(const BidArbiter::Selection& selection, Timestamp now);
   Timestamp compute_release_horizon(const Bid& bid, Timestamp from, Timestamp now) const;
   void send_to_substations(std::span<const NodeId> substations, Timestamp now);
+  void send_to_staged_targets(std::size_t master_index, Timestamp now);
+  void repeat_first_grant(Timestamp now);
   void send_answer(std::size_t master_index, Timestamp now, Timestamp drained_until);
   void send_tags(Timestamp now);
   void continue_broadcast(Timestamp now);
@@ -46,6 +48,10 @@ class Witness {
   Timestamp quarantined_until_ = kNever;
   Timestamp failure_deadline_ = kNever;
   Timestamp next_tags_at_;
+  /// When a grant last reached its master after the end of the previous one.
+  Timestamp lapse_ended_at_;
+  Timestamp next_repeat_at_ = kNever;
+  int repeat_count_ = 0;
   Timestamp next_broadcast_at_ = kNever;
   std::size_t broadcast_index_ = 0;
 };

@@ -105,7 +105,7 @@ Duration CommandDispatcher::get_retransmit_interval(const Target& target, Timest
   if (now > last_timely_send) {
     return longest_interval;
   }
-  // The copies for an unheard target take the detour through the peer, whose slack is unknown.
+  // The copies for an unheard target take a detour, whose slack is unknown.
   if (!path_delay) {
     return std::min(longest_interval, kMinRetransmitInterval);
   }
@@ -121,6 +121,7 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
     return sent_at;
   }
   StaticVector<RelayRequest, kMaxZoneSubstations> relay_requests;
+  StaticVector<Target*, kMaxZoneSubstations> relay_targets;
   ProvenDecision& content = decision.content;
   content.epoch = role.epoch;
   for (Target& target : decision.targets) {
@@ -145,15 +146,23 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
       authority_.on_command_sent(content.deadline);
       const ByteSpan datagram = endpoint_.get_last_datagram();
       relay_requests.emplace_back().datagram.assign(datagram.data(), datagram.data() + datagram.size());
+      relay_targets.push_back(&target);
     } else {
       sent_at = endpoint_.send_message(target.substation, StagedDecision{content}, now);
       authority_.on_decision_staged(target.substation, content.deadline, now);
     }
   }
-  for (const RelayRequest& request : relay_requests) {
-    endpoint_.send_message(peer_, request, now);
+  for (std::size_t index = 0; index < relay_requests.size(); ++index) {
+    request_relay(relay_requests[index], *relay_targets[index], now);
   }
   return sent_at;
+}
+
+void CommandDispatcher::request_relay(const RelayRequest& request, Target& target, Timestamp now) {
+  endpoint_.send_message(peer_, request, now);
+  if (const WitnessList witnesses = authority_.list_relay_witnesses(target.substation, now); !witnesses.empty()) {
+    endpoint_.send_message(witnesses[target.witness_relay_count++ % witnesses.size()], request, now);
+  }
 }
 
 void CommandDispatcher::forward_evidence(OpenDecision& decision, Timestamp now) {

@@ -40,6 +40,8 @@ class CommandDispatcher {
     /// The first transmission in the current role.
     Timestamp first_sent_at;
     Timestamp next_send_at;
+    /// Successive copies take different witnesses.
+    std::size_t witness_relay_count = 0;
 
     /// The substation accepted the command, whether or not an operator inhibits it.
     bool has_accepted() const {
@@ -71,6 +73,7 @@ class CommandDispatcher {
   Duration get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const;
   /// Sends to the targets that are due. Returns the time after the last direct send.
   Timestamp transmit_decision(OpenDecision& decision, const Role& role, Timestamp now);
+  void request_relay(const RelayRequest& request, Target& target, Timestamp now);
   void forward_evidence(OpenDecision& decision, Timestamp now);
   void close_decision(std::size_t index);
 

@@ -27,6 +27,7 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
                .clock_monitor = ClockMonitor(config.areas.front(), 2 * config.areas.size(), start),
                .monitor = StationMonitor(config),
                .history = RecordHistory(config.terminals.size())},
+      transport_(transport),
       measurement_source_(measurement_source),
       urgency_detector_(config),
       now_(start.time),
@@ -60,12 +61,24 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
     if constexpr (AlternativeOf<T, ReplicationMessage>) {
       station_.log.on_message(envelope.sender, message);
       return true;
+    } else if constexpr (std::is_same_v<T, RelayRequest>) {
+      return relay_datagram(envelope.sender, master_area->get_area(), as_span(message.datagram));
     } else if constexpr (requires { master_area->on_master_message(envelope, message, now_); }) {
       master_area->on_master_message(envelope, message, now_);
       return true;
     }
   }
   return false;
+}
+
+bool Substation::relay_datagram(NodeId master, const AreaConfig& area, ByteSpan datagram) {
+  const std::optional<DatagramHeader> header = decode_header(datagram);
+  if (!header || header->sender != master || header->receiver == station_.config.id ||
+      !(any_of_equal(area.substations, header->receiver) || any_of_equal(area.tie_substations, header->receiver))) {
+    return false;
+  }
+  transport_.send_datagram(header->receiver, datagram, TrafficClass::urgent);
+  return true;
 }
 
 void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {

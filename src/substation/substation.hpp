@@ -35,9 +35,12 @@ class Substation final : public Node {
   /// `master_area` is the area of which the sender is a master, or nullptr. Returns false for an unexpected message.
   template <class T>
   bool on_message(const Envelope& envelope, AreaMember* master_area, const T& message);
+  /// Returns false unless `datagram` is from `master` to another substation of `area`.
+  bool relay_datagram(NodeId master, const AreaConfig& area, ByteSpan datagram);
   void process_measurement(const Measurement& measurement);
 
   StationServices station_;
+  Transport& transport_;
   MeasurementSource& measurement_source_;
   UrgencyDetector urgency_detector_;
   std::vector<std::unique_ptr<AreaMember>> members_;

@@ -36,6 +36,55 @@ TEST_F(Handover, DecisionIsOnTimeAroundAPauseOfAnyLength) {
   }
 }
 
+TEST_F(Handover, GrantMarginShrinksWhereItWouldOutlastTheDeadline) {
+  area.set_paths(area.get_nodes(), area.get_nodes(), {6400us});
+  area.run_for(500ms);
+  EXPECT_EQ(measure_vacancy(200ms), Duration{});
+  area.kill_node(kPrimary);
+  EXPECT_TRUE(area.run_decision(kTarget));
+}
+
+TEST_F(Handover, LostFirstGrantIsRepeatedBeforeTheNextBid) {
+  area.set_paths({0, 1, 2, 3, 4}, {kTarget}, {.delay = 10300us, .loss_probability = 0.5});
+  for (int round = 0; round < 40; ++round) {
+    area.pause_node(area.find_holder().value(), 30ms);
+    EXPECT_TRUE(area.run_decision(kTarget)) << "round " << round;
+    area.run_for(70130us);
+  }
+}
+
+TEST_F(Handover, ExpiringStagedDecisionDoesNotLengthenAGrant) {
+  area.pause_node(kPrimary, 10ms);
+  area.run_for(11ms);
+  area.get_master(kPrimary).on_decision_staged(NodeId{kTarget}, area.get_time() + 2ms, area.get_time());
+  area.run_for(1ms);
+  area.kill_node(kPrimary);
+  EXPECT_LE(area.run_decision(kTarget).value(), 9500us);
+}
+
+TEST_F(Handover, DecisionIsOnTimeAroundAStepInTheWitnessDelay) {
+  area.set_both_directions({kTarget}, area.get_nodes(), {8ms});
+  for (Duration lead{}; lead < 20ms; lead += 900us) {
+    area.run_for(100ms);
+    const std::size_t holder = area.find_holder().value();
+    area.set_both_directions({holder}, {0, 1, 2}, {9ms});
+    area.run_for(lead);
+    EXPECT_TRUE(area.run_decision(kTarget)) << "decision " << to_milliseconds(lead) << " ms after the step";
+    area.set_both_directions({holder}, {0, 1, 2}, kNormalPath);
+  }
+}
+
+TEST_F(Handover, WitnessesRelayOnlyWithoutATimelyDetourThroughThePeer) {
+  const auto count_relays = [&](std::uint16_t target) {
+    return area.get_master(kPrimary).list_relay_witnesses(NodeId{target}, area.get_time()).size();
+  };
+  EXPECT_EQ(count_relays(kTarget), 0);
+  area.set_both_directions({kPrimary}, {kSecondary}, {12ms});
+  area.run_for(100ms);
+  EXPECT_EQ(count_relays(kTarget), 5);
+  EXPECT_EQ(count_relays(0), 4);
+}
+
 TEST_F(Handover, ShortPauseWithoutDecisionKeepsTheEpoch) {
   for (Duration pause = 1ms; pause <= 12ms; pause += 1ms) {
     area.pause_node(kPrimary, pause);
