@@ -34,3 +34,19 @@ only to peers, as a difference between the least delays of the two directions.
 Wrong guess: that the 30% slope covers any error inside the tolerance, since 0.5 ms is 19% of the through current. The campaign
 tripped healthy lines at 0.1 to 0.5 ms of drift. The tolerance cannot shrink to 0.1 ms on asymmetric paths, so the fix belongs to
 the fault rule; see [protection-supervision.md](protection-supervision.md).
+
+### Drift inside the timeout
+
+The independent review found healthy lines tripped throughout the second in which a drifting node already measured its offset.
+P6 does not cover a misaligned measurement, but the node had the evidence. A shorter timeout would blind an area whenever a
+queue builds in one direction. The two causes differ in the round trip: drift leaves it constant, and a delay change of `d` in
+one direction moves it by `d` and the offset by `d / 2`. An offset that is still above the tolerance after subtracting that share
+now counts after three reports. The minima also age in seven steps of 50 ms instead of two of 250 ms, since the estimate lags by
+their window.
+
+| 6 of 24 substations drift, 140 faults | Excused healthy trips, before | After |
+|---|---|---|
+| 400 ppm | 8 | 0 |
+| 2,000 ppm | 32 | 2 |
+
+At 2,000 ppm the lag of the minima alone is 0.3 ms. A free-running crystal drifts by under 100 ppm.

@@ -1,18 +1,22 @@
 #include "timing/clock_monitor.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace wabp {
 namespace {
 
-constexpr Duration kMinimumPeriod = 250ms;
+constexpr Duration kMinimumPeriod = 50ms;
 constexpr Duration kComparisonInterval = 10ms;
 constexpr Duration kReportLifetime = 200ms;
 /// After this time no delay minimum or report from before a step remains.
-constexpr Duration kSettlingTime = 2 * kMinimumPeriod + kReportLifetime;
-/// Exceeds kSettlingTime, for which a change of path delay resembles an offset.
+constexpr Duration kSettlingTime = 700ms;
+/// Outlasts a change of path delay or a queue in one direction, which resemble an offset.
 constexpr Duration kDisagreementTimeout = 1s;
 constexpr std::size_t kMaxRequiredReports = 3;
+constexpr int kRequiredDriftReports = 3;
+/// The most that Peer::base_round_trip rises with one report, so that it follows a longer route and not jitter.
+constexpr Duration kMaxRoundTripRise = 5us;
 
 }  // namespace
 
@@ -20,7 +24,11 @@ ClockMonitor::ClockMonitor(const AreaConfig& area, std::size_t peer_count, const
     : error_bound_(area.authority.clock_error_bound),
       offset_tolerance_(area.timing.clock_offset_tolerance),
       peers_(peer_count),
-      last_reading_(start) {}
+      last_reading_(start) {
+  for (Peer& peer : peers_) {
+    peer.minima.fill(Duration::max());
+  }
+}
 
 bool ClockMonitor::detect_fault(const ClockReading& clock) {
   const ClockReading previous = std::exchange(last_reading_, clock);
@@ -51,7 +59,8 @@ void ClockMonitor::rotate_minima() {
   }
   next_rotation_ = last_reading_.monotonic + kMinimumPeriod;
   for (Peer& peer : peers_) {
-    peer.previous_minimum = std::exchange(peer.current_minimum, Duration::max());
+    std::shift_right(peer.minima.begin(), peer.minima.end(), 1);
+    peer.minima.front() = Duration::max();
   }
 }
 
@@ -62,42 +71,59 @@ void ClockMonitor::on_peer_report(std::size_t peer_index, std::optional<Duration
   peer.offset.reset();
   if (inbound_delay && outbound_delay) {
     peer.offset = (*inbound_delay - *outbound_delay) / 2;
+    detect_drift(peer, *peer.offset, *inbound_delay + *outbound_delay);
   }
 }
 
+void ClockMonitor::detect_drift(Peer& peer, Duration offset, Duration round_trip) const {
+  if (std::chrono::abs(offset) <= offset_tolerance_) {
+    peer.base_round_trip = std::min(round_trip, peer.base_round_trip.value_or(round_trip) + kMaxRoundTripRise);
+  }
+  // Drift leaves the round trip constant. A delay change in one direction moves the offset by half of its size.
+  const bool has_drifted =
+      peer.base_round_trip &&
+      std::chrono::abs(offset) - std::chrono::abs(round_trip - *peer.base_round_trip) / 2 > offset_tolerance_;
+  peer.drift_report_count = has_drifted ? std::min(peer.drift_report_count + 1, kRequiredDriftReports) : 0;
+}
+
 std::optional<Duration> ClockMonitor::get_inbound_delay(std::size_t peer_index) const {
-  const Duration minimum = std::min(peers_[peer_index].current_minimum, peers_[peer_index].previous_minimum);
+  const Duration minimum = std::ranges::min(peers_[peer_index].minima);
   return minimum == Duration::max() ? std::nullopt : std::optional(minimum);
 }
 
-std::optional<bool> ClockMonitor::check_peer_agreement() const {
+ClockMonitor::Agreement ClockMonitor::check_peer_agreement() const {
   // A step counts as a correction only if the offset is now nearer to zero than to the step.
   const Duration step_size = std::chrono::abs(net_step_);
   const Duration tolerance = step_size > error_bound_ ? std::min(offset_tolerance_, step_size / 2) : offset_tolerance_;
   std::size_t report_count = 0;
   std::size_t agreement_count = 0;
+  std::size_t drift_count = 0;
   for (const Peer& peer : peers_) {
     if (peer.offset && last_reading_.monotonic - peer.reported_at < kReportLifetime) {
       ++report_count;
       agreement_count += std::chrono::abs(*peer.offset) <= tolerance ? 1 : 0;
+      drift_count += peer.drift_report_count == kRequiredDriftReports ? 1 : 0;
     }
   }
   if (report_count < std::min(kMaxRequiredReports, (peers_.size() + 1) / 2)) {
-    return std::nullopt;
+    return Agreement::unknown;
   }
-  return 2 * agreement_count >= report_count;
+  if (2 * drift_count > report_count) {
+    return Agreement::drifted;
+  }
+  return 2 * agreement_count >= report_count ? Agreement::agreed : Agreement::disagreed;
 }
 
 void ClockMonitor::update_state() {
   const Duration now = last_reading_.monotonic;
-  const std::optional<bool> peers_agree = check_peer_agreement();
-  if (peers_agree.value_or(true)) {
+  const Agreement agreement = check_peer_agreement();
+  if (agreement == Agreement::agreed || agreement == Agreement::unknown) {
     last_agreement_ = now;
   }
-  if (peers_agree.value_or(false) && now >= earliest_recovery_) {
+  if (agreement == Agreement::agreed && now >= earliest_recovery_) {
     is_good_ = true;
     net_step_ = {};
-  } else if (now - last_agreement_ > kDisagreementTimeout) {
+  } else if (agreement == Agreement::drifted || now - last_agreement_ > kDisagreementTimeout) {
     is_good_ = false;
   }
 }

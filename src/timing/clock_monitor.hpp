@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -23,7 +24,7 @@ class ClockMonitor {
   void trust_clock();
 
   void on_datagram(std::size_t peer_index, const Envelope& envelope) {
-    Duration& minimum = peers_[peer_index].current_minimum;
+    Duration& minimum = peers_[peer_index].minima.front();
     minimum = std::min(minimum, envelope.received_at - envelope.sent_at);
   }
   /// `outbound_delay` is the peer's get_inbound_delay(), or nullopt if the peer is no reference.
@@ -32,15 +33,23 @@ class ClockMonitor {
 
  private:
   struct Peer {
-    Duration current_minimum = Duration::max();
-    Duration previous_minimum = Duration::max();
+    /// The least inbound delay of each recent period, newest first.
+    std::array<Duration, 7> minima{};
     std::optional<Duration> offset;
     Duration reported_at{};
+    /// The least round trip of the recent reports that agreed.
+    std::optional<Duration> base_round_trip;
+    /// Consecutive reports with an offset above the tolerance that no change of the round trip explains.
+    int drift_report_count = 0;
   };
 
+  enum class Agreement : std::uint8_t { unknown, agreed, disagreed, drifted };
+
+  void detect_drift(Peer& peer, Duration offset, Duration round_trip) const;
+
   void rotate_minima();
-  /// Returns nullopt if too few peers have reported.
-  std::optional<bool> check_peer_agreement() const;
+  /// Returns Agreement::unknown if too few peers have reported.
+  Agreement check_peer_agreement() const;
   void update_state();
 
   Duration error_bound_;

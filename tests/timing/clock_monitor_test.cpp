@@ -1,6 +1,7 @@
 #include "timing/clock_monitor.hpp"
 
 #include <gtest/gtest.h>
+#include <random>
 
 namespace wabp {
 namespace {
@@ -12,6 +13,10 @@ class ClockMonitorTest : public testing::Test {
     return {Timestamp{true_time + step + drift}, true_time + drift, is_synchronized};
   }
 
+  Duration draw_delay() {
+    return path_delay + Duration{std::uniform_int_distribution<Duration::rep>(0, jitter.count())(generator)};
+  }
+
   /// Returns the number of faults that the node detected.
   int run_for(Duration duration, Duration drift_per_millisecond = {}) {
     int fault_count = 0;
@@ -21,8 +26,9 @@ class ClockMonitorTest : public testing::Test {
       reference.detect_fault({Timestamp{true_time}, true_time});
       if (true_time % 50ms == 0ms) {
         const Timestamp node_time = read_node_clock().time;
-        reference.on_datagram(0, {.sent_at = node_time, .received_at = Timestamp{true_time + path_delay}});
-        node.on_datagram(0, {.sent_at = Timestamp{true_time}, .received_at = node_time + path_delay});
+        reference.on_datagram(0,
+                              {.sent_at = node_time, .received_at = Timestamp{true_time + draw_delay() + queue_delay}});
+        node.on_datagram(0, {.sent_at = Timestamp{true_time}, .received_at = node_time + draw_delay()});
         node.on_peer_report(0, reference.get_inbound_delay(0));
       }
     }
@@ -33,6 +39,10 @@ class ClockMonitorTest : public testing::Test {
   Duration step{};
   Duration drift{};
   Duration path_delay = 4ms;
+  /// Added from the node to the reference only.
+  Duration queue_delay{};
+  Duration jitter{};
+  std::mt19937_64 generator{1};
   bool is_synchronized = true;
   ClockMonitor node{AreaConfig{}, 1, read_node_clock()};
   ClockMonitor reference{AreaConfig{}, 1, read_node_clock()};
@@ -70,6 +80,31 @@ TEST_F(ClockMonitorTest, DetectsDriftAndAcceptsTheStepThatCorrectsIt) {
   EXPECT_FALSE(node.is_good());
   step = -drift;
   run_for(1s);
+  EXPECT_TRUE(node.is_good());
+}
+
+TEST_F(ClockMonitorTest, DetectsADriftOf500PpmBefore700Microseconds) {
+  for (const Duration drift_per_millisecond : {500ns, -500ns}) {
+    drift = {};
+    run_for(5s);
+    ASSERT_TRUE(node.is_good());
+    EXPECT_EQ(run_for(1399ms, drift_per_millisecond), 1);
+    EXPECT_EQ(run_for(3s), 0);
+    EXPECT_FALSE(node.is_good());
+  }
+}
+
+TEST_F(ClockMonitorTest, IgnoresAQueueInOneDirection) {
+  run_for(1s);
+  queue_delay = 5ms;
+  EXPECT_EQ(run_for(1s), 0);
+  queue_delay = {};
+  EXPECT_EQ(run_for(2s), 0);
+}
+
+TEST_F(ClockMonitorTest, IgnoresJitter) {
+  jitter = 2ms;
+  EXPECT_EQ(run_for(600s), 0);
   EXPECT_TRUE(node.is_good());
 }
 
