@@ -24,6 +24,8 @@ constexpr std::size_t kWitnessSearchCandidateCount = 10;
 /// of its margin, and falls by kMinReductionGain.
 constexpr double kToleratedExcessCost = 0.25;
 constexpr double kMinReductionGain = 2;
+/// A larger area has five substations near its masters.
+constexpr std::size_t kMaxReducedAreaSize = 30;
 
 struct HostCandidate {
   SubstationIndex substation = 0;
@@ -80,7 +82,8 @@ class AreaSiting {
     const std::vector<CandidatePair> pairs = list_pairs(candidates_);
     const std::vector<const SplittingCut*> splits = cuts.find_splitting_cuts(sites_);
     CandidatePair best = find_best_pair(pairs, splits, get_witness_count(area_.substations.size()));
-    if (best.witnesses.size() > kReducedWitnessCount && best.cost.handover_excess_cost > kToleratedExcessCost) {
+    if (area_.substations.size() <= kMaxReducedAreaSize && best.witnesses.size() > kReducedWitnessCount &&
+        best.cost.handover_excess_cost > kToleratedExcessCost) {
       CandidatePair reduced = find_best_pair(pairs, splits, kReducedWitnessCount);
       if (kMinReductionGain * reduced.cost.handover_excess_cost < best.cost.handover_excess_cost) {
         best = std::move(reduced);

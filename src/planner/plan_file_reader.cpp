@@ -134,6 +134,9 @@ void read_settings(const JsonReader& root, Plan& plan) {
     const auto zone = std::ranges::find(plan.zones, name.decode_value<std::string>(), &ZoneConfig::name);
     name.check_value(zone != plan.zones.end(), "the name of a zone");
     zone->settings = entry.get_member("settings").decode_value(zone->settings);
+    if (entry.has_member("alternate_settings")) {
+      zone->alternate_settings = entry.get_member("alternate_settings").decode_value(zone->settings);
+    }
   }
 }
 

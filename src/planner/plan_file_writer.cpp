@@ -36,8 +36,11 @@ OrderedJson encode_areas(const Plan& plan) {
 OrderedJson encode_zone_overrides(const Plan& plan) {
   OrderedJson overrides = OrderedJson::array();
   for (const ZoneConfig& zone : plan.zones) {
-    if (zone.settings != get_default_settings(zone.kind)) {
+    if (zone.settings != get_default_settings(zone.kind) || zone.alternate_settings) {
       overrides.push_back({{"zone", zone.name}, {"settings", encode_json(zone.settings)}});
+    }
+    if (zone.alternate_settings) {
+      overrides.back()["alternate_settings"] = encode_json(*zone.alternate_settings);
     }
   }
   return overrides;
