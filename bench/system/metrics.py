@@ -137,9 +137,13 @@ def compute_storm_metrics(runs: Runs) -> list[Metric]:
 
 
 def compute_monitored_metrics(runs: Runs) -> list[Metric]:
-    times_ms = [time_ms for run in runs for time_ms in run.poll_times_ms]
-    return [*compute_storm_metrics(runs), Metric("successful polls", len(times_ms), (">=", len(runs))),
-            Metric("wabp status and two /metrics requests, p50, ms", compute_percentile(times_ms, 50))]
+    metrics = compute_storm_metrics(runs)
+    for name in sorted({name for run in runs for name in run.request_timings}):
+        times_ms = [time_ms for run in runs for time_ms in run.request_timings.get(name, [])]
+        answer_times_ms = [time_ms for time_ms in times_ms if not math.isnan(time_ms)]
+        metrics += [Metric(f"{name}: successes", len(answer_times_ms), (">=", len(times_ms))),
+                    Metric(f"{name}: p50, ms", compute_percentile(answer_times_ms, 50))]
+    return metrics
 
 
 def compute_on_time_metrics(runs: Runs, min_percent: float) -> list[Metric]:

@@ -41,8 +41,11 @@ class Benchmark:
 
 BENCHMARKS = {
     "storm": Benchmark("Storms of 20 faults a second", scenario.make_storm, metrics.compute_storm_metrics, 500),
-    "monitored": Benchmark("Storms while wabp status and /metrics are polled",
-                           partial(scenario.make_storm, is_monitored=True), metrics.compute_monitored_metrics, 60),
+    "monitored": Benchmark("Storms over Sampled Values and GOOSE, with queries, the live page, metrics and orders",
+                           partial(scenario.make_storm, is_monitored=True, has_process_bus=True),
+                           metrics.compute_monitored_metrics, 60),
+    "control-room": Benchmark("Storms with queries, the live page, metrics and orders",
+                              partial(scenario.make_storm, is_monitored=True), metrics.compute_monitored_metrics, 60),
     "pause": Benchmark("Holder paused for 5 to 500 ms in a storm", scenario.make_pauses,
                        partial(metrics.compute_on_time_metrics, min_percent=99.9), 60),
     "overload": Benchmark("Three times the frame rate and ten times the fault rate", scenario.make_overload,

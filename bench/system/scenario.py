@@ -17,8 +17,10 @@ class Scenario:
     events: list[Event]
     substation_count: int = 120
     delay_ms: tuple[float, float] = (2, 9)
-    # Whether `wabp status` and the masters' /metrics are polled during the run.
+    # Whether monitoring.py sends queries and orders during the run.
     is_monitored: bool = False
+    # Whether the substations use Sampled Values and GOOSE.
+    has_process_bus: bool = False
 
     def format_toml(self, seed: int) -> str:
         lines = [
@@ -37,8 +39,9 @@ def make_storm_event(duration_s: int, faults_per_second: int = FAULTS_PER_SECOND
             "zipf_exponent": 1.2}
 
 
-def make_storm(duration_s: int, is_monitored: bool = False) -> Scenario:
-    return Scenario(duration_s, [make_storm_event(duration_s)], is_monitored=is_monitored)
+def make_storm(duration_s: int, is_monitored: bool = False, has_process_bus: bool = False) -> Scenario:
+    return Scenario(duration_s, [make_storm_event(duration_s)], is_monitored=is_monitored,
+                    has_process_bus=has_process_bus)
 
 
 def make_overload(duration_s: int) -> Scenario:

@@ -4,13 +4,14 @@ import json
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import psutil
 
-from monitoring import poll_monitoring
+from monitoring import Timings, run_control_room
 from scenario import Scenario
 
 Json = dict[str, Any]
@@ -26,8 +27,8 @@ class RunResult:
     report: Json
     # For each of DAEMON_NAMES: (seconds since the launch, largest resident set size in MB).
     memory_samples: dict[str, list[tuple[float, float]]]
-    # The wall time of each successful poll of a monitored run.
-    poll_times_ms: list[float]
+    # Empty unless the run is monitored.
+    request_timings: Timings
 
 
 def read_resident_sizes_mb(launcher_pid: int) -> dict[str, float]:
@@ -49,16 +50,17 @@ def run_scenario(command: list[str], scenario: Scenario, seed: int, run_director
     scenario_file.write_text(scenario.format_toml(seed))
     output_file = run_directory / "output.txt"
     samples: dict[str, list[tuple[float, float]]] = {name: [] for name in DAEMON_NAMES}
-    poll_times_ms = []
+    if scenario.has_process_bus:
+        command = [*command, "--process-bus"]
     started_at = sampled_at = time.monotonic()
-    with output_file.open("w") as output, subprocess.Popen(
+    with output_file.open("w") as output, ThreadPoolExecutor() as executor, subprocess.Popen(
             [*command, scenario_file, "--output", run_directory], stdout=output, stderr=output) as launcher:
+        control_room = (executor.submit(run_control_room, command[0], launcher, output_file, scenario.duration_s)
+                        if scenario.is_monitored else None)
         while launcher.returncode is None:
             try:
                 launcher.wait(POLL_INTERVAL_S)
             except subprocess.TimeoutExpired:
-                if scenario.is_monitored and (poll_time_ms := poll_monitoring(command[0], run_directory)):
-                    poll_times_ms.append(poll_time_ms)
                 if time.monotonic() - sampled_at < max(2, scenario.duration_s / MEMORY_SAMPLE_COUNT):
                     continue
                 sampled_at = time.monotonic()
@@ -70,4 +72,5 @@ def run_scenario(command: list[str], scenario: Scenario, seed: int, run_director
         raise RuntimeError(f"{command[0]} exited with status {launcher.returncode}:\n{output_file.read_text()}")
     if launcher.returncode == 0:
         shutil.rmtree(run_directory / "nodes", ignore_errors=True)
-    return RunResult(run_directory, json.loads(report_file.read_text()), samples, poll_times_ms)
+    return RunResult(run_directory, json.loads(report_file.read_text()), samples,
+                     control_room.result() if control_room else {})

@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "adapters/iec61850/ethernet_frame.hpp"
+#include "adapters/iec61850/sampled_values.hpp"
 #include "adapters/phasor/phasor_estimator.hpp"
 #include "adapters/test_station.hpp"
 
@@ -43,36 +44,27 @@ struct MergingUnit {
   }
   Timestamp get_next_frame_time() const { return get_sample_time(next_sample + asdu_count - 1); }
 
-  FrameBuffer encode_asdu(std::int64_t sample) const {
+  FrameBuffer encode_values(std::int64_t sample) const {
     FrameBuffer values;
     const auto append_values = [&](const PhaseSamples& samples, double units_per_pu) {
       for (const double value : {samples[0], samples[1], samples[2], 0.0}) {
-        append_bytes(values, to_big_endian(static_cast<std::int32_t>(value * units_per_pu)));
-        append_bytes(values, to_big_endian(quality));
+        append_sampled_value(values, {static_cast<std::int32_t>(value * units_per_pu), quality});
       }
     };
     append_values(sample_currents(get_sample_time(sample)), 1e3 * kAmperesPerPu);
     append_values(sample_voltages(get_sample_time(sample)), 1e2 * kVoltsPerPu);
-    FrameBuffer asdu;
-    append_string(asdu, 0x80, sv_id);
-    append_element(asdu, 0x82, to_big_endian(static_cast<std::uint16_t>(sample % sample_rate)));
-    append_element(asdu, 0x83, to_big_endian(conf_rev));
-    append_unsigned(asdu, 0x85, smp_synch);
-    append_element(asdu, 0x87, as_span(values));
-    return asdu;
+    return values;
   }
 
   FrameBuffer encode_next_frame() {
-    FrameBuffer asdus;
-    for (int index = 0; index < asdu_count; ++index) {
-      append_element(asdus, 0x30, as_span(encode_asdu(next_sample++)));
+    std::vector<FrameBuffer> data_sets(asdu_count);
+    AsduList asdus;
+    for (FrameBuffer& values : data_sets) {
+      values = encode_values(next_sample);
+      asdus.push_back(
+          {sv_id, static_cast<std::uint16_t>(next_sample++ % sample_rate), conf_rev, smp_synch, as_span(values)});
     }
-    FrameBuffer content;
-    append_unsigned(content, 0x80, asdu_count);
-    append_element(content, 0xA2, as_span(asdus));
-    FrameBuffer apdu;
-    append_element(apdu, 0x60, as_span(content));
-    return encode_ethernet_frame({header, as_span(apdu)});
+    return encode_ethernet_frame({header, as_span(encode_sampled_values(asdus))});
   }
 };
 

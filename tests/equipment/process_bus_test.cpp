@@ -1,10 +1,8 @@
-#include <fmt/core.h>
-#include <sched.h>
-
 #include "adapters/iec61850/packet_socket.hpp"
 #include "adapters/merging_unit.hpp"
 #include "adapters/packet_capture.hpp"
 #include "equipment/cluster_test.hpp"
+#include "testbed/process_bus/virtual_links.hpp"
 
 namespace wabp {
 namespace {
@@ -26,26 +24,13 @@ constexpr std::array<LineState, 5> kStates{{{-1h, {1, {1, -0.05}}, {1, -1}},
                                             {kInternalFaultStart, {0.5, 0.3}, {Phasor{2, -20}, Phasor{1, -12}}},
                                             {kInternalFaultStart + 70ms, {1, 1}, {0, 0}}}};
 
-/// Returns false if the kernel refuses.
-bool enter_network_namespace() {
-  const std::string user_map = fmt::format("0 {} 1", ::geteuid());
-  return ::unshare(CLONE_NEWNET) == 0 || (::unshare(CLONE_NEWUSER | CLONE_NEWNET) == 0 &&
-                                          std::ofstream("/proc/self/uid_map") << user_map << std::flush);
-}
-
 class ProcessBusTest : public ClusterTest {
  protected:
   void SetUp() override {
     if (!enter_network_namespace()) {
       GTEST_SKIP() << "cannot create a network namespace";
     }
-    const std::string commands =
-        "link set lo up\nlink add name station type veth peer name yard\n"
-        "link set station up\nlink set yard up\n";
-    ChildProcess setup = ChildProcess::spawn_program(
-        {.arguments = {"/usr/bin/env", "ip", "-batch", directory.write_file("links", commands)},
-         .output_file = get_path("output.log")});
-    expect_exit_status(setup, 0);
+    create_virtual_links({{"station", "yard"}}, directory.get_path());
   }
 
   const LineState* find_state(Timestamp time) const {

@@ -52,4 +52,28 @@ AsduList decode_sampled_values(ByteSpan apdu) {
   return asdus.size() == asdu_count ? asdus : AsduList{};
 }
 
+void append_sampled_value(FrameBuffer& seq_data, SampledValue sample) {
+  append_bytes(seq_data, to_big_endian(sample.value));
+  append_bytes(seq_data, to_big_endian(sample.quality));
+}
+
+FrameBuffer encode_sampled_values(const AsduList& asdus) {
+  FrameBuffer sequence;
+  for (const SampledValuesAsdu& asdu : asdus) {
+    FrameBuffer fields;
+    append_string(fields, sv_tag::sv_id, asdu.sv_id);
+    append_element(fields, sv_tag::smp_cnt, to_big_endian(asdu.smp_cnt));
+    append_element(fields, sv_tag::conf_rev, to_big_endian(asdu.conf_rev));
+    append_unsigned(fields, sv_tag::smp_synch, asdu.smp_synch);
+    append_element(fields, sv_tag::seq_data, asdu.seq_data);
+    append_element(sequence, sv_tag::asdu, as_span(fields));
+  }
+  FrameBuffer content;
+  append_unsigned(content, sv_tag::no_asdu, asdus.size());
+  append_element(content, sv_tag::seq_asdu, as_span(sequence));
+  FrameBuffer apdu;
+  append_element(apdu, sv_tag::sav_pdu, as_span(content));
+  return apdu;
+}
+
 }  // namespace wabp

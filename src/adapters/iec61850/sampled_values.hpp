@@ -32,4 +32,9 @@ using AsduList = StaticVector<SampledValuesAsdu, 64>;
 /// Returns no ASDU for a malformed savPdu.
 AsduList decode_sampled_values(ByteSpan apdu);
 
+/// Appends `sample` to the `seq_data` of an ASDU.
+void append_sampled_value(FrameBuffer& seq_data, SampledValue sample);
+/// `asdus` must fit one frame.
+FrameBuffer encode_sampled_values(const AsduList& asdus);
+
 }  // namespace wabp

@@ -11,13 +11,14 @@ SocketAddress select_local_address(const SocketAddress& distributor_address) {
 
 }  // namespace
 
-SimulatedEquipment::SimulatedEquipment(const SubstationConfig& substation, const SimulatedEquipmentConfig& config)
+SimulatedEquipment::SimulatedEquipment(const SubstationConfig& substation, const SimulatedEquipmentConfig& config,
+                                       bool is_filtered)
     : substation_(substation.id),
       distributor_address_(resolve_address(config.distributor_address)),
       socket_(select_local_address(distributor_address_), kFeedSocketOptions),
       receiver_(to_underlying(substation.id)),
       source_({substation.id, substation.buses.size(), substation.terminals.size(), substation.frequency_hz,
-               static_cast<std::uint64_t>(config.seed)}) {
+               static_cast<std::uint64_t>(config.seed), is_filtered}) {
   unacknowledged_trips_.reserve(substation.terminals.size());
 }
 

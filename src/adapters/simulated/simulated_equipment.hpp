@@ -12,7 +12,8 @@ namespace wabp {
 /// A substation's instruments and breakers in a real-time grid simulator, reached through its area's distributor.
 class SimulatedEquipment final : public MeasurementSource, public BreakerDriver, public Pollable {
  public:
-  SimulatedEquipment(const SubstationConfig& substation, const SimulatedEquipmentConfig& config);
+  SimulatedEquipment(const SubstationConfig& substation, const SimulatedEquipmentConfig& config,
+                     bool is_filtered = true);
 
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_.get_wakeup_time(required_tick); }

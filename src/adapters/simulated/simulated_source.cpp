@@ -66,7 +66,7 @@ const InstrumentModel& get_instrument_model(const Measurement& measurement, std:
 
 SimulatedSource::SimulatedSource(const SimulatedSourceConfig& config)
     : frequency_hz_(config.frequency_hz),
-      filter_length_(get_filter_length(config.frequency_hz)),
+      filter_length_(config.is_filtered ? get_filter_length(config.frequency_hz) : 1ms),
       random_(~config.seed, to_underlying(config.substation)),
       noise_table_(get_noise_table()),
       segments_(kSegmentCapacity),

@@ -16,6 +16,8 @@ struct SimulatedSourceConfig {
   std::size_t terminal_count = 0;
   double frequency_hz = 60;
   std::uint64_t seed = 0;
+  /// Without the filter, a measurement is the state during the millisecond before its tick.
+  bool is_filtered = true;
 };
 
 /// Makes one substation's measurement for each tick from the grid simulator's updates, with a one-cycle filter ramp,

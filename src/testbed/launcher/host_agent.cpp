@@ -10,6 +10,7 @@
 #include "testbed/launcher/link_emulator.hpp"
 #include "testbed/launcher/node_deployment.hpp"
 #include "testbed/launcher/node_process.hpp"
+#include "testbed/launcher/process_bus_setup.hpp"
 #include "testbed/launcher/udp_probe.hpp"
 
 namespace wabp {
@@ -114,6 +115,9 @@ class HostAgent {
       }
     }
     const std::map<NodeId, SocketAddress> shard_addresses = emulator_.start_shards(setup_);
+    if (setup_.has_process_bus) {
+      switchyards_ = start_switchyards(setup_);
+    }
     write_node_files(setup_, shard_addresses, request.key_seed);
     if (setup_.scheduling.is_idle_polling) {
       start_idle_pollers();
@@ -248,6 +252,7 @@ class HostAgent {
   std::optional<WorkerProcess> probe_;
   std::vector<ChildProcess> distributors_;
   std::vector<ChildProcess> idle_pollers_;
+  std::vector<ChildProcess> switchyards_;
   LinkEmulator emulator_;
   std::map<NodeId, NodeProcess> nodes_;
   std::set<NodeId> polled_nodes_;

@@ -17,6 +17,7 @@
 #include "testbed/launcher/host_agent.hpp"
 #include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/output_directory.hpp"
+#include "testbed/launcher/process_bus_setup.hpp"
 #include "testbed/process/worker_process.hpp"
 
 namespace wabp {
@@ -136,8 +137,10 @@ AgentStatus run_processes(RunSetup& setup, std::vector<CommandDelivery>& deliver
 }  // namespace
 
 int launch_scenario(Scenario scenario, const LaunchOptions& options) {
-  RunSetup setup{
-      .scenario = std::move(scenario), .output_directory = options.output_directory, .scheduling = options.scheduling};
+  RunSetup setup{.scenario = std::move(scenario),
+                 .output_directory = options.output_directory,
+                 .scheduling = options.scheduling,
+                 .has_process_bus = options.has_process_bus};
   setup.plan = make_plan(setup.scenario);
   setup.programs = find_programs();
   std::optional<UdpSocket> port_reservation;
@@ -149,6 +152,9 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
     setup.host_index = find_host_index(setup.placement.hosts, options);
   }
   const FileDescriptor directory_lock = claim_output_directory(setup.output_directory, setup.is_distributed());
+  if (setup.has_process_bus) {
+    create_process_bus(setup);
+  }
   adapt_to_host(setup);
   setup.topology = make_topology(setup.plan);
   if (setup.is_coordinator()) {

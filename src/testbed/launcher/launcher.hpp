@@ -11,6 +11,9 @@ struct LaunchOptions {
   std::filesystem::path hosts_file;
   std::string host_name;
   SchedulingOptions scheduling;
+  /// Puts the Sampled Values and GOOSE adapters on every fault's path. Off by default, because it needs a network
+  /// namespace and more cores; turn it on to test those adapters under load. See journal/process-bus-storm.md.
+  bool has_process_bus = false;
   CheckOptions check;
 };
 

@@ -2,6 +2,8 @@
 
 #include "planner/deployment.hpp"
 #include "planner/node_config.hpp"
+#include "testbed/launcher/process_bus_setup.hpp"
+#include "testbed/process_bus/switchyard.hpp"
 
 namespace wabp {
 namespace {
@@ -40,9 +42,8 @@ void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& sh
   options.customize_substation = [&](SubstationDaemonConfig& config) {
     const AreaConfig& area = config.substation.areas.front();
     set_scheduling(config.runtime, config.substation.id);
-    config.equipment.simulated = {
-        .distributor_address = to_string(placement.distributors[to_underlying(area.id)].address),
-        .seed = static_cast<std::int64_t>(setup.scenario.seed)};
+    config.equipment = setup.has_process_bus ? make_process_bus_config(config.substation)
+                                             : EquipmentConfig{.simulated = make_feed_config(setup, area.id)};
   };
   write_deployment(setup.plan, make_key_rings(setup.plan, key_seed), setup.output_directory, options);
 }

@@ -24,6 +24,7 @@ struct RunSetup {
   std::size_t host_index = 0;
   std::filesystem::path output_directory;
   SchedulingOptions scheduling;
+  bool has_process_bus = false;
   ProgramPaths programs;
   HostScheduler scheduler;
   ThreadScheduling coordinator_scheduling;

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "config/equipment_config.hpp"
+#include "testbed/launcher/run_setup.hpp"
+#include "testbed/process/child_process.hpp"
+
+namespace wabp {
+
+/// Returns how a substation of `area`, or its switchyard, reaches the grid simulator.
+SimulatedEquipmentConfig make_feed_config(const RunSetup& setup, AreaId area);
+
+/// Moves the calling process to a new network namespace with a veth pair for each substation. Throws InputError if the
+/// run cannot have a process bus.
+void create_process_bus(const RunSetup& setup);
+
+std::vector<ChildProcess> start_switchyards(RunSetup& setup);
+
+}  // namespace wabp

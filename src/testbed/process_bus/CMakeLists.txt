@@ -1,0 +1,1 @@
+wabp_add_library(process_bus wabp_adapters wabp_process)

@@ -1,0 +1,200 @@
+#include "testbed/process_bus/switchyard.hpp"
+
+#include <fmt/core.h>
+#include <deque>
+#include <numbers>
+#include <thread>
+
+#include "adapters/iec61850/sampled_values.hpp"
+#include "runtime/clock.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::uint16_t kSampleRate = 4000;
+constexpr Duration kSampleInterval = Duration(1s) / kSampleRate;
+constexpr int kSamplesPerTick = 1ms / kSampleInterval;
+/// With this many, the samples of one tick fit an Ethernet frame.
+constexpr std::size_t kWaveformsPerStream = 12;
+/// Differs from the time constant that the phasor estimator assumes.
+constexpr Duration kDecayTimeConstant = 40ms;
+constexpr Duration kPositionInterval = 100ms;
+constexpr const char* kPositionReference = "YARDCTRL/LLN0$GO$Pos";
+
+std::string get_sv_id(std::size_t stream_index) { return "MU" + std::to_string(stream_index); }
+
+}  // namespace
+
+VirtualLink get_process_bus_link(NodeId substation) {
+  return {fmt::format("station{}", to_underlying(substation)), fmt::format("yard{}", to_underlying(substation))};
+}
+
+EquipmentConfig make_process_bus_config(const SubstationConfig& substation) {
+  const std::string interface = get_process_bus_link(substation.id).station_interface;
+  // As with simulated equipment, a stall of the testbed delays measurements and does not invalidate them.
+  SampledValuesConfig streams{
+      .interface = interface, .sample_rate = kSampleRate, .max_delay = SimulatedSource::kFeedTimeout};
+  const auto add_input = [&](const InstrumentInput& input) {
+    const std::size_t index = streams.inputs.size();
+    streams.inputs.push_back({input, get_sv_id(index / kWaveformsPerStream), 1, 3 * (index % kWaveformsPerStream)});
+  };
+  for (const BusConfig& bus : substation.buses) {
+    add_input({.bus = bus.name});
+  }
+  GoosePositionConfig positions{.interface = interface};
+  for (const TerminalConfig& terminal : substation.terminals) {
+    add_input({.terminal = terminal.name});
+    positions.inputs.push_back({terminal.name, kPositionReference, 1, positions.inputs.size()});
+  }
+  return {.sampled_values = streams,
+          .goose_trips =
+              GooseTripConfig{
+                  .interface = interface, .gocb_ref = "WABPPROT/LLN0$GO$Trips", .dat_set = "WABPPROT/LLN0$Trips"},
+          .goose_positions = positions};
+}
+
+void Switchyard::Waveform::set_phasors(const ThreePhase& new_phasors, Phasor rotation) {
+  for (std::size_t phase = 0; is_current && phase < phasors.size(); ++phase) {
+    offsets[phase] += ((phasors[phase] - new_phasors[phase]) * rotation).real();
+  }
+  phasors = new_phasors;
+}
+
+void Switchyard::Waveform::append_sample(FrameBuffer& data, Phasor rotation, bool is_valid) {
+  constexpr double kMaxValue = std::numeric_limits<std::int32_t>::max();
+  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+    offsets[phase] *= 1 - 1.0 * kSampleInterval / kDecayTimeConstant;
+    const double value = units_per_pu * ((phasors[phase] * rotation).real() + offsets[phase]);
+    append_sampled_value(data,
+                         {static_cast<std::int32_t>(std::clamp(value, -kMaxValue, kMaxValue)), is_valid ? 0U : 1U});
+  }
+}
+
+Switchyard::Switchyard(const SubstationConfig& substation, const SimulatedEquipmentConfig& feed)
+    : frequency_hz_(substation.frequency_hz),
+      equipment_(substation, feed, /*is_filtered=*/false),
+      socket_(get_process_bus_link(substation.id).yard_interface, EtherType::goose),
+      trip_signals_(substation.terminals.size()),
+      position_pdu_{.gocb_ref = kPositionReference,
+                    .time_allowed_to_live_ms = 10 * kPositionInterval / 1ms,
+                    .dat_set = "YARDCTRL/LLN0$Pos",
+                    .go_id = kPositionReference,
+                    .st_num = 0,
+                    .conf_rev = 1,
+                    .num_dat_set_entries = static_cast<std::uint32_t>(substation.terminals.size())} {
+  for (const BusConfig& bus : substation.buses) {
+    waveforms_.push_back({false, 1e5 * bus.base_kv / std::numbers::sqrt3});
+  }
+  for (const TerminalConfig& terminal : substation.terminals) {
+    const double base_kv = std::ranges::find(substation.buses, terminal.bus, &BusConfig::id)->base_kv;
+    waveforms_.push_back({true, 1e6 * kBaseMva / (std::numbers::sqrt3 * base_kv)});
+    breakers_.push_back(terminal.id);
+  }
+}
+
+void Switchyard::process_events(Timestamp now) {
+  if (equipment_.get_next_deadline() <= now) {
+    equipment_.process_events(now);
+  }
+  while (const Measurement* measurement = equipment_.read_measurement(now)) {
+    publish_positions(*measurement);
+    publish_samples(*measurement);
+  }
+  receive_trips();
+}
+
+Phasor Switchyard::compute_rotation(Timestamp time) const {
+  const double cycle_count = frequency_hz_ * to_milliseconds(time.time_since_epoch() % 30s) / 1e3;
+  return std::polar(std::numbers::sqrt2, 2 * std::numbers::pi * cycle_count);
+}
+
+void Switchyard::publish_samples(const Measurement& measurement) {
+  const Phasor rotation = compute_rotation(measurement.tick - 1ms);
+  auto waveform = waveforms_.begin();
+  for (const BusMeasurement& bus : measurement.buses) {
+    (waveform++)->set_phasors(bus.voltage, rotation);
+  }
+  for (const TerminalMeasurement& terminal : measurement.terminals) {
+    (waveform++)->set_phasors(terminal.current, rotation);
+  }
+  for (std::size_t stream_index = 0; stream_index * kWaveformsPerStream < waveforms_.size(); ++stream_index) {
+    publish_stream(stream_index, measurement.tick, measurement.buses.front().is_valid);
+  }
+}
+
+void Switchyard::publish_stream(std::size_t stream_index, Tick tick, bool is_valid) {
+  const std::span<Waveform> remaining = std::span(waveforms_).subspan(stream_index * kWaveformsPerStream);
+  const std::string sv_id = get_sv_id(stream_index);
+  std::array<FrameBuffer, kSamplesPerTick> data_sets;
+  AsduList asdus;
+  Timestamp time = tick - 1ms;
+  for (FrameBuffer& data : data_sets) {
+    time += kSampleInterval;
+    const Phasor rotation = compute_rotation(time);
+    for (Waveform& waveform : remaining.first(std::min(remaining.size(), kWaveformsPerStream))) {
+      waveform.append_sample(data, rotation, is_valid);
+    }
+    asdus.push_back({sv_id, static_cast<std::uint16_t>(time.time_since_epoch() % 1s / kSampleInterval), 1,
+                     SampledValuesAsdu::kGlobalSynchronization, as_span(data)});
+  }
+  send_apdu(EtherType::sampled_values, encode_sampled_values(asdus));
+}
+
+void Switchyard::publish_positions(const Measurement& measurement) {
+  FrameBuffer positions;
+  for (const TerminalMeasurement& terminal : measurement.terminals) {
+    append_unsigned(positions, kBooleanDataTag, terminal.is_breaker_closed);
+  }
+  if (positions != positions_) {
+    positions_ = positions;
+    position_pdu_.t = measurement.tick;
+    position_pdu_.st_num = increment_goose_counter(position_pdu_.st_num);
+    position_pdu_.sq_num = 0;
+  } else if (measurement.tick.time_since_epoch() % kPositionInterval != 0ms) {
+    return;
+  }
+  position_pdu_.all_data = as_span(positions_);
+  send_apdu(EtherType::goose, encode_goose(position_pdu_));
+  position_pdu_.sq_num = increment_goose_counter(position_pdu_.sq_num);
+}
+
+void Switchyard::send_apdu(EtherType ether_type, const FrameBuffer& apdu) const {
+  const bool is_goose = ether_type == EtherType::goose;
+  const EthernetHeader header{.destination = {0x01, 0x0C, 0xCD, static_cast<std::uint8_t>(is_goose ? 1 : 4), 0, 2},
+                              .source = {0x02, 0, 0, 0, 0, 1},
+                              .ether_type = ether_type,
+                              .appid = static_cast<std::uint16_t>(is_goose ? 2 : 0x4000)};
+  socket_.send_frame(as_span(encode_ethernet_frame({header, as_span(apdu)})));
+}
+
+void Switchyard::receive_trips() {
+  FrameBuffer frame;
+  while (const std::optional<Timestamp> received_at = socket_.receive_frame(frame)) {
+    const std::optional<EthernetFrame> decoded = decode_ethernet_frame(as_span(frame), EtherType::goose);
+    const std::optional<GoosePdu> pdu = decoded ? decode_goose(decoded->apdu) : std::nullopt;
+    for (std::size_t index = 0; pdu && !pdu->simulation && index < breakers_.size(); ++index) {
+      const ByteSpan value = get_goose_entry(*pdu, index).content;
+      const bool is_tripping = !value.empty() && value[0] != 0;
+      if (is_tripping && !trip_signals_[index]) {
+        equipment_.trip_breaker(breakers_[index], *received_at);
+      }
+      trip_signals_[index] = is_tripping;
+    }
+  }
+}
+
+void run_switchyards(const std::vector<SubstationConfig>& substations, const SimulatedEquipmentConfig& feed) {
+  std::deque<Switchyard> switchyards;
+  for (const SubstationConfig& substation : substations) {
+    switchyards.emplace_back(substation, feed);
+  }
+  while (true) {
+    const Timestamp now = read_system_time();
+    for (Switchyard& switchyard : switchyards) {
+      switchyard.process_events(now);
+    }
+    std::this_thread::sleep_until(to_tick(now) + 1ms);
+  }
+}
+
+}  // namespace wabp
