@@ -5,7 +5,6 @@
 #include "adapters/comtrade/comtrade_reader.hpp"
 #include "adapters/comtrade/replay_source.hpp"
 #include "adapters/iec61850/goose_position_source.hpp"
-#include "adapters/iec61850/goose_trip_driver.hpp"
 #include "adapters/iec61850/packet_socket.hpp"
 #include "adapters/iec61850/sampled_values_source.hpp"
 #include "adapters/simulated/simulated_equipment.hpp"
@@ -63,7 +62,7 @@ Equipment open_equipment(const SubstationDaemonConfig& config) {
           return ClockReading{read_system_time(), read_monotonic_time()};
         });
     equipment.breaker_driver = driver;
-    equipment.pollables.push_back(driver);
+    equipment.goose_publisher = driver;
   }
   return equipment;
 }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "adapters/iec61850/goose_trip_driver.hpp"
 #include "config/daemon_config.hpp"
 #include "core/equipment_ports.hpp"
 #include "runtime/pollable.hpp"
@@ -14,6 +15,8 @@ struct Equipment {
   std::shared_ptr<MeasurementSource> measurement_source;
   std::shared_ptr<BreakerDriver> breaker_driver;
   std::vector<std::shared_ptr<Pollable>> pollables;
+  /// Present if it is `breaker_driver`. It publishes once it is polled, so it is not among `pollables`.
+  std::shared_ptr<GooseTripDriver> goose_publisher;
 };
 
 /// Throws InputError if the equipment configuration does not fit the substation.

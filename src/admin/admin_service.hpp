@@ -12,13 +12,14 @@
 namespace wabp {
 
 /// Starts the node's HTTP API. The returned objects join the node's event loop, from which they call the functions.
-/// `config` must outlive it. Throws InputError.
-std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config,
+/// `config` and `log_service` must outlive it. Throws InputError.
+std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, LogService& log_service,
                                                            std::function<void(MasterStatus&)> fill_status,
                                                            OrderGateway::SubmitFunction submit_order);
 
-/// Requires `config.admin`.
+/// Requires `config.admin`. See HttpServer for `waits_for_address`.
 std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& config,
-                                              std::function<void(SubstationStatus&)> fill_status);
+                                              std::function<void(SubstationStatus&)> fill_status,
+                                              bool waits_for_address);
 
 }  // namespace wabp

@@ -23,6 +23,8 @@ struct HttpRequest {
   /// Query parameters. The API's values are numbers and identifiers, so they are not percent-decoded.
   std::map<std::string, std::string> parameters;
   std::string body;
+  /// The client's IPv4 address in host byte order.
+  std::uint32_t client_host = 0;
 
   /// Throws InputError if the parameter is present and not an integer from `minimum` to `maximum`.
   std::int64_t get_integer(const std::string& name, std::int64_t default_value, std::int64_t minimum,

@@ -64,6 +64,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const auto& message = parser_.get();
     HttpRequest request = parse_request_target(message.target());
     request.body = message.body();
+    ErrorCode ignored;
+    request.client_host = stream_.socket().remote_endpoint(ignored).address().to_v4().to_uint();
     const auto route = site_->routes.find(request.path);
     if (auto rejection = check_access(site_->token, message[http::field::authorization], message[http::field::host])) {
       write_response(std::move(*rejection));
@@ -110,11 +112,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 class HttpServer::Listener {
  public:
-  Listener(const tcp::endpoint& endpoint, std::string token, HttpRoutes routes)
-      : acceptor_(context_, endpoint),
-        local_endpoint_(acceptor_.local_endpoint()),
+  Listener(const tcp::endpoint& endpoint, std::string token, HttpRoutes routes, bool waits_for_address)
+      : acceptor_(context_),
+        local_endpoint_(endpoint),
         site_(std::make_shared<Site>(Site{std::move(routes), std::move(token), blocking_pool_.get_executor()})) {
-    accept_connection();
+    start_listening(waits_for_address);
+    if (acceptor_.is_open()) {
+      local_endpoint_ = acceptor_.local_endpoint();
+    }
     thread_ = std::thread([this] { context_.run(); });
   }
 
@@ -146,6 +151,18 @@ class HttpServer::Listener {
     timer->async_wait([timer, task = std::move(task)](ErrorCode) { task(); });
   }
 
+  void start_listening(bool retries_on_error) {
+    try {
+      acceptor_ = tcp::acceptor(context_, local_endpoint_);
+      accept_connection();
+    } catch (const boost::system::system_error&) {
+      if (!retries_on_error) {
+        throw;
+      }
+      schedule_task(kAcceptRetryInterval, [this] { start_listening(true); });
+    }
+  }
+
   void accept_connection() {
     acceptor_.async_accept([this](ErrorCode error, tcp::socket socket) {
       if (!error) {
@@ -171,15 +188,20 @@ class HttpServer::Listener {
   std::thread thread_;
 };
 
-HttpServer::HttpServer(const AdminConfig& config, HttpRoutes routes) {
-  const SocketAddress address = resolve_address(config.listen_address);
-  const tcp::endpoint endpoint(asio::ip::address_v4(address.host), address.port);
-  if (!endpoint.address().is_loopback() && !config.token_file) {
+void validate_admin_config(const AdminConfig& config) {
+  if (!asio::ip::address_v4(resolve_address(config.listen_address).host).is_loopback() && !config.token_file) {
     throw InputError(fmt::format("the HTTP address {} is not a loopback address, so a token file is required",
                                  config.listen_address));
   }
+  read_access_token(config);
+}
+
+HttpServer::HttpServer(const AdminConfig& config, HttpRoutes routes, bool waits_for_address) {
+  validate_admin_config(config);
+  const SocketAddress address = resolve_address(config.listen_address);
+  const tcp::endpoint endpoint(asio::ip::address_v4(address.host), address.port);
   try {
-    listener_ = std::make_unique<Listener>(endpoint, read_access_token(config), std::move(routes));
+    listener_ = std::make_unique<Listener>(endpoint, read_access_token(config), std::move(routes), waits_for_address);
   } catch (const boost::system::system_error& error) {
     throw InputError(fmt::format("cannot listen for HTTP on {}: {}", config.listen_address, error.code().message()));
   }

@@ -8,12 +8,17 @@
 
 namespace wabp {
 
+/// Throws InputError if the address or the token file is invalid, or if the address is not a loopback address and there
+/// is no token.
+void validate_admin_config(const AdminConfig& config);
+
 /// Serves requests on threads of its own. It uses Boost.Beast because cpp-httplib loads OpenSSL, which would take
 /// half of a substation's memory budget.
 class HttpServer {
  public:
-  /// Throws InputError if it cannot listen, or if the address is not a loopback address and there is no token.
-  HttpServer(const AdminConfig& config, HttpRoutes routes);
+  /// Throws InputError if `config` is invalid or it cannot listen. With `waits_for_address`, it instead retries in the
+  /// background until another process has released the port.
+  HttpServer(const AdminConfig& config, HttpRoutes routes, bool waits_for_address = false);
   ~HttpServer();
 
   SocketAddress get_local_address() const;

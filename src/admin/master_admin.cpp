@@ -8,7 +8,7 @@
 
 namespace wabp {
 
-std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config,
+std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, LogService& log_service,
                                                            std::function<void(MasterStatus&)> fill_status,
                                                            OrderGateway::SubmitFunction submit_order) {
   const auto catalog = std::make_shared<const AreaCatalog>(config);
@@ -20,7 +20,7 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
   };
   const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory),
                           [is_complete] { return is_complete->load(); }};
-  const auto gateway = std::make_shared<OrderGateway>(config.master.area.operators, std::move(submit_order));
+  const auto gateway = std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order));
   const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {
     const auto get_status = [catalog, &sampler] { return make_status_json(*catalog, sampler.get_current_status()); };
     HttpRoutes routes = make_history_routes({log});

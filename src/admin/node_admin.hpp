@@ -16,10 +16,10 @@ class NodeAdmin final : public StatusSampler<Status> {
   /// `make_routes` receives this sampler.
   template <class RouteFactory>
   NodeAdmin(const AdminConfig& config, std::filesystem::path data_directory, std::function<void(Status&)> fill_status,
-            RouteFactory make_routes)
+            RouteFactory make_routes, bool waits_for_address = false)
       : StatusSampler<Status>(std::move(fill_status)),
         data_directory_(std::move(data_directory)),
-        server_(config, make_routes(*this)) {
+        server_(config, make_routes(*this), waits_for_address) {
     const SocketAddress address = server_.get_local_address();
     spdlog::info("HTTP on {}", to_string(address));
     server_.schedule_periodic_task(kStatusInterval, [this] { log_alarm_changes(); });

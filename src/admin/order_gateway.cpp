@@ -23,11 +23,13 @@ HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
   if (!decoder.is_valid() || !decoder.is_at_end()) {
     throw InputError("the body is not one encoded, signed order");
   }
-  const Submission submission = verify_order(signed_order, operators_) ? submit_and_wait(signed_order) : Submission{};
-  const OperatorOrder& order = signed_order.order;
-  spdlog::info("order {} (scope {}, target {}) from operator {:?}: {}", get_name(order.action), get_name(order.scope),
-               order.target, std::string_view(order.operator_name.data(), order.operator_name.size()),
-               get_name(submission.result));
+  const Submission submission =
+      submit_and_wait({signed_order, request.client_host, verify_order(signed_order, operators_)});
+  if (const OperatorOrder& order = signed_order.order; submission.is_logged) {
+    spdlog::info("order {} (scope {}, target {}) from operator {:?}: {}", get_name(order.action), get_name(order.scope),
+                 order.target, std::string_view(order.operator_name.data(), order.operator_name.size()),
+                 get_name(submission.result));
+  }
   HttpResponse response =
       make_json_response({{"result", get_name(submission.result)}, {"time", format_time(submission.time)}});
   if (submission.result != OrderResult::accepted) {
@@ -39,17 +41,26 @@ HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
 }
 
 void OrderGateway::process_events(Timestamp now) {
-  requests_.consume_one([&](const SignedOrder& signed_order) {
-    results_.push({signed_order, submit_order_(signed_order), now});
+  requests_.consume_one([&](Submission submission) {
+    submission.time = now;
+    if (submission.has_valid_signature) {
+      submission.result = submit_order_(submission.signed_order);
+    }
+    submission.is_logged =
+        submission.result == OrderResult::accepted ||
+        limiter_.add_rejection({master_, now, submission.client_host, submission.signed_order, submission.result});
+    results_.push(submission);
   });
+  limiter_.log_deferred_rejections(now);
+  limiter_deadline_ = limiter_.get_next_deadline();
 }
 
-OrderGateway::Submission OrderGateway::submit_and_wait(const SignedOrder& signed_order) {
+OrderGateway::Submission OrderGateway::submit_and_wait(const Submission& request) {
   results_.consume_all([](const Submission&) {});
-  const bool is_queued = requests_.push(signed_order);
+  const bool is_queued = requests_.push(request);
   for (Duration waited{}; is_queued && waited < kResultTimeout; waited += kResultPollInterval) {
     std::this_thread::sleep_for(kResultPollInterval);
-    if (Submission submission; results_.pop(submission) && submission.signed_order == signed_order) {
+    if (Submission submission; results_.pop(submission) && submission.signed_order == request.signed_order) {
       return submission;
     }
   }

@@ -3,40 +3,52 @@
 #include <boost/lockfree/spsc_queue.hpp>
 
 #include "admin/http_message.hpp"
-#include "core/operator_order.hpp"
+#include "control/rejection_limiter.hpp"
+#include "core/config.hpp"
 #include "runtime/pollable.hpp"
 
 namespace wabp {
 
 inline constexpr const char* kOrdersPath = "/api/v1/orders";
 
-/// Passes operators' orders from one HTTP thread to the decision thread.
+/// Passes operators' orders from one HTTP thread to the decision thread, which logs those that are rejected.
 class OrderGateway final : public Pollable {
  public:
   using SubmitFunction = std::function<OrderResult(const SignedOrder&)>;
 
-  OrderGateway(std::vector<OperatorConfig> operators, SubmitFunction submit_order)
-      : operators_(std::move(operators)), submit_order_(std::move(submit_order)) {}
+  /// `log` must outlive the gateway.
+  OrderGateway(const MasterConfig& config, LogService& log, SubmitFunction submit_order)
+      : master_(config.id), operators_(config.area.operators), submit_order_(std::move(submit_order)), limiter_(log) {}
+  ~OrderGateway() override { limiter_.log_deferred_rejections(kNever); }
 
-  /// HTTP thread: takes an encoded SignedOrder. Only a correctly signed one reaches the decision thread.
+  /// HTTP thread: takes an encoded SignedOrder. Only a correctly signed one reaches `submit_order`.
   HttpResponse handle_request(const HttpRequest& request);
 
   int get_descriptor() const override { return -1; }
-  Timestamp get_next_deadline() const override { return requests_.read_available() > 0 ? Timestamp{} : kNever; }
+  Timestamp get_next_deadline() const override {
+    return requests_.read_available() > 0 ? Timestamp{} : limiter_deadline_;
+  }
   void process_events(Timestamp now) override;
 
  private:
   struct Submission {
     SignedOrder signed_order;
+    std::uint32_t client_host = 0;
+    bool has_valid_signature = false;
+    // The decision thread sets the remaining fields.
     OrderResult result = OrderResult::unknown_operator;
     Timestamp time;
+    bool is_logged = false;
   };
 
-  Submission submit_and_wait(const SignedOrder& signed_order);
+  Submission submit_and_wait(const Submission& request);
 
+  NodeId master_;
   std::vector<OperatorConfig> operators_;
   SubmitFunction submit_order_;
-  boost::lockfree::spsc_queue<SignedOrder, boost::lockfree::capacity<1>> requests_;
+  RejectionLimiter limiter_;
+  Timestamp limiter_deadline_ = kNever;
+  boost::lockfree::spsc_queue<Submission, boost::lockfree::capacity<1>> requests_;
   boost::lockfree::spsc_queue<Submission, boost::lockfree::capacity<4>> results_;
 };
 

@@ -6,7 +6,8 @@
 namespace wabp {
 
 std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& config,
-                                              std::function<void(SubstationStatus&)> fill_status) {
+                                              std::function<void(SubstationStatus&)> fill_status,
+                                              bool waits_for_address) {
   const auto make_routes = [&config](StatusSampler<SubstationStatus>& sampler) {
     HttpRoutes routes;
     routes[kStatusPath] = {[&](const HttpRequest&) {
@@ -17,7 +18,7 @@ std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& conf
     return routes;
   };
   return std::make_shared<NodeAdmin<SubstationStatus>>(config.admin.value(), config.runtime.data_directory,
-                                                       std::move(fill_status), make_routes);
+                                                       std::move(fill_status), make_routes, waits_for_address);
 }
 
 }  // namespace wabp

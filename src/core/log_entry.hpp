@@ -120,6 +120,23 @@ struct TripTestEntry {
   bool operator==(const TripTestEntry&) const = default;
 };
 
+/// Audit trail: an order that `master` rejected. It is not replicated, because release 0.1.0 cannot decode it.
+struct RejectedOrderEntry {
+  static constexpr std::uint8_t kTypeCode = 9;
+  static constexpr bool kIsLocal = true;
+  NodeId master{};
+  Timestamp time;
+  /// The client's IPv4 address in host byte order.
+  std::uint32_t client_host = 0;
+  /// With OrderResult::unknown_operator, its content is not authenticated.
+  SignedOrder signed_order;
+  OrderResult result = OrderResult::unknown_operator;
+  /// The rejections with this result since the previous entry that have no entry of their own.
+  std::uint64_t omitted_count = 0;
+
+  bool operator==(const RejectedOrderEntry&) const = default;
+};
+
 inline constexpr std::size_t kMaxTraceSamples = 48;
 
 struct TraceSample {
@@ -145,6 +162,6 @@ struct TraceEntry {
 };
 
 using LogEntry = std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry, OrderEntry,
-                              TripTestEntry, TraceEntry>;
+                              TripTestEntry, TraceEntry, RejectedOrderEntry>;
 
 }  // namespace wabp

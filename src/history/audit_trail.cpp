@@ -1,5 +1,7 @@
 #include "history/audit_trail.hpp"
 
+#include <arpa/inet.h>
+
 #include "history/text_formats.hpp"
 
 namespace wabp {
@@ -17,12 +19,32 @@ std::string get_target_name(const AreaCatalog& catalog, const OperatorOrder& ord
 }
 
 template <class Entry>
-std::vector<Entry> read_entries_at(const HistorySource& source, Tick tick) {
+std::vector<Entry> read_entries(const HistorySource& source, Tick first, Tick last) {
   FaultHistory history;
-  for (PageEntry& entry : source.read_page({.first = tick, .last = tick}).entries) {
-    history.entries.insert(std::move(entry.bytes));
+  for (std::optional<Tick> next_tick = first; next_tick;) {
+    LogPage page = source.read_page({.first = *next_tick, .last = last, .includes_local_entries = true});
+    for (PageEntry& entry : page.entries) {
+      history.entries.insert(std::move(entry.bytes));
+    }
+    next_tick = page.next_tick;
   }
   return history.get_entries<Entry>();
+}
+
+template <class Entry>
+std::vector<Entry> read_entries_at(const HistorySource& source, Tick tick) {
+  return read_entries<Entry>(source, tick, tick);
+}
+
+OrderedJson describe_rejection(const AreaCatalog& catalog, const RejectedOrderEntry& entry) {
+  OrderedJson description = describe_order(catalog, entry.signed_order.order);
+  description.update({{"time", format_time(entry.time)},
+                      {"issued_at", description["time"]},
+                      {"master", catalog.get_node_name(entry.master)},
+                      {"client", ::inet_ntoa({htonl(entry.client_host)})},
+                      {"result", get_name(entry.result)},
+                      {"omitted", entry.omitted_count}});
+  return description;
 }
 
 }  // namespace
@@ -72,6 +94,20 @@ OrderedJson read_audit_trail(const MergedHistory& history) {
     }
   }
   return trail;
+}
+
+OrderedJson read_rejected_orders(const MergedHistory& history) {
+  std::multimap<Timestamp, OrderedJson, std::greater<>> rejections;
+  for (const HistorySource& source : history.get_readable_sources()) {
+    for (const auto& entry : read_entries<RejectedOrderEntry>(source, Tick{}, kLastRejectedOrderTick)) {
+      rejections.emplace(entry.time, describe_rejection(*source.catalog, entry));
+    }
+  }
+  OrderedJson descriptions = OrderedJson::array();
+  for (auto& [time, description] : rejections) {
+    descriptions.push_back(std::move(description));
+  }
+  return descriptions;
 }
 
 }  // namespace wabp

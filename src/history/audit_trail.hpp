@@ -10,4 +10,7 @@ OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& 
 /// Returns the orders in the readable logs of `history`, newest first, each with its trip test results.
 OrderedJson read_audit_trail(const MergedHistory& history);
 
+/// Returns each master's rejections in the readable logs of `history`, newest first.
+OrderedJson read_rejected_orders(const MergedHistory& history);
+
 }  // namespace wabp

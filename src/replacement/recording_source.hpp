@@ -20,6 +20,9 @@ class RecordingSource final : public MeasurementSource {
   }
 
   const Measurement* read_measurement(Timestamp now) override {
+    if (repeat_count_ > 0) {
+      return &ring_[(count_ - repeat_count_--) % kTickCount];
+    }
     const Measurement* measurement = source_.read_measurement(now);
     if (measurement != nullptr) {
       ring_[count_++ % kTickCount] = *measurement;
@@ -28,6 +31,14 @@ class RecordingSource final : public MeasurementSource {
   }
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_.get_wakeup_time(required_tick); }
   bool has_failed_input(Timestamp now) const override { return source_.has_failed_input(now); }
+
+  /// Makes read_measurement() return the recorded measurements after `tick` again.
+  void rewind_to(Tick tick) {
+    while (repeat_count_ < std::min(count_, kTickCount) &&
+           ring_[(count_ - repeat_count_ - 1) % kTickCount].tick > tick) {
+      ++repeat_count_;
+    }
+  }
 
   /// Oldest first.
   std::vector<Measurement> copy_measurements() const {
@@ -42,6 +53,7 @@ class RecordingSource final : public MeasurementSource {
   MeasurementSource& source_;
   std::vector<Measurement> ring_;
   std::size_t count_ = 0;
+  std::size_t repeat_count_ = 0;
 };
 
 }  // namespace wabp

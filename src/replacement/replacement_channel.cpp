@@ -5,12 +5,12 @@
 #include <sys/un.h>
 #include <array>
 
-#include "runtime/daemon.hpp"
+#include "runtime/clock.hpp"
 
 namespace wabp {
 namespace {
 
-constexpr Duration kCheckInterval = 1ms;
+constexpr Duration kIdleInterval = 500us;
 constexpr const char* kSocketPrefix = "@wabp/";
 
 FileDescriptor open_socket(int type) {
@@ -50,44 +50,54 @@ void notify_service_manager() {
 
 }  // namespace
 
-ReplacementListener::ReplacementListener(const std::string& listen_address, std::function<bool()> is_replaceable)
-    : is_replaceable_(std::move(is_replaceable)), listener_(open_socket(SOCK_STREAM | SOCK_NONBLOCK)) {
+ReplacementListener::ReplacementListener(const std::string& listen_address)
+    : listener_(open_socket(SOCK_STREAM | SOCK_NONBLOCK)) {
   if (!apply_address(::bind, listener_, kSocketPrefix + listen_address) || ::listen(listener_.get(), 1) != 0) {
     spdlog::warn("--replace cannot reach this process: {}", std::strerror(errno));
     listener_ = FileDescriptor();
   }
 }
 
-void ReplacementListener::process_events(Timestamp now) {
+void ReplacementListener::process_events(Timestamp /*now*/) {
   if (FileDescriptor connection(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-      !has_replacement() && is_same_user(connection)) {
+      !poll_replacement() && is_same_user(connection)) {
     connection_ = std::move(connection);
   }
-  if (char byte = 0; ::recv(connection_.get(), &byte, 1, MSG_DONTWAIT) == 0) {
+}
+
+bool ReplacementListener::poll_replacement() {
+  if (char byte = 0; connection_.get() >= 0 && ::recv(connection_.get(), &byte, 1, MSG_DONTWAIT) == 0) {
     connection_ = FileDescriptor();
   }
-  next_check_at_ = has_replacement() ? now + kCheckInterval : kNever;
-  if (has_replacement() && is_replaceable_()) {
-    request_stop();
-  }
+  return connection_.get() >= 0;
 }
 
 void ReplacementListener::send_snapshot(ByteSpan snapshot) {
   listener_ = FileDescriptor();
   // After a failed or partial send, the replacement rejects the snapshot and starts without one.
   ::send(connection_.get(), snapshot.data(), snapshot.size(), MSG_NOSIGNAL);
-  connection_ = FileDescriptor();
+  ::shutdown(connection_.get(), SHUT_WR);
+  // systemd would stop the service if this process ended before the replacement has notified it.
+  char byte = 0;
+  ::recv(connection_.get(), &byte, 1, 0);
 }
 
-std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address) {
-  notify_service_manager();
+std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle) {
   std::vector<std::uint8_t> snapshot;
   const FileDescriptor connection = open_socket(SOCK_STREAM);
-  if (apply_address(::connect, connection, kSocketPrefix + listen_address) && is_same_user(connection)) {
-    std::array<std::uint8_t, 65536> buffer;
-    for (ssize_t size = 0; (size = ::recv(connection.get(), buffer.data(), buffer.size(), 0)) > 0;) {
-      snapshot.insert(snapshot.end(), buffer.begin(), buffer.begin() + size);
+  if (!apply_address(::connect, connection, kSocketPrefix + listen_address) || !is_same_user(connection)) {
+    return snapshot;
+  }
+  for (pollfd entry{.fd = connection.get(), .events = POLLIN}; entry.revents == 0;) {
+    on_idle();
+    wait_for_events({&entry, 1}, kIdleInterval);
+  }
+  std::array<std::uint8_t, 65536> buffer;
+  for (ssize_t size = 0; (size = ::recv(connection.get(), buffer.data(), buffer.size(), 0)) > 0;) {
+    if (snapshot.empty()) {
+      notify_service_manager();
     }
+    snapshot.insert(snapshot.end(), buffer.begin(), buffer.begin() + size);
   }
   return snapshot;
 }

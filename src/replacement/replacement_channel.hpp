@@ -13,27 +13,27 @@
 
 namespace wabp {
 
-/// The running daemon's end. Once a replacement has connected and `is_replaceable` holds, it stops the event loop.
+/// The running daemon's end.
 class ReplacementListener final : public Pollable {
  public:
-  ReplacementListener(const std::string& listen_address, std::function<bool()> is_replaceable);
+  explicit ReplacementListener(const std::string& listen_address);
 
   int get_descriptor() const override { return listener_.get(); }
   void process_events(Timestamp now) override;
-  Timestamp get_next_deadline() const override { return next_check_at_; }
+  Timestamp get_next_deadline() const override { return kNever; }
 
-  bool has_replacement() const { return connection_.get() >= 0; }
-  /// Sends `snapshot` and disconnects, which lets the replacement run.
+  /// Returns whether a replacement has connected and is still running.
+  bool poll_replacement();
+  /// Sends `snapshot`, which lets the replacement run, and waits until it has disconnected.
   void send_snapshot(ByteSpan snapshot);
 
  private:
-  std::function<bool()> is_replaceable_;
   FileDescriptor listener_;
   FileDescriptor connection_;
-  Timestamp next_check_at_ = kNever;
 };
 
-/// The replacement's end. Blocks until the running daemon has stopped, and returns its snapshot; no bytes if none runs.
-std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address);
+/// The replacement's end. Calls `on_idle` twice a millisecond until the running daemon has stopped, and returns
+/// its snapshot; no bytes if none runs.
+std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle);
 
 }  // namespace wabp

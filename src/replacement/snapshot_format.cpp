@@ -6,6 +6,8 @@ namespace wabp {
 namespace {
 
 constexpr std::uint8_t kSnapshotVersion = 1;
+/// The fields that release 0.1.0 sends.
+constexpr std::size_t kRequiredFieldCount = 6;
 
 }  // namespace
 
@@ -22,7 +24,12 @@ std::optional<SubstationSnapshot> decode_snapshot(ByteSpan bytes) {
   if (decoder.read_value<std::uint8_t>() != kSnapshotVersion) {
     return std::nullopt;
   }
-  auto snapshot = decoder.read_value<SubstationSnapshot>();
+  SubstationSnapshot snapshot;
+  boost::pfr::for_each_field(snapshot, [&](auto& field, std::size_t index) {
+    if (index < kRequiredFieldCount || !decoder.is_at_end()) {
+      decoder.read(field);
+    }
+  });
   return decoder.is_valid() ? std::optional(std::move(snapshot)) : std::nullopt;
 }
 

@@ -51,6 +51,9 @@ IndexKey get_index_key(const LogEntry& entry) {
   if (is_replayed(entry)) {
     return kReplayKey;
   }
+  if (const auto* rejection = std::get_if<RejectedOrderEntry>(&entry)) {
+    return {Tick{rejection->time.time_since_epoch() / 1s * 1ms}};
+  }
   if (const Window* window = get_window(entry)) {
     return {window->start, window->zone};
   }

@@ -19,8 +19,8 @@ QueuedLogService::QueuedLogService(const LogRole& role)
       send_interval_(std::chrono::round<Duration>(8.0us * kMaxDatagramSize / role.replication_mbit_s)) {}
 
 void QueuedLogService::append_entry(const LogEntry& entry) {
-  // Local entries are diagnostic data, so half of the queue is reserved for the others.
-  if (!is_replicated(entry) && channel_.appended_entries.is_half_full()) {
+  // Traces are diagnostic data, so half of the queue is reserved for the others.
+  if (std::holds_alternative<TraceEntry>(entry) && channel_.appended_entries.is_half_full()) {
     return;
   }
   if (!channel_.appended_entries.push_encoded(entry)) {

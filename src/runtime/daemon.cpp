@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "core/errors.hpp"
+#include "runtime/detached_process.hpp"
 #include "runtime/event_loop.hpp"
 #include "runtime/scheduling.hpp"
 
@@ -19,7 +20,7 @@ std::atomic<bool> has_received_stop_signal{false};
 
 void install_signal_handlers() {
   for (const int signal_number : {SIGTERM, SIGINT}) {
-    std::signal(signal_number, [](int) { request_stop(); });
+    std::signal(signal_number, [](int) { has_received_stop_signal = true; });
   }
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -43,11 +44,16 @@ int parse_and_serve(const DaemonProgram& program, int argc, char** argv) {
   if (program.supports_replacement) {
     parser.add_flag("--replace", options.is_replacement,
                     "Take over from this node's running process without a pause in protection");
+    parser.add_flag("--detach", options.is_detached,
+                    "Return once the new process runs, and leave it in the background");
   }
   try {
     parser.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return parser.exit(error) == 0 ? EXIT_SUCCESS : kBadInputStatus;
+  }
+  if (options.is_detached) {
+    detach_process();
   }
   spdlog::set_default_logger(spdlog::stderr_logger_mt(program.name));
   install_signal_handlers();
@@ -66,10 +72,10 @@ int run_daemon(const DaemonProgram& program, int argc, char** argv) noexcept {
   }
 }
 
-void request_stop() { has_received_stop_signal = true; }
+bool is_stop_requested() { return has_received_stop_signal.load(std::memory_order_relaxed); }
 
 void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
-              const RuntimeConfig& config, bool prefers_busy_polling) {
+              const RuntimeConfig& config, bool prefers_busy_polling, const std::function<bool()>& is_finished) {
   const bool is_busy_polling = config.polling == PollingMode::automatic
                                    ? prefers_busy_polling && count_available_cores() >= kMinBusyPollingCores
                                    : config.polling == PollingMode::busy;
@@ -77,7 +83,10 @@ void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollabl
   spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
                get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
   configure_decision_thread(config);
-  loop.run_until(has_received_stop_signal);
+  release_parent();
+  while (!is_stop_requested() && !(is_finished && is_finished())) {
+    loop.run_iteration();
+  }
 }
 
 }  // namespace wabp

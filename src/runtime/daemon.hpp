@@ -12,6 +12,7 @@ namespace wabp {
 struct DaemonOptions {
   std::string config_file;
   bool is_replacement = false;
+  bool is_detached = false;
 };
 
 struct DaemonProgram {
@@ -26,11 +27,12 @@ struct DaemonProgram {
 /// The main function of a daemon. Returns 0 after SIGTERM or SIGINT, 2 for bad input and 1 for any other failure.
 int run_daemon(const DaemonProgram& program, int argc, char** argv) noexcept;
 
-/// Makes run_node() return.
-void request_stop();
+/// Returns whether SIGTERM or SIGINT has arrived.
+bool is_stop_requested();
 
-/// Makes the calling thread the decision thread of `node` until SIGTERM or SIGINT.
+/// Makes the calling thread the decision thread of `node` until SIGTERM or SIGINT, or until `is_finished`, if given,
+/// returns true between two iterations of the event loop.
 void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
-              const RuntimeConfig& config, bool prefers_busy_polling);
+              const RuntimeConfig& config, bool prefers_busy_polling, const std::function<bool()>& is_finished = {});
 
 }  // namespace wabp

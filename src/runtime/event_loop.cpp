@@ -20,12 +20,6 @@ EventLoop::EventLoop(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<
   descriptors_.push_back({.fd = socket.get_descriptor(), .events = POLLIN});
 }
 
-void EventLoop::run_until(const std::atomic<bool>& is_stop_requested) {
-  while (!is_stop_requested.load(std::memory_order_relaxed)) {
-    run_iteration();
-  }
-}
-
 void EventLoop::run_iteration() {
   wait_for_work();
   const Timestamp drained_until = deliver_datagrams();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -15,7 +14,6 @@ class EventLoop {
  public:
   EventLoop(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables, bool is_busy_polling);
 
-  void run_until(const std::atomic<bool>& is_stop_requested);
   /// Waits for input or the next deadline, then processes one batch of datagrams and the timers.
   void run_iteration();
 

@@ -22,7 +22,8 @@ namespace {
 constexpr int kSubstationCacheSizeKib = 64;
 /// How long a killed predecessor may take to release the directory's lock.
 constexpr Duration kLockTimeout = 150ms;
-constexpr Duration kReplacementLockTimeout = 10s;
+/// A predecessor keeps running for as long as its substation is disturbed.
+constexpr Duration kReplacementLockTimeout = 24h;
 constexpr Duration kLockRetryInterval = 5ms;
 /// How long start-up waits to learn whether the directory is locked, in case the disk is stalled.
 constexpr Duration kStartTimeout = 400ms;

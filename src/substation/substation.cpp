@@ -1,5 +1,6 @@
 #include "substation/substation.hpp"
 
+#include "core/phasor_math.hpp"
 #include "replication/log_alarms.hpp"
 
 namespace wabp {
@@ -13,6 +14,25 @@ auto collect_ids(const std::vector<Config>& configs) {
   std::vector<decltype(Config::id)> ids;
   std::ranges::transform(configs, std::back_inserter(ids), &Config::id);
   return ids;
+}
+
+/// Skips a fault at the start of `measurements`, because a monitor takes its first measurement for the load.
+std::span<const Measurement> skip_initial_fault(std::span<const Measurement> measurements) {
+  constexpr double kMinVoltageRatio = 0.99;
+  const auto sum_voltages = [](const Measurement& measurement) {
+    double sum_pu = 0;
+    for (const BusMeasurement& bus : measurement.buses) {
+      sum_pu += get_min_magnitude(bus.voltage);
+    }
+    return sum_pu;
+  };
+  double highest_pu = 0;
+  for (const Measurement& measurement : measurements.first(measurements.size() / 2)) {
+    highest_pu = std::max(highest_pu, sum_voltages(measurement));
+  }
+  return {std::ranges::find_if(
+              measurements, [&](double sum_pu) { return sum_pu >= kMinVoltageRatio * highest_pu; }, sum_voltages),
+          measurements.end()};
 }
 
 }  // namespace
@@ -171,6 +191,12 @@ SubstationSnapshot Substation::make_snapshot(std::vector<Measurement> measuremen
   for (const auto& member : members_) {
     member->add_to_snapshot(snapshot);
   }
+  for (int age_ms = RecordHistory::kTickCount - 1; age_ms >= 0; --age_ms) {
+    const Tick tick = last_recorded_tick_ - age_ms * 1ms;
+    if (const auto records = station_.history.find_records(tick); !records.empty()) {
+      snapshot.records.push_back({tick, {records.begin(), records.end()}});
+    }
+  }
   return snapshot;
 }
 
@@ -185,10 +211,15 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
       snapshot.terminals != collect_ids(station_.config.terminals)) {
     return;
   }
-  for (const Measurement& measurement : snapshot.measurements) {
+  for (const Measurement& measurement : skip_initial_fault(snapshot.measurements)) {
     // These records may differ from those that the predecessor sent, so they are not kept as evidence.
     station_.monitor.process_measurement(measurement, snapshot.is_clock_good);
     last_recorded_tick_ = measurement.tick;
+  }
+  for (const auto& [tick, records] : snapshot.records) {
+    if (records.size() == snapshot.terminals.size()) {
+      station_.history.store_records(tick, records);
+    }
   }
 }
 

@@ -4,15 +4,21 @@
 
 #include "core/measurement.hpp"
 #include "core/operator_order.hpp"
+#include "core/terminal_record.hpp"
 
 namespace wabp {
 
-/// What a substation process passes to its replacement, so that protection does not pause.
+/// What a substation process passes to its replacement, so that protection does not pause. New fields go last.
 struct SubstationSnapshot {
   struct AreaState {
     AreaId area{};
     Epoch epoch{};
     bool has_all_orders = false;
+  };
+
+  struct TickRecords {
+    Tick tick;
+    std::vector<TerminalRecord> records;
   };
 
   bool is_clock_good = false;
@@ -23,6 +29,10 @@ struct SubstationSnapshot {
   std::vector<TerminalId> terminals;
   /// Oldest first.
   std::vector<Measurement> measurements;
+  /// The latest records as they were sent, on which a command in flight may rest.
+  std::vector<TickRecords> records;
+  /// The last stNum of the GOOSE trip data set, or 0.
+  std::uint32_t goose_st_num = 0;
 };
 
 }  // namespace wabp

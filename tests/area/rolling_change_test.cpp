@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "area_harness/area_harness.hpp"
+#include "replacement/snapshot_format.hpp"
 
 namespace wabp {
 namespace {
@@ -62,6 +63,30 @@ TEST_F(RollingChangeTest, MismatchRaisesAnAlarmAndNeverTrips) {
   EXPECT_TRUE(get_status(get_holder()).alarms.contains(Alarm::config_mismatch));
   EXPECT_FALSE(read_entries<DecisionEntry>(get_holder()).empty());
   EXPECT_EQ(count_remote_trips(), 0);
+}
+
+TEST(SnapshotTest, CommandMayRestOnThePredecessorsRecords) {
+  for (const bool passes_records : {true, false}) {
+    AreaHarness harness("[[event]]\nat_ms = 500\naction = 'fault'\n");
+    harness.run_for(504ms);
+    const TerminalId breaker = harness.grid.get_record().faults.at(0).necessary_breakers.at(0);
+    AreaHarness::Host& host = harness.get_host(get_terminal(harness.plan, breaker).substation);
+    SubstationSnapshot snapshot =
+        dynamic_cast<Substation&>(*host.process).make_snapshot(host.source->copy_measurements());
+    snapshot.records.resize(passes_records ? snapshot.records.size() : 0);
+    harness.kill_node(host.id);
+    harness.start_node(host.id, decode_snapshot(encode_snapshot(snapshot)));
+    harness.run_for(500ms);
+    EXPECT_EQ(harness.count_faults_cleared_by(TripOrigin::wabp), passes_records ? 1 : 0);
+  }
+}
+
+TEST(SnapshotTest, SnapshotOfTheFirstReleaseIsAccepted) {
+  std::vector<std::uint8_t> bytes = encode_snapshot({.measurements = {{.tick = Tick{5ms}}}});
+  bytes.resize(bytes.size() - 2 * sizeof(std::uint32_t));
+  EXPECT_EQ(decode_snapshot(bytes).value().measurements.at(0).tick, Tick{5ms});
+  bytes.pop_back();
+  EXPECT_FALSE(decode_snapshot(bytes));
 }
 
 }  // namespace

@@ -37,6 +37,14 @@ TEST_F(Operation, OrdersTakeEffectOnARunningAreaAndAreAudited) {
   ASSERT_EQ(orders.size(), 3);
   EXPECT_EQ(orders[2]["reason"], "maintenance");
 
+  run_program({"wabp", "keygen", "visitor", "--output", get_path("visitor.key")});
+  run_program({"wabp", "shadow", "off", get_path("run"), "--key", get_path("visitor.key")}, 1);
+  ASSERT_TRUE(wait_until([&] { return query_run({"audit"})["rejected_orders"].size() == 2; }));
+  const nlohmann::json rejection = query_run({"audit"})["rejected_orders"][0];
+  EXPECT_EQ(rejection["operator"], "visitor");
+  EXPECT_EQ(rejection["result"], "unknown_operator");
+  EXPECT_EQ(rejection["client"], "127.0.0.1");
+
   EXPECT_THAT(query_run({"explain", trip["id"]})["rule"].dump(), HasSubstr(R"("operates":true)"));
   run_program({"wabp", "explain", trip["id"], get_path("run"), "--comtrade", get_path("trip")});
   EXPECT_THAT(directory.read_file("trip.cfg"), HasSubstr("IA magnitude"));

@@ -10,6 +10,7 @@
 #include "monitor/order_targets.hpp"
 #include "monitor/text_output.hpp"
 #include "monitoring/logged_area.hpp"
+#include "monitoring/recording_log_service.hpp"
 
 namespace wabp {
 namespace {
@@ -37,7 +38,7 @@ class AdminService : public LoggedArea {
       snapshot = status;
       snapshot.time = std::chrono::system_clock::now();
     };
-    const auto pollables = start_admin_service(config, fill_status, [this](const SignedOrder&) {
+    const auto pollables = start_admin_service(config, log, fill_status, [this](const SignedOrder&) {
       ++order_count;
       return OrderResult::accepted;
     });
@@ -57,6 +58,7 @@ class AdminService : public LoggedArea {
 
   OrderedJson fetch_area() const { return fetch_areas(make_clients())["areas"][0]; }
 
+  RecordingLogService log;
   std::atomic<bool> is_paused = false;
   std::atomic<int> order_count = 0;
   std::vector<std::jthread> event_loops;

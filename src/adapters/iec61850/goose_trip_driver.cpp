@@ -84,6 +84,11 @@ void GooseTripDriver::test_breaker(TerminalId breaker, Timestamp /*now*/) {
   }
 }
 
+void GooseTripDriver::resume_after(std::uint32_t st_num) {
+  trips_.st_num = st_num;
+  publish_change(trips_, read_clock_());
+}
+
 void GooseTripDriver::start_pulse(Stream& stream, TerminalId breaker) {
   const ClockReading clock = read_clock_();
   bool has_changed = false;

@@ -24,6 +24,10 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
   void trip_breaker(TerminalId breaker, Timestamp now) override;
   void test_breaker(TerminalId breaker, Timestamp now) override;
 
+  std::uint32_t get_st_num() const { return trips_.st_num; }
+  /// Continues after another process's last `st_num`, because a subscriber may discard messages with a lower one.
+  void resume_after(std::uint32_t st_num);
+
   int get_descriptor() const override { return -1; }
   void process_events(Timestamp now) override;
   Timestamp get_next_deadline() const override;

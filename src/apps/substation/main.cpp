@@ -1,5 +1,6 @@
 #include "adapters/equipment.hpp"
 #include "admin/admin_service.hpp"
+#include "admin/http_server.hpp"
 #include "config/config_file.hpp"
 #include "core/errors.hpp"
 #include "replacement/recording_source.hpp"
@@ -7,6 +8,7 @@
 #include "replacement/snapshot_format.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/daemon.hpp"
+#include "runtime/scheduling.hpp"
 #include "runtime/udp_transport.hpp"
 #include "storage/threaded_log_service.hpp"
 #include "substation/substation.hpp"
@@ -16,20 +18,53 @@ namespace {
 
 constexpr UdpSocketOptions kSocketOptions{.batch_size = 16, .buffer_size = 1 << 20};
 
-void wait_for_valid_measurement(const Equipment& equipment, const std::string& config_file) {
+/// Records the available measurements in `source`, and returns whether one was valid. Throws after a stop signal.
+bool record_measurements(const Equipment& equipment, RecordingSource& source) {
+  if (is_stop_requested()) {
+    throw std::runtime_error("stopped by a signal, so the running process was not replaced");
+  }
+  for (const auto& pollable : equipment.pollables) {
+    pollable->process_events(read_system_time());
+  }
+  bool has_valid_measurement = false;
+  while (const Measurement* measurement = source.read_measurement(read_system_time())) {
+    has_valid_measurement |= std::ranges::any_of(measurement->terminals, &TerminalMeasurement::is_valid);
+  }
+  return has_valid_measurement;
+}
+
+/// Also waits for the breaker positions, whose publishers repeat them only about once a second, but does not need them.
+void wait_for_equipment(const Equipment& equipment, RecordingSource& source, const std::string& config_file) {
   constexpr Duration kTimeout = 5s;
-  for (const Duration deadline = read_monotonic_time() + kTimeout; read_monotonic_time() < deadline;) {
-    for (const auto& pollable : equipment.pollables) {
-      pollable->process_events(read_system_time());
-    }
-    while (const Measurement* measurement = equipment.measurement_source->read_measurement(read_system_time())) {
-      if (std::ranges::any_of(measurement->terminals, &TerminalMeasurement::is_valid)) {
-        return;
-      }
-    }
+  bool is_valid = false;
+  for (const Duration deadline = read_monotonic_time() + kTimeout;
+       read_monotonic_time() < deadline && (!is_valid || source.has_failed_input(read_system_time()));) {
+    is_valid |= record_measurements(equipment, source);
     wait_for_events({}, 500us);
   }
-  throw InputError(config_file + ": the equipment gave no valid measurement, so the running process was not replaced");
+  if (!is_valid) {
+    throw InputError(config_file +
+                     ": the equipment gave no valid measurement, so the running process was not replaced");
+  }
+}
+
+/// Stops the node's running process. Afterwards `source` starts with the first tick that it did not process.
+std::optional<SubstationSnapshot> take_over_node(const SubstationDaemonConfig& config, const Equipment& equipment,
+                                                 RecordingSource& source) {
+  if (config.admin) {
+    validate_admin_config(*config.admin);
+  }
+  for (const PeerAddress& peer : config.runtime.peers) {
+    resolve_address(peer.address);
+  }
+  // Other processes must not prolong the pause between the two event loops. run_node() reports a failure.
+  set_realtime_priority(config.runtime.realtime_priority);
+  std::optional<SubstationSnapshot> snapshot =
+      decode_snapshot(receive_snapshot(config.runtime.listen_address, [&] { record_measurements(equipment, source); }));
+  if (snapshot && !snapshot->measurements.empty()) {
+    source.rewind_to(snapshot->measurements.back().tick);
+  }
+  return snapshot;
 }
 
 void serve_substation(const DaemonOptions& options) {
@@ -38,32 +73,41 @@ void serve_substation(const DaemonOptions& options) {
   const std::unique_ptr<LogService> log =
       open_log_service(config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement);
   const Equipment equipment = open_equipment(config);
+  const std::shared_ptr<GooseTripDriver>& publisher = equipment.goose_publisher;
   RecordingSource source(*equipment.measurement_source, config.substation);
   std::optional<SubstationSnapshot> snapshot;
   if (options.is_replacement) {
-    wait_for_valid_measurement(equipment, options.config_file);
-    snapshot = decode_snapshot(receive_snapshot(config.runtime.listen_address));
+    wait_for_equipment(equipment, source, options.config_file);
+    snapshot = take_over_node(config, equipment, source);
   }
   std::optional<UdpTransport> transport(std::in_place, config.runtime, kSocketOptions);
   Substation substation(config.substation, keys, *transport, *log, source, *equipment.breaker_driver,
                         SystemClock().read_clock());
+
+  const auto listener = std::make_shared<ReplacementListener>(config.runtime.listen_address);
+  auto pollables = equipment.pollables;
+  pollables.push_back(listener);
+  if (publisher) {
+    publisher->resume_after(snapshot ? snapshot->goose_st_num : 0);
+    pollables.push_back(publisher);
+  }
   if (snapshot) {
     substation.restore_snapshot(*std::exchange(snapshot, std::nullopt));
   }
-
-  const auto listener =
-      std::make_shared<ReplacementListener>(config.runtime.listen_address, [&] { return substation.is_replaceable(); });
-  auto pollables = equipment.pollables;
-  pollables.push_back(listener);
   if (config.admin) {
-    pollables.push_back(start_admin_service(config, [&](SubstationStatus& status) { substation.fill_status(status); }));
+    pollables.push_back(start_admin_service(
+        config, [&](SubstationStatus& status) { substation.fill_status(status); },
+        /*waits_for_address=*/options.is_replacement));
   }
-  run_node(substation, transport->get_socket(), pollables, config.runtime, /*prefers_busy_polling=*/false);
+  bool is_replaced = false;
+  run_node(substation, transport->get_socket(), pollables, config.runtime, /*prefers_busy_polling=*/false,
+           [&] { return is_replaced = listener->poll_replacement() && substation.is_replaceable(); });
 
-  if (listener->has_replacement() && substation.is_replaceable()) {
-    const std::vector<std::uint8_t> bytes = encode_snapshot(substation.make_snapshot(source.copy_measurements()));
+  if (is_replaced) {
+    snapshot = substation.make_snapshot(source.copy_measurements());
+    snapshot->goose_st_num = publisher ? publisher->get_st_num() : 0;
     transport.reset();
-    listener->send_snapshot(bytes);
+    listener->send_snapshot(encode_snapshot(*snapshot));
   }
 }
 

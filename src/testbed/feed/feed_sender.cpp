@@ -23,13 +23,23 @@ void FeedSender::append_update(const StationUpdate& update) {
 }
 
 void FeedSender::on_request(const FeedRequest& request, const SocketAddress& source) {
-  receiver_ = source;
   stream_ = request.stream;
   if (request.next_sequence < first_sequence_) {
     restart_stream();
   }
-  next_send_sequence_ = std::clamp(request.next_sequence, first_sequence_, get_end_sequence());
+  if (const auto known = std::find_if(receivers_.begin(), receivers_.end(),
+                                      [&](const Receiver& receiver) { return receiver.address == source; });
+      known != receivers_.end()) {
+    receivers_.erase(known);
+  } else if (receivers_.size() == receivers_.capacity()) {
+    receivers_.erase(receivers_.begin());
+  }
+  receivers_.push_back({source, std::clamp(request.next_sequence, first_sequence_, get_end_sequence())});
   is_requested_ = true;
+}
+
+bool FeedSender::has_unsent_updates() const {
+  return !receivers_.empty() && receivers_.back().next_sequence < get_end_sequence();
 }
 
 void FeedSender::restart_stream() {
@@ -47,7 +57,10 @@ void FeedSender::restart_stream() {
 
 void FeedSender::send_if_due(const UdpSocket& socket, Tick horizon, Duration min_advance) {
   if (std::exchange(is_requested_, false) || horizon - sent_horizon_ >= min_advance) {
-    send_batches(socket, horizon);
+    sent_horizon_ = horizon;
+    for (Receiver& receiver : receivers_) {
+      send_batches(socket, horizon, receiver);
+    }
     trim_log(horizon);
   }
 }
@@ -61,27 +74,25 @@ void FeedSender::trim_log(Tick horizon) {
   }
 }
 
-void FeedSender::send_batches(const UdpSocket& socket, Tick horizon) {
-  sent_horizon_ = horizon;
-  if (!receiver_) {
-    return;
-  }
+void FeedSender::send_batches(const UdpSocket& socket, Tick horizon, Receiver& receiver) const {
+  // The other receiver's request may have restarted the stream.
+  receiver.next_sequence = std::max(receiver.next_sequence, first_sequence_);
   StaticVector<std::uint8_t, kMaxFeedDatagramSize> payload;
   do {
-    FeedBatch batch{stream_, next_send_sequence_, next_send_sequence_ == restart_sequence_};
+    FeedBatch batch{stream_, receiver.next_sequence, receiver.next_sequence == restart_sequence_};
     payload.clear();
-    for (; has_unsent_updates(); ++next_send_sequence_) {
-      const std::vector<std::uint8_t>& bytes = log_[next_send_sequence_ - first_sequence_].bytes;
+    for (; receiver.next_sequence < get_end_sequence(); ++receiver.next_sequence) {
+      const std::vector<std::uint8_t>& bytes = log_[receiver.next_sequence - first_sequence_].bytes;
       if (!payload.empty() && payload.size() + bytes.size() > kMaxPayloadSize) {
         break;
       }
       payload.insert(payload.end(), bytes.data(), bytes.data() + bytes.size());
     }
-    if (!has_unsent_updates()) {
+    if (receiver.next_sequence == get_end_sequence()) {
       batch.horizon = horizon;
     }
-    send_feed_datagram(socket, *receiver_, {batch, as_span(payload)});
-  } while (has_unsent_updates());
+    send_feed_datagram(socket, receiver.address, {batch, as_span(payload)});
+  } while (receiver.next_sequence < get_end_sequence());
 }
 
 }  // namespace wabp

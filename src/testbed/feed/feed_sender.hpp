@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "adapters/simulated/feed_datagram.hpp"
@@ -16,7 +15,7 @@ class FeedSender {
   void append_update(const StationUpdate& update);
   /// Makes the next send_if_due() send every update that the receiver lacks.
   void on_request(const FeedRequest& request, const SocketAddress& source);
-  bool has_unsent_updates() const { return next_send_sequence_ < get_end_sequence(); }
+  bool has_unsent_updates() const;
   /// Sends the unsent updates and `horizon`, if that is at least `min_advance` past the last one sent.
   void send_if_due(const UdpSocket& socket, Tick horizon, Duration min_advance);
 
@@ -28,19 +27,24 @@ class FeedSender {
     std::vector<std::uint8_t> bytes;
   };
 
+  struct Receiver {
+    SocketAddress address;
+    std::uint64_t next_sequence = 0;
+  };
+
   std::uint64_t get_end_sequence() const { return first_sequence_ + log_.size(); }
   void restart_stream();
   void trim_log(Tick horizon);
-  void send_batches(const UdpSocket& socket, Tick horizon);
+  void send_batches(const UdpSocket& socket, Tick horizon, Receiver& receiver) const;
 
-  std::optional<SocketAddress> receiver_;
+  /// The latest two to send a request, because a substation and its replacement run side by side.
+  StaticVector<Receiver, 2> receivers_;
   std::uint16_t stream_ = 0;
   /// The last update of each substation that was removed from `log_`.
   std::map<NodeId, EncodedUpdate> snapshot_;
   std::deque<EncodedUpdate> log_;
   std::uint64_t first_sequence_ = 0;
   std::uint64_t restart_sequence_ = 0;
-  std::uint64_t next_send_sequence_ = 0;
   Tick sent_horizon_;
   bool is_requested_ = false;
 };

@@ -15,8 +15,13 @@ ExitStatus print_audit_trail(const AuditOptions& options) {
   const MergedHistory history(get_history_sources(masters), {.last = Tick{}});
   print_history_warnings(history);
   OrderedJson orders = read_audit_trail(history);
+  const OrderedJson rejections = read_rejected_orders(history);
   if (options.is_json) {
-    fmt::print("{}\n", format_json({{"version", 1}, {"complete", history.is_complete()}, {"orders", orders}}, 2));
+    fmt::print(
+        "{}\n",
+        format_json(
+            {{"version", 1}, {"complete", history.is_complete()}, {"orders", orders}, {"rejected_orders", rejections}},
+            2));
     return ExitStatus::success;
   }
   for (OrderedJson& order : orders) {
@@ -26,6 +31,10 @@ ExitStatus print_audit_trail(const AuditOptions& options) {
     tests = tests.empty() ? "" : fmt::format("{} of {} answers passed", passed_count, tests.size());
   }
   fmt::print("{}", orders.empty() ? "No orders.\n" : format_table(orders));
+  if (!rejections.empty()) {
+    fmt::print("\nRejected orders\n{}", format_table(rejections, {"time", "master", "client", "result", "omitted",
+                                                                  "operator", "action", "scope", "target", "reason"}));
+  }
   return ExitStatus::success;
 }
 
@@ -36,7 +45,8 @@ CommandHandler configure_audit(CLI::App& parser) {
   return [options] { return print_audit_trail(*options); };
 }
 
-const CommandRegistration kAuditCommand("audit", "List the operators' orders, newest first", configure_audit);
+const CommandRegistration kAuditCommand("audit", "List the accepted and the rejected orders, newest first",
+                                        configure_audit);
 
 }  // namespace
 }  // namespace wabp

@@ -1,0 +1,39 @@
+#include <fmt/core.h>
+
+#include "apps/cli/command.hpp"
+#include "monitor/key_rotation.hpp"
+
+namespace wabp {
+namespace {
+
+struct RotationOptions {
+  std::string round;
+  std::string directory;
+};
+
+ExitStatus run_rotation_round(const RotationOptions& options) {
+  const RotationRound round = options.round == "add"    ? RotationRound::add
+                              : options.round == "swap" ? RotationRound::swap
+                                                        : RotationRound::remove;
+  fmt::print("Rewrote the key files of {} nodes. Apply them to every node{}.\n", rotate_keys(options.directory, round),
+             round == RotationRound::remove ? "" : " before the next round");
+  return ExitStatus::success;
+}
+
+CommandHandler configure_rotation(CLI::App& parser) {
+  const auto options = std::make_shared<RotationOptions>();
+  parser
+      .add_option("round", options->round, "add: also accept new keys; swap: send with them; remove: drop the old ones")
+      ->required()
+      ->check(CLI::IsMember({"add", "swap", "remove"}));
+  parser.add_option("path", options->directory, "Output directory of plan")
+      ->envname("WABP_DEPLOYMENT")
+      ->default_val(".");
+  return [options] { return run_rotation_round(*options); };
+}
+
+const CommandRegistration kRotationCommand("rotate-keys", "Write the nodes' key files for one round of a key rotation",
+                                           configure_rotation);
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,64 @@
+#include "monitor/key_rotation.hpp"
+
+#include <fmt/core.h>
+
+#include "config/config_file.hpp"
+#include "core/errors.hpp"
+#include "planner/deployment.hpp"
+#include "planner/node_config.hpp"
+#include "planner/plan_file.hpp"
+
+namespace wabp {
+namespace {
+
+PeerKey rotate_key(PeerKey entry, const Key& new_key, RotationRound round, const std::filesystem::path& file) {
+  if (entry.alternate_key.has_value() == (round == RotationRound::add)) {
+    throw InputError(fmt::format("{}: the peer with id = {} {} alternate_key; the rounds are add, swap, remove",
+                                 file.string(), to_underlying(entry.peer),
+                                 entry.alternate_key ? "already has an" : "has no"));
+  }
+  if (!entry.alternate_key) {
+    entry.alternate_key = new_key;
+  } else if (round == RotationRound::swap) {
+    std::swap(entry.key, *entry.alternate_key);
+  } else {
+    entry.alternate_key.reset();
+  }
+  return entry;
+}
+
+}  // namespace
+
+std::size_t rotate_keys(const std::filesystem::path& directory, RotationRound round) {
+  const Plan plan = read_plan_file(directory);
+  const auto get_file = [&](NodeId node) { return get_node_key_path(directory, get_node(plan, node)); };
+  std::map<std::pair<NodeId, NodeId>, PeerKey> entries;
+  for (const PlanNode& node : plan.nodes) {
+    for (const PeerKey& entry : read_key_file(get_file(node.id))) {
+      entries[{node.id, entry.peer}] = entry;
+    }
+  }
+  std::vector<KeyRing> key_rings = make_key_rings(plan);
+  for (const PlanNode& node : plan.nodes) {
+    for (PeerKey& entry : key_rings[to_underlying(node.id)]) {
+      const auto own = entries.find({node.id, entry.peer});
+      const auto other = entries.find({entry.peer, node.id});
+      if (own == entries.end() || other == entries.end() || own->second.key != other->second.key ||
+          own->second.alternate_key != other->second.alternate_key) {
+        throw InputError(fmt::format("{} and {} have different keys for each other", get_file(node.id).string(),
+                                     get_file(entry.peer).string()));
+      }
+      entry = rotate_key(own->second, entry.key, round, get_file(node.id));
+    }
+  }
+  // A full disk must not leave the files of two rounds.
+  for (const PlanNode& node : plan.nodes) {
+    write_key_file(get_file(node.id) += ".new", key_rings[to_underlying(node.id)]);
+  }
+  for (const PlanNode& node : plan.nodes) {
+    std::filesystem::rename(get_file(node.id) += ".new", get_file(node.id));
+  }
+  return plan.nodes.size();
+}
+
+}  // namespace wabp

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/log_service.hpp"
+
+namespace wabp {
+
+/// Keeps the appended entries in memory.
+struct RecordingLogService final : LogService {
+  void append_entry(const LogEntry& entry) override { entries.push_back(entry); }
+  void on_message(NodeId /*sender*/, const ReplicationMessage& /*message*/) override {}
+  void on_timer(Timestamp /*now*/, MessageSender& /*sender*/) override {}
+  LogStatus get_status() const override { return {}; }
+
+  std::vector<LogEntry> entries;
+};
+
+}  // namespace wabp
