@@ -59,6 +59,7 @@ struct RefusalEntry {
   static constexpr std::uint8_t kTypeCode = 3;
   NodeId reporter{};
   Refusal refusal;
+  /// When the refusal becomes final. A substation writes the entry earlier.
   Timestamp time;
 
   bool operator==(const RefusalEntry&) const = default;

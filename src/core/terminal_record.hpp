@@ -51,13 +51,34 @@ struct BlockCurrents {
 };
 using PhaseCurrents = BlockCurrents<std::int16_t>;
 
+/// What a checkpoint without fault current proves. Stored in the two high bits of its `overcurrent_phases`.
+enum class CheckpointCondition : std::uint8_t {
+  normal,
+  /// The terminal's bus section was not known to be healthy.
+  bus_unbalanced,
+  /// A fault may have carried no current, but it would carry no more at the record's tick.
+  undervoltage,
+  /// The voltage has since risen from an undervoltage, or the bus section may have been faulted.
+  inconclusive,
+};
+
 /// A terminal's state at a tick that is a multiple of kCheckpointInterval.
 struct Checkpoint {
+  static constexpr unsigned kConditionUnit = 1U << 6U;
+
   /// Ticks until the current first changed, at most kCheckpointInterval. 0 if the terminal had bad quality.
   std::uint8_t change_offset_ms = 0;
   BlockCurrents<std::int8_t> currents;
 
   bool is_usable() const { return change_offset_ms != 0; }
+  bool has_overcurrent() const { return currents.overcurrent_phases % kConditionUnit != 0; }
+  CheckpointCondition get_condition() const {
+    return static_cast<CheckpointCondition>(currents.overcurrent_phases / kConditionUnit);
+  }
+  void set_condition(CheckpointCondition condition) {
+    currents.overcurrent_phases =
+        currents.overcurrent_phases % kConditionUnit + to_underlying(condition) * kConditionUnit;
+  }
   bool operator==(const Checkpoint&) const = default;
 };
 

@@ -11,8 +11,10 @@ constexpr Duration kRefusalScanInterval = 2ms;
 
 }  // namespace
 
-DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener)
+DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener,
+                               const ConflictHorizon& horizon)
     : listener_(listener),
+      window_length_(config.area.timing.window_length),
       zone_configs_(config.zones),
       store_(config.zones),
       terminal_zones_(store_.get_terminal_count()),
@@ -21,7 +23,7 @@ DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at,
   selected_zones_.reserve(config.zones.size());
   pending_zones_.reserve(config.zones.size());
   for (const ZoneConfig& zone : config.zones) {
-    add_zone(zone, WindowTracker(zone, config.area.timing, started_at));
+    add_zone(zone, WindowTracker(zone, config.area.timing, started_at, horizon));
   }
 }
 
@@ -59,24 +61,23 @@ void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::sp
       ++counters_.foreign_record_count;
       continue;
     }
-    if (source && store_.is_silent(*index, received_at)) {
-      lock_unobserved_zones(*index, received_at);
+    if (const Tick previous_tick = store_.get_newest_tick(*index); tick > previous_tick + 1ms) {
+      report_gap(*index, previous_tick, tick);
     }
     if (store_.add_record(*index, tick, tagged, !source, received_at)) {
       select_zones(*index, tagged.record, tick);
     }
   }
   for (const std::uint32_t zone_index : selected_zones_) {
-    update_zone(zone_index, tick, received_at, !source);
+    update_zone(zone_index, tick, received_at);
   }
 }
 
-void DecisionEngine::lock_unobserved_zones(std::uint32_t terminal_index, Timestamp now) {
+void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick) {
   const TerminalZones& membership = terminal_zones_[terminal_index];
   for (const std::optional<std::uint32_t>& zone_index : {membership.branch, membership.bus}) {
-    if (zone_index && is_unobservable(zones_[*zone_index], now)) {
-      zones_[*zone_index].tracker.lock_zone(now);
-      active_until_[*zone_index] = to_tick(now + kMaxTickAge);
+    if (zone_index) {
+      zones_[*zone_index].tracker.on_gap(previous_tick, tick);
     }
   }
 }
@@ -84,7 +85,8 @@ void DecisionEngine::lock_unobserved_zones(std::uint32_t terminal_index, Timesta
 inline void DecisionEngine::select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick) {
   const TerminalZones& membership = terminal_zones_[terminal_index];
   select_zone(membership.branch, is_disturbed(record.direction), tick);
-  select_zone(membership.bus, record.has_flag(TerminalFlag::bus_unbalanced), tick);
+  select_zone(membership.bus,
+              record.has_flag(TerminalFlag::bus_unbalanced) || record.has_flag(TerminalFlag::undervoltage), tick);
   select_zone(membership.breaker_failure, record.has_flag(TerminalFlag::breaker_failed), tick);
 }
 
@@ -106,14 +108,14 @@ inline void DecisionEngine::select_zone(const std::optional<std::uint32_t>& zone
   }
 }
 
-void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at, bool is_forwarded) {
+void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at) {
   Zone& zone = zones_[zone_index];
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
   for (const std::uint32_t index : zone.terminal_indexes) {
     const TaggedRecord* tagged = store_.find_record(index, tick);
     records.push_back(tagged == nullptr ? nullptr : &tagged->record);
   }
-  const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at, is_forwarded);
+  const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   if (window) {
     evidence_.tick = tick;
@@ -123,7 +125,7 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
     }
     listener_.on_decision(zone.config, *window, evidence_, received_at);
   }
-  if (!zone.tracker.is_idle(tick)) {
+  if (!zone.tracker.is_idle()) {
     active_until_[zone_index] = std::max(active_until_[zone_index], to_tick(tick + kMaxTickAge));
   }
   track_candidate(zone_index);
@@ -143,7 +145,7 @@ void DecisionEngine::on_clock_fault(Timestamp now) {
   }
 }
 
-void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
+void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good, std::optional<Tick> refusable_start) {
   // The absolute value keeps the scan running after the clock has stepped back.
   if (std::chrono::abs(drained_until - last_refusal_scan_at_) < kRefusalScanInterval) {
     return;
@@ -151,10 +153,13 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
   last_refusal_scan_at_ = drained_until;
   for (std::size_t position = 0; position < pending_zones_.size();) {
     Zone& zone = zones_[pending_zones_[position]];
-    if (const std::optional<Refusal> refusal = zone.tracker.take_refusal(drained_until, is_clock_good)) {
-      listener_.on_refusal(*refusal);
+    WindowTracker& tracker = zone.tracker;
+    if (tracker.has_candidate() && tracker.get_refusal_time(is_clock_good) <= drained_until &&
+        tracker.get_candidate_start() <= refusable_start.value_or(Tick::max())) {
+      const Refusal refusal = tracker.take_refusal(drained_until, !refusable_start);
+      listener_.on_refusal(refusal);
       if (!is_unobservable(zone, drained_until)) {
-        add_unobservable_candidates(*refusal, drained_until);
+        add_unobservable_candidates(refusal, drained_until);
       }
     }
     if (zone.tracker.has_candidate()) {
@@ -167,18 +172,40 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
   }
 }
 
+Tick DecisionEngine::get_latest_due_start(Timestamp time) const {
+  Tick start;
+  for (const std::uint32_t zone_index : pending_zones_) {
+    const WindowTracker& tracker = zones_[zone_index].tracker;
+    if (tracker.has_candidate() && tracker.get_refusal_time(true) <= time) {
+      start = std::max(start, tracker.get_candidate_start());
+    }
+  }
+  return start;
+}
+
+Tick DecisionEngine::get_earliest_candidate_start() const {
+  Tick start = Tick::max();
+  for (const std::uint32_t zone_index : pending_zones_) {
+    if (const WindowTracker& tracker = zones_[zone_index].tracker; tracker.has_candidate()) {
+      start = std::min(start, tracker.get_candidate_start());
+    }
+  }
+  return start;
+}
+
 bool DecisionEngine::is_unobservable(const Zone& zone, Timestamp now) const {
   return std::all_of(zone.terminal_indexes.begin(), zone.terminal_indexes.end(),
                      [&](std::uint32_t index) { return store_.is_silent(index, now) || store_.is_degraded(index); });
 }
 
 void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Timestamp now) {
+  const Tick last_tick = to_tick(cause.window.start + window_length_) - 1ms;
   for (const NodeId substation : cause.substations) {
     for (const std::uint32_t zone_index : substation_zones_[to_underlying(substation)]) {
       Zone& zone = zones_[zone_index];
       if (is_unobservable(zone, now)) {
         const Window window{zone.config.id, 1, cause.window.start};
-        zone.tracker.add_candidate({window, cause.reason, get_substations(zone.config.terminals)}, to_tick(now),
+        zone.tracker.add_candidate({window, cause.reason, get_substations(zone.config.terminals)}, last_tick,
                                    cause.window.start);
         track_candidate(zone_index);
       }

@@ -39,16 +39,23 @@ struct ZoneImpairment {
 /// The part of a master that turns terminal records into decisions and refusals.
 class DecisionEngine {
  public:
-  /// `config` and `listener` must outlive the engine. No member function allocates.
-  DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener);
+  /// `config`, `listener` and `horizon` must outlive the engine. No member function allocates.
+  DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener,
+                 const ConflictHorizon& horizon = kSoleMasterHorizon);
 
   /// `source` is the authenticated sender, or nullopt for records that the peer master forwarded.
   void on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
                   Timestamp received_at);
 
   /// Reports refusals. Every record received before `drained_until` has been passed to on_records(). Call it at least
-  /// every few milliseconds.
-  void on_timer(Timestamp drained_until, bool is_clock_good = true);
+  /// every few milliseconds. A candidate that starts after `refusable_start` waits; nullopt means that the listener
+  /// defers each refusal until kUnannouncedRefusalDelay after its start.
+  void on_timer(Timestamp drained_until, bool is_clock_good = true, std::optional<Tick> refusable_start = Tick::max());
+
+  /// Returns the latest start of the candidates that are due for refusal by `time`; Tick{} if there is none.
+  Tick get_latest_due_start(Timestamp time) const;
+  /// Returns the earliest start of the candidates; Tick::max() if there is none.
+  Tick get_earliest_candidate_start() const;
 
   /// Notes that earlier readings of the local clock are not comparable with `now`.
   void on_clock_fault(Timestamp now);
@@ -84,17 +91,17 @@ class DecisionEngine {
   };
 
   void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);
-  /// The peer may have refused a fault while this master received none of the zone's records.
-  void lock_unobserved_zones(std::uint32_t terminal_index, Timestamp now);
+  void report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick);
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(const std::optional<std::uint32_t>& zone_index, bool is_picked_up, Tick tick);
-  void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at, bool is_forwarded);
+  void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
   void track_candidate(std::uint32_t zone_index);
   bool is_unobservable(const Zone& zone, Timestamp now) const;
   /// A fault in the direction of the substations of `cause` may be in any of their zones that no terminal observes.
   void add_unobservable_candidates(const Refusal& cause, Timestamp now);
 
   DecisionListener& listener_;
+  Duration window_length_;
   std::span<const ZoneConfig> zone_configs_;
   RecordStore store_;
   std::vector<Zone> zones_;

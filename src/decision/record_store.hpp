@@ -22,6 +22,8 @@ class RecordStore {
 
   NodeId get_substation(std::uint32_t index) const { return terminals_[index].substation; }
 
+  Tick get_newest_tick(std::uint32_t index) const { return terminals_[index].newest_tick; }
+
   /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
   bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
 

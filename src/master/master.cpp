@@ -20,21 +20,24 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       endpoint_(config.id, keys, transport, start.time),
       clock_monitor_(config.area, config.area.substations.size() + config.area.tie_substations.size(), start),
       authority_(config.area, config.id, endpoint_, start.time),
-      engine_(config, start.time, *this),
-      trace_recorder_(engine_, log),
       orders_(config.area, config.zones, log),
       links_(config, endpoint_, clock_monitor_, orders_),
+      refusals_(config, links_, endpoint_, log, start),
+      engine_(config, start.time, *this, refusals_),
+      trace_recorder_(engine_, log),
       dispatcher_(config, endpoint_, authority_, links_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       now_(start.time) {}
 
 void Master::update_clock(const ClockReading& clock) {
   now_ = clock.time;
+  refusals_.set_clock(clock);
   if (clock_monitor_.detect_fault(clock)) {
     authority_.on_clock_fault(now_);
     dispatcher_.on_clock_fault();
     engine_.on_clock_fault(now_);
     links_.on_clock_fault();
+    refusals_.on_clock_fault();
   }
 }
 
@@ -78,7 +81,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
     return true;
   };
   const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
-    links_.on_heartbeat(link_index, heartbeat);
+    links_.on_heartbeat(link_index, heartbeat, envelope);
     clock_monitor_.on_peer_report(link_index, heartbeat.inbound_delay);
     order_dispatcher_.on_heartbeat(envelope.sender, link_index, heartbeat, now_);
     return true;
@@ -105,12 +108,16 @@ void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope)
     engine_.on_records(std::nullopt, evidence.tick, as_span(evidence.records), envelope.received_at);
     return true;
   };
+  const auto on_notice = [&](const RefusalNotice& notice) {
+    refusals_.on_notice(envelope, notice);
+    return true;
+  };
   const auto on_forwarded_acknowledgement = [&](const Acknowledgement& acknowledgement) {
     dispatcher_.on_acknowledgement(acknowledgement);
     return true;
   };
   endpoint_.dispatch_messages(datagram,
-                              Overloaded{on_evidence, on_forwarded_acknowledgement,
+                              Overloaded{on_evidence, on_notice, on_forwarded_acknowledgement,
                                          [&](const RelayRequest& request) { return on_relay_request(request); },
                                          [&](const auto& message) { return on_common_message(envelope, message); }});
 }
@@ -144,17 +151,37 @@ void Master::on_refusal(const Refusal& refusal) {
   ++refusal_count_;
   const auto zone = std::ranges::find(config_.zones, refusal.window.zone, &ZoneConfig::id);
   trace_recorder_.request_latest_trace(*zone, refusal.window, now_);
-  log_.append_entry(RefusalEntry{.reporter = config_.id, .refusal = refusal, .time = now_});
+  refusals_.submit_refusal(refusal);
 }
 
 void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
   authority_.on_timer(now_, clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog);
   dispatcher_.on_timer(now_, drained_until);
-  engine_.on_timer(drained_until, clock_monitor_.is_good());
-  send_heartbeats(drained_until);
+  process_refusals(drained_until);
+  send_heartbeats();
   trace_recorder_.on_timer(drained_until);
   process_log();
+}
+
+void Master::process_refusals(Timestamp drained_until) {
+  refusals_.set_held_epoch(authority_.get_held_epoch(now_));
+  engine_.on_timer(drained_until, clock_monitor_.is_good(), refusals_.find_refusable_start());
+  refusals_.log_due_refusals();
+  if (refusals_.is_notice_due()) {
+    refusals_.send_notice(engine_.get_latest_due_start(now_ + RefusalCoordinator::kNoticeRetention),
+                          clock_monitor_.is_good());
+    update_durable_time(drained_until);
+  }
+}
+
+void Master::update_durable_time(Timestamp drained_until) {
+  if (const LogStatus log_status = log_.get_status(); log_status.synced_count >= checkpoint_entry_count_) {
+    const Tick reported_until = std::min(
+        {to_tick(drained_until), engine_.get_earliest_candidate_start(), refusals_.get_earliest_deferred_start()});
+    durable_until_ = std::exchange(checkpoint_time_, reported_until);
+    checkpoint_entry_count_ = log_status.appended_count;
+  }
 }
 
 void Master::process_log() {
@@ -168,7 +195,7 @@ void Master::process_log() {
   }
 }
 
-void Master::send_heartbeats(Timestamp drained_until) {
+void Master::send_heartbeats() {
   const bool was_streaming = now_ < stream_until_;
   stream_until_ = to_tick(engine_.get_last_fault_tick() + config_.area.timing.stream_hold);
   if (!was_streaming && now_ < stream_until_) {
@@ -176,10 +203,6 @@ void Master::send_heartbeats(Timestamp drained_until) {
   }
   if (now_ < links_.get_next_send_time()) {
     return;
-  }
-  if (const LogStatus log_status = log_.get_status(); log_status.synced_count >= checkpoint_entry_count_) {
-    durable_until_ = std::exchange(checkpoint_time_, drained_until);
-    checkpoint_entry_count_ = log_status.appended_count;
   }
   links_.send_heartbeats({.holds_authority = authority_.get_held_epoch(now_).has_value(),
                           .is_clock_good = clock_monitor_.is_good(),

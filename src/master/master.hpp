@@ -2,6 +2,7 @@
 
 #include "master/command_dispatcher.hpp"
 #include "master/order_dispatcher.hpp"
+#include "master/refusal_coordinator.hpp"
 #include "master/substation_links.hpp"
 #include "master/trace_recorder.hpp"
 
@@ -36,7 +37,9 @@ class Master final : public Node, private DecisionListener {
   bool on_common_message(const Envelope& envelope, const T& message);
   bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);
   bool on_relay_request(const RelayRequest& request);
-  void send_heartbeats(Timestamp drained_until);
+  void process_refusals(Timestamp drained_until);
+  void update_durable_time(Timestamp drained_until);
+  void send_heartbeats();
   void process_log();
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
@@ -50,17 +53,19 @@ class Master final : public Node, private DecisionListener {
   Endpoint endpoint_;
   ClockMonitor clock_monitor_;
   MasterAuthority authority_;
-  DecisionEngine engine_;
-  TraceRecorder trace_recorder_;
   OrderTable orders_;
   SubstationLinks links_;
+  RefusalCoordinator refusals_;
+  DecisionEngine engine_;
+  TraceRecorder trace_recorder_;
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
 
   Timestamp now_;
   Tick stream_until_;
   Epoch logged_epoch_{};
-  /// The log's entry count at `checkpoint_time_`. Once that many are synced, that time becomes `durable_until_`.
+  /// The log's entry count when every window before `checkpoint_time_` had been reported. Once that many are synced,
+  /// that time becomes `durable_until_`.
   std::uint64_t checkpoint_entry_count_ = 0;
   Timestamp checkpoint_time_;
   Timestamp durable_until_;

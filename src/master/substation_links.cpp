@@ -38,6 +38,12 @@ std::optional<Duration> SubstationLinks::find_path_delay(NodeId substation, Time
                                                                  : std::nullopt;
 }
 
+Timestamp SubstationLinks::get_refusal_bound(NodeId substation, Timestamp deadline) const {
+  const Link& link = links_[*find_index(substation)];
+  return std::min(deadline - kUnannouncedRefusalDelay,
+                  deadline > link.no_refusal_until ? deadline : link.no_refusal_from);
+}
+
 void SubstationLinks::on_frame(std::size_t index, Tick tick) {
   Link& link = links_[index];
   if (std::chrono::abs(tick - link.last_tick) > kMaxFrameGap) {
@@ -46,8 +52,16 @@ void SubstationLinks::on_frame(std::size_t index, Tick tick) {
   link.last_tick = std::max(link.last_tick, tick);
 }
 
-void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat) {
+void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope) {
   Link& link = links_[index];
+  if (heartbeat.alarms.contains(Alarm::no_holder) || heartbeat.alarms.contains(Alarm::clock_fault) ||
+      envelope.sent_at > link.no_refusal_until) {
+    link.no_refusal_from = envelope.received_at;
+    link.no_refusal_until = {};
+  }
+  if (!heartbeat.alarms.contains(Alarm::no_holder)) {
+    link.no_refusal_until = std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime;
+  }
   link.alarms = heartbeat.alarms;
   link.has_config_mismatch = std::ranges::count(heartbeat.zone_digests, link.zone_digest) == 0;
 }
@@ -56,6 +70,7 @@ void SubstationLinks::on_clock_fault() {
   next_send_at_ = {};
   for (Link& link : links_) {
     link.first_tick = link.last_tick = {};
+    link.no_refusal_until = {};
   }
 }
 
@@ -68,7 +83,8 @@ void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, Tick durable_un
   next_send_at_ = std::max(next_send_at_, expedited_count_ > 0 ? now : now - 1ms);
   for (int count = 0; count < kHeartbeatsPerCall; ++count) {
     const Link& link = links_[next_index_];
-    heartbeat.reported_from = link.first_tick;
+    // A substation must not wait for the report of a master that its frames do not reach.
+    heartbeat.reported_from = now - link.last_tick < kReachabilityTimeout ? link.first_tick : to_tick(now);
     heartbeat.reported_until = std::min(link.last_tick, durable_until);
     heartbeat.order_digest = orders_.get_digest(link.substation);
     heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);

@@ -27,8 +27,11 @@ class SubstationLinks {
   /// Returns the measured one-way delay, or nullopt if frames are not arriving.
   std::optional<Duration> find_path_delay(NodeId substation, Timestamp now) const;
 
+  /// Returns an upper bound on the start of every refusal of `substation` that becomes final before `deadline`.
+  Timestamp get_refusal_bound(NodeId substation, Timestamp deadline) const;
+
   void on_frame(std::size_t index, Tick tick);
-  void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat);
+  void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
   void on_clock_fault();
 
   /// Sends the next few heartbeats; `heartbeat` has the fields that are the same for all substations.
@@ -48,6 +51,9 @@ class SubstationLinks {
     /// The latest unbroken run of frames.
     Tick first_tick;
     Tick last_tick;
+    /// The latest unbroken interval in which the heartbeats show that the substation wrote no refusal.
+    Timestamp no_refusal_from;
+    Timestamp no_refusal_until;
     AlarmSet alarms;
     bool has_config_mismatch = false;
   };

@@ -4,10 +4,9 @@
 #include "measurement/breaker_monitor.hpp"
 #include "measurement/bus_sample.hpp"
 #include "measurement/current_compensator.hpp"
+#include "measurement/masking_monitor.hpp"
 
 namespace wabp {
-
-inline constexpr double kLostVoltagePu = 0.5;
 
 /// What a terminal's record needs to know about its bus section at one tick.
 struct BusConditions {
@@ -58,6 +57,7 @@ class TerminalMonitor {
 
   CurrentCompensator compensator_;
   BreakerMonitor breaker_;
+  MaskingMonitor masking_monitor_;
   bool is_transformer_;
   /// The zone of the terminal's line or transformer.
   std::optional<ZoneId> element_zone_;

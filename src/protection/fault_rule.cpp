@@ -8,8 +8,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr int kOperatePercent = 100;
-/// A zone is healthy only below this share of the characteristic, so that noise cannot split one fault in two.
-constexpr int kDropoutPercent = 85;
+/// Exceeds the ratio errors of healthy CTs.
+constexpr std::int32_t kReportingSlopePercent = 10;
 
 enum class CheckpointState : std::uint8_t { healthy, unknown, faulted };
 
@@ -46,7 +46,9 @@ class ZoneEvaluation {
     }
     const Differential differential = make_differential(settings_, records_);
     if (!differential.exceeds_characteristic(kOperatePercent)) {
-      return {.is_healthy = !differential.exceeds_characteristic(kDropoutPercent)};
+      return make_differential(make_reporting_settings(settings_), records_).exceeds_characteristic(kDropoutPercent)
+                 ? make_candidate(find_pickup_start(), get_contradiction_reason())
+                 : RuleResult{.is_healthy = !differential.exceeds_characteristic(kDropoutPercent)};
     }
     return evaluate_operating_branch(differential);
   }
@@ -131,10 +133,12 @@ class ZoneEvaluation {
 
   /// One end may reclose onto a fault while another still reports the previous window.
   RuleResult evaluate_reclosed_branch(bool is_faulted) const {
-    const bool is_tripped_end_closed = std::any_of(records_.begin(), records_.end(), [](const TerminalRecord* record) {
-      return record->has_flag(TerminalFlag::tripped) && record->has_flag(TerminalFlag::breaker_closed);
-    });
-    const std::optional<Tick> start = is_faulted && !is_tripped_end_closed ? find_fault_start() : std::nullopt;
+    const bool has_reclosed =
+        has_flag(TerminalFlag::breaker_closed) &&
+        std::none_of(records_.begin(), records_.end(), [](const TerminalRecord* record) {
+          return record->has_flag(TerminalFlag::tripped) && record->has_flag(TerminalFlag::breaker_closed);
+        });
+    const std::optional<Tick> start = is_faulted && has_reclosed ? find_fault_start() : std::nullopt;
     return start ? make_trip(*start) : RuleResult{};
   }
 
@@ -208,6 +212,12 @@ RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& setting
     default:
       return evaluation.evaluate_branch();
   }
+}
+
+ZoneSettings make_reporting_settings(ZoneSettings settings) {
+  settings.pickup_milli_pu *= 2;
+  settings.slope1_percent = std::min(settings.slope1_percent, kReportingSlopePercent);
+  return settings;
 }
 
 Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing) {

@@ -8,6 +8,9 @@
 
 namespace wabp {
 
+/// A zone is healthy only below this share of the characteristic, so that noise cannot split one fault in two.
+inline constexpr int kDropoutPercent = 85;
+
 struct RuleResult {
   bool is_trip = false;
   /// With `is_trip`, the decision's window. Otherwise the candidate window of a zone that may be faulted, if any.
@@ -22,6 +25,10 @@ struct RuleResult {
 
 /// The fault rule; see docs/fault-rule.md. Pure, in integer arithmetic, and defined for any values in `records`.
 RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, ZoneRecords records);
+
+/// Returns the characteristic above which a differential current must be reported even if it cannot trip: the
+/// documented pickup, with little restraint.
+ZoneSettings make_reporting_settings(ZoneSettings settings);
 
 /// Returns the instant from which nothing executes for `window`.
 Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing);

@@ -1,24 +1,23 @@
 #include "protection/window_tracker.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
+
+#include "protection/fault_free.hpp"
 
 namespace wabp {
 namespace {
 
-/// Local relays clear any fault within this time.
-constexpr Duration kMaxFaultDuration = 500ms;
 /// Least time that a candidate waits for the records of slower substations.
 constexpr Duration kAnswerTimeout = 40ms;
-/// Terminals stay picked up for at most this long after the refusal of the fault that picked them up.
-constexpr Duration kDropoutTime = 40ms;
 /// Breakers take longer than this to interrupt a fault.
 constexpr Duration kMinClearingTime = 20ms;
+/// A bus fault that trips has left the phasor filter this long after its inception.
+constexpr Duration kMaxBusClearingTime = 150ms;
 /// A detectable fault has twice the pickup current, so it operates the differential within half a cycle.
 constexpr Duration kMaxOperateTime = 10ms;
-/// In current units. Only the checkpoints of a faulted bus have a larger charging bound.
-constexpr double kMaxChargingBound = 1000.0 * kCurrentUnitsPerPu;
+/// The phasor filter shows a fault that operates the differential for longer than this.
+constexpr Duration kMinFaultVisibility = 8ms;
 
 bool is_branch_zone(const ZoneConfig& zone) {
   return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
@@ -34,12 +33,6 @@ bool has_usable_evidence(ZoneRecords records) {
                      [](const TerminalRecord* record) { return record != nullptr && record->is_usable(); });
 }
 
-bool has_undervoltage(ZoneRecords records) {
-  return std::any_of(records.begin(), records.end(), [](const TerminalRecord* record) {
-    return record->has_flag(TerminalFlag::breaker_closed) && record->has_flag(TerminalFlag::undervoltage);
-  });
-}
-
 bool has_disturbed_terminal(ZoneRecords records) {
   return std::any_of(records.begin(), records.end(),
                      [](const TerminalRecord* record) { return record != nullptr && is_disturbed(record->direction); });
@@ -50,127 +43,180 @@ bool has_flagged_terminal(ZoneRecords records, TerminalFlag flag) {
                      [flag](const TerminalRecord* record) { return record != nullptr && record->has_flag(flag); });
 }
 
-/// The checkpoints of a faulted bus read healthy, so a window that follows one may start long after its fault.
-bool follows_bus_fault(ZoneRecords records) {
-  return std::any_of(records.begin(), records.end(), [](const TerminalRecord* record) {
-    return std::ranges::any_of(as_span(record->checkpoints), [](const Checkpoint& checkpoint) {
-      return std::ldexp(checkpoint.currents.charging_bound, checkpoint.currents.exponent) > kMaxChargingBound;
-    });
+bool awaits_bus_clearance(ZoneRecords records) {
+  return std::ranges::any_of(records, [](const TerminalRecord* record) {
+    return record->has_flag(TerminalFlag::bus_faulted) &&
+           std::chrono::milliseconds{record->bus_age_ms} < kMaxBusClearingTime;
   });
 }
 
 }  // namespace
 
-WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at)
-    : zone_(zone), timing_(timing), started_at_(started_at), locked_until_(started_at + kMaxFaultDuration) {}
+WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at,
+                             const ConflictHorizon& horizon)
+    : zone_(zone),
+      timing_(timing),
+      horizon_(horizon),
+      started_at_(started_at),
+      is_recoverable_(zone.kind == ZoneKind::breaker_failure) {}
 
-std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at,
-                                                bool is_forwarded) {
+std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at) {
   const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, records);
   const bool is_usable = has_usable_evidence(records);
   const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && has_disturbed_terminal(records);
-  if (is_usable) {
-    update_lock(result, tick, records, is_forwarded);
+  if (last_reclose_tick_ < last_isolated_tick_ && last_isolated_tick_ < tick &&
+      has_flagged_terminal(records, TerminalFlag::breaker_closed)) {
+    last_reclose_tick_ = tick;
+  }
+  const bool had_candidate_ended = candidate_ && has_candidate_ended();
+  if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
+    track_fault_state(result, tick, records);
   }
   std::optional<Window> decision;
   if (result.is_trip) {
     decision = on_trip(*result.window, tick, records, received_at);
-  } else if (result.window) {
-    add_candidate({*result.window, result.reason, find_deficient_substations(records)}, tick, received_at);
-  } else if (is_picked_up && !is_usable) {
+    last_fault_tick_ = std::max(last_fault_tick_, tick);
+  } else if (result.window || (is_picked_up && !is_usable)) {
     // A reverse end alone proves nothing: an overlapping fault or a capacitive load reverses a faulted line's end too.
-    add_candidate({{zone_.id, 1, tick}, result.reason, find_deficient_substations(records)}, tick, received_at);
+    on_suspected_fault(result.window.value_or(Window{zone_.id, 1, tick}), result.reason, tick, records, received_at);
   } else if (result.is_healthy || is_picked_up) {
     on_answer(tick, zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records) || has_undervoltage(records),
               received_at);
   }
-  if (is_usable && is_branch) {
-    track_differential(result, tick, records);
-  }
-  if (candidate_ && is_branch && tick >= candidate_->first_tick &&
-      has_flagged_terminal(records, TerminalFlag::tripped)) {
+  if (candidate_ && is_branch && !had_candidate_ended && is_candidate_tripped(tick, records)) {
     candidate_.reset();
   }
   return decision;
 }
 
-void WindowTracker::track_differential(const RuleResult& result, Tick tick, ZoneRecords records) {
-  if (result.window) {
-    if (candidate_ && tick >= candidate_->first_tick) {
-      candidate_->first_operate_tick = std::min(candidate_->first_operate_tick, tick);
-    }
-  } else if (result.is_healthy || has_flagged_terminal(records, TerminalFlag::bus_faulted)) {
-    last_restrained_tick_ = std::max(last_restrained_tick_, tick);
+void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, ZoneRecords records,
+                                       Timestamp received_at) {
+  add_candidate({window, reason, find_deficient_substations(records)}, tick, received_at);
+  if (!candidate_ || !has_usable_evidence(records)) {
+    return;
+  }
+  if (exceeds_pickup(make_reporting_settings(zone_.settings), records, kDropoutPercent)) {
+    last_confirmed_tick_ = std::max(last_confirmed_tick_, tick);
+  }
+  if (is_branch_zone(zone_) && awaits_bus_clearance(records)) {
+    candidate_->opened_at = received_at;
   }
 }
 
-void WindowTracker::update_lock(const RuleResult& result, Tick tick, ZoneRecords records, bool is_forwarded) {
-  if (tick >= locked_until_ || tick <= std::max(last_fault_tick_, last_refusal_tick_)) {
-    return;
+bool WindowTracker::is_candidate_tripped(Tick tick, ZoneRecords records) const {
+  const Tick first_tick = candidate_->first_tick;
+  return tick >= first_tick && std::ranges::any_of(records, [&](const TerminalRecord* record) {
+           if (record == nullptr || !record->has_flag(TerminalFlag::tripped)) {
+             return false;
+           }
+           // An end that stays open still reports the previous window after another end has reclosed.
+           const Tick latest_inception = tick - std::chrono::milliseconds{record->since_age_ms} + kCheckpointInterval;
+           return last_reclose_tick_ <= latest_inception || first_tick < last_reclose_tick_;
+         });
+}
+
+bool WindowTracker::has_candidate_ended() const {
+  return last_answered_tick_ >= candidate_->first_tick &&
+         std::max(fault_free_tick_, last_isolated_tick_) > candidate_->first_tick + kMinClearingTime;
+}
+
+void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, ZoneRecords records) {
+  fault_free_tick_ = find_fault_free_tick(zone_, tick, records, result, fault_free_tick_);
+  if (!has_flagged_terminal(records, TerminalFlag::breaker_closed)) {
+    last_isolated_tick_ = std::max(last_isolated_tick_, tick);
   }
-  // The peer forwards only the evidence of its decisions, so it has seen the zone healthy.
-  const bool is_new_fault = std::exchange(is_lock_provisional_, false) && is_forwarded && result.is_trip;
-  // Undervoltage or through current can hide a fault that is still there.
-  const bool may_hide_fault = (zone_.kind != ZoneKind::breaker_failure && has_undervoltage(records)) ||
-                              (is_branch_zone(zone_) && exceeds_pickup(zone_.settings, records, 100));
-  if (is_new_fault || (result.is_healthy && !may_hide_fault)) {
-    locked_until_ = {};
+  if (first_unhealthy_tick_ <= fault_free_tick_) {
+    first_unhealthy_tick_ = Tick::max();
+  }
+  if (!result.is_healthy && tick > fault_free_tick_) {
+    first_unhealthy_tick_ = std::min(first_unhealthy_tick_, tick);
+  }
+  is_recoverable_ =
+      fault_free_tick_ + kCheckpointInterval > tick &&
+      std::ranges::any_of(records, [](const TerminalRecord* record) { return !record->checkpoints.empty(); });
+}
+
+void WindowTracker::on_gap(Tick previous_tick, Tick tick) {
+  last_gap_tick_ = std::max(last_gap_tick_, tick - 1ms);
+  if (tick > previous_tick + kMinFaultVisibility) {
+    last_long_gap_tick_ = std::max(last_long_gap_tick_, tick - 1ms);
   }
 }
 
 std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, ZoneRecords records,
                                              Timestamp received_at) {
-  last_fault_tick_ = std::max(last_fault_tick_, tick);
   if (window.start <= last_trip_start_) {
+    // After a very short dead time, the rule still gives the previous window.
+    if (follows_reclose(tick)) {
+      on_suspected_fault({zone_.id, 1, last_reclose_tick_}, RefusalReason::window_closed, tick, records, received_at);
+    }
     return std::nullopt;
   }
-  const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, records, received_at);
   last_trip_start_ = window.start;
-  locked_until_ = window.start + kMaxFaultDuration;
-  if (obstacle) {
-    candidate_ = Candidate{{window, *obstacle, find_deficient_substations(records)}, tick, tick, received_at};
-    return std::nullopt;
+  first_trip_tick_ = tick;
+  if (candidate_ && !has_candidate_ended()) {
+    candidate_.reset();
   }
-  candidate_.reset();
-  return window;
+  const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, tick, records, received_at);
+  if (!obstacle) {
+    return window;
+  }
+  if (!candidate_) {
+    candidate_ = Candidate{{window, *obstacle, find_deficient_substations(records)}, tick, tick, received_at};
+  }
+  candidate_->last_tick = std::max(candidate_->last_tick, tick);
+  last_confirmed_tick_ = std::max(last_confirmed_tick_, tick);
+  return std::nullopt;
 }
 
-std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& window, ZoneRecords records,
+std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& window, Tick tick, ZoneRecords records,
                                                                Timestamp received_at) const {
   if (window.start < started_at_) {
     return RefusalReason::before_start;
   }
-  if (window.start <= last_refusal_tick_ || window.start < locked_until_ ||
-      received_at >= get_window_close_time(window, zone_.settings, timing_) ||
-      may_follow_peer_refusal(window, records, received_at)) {
+  // A fault that has been seen may return by evolving into other phases, without a rise of voltage.
+  const Tick proven_bound = find_inception_bound(zone_, tick, records, fault_free_tick_);
+  const Tick inception_bound = first_unhealthy_tick_ < proven_bound ? fault_free_tick_ : proven_bound;
+  // A breaker-failure window starts when a timer of its substation expires, so one failure has no second window.
+  const bool may_conflict =
+      window.stage == 1 && (tick <= fault_free_tick_ || may_be_decided(inception_bound, window) ||
+                            may_be_refused(inception_bound, received_at + timing_.command_deadline));
+  if (may_conflict || received_at >= get_window_close_time(window, zone_.settings, timing_)) {
     return RefusalReason::window_closed;
   }
   return std::nullopt;
 }
 
-bool WindowTracker::may_follow_peer_refusal(const Window& window, ZoneRecords records, Timestamp received_at) const {
-  Tick operate_tick = candidate_ ? candidate_->first_operate_tick : Tick::max();
-  if (is_branch_zone(zone_) && follows_bus_fault(records)) {
-    operate_tick = std::min(operate_tick, last_restrained_tick_ + 1ms);
+bool WindowTracker::may_be_refused(Tick inception_bound, Timestamp deadline) const {
+  const Timestamp latest_start =
+      std::max({Timestamp{last_final_refusal_start_},
+                std::min<Timestamp>(last_deferred_refusal_start_, deadline - kUnannouncedRefusalDelay),
+                horizon_.get_refusal_bound(zone_, deadline)});
+  const Window earliest_window{zone_.id, 1, to_tick(inception_bound - kMaxOperateTime)};
+  return earliest_window.start <= latest_start &&
+         get_window_close_time(earliest_window, zone_.settings, timing_) <= deadline;
+}
+
+bool WindowTracker::may_be_decided(Tick inception_bound, const Window& window) const {
+  if (last_fault_tick_ > fault_free_tick_) {
+    return true;
   }
-  if (operate_tick >= window.start) {
+  // An earlier window needs a tripping tick between `inception_bound` and the checkpoint that `window` follows.
+  const Tick checkpoint_tick = get_checkpoint_tick(window.start - 1ms);
+  if (checkpoint_tick <= inception_bound || horizon_.get_tenure_start() <= inception_bound) {
     return false;
   }
-  const Window earliest_window{window.zone, window.stage, to_tick(operate_tick - kMaxOperateTime)};
-  return received_at + timing_.command_deadline >= get_window_close_time(earliest_window, zone_.settings, timing_);
+  return last_long_gap_tick_ > inception_bound ||
+         (last_gap_tick_ > inception_bound && first_unhealthy_tick_ < checkpoint_tick);
 }
 
 void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received_at) {
   last_answered_tick_ = std::max(last_answered_tick_, tick);
   // An isolated or de-energized zone is healthy whether or not it was faulted before.
-  if (!candidate_ || tick < candidate_->first_tick || last_fault_tick_ >= candidate_->first_tick ||
+  if (!candidate_ || tick < candidate_->first_tick || last_confirmed_tick_ >= get_candidate_start() ||
       (may_be_cleared && (tick > candidate_->first_tick + kMinClearingTime ||
                           candidate_->refusal.reason == RefusalReason::contradictory_evidence))) {
-    return;
-  }
-  // A differential that operated for this long may have been a fault that ended without an open breaker.
-  if (to_tick(tick - 2 * kMinClearingTime) > candidate_->first_operate_tick) {
     return;
   }
   if (tick >= candidate_->last_tick) {
@@ -179,22 +225,18 @@ void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received
   }
   candidate_->first_tick = candidate_->refusal.window.start = tick + 1ms;
   candidate_->opened_at = received_at;
-  if (candidate_->first_operate_tick <= tick) {
-    candidate_->first_operate_tick = Tick::max();
-  }
 }
 
 void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
-  const bool is_refused = refusal.window.start <= last_refusal_tick_ && tick < last_refusal_tick_ + kDropoutTime;
-  const bool is_decided =
-      tick <= last_fault_tick_ || (tick < locked_until_ && tick < last_fault_tick_ + timing_.window_length);
-  if (tick <= last_answered_tick_ || is_refused || is_decided) {
+  const bool is_decided = !follows_reclose(tick) &&
+                          (tick <= last_fault_tick_ ||
+                           (last_fault_tick_ > fault_free_tick_ && tick < last_fault_tick_ + timing_.window_length));
+  if (tick <= last_answered_tick_ || tick < refused_until_ || is_decided) {
     return;
   }
   if (!candidate_) {
     candidate_ = Candidate{refusal, tick, tick, received_at};
-    candidate_->refusal.window.start =
-        std::max({refusal.window.start, last_answered_tick_ + 1ms, last_refusal_tick_ + 1ms});
+    candidate_->refusal.window.start = std::max({refusal.window.start, last_answered_tick_ + 1ms, refused_until_});
     return;
   }
   candidate_->last_tick = std::max(candidate_->last_tick, tick);
@@ -207,43 +249,40 @@ void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp r
   }
 }
 
-void WindowTracker::lock_zone(Timestamp now) {
-  is_lock_provisional_ |= now >= locked_until_;
-  locked_until_ = now + kMaxFaultDuration;
-}
-
 void WindowTracker::on_clock_fault(Timestamp now) {
   started_at_ = std::min(started_at_, now);
-  last_refusal_tick_ = std::min(last_refusal_tick_, to_tick(now));
-  locked_until_ = std::min(locked_until_, now + kMaxFaultDuration);
   if (candidate_) {
     candidate_->opened_at = now;
   }
 }
 
-Timestamp WindowTracker::get_refusal_time(const Candidate& candidate, bool is_clock_good) const {
-  const Window& window = candidate.refusal.window;
+Timestamp WindowTracker::get_refusal_time(bool is_clock_good) const {
+  const Window& window = candidate_->refusal.window;
   const Timestamp close_at = get_window_close_time(window, zone_.settings, timing_);
   // A wrong clock still measures intervals, and the window started before the candidate opened.
-  return is_clock_good ? std::max(close_at, candidate.opened_at + kAnswerTimeout)
-                       : candidate.opened_at + (close_at - window.start);
+  return is_clock_good ? std::max(close_at, candidate_->opened_at + kAnswerTimeout)
+                       : candidate_->opened_at + (close_at - window.start);
 }
 
-std::optional<Refusal> WindowTracker::take_refusal(Timestamp now, bool is_clock_good) {
-  if (!candidate_ || now < get_refusal_time(*candidate_, is_clock_good)) {
-    return std::nullopt;
-  }
-  last_refusal_tick_ = to_tick(now);
-  lock_zone(now);
-  is_lock_provisional_ &= candidate_->first_operate_tick == Tick::max();
-  return std::exchange(candidate_, std::nullopt)->refusal;
+Refusal WindowTracker::take_refusal(Timestamp now, bool is_deferred) {
+  const Candidate candidate = *std::exchange(candidate_, std::nullopt);
+  const Window& window = candidate.refusal.window;
+  Tick& last_start = is_deferred ? last_deferred_refusal_start_ : last_final_refusal_start_;
+  last_start = std::max(last_start, window.start);
+  refused_until_ = std::max(refused_until_, to_tick(get_window_close_time(window, zone_.settings, timing_)));
+  // A second fault may begin at any tick of a long pickup, so consecutive windows cover all of it.
+  add_candidate(candidate.refusal, candidate.last_tick, now);
+  return candidate.refusal;
 }
 
 SubstationSet WindowTracker::find_deficient_substations(ZoneRecords records) const {
   SubstationSet substations;
   for (std::size_t index = 0; index < records.size(); ++index) {
     const TerminalRecord* record = records[index];
-    if (record == nullptr || record->is_degraded()) {
+    // An unexplained mismatch may be a failed CT that hides a fault in another of the substation's zones.
+    if (record == nullptr || record->is_degraded() ||
+        (zone_.kind == ZoneKind::bus && record->has_flag(TerminalFlag::bus_unbalanced) &&
+         !record->has_flag(TerminalFlag::bus_faulted))) {
       add_substation(substations, zone_.terminals[index].substation);
     }
   }

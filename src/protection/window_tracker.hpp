@@ -6,31 +6,54 @@
 
 namespace wabp {
 
+/// What a master knows about the refusals and commands of other processes; see docs/refusals.md.
+class ConflictHorizon {
+ public:
+  virtual ~ConflictHorizon() = default;
+  /// Returns an upper bound on the start of every refusal of `zone` that another process makes final before `deadline`.
+  virtual Timestamp get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const = 0;
+  /// Returns since when this master has held authority; kNever if it does not hold it.
+  virtual Timestamp get_tenure_start() const = 0;
+};
+
+/// The horizon of a master that has always held authority and is the only node that refuses.
+class SoleMasterHorizon final : public ConflictHorizon {
+ public:
+  Timestamp get_refusal_bound(const ZoneConfig& /*zone*/, Timestamp /*deadline*/) const override { return {}; }
+  Timestamp get_tenure_start() const override { return {}; }
+};
+inline const SoleMasterHorizon kSoleMasterHorizon;
+
 /// Reduces one zone's stream of records to at most one decision for each fault, or else a refusal.
 class WindowTracker {
  public:
-  /// `zone` and `timing` must outlive the tracker. Windows that start before `started_at` are refused.
-  WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at);
+  /// `zone`, `timing` and `horizon` must outlive the tracker. Windows that start before `started_at` are refused.
+  WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at,
+                const ConflictHorizon& horizon = kSoleMasterHorizon);
 
   /// Evaluates the records of `tick` that are known so far. Returns the window if they complete a new decision.
-  /// `is_forwarded`: the latest of them came from the peer master.
-  std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at, bool is_forwarded = false);
+  std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at);
+
+  /// Notes that one terminal's records between `previous_tick` and `tick` have not arrived.
+  void on_gap(Tick previous_tick, Tick tick);
 
   /// Notes that the zone may be faulted at `tick`. `refusal` is reported unless later records answer it.
   void add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at);
 
-  /// Returns the pending refusal once its window has closed.
-  std::optional<Refusal> take_refusal(Timestamp now, bool is_clock_good);
+  bool has_candidate() const { return candidate_.has_value(); }
 
-  /// Refuses every window until the zone is seen healthy, or local relays have cleared any fault that it has at `now`.
-  void lock_zone(Timestamp now);
+  // These three require has_candidate().
+  Tick get_candidate_start() const { return candidate_->refusal.window.start; }
+  /// Returns when the candidate's window has closed and every record of it has had time to arrive.
+  Timestamp get_refusal_time(bool is_clock_good) const;
+  /// With `is_deferred`, the refusal becomes final only kUnannouncedRefusalDelay after its start.
+  Refusal take_refusal(Timestamp now, bool is_deferred);
 
-  /// Restarts the pending refusal's timeout, and limits the other readings of the local clock to `now`.
+  /// Restarts the candidate's timeout, and limits the other readings of the local clock to `now`.
   void on_clock_fault(Timestamp now);
 
-  bool has_candidate() const { return candidate_.has_value(); }
-  /// Returns whether on_records() has no effect unless one of the records is picked up.
-  bool is_idle(Timestamp now) const { return !candidate_ && now >= locked_until_; }
+  /// Returns whether on_records() need not be called until a record is picked up or has undervoltage.
+  bool is_idle() const { return !candidate_ && is_recoverable_; }
   /// Returns the latest tick at which the records showed a fault.
   Tick get_last_fault_tick() const { return last_fault_tick_; }
 
@@ -40,36 +63,59 @@ class WindowTracker {
     Tick first_tick;
     Tick last_tick;
     Timestamp opened_at;
-    /// The first tick at which usable records of a line or transformer operated its differential.
-    Tick first_operate_tick = Tick::max();
   };
 
-  /// Notes when the differential of a line or transformer operated. `records` are usable.
-  void track_differential(const RuleResult& result, Tick tick, ZoneRecords records);
-  void update_lock(const RuleResult& result, Tick tick, ZoneRecords records, bool is_forwarded);
+  /// `records` are usable.
+  void track_fault_state(const RuleResult& result, Tick tick, ZoneRecords records);
   std::optional<Window> on_trip(const Window& window, Tick tick, ZoneRecords records, Timestamp received_at);
+  /// Adds a candidate for `records` that give no decision although the zone may be faulted.
+  void on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, ZoneRecords records,
+                          Timestamp received_at);
+  /// Returns whether a terminal reports that the candidate's fault was tripped.
+  bool is_candidate_tripped(Tick tick, ZoneRecords records) const;
+  /// Returns whether the candidate's fault is over, so that a later trip concerns another one.
+  bool has_candidate_ended() const;
+  /// Returns whether a breaker has reclosed between the latest trip and `tick`.
+  bool follows_reclose(Tick tick) const { return first_trip_tick_ < last_reclose_tick_ && last_reclose_tick_ <= tick; }
   /// Notes that the complete records of `tick` call for neither a trip nor a refusal.
   void on_answer(Tick tick, bool may_be_cleared, Timestamp received_at);
-  std::optional<RefusalReason> find_trip_obstacle(const Window& window, ZoneRecords records,
+  std::optional<RefusalReason> find_trip_obstacle(const Window& window, Tick tick, ZoneRecords records,
                                                   Timestamp received_at) const;
-  /// Returns whether the fault is so much older than `window` that the peer may refuse it before a command executes.
-  bool may_follow_peer_refusal(const Window& window, ZoneRecords records, Timestamp received_at) const;
-  Timestamp get_refusal_time(const Candidate& candidate, bool is_clock_good) const;
+  /// Returns whether any node may make a refusal final before `deadline` of a fault that was absent at
+  /// `inception_bound`.
+  bool may_be_refused(Tick inception_bound, Timestamp deadline) const;
+  /// Returns whether either master may have commanded another window than `window` for that fault.
+  bool may_be_decided(Tick inception_bound, const Window& window) const;
   SubstationSet find_deficient_substations(ZoneRecords records) const;
 
   const ZoneConfig& zone_;
   const TimingSettings& timing_;
+  const ConflictHorizon& horizon_;
   Timestamp started_at_;
-  /// Until then, or until the zone is seen isolated or healthy under voltage, fault current belongs to the last fault.
-  Timestamp locked_until_;
-  /// No usable evidence caused the lock, and none has arrived since.
-  bool is_lock_provisional_ = true;
+  /// The present fault, if there is one, began after this tick or just before it; see find_fault_free_tick().
+  Tick fault_free_tick_;
+  /// The zone is fault-free, and the checkpoints of later records will show until when it stayed so.
+  bool is_recoverable_;
+  /// The first tick after `fault_free_tick_` whose usable records were not healthy.
+  Tick first_unhealthy_tick_ = Tick::max();
+  /// The last tick of the latest gap in the records, and of the latest that was long enough to hide a fault's current.
+  Tick last_gap_tick_;
+  Tick last_long_gap_tick_;
   Tick last_answered_tick_;
-  Tick last_restrained_tick_;
   Tick last_fault_tick_;
-  Tick last_refusal_tick_;
   /// The start of the latest window that the fault rule tripped, whether it was decided or refused.
   Tick last_trip_start_;
+  /// The tick that first tripped that window.
+  Tick first_trip_tick_;
+  /// The latest tick whose usable records showed a differential current that must be reported.
+  Tick last_confirmed_tick_;
+  /// The latest tick at which every breaker was open, and the latest at which a breaker ended that state.
+  Tick last_isolated_tick_;
+  Tick last_reclose_tick_;
+  Tick last_final_refusal_start_;
+  Tick last_deferred_refusal_start_;
+  /// The end of the latest refused window.
+  Tick refused_until_;
   std::optional<Candidate> candidate_;
 };
 

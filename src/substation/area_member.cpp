@@ -10,7 +10,7 @@ AreaMember::AreaMember(StationServices& station, std::size_t area_index, Timesta
       authority_(area_, station.config.id, station.authenticator, station.endpoint, started_at),
       order_receiver_(station, area_, zones_),
       executor_(station, area_, zones_, authority_, order_receiver_, started_at),
-      refusal_reporter_(station, area_, zones_, executor_),
+      refusal_reporter_(station, area_, zones_, executor_, started_at),
       frame_sender_(station, area_, zones_) {}
 
 void AreaMember::on_master_message(const Envelope& envelope, const Command& command, Timestamp now) {
@@ -46,9 +46,7 @@ void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityM
 
 void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, bool is_urgent, Timestamp now) {
   frame_sender_.on_tick(tick, is_urgent, authority_.get_current_epoch(), now);
-  if (station_.monitor.is_picked_up()) {
-    refusal_reporter_.on_records(tick, records);
-  }
+  refusal_reporter_.on_records(tick, records);
 }
 
 void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
@@ -64,6 +62,7 @@ void AreaMember::on_clock_fault(Timestamp now) {
 }
 
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
+  alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal(now));
   const SubstationHeartbeat heartbeat{.alarms = alarms,
                                       .zone_digests = compute_zone_digests(zones_),
                                       .order_digest = order_receiver_.get_orders().get_digest(station_.config.id)};

@@ -5,23 +5,40 @@
 namespace wabp {
 namespace {
 
-/// A master reports a window within this time after it closes.
+/// A master has received every frame of a window this long after it closes.
 constexpr Duration kMasterReportDelay = 30ms;
+/// The last heartbeat without the alarm may wait for a frame, and then has to expire.
+constexpr Duration kAnnouncementTime = kHeartbeatInterval + kHeartbeatLifetime;
 /// Allows for three lost heartbeats in a row.
 constexpr Duration kHeartbeatTimeout = 5 * kHeartbeatInterval;
 /// Longest wait for a master's disk.
 constexpr Duration kMaxReportDelay = 2s;
+/// After a longer gap, the direction elements have no reference from before it.
+constexpr Duration kMaxBridgedGap = 2 * kCheckpointInterval;
+/// Only Alarm::bad_measurement reports the rest of a longer gap.
+constexpr std::chrono::milliseconds kMaxRefusedGap = 10s;
 constexpr std::size_t kSuspectsPerZone = 16;
 
 }  // namespace
 
 RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
-                                 const CommandExecutor& executor)
-    : station_(station), area_(area), zones_(zones), executor_(executor), covered_until_(zones.size()) {
+                                 const CommandExecutor& executor, Timestamp started_at)
+    : station_(station),
+      area_(area),
+      zones_(zones),
+      executor_(executor),
+      covered_until_(zones.size()),
+      master_heard_at_(started_at) {
   suspects_.reserve(kSuspectsPerZone * zones.size());
 }
 
 void RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> records) {
+  detect_measurement_gap(tick);
+  last_measured_tick_ = tick;
+  last_measured_monotonic_ = station_.clock_monitor.get_monotonic_time();
+  if (!station_.monitor.is_picked_up()) {
+    return;
+  }
   for (std::size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
     const ZoneConfig& zone = *zones_[zone_index].config;
     StaticVector<const TerminalRecord*, kMaxZoneTerminals> zone_records;
@@ -34,6 +51,25 @@ void RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> reco
   }
 }
 
+void RefusalReporter::detect_measurement_gap(Tick tick) {
+  if (!last_measured_tick_ || tick <= *last_measured_tick_ + kMaxBridgedGap) {
+    return;
+  }
+  if (gap_from_ >= gap_until_) {
+    gap_from_ = std::max(gap_from_, *last_measured_tick_);
+  }
+  gap_until_ = std::min(tick, *last_measured_tick_ + kMaxRefusedGap);
+}
+
+void RefusalReporter::report_measurement_gap(Timestamp now) {
+  for (const LocalZone& zone : zones_) {
+    if (zone.config->kind != ZoneKind::breaker_failure) {
+      log_refusal({{zone.config->id, 1, gap_from_}, RefusalReason::missing_frames, {station_.config.id}}, now);
+    }
+  }
+  gap_from_ = to_tick(gap_from_ + area_.timing.window_length);
+}
+
 void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {
   // Consecutive suspect windows cover a long pickup, because a second fault may begin during it.
   Tick& covered_until = covered_until_[zone_index];
@@ -41,36 +77,44 @@ void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, 
     return;
   }
   if (suspects_.size() == suspects_.capacity()) {
-    report_suspect(suspects_.front(), tick);
+    log_refusal({suspects_.front().window, RefusalReason::no_holder}, tick);
     suspects_.erase(suspects_.begin());
   }
   const Window suspect_window{window.zone, window.stage, tick};
   const Timestamp close_at = get_window_close_time(suspect_window, zones_[zone_index].config->settings, area_.timing);
   covered_until = to_tick(close_at);
-  suspects_.push_back({zone_index, suspect_window, close_at, close_at + kMasterReportDelay + kHeartbeatTimeout});
+  suspects_.push_back({zone_index, suspect_window, close_at, master_heard_at_ + kHeartbeatTimeout});
 }
 
 void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat) {
   if (heartbeat.holds_authority) {
     holder_heard_at_ = envelope.received_at;
   }
-  const auto is_observed = [&](const Suspect& suspect) {
-    return heartbeat.is_clock_good && holder_heard_at_ >= suspect.window.start &&
-           heartbeat.reported_from <= suspect.window.start;
-  };
+  if (!heartbeat.is_clock_good) {
+    return;
+  }
+  master_heard_at_ = envelope.received_at;
+  const auto is_observed = [&](const Suspect& suspect) { return heartbeat.reported_from <= suspect.window.start; };
+  const auto has_holder = [&](const Suspect& suspect) { return holder_heard_at_ >= suspect.window.start; };
   std::erase_if(suspects_, [&](const Suspect& suspect) {
-    return is_observed(suspect) && heartbeat.reported_until >= suspect.close_at + kMasterReportDelay;
+    return is_observed(suspect) && has_holder(suspect) &&
+           heartbeat.reported_until >= suspect.close_at + kMasterReportDelay;
   });
-  // The master has observed these windows and is waiting for its disk.
+  // The master observes these windows, and its report is not yet durable.
   for (Suspect& suspect : suspects_) {
     if (is_observed(suspect)) {
-      suspect.report_at = std::max(
-          suspect.report_at, std::min(envelope.received_at + kHeartbeatTimeout, suspect.close_at + kMaxReportDelay));
+      const Timestamp latest_report = suspect.close_at + (has_holder(suspect) ? kMaxReportDelay : kHeartbeatTimeout);
+      suspect.report_at =
+          std::max(suspect.report_at, std::min(envelope.received_at + kHeartbeatTimeout, latest_report));
     }
   }
 }
 
 void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
+  detect_measurement_gap(to_tick(drained_until - kMaxBridgedGap));
+  if (gap_from_ < gap_until_) {
+    report_measurement_gap(now);
+  }
   std::erase_if(suspects_, [&](const Suspect& suspect) {
     // A pickup this close to an execution belongs to the fault that was tripped.
     const Timestamp executed_at = executor_.get_last_execution_time(suspect.zone_index);
@@ -80,22 +124,30 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
     if (drained_until < suspect.report_at) {
       return false;
     }
-    report_suspect(suspect, now);
+    log_refusal({suspect.window, RefusalReason::no_holder}, now);
     return true;
   });
 }
 
 void RefusalReporter::on_clock_fault(Timestamp now) {
+  master_heard_at_ = now;
+  gap_from_ = gap_until_ = {};
+  if (last_measured_tick_) {
+    last_measured_tick_ = to_tick(now - (station_.clock_monitor.get_monotonic_time() - last_measured_monotonic_));
+  }
+  last_refusal_at_ = std::min(last_refusal_at_, now);
   for (Suspect& suspect : suspects_) {
     suspect.report_at = now + area_.timing.window_length + kHeartbeatTimeout;
   }
 }
 
-void RefusalReporter::report_suspect(const Suspect& suspect, Timestamp now) {
-  station_.log.append_entry(RefusalEntry{.reporter = station_.config.id,
-                                         .refusal = {.window = suspect.window, .reason = RefusalReason::no_holder},
-                                         .time = now});
+void RefusalReporter::log_refusal(const Refusal& refusal, Timestamp now) {
+  last_refusal_at_ = now;
+  const Timestamp final_at = std::max(refusal.window.start + kUnannouncedRefusalDelay, now + kAnnouncementTime);
+  station_.log.append_entry(RefusalEntry{.reporter = station_.config.id, .refusal = refusal, .time = final_at});
 }
+
+bool RefusalReporter::has_recent_refusal(Timestamp now) const { return now < last_refusal_at_ + kAnnouncementTime; }
 
 bool RefusalReporter::is_holder_silent(Timestamp now) const { return now - holder_heard_at_ > kHeartbeatTimeout; }
 

@@ -8,13 +8,16 @@ namespace wabp {
 class RefusalReporter {
  public:
   RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
-                  const CommandExecutor& executor);
+                  const CommandExecutor& executor, Timestamp started_at);
 
+  /// Call it for every tick that the substation measures.
   void on_records(Tick tick, std::span<const TerminalRecord> records);
   void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault(Timestamp now);
   bool is_holder_silent(Timestamp now) const;
+  /// Returns whether the heartbeats must raise Alarm::no_holder, so that the masters allow for a refusal.
+  bool has_recent_refusal(Timestamp now) const;
 
  private:
   struct Suspect {
@@ -24,8 +27,11 @@ class RefusalReporter {
     Timestamp report_at;
   };
 
+  void detect_measurement_gap(Tick tick);
   void add_suspect(std::size_t zone_index, const Window& window, Tick tick);
-  void report_suspect(const Suspect& suspect, Timestamp now);
+  /// Refuses every zone for one window of the time in which the substation did not measure.
+  void report_measurement_gap(Timestamp now);
+  void log_refusal(const Refusal& refusal, Timestamp now);
 
   StationServices& station_;
   const AreaConfig& area_;
@@ -36,6 +42,14 @@ class RefusalReporter {
   /// Oldest first.
   std::vector<Suspect> suspects_;
   Timestamp holder_heard_at_;
+  /// The latest heartbeat of either master that trusts its clock.
+  Timestamp master_heard_at_;
+  Timestamp last_refusal_at_;
+  std::optional<Tick> last_measured_tick_;
+  Duration last_measured_monotonic_{};
+  /// The part of the gaps in the measurements that has not yet been refused.
+  Tick gap_from_;
+  Tick gap_until_;
 };
 
 }  // namespace wabp

@@ -20,6 +20,7 @@ class ClockMonitor {
   /// Returns true if the clock stepped or turned bad since the previous call.
   bool detect_fault(const ClockReading& clock);
   bool is_good() const { return is_good_; }
+  Duration get_monotonic_time() const { return last_reading_.monotonic; }
   /// For a process that replaces one whose clock was good.
   void trust_clock();
 

@@ -98,6 +98,8 @@ std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header,
   if (predates_start || !peer.replay_window.accept_sequence(header.sequence)) {
     return DropCause::replayed;
   }
+  // `rate_time` is a reading of the local clock, so it follows a backward step.
+  peer.rate_time -= std::max(peer.last_accepted_at - received_at, Duration{});
   peer.last_accepted_at = received_at;
   if (peer.rate_time - received_at > kMaxBurstLength * kMinDatagramSpacing) {
     return DropCause::rate_limited;

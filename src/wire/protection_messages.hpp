@@ -15,6 +15,9 @@ namespace wabp {
 
 inline constexpr std::size_t kMaxFrameRecords = 48;
 inline constexpr Duration kHeartbeatInterval = 50ms;
+/// No new refusal of a substation becomes final for this long after it has sent a heartbeat without Alarm::no_holder.
+inline constexpr Duration kHeartbeatLifetime = 3 * kHeartbeatInterval;
+inline constexpr Duration kRefusalNoticeLifetime = 50ms;
 
 /// The sender's records for one tick. Records that exceed one datagram continue in further parts.
 struct Frame {
@@ -101,7 +104,14 @@ struct SubstationHeartbeat {
   std::optional<Duration> inbound_delay;
 };
 
+/// Periodic, from each master to its peer.
+struct RefusalNotice {
+  static constexpr std::uint8_t kTypeCode = 10;
+  /// The sender has refused no window that starts later, and will not for kRefusalNoticeLifetime after the send time.
+  Tick latest_start;
+};
+
 using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
-                                       MasterHeartbeat, SubstationHeartbeat>;
+                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice>;
 
 }  // namespace wabp

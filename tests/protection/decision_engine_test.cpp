@@ -12,7 +12,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-class DecisionEngineTest : public testing::Test, public DecisionListener {
+class DecisionEngineTest : public testing::Test, public DecisionListener, public ConflictHorizon {
  public:
   void on_decision(const ZoneConfig&, const Window& window, const Evidence& evidence, Timestamp evidence_at) override {
     decisions.push_back(window);
@@ -21,6 +21,9 @@ class DecisionEngineTest : public testing::Test, public DecisionListener {
   }
 
   void on_refusal(const Refusal& refusal) override { refusals.push_back(refusal); }
+
+  Timestamp get_refusal_bound(const ZoneConfig&, Timestamp) const override { return refusal_bound; }
+  Timestamp get_tenure_start() const override { return tenure_start; }
 
  protected:
   void deliver_frame(const LineRecords& records, std::size_t end, std::optional<NodeId> source, Timestamp received_at) {
@@ -43,8 +46,29 @@ class DecisionEngineTest : public testing::Test, public DecisionListener {
     return {kLineZone, 1, model.get_next_tick()};
   }
 
+  /// Applies a line fault whose current a bolted fault behind end 0 takes.
+  void apply_masked_fault() {
+    model.state.line_fault_pu = {5, 0, 0};
+    model.state.fault_position = 0.01;
+    model.state.external_fault_pu = kBoltedGroundFault;
+  }
+
+  void unmask_fault() {
+    model.state.external_fault_pu = {};
+    EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 30ms), testing::Not(IsEmpty()));
+    run_engine(150ms);
+  }
+
+  bool has_refusal(ZoneId zone, Tick earliest_start = {}) const {
+    return std::ranges::any_of(refusals, [&](const Refusal& refusal) {
+      return refusal.window.zone == zone && refusal.window.start >= earliest_start;
+    });
+  }
+
+  Timestamp refusal_bound;
+  Timestamp tenure_start;
   LineModel model;
-  DecisionEngine engine{model.get_config(), model.get_next_tick() + 5ms, *this};
+  DecisionEngine engine{model.get_config(), model.get_next_tick() + 5ms, *this, *this};
   std::vector<Window> decisions;
   std::vector<Refusal> refusals;
   Evidence last_evidence;
@@ -139,35 +163,135 @@ TEST_F(DecisionEngineTest, RefusesALineFaultWhileItsBusStaysFaulted) {
   EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBusZones[0])));
 }
 
-TEST_F(DecisionEngineTest, RefusesAFaultThatIsTheFirstEvidenceAfterASilence) {
+TEST_F(DecisionEngineTest, TripsALineFaultThatWaitedForItsBusToClear) {
+  run_engine(10ms);
+  model.state.bus_fault_pu = kBoltedGroundFault;
+  run_engine(15ms);
+  model.state.line_fault_pu = {50, 0, 0};
+  run_engine(85ms);
+  model.state.bus_fault_pu = {};
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  run_engine(100ms);
+  EXPECT_THAT(decisions, testing::Contains(testing::Field(&Window::zone, kLineZone)));
+  EXPECT_FALSE(has_refusal(kLineZone));
+}
+
+TEST_F(DecisionEngineTest, TripsAfterASilenceIfTheCheckpointsProveThatTheFaultIsNew) {
+  tenure_start = kNever;
   run_engine(10ms);
   model.advance_time(200ms);
+  refusal_bound = model.get_next_tick() - 70ms;
   const Window window = apply_line_fault();
   model.advance_time(5ms);
   run_engine(100ms);
-  EXPECT_THAT(decisions, IsEmpty());
-  EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::window_closed}));
-}
-
-TEST_F(DecisionEngineTest, TripsAFaultAfterARefusalOnlyOnThePeersEvidence) {
-  run_engine(10ms);
-  model.state.external_fault_pu = kBoltedGroundFault;
-  run_engine(50ms, 1);
-  model.state.external_fault_pu = {};
-  run_engine(300ms, 1);
-  ASSERT_THAT(refusals, testing::Not(IsEmpty()));
-  const Window window = apply_line_fault();
-  const LineRecords records = model.advance_time(5ms).back();
-  const std::array evidence{TaggedRecord{records.records[0]}, TaggedRecord{records.records[1]}};
-  DecisionEngine reconnected_engine = engine;
-  reconnected_engine.on_records(NodeId{0}, records.tick, evidence, records.tick);
-  reconnected_engine.on_records(NodeId{1}, records.tick, evidence, records.tick);
-  EXPECT_THAT(decisions, IsEmpty());
-  engine.on_records(std::nullopt, records.tick, evidence, records.tick);
   EXPECT_THAT(decisions, ElementsAre(window));
 }
 
-TEST_F(DecisionEngineTest, EveryRefusalExtendsTheLock) {
+TEST_F(DecisionEngineTest, TripsAnUnmaskedFaultThatNoNodeRefused) {
+  run_engine(10ms);
+  apply_masked_fault();
+  run_engine(200ms);
+  unmask_fault();
+  EXPECT_THAT(decisions, SizeIs(1));
+}
+
+TEST_F(DecisionEngineTest, RefusesAnUnmaskedFaultThatAnotherNodeMayHaveRefused) {
+  run_engine(10ms);
+  refusal_bound = model.get_next_tick();
+  apply_masked_fault();
+  run_engine(200ms);
+  unmask_fault();
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_TRUE(has_refusal(kLineZone));
+}
+
+TEST_F(DecisionEngineTest, OwnRefusalStaysFinalWhileTheFaultIsMaskedForASecond) {
+  run_engine(10ms);
+  apply_masked_fault();
+  run_engine(100ms, 1);
+  ASSERT_TRUE(has_refusal(kLineZone));
+  run_engine(1000ms);
+  unmask_fault();
+  EXPECT_THAT(decisions, IsEmpty());
+}
+
+TEST_F(DecisionEngineTest, TripsAFaultThatBeginsDuringAnUndervoltageAfterARefusal) {
+  run_engine(10ms);
+  model.state.external_fault_pu = {100, 0, 0};
+  run_engine(100ms, 1);
+  ASSERT_TRUE(has_refusal(kLineZone));
+  run_engine(200ms);
+  ASSERT_TRUE(LineModel(model).advance_time(1ms)[0].records[0].has_flag(TerminalFlag::undervoltage));
+  const Window window = apply_line_fault();
+  run_engine(20ms);
+  EXPECT_THAT(decisions, ElementsAre(window));
+}
+
+TEST_F(DecisionEngineTest, StandbyGivesNoSecondWindowToAFaultWhoseFirstTicksItLost) {
+  tenure_start = kNever;
+  run_engine(10ms);
+  model.state.line_fault_pu = {5, 0, 0};
+  ASSERT_THAT(model.collect_trips(kLineZone, 10ms), testing::Not(IsEmpty()));
+  apply_masked_fault();
+  model.advance_time(30ms);
+  run_engine(130ms);
+  unmask_fault();
+  EXPECT_THAT(decisions, IsEmpty());
+}
+
+TEST_F(DecisionEngineTest, RefusesAFaultThatEndsSoonAfterARefusal) {
+  run_engine(10ms);
+  model.state.load_angle_radians = 0.3;
+  run_engine(60ms, 1);
+  model.state.load_angle_radians = 0.4;
+  run_engine(35ms, 1);
+  ASSERT_TRUE(has_refusal(kLineZone));
+  const Tick inception = model.get_next_tick();
+  model.state.line_fault_pu = {0.5, 0, 0};
+  run_engine(20ms, 1);
+  model.state.is_closed = false;
+  model.advance_time(20ms);
+  run_engine(200ms, 1);
+  EXPECT_TRUE(has_refusal(kLineZone, inception - 90ms));
+}
+
+TEST_F(DecisionEngineTest, RefusesADetectableFaultUnderTheSlope) {
+  model.state.load_angle_radians = 0.6;
+  run_engine(200ms);
+  model.state.line_fault_pu = {0.45, 0.45, 0.45};
+  run_engine(150ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_TRUE(has_refusal(kLineZone));
+}
+
+TEST_F(DecisionEngineTest, RefusesAShortBusFaultThatEndsWithoutAnOpenBreakerAndNamesItsSubstation) {
+  run_engine(10ms);
+  model.state.bus_fault_pu = {2, 0, 0};
+  run_engine(9ms);
+  model.state = {};
+  run_engine(150ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  ASSERT_THAT(refusals, SizeIs(1));
+  EXPECT_EQ(refusals[0].window.zone, kBusZones[0]);
+  EXPECT_THAT(refusals[0].substations, ElementsAre(NodeId{0}));
+}
+
+TEST_F(DecisionEngineTest, ReportsARecloseOntoAFaultAfterAShortDeadTime) {
+  run_engine(10ms);
+  apply_line_fault();
+  run_engine(40ms);
+  model.state.is_closed = false;
+  run_engine(10ms);
+  const Tick reclose_tick = model.get_next_tick();
+  model.state.is_closed = true;
+  run_engine(40ms);
+  model.state.is_closed = false;
+  run_engine(100ms);
+  EXPECT_THAT(decisions, SizeIs(1));
+  EXPECT_TRUE(has_refusal(kLineZone, reclose_tick - 90ms));
+}
+
+TEST_F(DecisionEngineTest, ADecidedFaultGetsNoSecondWindowAfterAnInterruption) {
   run_engine(10ms);
   const Window window = apply_line_fault();
   run_engine(300ms);

@@ -211,6 +211,16 @@ TEST_F(FaultRuleTest, RecloseOntoAFaultStartsANewWindowAndNoBreakerFailure) {
   EXPECT_THAT(model.collect_trips(kLineZone, 60ms), repeats_window(expected, 58));
 }
 
+TEST_F(FaultRuleTest, CurrentThatReturnsAsBothEndsOpenStartsNoWindow) {
+  apply_and_trip_line_fault();
+  model.state.line_fault_pu = {};
+  model.advance_time(110ms);
+  model.state.line_fault_pu = kBoltedGroundFault;
+  EXPECT_THAT(model.collect_trips(kLineZone, 5ms), IsEmpty());
+  model.state.is_closed = false;
+  EXPECT_THAT(model.collect_trips(kLineZone, 20ms), IsEmpty());
+}
+
 TEST(ConfigHashTest, DependsOnEveryDecisionInputAndNotOnTheName) {
   const ZoneConfig zone = make_line_master_config().zones[0];
   const auto compute_changed_hash = [&](auto change_zone) {

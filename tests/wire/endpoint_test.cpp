@@ -106,6 +106,11 @@ TEST_F(EndpointTest, LimitsAFloodingPeerAndRecovers) {
   EXPECT_TRUE(receiver.accept_datagram(make_datagram(sender), kNow + 1ms));
 }
 
+TEST_F(EndpointTest, BackwardClockStepDoesNotTriggerTheRateLimit) {
+  ASSERT_TRUE(receiver.accept_datagram(make_datagram(sender), kNow + 800ms));
+  EXPECT_TRUE(receiver.accept_datagram(make_datagram(sender), kNow + 1ms));
+}
+
 TEST_F(EndpointTest, CountsAMessageThatExceedsADatagram) {
   Frame frame;
   frame.records.resize(kMaxFrameRecords, {.tags = {Tag{}}});
