@@ -51,12 +51,15 @@ class OutcomeCheck {
   }
 
  private:
-  /// The stage is due if wabp tripped the stuck breaker, the fault outlasted its timer, and its substation could tell.
+  /// The stage is due if wabp tripped the stuck, closed breaker, the fault outlasted its timer, and its substation
+  /// could tell.
   bool is_breaker_failure_due(const Demand& demand) const {
     const TerminalId breaker = analysis_.get_zone(demand.zone).terminals.at(0).terminal;
     const Timestamp latest_trip = demand.span.until - MeasurementSettings{}.breaker_failure_timeout - kReportTime;
     const auto trip = trips_.lower_bound({breaker, demand.span.from});
-    return trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
+    const bool was_closed =
+        std::ranges::count(analysis_.record.grid.faults[demand.fault_index].necessary_breakers, breaker) > 0;
+    return was_closed && trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
            !has_adjacent_fault(demand, breaker, trip->second + MeasurementSettings{}.breaker_failure_timeout) &&
            feasibility_.can_detect_breaker_failure(demand);
   }
@@ -223,8 +226,7 @@ class OutcomeCheck {
       const CommandResult* execution = window.second.find_execution(substation);
       Duration delay{};
       if (execution == nullptr) {
-        const NodeId sender = window.second.find_first_delivering_master(substation).value_or(master);
-        delay = compute_command_path_delay(demand, sender, substation, {evidence_at, kNever});
+        delay = compute_missed_path_delay(demand, window, master, substation, evidence_at);
       } else if (get_epoch_master(analysis_.get_area(demand.zone), execution->result.epoch) == master) {
         delay = compute_command_path_delay(demand, master, substation, {evidence_at, execution->true_time});
       }
@@ -236,15 +238,43 @@ class OutcomeCheck {
     }
   }
 
-  /// Returns the direct path's delay, unless the command can only have travelled through the peer master in `span`.
+  /// For a substation that executed nothing, returns the shortest path of the masters that sent it the decision and had
+  /// not failed. If all had failed, returns that of the first to deliver it, or else that of `master`.
+  Duration compute_missed_path_delay(const Demand& demand, const IndexedWindow& window, NodeId master,
+                                     NodeId substation, Timestamp evidence_at) const {
+    std::optional<Duration> shortest_delay;
+    for (const CommandTraffic* command : window.second.commands) {
+      if (command->substation == substation && feasibility_.find_master_failure(command->master, demand).empty()) {
+        const Duration delay = compute_command_path_delay(demand, command->master, substation, {evidence_at, kNever});
+        shortest_delay = std::min(shortest_delay.value_or(delay), delay);
+      }
+    }
+    const NodeId sender = window.second.find_first_delivering_master(substation).value_or(master);
+    return shortest_delay.value_or(compute_command_path_delay(demand, sender, substation, {evidence_at, kNever}));
+  }
+
+  /// Returns the delay of the first of these paths that a command can have travelled in `span`: the direct one, the
+  /// detour through the peer master, and the shortest detour through a witness. If none fits, returns the direct one's.
   Duration compute_command_path_delay(const Demand& demand, NodeId master, NodeId substation, TimeSpan span) const {
-    const NodeId peer = get_peer_master(analysis_.get_area(demand.zone), master);
+    const AreaConfig& area = analysis_.get_area(demand.zone);
     const InjectedConditions direct = analysis_.get_conditions(master, substation, span.from);
-    const InjectedConditions first_hop = analysis_.get_conditions(master, peer, span.from);
-    const InjectedConditions second_hop = analysis_.get_conditions(peer, substation, span.from + first_hop.delay);
-    const Duration relayed_delay = first_hop.delay + second_hop.delay;
-    const bool is_relayed = direct.is_cut || (span.from + direct.delay > span.until && relayed_delay < direct.delay);
-    return is_relayed && !first_hop.is_cut && !second_hop.is_cut ? relayed_delay : direct.delay;
+    if (!direct.is_cut && span.from + direct.delay <= span.until) {
+      return direct.delay;
+    }
+    std::optional<Duration> detour_delay;
+    const auto add_detour = [&](NodeId relay) {
+      const InjectedConditions first_hop = analysis_.get_conditions(master, relay, span.from);
+      const InjectedConditions second_hop = analysis_.get_conditions(relay, substation, span.from + first_hop.delay);
+      const Duration delay = first_hop.delay + second_hop.delay;
+      if (!first_hop.is_cut && !second_hop.is_cut && span.from + delay <= span.until) {
+        detour_delay = std::min(detour_delay.value_or(delay), delay);
+      }
+    };
+    add_detour(get_peer_master(area, master));
+    if (!detour_delay && span.until != kNever) {
+      std::ranges::for_each(feasibility_.get_witnesses(area, span.from), add_detour);
+    }
+    return detour_delay.value_or(direct.delay);
   }
 
   void check_result(const Demand& demand, const FaultReport& result) {

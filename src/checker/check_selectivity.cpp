@@ -7,14 +7,26 @@ namespace wabp {
 namespace {
 
 constexpr Duration kMaxMisalignment = 100us;
-/// The documented 1 s of disagreement, and the 0.7 s for which older measurements of the offset remain in use.
-constexpr Duration kOffsetDetectionTime = 1700ms;
+/// A measurement of the offset remains in use for 0.35 s. Drift then takes three heartbeats, of which two may be lost.
+constexpr Duration kDriftDetectionTime = 650ms;
+/// An offset that a change of path delay could explain must persist for 1 s instead.
+constexpr Duration kOffsetDetectionTime = 1400ms;
 
 /// Returns whether a master's timestamps showed `substation` its clock error for long enough before `time`, or ever
 /// since its restart.
 bool is_offset_observable(const RunAnalysis& analysis, const AreaConfig& area, NodeId substation, Timestamp time) {
   const NodeTimeline& timeline = analysis.get_timeline(substation);
-  const TimeSpan span{std::max(time - kOffsetDetectionTime, timeline.get_restart_time(time)), time};
+  const auto has_constant_round_trip = [&](NodeId master) {
+    const auto is_constant = [&](NodeId source, NodeId destination) {
+      const Timestamp started_at = analysis.description.started_at;
+      return analysis.get_worst_conditions(source, destination, {started_at, time}).delay ==
+             analysis.get_conditions(source, destination, Timestamp{}).delay;
+    };
+    return is_constant(master, substation) && is_constant(substation, master);
+  };
+  const Duration detection_time =
+      std::ranges::all_of(area.masters, has_constant_round_trip) ? kDriftDetectionTime : kOffsetDetectionTime;
+  const TimeSpan span{std::max(time - detection_time, timeline.get_restart_time(time)), time};
   const Duration offset = std::min(std::chrono::abs(timeline.get_clock_offset(span.from)),
                                    std::chrono::abs(timeline.get_clock_offset(span.until)));
   const auto has_good_clock = [&](NodeId master) {

@@ -164,18 +164,25 @@ std::string FeasibilityJudge::find_instrument_failure(const ZoneConfig& zone, No
   return "";
 }
 
+std::string FeasibilityJudge::find_master_failure(NodeId master, const Demand& demand) const {
+  const AreaConfig& area = analysis_.get_area(demand.zone);
+  const TimeSpan span = get_decision_span(analysis_, demand);
+  // A master that sent the decision has finished recovering.
+  const TimeSpan failure_span = has_sent_decision(master, demand) ? span : add_recovery_time(span);
+  std::string failure = find_failure_in_spans(master, area, span, failure_span);
+  if (failure.empty() && compute_majority_delay(master, area, span) > kMaxWitnessDelay) {
+    return analysis_.get_node_name(master) + " did not reach a majority of the witnesses";
+  }
+  return failure;
+}
+
 std::string FeasibilityJudge::find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const {
   const ZoneConfig& zone = analysis_.get_zone(demand.zone);
   const AreaConfig& area = analysis_.get_area(zone.area);
   const NodeId peer = get_peer_master(area, master);
   const std::string& name = analysis_.get_node_name(master);
-  // A master that sent the decision has finished recovering.
-  const TimeSpan failure_span = has_sent_decision(master, demand) ? span : add_recovery_time(span);
-  if (std::string failure = find_failure_in_spans(master, area, span, failure_span); !failure.empty()) {
+  if (std::string failure = find_master_failure(master, demand); !failure.empty()) {
     return failure;
-  }
-  if (compute_majority_delay(master, area, span) > kMaxWitnessDelay) {
-    return name + " did not reach a majority of the witnesses";
   }
   const Duration peer_delay = compute_majority_delay(peer, area, {span.from, span.from});
   if (peer_delay > kMaxPlannedDelay + kProcessingAllowance && analysis_.is_holder(peer, span) &&
@@ -230,14 +237,18 @@ Duration FeasibilityJudge::compute_route_delay(NodeId source, NodeId relay, Node
   return std::min(direct, first_hop + second_hop);
 }
 
-Duration FeasibilityJudge::compute_majority_delay(NodeId master, const AreaConfig& area, TimeSpan span) const {
-  std::vector<NodeId> witnesses = area.witnesses;
+std::vector<NodeId> FeasibilityJudge::get_witnesses(const AreaConfig& area, Timestamp time) const {
   if (const auto sets = witness_sets_.find(area.id); sets != witness_sets_.end()) {
-    if (const auto next = sets->second.upper_bound(span.from); next != sets->second.begin()) {
+    if (const auto next = sets->second.upper_bound(time); next != sets->second.begin()) {
       const auto& members = std::prev(next)->second->members;
-      witnesses.assign(members.begin(), members.end());
+      return {members.begin(), members.end()};
     }
   }
+  return area.witnesses;
+}
+
+Duration FeasibilityJudge::compute_majority_delay(NodeId master, const AreaConfig& area, TimeSpan span) const {
+  const std::vector<NodeId> witnesses = get_witnesses(area, span.from);
   std::vector<Duration> delays;
   delays.reserve(witnesses.size());
   for (const NodeId witness : witnesses) {

@@ -20,6 +20,10 @@ class FeasibilityJudge {
 
   /// Returns whether the substation of the stuck breaker of `demand` kept its timer and measured the breaker's current.
   bool can_detect_breaker_failure(const Demand& demand) const;
+  /// Returns why `master` could not hold authority for `demand`, or an empty string.
+  std::string find_master_failure(NodeId master, const Demand& demand) const;
+
+  std::vector<NodeId> get_witnesses(const AreaConfig& area, Timestamp time) const;
 
  private:
   std::string find_node_failure(NodeId node, const AreaConfig& area, TimeSpan span) const;

@@ -70,15 +70,15 @@ TEST_F(ExemptionLimits, RefusalFromAClockThatWasAheadConcernsAnEarlierWindow) {
 TEST_F(ExemptionLimits, ObservableClockOffsetDoesNotExcuseAHealthyTrip) {
   record.grid.faults.clear();
   add_trip();
-  InjectedEvent& drift = add_event(InjectedAction::clock_drift, kWest, kStart + 1s);
+  InjectedEvent& drift = add_event(InjectedAction::clock_drift, kWest, kStart + 1400ms);
   drift.drift_ppm = -8000;
   drift.until = drift.at + 100ms;
   EXPECT_EQ(expect_no_violation().excused_healthy_trip_count, 1);
-  restart_node(kWest, kStart + 1500ms);
+  restart_node(kWest, kStart + 1600ms);
   expect_violation(Promise::p6, "healthy");
   record.events.resize(1);
-  record.events[0].at = kStart;
-  record.events[0].until = kStart + 100ms;
+  record.events[0].at = kStart + 1s;
+  record.events[0].until = kStart + 1100ms;
   expect_violation(Promise::p6, "healthy");
 }
 
@@ -121,6 +121,13 @@ TEST_F(ExemptionLimits, RefusalDoesNotMakeABreakerFailureStageDue) {
   add_trip();
   add_refusal(kPrimary, {{kBreakerFailure, 2, kInception}});
   EXPECT_THAT(expect_no_violation().faults[0].later_stages, testing::IsEmpty());
+}
+
+TEST_F(ExemptionLimits, OpenStuckBreakerNeedsNoBreakerFailureStage) {
+  record.grid.faults[0].stuck_breaker = TerminalId{1};
+  record.grid.faults[0].necessary_breakers = {TerminalId{0}};
+  add_trip();
+  expect_no_violation();
 }
 
 TEST_F(ExemptionLimits, WindowThatClosedAtInceptionDoesNotReportTheFault) {

@@ -75,6 +75,31 @@ TEST_F(Reports, LateFaultHasThePathDelayOfTheMasterThatReachedTheBreaker) {
               HasSubstr("standby sends a staged decision to middle, delivered at 2022.020 ms"));
 }
 
+class MissedPathDelay : public Reports {
+ protected:
+  /// The primary's copy arrives first, after the primary has lost authority. The standby's is too slow.
+  void SetUp() override {
+    add_tenure(kStandbyEpoch);
+    for (const NodeId witness : topology.areas[0].witnesses) {
+      for (const NodeId master : topology.areas[0].masters) {
+        send_message(master, witness, Probe{}, kStart);
+        send_message(witness, master, Probe{}, kStart);
+      }
+    }
+    add_trip({.is_staged = true, .verdict = Verdict::past_deadline});
+    add_trip({.epoch = kStandbyEpoch, .command_delay = 15ms, .is_staged = true, .verdict = Verdict::past_deadline});
+  }
+};
+
+TEST_F(MissedPathDelay, ExcludesAMasterThatFailed) {
+  add_event(InjectedAction::pause, kPrimary, kEvidenceTime).until = kEvidenceTime + 10ms;
+  expect_fields(read_report_json()["faults"][0], R"({"outcome": "late", "path_delay_ms": 15})");
+}
+
+TEST_F(MissedPathDelay, IncludesAMasterThatLostAuthorityWithoutAFailure) {
+  expect_fields(read_report_json()["faults"][0], R"({"outcome": "late", "path_delay_ms": 4})");
+}
+
 TEST_F(Reports, FaultOfDeadSubstationsIsRefusedThroughANeighbouringZone) {
   add_event(InjectedAction::kill, kWest, kStart).targets.push_back(kMiddle);
   add_refusal(kPrimary, {{kEastLine, 1, kInception}, RefusalReason::missing_frames, {kMiddle}});

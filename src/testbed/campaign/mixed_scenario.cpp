@@ -109,13 +109,18 @@ void add_link_cut(ScenarioBuilder& builder, int at_ms) {
   builder.add_event(at_ms, "cut_link", draw_target_and_duration(builder));
 }
 
+double draw_clock_offset_ms(ScenarioBuilder& builder) {
+  const int sign = builder.draw_choice({-1, 1});
+  return sign * builder.draw_log_uniform(1, 64'000) / 32.0;
+}
+
 void add_clock_error(ScenarioBuilder& builder, int at_ms) {
   toml::table keys = draw_target_and_duration(builder);
-  const int sign = builder.draw_choice({-1, 1});
   if (builder.draw_bernoulli(0.7)) {
-    keys.insert("offset_ms", sign * builder.draw_log_uniform(1, 64'000) / 32.0);
+    keys.insert("offset_ms", draw_clock_offset_ms(builder));
     builder.add_event(at_ms, "clock_step", keys);
   } else {
+    const int sign = builder.draw_choice({-1, 1});
     keys.insert("drift_ppm", sign * builder.draw_log_uniform(10, 5000));
     builder.add_event(at_ms, "clock_drift", keys);
   }
@@ -139,6 +144,21 @@ void add_flood(ScenarioBuilder& builder, int at_ms) {
                     toml::table{{"target", "random_substations:1"},
                                 {"datagrams_per_second", builder.draw_log_uniform(1000, 100'000)},
                                 {"duration_ms", draw_duration_ms(builder)}});
+}
+
+void add_area_failure(ScenarioBuilder& builder, int at_ms) {
+  const std::string_view action = builder.draw_choice({"pause", "cut", "clock_step", "kill"});
+  const int duration_ms = draw_duration_ms(builder);
+  toml::table keys{{"target", "substations"}};
+  if (action == "kill") {
+    builder.add_event(at_ms + duration_ms, "restart", keys);
+  } else {
+    keys.insert("duration_ms", duration_ms);
+  }
+  if (action == "clock_step") {
+    keys.insert("offset_ms", draw_clock_offset_ms(builder));
+  }
+  builder.add_event(at_ms, action, keys);
 }
 
 void add_load_disturbance(ScenarioBuilder& builder, int at_ms) {
@@ -192,7 +212,7 @@ struct EpisodeKind {
   int max_count = 0;
 };
 
-constexpr std::array<EpisodeKind, 17> kEpisodeKinds{{{add_crash, 0.4, 3},
+constexpr std::array<EpisodeKind, 18> kEpisodeKinds{{{add_crash, 0.4, 3},
                                                      {add_crash_at_decision, 0.4, 4},
                                                      {add_outage_at_decision, 0.6, 12},
                                                      {add_repeated_holder_outage, 0.7, 10},
@@ -208,7 +228,8 @@ constexpr std::array<EpisodeKind, 17> kEpisodeKinds{{{add_crash, 0.4, 3},
                                                      {add_load_disturbance, 0.25, 2},
                                                      {add_terminal_failure, 0.3, 3},
                                                      {add_complex_fault, 0.5, 8},
-                                                     {add_simultaneous_faults, 0.4, 4}}};
+                                                     {add_simultaneous_faults, 0.4, 4},
+                                                     {add_area_failure, 0.1, 2}}};
 
 void add_area_events(ScenarioBuilder& builder, int substation_count, int storm_ms) {
   const int fault_count = std::min(substation_count, 40) * storm_ms / builder.draw_log_uniform(500, 1500);
