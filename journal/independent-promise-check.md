@@ -133,7 +133,73 @@ violation. `check` then raised `IndexError` in its mutation step, which requires
 
 The simulations were not repeated.
 
-## What remains open
+## Second review of the checker
+
+Commit `135ac10`, against the promises and definitions of the original requirements. Each suspected gap in the first
+table's last two rows and the second table's first two became a scripted record with a wrong answer. The checker
+accepted all five records; they are now in `tests/checker/exemption_test.cpp`.
+
+| Change that had had no review | Verdict |
+|---|---|
+| The kill benchmark restarts the master 0.5 s, not 0.2 s, after arming the kill (`04d94f3`) | As strict. The old timing could restart before the kill. The restarted master still has 1 s, and the limits are unchanged. But no kill fell between two commands, and the published 301 of 358 mixed both timings. |
+| A window is matched without the clock error first (`7e1c45d`) | Sound, but the fallback that it kept was not: after a 2 s step, a healthy trip was given to any fault of its zone within 2 s. |
+| A refusal during a masked fault does not conflict with a trip (`99008e3`) | Too wide, although the first review above calls it sound. 1 ms of masking, or a window that started 1 ms early, voided a refusal made after 89 ms of fault current. |
+
+| Exemption | Verdict |
+|---|---|
+| A decision that is in neither final log | Hid the loss of a saved decision in two disk losses 3.9 s apart. |
+| `partly_blocked` counts as a rejection | Hid the trip of a healthy zone, and skipped P1, P2 and the deadline. |
+| Drift excuses P6 | Granted only until the node can see the disagreement; it had no limit. Seed 421066 had 25 such trips. |
+| A fault is `refused` if every substation that could measure it was down | Not granted: `wabp decisions` is empty. The first review's "no design could report it" overlooks that a master knows which zones are silent. |
+| Any `miss_cause` excuses an unreported breaker-failure stage | Not granted, and not documented. |
+| Any failed instrument of the substation, or a failure after the deadline, is a `miss_cause` | Too wide. |
+| The deadline's tolerance is the longest stall of the whole run | Too wide: one stall of 1.2 s disabled the check. |
+| The campaign ignores wrong decisions that no breaker executed, and a recovery fault that has a `miss_cause` or was not placed | The first break no promise, but must be counted. The others were too wide. |
+| The 11 excluded cases of promises.md | Not granted, except two failed CTs for their own bus zone. The checker does report them. |
+| P5 under a clock error; two failed instruments in one zone; faults under 3 ms; 21 ms of filter memory; a shared decision; an unlogged action just before a kill; stage 2 outside P2 | Granted. |
+
+To measure the masking gap, 74 campaign runs, 13 regression scenarios and 36 aimed simulations were searched for any trip after
+a refusal of its zone during the fault. Outside the runs that already failed, each such refusal was of a window that began at least
+77 ms before the fault, and so concerned an earlier disturbance. The gap had hidden nothing in those runs.
+
+The campaign never fails all substations at once. Of 600 simulations of one fault with one or two failures, mostly of many nodes,
+8 had an unreported fault: 7 with every substation paused for 1.2 s, and 1 after all their clocks stepped back by 2 s.
+
+### Later changes to checks and tests
+
+| Commit | Verdict |
+|---|---|
+| `7638762`, `6621e7d`, `904d8a3` | They add tests and move helper functions; no existing assertion changes. |
+| `5f93827` | Closes every gap above, except that of the substations that are all down. It accepts more in three cases, all sound: a refusal logged before inception does not bind; a fault that an earlier healthy trip clears takes that trip's outcome, which P6 still judges; a breaker-failure stage that is not due is not judged. Its 1.7 s for detecting drift exceed the documented 1 s. |
+| `1fa2b92` | The kills are stricter, and the moved shard test is too. Faults after a stall of the grid simulator are labelled `undetectable`, which is not that word's meaning; such a run is invalid, so it cannot pass. |
+
+## Fourth pass
+
+Five scenarios were added: `instrument_failures`, `bus_faults`, `floods`, `clock_drift` and `targeted_orders`. They were
+recorded twice and the others once (`clocks_and_disks` twice), on the protection code of `135ac10` and a loaded 32-core VM.
+
+| Finding | In |
+|---|---|
+| P6, in both recordings and in simulation: a line's CT opens 2 ms before a bolted fault at that end, and the healthy bus trips | The product |
+| Drift did not shift the measurements on real processes: no healthy trip, against 7 in simulation | The testbed |
+| A flood saturated the link emulator: 31 and 34 of 81 faults were refused, 19 without the capture, none in simulation | The testbed |
+| A restart with an empty disk, beside `wabp decisions`, aborted `full_area` with "Directory not empty" | The testbed |
+| A false P1: after a stall, one datagram's frames spanned 21 ticks, and the audit assumed 16 | The audit |
+| A false latency: it ordered executions by drifting clocks | The audit |
+
+## Promises that the audit does not check
+
+| Promise | Why not |
+|---|---|
+| P4's 15 ms whenever a master is reachable, and every other figure of speed or memory | The capture overloads the host. It checks only that lateness is reported. |
+| The deadline starts at the first sufficient frame; a substation reruns the rule and verifies each MAC; forged, replayed and stale datagrams are dropped | It neither evaluates the rule nor sends datagrams. It checks the deadline against the executed tick. |
+| A restarted witness waits out its grants; dead witnesses are replaced within 1 s; a planned handover has no gap | Only their effect on P5 is checked. |
+| A refusal names the right reason and substations | Only that a refusal exists. |
+| Frame rates, DSCP classes and the limit on held frames | Not decoded. |
+| Unprotected zones and the other alarms in `wabp status`; `wabp explain`, CSV and COMTRADE exports, metrics, the live page, HTTP tokens | Not queried or not compared. |
+| Trip delays; replacement of keys, settings and programs in a storm; Sampled Values, GOOSE and COMTRADE equipment; several machines | No scenario. |
+
+## Open after the third pass
 
 - A kill mid-decision was late in 3 of 48 simulations of 8 to 24 substations, against 1 in the first pass, and once in
   `case10ba`. On 40 further seeds it was late twice with 12 substations, and never with 24 or 120.
