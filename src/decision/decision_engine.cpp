@@ -14,6 +14,7 @@ constexpr Duration kRefusalScanInterval = 2ms;
 DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener,
                                const ConflictHorizon& horizon)
     : listener_(listener),
+      horizon_(horizon),
       window_length_(config.area.timing.window_length),
       zone_configs_(config.zones),
       store_(config.zones),
@@ -145,7 +146,7 @@ void DecisionEngine::on_clock_fault(Timestamp now) {
   }
 }
 
-void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good, std::optional<Tick> refusable_start) {
+void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
   // The absolute value keeps the scan running after the clock has stepped back.
   if (std::chrono::abs(drained_until - last_refusal_scan_at_) < kRefusalScanInterval) {
     return;
@@ -155,8 +156,8 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good, std::
     Zone& zone = zones_[pending_zones_[position]];
     WindowTracker& tracker = zone.tracker;
     if (tracker.has_candidate() && tracker.get_refusal_time(is_clock_good) <= drained_until &&
-        tracker.get_candidate_start() <= refusable_start.value_or(Tick::max())) {
-      const Refusal refusal = tracker.take_refusal(drained_until, !refusable_start);
+        horizon_.may_refuse(tracker.get_candidate_window())) {
+      const Refusal refusal = tracker.take_refusal(drained_until);
       listener_.on_refusal(refusal);
       if (!is_unobservable(zone, drained_until)) {
         add_unobservable_candidates(refusal, drained_until);
@@ -170,27 +171,6 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good, std::
       pending_zones_.pop_back();
     }
   }
-}
-
-Tick DecisionEngine::get_latest_due_start(Timestamp time) const {
-  Tick start;
-  for (const std::uint32_t zone_index : pending_zones_) {
-    const WindowTracker& tracker = zones_[zone_index].tracker;
-    if (tracker.has_candidate() && tracker.get_refusal_time(true) <= time) {
-      start = std::max(start, tracker.get_candidate_start());
-    }
-  }
-  return start;
-}
-
-Tick DecisionEngine::get_earliest_candidate_start() const {
-  Tick start = Tick::max();
-  for (const std::uint32_t zone_index : pending_zones_) {
-    if (const WindowTracker& tracker = zones_[zone_index].tracker; tracker.has_candidate()) {
-      start = std::min(start, tracker.get_candidate_start());
-    }
-  }
-  return start;
 }
 
 bool DecisionEngine::is_unobservable(const Zone& zone, Timestamp now) const {

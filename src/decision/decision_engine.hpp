@@ -48,14 +48,18 @@ class DecisionEngine {
                   Timestamp received_at);
 
   /// Reports refusals. Every record received before `drained_until` has been passed to on_records(). Call it at least
-  /// every few milliseconds. A candidate that starts after `refusable_start` waits; nullopt means that the listener
-  /// defers each refusal until kUnannouncedRefusalDelay after its start.
-  void on_timer(Timestamp drained_until, bool is_clock_good = true, std::optional<Tick> refusable_start = Tick::max());
+  /// every few milliseconds.
+  void on_timer(Timestamp drained_until, bool is_clock_good = true);
 
-  /// Returns the latest start of the candidates that are due for refusal by `time`; Tick{} if there is none.
-  Tick get_latest_due_start(Timestamp time) const;
-  /// Returns the earliest start of the candidates; Tick::max() if there is none.
-  Tick get_earliest_candidate_start() const;
+  /// Calls `visit` with the window of each candidate and the time at which it is due for refusal.
+  template <class Visitor>
+  void for_each_candidate(Visitor visit) const {
+    for (const std::uint32_t zone_index : pending_zones_) {
+      if (const WindowTracker& tracker = zones_[zone_index].tracker; tracker.has_candidate()) {
+        visit(tracker.get_candidate_window(), tracker.get_refusal_time(true));
+      }
+    }
+  }
 
   /// Notes that earlier readings of the local clock are not comparable with `now`.
   void on_clock_fault(Timestamp now);
@@ -101,6 +105,7 @@ class DecisionEngine {
   void add_unobservable_candidates(const Refusal& cause, Timestamp now);
 
   DecisionListener& listener_;
+  const ConflictHorizon& horizon_;
   Duration window_length_;
   std::span<const ZoneConfig> zone_configs_;
   RecordStore store_;

@@ -166,19 +166,17 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
 
 void Master::process_refusals(Timestamp drained_until) {
   refusals_.set_held_epoch(authority_.get_held_epoch(now_));
-  engine_.on_timer(drained_until, clock_monitor_.is_good(), refusals_.find_refusable_start());
+  engine_.on_timer(drained_until, clock_monitor_.is_good());
   refusals_.log_due_refusals();
   if (refusals_.is_notice_due()) {
-    refusals_.send_notice(engine_.get_latest_due_start(now_ + RefusalCoordinator::kNoticeRetention),
-                          clock_monitor_.is_good());
+    refusals_.send_notice(engine_, clock_monitor_.is_good());
     update_durable_time(drained_until);
   }
 }
 
 void Master::update_durable_time(Timestamp drained_until) {
   if (const LogStatus log_status = log_.get_status(); log_status.synced_count >= checkpoint_entry_count_) {
-    const Tick reported_until = std::min(
-        {to_tick(drained_until), engine_.get_earliest_candidate_start(), refusals_.get_earliest_deferred_start()});
+    const Tick reported_until = std::min(to_tick(drained_until), refusals_.get_earliest_unlogged_start(engine_));
     durable_until_ = std::exchange(checkpoint_time_, reported_until);
     checkpoint_entry_count_ = log_status.appended_count;
   }

@@ -4,6 +4,8 @@ namespace wabp {
 namespace {
 
 constexpr Duration kNoticeInterval = 5ms;
+/// How long the sender of a notice keeps to it. The margin covers an undetected clock error.
+constexpr Duration kNoticeRetention = kRefusalNoticeLifetime + 5ms;
 
 /// A zone has at most one refusal for each window length. The margin covers a backlog of records.
 std::size_t get_deferred_capacity(const MasterConfig& config) {
@@ -23,7 +25,7 @@ RefusalCoordinator::RefusalCoordinator(const MasterConfig& config, const Substat
       deferred_refusals_(get_deferred_capacity(config)) {
   on_clock_fault();
   // The peer may still rely on a notice of this master's previous process.
-  sent_notices_.push_back({Tick{}, start.monotonic + kNoticeRetention});
+  sent_notices_.push_back({RefusalNotice{}, start.monotonic + kNoticeRetention});
 }
 
 void RefusalCoordinator::set_held_epoch(std::optional<Epoch> epoch) {
@@ -34,8 +36,9 @@ void RefusalCoordinator::set_held_epoch(std::optional<Epoch> epoch) {
 }
 
 void RefusalCoordinator::on_clock_fault() {
-  earlier_refusal_bound_ = latest_logged_start_ = to_tick(clock_.time - config_.area.timing.window_length);
-  peer_latest_start_ = earlier_refusal_bound_;
+  earlier_refusal_bound_ = to_tick(clock_.time - config_.area.timing.window_length);
+  logged_refusals_.latest_starts.fill(earlier_refusal_bound_);
+  peer_notice_ = logged_refusals_;
   peer_notice_expiry_ = {};
   is_holder_ = false;
 }
@@ -44,13 +47,13 @@ void RefusalCoordinator::on_notice(const Envelope& envelope, const RefusalNotice
   const Timestamp expiry = std::min(envelope.sent_at, envelope.received_at) + kRefusalNoticeLifetime;
   if (expiry > peer_notice_expiry_) {
     peer_notice_expiry_ = expiry;
-    peer_latest_start_ = notice.latest_start;
+    peer_notice_ = notice;
   }
 }
 
-Timestamp RefusalCoordinator::get_peer_bound(Timestamp deadline) const {
+Timestamp RefusalCoordinator::get_peer_bound(ZoneId zone, Timestamp deadline) const {
   const Duration window_length = config_.area.timing.window_length;
-  Timestamp bound = peer_latest_start_;
+  Timestamp bound = peer_notice_.get_latest_start(zone);
   if (deadline > peer_notice_expiry_) {
     bound = std::max(bound, deadline - kUnannouncedRefusalDelay);
   }
@@ -61,46 +64,44 @@ Timestamp RefusalCoordinator::get_peer_bound(Timestamp deadline) const {
 }
 
 Timestamp RefusalCoordinator::get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const {
-  Timestamp bound = std::max<Timestamp>(earlier_refusal_bound_, get_peer_bound(deadline));
+  Timestamp bound = std::max<Timestamp>(earlier_refusal_bound_, get_peer_bound(zone.id, deadline));
   for (const NodeId substation : get_substations(zone.terminals)) {
     bound = std::max(bound, links_.get_refusal_bound(substation, deadline));
   }
   return bound;
 }
 
-void RefusalCoordinator::send_notice(Tick candidate_start, bool is_clock_good) {
+void RefusalCoordinator::send_notice(const DecisionEngine& engine, bool is_clock_good) {
   next_notice_at_ = clock_.monotonic + kNoticeInterval;
   if (!is_clock_good) {
     return;
   }
   const Duration expires_at = clock_.monotonic + kNoticeRetention;
-  Tick latest_start = std::max(latest_logged_start_, is_holder_ ? candidate_start : Tick{});
+  RefusalNotice notice = logged_refusals_;
+  engine.for_each_candidate([&](const Window& window, Timestamp due_at) {
+    if (is_holder_ && due_at <= clock_.time + kNoticeRetention) {
+      notice.add_window(window);
+    }
+  });
   for (const DeferredRefusal& deferred : deferred_refusals_) {
     if (deferred.due_at > expires_at) {
       break;
     }
-    latest_start = std::max(latest_start, deferred.refusal.window.start);
+    notice.add_window(deferred.refusal.window);
   }
-  sent_notices_.push_back({latest_start, expires_at});
-  sender_.send_message(get_peer_master(config_.area, config_.id), RefusalNotice{latest_start}, clock_.time);
+  sent_notices_.push_back({notice, expires_at});
+  sender_.send_message(get_peer_master(config_.area, config_.id), notice, clock_.time);
 }
 
-Tick RefusalCoordinator::get_announced_start() const {
-  Tick start = Tick::max();
-  for (const SentNotice& notice : sent_notices_) {
-    if (notice.expires_at > clock_.monotonic) {
-      start = std::min(start, notice.latest_start);
-    }
-  }
-  return start;
+bool RefusalCoordinator::is_announced(const Window& window) const {
+  return std::all_of(sent_notices_.begin(), sent_notices_.end(), [&](const SentNotice& sent) {
+    return sent.expires_at <= clock_.monotonic || window.start <= sent.notice.get_latest_start(window.zone);
+  });
 }
 
-std::optional<Tick> RefusalCoordinator::find_refusable_start() const {
-  if (!is_holder_) {
-    return std::nullopt;
-  }
+bool RefusalCoordinator::may_refuse(const Window& window) const {
   // The previous holder's commands may execute until their deadline.
-  return clock_.time > tenure_start_ + config_.area.timing.command_deadline ? get_announced_start() : Tick::min();
+  return !is_holder_ || (clock_.time > tenure_start_ + config_.area.timing.command_deadline && is_announced(window));
 }
 
 void RefusalCoordinator::submit_refusal(const Refusal& refusal) {
@@ -118,14 +119,15 @@ void RefusalCoordinator::submit_refusal(const Refusal& refusal) {
 
 void RefusalCoordinator::log_due_refusals() {
   while (!deferred_refusals_.empty() && deferred_refusals_.front().due_at <= clock_.monotonic &&
-         deferred_refusals_.front().refusal.window.start <= get_announced_start()) {
+         is_announced(deferred_refusals_.front().refusal.window)) {
     log_refusal(deferred_refusals_.front().refusal);
     deferred_refusals_.pop_front();
   }
 }
 
-Tick RefusalCoordinator::get_earliest_deferred_start() const {
+Tick RefusalCoordinator::get_earliest_unlogged_start(const DecisionEngine& engine) const {
   Tick start = Tick::max();
+  engine.for_each_candidate([&](const Window& window, Timestamp /*due_at*/) { start = std::min(start, window.start); });
   for (const DeferredRefusal& deferred : deferred_refusals_) {
     start = std::min(start, deferred.refusal.window.start);
   }
@@ -133,7 +135,7 @@ Tick RefusalCoordinator::get_earliest_deferred_start() const {
 }
 
 void RefusalCoordinator::log_refusal(const Refusal& refusal) {
-  latest_logged_start_ = std::max(latest_logged_start_, refusal.window.start);
+  logged_refusals_.add_window(refusal.window);
   log_.append_entry(RefusalEntry{.reporter = config_.id, .refusal = refusal, .time = clock_.time});
 }
 

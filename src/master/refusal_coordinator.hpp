@@ -2,8 +2,8 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "decision/decision_engine.hpp"
 #include "master/substation_links.hpp"
-#include "protection/window_tracker.hpp"
 
 namespace wabp {
 
@@ -22,25 +22,20 @@ class RefusalCoordinator final : public ConflictHorizon {
 
   Timestamp get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const override;
   Timestamp get_tenure_start() const override { return is_holder_ ? tenure_start_ : kNever; }
+  bool may_refuse(const Window& window) const override;
 
   bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
-  /// `candidate_start` is the latest start of the candidates that close within kNoticeRetention.
-  void send_notice(Tick candidate_start, bool is_clock_good);
+  void send_notice(const DecisionEngine& engine, bool is_clock_good);
 
-  /// Returns the latest start that the holder may refuse now, or nullopt if this master's refusals are deferred.
-  std::optional<Tick> find_refusable_start() const;
   /// Logs `refusal`: at once if this master holds authority, and otherwise kUnannouncedRefusalDelay after its start.
   void submit_refusal(const Refusal& refusal);
   void log_due_refusals();
-  /// Returns the earliest start of the deferred refusals; Tick::max() if there is none.
-  Tick get_earliest_deferred_start() const;
-
-  /// How long the sender of a notice keeps its promise. The margin covers an undetected clock error.
-  static constexpr Duration kNoticeRetention = kRefusalNoticeLifetime + 5ms;
+  /// Returns the earliest start of the candidates and deferred refusals; Tick::max() if there is none.
+  Tick get_earliest_unlogged_start(const DecisionEngine& engine) const;
 
  private:
   struct SentNotice {
-    Tick latest_start;
+    RefusalNotice notice;
     /// On the monotonic clock, as is DeferredRefusal::due_at.
     Duration expires_at{};
   };
@@ -50,9 +45,9 @@ class RefusalCoordinator final : public ConflictHorizon {
     Duration due_at{};
   };
 
-  /// Returns the latest start that every unexpired notice of this master allows.
-  Tick get_announced_start() const;
-  Timestamp get_peer_bound(Timestamp deadline) const;
+  /// Returns whether every unexpired notice of this master allows a refusal of `window`.
+  bool is_announced(const Window& window) const;
+  Timestamp get_peer_bound(ZoneId zone, Timestamp deadline) const;
   void log_refusal(const Refusal& refusal);
 
   const MasterConfig& config_;
@@ -67,13 +62,13 @@ class RefusalCoordinator final : public ConflictHorizon {
 
   /// Bounds the starts that this master refused before its start or its latest clock fault.
   Tick earlier_refusal_bound_;
-  Tick latest_logged_start_;
+  RefusalNotice logged_refusals_;
   /// Both oldest first.
   boost::circular_buffer<SentNotice> sent_notices_;
   boost::circular_buffer<DeferredRefusal> deferred_refusals_;
   Duration next_notice_at_{};
 
-  Tick peer_latest_start_;
+  RefusalNotice peer_notice_;
   Timestamp peer_notice_expiry_;
 };
 

@@ -21,14 +21,14 @@ bool is_masking_unchanged(double squared_voltage_before, double squared_voltage)
 
 }  // namespace
 
-void MaskingMonitor::update_record(const BusSample& sample, TerminalRecord& record) {
+void MaskingMonitor::update_record(const BusSample& sample, bool has_failed_vt, TerminalRecord& record) {
   const auto& [a, b, c] = sample.voltage;
   const LoopVoltages voltages{std::norm(a),         std::norm(b),         std::norm(c),
                               std::norm(a - b) / 3, std::norm(b - c) / 3, std::norm(c - a) / 3};
   record.set_flag(TerminalFlag::undervoltage, std::ranges::any_of(voltages, is_voltage_lost));
   if (sample.tick == get_checkpoint_tick(sample.tick) && !record.checkpoints.empty()) {
     get_checkpoint_voltages(sample.tick, 0) = voltages;
-    record.checkpoints.front().set_condition(classify_checkpoint(sample.tick, record));
+    record.checkpoints.front().set_condition(classify_checkpoint(sample.tick, has_failed_vt, record));
   }
   for (std::size_t index = 0; index < record.checkpoints.size(); ++index) {
     Checkpoint& checkpoint = record.checkpoints[index];
@@ -39,11 +39,13 @@ void MaskingMonitor::update_record(const BusSample& sample, TerminalRecord& reco
   }
 }
 
-CheckpointCondition MaskingMonitor::classify_checkpoint(Tick tick, const TerminalRecord& record) {
+CheckpointCondition MaskingMonitor::classify_checkpoint(Tick tick, bool has_failed_vt, const TerminalRecord& record) {
   const bool has_undervoltage =
       record.has_flag(TerminalFlag::breaker_closed) && record.has_flag(TerminalFlag::undervoltage);
   undervoltage_since_ = has_undervoltage ? std::min(undervoltage_since_, tick) : Tick::max();
-  const bool may_mask = has_undervoltage && tick < undervoltage_since_ + kMaxMaskingDuration;
+  // Behind a failed VT, only the current of a through fault shows that the voltage has collapsed.
+  const bool may_mask = has_undervoltage && (has_failed_vt ? record.checkpoints.front().has_overcurrent()
+                                                           : tick < undervoltage_since_ + kMaxMaskingDuration);
   if (!record.has_flag(TerminalFlag::bus_unbalanced) && !record.has_flag(TerminalFlag::instrument_failed)) {
     return may_mask ? CheckpointCondition::undervoltage : CheckpointCondition::normal;
   }

@@ -127,7 +127,7 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
       (direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{});
   update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
                   record);
-  masking_monitor_.update_record(bus.sample, record);
+  masking_monitor_.update_record(bus.sample, bus.has_failed_vt, record);
 }
 
 /// Unlike an overcurrent, also detects a fault current that is still cancelling an opposite load current.

@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kAnswerTimeout = 40ms;
 /// Breakers take longer than this to interrupt a fault.
 constexpr Duration kMinClearingTime = 20ms;
-/// A bus fault that trips has left the phasor filter this long after its inception.
-constexpr Duration kMaxBusClearingTime = 150ms;
+/// A bus fault that trips has left the phasor filter this long after its inception, even with a stuck breaker.
+constexpr Duration kMaxBusClearingTime = 300ms;
 /// A detectable fault has twice the pickup current, so it operates the differential within half a cycle.
 constexpr Duration kMaxOperateTime = 10ms;
 /// The phasor filter shows a fault that operates the differential for longer than this.
@@ -177,7 +177,11 @@ std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& win
   }
   // A fault that has been seen may return by evolving into other phases, without a rise of voltage.
   const Tick proven_bound = find_inception_bound(zone_, tick, records, fault_free_tick_);
-  const Tick inception_bound = first_unhealthy_tick_ < proven_bound ? fault_free_tick_ : proven_bound;
+  Tick inception_bound = first_unhealthy_tick_ < proven_bound ? fault_free_tick_ : proven_bound;
+  // No current changed between a window's checkpoint and its start.
+  if (inception_bound >= get_checkpoint_tick(window.start - 1ms)) {
+    inception_bound = std::max(inception_bound, window.start - 1ms);
+  }
   // A breaker-failure window starts when a timer of its substation expires, so one failure has no second window.
   const bool may_conflict =
       window.stage == 1 && (tick <= fault_free_tick_ || may_be_decided(inception_bound, window) ||
@@ -193,7 +197,8 @@ bool WindowTracker::may_be_refused(Tick inception_bound, Timestamp deadline) con
       std::max({Timestamp{last_final_refusal_start_},
                 std::min<Timestamp>(last_deferred_refusal_start_, deadline - kUnannouncedRefusalDelay),
                 horizon_.get_refusal_bound(zone_, deadline)});
-  const Window earliest_window{zone_.id, 1, to_tick(inception_bound - kMaxOperateTime)};
+  // A fault's window may start up to a checkpoint interval before the fault.
+  const Window earliest_window{zone_.id, 1, to_tick(inception_bound - kMaxOperateTime - kCheckpointInterval)};
   return earliest_window.start <= latest_start &&
          get_window_close_time(earliest_window, zone_.settings, timing_) <= deadline;
 }
@@ -214,7 +219,7 @@ bool WindowTracker::may_be_decided(Tick inception_bound, const Window& window) c
 void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received_at) {
   last_answered_tick_ = std::max(last_answered_tick_, tick);
   // An isolated or de-energized zone is healthy whether or not it was faulted before.
-  if (!candidate_ || tick < candidate_->first_tick || last_confirmed_tick_ >= get_candidate_start() ||
+  if (!candidate_ || tick < candidate_->first_tick || last_confirmed_tick_ >= get_candidate_window().start ||
       (may_be_cleared && (tick > candidate_->first_tick + kMinClearingTime ||
                           candidate_->refusal.reason == RefusalReason::contradictory_evidence))) {
     return;
@@ -264,10 +269,10 @@ Timestamp WindowTracker::get_refusal_time(bool is_clock_good) const {
                        : candidate_->opened_at + (close_at - window.start);
 }
 
-Refusal WindowTracker::take_refusal(Timestamp now, bool is_deferred) {
+Refusal WindowTracker::take_refusal(Timestamp now) {
   const Candidate candidate = *std::exchange(candidate_, std::nullopt);
   const Window& window = candidate.refusal.window;
-  Tick& last_start = is_deferred ? last_deferred_refusal_start_ : last_final_refusal_start_;
+  Tick& last_start = horizon_.get_tenure_start() == kNever ? last_deferred_refusal_start_ : last_final_refusal_start_;
   last_start = std::max(last_start, window.start);
   refused_until_ = std::max(refused_until_, to_tick(get_window_close_time(window, zone_.settings, timing_)));
   // A second fault may begin at any tick of a long pickup, so consecutive windows cover all of it.

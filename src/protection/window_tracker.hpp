@@ -14,6 +14,8 @@ class ConflictHorizon {
   virtual Timestamp get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const = 0;
   /// Returns since when this master has held authority; kNever if it does not hold it.
   virtual Timestamp get_tenure_start() const = 0;
+  /// Returns false while a refusal of `window` must wait, because the peer may not yet allow for it.
+  virtual bool may_refuse(const Window& window) const = 0;
 };
 
 /// The horizon of a master that has always held authority and is the only node that refuses.
@@ -21,6 +23,7 @@ class SoleMasterHorizon final : public ConflictHorizon {
  public:
   Timestamp get_refusal_bound(const ZoneConfig& /*zone*/, Timestamp /*deadline*/) const override { return {}; }
   Timestamp get_tenure_start() const override { return {}; }
+  bool may_refuse(const Window& /*window*/) const override { return true; }
 };
 inline const SoleMasterHorizon kSoleMasterHorizon;
 
@@ -43,11 +46,11 @@ class WindowTracker {
   bool has_candidate() const { return candidate_.has_value(); }
 
   // These three require has_candidate().
-  Tick get_candidate_start() const { return candidate_->refusal.window.start; }
+  const Window& get_candidate_window() const { return candidate_->refusal.window; }
   /// Returns when the candidate's window has closed and every record of it has had time to arrive.
   Timestamp get_refusal_time(bool is_clock_good) const;
-  /// With `is_deferred`, the refusal becomes final only kUnannouncedRefusalDelay after its start.
-  Refusal take_refusal(Timestamp now, bool is_deferred);
+  /// Unless this master holds authority, the refusal becomes final only kUnannouncedRefusalDelay after its start.
+  Refusal take_refusal(Timestamp now);
 
   /// Restarts the candidate's timeout, and limits the other readings of the local clock to `now`.
   void on_clock_fault(Timestamp now);

@@ -107,8 +107,15 @@ struct SubstationHeartbeat {
 /// Periodic, from each master to its peer.
 struct RefusalNotice {
   static constexpr std::uint8_t kTypeCode = 10;
-  /// The sender has refused no window that starts later, and will not for kRefusalNoticeLifetime after the send time.
-  Tick latest_start;
+  /// The sender has refused no window that starts after its zone's entry, and will not for kRefusalNoticeLifetime after
+  /// the send time. Zones share the entries.
+  std::array<Tick, 64> latest_starts{};
+
+  Tick get_latest_start(ZoneId zone) const { return latest_starts[to_underlying(zone) % latest_starts.size()]; }
+  void add_window(const Window& window) {
+    Tick& latest_start = latest_starts[to_underlying(window.zone) % latest_starts.size()];
+    latest_start = std::max(latest_start, window.start);
+  }
 };
 
 using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,

@@ -60,7 +60,7 @@ TEST_F(RefusalTest, NoRefusalContradictsAnUnexpiredNotice) {
   for (const RefusalEntry& entry : read_entries<RefusalEntry>(standby)) {
     for (const auto& [header, notice] : notices) {
       if (header.sender == entry.reporter && entry.time <= header.sent_at + kRefusalNoticeLifetime) {
-        ASSERT_LE(entry.refusal.window.start, notice.latest_start);
+        ASSERT_LE(entry.refusal.window.start, notice.get_latest_start(entry.refusal.window.zone));
       }
     }
   }

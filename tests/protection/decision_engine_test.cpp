@@ -24,6 +24,7 @@ class DecisionEngineTest : public testing::Test, public DecisionListener, public
 
   Timestamp get_refusal_bound(const ZoneConfig&, Timestamp) const override { return refusal_bound; }
   Timestamp get_tenure_start() const override { return tenure_start; }
+  bool may_refuse(const Window&) const override { return true; }
 
  protected:
   void deliver_frame(const LineRecords& records, std::size_t end, std::optional<NodeId> source, Timestamp received_at) {
@@ -152,7 +153,7 @@ TEST_F(DecisionEngineTest, DoesNotTripAnOlderFaultWhoseCurrentIsInterruptedAndRe
 TEST_F(DecisionEngineTest, RefusesALineFaultWhileItsBusStaysFaulted) {
   run_engine(10ms);
   model.state.bus_fault_pu = kBoltedGroundFault;
-  run_engine(200ms);
+  run_engine(300ms);
   EXPECT_THAT(refusals, IsEmpty());
   const Window window{kLineZone, 1, model.get_next_tick()};
   model.state.line_fault_pu = kBoltedThreePhaseFault;
