@@ -95,6 +95,9 @@ std::string FeasibilityJudge::find_miss_cause(const Demand& demand) const {
   if (!primary_obstacle.empty() && !standby_obstacle.empty()) {
     causes.push_back(primary_obstacle + ", and " + standby_obstacle);
   }
+  if (std::ranges::none_of(area.masters, [&](NodeId master) { return receives_all_frames(master, zone, span); })) {
+    causes.emplace_back("each master was cut from a required substation");
+  }
   causes.push_back(find_command_obstacle(demand));
   std::erase(causes, "");
   return causes.empty() ? "" : causes.front();
@@ -200,6 +203,12 @@ std::string FeasibilityJudge::find_master_obstacle(NodeId master, const Demand& 
     }
   }
   return "";
+}
+
+bool FeasibilityJudge::receives_all_frames(NodeId master, const ZoneConfig& zone, TimeSpan span) const {
+  return std::ranges::all_of(zone.terminals, [&](const ZoneTerminal& terminal) {
+    return is_usable(analysis_.get_worst_conditions(terminal.substation, master, span));
+  });
 }
 
 std::string FeasibilityJudge::find_command_obstacle(const Demand& demand) const {

@@ -32,6 +32,8 @@ class FeasibilityJudge {
   /// Every CT of a bus section supervises the others. A line or transformer needs no VT.
   std::string find_instrument_failure(const ZoneConfig& zone, NodeId substation, TimeSpan span) const;
   std::string find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const;
+  /// Returns whether the frames of every required substation of `zone` reach `master` without its peer.
+  bool receives_all_frames(NodeId master, const ZoneConfig& zone, TimeSpan span) const;
   std::string find_command_obstacle(const Demand& demand) const;
   /// Returns the least delay of a usable path, direct or through `relay`; Duration::max() if there is none.
   Duration compute_route_delay(NodeId source, NodeId relay, NodeId destination, const AreaConfig& area,

@@ -130,6 +130,14 @@ TEST_F(ExemptionLimits, OpenStuckBreakerNeedsNoBreakerFailureStage) {
   expect_no_violation();
 }
 
+TEST_F(ExemptionLimits, RefusalIsExcusedOnlyIfEachMasterIsCutFromAnEnd) {
+  add_refusal(kPrimary, {kWindow});
+  send_message(kWest, kPrimary, MasterHeartbeat{}, kInception, {.is_cut = true});
+  expect_violation(Promise::p4, "allowed it on time", {.is_strict = true});
+  send_message(kMiddle, kStandby, MasterHeartbeat{}, kInception, {.is_cut = true});
+  EXPECT_THAT(expect_no_violation().faults[0].miss_cause, testing::HasSubstr("each master"));
+}
+
 TEST_F(ExemptionLimits, WindowThatClosedAtInceptionDoesNotReportTheFault) {
   add_refusal(kPrimary, {{kWestLine, 1, kInception - 90ms}}, kInception);
   expect_violation(Promise::p4, "neither decided nor refused");
