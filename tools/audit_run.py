@@ -43,6 +43,7 @@ def check_run(directory: Path) -> int:
     history = History(directory)
     outcomes = Counter(fault["outcome"] for fault in history.report["faults"])
     print(f"{directory}: {history.capture.datagram_count} datagrams, {len(history.faults)} faults {dict(outcomes)}, "
+          f"{sum(row['outcome'] == 'refused' for row in history.final_rows)} refused rows, "
           f"{len(history.executions)} executions, {len(history.report['handovers'])} handovers, "
           f"{len(history.instrument_failures)} instrument failures, {len(history.orders)} orders, "
           f"{len(history.answers) + len(history.statuses)} answers, "

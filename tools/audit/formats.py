@@ -25,6 +25,7 @@ SCHEMAS = {
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:28s _:?q",
     "SubstationHeartbeat": "_:28s _:?q",
+    "RefusalNotice": "_:tick",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:28s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?26s",
     "Probe": "_:H",
@@ -64,14 +65,16 @@ SCHEMAS = {
     "OrderEntry": "_:16s _:*B _:*B _:64s",
     "TripTestEntry": "_:21s",
     "TraceEntry": "_:21s _:*21s",
+    "RejectedOrderEntry": "_:14s _:OrderEntry _:9s",
 }
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment"], 32))
+MESSAGE_TYPES[10] = "RefusalNotice"
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
-                              "OrderEntry", "TripTestEntry", "TraceEntry"], 1))
+                              "OrderEntry", "TripTestEntry", "TraceEntry", "RejectedOrderEntry"], 1))
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
 

@@ -62,6 +62,7 @@ class History:
         self.answers = parse_answers(queries, "decisions")
         self.statuses = parse_answers(queries, "status")
         self.audit_trail = [row for answer in parse_answers(queries, "audit") for row in answer["orders"]]
+        self.rejected_orders = [row for answer in parse_answers(queries, "audit") for row in answer["rejected_orders"]]
         self.failed_queries = [query for query in queries if not has_answer(query)]
         self.final_rows = [answer["decisions"] for answer in self.answers
                            if not answer["arguments"][1].endswith(".toml")][-1]

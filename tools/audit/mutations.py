@@ -59,6 +59,7 @@ def generate_operation_mutations(history: History) -> Iterator[Mutation]:
         yield operation.check_audit_trail, vars(history), "audit_trail", []
     for order in history.unauthorized_orders:
         yield operation.check_order_results, order, "exit_status", 0
+        yield operation.check_audit_trail, order, "ended_at", 0
     for inhibition in operation.find_inhibitions(history):
         # Each inhibition must also have been exercised: without the order, some verdict is unexplained.
         other_orders = [order for order in history.orders if order is not inhibition.order]

@@ -91,6 +91,9 @@ def check_audit_trail(history: History) -> Iterator[str]:
         is_lost = history.were_both_disks_replaced((area.primary, area.standby), order["started_at"])
         if order["exit_status"] == 0 and not is_lost and not contains_order(history.audit_trail, order):
             yield f"the audit trail lacks the {order['arguments'][0]} at {history.format_time(order['started_at'])}"
+    for order in history.unauthorized_orders:
+        if not contains_order(history.rejected_orders, order):
+            yield f"the audit trail lacks the rejected order at {history.format_time(order['started_at'])}"
 
 
 def check_status_orders(history: History) -> Iterator[str]:

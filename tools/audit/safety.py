@@ -5,15 +5,15 @@ from collections import Counter, defaultdict
 from operator import attrgetter
 from typing import Any, Iterator
 
-from .formats import MILLISECOND
-from .history import NEVER, TRIPPING_VERDICTS, History, is_in_period, is_window_of_period
+from .formats import MILLISECOND, Window
+from .history import NEVER, TRIPPING_VERDICTS, History, is_in_period, is_window_of_period, parse_window
 
 TRIP_TRANSFER_TIME = 100 * MILLISECOND
 MAX_GRANT_AGE = 600 * MILLISECOND
 MAX_MISALIGNMENT = MILLISECOND // 10
 CLOCK_OFFSET_TOLERANCE = MILLISECOND // 2
-# The documented second, and two heartbeat intervals for the measurement.
-DRIFT_DETECTION_TIME = 1100 * MILLISECOND
+# The lifetime of an offset measurement, and three heartbeats with an allowance for loss.
+DRIFT_DETECTION_TIME = 650 * MILLISECOND
 
 
 def find_evidence_delivery(history: History, execution: Any, masters: tuple[int, ...]) -> int:
@@ -81,13 +81,23 @@ def check_conflicts(history: History) -> Iterator[str]:
             yield f"one substation executed {history.format_window(window)} {count} times"
 
 
+def find_refusal_times(history: History) -> dict[Window, int]:
+    """A refusal is final from its logged time, or from the first answer that showed it to an operator."""
+    refusals = [(entry.window, history.to_true_time(entry.reporter, entry.time)) for entry in history.refusals]
+    refusals += [(parse_window(row), answer["ended_at"]) for answer in history.answers
+                 for row in answer["decisions"] if row["outcome"] == "refused"]
+    times: dict[Window, int] = {}
+    for window, time in refusals:
+        times[window] = min(time, times.get(window, NEVER))
+    return times
+
+
 def check_refusals(history: History) -> Iterator[str]:
-    for refusal in history.refusals:
+    for window, refused_at in find_refusal_times(history).items():
         periods = [period for fault in history.faults for period in fault.periods
-                   if fault.zone == refusal.window.zone and is_window_of_period(period, refusal.window)]
-        refused_at = history.to_true_time(refusal.reporter, refusal.time)
+                   if fault.zone == window.zone and is_window_of_period(period, window)]
         for entry in history.executions:
-            if (entry.window.zone == refusal.window.zone and any(is_in_period(item, entry.tick) for item in periods)
+            if (entry.window.zone == window.zone and any(is_in_period(item, entry.tick) for item in periods)
                     and history.get_true_time(entry) > refused_at):
                 yield f"{history.format_window(entry.window)} was executed after its refusal"
 
