@@ -89,7 +89,15 @@ Timestamp SubstationAuthority::get_next_deadline() const {
 }
 
 bool SubstationAuthority::is_epoch_held(Epoch epoch, Timestamp now) const {
-  return epoch == current_epoch_ && find_granted_epoch(tallies_[get_master_index(epoch)], now) == epoch;
+  return epoch >= current_epoch_ && find_granted_epoch(tallies_[get_master_index(epoch)], now) == epoch;
+}
+
+bool SubstationAuthority::adopt_held_epoch(Epoch epoch, Timestamp now) {
+  const bool is_held = is_epoch_held(epoch, now);
+  if (is_held) {
+    adopt_epoch(epoch);
+  }
+  return is_held;
 }
 
 bool SubstationAuthority::is_witness() const { return any_of_equal(voter_.get_lease().witnesses.members, self_); }
@@ -110,6 +118,7 @@ void SubstationAuthority::on_nomination(const Envelope& envelope, const Nominati
 void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp now) {
   if (grant.epoch >= current_epoch_ && voter_.are_valid_members(grant.witnesses.members)) {
     tallies_[get_master_index(grant.epoch)].add_grant(witness, grant);
+    planned_epoch_ = grant.cause == HandoverCause::planned ? grant.epoch : planned_epoch_;
     adopt_granted_epoch(now);
   }
 }
@@ -123,7 +132,7 @@ void SubstationAuthority::resume_at(Timestamp now) {
 void SubstationAuthority::adopt_granted_epoch(Timestamp now) {
   next_grant_start_ = kNever;
   for (const GrantTally& tally : tallies_) {
-    if (const std::optional<Epoch> epoch = find_granted_epoch(tally, now)) {
+    if (const std::optional<Epoch> epoch = find_granted_epoch(tally, now); epoch && *epoch != planned_epoch_) {
       adopt_epoch(*epoch);
     }
     next_grant_start_ = std::min(next_grant_start_, tally.find_next_start(now, area_.authority.clock_error_bound));

@@ -19,10 +19,12 @@ class SubstationAuthority {
   void on_clock_fault(Timestamp now);
   /// Returns true if `epoch` is the current epoch, or a higher one that `proof` shows to have started, and adopts it.
   bool verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now);
+  /// Adopts `epoch` and returns true if is_epoch_held().
+  bool adopt_held_epoch(Epoch epoch, Timestamp now);
 
   Timestamp get_next_deadline() const;
   Epoch get_current_epoch() const { return current_epoch_; }
-  /// True only for the current epoch.
+  /// False for an epoch below the current one.
   bool is_epoch_held(Epoch epoch, Timestamp now) const;
   bool is_witness() const;
 
@@ -42,6 +44,9 @@ class SubstationAuthority {
   Voter voter_;
   Witness witness_;
   Epoch current_epoch_{};
+  /// The epoch of the latest planned handover. Grants alone do not make it current, because the previous holder's last
+  /// commands may still be on a detour.
+  Epoch planned_epoch_{};
   bool is_clock_good_ = true;
   /// The leases that this substation issued before its restart or clock fault have ended by this time.
   Timestamp voting_from_;

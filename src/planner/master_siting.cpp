@@ -16,7 +16,7 @@ constexpr std::size_t kMaxCandidateCount = 160;
 constexpr double kUnreachableCostMs = 1e6;
 
 /// The factor by which the worst path may grow so that a handover meets the deadline.
-constexpr double kMaxDelayConcession = 1.5;
+constexpr double kMaxDelayConcession = 2;
 /// Bounds the number of host pairs whose witnesses are optimized, times the number of the area's zones.
 constexpr std::size_t kWitnessSearchBudget = 12000;
 constexpr std::size_t kWitnessSearchCandidateCount = 10;

@@ -87,7 +87,7 @@ bool CommandExecutor::try_release(const ProvenDecision& content, Timestamp now) 
   if (now > content.deadline || find_execution(content.decision.window) != nullptr) {
     return true;
   }
-  if (!authority_.is_epoch_held(content.epoch, now)) {
+  if (!authority_.adopt_held_epoch(content.epoch, now)) {
     return false;
   }
   CommandEntry entry = make_entry(get_epoch_master(area_, content.epoch), content, now, now);

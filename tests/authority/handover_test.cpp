@@ -256,6 +256,19 @@ TEST_F(Handover, DecisionIsOnTimeAtAnyInstantOfAPlannedHandover) {
   }
 }
 
+TEST_F(Handover, PlannedEpochIsAdoptedOnlyOnceItsHolderUsesIt) {
+  const Epoch old_epoch = get_last_start().epoch;
+  ASSERT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));
+  area.run_for(11ms);
+  ASSERT_EQ(area.find_holder(), kSecondary);
+  SubstationAuthority& target = area.get_substation(kTarget);
+  EXPECT_TRUE(target.is_epoch_held(get_last_start().epoch, area.get_time()));
+  EXPECT_FALSE(target.is_epoch_held(old_epoch, area.get_time()));
+  EXPECT_EQ(target.get_current_epoch(), old_epoch);
+  area.run_for(30ms);
+  EXPECT_EQ(target.get_current_epoch(), get_last_start().epoch);
+}
+
 TEST_F(Handover, PlannedHandoverToAPeerThatCrashesIsReverted) {
   area.kill_node(kSecondary);
   ASSERT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));

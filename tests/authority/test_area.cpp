@@ -55,8 +55,13 @@ struct TestArea::TestNode : MessageSender {
   Timestamp read_clock() const { return area.now_ + clock_error + clock_offset; }
 
   std::optional<Epoch> find_held_epoch() const {
-    if (substation && substation->is_epoch_held(substation->get_current_epoch(), read_clock())) {
-      return substation->get_current_epoch();
+    if (substation) {
+      for (auto granted = area.causes_.lower_bound(substation->get_current_epoch()); granted != area.causes_.end();
+           ++granted) {
+        if (substation->is_epoch_held(granted->first, read_clock())) {
+          return granted->first;
+        }
+      }
     }
     return master ? master->get_held_epoch(read_clock()) : std::nullopt;
   }
@@ -256,9 +261,9 @@ void TestArea::send_decision(TestNode& master, std::size_t target, Timestamp dea
   }
 }
 
-void TestArea::release_decision(const TestNode& substation) {
+void TestArea::release_decision(TestNode& substation) {
   for (const auto& [master, epoch] : substation.staged_epochs) {
-    if (!executed_at_ && substation.substation->is_epoch_held(epoch, substation.read_clock())) {
+    if (!executed_at_ && substation.substation->adopt_held_epoch(epoch, substation.read_clock())) {
       executed_at_ = now_;
     }
   }

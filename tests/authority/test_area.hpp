@@ -67,7 +67,7 @@ class TestArea {
   void run_node(TestNode& node);
   void send_frames(TestNode& substation);
   void send_decision(TestNode& master, std::size_t target, Timestamp deadline);
-  void release_decision(const TestNode& substation);
+  void release_decision(TestNode& substation);
   void check_epochs(const TestNode& node);
 
   AreaConfig config_;
