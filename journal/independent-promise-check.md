@@ -10,14 +10,14 @@ repeated the recordings after a fix in `src/measurement`, and a third extended t
 | Promise | The script demands |
 |---|---|
 | P1: current epoch, every required frame | Each executed record equals, byte for byte, one that its substation had delivered to a master. A command had been delivered. The substation's frames had reported no higher epoch. Each trip signal has an execution. No terminal has two records for one executed tick. |
-| P2: no conflicting decisions | One window and breaker set for each fault among delivered commands and executions. No second execution. No execution after a refusal. |
+| P2: no conflicting decisions | One window and breaker set for each fault among delivered commands and executions. No second execution. No execution after a refusal's logged time, or after an answer showed it. |
 | P3: decisions survive, unchanged | A kept disk loses no entry. A decision that any answer showed as saved is in every later complete answer and in both final logs, unless both disks were replaced at once. |
 | A returning node catches up before it answers | A master that restarted while its peer was down never answers `complete: true`. |
 | P4: on time, or reported | No execution past its deadline. The deadline starts at most 50 us after the captured delivery of the evidence, also during pauses. `wabp decisions` lists every fault, reclose and due breaker-failure stage, as `on_time` only if every necessary breaker accepted. |
 | P5: one holder | Every command and release follows the delivery, to that node, of a quorum's grants for that instant. The masters' claims never overlap. |
-| P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. No failed instrument is an excuse. Drift is one for 1.1 s after it exceeds 0.5 ms, and those trips are counted. |
+| P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. No failed instrument is an excuse. Drift is one for 0.65 s after it exceeds 0.5 ms, and those trips are counted. |
 | Blocks and shadow mode survive failover and lost disks | No trip of the area, zone or breaker between a confirmed order and its reversal, and no inhibited command at any other time or target. |
-| Orders need an operator's key and are audited | An order with an unknown key fails and has no effect. `wabp audit` lists each confirmed order, unless both disks were replaced at once. |
+| Orders need an operator's key and are audited | An order with an unknown key fails and has no effect. `wabp audit` lists it and each confirmed order, unless both disks were replaced at once. |
 | `wabp status` and `wabp decisions` are true | The named holder claimed that epoch within 0.5 s. The last status lists the orders in force. A clock step and a master's stalled disk raise their alarm within 1.2 s. Every listed execution took place. |
 | `report.json` is true | Each fault's outcome, epoch, `saved` and two latencies (to 50 us) equal the script's own. |
 
@@ -39,7 +39,7 @@ The scenarios in `tools/audit/scenarios/` cover kills mid-decision, a standby 6 
 masters at once, pauses, cuts, 40% loss, three of five witnesses lost, clock steps, stalled and full disks, tie lines, a
 stuck breaker, orders across failover, failed CTs and VTs around line and bus faults, floods and clock drift. The host was overloaded throughout, so late faults were not counted as defects.
 
-To show that it can fail, every `check` also alters up to 28 recorded values one at a time, such as an epoch, a record
+To show that it can fail, every `check` also alters up to 30 recorded values one at a time, such as an epoch, a record
 or a deadline, and demands a new violation from each. All were caught. The check of returning masters failed on
 defect 1 below.
 
@@ -172,6 +172,13 @@ The campaign never fails all substations at once. Of 600 simulations of one faul
 | `7638762`, `6621e7d`, `904d8a3` | They add tests and move helper functions; no existing assertion changes. |
 | `5f93827` | Closes every gap above, except that of the substations that are all down. It accepts more in three cases, all sound: a refusal logged before inception does not bind; a fault that an earlier healthy trip clears takes that trip's outcome, which P6 still judges; a breaker-failure stage that is not due is not judged. Its 1.7 s for detecting drift exceed the documented 1 s. |
 | `1fa2b92` | The kills are stricter, and the moved shard test is too. Faults after a stall of the grid simulator are labelled `undetectable`, which is not that word's meaning; such a run is invalid, so it cannot pass. |
+| `4c3b6ca` to `c6069a8`, `95a6624` | They add tests or stricter targets; no existing limit changes. |
+| `053be8a` | Two tests of the old refusal lock gave way to tests of both outcomes of its replacement. A trip on forwarded evidence after a refusal lost its unit test. A substation now dates a refusal at least 200 ms after it writes it, and the checker uses that date; the audit also uses the first answer that showed it. |
+| `fb1740f` | Not as strict: `RefusesALineFaultWhileItsBusStaysFaulted` starts its line fault at 300 ms, not 200 ms, where it now fails. Rerun at 200 ms, the line is refused later and never tripped, so no wrong answer is hidden, but that case needs a test again. |
+| `b56cb4a` | Sound. A failed master's path no longer counts as a miss's physical limit, which removes misses from the 99.99% target's denominator; that is no gain of the product. Drift is excused for less time, and the campaign fails whole areas. Its seeds now give other scenarios. |
+| `c090494` | Granted: if each master is cut from a required substation, neither is reachable. |
+
+The last commit reviewed is `95a6624`.
 
 ## Fourth pass
 
@@ -186,6 +193,17 @@ recorded twice and the others once (`clocks_and_disks` twice), on the protection
 | A restart with an empty disk, beside `wabp decisions`, aborted `full_area` with "Directory not empty" | The testbed |
 | A false P1: after a stall, one datagram's frames spanned 21 ticks, and the audit assumed 16 | The audit |
 | A false latency: it ordered executions by drifting clocks | The audit |
+
+The last of three more recordings of all 12 scenarios was at `a392d07` and took 5.0 minutes: 1,194 faults (1,038 on time, 43 late,
+113 refused or inhibited), 8.4 million datagrams and 2,292 answers. All 258 mutations were caught. The only violation was the
+P6 above. In the recording before it, dumpcap dropped 613 packets of `full_area`, and the audit rejected that capture.
+
+Also open at that commit:
+
+- `wabp decisions` shows a substation's refusal before it is final: 396 rows in four runs, up to 247 ms early. No trip followed one.
+- A fault while every substation is down is in no log, and the checker calls it `refused`. The 600 simulations above
+  no longer have an unreported fault.
+- A simulated drift of 2,000 ppm in 6 of 24 substations still trips 3 healthy lines before it is detected.
 
 ## Promises that the audit does not check
 
