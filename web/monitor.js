@@ -6,7 +6,7 @@ const STEP_COLORS = {last_required_frame: "muted", command_sent: "accent", decis
 
 const gridMap = readPageData();
 const panels = Object.fromEntries(
-  ["connection", "tiles", "map", "areas", "alarms", "zones", "latency", "decisions", "timeline"].map(
+  ["connection", "tiles", "map", "areas", "alarms", "zones", "orders", "latency", "decisions", "timeline"].map(
     (id) => [id, createElement("div", {id})]));
 const shownPanelData = new Map();
 let selectedDecisionId = null;
@@ -106,15 +106,32 @@ function createDecisionLink(decision) {
   return link;
 }
 
+/** Keeps the latest refusal of each cause, because one missing substation causes many. */
+function groupRefusals(decisions) {
+  const rows = new Map();
+  for (const decision of decisions) {
+    const isGrouped = decision.outcome === "refused" && decision.missing_substations.length > 0;
+    const key = isGrouped ? JSON.stringify([decision.reason, decision.missing_substations]) : decision.id;
+    rows.set(key, rows.get(key) ?? {...decision, count: 0});
+    ++rows.get(key).count;
+  }
+  return [...rows.values()];
+}
+
+function createOutcomeCell({outcome, count, missing_substations: substations}) {
+  return createElement("span", {}, createBadge(outcome, getOutcomeColor(outcome)),
+    count > 1 ? ` ${count} for ${formatList(substations)}` : null);
+}
+
 function createDecisionTable(history) {
   return [
     history.complete ? null : createElement("p", {}, createBadge("incomplete: the masters have not merged their logs", "warning")),
     createTable([
       {label: "UTC", getValue: createDecisionLink},
       makeColumn("Zone", "zone"),
-      {label: "Outcome", getValue: ({outcome}) => createBadge(outcome, getOutcomeColor(outcome))},
+      {label: "Outcome", getValue: createOutcomeCell},
       makeColumn("Latency, ms", "latency_ms", 2),
-    ], history.decisions),
+    ], groupRefusals(history.decisions)),
   ];
 }
 
@@ -143,6 +160,9 @@ function showAreas(areas) {
     createTable([makeColumn("Area", "area"), makeColumn("Alarm", "alarm"), makeColumn("Nodes", "nodes")], rows));
   updatePanel("zones", collectRows(areas, "unprotected_zones"), (rows) =>
     createTable([makeColumn("Zone", "zone"), makeColumn("Reason", "reason"), makeColumn("Substations", "substations")], rows));
+  updatePanel("orders", collectRows(areas, "active_orders"), (rows) =>
+    createTable(["Area", "Action", "Scope", "Target", "Operator", "Reason"].map(
+      (label) => makeColumn(label, label.toLowerCase())), rows));
 }
 
 function showFailure(error) {
@@ -187,7 +207,8 @@ function createLayout() {
       createScrollingSection("Authority", panels.areas, 520), createScrollingSection("Alarms", panels.alarms, 150),
       createScrollingSection("Unprotected zones", panels.zones, 150))),
     createSection("Latency from the last required frame", panels.latency),
-    createColumns(createScrollingSection("Latest decisions", panels.decisions, 280), createSection("Timeline", panels.timeline)));
+    createColumns(createScrollingSection("Latest decisions", panels.decisions, 280), createSection("Timeline", panels.timeline)),
+    createScrollingSection("Orders in force", panels.orders, 200));
 }
 
 document.body.append(createElement("h1", {}, "Wide-area backup protection"), panels.connection, createLayout());

@@ -15,6 +15,26 @@ namespace {
 constexpr Duration kResultTimeout = 1s;
 constexpr Duration kResultPollInterval = 500us;
 
+std::string_view describe_cause(OrderResult result) {
+  switch (result) {
+    case OrderResult::unknown_operator:
+      return "the key is not among the area's operators";
+    case OrderResult::expired:
+      return "the order's time is too far from the master's clock";
+    case OrderResult::unknown_target:
+      return "the master's configuration has no such area, zone or breaker";
+    case OrderResult::superseded:
+      return "a later order was given, or the master started after this one was issued";
+    case OrderResult::not_holder:
+      return "this master no longer holds authority";
+    case OrderResult::standby_unavailable:
+      return "the other master is not fit to take over";
+    case OrderResult::accepted:
+      break;
+  }
+  return "";
+}
+
 }  // namespace
 
 HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
@@ -35,7 +55,7 @@ HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
   if (submission.result != OrderResult::accepted) {
     response = make_error_response(
         submission.result == OrderResult::unknown_operator ? HttpStatus::forbidden : HttpStatus::conflict,
-        std::string(get_name(submission.result)));
+        fmt::format("{}: {}", get_name(submission.result), describe_cause(submission.result)));
   }
   return response;
 }

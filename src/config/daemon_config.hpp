@@ -18,7 +18,7 @@ struct PeerAddress {
 };
 BOOST_DESCRIBE_STRUCT(PeerAddress, (), (id, name, address))
 
-/// `automatic` busy-polls in a master that has at least four cores, and sleeps otherwise.
+/// `automatic` busy-polls in a master that has at least four cores and no real-time priority, and sleeps otherwise.
 enum class PollingMode : std::uint8_t { automatic, busy, sleep };
 BOOST_DESCRIBE_ENUM(PollingMode, automatic, busy, sleep)
 

@@ -39,16 +39,21 @@ std::string format_time(Timestamp time) {
 
 Tick parse_time(const std::string& text) {
   std::smatch groups;
-  const bool is_match = match_pattern(
-      text, R"(((?:19|2[01])\d\d)-(\d\d)-(\d\d)(?:[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?Z?)?)", groups);
+  const bool is_match =
+      match_pattern(text,
+                    R"(((?:19|2[01])\d\d)-(\d\d)-(\d\d)(?:[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?)"
+                    R"((?:Z|([+-])([01]\d):?([0-5]\d))?)?)",
+                    groups);
   const auto get_group = [&](int index) { return is_match && groups[index].matched ? groups[index].str() : "0"; };
   const auto date = std::chrono::year(std::stoi(get_group(1))) / std::stoi(get_group(2)) / std::stoi(get_group(3));
   if (!date.ok()) {
     throw InputError(
         fmt::format("\"{}\" is not a UTC time: expected a form such as 2026-03-01 or 2026-03-01T14:05:09Z", text));
   }
-  return to_tick(std::chrono::sys_days(date) + std::stoi(get_group(4)) * 1h + std::stoi(get_group(5)) * 1min +
-                 from_milliseconds(1000 * std::stod(get_group(6))));
+  const Duration utc_offset =
+      (groups[7] == "-" ? -1 : 1) * (std::stoi(get_group(8)) * 1h + std::stoi(get_group(9)) * 1min);
+  return to_tick(std::chrono::sys_days(date) - utc_offset + std::stoi(get_group(4)) * 1h +
+                 std::stoi(get_group(5)) * 1min + from_milliseconds(1000 * std::stod(get_group(6))));
 }
 
 }  // namespace wabp

@@ -15,8 +15,8 @@ Window parse_decision_id(const std::string& text);
 /// Returns ISO 8601 in UTC with milliseconds.
 std::string format_time(Timestamp time);
 
-/// Reads a UTC date, optionally with a time: 2026-03-01, 2026-03-01 14:05 or 2026-03-01T14:05:09.250Z. Throws
-/// InputError.
+/// Reads a UTC date, optionally with a time and an offset: 2026-03-01, 2026-03-01 14:05+01:00 or
+/// 2026-03-01T14:05:09.250Z. Throws InputError.
 Tick parse_time(const std::string& text);
 
 }  // namespace wabp

@@ -62,7 +62,11 @@ MasterClients find_masters(const fs::path& path, std::optional<ZoneId> zone) {
   } else if (masters.empty() && fs::exists(path / "config.toml")) {
     masters.emplace_back(read_config(path / "config.toml", zone));
   } else if (masters.empty()) {
-    throw InputError(fmt::format("{}: found no plan.json, config.toml or nodes/<master>/config.toml", path.string()));
+    masters = read_master_configs(path, zone);
+  }
+  if (masters.empty()) {
+    throw InputError(fmt::format(
+        "{}: found no plan.json, config.toml, <master>/config.toml or nodes/<master>/config.toml", path.string()));
   }
   return masters;
 }

@@ -72,6 +72,14 @@ OrderReport check_setting(const Acceptances& acceptances, std::set<std::string> 
           fmt::format("NOT confirmed by {}. The masters keep sending the order.\n", fmt::join(substations, ", "))};
 }
 
+/// Another order may keep inhibiting the target of one that was lifted.
+std::string describe_remaining_orders(const Acceptance& acceptance) {
+  if (acceptance.status.is_null() || acceptance.status.at("active_orders").empty()) {
+    return "";
+  }
+  return "Still in force in this area:\n" + format_table(acceptance.status.at("active_orders"));
+}
+
 OrderReport check_trip_test(const Acceptances& acceptances, const std::set<std::string>& substations,
                             const OperatorOrder& order) {
   OrderedJson rows = OrderedJson::array();
@@ -126,6 +134,9 @@ OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptance
     if (!acceptance.is_audited()) {
       report.text += fmt::format("{} has not synced the audit entry yet.\n", acceptance.master->get_name());
     }
+  }
+  if (order.action == OrderAction::unblock || order.action == OrderAction::shadow_off) {
+    report.text += describe_remaining_orders(acceptances.front());
   }
   return report;
 }

@@ -76,9 +76,10 @@ bool is_stop_requested() { return has_received_stop_signal.load(std::memory_orde
 
 void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
               const RuntimeConfig& config, bool prefers_busy_polling, const std::function<bool()>& is_finished) {
-  const bool is_busy_polling = config.polling == PollingMode::automatic
-                                   ? prefers_busy_polling && count_available_cores() >= kMinBusyPollingCores
-                                   : config.polling == PollingMode::busy;
+  // By default the kernel stops a real-time thread that never sleeps for 50 ms of every second.
+  const bool can_busy_poll = config.realtime_priority == 0 && count_available_cores() >= kMinBusyPollingCores;
+  const bool is_busy_polling = config.polling == PollingMode::automatic ? prefers_busy_polling && can_busy_poll
+                                                                        : config.polling == PollingMode::busy;
   EventLoop loop(node, socket, std::move(pollables), is_busy_polling);
   spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
                get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));

@@ -29,8 +29,9 @@ TEST_F(Operation, OrdersTakeEffectOnARunningAreaAndAreAudited) {
 
   send_order({"block", "--breaker", trip["breakers"][0], "--reason", "maintenance"});
   EXPECT_THAT(query_run({"status"})["areas"][0]["unprotected_zones"].dump(), HasSubstr(trip["zone"].dump()));
+  send_order({"shadow", "ON"});
   send_order({"unblock", "--breaker", trip["breakers"][0]});
-  send_order({"shadow", "on"});
+  EXPECT_THAT(read_output(), testing::ContainsRegex("Still in force.*shadow_on"));
   EXPECT_FALSE(wait_for_outcome("inhibited").is_null());
 
   const nlohmann::json orders = query_run({"audit"})["orders"];

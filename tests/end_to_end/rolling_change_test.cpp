@@ -53,6 +53,21 @@ TEST_F(RollingChange, RotatesKeysWithoutMissingAFault) {
   }
 }
 
+TEST_F(RollingChange, ChangesSettingsWithoutMissingAFault) {
+  start_storm();
+  const auto change_zones = [&](void (*change_zone)(ZoneConfig&)) {
+    std::ranges::for_each(plan.zones, change_zone);
+    write_node_files();
+  };
+  change_zones([](ZoneConfig& zone) { --zone.alternate_settings.emplace(zone.settings).pickup_milli_pu; });
+  replace_substations();
+  change_zones([](ZoneConfig& zone) { zone.settings = std::exchange(zone.alternate_settings, std::nullopt).value(); });
+  restart_masters();
+  replace_substations();
+  expect_no_missed_fault();
+  EXPECT_THAT(read_output(), testing::Not(testing::HasSubstr("config_mismatch")));
+}
+
 TEST_F(RollingChange, SettingsMismatchRaisesAnAlarmAndNeverTrips) {
   for (const NodeId master : plan.areas[0].masters) {
     const std::filesystem::path file = get_config_path(get_node(plan, master));

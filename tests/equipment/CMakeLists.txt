@@ -1,2 +1,2 @@
 wabp_add_tests(equipment SERIAL wabp_adapters wabp_planner wabp_process_bus wabp_storage)
-add_dependencies(equipment_tests wabp-master wabp-substation)
+add_dependencies(equipment_tests programs)

@@ -114,5 +114,12 @@ TEST_F(ProcessBusTest, SampledValuesGiveAGooseTripForAnInternalFaultOnly) {
               testing::UnorderedElementsAre("s0|2|1,0", "s1|2|1,0", "s0|3|0,0", "s1|3|0,0"));
 }
 
+TEST_F(ProcessBusTest, StormIsClearedThroughTheProcessBus) {
+  const auto scenario = write_scenario(3000, R"({at_ms = 0, action = "storm", count = 12, duration_ms = 3000})");
+  run_program({"wabp", "run", scenario, "--output", get_path("run"), "--process-bus"});
+  EXPECT_THAT(directory.read_file("run/nodes/s0000/config.toml"), testing::HasSubstr("[equipment.sampled_values]"));
+  EXPECT_THAT(directory.read_file("run/report.json"), testing::HasSubstr(R"("cleared_by": "wabp")"));
+}
+
 }  // namespace
 }  // namespace wabp

@@ -157,6 +157,7 @@ TEST(TextFormats, CsvKeepsNamesAsText) {
 TEST(TextFormats, TimesAndIdsRoundTripOrAreRejected) {
   EXPECT_EQ(format_time(parse_time("2026-03-01T14:05:09.25Z")), "2026-03-01T14:05:09.250Z");
   EXPECT_EQ(parse_time("1970-01-02"), Tick{24h});
+  EXPECT_EQ(parse_time("1970-01-02T00:00-01:30"), Tick{25h + 30min});
   EXPECT_THROW(parse_time("2026-02-30"), InputError);
   EXPECT_THROW(parse_time("01/02/2026"), InputError);
   EXPECT_EQ(format_decision_id(parse_decision_id("17-2-1772373909250")), "17-2-1772373909250");

@@ -21,14 +21,19 @@ struct DecisionsOptions {
 
 using SummaryVisitor = std::function<void(const OrderedJson&)>;
 
+bool is_zone_selected(const DecisionsOptions& options, ZoneId id, const OrderedJson& name) {
+  return options.zone.empty() || name == options.zone || std::to_string(to_underlying(id)) == options.zone;
+}
+
 std::vector<HistorySource> select_sources(const MasterClients& masters, const DecisionsOptions& options) {
   std::vector<HistorySource> sources = get_area_sources(masters, options.area);
   std::erase_if(sources, [&](const HistorySource& source) {
     return !options.zone.empty() &&
-           std::ranges::count(source.catalog->get_master().zones, options.zone, &ZoneConfig::name) == 0;
+           std::ranges::none_of(source.catalog->get_master().zones,
+                                [&](const ZoneConfig& zone) { return is_zone_selected(options, zone.id, zone.name); });
   });
   if (sources.empty()) {
-    throw InputError(fmt::format("--zone \"{}\": no zone of the selected areas has that name", options.zone));
+    throw InputError(fmt::format("--zone \"{}\": no zone of the selected areas has that name or id", options.zone));
   }
   return sources;
 }
@@ -37,7 +42,7 @@ void for_each_summary(MergedHistory& history, const DecisionsOptions& options, c
   std::size_t remaining_count = options.limit.value_or(options.format == "table" ? kDefaultTableLimit : SIZE_MAX);
   for (std::optional<FaultHistory> fault; remaining_count > 0 && (fault = history.read_fault());) {
     const OrderedJson summary = summarize_fault(*fault);
-    if ((options.zone.empty() || summary["zone"] == options.zone) &&
+    if (is_zone_selected(options, fault->window.zone, summary["zone"]) &&
         (options.outcome.empty() || summary["outcome"] == options.outcome)) {
       visitor(summary);
       --remaining_count;
@@ -48,8 +53,8 @@ void for_each_summary(MergedHistory& history, const DecisionsOptions& options, c
 void print_table(MergedHistory& history, const DecisionsOptions& options) {
   OrderedJson rows = OrderedJson::array();
   for_each_summary(history, options, [&](const OrderedJson& summary) { rows.push_back(summary); });
-  fmt::print("{}",
-             format_table(rows, {"id", "time", "area", "zone", "outcome", "latency_ms", "master", "saved", "reason"}));
+  fmt::print("{}", format_table(rows, {"id", "time", "area", "zone", "outcome", "latency_ms", "master", "saved",
+                                       "reason", "missing_substations"}));
   if (!options.limit && rows.size() == kDefaultTableLimit) {
     fmt::print("These are the latest {}; --limit, --csv and --json give more.\n", kDefaultTableLimit);
   }
@@ -97,7 +102,8 @@ CommandHandler configure_decisions(CLI::App& parser) {
   std::vector<std::string> outcomes{"refused"};
   for_each_enumerator<Outcome>([&](Outcome outcome) { outcomes.emplace_back(get_name(outcome)); });
   add_deployment_option(parser, options->path);
-  parser.add_option("--format", options->format, "Output format")->check(CLI::IsMember({"table", "csv", "json"}));
+  parser.add_option("--format", options->format, "Output format")
+      ->transform(CLI::IsMember({"table", "csv", "json"}, CLI::ignore_case));
   parser.add_flag_callback(
       "--csv", [options] { options->format = "csv"; }, "Same as --format csv");
   parser.add_flag_callback(
@@ -105,8 +111,9 @@ CommandHandler configure_decisions(CLI::App& parser) {
   parser.add_option("--limit", options->limit, "Most rows; by default 50 in a table and all in an export")
       ->check(CLI::Range(1, 1'000'000'000));
   parser.add_option("--area", options->area, "Only this area");
-  parser.add_option("--zone", options->zone, "Only the zone with this name");
-  parser.add_option("--outcome", options->outcome, "Only this outcome")->check(CLI::IsMember(outcomes));
+  parser.add_option("--zone", options->zone, "Only the zone with this name or id");
+  parser.add_option("--outcome", options->outcome, "Only this outcome")
+      ->transform(CLI::IsMember(outcomes, CLI::ignore_case));
   parser.add_option("--from", options->from, "Only faults at or after this UTC time, such as 2026-03-01T14:05");
   parser.add_option("--until", options->until, "Only faults before this UTC time");
   return [options] { return print_decisions(*options); };

@@ -56,7 +56,9 @@ CommandHandler configure_order(CLI::App& parser) {
     const auto set_mode = [options](const std::string& mode) {
       options->action = mode == "on" ? OrderAction::shadow_on : OrderAction::shadow_off;
     };
-    parser.add_option_function<std::string>("mode", set_mode)->required()->check(CLI::IsMember({"on", "off"}));
+    parser.add_option_function<std::string>("mode", set_mode)
+        ->required()
+        ->transform(CLI::IsMember({"on", "off"}, CLI::ignore_case));
   }
   add_deployment_option(parser, options->path);
   parser.add_option("--key", options->key_file, "The operator's key file")->envname("WABP_OPERATOR_KEY")->required();
