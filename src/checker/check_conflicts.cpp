@@ -42,9 +42,9 @@ void check_single_window(const RunAnalysis& analysis, const Demand& demand, Repo
 
 /// Returns the true time of the first refusal of `demand`, or kNever.
 Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand) {
-  // A fault's window starts at most one checkpoint interval before its current. An earlier one concerns another
+  // A fault's window starts at most one checkpoint interval before its inception. An earlier one concerns another
   // disturbance.
-  const TimeSpan start_span{demand.span.from + demand.masked_duration - kCheckpointInterval, demand.span.until};
+  const TimeSpan start_span{demand.span.from - kCheckpointInterval, demand.span.until};
   Timestamp first_refused_at = kNever;
   const auto end = analysis.windows.upper_bound({demand.zone, 1, Tick::max()});
   for (auto window = analysis.windows.lower_bound({demand.zone, 1, Tick::min()}); window != end; ++window) {

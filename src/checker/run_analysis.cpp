@@ -14,7 +14,7 @@ void add_fault_demands(const RunFacts& facts, std::size_t fault_index, std::vect
                        {period.from, period.until.value_or(std::max(period.from, facts.description.ended_at))},
                        fault.necessary_breakers,
                        fault.is_detectable && period.is_detectable,
-                       period.is_detectable ? period.masked_duration : Duration{}});
+                       period.masked_duration});
   }
 }
 

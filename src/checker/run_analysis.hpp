@@ -19,7 +19,7 @@ struct Demand {
   TimeSpan span;
   std::vector<TerminalId> necessary_breakers;
   bool is_detectable = true;
-  /// See FaultPeriod; 0 if the demand never became detectable.
+  /// See FaultPeriod.
   Duration masked_duration{};
   /// The decided windows whose evidence lies in `span`.
   std::vector<const IndexedWindow*> windows;

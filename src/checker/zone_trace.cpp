@@ -34,8 +34,8 @@ class ZoneTrace {
 
   void add_demand(const Demand& demand) {
     const InjectedFault& fault = analysis_.record.grid.faults[demand.fault_index];
-    add_line(demand.span.from, "{} ({}, {:.1f} ohm){}", analysis_.format_demand(demand), fault.type,
-             fault.resistance_ohm, format_end(demand.span.until));
+    add_line(demand.span.from, "{} ({}, {:.1f} ohm, under the pickup for {} ms){}", analysis_.format_demand(demand),
+             fault.type, fault.resistance_ohm, to_milliseconds(demand.masked_duration), format_end(demand.span.until));
   }
 
   void add_window(const Window& window, const WindowHistory& history) {

@@ -25,14 +25,6 @@ TEST_F(ExemptionLimits, RefusalOfAWindowThatStartsBeforeInceptionIsFinal) {
   expect_violation(Promise::p2, "had been refused");
 }
 
-TEST_F(ExemptionLimits, ShortMaskingDoesNotExcuseATripAfterARefusal) {
-  record.grid.faults[0].periods[0].from -= 100ms;
-  record.grid.faults[0].periods[0].masked_duration = 1ms;
-  add_refusal(kPrimary, {{kWestLine, 1, kInception - 100ms}}, kInception - 10ms);
-  add_trip();
-  expect_violation(Promise::p2, "had been refused");
-}
-
 TEST_F(ExemptionLimits, PartlyBlockedTripOfAHealthyZoneIsAViolation) {
   record.grid.faults.clear();
   add_trip({.verdict = Verdict::partly_blocked});

@@ -91,14 +91,13 @@ TEST_F(Violations, P2TripAfterRefusalButNotRefusalAfterTrip) {
   expect_violation(Promise::p2, "had been refused");
 }
 
-TEST_F(Violations, P2IgnoresARefusalWhileTheFaultWasMasked) {
+TEST_F(Violations, P2TripAfterARefusalWhileTheFaultWasMasked) {
   FaultPeriod& period = record.grid.faults[0].periods[0];
   period.from -= 100ms;
   add_refusal(kStandby, {{kWestLine, 1, kInception - 100ms}}, kInception - 10ms);
   add_trip();
-  expect_violation(Promise::p2, "had been refused");
   period.masked_duration = 100ms;
-  expect_no_violation();
+  expect_violation(Promise::p2, "had been refused");
 }
 
 TEST_F(Violations, P2AllowsRecloseAndP6AllowsBreakerFailureStage) {
