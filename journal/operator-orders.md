@@ -15,6 +15,17 @@ that concern the substation, and orders flow only while digests differ. Ed25519 
 it lets every node verify an operator without holding a secret of theirs. The options were compared by reasoning; the restart
 cases are tests in `tests/area`.
 
+## Rejected orders
+
+Anyone who reaches the HTTP port can cause a rejection, and the log is never pruned. The options were reasoned, not measured.
+
+| Option | Why not |
+|---|---|
+| Log every rejection | A flood fills the disk and the queue that decisions use |
+| One rate limit | A flood of unsigned orders hides a real operator's rejected handover |
+| Replicate the entries | A master of release 0.1.0 discards a whole batch with an unknown entry, so one rejection during an upgrade would stop `saved` |
+| **A local entry, with a token bucket for each cause and a count of the omitted ones** | Chosen. Clients send to both masters, so both usually have it |
+
 ## Replacing a substation process
 
 A restarted substation needs its clock verified and a pre-fault reference, and its zones are blind until then. Masters have a

@@ -2,6 +2,7 @@
 
 #include "replication/log_batch.hpp"
 #include "replication/log_contents.hpp"
+#include "runtime/clock.hpp"
 #include "storage/stored_format.hpp"
 
 namespace wabp {
@@ -16,18 +17,27 @@ struct PageHeader {
   std::uint32_t entry_count = 0;
 };
 
+/// A substation logs a refusal before the time at which it becomes final. A time further ahead is from another clock.
+bool is_pending_refusal(const LogEntry& entry, Timestamp now) {
+  constexpr Duration kMaxPendingTime = 5s;
+  const auto* refusal = std::get_if<RefusalEntry>(&entry);
+  return refusal != nullptr && refusal->time > now && refusal->time <= now + kMaxPendingTime;
+}
+
 }  // namespace
 
 LogPage read_log_page(const std::filesystem::path& data_directory, const PageQuery& query) {
   SqliteLogStore store(data_directory, AccessMode::read_only);
   LogPage page{.state = store.open_log()};
+  const Timestamp now = read_system_time();
   Tick previous_tick;
   store.read_tick_range(query.first, query.last, query.order, [&](const LogRecord& record) {
     if (std::exchange(previous_tick, record.key.tick) != record.key.tick && page.entries.size() >= kPageEntryCount) {
       page.next_tick = record.key.tick;
       return false;
     }
-    if (is_replicated(decode_record(record)) || query.includes_local_entries) {
+    const LogEntry entry = decode_record(record);
+    if ((is_replicated(entry) || query.includes_local_entries) && !is_pending_refusal(entry, now)) {
       page.entries.push_back({record.position.entry_count <= page.state.saved_entry_count,
                               ByteVector(record.entry_bytes.begin(), record.entry_bytes.end())});
     }

@@ -52,6 +52,17 @@ TEST_F(History, MissingAcknowledgementIsUnconfirmedUntilTheBreakerLogIsMerged) {
   EXPECT_EQ(list_faults()[0]["reason"], "not_received");
 }
 
+TEST_F(History, RefusalIsHiddenUntilItIsFinal) {
+  RefusalEntry pending = make_refusal_entry(kSubstation, 100);
+  RefusalEntry from_wrong_clock = make_refusal_entry(kSubstation, 900);
+  pending.time = std::chrono::system_clock::now() + 5s;
+  from_wrong_clock.time = pending.time + 1h;
+  write_logs({.entries = {pending, from_wrong_clock}}, {});
+  const OrderedJson faults = list_faults();
+  EXPECT_EQ(faults[0]["id"], "7-1-900");
+  EXPECT_TRUE(faults.size() == 1 || std::chrono::system_clock::now() >= pending.time);
+}
+
 TEST_F(History, RefusalsOfOneFaultAreOneRow) {
   write_logs({.entries = {make_refusal_entry(kPrimary, 100), make_refusal_entry(kPrimary, 900)}},
              {.entries = {make_refusal_entry(kStandby, 101)}});
