@@ -22,6 +22,14 @@ TEST_P(MixedCampaign, KeepsEveryPromiseAndRecovers) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MixedCampaign, testing::Range<std::uint64_t>(1, 13), testing::PrintToStringParamName());
 
+TEST(Campaign, ClassicScenariosKeepEveryPromise) {
+  const CampaignOptions options{.failure_class = FailureClass::classic, .area_sizes = kAreaSizes, .min_run_count = 40};
+  const CampaignStatistics statistics = run_campaign(options, [](const CampaignRun& run, const auto& /*statistics*/) {
+    EXPECT_THAT(run.failures, testing::IsEmpty()) << run.scenario_text;
+  });
+  EXPECT_GE(statistics.fault_count, options.min_run_count);
+}
+
 TEST(Campaign, GeneratesEveryAction) {
   std::set<std::size_t> grid_actions;
   std::set<InjectedAction> node_actions;

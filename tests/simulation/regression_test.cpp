@@ -28,6 +28,11 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
                                          "ct_saturated_twice", "open_ct_before_bus_fault"),
                          [](const auto& parameter) { return parameter.param; });
 
+INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
+                         testing::Values("fault_under_through_current", "open_ct_hides_line_fault",
+                                         "fast_reclose_onto_bus_fault", "fast_reclose_with_open_end"),
+                         [](const auto& parameter) { return parameter.param; });
+
 // The campaign generated the next two scenarios, so some of their events have no valid target.
 TEST(ErrorBoundRegression, SaturatedCtsDoNotHideAReversedCt) {
   EXPECT_THAT(simulate_regression("reversed_and_saturated_cts").violations, testing::IsEmpty());
