@@ -253,5 +253,20 @@ TEST(GridSimulatorTest, ReportsEventsThatWereNotPlacedOrDidNotFire) {
                                                                HasSubstr("'nowhere'"), HasSubstr("did not fire")));
 }
 
+TEST(GridSimulatorTest, AdaptiveStepKeepsEveryFaultAndCoarsensOnlyDenseStorms) {
+  for (const std::size_t count : {20, 120}) {
+    GridRun run({{.action = StormAction{count / 2, 600ms}},
+                 {.event_index = 1, .area = AreaId{1}, .action = StormAction{count / 2, 600ms}}});
+    run.simulator.enable_adaptive_step();
+    run.advance_to(700ms);
+    const std::vector<InjectedFault>& faults = run.simulator.get_record().faults;
+    ASSERT_EQ(faults.size(), count);
+    const auto is_on_long_step = [](const InjectedFault& fault) {
+      return to_tick(fault.periods[0].from + 1ms).time_since_epoch() % 15ms <= 1ms;
+    };
+    EXPECT_EQ(std::all_of(faults.end() - 10, faults.end(), is_on_long_step), count == 120);
+  }
+}
+
 }  // namespace
 }  // namespace wabp

@@ -60,6 +60,18 @@ TEST(Campaign, ResultIsIndependentOfThreadCount) {
   EXPECT_EQ(result, run_on_threads(2));
 }
 
+TEST(Simulation, PlacesThreeAdjacentFaults) {
+  Scenario scenario = parse_scenario(R"(duration_ms = 10
+      grid = { substations = 16 }
+      event = [{ at_ms = 10, action = "fault", name = "first" },
+               { at_ms = 10, action = "fault", name = "second", relative_to = "first", relation = "adjacent" },
+               { at_ms = 10, action = "fault", relative_to = "second", relation = "adjacent" }])",
+                                     "adjacent.toml");
+  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
+    EXPECT_THAT(simulate_scenario(scenario, make_plan(scenario)).record.invalid_reasons, testing::IsEmpty());
+  }
+}
+
 TEST(Simulation, OneSeedGivesOneRecord) {
   const auto simulate_seed = [](std::uint64_t seed) {
     Scenario scenario = read_scenario(WABP_SOURCE_DIRECTORY "/tests/fuzz/corpus/scenario/all_actions.toml");

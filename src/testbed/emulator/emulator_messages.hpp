@@ -45,7 +45,8 @@ struct EmulatorSummary {
   LatenessRecorder lateness;
   /// Of the threads' wake-ups, including those for which another thread made the deliveries.
   LatenessRecorder wake_lateness;
-  /// Datagrams that the kernel dropped at the shards' sockets, in either direction.
+  /// Datagrams that the kernel dropped at the shards' sockets, in either direction, and flood copies that
+  /// the emulator was too slow to send.
   std::uint64_t overflow_count = 0;
 
   void add_samples(const EmulatorSummary& other) {

@@ -12,8 +12,9 @@ constexpr Duration kHolderCheckInterval = 1ms;
 constexpr Duration kStartupReportInterval = 50ms;
 /// While a datagram is overdue by more than this, the shard leaves new ones in its socket, which bounds its memory.
 constexpr Duration kMaxDeliveryBacklog = 100ms;
-/// Lets several threads deliver one broadcast.
+/// These let several threads deliver one broadcast or flood.
 constexpr std::size_t kBroadcastQueueCount = 4;
+constexpr std::size_t kFloodQueueCount = 4;
 
 bool has_command(ByteSpan datagram) {
   MessageReader reader(datagram);
@@ -56,7 +57,7 @@ EmulatorShard::EmulatorShard(const ShardContext& context, ShardSettings settings
       shared_queue_count_ = kBroadcastQueueCount;
     }
   }
-  queues_.resize(shared_queue_count_ + exclusive_queues_.size());
+  queues_.resize(shared_queue_count_ + exclusive_queues_.size() + kFloodQueueCount);
   std::ranges::generate(queues_, [] { return std::make_unique<DeliveryQueue>(); });
 }
 
@@ -82,7 +83,7 @@ void EmulatorShard::apply_request(const EmulatorRequest& request) {
 
 bool EmulatorShard::poll_socket(Timestamp now, Duration min_interval, std::vector<EmulatorReport>& reports) {
   std::unique_lock lock(receive_mutex_, std::defer_lock);
-  if (now <= drained_at_.load() + min_interval || get_next_due_time() < now - kMaxDeliveryBacklog || !lock.try_lock()) {
+  if (now <= drained_at_.load() + min_interval || is_overloaded(now) || !lock.try_lock()) {
     return false;
   }
   const bool has_backlog = receive_datagrams();
@@ -112,16 +113,16 @@ Timestamp EmulatorShard::get_next_due_time() const {
   return due_at;
 }
 
-std::uint64_t EmulatorShard::count_receive_overflows() const {
+std::uint64_t EmulatorShard::count_overflows() const {
   std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof values;
   ::getsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return values[SK_MEMINFO_DROPS] - startup_overflow_count_;
+  return values[SK_MEMINFO_DROPS] + dropped_copy_count_ - startup_overflow_count_;
 }
 
 void EmulatorShard::handle_request(const BeginScenario& /*request*/) {
   is_starting_ = false;
-  startup_overflow_count_ = count_receive_overflows();
+  startup_overflow_count_ = count_overflows();
 }
 
 void EmulatorShard::handle_request(const NetworkChange& change) { network_.add_change(change); }
@@ -148,6 +149,11 @@ void EmulatorShard::handle_request(const UnsentDatagram& datagram) {
   }
 }
 
+bool EmulatorShard::is_overloaded(Timestamp now) const {
+  return std::any_of(queues_.begin(), queues_.end() - kFloodQueueCount,
+                     [&](const auto& queue) { return queue->get_next_due_time() < now - kMaxDeliveryBacklog; });
+}
+
 bool EmulatorShard::receive_datagrams() {
   const std::span<const ReceivedDatagram> batch = socket_.receive_batch();
   for (const ReceivedDatagram& datagram : batch) {
@@ -163,7 +169,13 @@ bool EmulatorShard::receive_datagrams() {
 
 void EmulatorShard::accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram) {
   check_triggers(source, datagram);
-  const Transmission transmission = transmit_datagram(source, destination, datagram.bytes, datagram.received_at);
+  const Transmission transmission =
+      network_.transmit_datagram(source, destination, datagram.bytes.size(), datagram.received_at);
+  for (const Timestamp due_at : transmission.delivery_times) {
+    select_queue(destination)
+        .push_datagram(due_at, context_.node_addresses[to_underlying(destination)], datagram.bytes,
+                       is_master(area_, source) && has_command(datagram.bytes));
+  }
   recorder_.record_datagram(
       {source, datagram.bytes, datagram.received_at, transmission.get_first_delivery(), transmission.conditions});
   if (const auto flood = floods_.find(source); flood != floods_.end() && is_master(area_, destination)) {
@@ -186,19 +198,23 @@ void EmulatorShard::check_triggers(NodeId source, const ReceivedDatagram& datagr
   });
 }
 
-Transmission EmulatorShard::transmit_datagram(NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at) {
+Transmission EmulatorShard::transmit_flood_copy(NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at) {
   Transmission transmission = network_.transmit_datagram(source, destination, bytes.size(), sent_at);
+  DeliveryQueue& queue = *queues_[queues_.size() - 1 - copy_count_++ % kFloodQueueCount];
   for (const Timestamp due_at : transmission.delivery_times) {
-    select_queue(destination)
-        .push_datagram(due_at, context_.node_addresses[to_underlying(destination)], bytes,
-                       is_master(area_, source) && has_command(bytes));
+    if (queue.get_next_due_time() < sent_at - kMaxDeliveryBacklog) {
+      ++dropped_copy_count_;
+    } else {
+      queue.push_datagram(due_at, context_.node_addresses[to_underlying(destination)], bytes);
+    }
   }
   return transmission;
 }
 
 void EmulatorShard::generate_floods(Timestamp now) {
   for (auto& [source, flood] : floods_) {
-    flood.send_due_copies(now, recorder_, [this](auto... arguments) { return this->transmit_datagram(arguments...); });
+    flood.send_due_copies(now, recorder_,
+                          [this](auto... arguments) { return this->transmit_flood_copy(arguments...); });
   }
 }
 

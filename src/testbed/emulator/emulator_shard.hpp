@@ -51,7 +51,7 @@ class EmulatorShard {
   Timestamp get_next_due_time() const;
 
   /// These two require that no other thread uses the shard.
-  std::uint64_t count_receive_overflows() const;
+  std::uint64_t count_overflows() const;
   TrafficRecord take_record() { return recorder_.take_record(); }
 
  private:
@@ -66,10 +66,11 @@ class EmulatorShard {
   void handle_request(const SetFloodRate& request);
   void handle_request(const UnsentDatagram& datagram);
 
+  bool is_overloaded(Timestamp now) const;
   bool receive_datagrams();
   void accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram);
   void check_triggers(NodeId source, const ReceivedDatagram& datagram);
-  Transmission transmit_datagram(NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at);
+  Transmission transmit_flood_copy(NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at);
   void generate_floods(Timestamp now);
   void report_activity(Timestamp now);
 
@@ -79,7 +80,8 @@ class EmulatorShard {
   UdpSocket socket_;
   boost::container::flat_map<SocketAddress, NodeId> sources_by_address_;
   Duration min_path_delay_ = Duration::max();
-  /// The first `shared_queue_count_` serve the destinations that are not in `exclusive_queues_`.
+  /// The first `shared_queue_count_` serve the destinations that are not in `exclusive_queues_`. The last ones hold the
+  /// copies of floods.
   std::vector<std::unique_ptr<DeliveryQueue>> queues_;
   std::size_t shared_queue_count_ = 1;
   /// Bids and grants never wait behind the broadcasts of a handover, which would cause the next handover.
@@ -98,6 +100,8 @@ class EmulatorShard {
   Timestamp next_activity_check_;
   Timestamp next_activity_report_;
   bool is_starting_ = true;
+  std::uint64_t copy_count_ = 0;
+  std::uint64_t dropped_copy_count_ = 0;
   std::uint64_t startup_overflow_count_ = 0;
 };
 

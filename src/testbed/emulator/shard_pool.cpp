@@ -49,7 +49,7 @@ TrafficRecord ShardPool::run_until_stopped(std::size_t thread_count,
   }
   TrafficRecord record;
   for (EmulatorShard& shard : shards_) {
-    summary.overflow_count += shard.count_receive_overflows();
+    summary.overflow_count += shard.count_overflows();
     merge_traffic_record(record, shard.take_record());
   }
   channel_.send_message(EmulatorReport{summary});

@@ -20,6 +20,8 @@ constexpr Duration kMaxClockError = 2ms;
 constexpr Duration kMaxGridStall = 200ms;
 /// Such a run continues for this long without new faults, so that the nodes can report those that they measured.
 constexpr Duration kOverloadDrainTime = 3s;
+/// How often the measurements of a substation follow its drifting clock.
+constexpr Duration kDriftUpdateInterval = 5ms;
 
 /// Margins that are larger between machines.
 struct CoordinationTiming {
@@ -33,12 +35,17 @@ constexpr CoordinationTiming kLocalTiming{kDefaultLookahead, 50ms, 0ms};
 constexpr CoordinationTiming kDistributedTiming{45ms, 500ms, 500ms};
 
 /// After `feed_failed_at` the instruments may have given no valid measurement, so no node could detect a fault.
-void mark_unmeasured_faults(GridRecord& grid, Timestamp feed_failed_at) {
+/// Returns the number of fault periods that it marks as undetectable.
+std::size_t mark_unmeasured_faults(GridRecord& grid, Timestamp feed_failed_at) {
+  std::size_t marked_count = 0;
   for (InjectedFault& fault : grid.faults) {
     for (FaultPeriod& period : fault.periods) {
-      period.is_detectable &= period.from + period.masked_duration <= feed_failed_at;
+      if (period.from + period.masked_duration > feed_failed_at && std::exchange(period.is_detectable, false)) {
+        ++marked_count;
+      }
     }
   }
+  return marked_count;
 }
 
 class Coordinator final : Testbed {
@@ -60,6 +67,7 @@ class Coordinator final : Testbed {
       throw;
     }
     const Timestamp time_zero = to_tick(read_system_time() + timing_.start_notice);
+    grid_.enable_adaptive_step();
     grid_.start_scenario(time_zero);
     executor_.emplace(setup_.scenario, setup_.plan, static_cast<Testbed&>(*this), time_zero);
     hosts_.broadcast_request(BeginScenario{});
@@ -163,7 +171,17 @@ class Coordinator final : Testbed {
       grid_.cancel_pending_events();
     }
     if (now >= grid_deadline || entries.back().revents != 0) {
+      update_drifting_clocks(now);
       service_.process_events(now);
+    }
+  }
+
+  void update_drifting_clocks(Timestamp now) {
+    if (now >= next_drift_update_) {
+      next_drift_update_ = now + kDriftUpdateInterval;
+      for (const auto& [substation, error] : drifting_clocks_) {
+        grid_.set_clock_offset(substation, error.get_offset(now));
+      }
     }
   }
 
@@ -207,10 +225,11 @@ class Coordinator final : Testbed {
                      .invalid_reasons = grid_.get_invalid_reasons()};
     std::ranges::copy(executor_->get_invalid_reasons(), std::back_inserter(record.invalid_reasons));
     if (feed_failed_at_) {
-      mark_unmeasured_faults(record.grid, *feed_failed_at_);
+      const std::size_t unmeasured_count = mark_unmeasured_faults(record.grid, *feed_failed_at_);
       record.invalid_reasons.push_back(
-          fmt::format("the grid simulator fell {:.0f} ms behind real time; the limit is {} ms",
-                      to_milliseconds(grid_lateness_.maximum), to_milliseconds(kMaxGridStall)));
+          fmt::format("the grid simulator fell {:.0f} ms behind real time; the limit is {} ms. The {} faults that "
+                      "began in that stall count as undetectable",
+                      to_milliseconds(grid_lateness_.maximum), to_milliseconds(kMaxGridStall), unmeasured_count));
     }
     return record;
   }
@@ -244,6 +263,10 @@ class Coordinator final : Testbed {
     send_to_host_of(node, SetClockError{node, error});
     if (!get_node(setup_.plan, node).is_master) {
       grid_.set_clock_offset(node, error.get_offset(read_system_time()));
+      drifting_clocks_.erase(node);
+      if (error.drift_ppm != 0) {
+        drifting_clocks_[node] = error;
+      }
     }
   }
   void set_flood_rate(NodeId node, double datagrams_per_second) override {
@@ -261,6 +284,8 @@ class Coordinator final : Testbed {
   /// By area and then by shard.
   std::map<AreaId, std::map<NodeId, AreaActivity>> activities_;
   std::optional<ScenarioExecutor> executor_;
+  std::map<NodeId, ClockError> drifting_clocks_;
+  Timestamp next_drift_update_;
   std::optional<Timestamp> drain_until_;
   /// The start of the first stall of the grid simulator that exceeded kMaxGridStall.
   std::optional<Timestamp> feed_failed_at_;

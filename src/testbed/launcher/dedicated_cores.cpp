@@ -8,7 +8,7 @@ namespace {
 /// For the grid simulator, the distributors, the agent, every log thread and the device interrupts.
 constexpr std::size_t kMinSharedCoreCount = 4;
 /// The nodes of areas without faults that one further shared core carries.
-constexpr std::size_t kIdleNodesPerCore = 100;
+constexpr std::size_t kIdleNodesPerCore = 80;
 /// The substations of one core wake on the same tick, and each delays the next by 15 to 30 us.
 constexpr std::size_t kPreferredSubstationsPerCore = 10;
 constexpr std::size_t kMaxSubstationsPerCore = 22;
@@ -27,14 +27,18 @@ std::optional<DedicatedCores> fit_areas(const Plan& plan, const std::set<AreaId>
   const auto count_cores = [&](std::size_t per_core) {
     return options.substation_core_count.value_or((substation_count + per_core - 1) / per_core);
   };
-  cores.emulator_core_count =
-      options.emulator_core_count.value_or(kMinEmulatorCoreCount + substation_count / kSubstationsPerEmulatorCore);
+  const bool has_all_nodes = cores.nodes.size() == plan.nodes.size();
+  const std::size_t frame_core_count = substation_count / kSubstationsPerEmulatorCore;
+  cores.emulator_core_count = options.emulator_core_count.value_or(
+      has_all_nodes ? kMinEmulatorCoreCount + frame_core_count : std::max(kMinEmulatorCoreCount, 1 + frame_core_count));
   const std::size_t used_count =
       cores.get_core_count() + kMinSharedCoreCount + (plan.nodes.size() - cores.nodes.size()) / kIdleNodesPerCore;
   if (areas.empty() || used_count + count_cores(kMaxSubstationsPerCore) > core_count) {
     return std::nullopt;
   }
-  cores.substation_core_count = std::min(count_cores(kPreferredSubstationsPerCore), core_count - used_count);
+  if (has_all_nodes) {
+    cores.substation_core_count = std::min(count_cores(kPreferredSubstationsPerCore), core_count - used_count);
+  }
   return cores;
 }
 

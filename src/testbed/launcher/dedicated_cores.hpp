@@ -16,7 +16,8 @@ struct SchedulingOptions {
   /// Of the dedicated cores; absent to derive them from the number of substations.
   std::optional<std::size_t> emulator_core_count;
   std::optional<std::size_t> substation_core_count;
-  /// Keeps the dedicated cores from halting.
+  /// Keeps the dedicated cores from halting, which gains 0.03 ms of mean latency. Off because a busy host then stalls
+  /// them for longer; turn it on where the cores are not shared with other virtual machines.
   bool is_idle_polling = false;
 };
 
@@ -26,6 +27,7 @@ struct DedicatedCores {
   std::set<NodeId> nodes;
   std::size_t master_core_count = 0;
   std::size_t emulator_core_count = 0;
+  /// With 0, the substations run on the shared cores, at a priority above the processes of the other areas.
   std::size_t substation_core_count = 0;
 
   std::size_t get_core_count() const { return master_core_count + emulator_core_count + substation_core_count; }

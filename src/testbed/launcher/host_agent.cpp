@@ -11,6 +11,7 @@
 #include "testbed/launcher/node_deployment.hpp"
 #include "testbed/launcher/node_process.hpp"
 #include "testbed/launcher/process_bus_setup.hpp"
+#include "testbed/launcher/stall_monitor.hpp"
 #include "testbed/launcher/udp_probe.hpp"
 
 namespace wabp {
@@ -137,6 +138,9 @@ class HostAgent {
 
   void handle_request(const BeginScenario& request) {
     initial_steal_time_ = read_steal_time();
+    if (!setup_.is_distributed()) {
+      stall_monitor_.start_threads(setup_.scheduler.get_substation_schedulings());
+    }
     is_starting_ = false;
     emulator_.broadcast_request(request);
     if (probe_) {
@@ -228,6 +232,9 @@ class HostAgent {
     }
     std::this_thread::sleep_until(request.at);
     host_record_.measurements.push_back({"steal_time_ms", to_milliseconds(read_steal_time() - initial_steal_time_)});
+    if (const std::optional<std::string> starvation = stall_monitor_.stop_threads(host_record_)) {
+      record_.invalid_reasons.push_back(*starvation);
+    }
     record_peak_memory();
     for (auto& [id, node] : nodes_) {
       node.request_stop();
@@ -254,6 +261,7 @@ class HostAgent {
   std::vector<ChildProcess> idle_pollers_;
   std::vector<ChildProcess> switchyards_;
   LinkEmulator emulator_;
+  StallMonitor stall_monitor_;
   std::map<NodeId, NodeProcess> nodes_;
   std::set<NodeId> polled_nodes_;
   Duration next_exit_check_{};

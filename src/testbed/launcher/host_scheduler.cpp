@@ -10,8 +10,10 @@
 namespace wabp {
 namespace {
 
-constexpr int kAuthorityGroupWeight =
-    kEmulatorProcess.load_weight + 2 * kMasterProcess.load_weight + 5 * kWitnessProcess.load_weight;
+constexpr int kAuthorityGroupWeight = kEmulatorProcess.load_weight + 5 * kWitnessProcess.load_weight;
+
+/// A substation's load in a storm, relative to one of an idle area.
+constexpr int kStormLoadFactor = 4;
 
 /// The frames of a larger area's storm would overload one core that both masters share with the witnesses.
 constexpr std::size_t kMaxSubstationsForSharedCore = 32;
@@ -144,8 +146,20 @@ std::vector<ThreadScheduling> HostScheduler::get_emulator_threads() const {
 }
 
 ThreadScheduling HostScheduler::assign_node(const Plan& plan, NodeId node) {
+  const ThreadScheduling scheduling = select_scheduling(plan, node);
+  if (&get_process_class(plan, node) == &kSubstationProcess && (dedicated_.nodes.empty() || is_dedicated(node))) {
+    substation_schedulings_.insert(scheduling);
+  }
+  return scheduling;
+}
+
+ThreadScheduling HostScheduler::select_scheduling(const Plan& plan, NodeId node) {
   const ProcessClass& process_class = get_process_class(plan, node);
   const PlanNode& plan_node = get_node(plan, node);
+  if (is_dedicated(node) && !plan_node.is_master && substation_cores_.empty()) {
+    return {kEmulatorProcess.realtime_priority + (&process_class == &kWitnessProcess ? 2 : 1),
+            allocate_core(shared_cores_, kStormLoadFactor * process_class.load_weight)};
+  }
   if (is_dedicated(node)) {
     return {process_class.realtime_priority,
             allocate_core(plan_node.is_master ? master_cores_ : substation_cores_, process_class.load_weight)};
@@ -169,6 +183,9 @@ ThreadScheduling HostScheduler::assign_process(const ProcessClass& process_class
   const auto [entry, is_first] = authority_cpu_indices_.try_emplace(*authority_area);
   if (is_first) {
     entry->second = allocate_core(shared_cores_, kAuthorityGroupWeight);
+  }
+  if (&process_class == &kMasterProcess) {
+    std::ranges::find(shared_cores_, entry->second, &Core::cpu_index)->load_weight += process_class.load_weight;
   }
   return {process_class.realtime_priority, entry->second};
 }

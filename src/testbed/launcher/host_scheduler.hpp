@@ -38,6 +38,8 @@ struct ThreadScheduling {
   /// SCHED_FIFO priority; 0 keeps the default scheduler.
   int realtime_priority = 0;
   std::optional<int> cpu_index;
+
+  auto operator<=>(const ThreadScheduling&) const = default;
 };
 
 /// Applies `scheduling` to the calling thread as far as the kernel permits.
@@ -76,6 +78,8 @@ class HostScheduler {
   ThreadScheduling assign_process(const ProcessClass& process_class, std::optional<AreaId> authority_area = {});
   /// The same for the decision thread of `node`, which may get a dedicated core.
   ThreadScheduling assign_node(const Plan& plan, NodeId node);
+  /// Returns the assignments of the ordinary substations, or of the dedicated ones if there are any.
+  const std::set<ThreadScheduling>& get_substation_schedulings() const { return substation_schedulings_; }
 
  private:
   struct Core {
@@ -83,6 +87,7 @@ class HostScheduler {
     int load_weight = 0;
   };
 
+  ThreadScheduling select_scheduling(const Plan& plan, NodeId node);
   static int allocate_core(std::vector<Core>& cores, int load_weight);
   std::vector<Core> take_shared_cores(std::size_t count);
 
@@ -92,6 +97,7 @@ class HostScheduler {
   std::vector<Core> emulator_cores_;
   std::vector<Core> substation_cores_;
   std::map<AreaId, int> authority_cpu_indices_;
+  std::set<ThreadScheduling> substation_schedulings_;
   HostCapacity capacity_ = HostCapacity::ample;
   bool is_realtime_permitted_ = false;
 };

@@ -44,13 +44,6 @@ int run_pool(const RunSetup& setup, const PoolPlan& plan, std::vector<UdpSocket>
   return EXIT_SUCCESS;
 }
 
-/// These are measurements, because the checker widens its tolerances by the maximum of each LatenessSummary.
-void add_wake_measurements(const LatenessRecorder& lateness, HostRecord& host) {
-  host.measurements.push_back({"link_emulator_thread_stall_count", static_cast<double>(lateness.stalls.size())});
-  host.measurements.push_back({"link_emulator_wake_p99.9_ms", to_milliseconds(lateness.make_summary("").p999)});
-  host.measurements.push_back({"link_emulator_wake_max_ms", to_milliseconds(lateness.maximum)});
-}
-
 }  // namespace
 
 std::map<NodeId, SocketAddress> LinkEmulator::start_shards(RunSetup& setup) {
@@ -113,7 +106,7 @@ std::optional<std::string> LinkEmulator::wait_for_shards(HostRecord& host) {
   const LatenessSummary& lateness = host.lateness.emplace_back(total_.lateness.make_summary("link emulator"));
   std::ranges::copy(total_.lateness.stalls, std::back_inserter(host.stalls));
   host.measurements.push_back({"link_emulator_overflow_count", static_cast<double>(total_.overflow_count)});
-  add_wake_measurements(total_.wake_lateness, host);
+  total_.wake_lateness.add_measurements("emulator_thread", host);
   if (lateness.p50 <= kMaxMedianLateness &&
       total_.overflow_count <= lateness.sample_count / kDatagramsPerToleratedOverflow) {
     return std::nullopt;

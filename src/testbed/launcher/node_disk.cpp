@@ -61,7 +61,11 @@ NodeLog NodeDisk::prepare_restart(DiskMode mode, std::uint64_t seed) const {
   }
   NodeLog durable_log = read_node_log();
   if (mode == DiskMode::empty) {
-    std::filesystem::remove_all(data_directory_);
+    // A concurrent reader of the log can create files under the old name.
+    const std::filesystem::path discarded_directory = data_directory_.string() + ".discarded-" + std::to_string(seed);
+    std::filesystem::rename(data_directory_, discarded_directory);
+    std::error_code ignored_error;
+    std::filesystem::remove_all(discarded_directory, ignored_error);
     std::filesystem::create_directory(data_directory_);
   } else if (mode == DiskMode::old) {
     write_log(data_directory_, truncate_before_latest_epoch(read_log(data_directory_)));

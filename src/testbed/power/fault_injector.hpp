@@ -24,7 +24,7 @@ class FaultInjector {
   /// Solves the network with the active faults, and ends those that are no longer energized.
   void solve_network();
   bool is_faulted(ZoneId zone) const;
-  bool has_active_faults() const { return !active_faults_.empty(); }
+  std::size_t get_active_fault_count() const { return active_faults_.size(); }
 
  private:
   /// One period of a fault.

@@ -98,21 +98,24 @@ void FaultSchedule::place_in_advance(PlannedFault& fault, std::vector<FaultPlace
   }
 }
 
-bool FaultSchedule::collides_with_other_fault(const PlannedFault& fault, ZoneId zone) const {
+bool FaultSchedule::collides_with_other_fault(const PlannedFault& fault, ZoneId zone,
+                                              const Reservations& faulted_elements) {
   return !fault.repeats_element() &&
-         has_reservation(faulted_elements_, zone, fault.at - kShortestOutage + 1ms, fault.at + kShortestOutage);
+         has_reservation(faulted_elements, zone, fault.at - kShortestOutage + 1ms, fault.at + kShortestOutage);
 }
 
 std::optional<int> FaultSchedule::compute_penalty(const PlannedFault& fault, const FaultPlacement& placement) const {
   const auto is_reserved = [&](const Reservations& reservations) {
     return has_reservation(reservations, placement.zone, fault.at - kLongestOutage + 1ms, fault.at + kLongestOutage);
   };
-  if (collides_with_other_fault(fault, placement.zone)) {
+  if (collides_with_other_fault(fault, placement.zone, faulted_elements_)) {
     return std::nullopt;
   }
+  Reservations tentative{{placement.zone, fault.at}};
   // In descending order of severity.
-  const std::array has_defect{!can_place_dependents(fault, placement), !find_reservable_supply(fault, placement),
-                              is_reserved(faulted_elements_), is_reserved(supply_elements_),
+  const std::array has_defect{!can_place_dependents(fault, placement, tentative),
+                              !find_reservable_supply(fault, placement), is_reserved(faulted_elements_),
+                              is_reserved(supply_elements_),
                               !elements_.has_network_infeed(placement, accept_any_terminal)};
   int penalty = 0;
   for (const bool is_present : has_defect) {
@@ -121,7 +124,8 @@ std::optional<int> FaultSchedule::compute_penalty(const PlannedFault& fault, con
   return penalty;
 }
 
-bool FaultSchedule::can_place_dependents(const PlannedFault& fault, const FaultPlacement& placement) const {
+bool FaultSchedule::can_place_dependents(const PlannedFault& fault, const FaultPlacement& placement,
+                                         Reservations& tentative) const {
   const auto [first, last] = dependents_.equal_range(&fault);
   return std::all_of(first, last, [&](const auto& entry) {
     const PlannedFault& dependent = *entry.second;
@@ -132,10 +136,17 @@ bool FaultSchedule::can_place_dependents(const PlannedFault& fault, const FaultP
     };
     return std::ranges::any_of(
         elements_.find_related_placements(placement, dependent.action), [&](const FaultPlacement& related) {
-          return !collides_with_other_fault(dependent, related.zone) &&
-                 is_supplied_without(related.zone, placement.zone) &&
-                 (dependent.at >= fault.at || is_supplied_without(placement.zone, related.zone)) &&
-                 can_place_dependents(dependent, related);
+          Reservations extended = tentative;
+          extended.emplace(related.zone, dependent.at);
+          const bool is_placed = !collides_with_other_fault(dependent, related.zone, faulted_elements_) &&
+                                 !collides_with_other_fault(dependent, related.zone, tentative) &&
+                                 is_supplied_without(related.zone, placement.zone) &&
+                                 (dependent.at >= fault.at || is_supplied_without(placement.zone, related.zone)) &&
+                                 can_place_dependents(dependent, related, extended);
+          if (is_placed) {
+            tentative = std::move(extended);
+          }
+          return is_placed;
         });
   });
 }

@@ -35,8 +35,9 @@ class FaultSchedule {
   void place_in_advance(PlannedFault& fault, std::vector<FaultPlacement> candidates);
   /// Returns 0 for an ideal placement, more for a worse one, and nothing for an impossible one.
   std::optional<int> compute_penalty(const PlannedFault& fault, const FaultPlacement& placement) const;
-  bool collides_with_other_fault(const PlannedFault& fault, ZoneId zone) const;
-  bool can_place_dependents(const PlannedFault& fault, const FaultPlacement& placement) const;
+  static bool collides_with_other_fault(const PlannedFault& fault, ZoneId zone, const Reservations& faulted_elements);
+  /// `tentative` holds the elements that the related faults would take, and on success gains those of the dependents.
+  bool can_place_dependents(const PlannedFault& fault, const FaultPlacement& placement, Reservations& tentative) const;
   std::optional<std::vector<ZoneId>> find_reservable_supply(const PlannedFault& fault,
                                                             const FaultPlacement& placement) const;
   TerminalId draw_terminal(ZoneId zone, const TerminalPredicate& is_usable);

@@ -35,6 +35,15 @@ std::chrono::milliseconds select_time_step(const GridModel& grid, const std::vec
   return load <= 250'000 ? 5ms : 15ms;
 }
 
+/// The cost of a solution grows with the square of the number of faults. 200 faults a second that are tripped on time
+/// keep about 12 active, and about 70 if the backup relays must clear them.
+std::chrono::milliseconds select_min_time_step(std::size_t active_fault_count) {
+  if (active_fault_count <= 24) {
+    return 1ms;
+  }
+  return active_fault_count <= 32 ? 5ms : 15ms;
+}
+
 }  // namespace
 
 class GridSimulator::Implementation {
@@ -45,8 +54,9 @@ class GridSimulator::Implementation {
         system_(plan, seed),
         elements_(plan, system_.random.draw_bits()),
         schedule_(events_, elements_, system_.random),
-        injector_(system_) {
-    system_.timeline.set_step(select_time_step(plan.grid, schedule_.get_faults()));
+        injector_(system_),
+        base_step_(select_time_step(plan.grid, schedule_.get_faults())) {
+    system_.timeline.set_step(base_step_);
   }
 
  private:
@@ -59,12 +69,16 @@ class GridSimulator::Implementation {
   };
 
   void schedule_occurrence(std::size_t event_index, Timestamp at, Timeline::Action action) {
-    EventProgress& progress = progress_[event_index];
-    ++progress.pending_count;
-    system_.timeline.schedule_at(at, [this, &progress, handler = std::move(action)] {
-      if (!is_cancelled_) {
-        --progress.pending_count;
+    ++progress_[event_index].pending_count;
+    system_.timeline.schedule_at(at, [this, event_index, handler = std::move(action)] {
+      if (is_cancelled_) {
+        return;
+      }
+      --progress_[event_index].pending_count;
+      if (system_.timeline.is_present_on_step()) {
         handler();
+      } else {
+        schedule_occurrence(event_index, system_.timeline.get_present(), handler);  // The step has grown.
       }
     });
   }
@@ -153,7 +167,12 @@ class GridSimulator::Implementation {
   void simulate_tick(Tick tick, const UpdateHandler& handle_update) {
     system_.timeline.advance_to(tick);
     const std::uint64_t solution_count = system_.solver.get_solution_count();
-    injector_.solve_network();
+    if (system_.timeline.is_present_on_step() || system_.solver.has_network_changed()) {
+      injector_.solve_network();
+    }
+    if (is_step_adaptive_) {
+      system_.timeline.set_step(std::max(base_step_, select_min_time_step(injector_.get_active_fault_count())));
+    }
     const bool has_new_solution = system_.solver.get_solution_count() != solution_count;
     if (tick == refresh_tick_) {
       system_.publisher.publish_changes(tick, kRefreshTolerance, handle_update);
@@ -171,10 +190,12 @@ class GridSimulator::Implementation {
   ElementIndex elements_;
   FaultSchedule schedule_;
   FaultInjector injector_;
+  std::chrono::milliseconds base_step_;
   std::map<std::size_t, EventProgress> progress_;
   Tick refresh_tick_;
   bool is_started_ = false;
   bool is_cancelled_ = false;
+  bool is_step_adaptive_ = false;
 };
 
 GridSimulator::GridSimulator(const Plan& plan, const std::vector<GridEvent>& events, std::uint64_t seed,
@@ -196,6 +217,8 @@ void GridSimulator::start_scenario(Timestamp time_zero) {
   }
 }
 
+void GridSimulator::enable_adaptive_step() { implementation_->is_step_adaptive_ = true; }
+
 void GridSimulator::cancel_pending_events() { implementation_->is_cancelled_ = true; }
 
 void GridSimulator::advance_to(Timestamp now, const UpdateHandler& handle_update) {
@@ -208,7 +231,7 @@ void GridSimulator::advance_to(Timestamp now, const UpdateHandler& handle_update
   while (timeline.get_next_tick() <= horizon) {
     self.simulate_tick(timeline.get_next_tick(), handle_update);
   }
-  if (self.is_started_ && !self.injector_.has_active_faults() && now > self.refresh_tick_ + kIdleLookahead) {
+  if (self.is_started_ && self.injector_.get_active_fault_count() == 0 && now > self.refresh_tick_ + kIdleLookahead) {
     horizon = std::max(horizon, std::min(to_tick(now + kIdleLookahead), timeline.get_next_tick() - 1ms));
   }
   timeline.advance_to(std::max(horizon, timeline.get_present()));

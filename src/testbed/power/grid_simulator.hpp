@@ -28,6 +28,8 @@ class GridSimulator {
   /// Schedules the events. Before this call the grid is in its steady state. An event that falls inside the lookahead
   /// strikes just after it.
   void start_scenario(Timestamp time_zero);
+  /// Lengthens the time step while so many faults are active that their solutions would not fit into real time.
+  void enable_adaptive_step();
   /// No further fault or disturbance starts. Those in progress continue.
   void cancel_pending_events();
 

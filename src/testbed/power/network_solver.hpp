@@ -50,6 +50,7 @@ class NetworkSolver {
 
   /// Reuses the last solution if neither the network nor `short_circuits` has changed.
   const std::vector<ShortCircuitResult>& solve_network(const std::vector<ShortCircuit>& short_circuits);
+  bool has_network_changed() const { return !solved_short_circuits_; }
   std::uint64_t get_solution_count() const { return solution_count_; }
 
   SequenceValues get_voltage(BusIndex bus) const {

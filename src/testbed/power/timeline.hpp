@@ -19,6 +19,7 @@ class Timeline {
   /// Actions run only on multiples of `step`.
   void set_step(Tick::duration step) { step_ = step; }
   Tick::duration get_step() const { return step_; }
+  bool is_present_on_step() const { return present_.time_since_epoch() % step_ == 0ms; }
 
   /// Runs `action` on the first future step that is not before `at`, and returns its tick.
   Tick schedule_at(Timestamp at, Action action) {

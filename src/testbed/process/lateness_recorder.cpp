@@ -38,4 +38,10 @@ LatenessSummary LatenessRecorder::make_summary(std::string component) const {
   return {std::move(component), sample_count, get_quantile(0.5), get_quantile(0.99), get_quantile(0.999), maximum};
 }
 
+void LatenessRecorder::add_measurements(const std::string& name_prefix, HostRecord& host) const {
+  host.measurements.push_back({name_prefix + "_stall_count", static_cast<double>(stalls.size())});
+  host.measurements.push_back({name_prefix + "_lateness_p99.9_ms", to_milliseconds(make_summary(name_prefix).p999)});
+  host.measurements.push_back({name_prefix + "_lateness_max_ms", to_milliseconds(maximum)});
+}
+
 }  // namespace wabp

@@ -18,6 +18,8 @@ struct LatenessRecorder {
   void record_action(Timestamp due_at, Timestamp performed_at);
   void add_samples(const LatenessRecorder& other);
   LatenessSummary make_summary(std::string component) const;
+  /// Reports the stalls without a LatenessSummary, by whose maximum the checker would widen its tolerances.
+  void add_measurements(const std::string& name_prefix, HostRecord& host) const;
 
   /// Logarithmic buckets of nanoseconds.
   std::array<std::uint64_t, 40 * kBucketsPerOctave> counts{};
