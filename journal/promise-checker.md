@@ -47,6 +47,36 @@ All 44 scripted records were judged as expected on the first run. Random campaig
 The same campaigns produced true P2 and P6 violations and avoidable late faults. Telling those from false ones needed a zone's
 whole history in true time, which became `wabp check --trace`.
 
+## Exemptions that were too wide
+
+Each exemption had been added to remove a false finding, and none had a test of its other boundary. An independent review
+scripted five wrong answers that all passed. `tests/checker/exemption_test.cpp` now tests these boundaries.
+
+| Exemption | What it hid | Now |
+|---|---|---|
+| A decision matched any fault within the zone's clock error | After a 2 s step, any healthy trip within 2 s of a fault | A clock of the zone must have shown the evidence tick during the fault |
+| A refusal bound only if its window began after the fault reached the pickup | A refusal whose window began 1 ms early | It binds from 32 ms before inception, masked or not |
+| A decision in neither final log | Two disk losses 3.9 s apart | Excused only if no merge was possible in between |
+| `partly_blocked` was a rejection | Every promise, for breakers that did open | An execution |
+| Any drift excused P6 | The removal of clock supervision | Only until the substation can observe it |
+| Any miss cause excused a silent breaker-failure stage | A timer that was dropped when another fault took the current | Only an open breaker, an open CT or a killed substation |
+| Any failed instrument of the substation excused a miss | Lines refused behind a blown VT fuse: 4 of 80 scenarios of 8 faults | A CT of the same bus section; a VT only for a bus |
+| The run's worst stall was the tolerance of every deadline | The whole check, after one stall of 1.2 s | Only stalls at that delivery |
+
+The second row was expected to change little: it added no failure in 74 runs. In about 1,700 runs on areas of 7 to 16
+substations it found 7 trips after a refusal; in the two that were traced, a cut had opened the refused window 11 and 24 ms
+before the fault. After the change to the product ([refusal-rule.md](refusal-rule.md)), over 4,000 such runs had none.
+
+Five verdicts were wrong in the other direction. Each change was reviewed independently.
+
+| False finding | Cause |
+|---|---|
+| P2 | A refusal logged 464 ms before inception, by a substation whose clock had stepped, had a window start inside the fault. |
+| Unreported fault | The grid simulator's lookahead placed it on a line that had been tripped 14 ms earlier. |
+| Breaker-failure stage refused | The stage was not due, and another zone's refusal named its substation. |
+| Breaker-failure stage unreported | The stuck breaker was already open. |
+| Avoidable refusal | Each master was cut from a different end. Masters forward decisions, not frames, and P4 assumes one that reaches both ends. |
+
 ## What it cannot see
 
 The checker does not link the fault rule, so it cannot tell that an earlier tick would already have been sufficient. It checks
