@@ -18,9 +18,6 @@ enum class RefusalReason : std::uint8_t {
 BOOST_DESCRIBE_ENUM(RefusalReason, missing_frames, bad_quality, contradictory_evidence, before_start, no_holder,
                     window_closed)
 
-/// A refusal of any node but the holder becomes final no sooner than this long after its window's start.
-inline constexpr Duration kUnannouncedRefusalDelay = 500ms;
-
 /// A window that closed without a decision although the zone may be faulted.
 struct Refusal {
   Window window;

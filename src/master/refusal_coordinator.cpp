@@ -4,12 +4,17 @@ namespace wabp {
 namespace {
 
 constexpr Duration kNoticeInterval = 5ms;
-/// How long the sender of a notice keeps to it. The margin covers an undetected clock error.
-constexpr Duration kNoticeRetention = kRefusalNoticeLifetime + 5ms;
+/// Records that are in flight cause younger candidates all the time.
+constexpr Duration kMinAnnouncedAge = 30ms;
+
+/// Returns how long the sender of a notice keeps to it. The margin covers an undetected clock error.
+Duration get_notice_retention(const MasterConfig& config) {
+  return kRefusalNoticeLifetime + config.area.timing.command_deadline + 5ms;
+}
 
 /// A zone has at most one refusal for each window length. The margin covers a backlog of records.
 std::size_t get_deferred_capacity(const MasterConfig& config) {
-  return config.zones.size() * (kUnannouncedRefusalDelay / config.area.timing.window_length + 3) + 1;
+  return config.zones.size() * (get_deferral_time(config.area.timing) / config.area.timing.window_length + 3) + 1;
 }
 
 }  // namespace
@@ -21,11 +26,11 @@ RefusalCoordinator::RefusalCoordinator(const MasterConfig& config, const Substat
       sender_(sender),
       log_(log),
       clock_(start),
-      sent_notices_(kNoticeRetention / kNoticeInterval + 2),
+      sent_notices_(get_notice_retention(config_) / kNoticeInterval + 2),
       deferred_refusals_(get_deferred_capacity(config)) {
   on_clock_fault();
   // The peer may still rely on a notice of this master's previous process.
-  sent_notices_.push_back({RefusalNotice{}, start.monotonic + kNoticeRetention});
+  sent_notices_.push_back({RefusalNotice{}, start.monotonic + get_notice_retention(config_)});
 }
 
 void RefusalCoordinator::set_held_epoch(std::optional<Epoch> epoch) {
@@ -44,7 +49,8 @@ void RefusalCoordinator::on_clock_fault() {
 }
 
 void RefusalCoordinator::on_notice(const Envelope& envelope, const RefusalNotice& notice) {
-  const Timestamp expiry = std::min(envelope.sent_at, envelope.received_at) + kRefusalNoticeLifetime;
+  const Timestamp expiry =
+      std::min(envelope.sent_at, envelope.received_at) + kRefusalNoticeLifetime + config_.area.timing.command_deadline;
   if (expiry > peer_notice_expiry_) {
     peer_notice_expiry_ = expiry;
     peer_notice_ = notice;
@@ -54,8 +60,13 @@ void RefusalCoordinator::on_notice(const Envelope& envelope, const RefusalNotice
 Timestamp RefusalCoordinator::get_peer_bound(ZoneId zone, Timestamp deadline) const {
   const Duration window_length = config_.area.timing.window_length;
   Timestamp bound = peer_notice_.get_latest_start(zone);
+  for (const Window& candidate : peer_notice_.candidates) {
+    if (candidate.zone == zone && candidate.start + window_length <= deadline) {
+      bound = std::max<Timestamp>(bound, candidate.start);
+    }
+  }
   if (deadline > peer_notice_expiry_) {
-    bound = std::max(bound, deadline - kUnannouncedRefusalDelay);
+    bound = std::max(bound, deadline - get_deferral_time(config_.area.timing));
   }
   if (const Timestamp peer_held_until = std::min(get_tenure_start(), deadline); peer_held_until > peer_notice_expiry_) {
     bound = std::max(bound, peer_held_until - window_length);
@@ -76,10 +87,16 @@ void RefusalCoordinator::send_notice(const DecisionEngine& engine, bool is_clock
   if (!is_clock_good) {
     return;
   }
-  const Duration expires_at = clock_.monotonic + kNoticeRetention;
+  const Duration expires_at = clock_.monotonic + get_notice_retention(config_);
   RefusalNotice notice = logged_refusals_;
   engine.for_each_candidate([&](const Window& window, Timestamp due_at) {
-    if (is_holder_ && due_at <= clock_.time + kNoticeRetention) {
+    if (!is_holder_ || clock_.time < window.start + kMinAnnouncedAge ||
+        due_at > clock_.time + get_notice_retention(config_)) {
+      return;
+    }
+    if (notice.candidates.size() < notice.candidates.capacity()) {
+      notice.candidates.push_back(window);
+    } else {
       notice.add_window(window);
     }
   });
@@ -95,7 +112,7 @@ void RefusalCoordinator::send_notice(const DecisionEngine& engine, bool is_clock
 
 bool RefusalCoordinator::is_announced(const Window& window) const {
   return std::all_of(sent_notices_.begin(), sent_notices_.end(), [&](const SentNotice& sent) {
-    return sent.expires_at <= clock_.monotonic || window.start <= sent.notice.get_latest_start(window.zone);
+    return sent.expires_at <= clock_.monotonic || sent.notice.covers_window(window);
   });
 }
 
@@ -114,7 +131,7 @@ void RefusalCoordinator::submit_refusal(const Refusal& refusal) {
   }
   // The window started at least a window length ago.
   deferred_refusals_.push_back(
-      {refusal, clock_.monotonic + kUnannouncedRefusalDelay - config_.area.timing.window_length});
+      {refusal, clock_.monotonic + get_deferral_time(config_.area.timing) - config_.area.timing.window_length});
 }
 
 void RefusalCoordinator::log_due_refusals() {

@@ -1,6 +1,7 @@
 #include "master/substation_links.hpp"
 
 #include "protection/config_hash.hpp"
+#include "protection/fault_rule.hpp"
 
 namespace wabp {
 namespace {
@@ -16,7 +17,7 @@ constexpr Duration kReachabilityTimeout = 150ms;
 
 SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor,
                                  const OrderTable& orders)
-    : sender_(sender), clock_monitor_(clock_monitor), orders_(orders) {
+    : timing_(config.area.timing), sender_(sender), clock_monitor_(clock_monitor), orders_(orders) {
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
     for (const NodeId substation : *substations) {
       indices_.emplace(substation, links_.size());
@@ -24,6 +25,12 @@ SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& send
     }
   }
   for (const ZoneConfig& zone : config.zones) {
+    const SubstationSet ends = get_substations(zone.terminals);
+    for (const NodeId end : ends) {
+      for (const NodeId neighbor : ends) {
+        links_[indices_.at(end)].neighbors.insert(indices_.at(neighbor));
+      }
+    }
     std::vector<ZoneTerminal> members = zone.terminals;
     members.insert(members.end(), zone.breakers.begin(), zone.breakers.end());
     for (const NodeId substation : get_substations(members)) {
@@ -40,13 +47,14 @@ std::optional<Duration> SubstationLinks::find_path_delay(NodeId substation, Time
 
 Timestamp SubstationLinks::get_refusal_bound(NodeId substation, Timestamp deadline) const {
   const Link& link = links_[*find_index(substation)];
-  return std::min(deadline - kUnannouncedRefusalDelay,
+  return std::min(deadline - get_deferral_time(timing_),
                   deadline > link.no_refusal_until ? deadline : link.no_refusal_from);
 }
 
 void SubstationLinks::on_frame(std::size_t index, Tick tick) {
   Link& link = links_[index];
   if (std::chrono::abs(tick - link.last_tick) > kMaxFrameGap) {
+    link.previous_last_tick = link.last_tick;
     link.first_tick = link.last_tick = tick;
   }
   link.last_tick = std::max(link.last_tick, tick);
@@ -60,7 +68,8 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
     link.no_refusal_until = {};
   }
   if (!heartbeat.alarms.contains(Alarm::no_holder)) {
-    link.no_refusal_until = std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime;
+    link.no_refusal_until =
+        std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime + timing_.command_deadline;
   }
   link.alarms = heartbeat.alarms;
   link.has_config_mismatch = std::ranges::count(heartbeat.zone_digests, link.zone_digest) == 0;
@@ -89,9 +98,25 @@ void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, Tick durable_un
     heartbeat.order_digest = orders_.get_digest(link.substation);
     heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);
     sender_.send_message(link.substation, heartbeat, now);
+    if (link.alarms.contains(Alarm::clock_fault)) {
+      send_outage_notice(link, now);
+    }
     next_index_ = (next_index_ + 1) % links_.size();
     next_send_at_ += expedited_count_ > 0 ? kExpeditedSpacing : kHeartbeatInterval / std::ssize(links_);
     expedited_count_ -= expedited_count_ > 0 ? 1 : 0;
+  }
+}
+
+void SubstationLinks::send_outage_notice(const Link& link, Timestamp now) {
+  OutageNotice outage{link.previous_last_tick, link.first_tick};
+  for (const std::size_t index : link.neighbors) {
+    const Link& neighbor = links_[index];
+    const bool is_silent = now - neighbor.last_tick > kMaxFrameGap;
+    outage.from = std::max(outage.from, is_silent ? neighbor.last_tick : neighbor.previous_last_tick);
+    outage.until = std::min(outage.until, is_silent ? Tick::max() : neighbor.first_tick);
+  }
+  if (outage.from != Tick{} && outage.from < outage.until) {
+    sender_.send_message(link.substation, outage, now);
   }
 }
 

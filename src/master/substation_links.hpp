@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 #include <vector>
 
 #include "control/order_table.hpp"
@@ -51,6 +52,10 @@ class SubstationLinks {
     /// The latest unbroken run of frames.
     Tick first_tick;
     Tick last_tick;
+    /// The end of the previous run; Tick{} if there was none.
+    Tick previous_last_tick;
+    /// Indexes of the substations that share a zone with this one, and its own.
+    std::set<std::size_t> neighbors;
     /// The latest unbroken interval in which the heartbeats show that the substation wrote no refusal.
     Timestamp no_refusal_from;
     Timestamp no_refusal_until;
@@ -58,6 +63,10 @@ class SubstationLinks {
     bool has_config_mismatch = false;
   };
 
+  /// Tells a substation that may have restarted when neither it nor a neighbor could have seen a fault in its zones.
+  void send_outage_notice(const Link& link, Timestamp now);
+
+  const TimingSettings& timing_;
   MessageSender& sender_;
   const ClockMonitor& clock_monitor_;
   const OrderTable& orders_;

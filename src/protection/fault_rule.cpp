@@ -31,9 +31,10 @@ class ZoneEvaluation {
       return {};
     }
     if (!has_usable_evidence()) {
-      const bool is_answered = has_flag(TerminalFlag::tripped) || has_direction(Direction::reverse);
-      return is_answered ? RuleResult{.reason = get_evidence_defect()}
-                         : make_candidate(find_pickup_start(), get_evidence_defect());
+      // A reverse end alone proves nothing: an overlapping fault or a capacitive load reverses a faulted line's end
+      // too.
+      return has_flag(TerminalFlag::tripped) ? RuleResult{.reason = get_evidence_defect()}
+                                             : make_candidate(find_pickup_start(), get_evidence_defect());
     }
     // A faulted bus cannot verify its CTs, so its branches wait until it has cleared.
     if (has_flag(TerminalFlag::bus_faulted)) {

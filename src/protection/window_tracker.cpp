@@ -78,7 +78,6 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
     decision = on_trip(*result.window, tick, records, received_at);
     last_fault_tick_ = std::max(last_fault_tick_, tick);
   } else if (result.window || (is_picked_up && !is_usable)) {
-    // A reverse end alone proves nothing: an overlapping fault or a capacitive load reverses a faulted line's end too.
     on_suspected_fault(result.window.value_or(Window{zone_.id, 1, tick}), result.reason, tick, records, received_at);
   } else if (result.is_healthy || is_picked_up) {
     on_answer(tick, zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records) || has_undervoltage(records),
@@ -93,7 +92,9 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
 void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, ZoneRecords records,
                                        Timestamp received_at) {
   add_candidate({window, reason, find_deficient_substations(records)}, tick, received_at);
-  if (!candidate_ || !has_usable_evidence(records)) {
+  // A bus fault can make one of its own CTs suspect.
+  const bool is_complete_bus = zone_.kind == ZoneKind::bus && std::ranges::count(records, nullptr) == 0;
+  if (!candidate_ || !(is_complete_bus || has_usable_evidence(records))) {
     return;
   }
   if (exceeds_pickup(make_reporting_settings(zone_.settings), records, kDropoutPercent)) {
@@ -195,7 +196,7 @@ std::optional<RefusalReason> WindowTracker::find_trip_obstacle(const Window& win
 bool WindowTracker::may_be_refused(Tick inception_bound, Timestamp deadline) const {
   const Timestamp latest_start =
       std::max({Timestamp{last_final_refusal_start_},
-                std::min<Timestamp>(last_deferred_refusal_start_, deadline - kUnannouncedRefusalDelay),
+                std::min<Timestamp>(last_deferred_refusal_start_, deadline - get_deferral_time(timing_)),
                 horizon_.get_refusal_bound(zone_, deadline)});
   // A fault's window may start up to a checkpoint interval before the fault.
   const Window earliest_window{zone_.id, 1, to_tick(inception_bound - kMaxOperateTime - kCheckpointInterval)};

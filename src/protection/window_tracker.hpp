@@ -49,7 +49,7 @@ class WindowTracker {
   const Window& get_candidate_window() const { return candidate_->refusal.window; }
   /// Returns when the candidate's window has closed and every record of it has had time to arrive.
   Timestamp get_refusal_time(bool is_clock_good) const;
-  /// Unless this master holds authority, the refusal becomes final only kUnannouncedRefusalDelay after its start.
+  /// Unless this master holds authority, the refusal becomes final only get_deferral_time() after its start.
   Refusal take_refusal(Timestamp now);
 
   /// Restarts the candidate's timeout, and limits the other readings of the local clock to `now`.

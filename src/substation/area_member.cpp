@@ -39,6 +39,10 @@ void AreaMember::on_master_message(const Envelope& envelope, const TripTest& tes
   order_receiver_.on_trip_test(envelope, test, epoch_error, now);
 }
 
+void AreaMember::on_master_message(const Envelope& /*envelope*/, const OutageNotice& outage, Timestamp /*now*/) {
+  refusal_reporter_.on_outage_notice(outage);
+}
+
 void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
   authority_.on_message(envelope, message, now);
   executor_.process_staged_decisions(now);

@@ -11,6 +11,8 @@ constexpr Duration kMasterReportDelay = 30ms;
 constexpr Duration kAnnouncementTime = kHeartbeatInterval + kHeartbeatLifetime;
 /// Allows for three lost heartbeats in a row.
 constexpr Duration kHeartbeatTimeout = 5 * kHeartbeatInterval;
+/// Allows for one lost heartbeat of each master.
+constexpr Duration kJointSilenceTimeout = 2 * kHeartbeatInterval + 5ms;
 /// Longest wait for a master's disk.
 constexpr Duration kMaxReportDelay = 2s;
 /// After a longer gap, the direction elements have no reference from before it.
@@ -28,7 +30,8 @@ RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& are
       zones_(zones),
       executor_(executor),
       covered_until_(zones.size()),
-      master_heard_at_(started_at) {
+      masters_heard_at_{started_at, {}},
+      started_at_(started_at) {
   suspects_.reserve(kSuspectsPerZone * zones.size());
 }
 
@@ -40,14 +43,18 @@ void RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> reco
     return;
   }
   for (std::size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
-    const ZoneConfig& zone = *zones_[zone_index].config;
-    StaticVector<const TerminalRecord*, kMaxZoneTerminals> zone_records;
-    for (const std::optional<std::size_t>& index : zones_[zone_index].terminal_indices) {
-      zone_records.push_back(index ? &records[*index] : nullptr);
-    }
-    if (const auto window = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(zone_records)).window) {
-      add_suspect(zone_index, *window, tick);
-    }
+    detect_suspect(zone_index, tick, records);
+  }
+}
+
+void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::span<const TerminalRecord> records) {
+  const ZoneConfig& zone = *zones_[zone_index].config;
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> zone_records;
+  for (const std::optional<std::size_t>& index : zones_[zone_index].terminal_indices) {
+    zone_records.push_back(index ? &records[*index] : nullptr);
+  }
+  if (const auto window = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(zone_records)).window) {
+    add_suspect(zone_index, *window, tick);
   }
 }
 
@@ -59,6 +66,16 @@ void RefusalReporter::detect_measurement_gap(Tick tick) {
     gap_from_ = std::max(gap_from_, *last_measured_tick_);
   }
   gap_until_ = std::min(tick, *last_measured_tick_ + kMaxRefusedGap);
+}
+
+void RefusalReporter::on_outage_notice(const OutageNotice& outage) {
+  if (started_at_ && outage.from < *started_at_) {
+    gap_from_ = outage.from;
+    // The first checkpoint after the start gives the direction elements their reference.
+    gap_until_ =
+        std::min(std::min(outage.until, to_tick(*started_at_)) + kCheckpointInterval, outage.from + kMaxRefusedGap);
+    started_at_.reset();
+  }
 }
 
 void RefusalReporter::report_measurement_gap(Timestamp now) {
@@ -83,7 +100,7 @@ void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, 
   const Window suspect_window{window.zone, window.stage, tick};
   const Timestamp close_at = get_window_close_time(suspect_window, zones_[zone_index].config->settings, area_.timing);
   covered_until = to_tick(close_at);
-  suspects_.push_back({zone_index, suspect_window, close_at, master_heard_at_ + kHeartbeatTimeout});
+  suspects_.push_back({zone_index, suspect_window, close_at, std::ranges::max(masters_heard_at_) + kHeartbeatTimeout});
 }
 
 void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat) {
@@ -93,7 +110,7 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
   if (!heartbeat.is_clock_good) {
     return;
   }
-  master_heard_at_ = envelope.received_at;
+  masters_heard_at_[get_master_index(area_, envelope.sender)] = envelope.received_at;
   const auto is_observed = [&](const Suspect& suspect) { return heartbeat.reported_from <= suspect.window.start; };
   const auto has_holder = [&](const Suspect& suspect) { return holder_heard_at_ >= suspect.window.start; };
   std::erase_if(suspects_, [&](const Suspect& suspect) {
@@ -121,7 +138,7 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
     if (std::chrono::abs(executed_at - suspect.window.start) <= 2 * area_.timing.window_length) {
       return true;
     }
-    if (drained_until < suspect.report_at) {
+    if (drained_until < std::min(suspect.report_at, get_silence_deadline())) {
       return false;
     }
     log_refusal({suspect.window, RefusalReason::no_holder}, now);
@@ -130,7 +147,7 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
 }
 
 void RefusalReporter::on_clock_fault(Timestamp now) {
-  master_heard_at_ = now;
+  masters_heard_at_ = {now, {}};
   gap_from_ = gap_until_ = {};
   if (last_measured_tick_) {
     last_measured_tick_ = to_tick(now - (station_.clock_monitor.get_monotonic_time() - last_measured_monotonic_));
@@ -141,13 +158,21 @@ void RefusalReporter::on_clock_fault(Timestamp now) {
   }
 }
 
+Timestamp RefusalReporter::get_silence_deadline() const {
+  const auto [earlier, later] = std::ranges::minmax(masters_heard_at_);
+  return later + (later - earlier < kJointSilenceTimeout ? kJointSilenceTimeout : kHeartbeatTimeout);
+}
+
 void RefusalReporter::log_refusal(const Refusal& refusal, Timestamp now) {
   last_refusal_at_ = now;
-  const Timestamp final_at = std::max(refusal.window.start + kUnannouncedRefusalDelay, now + kAnnouncementTime);
+  const Timestamp final_at = std::max(refusal.window.start + get_deferral_time(area_.timing),
+                                      now + kAnnouncementTime + area_.timing.command_deadline);
   station_.log.append_entry(RefusalEntry{.reporter = station_.config.id, .refusal = refusal, .time = final_at});
 }
 
-bool RefusalReporter::has_recent_refusal(Timestamp now) const { return now < last_refusal_at_ + kAnnouncementTime; }
+bool RefusalReporter::has_recent_refusal(Timestamp now) const {
+  return now < last_refusal_at_ + kAnnouncementTime + area_.timing.command_deadline;
+}
 
 bool RefusalReporter::is_holder_silent(Timestamp now) const { return now - holder_heard_at_ > kHeartbeatTimeout; }
 

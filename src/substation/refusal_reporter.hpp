@@ -13,6 +13,7 @@ class RefusalReporter {
   /// Call it for every tick that the substation measures.
   void on_records(Tick tick, std::span<const TerminalRecord> records);
   void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
+  void on_outage_notice(const OutageNotice& outage);
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault(Timestamp now);
   bool is_holder_silent(Timestamp now) const;
@@ -28,9 +29,12 @@ class RefusalReporter {
   };
 
   void detect_measurement_gap(Tick tick);
+  void detect_suspect(std::size_t zone_index, Tick tick, std::span<const TerminalRecord> records);
   void add_suspect(std::size_t zone_index, const Window& window, Tick tick);
   /// Refuses every zone for one window of the time in which the substation did not measure.
   void report_measurement_gap(Timestamp now);
+  /// Returns when the masters' silence becomes too long to be explained by lost heartbeats.
+  Timestamp get_silence_deadline() const;
   void log_refusal(const Refusal& refusal, Timestamp now);
 
   StationServices& station_;
@@ -42,8 +46,10 @@ class RefusalReporter {
   /// Oldest first.
   std::vector<Suspect> suspects_;
   Timestamp holder_heard_at_;
-  /// The latest heartbeat of either master that trusts its clock.
-  Timestamp master_heard_at_;
+  /// Each master's latest heartbeat with a good clock.
+  std::array<Timestamp, 2> masters_heard_at_;
+  /// Reset once the time before it has been refused.
+  std::optional<Timestamp> started_at_;
   Timestamp last_refusal_at_;
   std::optional<Tick> last_measured_tick_;
   Duration last_measured_monotonic_{};

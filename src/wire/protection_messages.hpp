@@ -15,9 +15,10 @@ namespace wabp {
 
 inline constexpr std::size_t kMaxFrameRecords = 48;
 inline constexpr Duration kHeartbeatInterval = 50ms;
-/// No new refusal of a substation becomes final for this long after it has sent a heartbeat without Alarm::no_holder.
-inline constexpr Duration kHeartbeatLifetime = 3 * kHeartbeatInterval;
-inline constexpr Duration kRefusalNoticeLifetime = 50ms;
+/// No new refusal of a substation becomes final for this long, plus a command deadline, after it has sent a heartbeat
+/// without Alarm::no_holder.
+inline constexpr Duration kHeartbeatLifetime = 135ms;
+inline constexpr Duration kRefusalNoticeLifetime = 35ms;
 
 /// The sender's records for one tick. Records that exceed one datagram continue in further parts.
 struct Frame {
@@ -107,18 +108,31 @@ struct SubstationHeartbeat {
 /// Periodic, from each master to its peer.
 struct RefusalNotice {
   static constexpr std::uint8_t kTypeCode = 10;
-  /// The sender has refused no window that starts after its zone's entry, and will not for kRefusalNoticeLifetime after
-  /// the send time. Zones share the entries.
+  /// The sender has refused no window that starts after its zone's entry, and will not for kRefusalNoticeLifetime plus
+  /// a command deadline after the send time. Zones share the entries.
   std::array<Tick, 64> latest_starts{};
+  /// The exceptions: the sender may refuse each of these once it has closed.
+  StaticVector<Window, 48> candidates;
 
   Tick get_latest_start(ZoneId zone) const { return latest_starts[to_underlying(zone) % latest_starts.size()]; }
+  bool covers_window(const Window& window) const {
+    return window.start <= get_latest_start(window.zone) || std::ranges::count(as_span(candidates), window) > 0;
+  }
   void add_window(const Window& window) {
     Tick& latest_start = latest_starts[to_underlying(window.zone) % latest_starts.size()];
     latest_start = std::max(latest_start, window.start);
   }
 };
 
+/// From a master to a substation that may have restarted: neither its frames nor those of any neighbor arrived in this
+/// interval.
+struct OutageNotice {
+  static constexpr std::uint8_t kTypeCode = 11;
+  Tick from;
+  Tick until;
+};
+
 using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
-                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice>;
+                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice, OutageNotice>;
 
 }  // namespace wabp

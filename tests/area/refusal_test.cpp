@@ -39,7 +39,7 @@ TEST_F(RefusalTest, HolderRefusesWhenTheWindowClosesAndStandbyMuchLater) {
   run_for(kFaultOffset + 700ms);
   EXPECT_THAT(collect_refusal_delays(holder), testing::Contains(testing::Le(95ms)));
   EXPECT_THAT(collect_refusal_delays(standby),
-              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Ge(kUnannouncedRefusalDelay))));
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Ge(500ms))));
 }
 
 TEST_F(RefusalTest, NoRefusalContradictsAnUnexpiredNotice) {
@@ -55,27 +55,28 @@ TEST_F(RefusalTest, NoRefusalContradictsAnUnexpiredNotice) {
   ASSERT_EQ(submit_order(holder, {.action = OrderAction::handover, .target = to_underlying(holder)}),
             OrderResult::accepted);
   run_for(1s);
-  ASSERT_THAT(collect_refusal_delays(standby), testing::Contains(testing::Lt(kUnannouncedRefusalDelay)));
+  ASSERT_THAT(collect_refusal_delays(standby), testing::Contains(testing::Lt(500ms)));
   ASSERT_THAT(notices, testing::Not(testing::IsEmpty()));
   for (const RefusalEntry& entry : read_entries<RefusalEntry>(standby)) {
     for (const auto& [header, notice] : notices) {
-      if (header.sender == entry.reporter && entry.time <= header.sent_at + kRefusalNoticeLifetime) {
-        ASSERT_LE(entry.refusal.window.start, notice.get_latest_start(entry.refusal.window.zone));
+      if (header.sender == entry.reporter && entry.time <= header.sent_at + 50ms) {
+        ASSERT_TRUE(notice.covers_window(entry.refusal.window));
       }
     }
   }
 }
 
 TEST_F(RefusalTest, SubstationsWithoutMastersWriteTheirRefusalAtOnce) {
+  run_for(kFaultOffset - 110ms);
   kill_node(holder);
   kill_node(standby);
-  run_for(kFaultOffset + 10ms);
+  run_for(120ms);
   const ZoneConfig& zone = plan.zones[to_underlying(grid.get_record().faults.at(0).zone)];
   const auto entries = read_entries<RefusalEntry>(zone.terminals[0].substation);
   const auto entry =
       std::ranges::find(entries, zone.id, [](const RefusalEntry& logged) { return logged.refusal.window.zone; });
   ASSERT_NE(entry, entries.end());
-  EXPECT_EQ(entry->time, entry->refusal.window.start + kUnannouncedRefusalDelay);
+  EXPECT_EQ(entry->time, entry->refusal.window.start + 500ms);
 }
 
 TEST_F(RefusalTest, SubstationsReportWhatAStandbyHadDeferredWhenItDied) {
@@ -106,6 +107,34 @@ TEST_F(RefusalTest, PausedSubstationRefusesTheTimeInWhichItDidNotMeasure) {
     return entry.refusal.reason == RefusalReason::missing_frames &&
            std::chrono::abs(entry.refusal.window.start - paused_at - kFaultOffset) <= 45ms;
   }));
+}
+
+TEST_F(RefusalTest, RestartedSubstationsRefuseTheTimeInWhichNoNeighborMeasured) {
+  const auto restart_substations = [&](const std::vector<NodeId>& substations) {
+    std::ranges::for_each(substations, [&](NodeId substation) { kill_node(substation); });
+    run_for(120ms);
+    std::ranges::for_each(substations, [&](NodeId substation) { start_node(substation); });
+    run_for(230ms);
+  };
+  restart_substations({area.substations[0]});
+  ASSERT_THAT(read_entries<RefusalEntry>(area.substations[0]), testing::IsEmpty());
+  const Tick inception = to_tick(now + 50ms);
+  restart_substations(area.substations);
+  const ZoneConfig& zone = plan.zones[to_underlying(grid.get_record().faults.at(0).zone)];
+  EXPECT_TRUE(
+      std::ranges::any_of(read_entries<RefusalEntry>(zone.terminals[0].substation), [&](const RefusalEntry& entry) {
+        return entry.refusal.window.zone == zone.id && std::chrono::abs(entry.refusal.window.start - inception) <= 45ms;
+      }));
+}
+
+TEST(RefusalNoticeTest, StandbyDecidesABusFaultWhoseCandidateTheHolderHasAnnounced) {
+  AreaHarness harness("[[event]]\nat_ms = 100\naction = 'fault'\nelement = 'bus'\ntype = 'ag'\nresistance_ohm = 50\n");
+  const NodeId standby = get_peer_master(harness.area, harness.get_holder());
+  harness.run_for(400ms);
+  const std::vector<DecisionEntry> entries = harness.read_entries<DecisionEntry>(standby);
+  const auto entry = std::ranges::find(entries, standby, &DecisionEntry::master);
+  ASSERT_NE(entry, entries.end());
+  EXPECT_GT(entry->evidence.tick, entry->decision.window.start + 35ms);
 }
 
 }  // namespace

@@ -164,6 +164,41 @@ TEST_F(DecisionEngineTest, RefusesALineFaultWhileItsBusStaysFaulted) {
   EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBusZones[0])));
 }
 
+TEST_F(DecisionEngineTest, RefusesALineFaultOnceItsBusIsOverdueToClear) {
+  run_engine(10ms);
+  model.state.bus_fault_pu = kBoltedGroundFault;
+  run_engine(200ms);
+  EXPECT_THAT(refusals, IsEmpty());
+  const Window window{kLineZone, 1, model.get_next_tick()};
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  run_engine(145ms);
+  EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::contradictory_evidence}));
+  model.state.bus_fault_pu = {};
+  run_engine(200ms);
+  EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBusZones[0])));
+}
+
+TEST_F(DecisionEngineTest, ForwardedEvidenceAfterARefusalTripsOnlyANewFault) {
+  const auto forward_evidence = [&](std::chrono::milliseconds delay) {
+    const LineRecords records = model.advance_time(delay).back();
+    ASSERT_TRUE(model.evaluate_rule(kLineZone, records).is_trip);
+    const std::array evidence{TaggedRecord{records.records[0]}, TaggedRecord{records.records[1]}};
+    engine.on_records(std::nullopt, records.tick, evidence, records.tick);
+  };
+  run_engine(10ms);
+  apply_masked_fault();
+  run_engine(200ms, 1);
+  ASSERT_TRUE(has_refusal(kLineZone));
+  model.state.external_fault_pu = {};
+  forward_evidence(25ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  model.state = {};
+  run_engine(300ms, 1);
+  const Window window = apply_line_fault();
+  forward_evidence(5ms);
+  EXPECT_THAT(decisions, ElementsAre(window));
+}
+
 TEST_F(DecisionEngineTest, TripsALineFaultThatWaitedForItsBusToClear) {
   run_engine(10ms);
   model.state.bus_fault_pu = kBoltedGroundFault;

@@ -25,7 +25,8 @@ SCHEMAS = {
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:28s _:?q",
     "SubstationHeartbeat": "_:28s _:?q",
-    "RefusalNotice": "_:384s",
+    "RefusalNotice": "_:384s _:*Window",
+    "OutageNotice": "_:12s",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:28s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?26s",
     "Probe": "_:H",
@@ -70,7 +71,7 @@ SCHEMAS = {
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment"], 32))
-MESSAGE_TYPES[10] = "RefusalNotice"
+MESSAGE_TYPES.update(enumerate(["RefusalNotice", "OutageNotice"], 10))
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
