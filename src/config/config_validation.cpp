@@ -123,6 +123,10 @@ void validate_terminal(const TerminalConfig& terminal, NodeId substation, const 
                                                  "expected at most {} other substations in ascending order",
                                                  kMaxZoneSubstations - 1);
   location["ratio"].check_condition(terminal.ratio > 0, "must be positive");
+  if (terminal.impedance) {
+    location["impedance"]["share"].check_condition(terminal.impedance->share > 0 && terminal.impedance->share < 1,
+                                                   "must be between 0 and 1");
+  }
 }
 
 /// Returns the substation's terminals.

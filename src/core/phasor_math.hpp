@@ -39,4 +39,6 @@ inline Phasor compute_complex_power(const ThreePhase& voltage, const ThreePhase&
          multiply_phasor(voltage[2], std::conj(current[2]));
 }
 
+inline double sum_norms(const ThreePhase& phasors) { return compute_complex_power(phasors, phasors).real(); }
+
 }  // namespace wabp

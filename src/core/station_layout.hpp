@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/describe/class.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,19 @@ BOOST_DESCRIBE_STRUCT(BusConfig, (), (id, name, base_kv))
 enum class TerminalKind : std::uint8_t { line, transformer, feeder };
 BOOST_DESCRIBE_ENUM(TerminalKind, line, transformer, feeder)
 
+/// The series impedance of a line or transformer: the same at each of its terminals, and for a tapped line the sum over
+/// its sections.
+struct BranchImpedance {
+  double resistance_pu = 0;
+  double reactance_pu = 0;
+  double zero_sequence_resistance_pu = 0;
+  double zero_sequence_reactance_pu = 0;
+  /// The part between this terminal and the junction of a tapped line; 0.5 for a branch with two ends.
+  double share = 0.5;
+};
+BOOST_DESCRIBE_STRUCT(BranchImpedance, (),
+                      (resistance_pu, reactance_pu, zero_sequence_resistance_pu, zero_sequence_reactance_pu, share))
+
 struct TerminalConfig {
   TerminalId id{};
   std::string name;
@@ -37,9 +51,11 @@ struct TerminalConfig {
   double phase_shift_degrees = 0;
   /// True on every terminal of a transformer that does not pass zero-sequence current unchanged.
   bool removes_zero_sequence = false;
+  /// Without it, the terminal's records carry no voltages, and its branch cannot trip while a CT is unverified.
+  std::optional<BranchImpedance> impedance;
 };
 BOOST_DESCRIBE_STRUCT(TerminalConfig, (),
                       (id, name, kind, bus, remote_substations, charging_susceptance_pu, zero_sequence_susceptance_pu,
-                       ratio, phase_shift_degrees, removes_zero_sequence))
+                       ratio, phase_shift_degrees, removes_zero_sequence, impedance))
 
 }  // namespace wabp

@@ -44,7 +44,7 @@ struct BlockCurrents {
   /// Bound on the charging current that the compensation may have missed.
   Mantissa charging_bound = 0;
   /// Bits 0 to 2: the phase's current is so far above the terminal's load that its CT may be saturated. Bits 3 to 5:
-  /// the phase feeds a fault behind the terminal.
+  /// the phase feeds a fault behind the terminal. Bits 6 and 7: kCtUnverifiedBit and kHasVoltagesBit.
   std::uint8_t overcurrent_phases = 0;
 
   bool operator==(const BlockCurrents&) const = default;
@@ -60,6 +60,27 @@ enum class CheckpointCondition : std::uint8_t {
   undervoltage,
   /// The voltage has since risen from an undervoltage, or the bus section may have been faulted.
   inconclusive,
+};
+
+/// The current sum of the terminal's bus section does not verify its CT, whose error may then exceed `error_bound`.
+inline constexpr std::uint8_t kCtUnverifiedBit = 1U << 6U;
+/// TerminalRecord::voltages is valid. Otherwise it is zero, and is not encoded.
+inline constexpr std::uint8_t kHasVoltagesBit = 1U << 7U;
+inline constexpr std::int64_t kImpedanceShareUnits = 256;
+
+/// What the fault rule needs to check a branch's currents against its voltages.
+struct BranchVoltages {
+  /// The terminal's voltages divided by the branch's series impedance, encoded like BlockCurrents.
+  std::uint8_t exponent = 0;
+  std::array<std::int16_t, 6> mantissas{};
+  /// BranchImpedance::share, in units of 1 / kImpedanceShareUnits.
+  std::uint8_t impedance_share = 0;
+  /// The largest change of a phase current in the last tick, with the exponent of the record's currents.
+  std::int16_t current_step = 0;
+  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened.
+  std::uint8_t conducting_phases = 0;
+
+  bool operator==(const BranchVoltages&) const = default;
 };
 
 /// A terminal's state at a tick that is a multiple of kCheckpointInterval.
@@ -114,7 +135,10 @@ struct TerminalRecord {
   PhaseCurrents currents;
   /// The latest checkpoints at or before the record's tick, newest first. A feeder terminal has none.
   StaticVector<Checkpoint, kMaxCheckpoints> checkpoints;
+  BranchVoltages voltages;
 
+  bool has_voltages() const { return (currents.overcurrent_phases & kHasVoltagesBit) != 0; }
+  bool is_ct_unverified() const { return (currents.overcurrent_phases & kCtUnverifiedBit) != 0; }
   bool has_flag(TerminalFlag flag) const { return (flags & to_underlying(flag)) != 0; }
   void set_flag(TerminalFlag flag, bool value = true) {
     flags = value ? flags | to_underlying(flag) : flags & ~to_underlying(flag);

@@ -30,9 +30,9 @@ void BreakerMonitor::on_sample(Tick tick, bool is_closed, double current_pu) {
     window_start_.reset();
     timer_expiry_.reset();
   }
-  // The current of a closed breaker can pass through zero while the other end opens, which must not stop the timer.
-  if (timer_expiry_ && current_pu < kCurrentDetectorPu && (!is_closed || tick >= *timer_expiry_)) {
-    timer_expiry_.reset();
+  // Another fault can take the current from a breaker that is still closed, which only postpones the expiry.
+  if (timer_expiry_ && current_pu < kCurrentDetectorPu) {
+    timer_expiry_ = is_closed ? std::optional(std::max(*timer_expiry_, tick + 1ms)) : std::nullopt;
   }
 }
 

@@ -21,7 +21,20 @@ constexpr Duration kMaxSaturationDuration = 200ms;
 /// A saturated CT's error rotates by less than 45 degrees as it decays.
 constexpr double kMinDecayCosine = 0.7;
 
-double sum_norms(const ThreePhase& phasors) { return compute_complex_power(phasors, phasors).real(); }
+/// Returns the lowest ratio of any voltage, to ground or between phases, to its earlier value; at most 1.
+double compute_voltage_ratio(const ThreePhase& voltage, const ThreePhase& earlier) {
+  double ratio = 1;
+  for (std::size_t phase = 0; phase < voltage.size(); ++phase) {
+    const std::size_t next = (phase + 1) % voltage.size();
+    for (const double weight : {0.0, 1.0}) {
+      const double before = std::norm(earlier[phase] - weight * earlier[next]);
+      ratio = before > kLostVoltagePu * kLostVoltagePu
+                  ? std::min(ratio, std::norm(voltage[phase] - weight * voltage[next]) / before)
+                  : ratio;
+    }
+  }
+  return std::sqrt(ratio);
+}
 
 }  // namespace
 
@@ -29,7 +42,9 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
     : bus_index_(bus_index),
       terminals_(make_terminals(config, config.buses[bus_index])),
       references_(get_history_length(terminals_), terminals_.size()),
-      classifier_(terminals_.size(), find_branch_terminals(terminals_)) {
+      history_(terminals_.size()),
+      ct_supervisor_(terminals_.size()),
+      classifier_(terminals_.size(), config.frequency_hz) {
   sample_.currents.resize(terminals_.size());
 }
 
@@ -53,14 +68,6 @@ std::size_t BusMonitor::get_history_length(const std::vector<Terminal>& terminal
     length = std::max(length, terminal.monitor.get_checkpoint_capacity());
   }
   return length;
-}
-
-TerminalSet BusMonitor::find_branch_terminals(const std::vector<Terminal>& terminals) {
-  TerminalSet branch_terminals;
-  for (std::size_t position = 0; position < terminals.size(); ++position) {
-    branch_terminals[position] = terminals[position].monitor.get_checkpoint_capacity() > 0;
-  }
-  return branch_terminals;
 }
 
 void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time) {
@@ -90,6 +97,8 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   }
 
   references_.add_sample(sample_);
+  history_.add_sample(sample_);
+  ct_supervisor_.on_sample(history_, has_failed_vt_);
   const Reference oldest = references_.get_oldest(tick);
   const Reference newest = references_.get_newest(tick);
   const BusConditions conditions = assess_conditions(oldest);
@@ -108,7 +117,9 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     }
     record.bus_age_ms = record.has_flag(TerminalFlag::bus_unbalanced) ? encode_age(tick, bus_window_start_) : 0;
     terminal.monitor.update_record(measurement.terminals[terminal.index],
-                                   subtract_phasors(current, oldest.get_current(position)), conditions, record);
+                                   subtract_phasors(current, oldest.get_current(position)),
+                                   history_.get_sample(kDecayTestAge).currents[position],
+                                   ct_supervisor_.get_unverified_cts()[position], conditions, record);
   }
 }
 
@@ -156,8 +167,9 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
   } else if (lowest_voltage_pu < kLostVoltagePu && !has_failed_vt_) {
     has_failed_vt_ = is_voltage_loss_unexplained(reference);
   }
-  classifier_.on_sample(sample_, has_failed_vt_);
+  classifier_.on_sample(history_, has_failed_vt_, ct_supervisor_.get_loads());
   return {.sample = sample_,
+          .voltage_ratio = compute_voltage_ratio(sample_.voltage, history_.get_sample(kDecayTestAge).voltage),
           .superimposed_voltage = superimposed_voltage,
           .voltage_step = subtract_phasors(sample_.voltage, std::exchange(previous_voltage_, sample_.voltage)),
           .ct_error_pu = estimate_ct_error(),
@@ -210,10 +222,10 @@ std::uint8_t BusMonitor::compute_flags(const BusConditions& conditions, bool is_
   const bool is_recent = sample_.tick < bus_window_start_ + kMaxPickupDuration;
   const auto get_bit = [](TerminalFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
   return get_bit(TerminalFlag::bad_quality, !is_clock_good || !has_reference_) |
-         get_bit(TerminalFlag::undervoltage, conditions.lowest_voltage_pu < kLostVoltagePu) |
          get_bit(TerminalFlag::bus_unbalanced, conditions.is_faulted || (state != BusState::balanced && is_recent)) |
          get_bit(TerminalFlag::bus_faulted, conditions.is_faulted) |
-         get_bit(TerminalFlag::instrument_failed, has_failed_vt_ || is_standing || state == BusState::ct_failed);
+         get_bit(TerminalFlag::instrument_failed,
+                 has_failed_vt_ || is_standing || state == BusState::ct_failed || ct_supervisor_.has_failed_pair());
 }
 
 }  // namespace wabp

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "measurement/ct_supervisor.hpp"
 #include "measurement/mismatch_classifier.hpp"
 #include "measurement/reference_history.hpp"
 #include "measurement/terminal_monitor.hpp"
@@ -20,8 +21,6 @@ class BusMonitor {
   /// Has no effect if SubstationConfig::terminals[`terminal_index`] is on another bus section.
   void on_trip(std::size_t terminal_index, const Window& window, Timestamp time);
 
-  bool has_reference() const { return has_reference_; }
-
  private:
   struct Terminal {
     /// In SubstationConfig::terminals.
@@ -30,7 +29,6 @@ class BusMonitor {
   };
 
   static std::vector<Terminal> make_terminals(const SubstationConfig& config, const BusConfig& bus);
-  static TerminalSet find_branch_terminals(const std::vector<Terminal>& terminals);
   static std::size_t get_history_length(const std::vector<Terminal>& terminals);
 
   bool read_sample(const Measurement& measurement);
@@ -43,6 +41,8 @@ class BusMonitor {
   std::size_t bus_index_;
   std::vector<Terminal> terminals_;
   ReferenceHistory references_;
+  SampleHistory history_;
+  CtSupervisor ct_supervisor_;
   MismatchClassifier classifier_;
   BusSample sample_;
   ThreePhase previous_voltage_{};

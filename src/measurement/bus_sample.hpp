@@ -9,6 +9,7 @@
 namespace wabp {
 
 using TerminalSet = std::bitset<kMaxZoneTerminals>;
+using PhaseSet = std::bitset<3>;
 
 /// One bus section's measurements at one tick.
 struct BusSample {

@@ -2,7 +2,15 @@
 
 #include <numbers>
 
+#include "core/phasor_math.hpp"
+
 namespace wabp {
+namespace {
+
+/// A voltage divided by less can exceed the range of a record.
+constexpr double kMinImpedancePu = 0.001;
+
+}  // namespace
 
 CurrentCompensator::CurrentCompensator(const TerminalConfig& config) {
   const double shift = config.phase_shift_degrees * std::numbers::pi / 180;
@@ -18,6 +26,16 @@ CurrentCompensator::CurrentCompensator(const TerminalConfig& config) {
                    susceptance * std::sin(shift) / std::numbers::sqrt3};
   current_gain_ = compute_gain(current_coefficients_);
   voltage_gain_ = compute_gain(susceptances_);
+
+  voltage_coefficients_ = {std::cos(shift) / config.ratio, -std::cos(shift) / config.ratio / 3,
+                           std::sin(shift) / config.ratio / std::numbers::sqrt3};
+  const BranchImpedance impedance = config.impedance.value_or(BranchImpedance{});
+  const Phasor positive{impedance.resistance_pu, impedance.reactance_pu};
+  const Phasor zero{impedance.zero_sequence_resistance_pu, impedance.zero_sequence_reactance_pu};
+  if (std::abs(positive) >= kMinImpedancePu && (config.removes_zero_sequence || std::abs(zero) >= kMinImpedancePu)) {
+    admittance_ = 1.0 / positive;
+    zero_sequence_admittance_ = config.removes_zero_sequence ? 0 : 1 / config.ratio / zero;
+  }
 }
 
 double CurrentCompensator::compute_gain(const Coefficients& coefficients) {
@@ -31,6 +49,17 @@ inline ThreePhase CurrentCompensator::apply_coefficients(const Coefficients& coe
   return {coefficients.own * a + common + coefficients.cross * (b - c),
           coefficients.own * b + common + coefficients.cross * (c - a),
           coefficients.own * c + common + coefficients.cross * (a - b)};
+}
+
+std::optional<ThreePhase> CurrentCompensator::divide_by_impedance(const ThreePhase& voltage) const {
+  if (!admittance_) {
+    return std::nullopt;
+  }
+  ThreePhase result = scale_phasors(apply_coefficients(voltage_coefficients_, voltage), *admittance_);
+  for (Phasor& value : result) {
+    value += multiply_phasor((voltage[0] + voltage[1] + voltage[2]) / 3.0, zero_sequence_admittance_);
+  }
+  return result;
 }
 
 ThreePhase CurrentCompensator::compensate_current(const ThreePhase& current, const ThreePhase& voltage) const {

@@ -12,6 +12,9 @@ class CurrentCompensator {
 
   ThreePhase compensate_current(const ThreePhase& current, const ThreePhase& voltage) const;
 
+  /// Returns the voltage on the series branch divided by its impedance; nothing if that is not configured or too small.
+  std::optional<ThreePhase> divide_by_impedance(const ThreePhase& voltage) const;
+
   /// Return the largest error of the result for an error of 1 pu in the current, and in the voltage.
   double get_current_gain() const { return current_gain_; }
   double get_voltage_gain() const { return voltage_gain_; }
@@ -29,6 +32,10 @@ class CurrentCompensator {
 
   Coefficients current_coefficients_;
   Coefficients susceptances_;
+  /// Refers the positive and negative sequences of a voltage, and removes its zero sequence.
+  Coefficients voltage_coefficients_;
+  std::optional<Phasor> admittance_;
+  Phasor zero_sequence_admittance_;
   double current_gain_;
   double voltage_gain_;
 };

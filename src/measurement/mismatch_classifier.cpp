@@ -8,14 +8,12 @@ namespace {
 
 /// A mismatch has ended once the bus has been balanced for this long.
 constexpr Duration kResetTime = 10ms;
+/// After a longer gap in the samples, the onset is unknown.
+constexpr Duration kMaxBaselineAge = 4ms;
 
 constexpr double kEnergizedVoltagePu = 0.8;
-constexpr double kDeadBusLimitPu = 0.1;
-constexpr double kHeavyVoltageDropPu = 0.05;
-constexpr double kHeavyVoltageStepPu = 0.015;
+constexpr double kCollapseVoltageStepPu = 0.015;
 constexpr double kMinVoltageChangePu = 0.001;
-constexpr double kRampNoisePu = 0.025;
-constexpr double kRampToleranceRatio = 0.005;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
 constexpr int kSteadySampleCount = 22;
@@ -26,27 +24,29 @@ constexpr ReactanceLimit kAmbiguousReactanceLimit{0.0005, 0.01};
 
 }  // namespace
 
-MismatchClassifier::MismatchClassifier(std::size_t terminal_count, TerminalSet branch_terminals)
-    : branch_terminals_(branch_terminals) {
-  baseline_.currents.resize(terminal_count);
-  energized_sample_ = baseline_;
-}
+MismatchClassifier::MismatchClassifier(std::size_t terminal_count, double frequency_hz)
+    : onset_(terminal_count, frequency_hz), energized_sample_(onset_.get_baseline()) {}
 
-void MismatchClassifier::on_sample(const BusSample& sample, bool has_failed_vt) {
-  if (sample.mismatch_pu <= get_mismatch_pickup(sample)) {
+void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed_vt, const LoadEstimator& loads) {
+  const BusSample& sample = history.get_sample(0);
+  if (sample.mismatch_pu <= get_mismatch_pickup(sample) &&
+      (state_ == BusState::balanced || !exceeds_ct_accuracy(sample))) {
     on_balanced_sample(sample);
     return;
   }
   last_unbalanced_tick_ = sample.tick;
   if (state_ == BusState::balanced) {
     state_ = BusState::unbalanced;
-    onset_ = sample.tick;
-    is_single_step_ = false;
-    has_voltage_collapsed_ =
-        get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) > kHeavyVoltageStepPu;
+    onset_tick_ = sample.tick;
+    onset_.start_analysis(history);
+    is_simultaneous_ = !exceeds_ct_accuracy(onset_.get_baseline()) &&
+                       get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) >
+                           kCollapseVoltageStepPu * get_max_magnitude(get_load_sample().voltage);
   }
   if (state_ == BusState::unbalanced) {
-    state_ = classify_mismatch(sample, !has_failed_vt && onset_ - baseline_.tick <= kResetTime);
+    onset_.on_sample(history, loads.has_overcurrent(sample));
+    state_ =
+        classify_mismatch(sample, !has_failed_vt && onset_tick_ - onset_.get_baseline().tick <= kMaxBaselineAge, loads);
   }
 }
 
@@ -57,33 +57,36 @@ void MismatchClassifier::on_balanced_sample(const BusSample& sample) {
   }
   if (state_ == BusState::balanced) {
     distrusted_cts_.reset();
-    baseline_voltage_step_pu_ = get_max_magnitude(subtract_phasors(sample.voltage, baseline_.voltage));
-    baseline_ = sample;
     if (sample.tick == get_checkpoint_tick(sample.tick) && get_min_magnitude(sample.voltage) > kEnergizedVoltagePu) {
       energized_sample_ = sample;
     }
   }
 }
 
-/// Returns the latest sample that shows which CTs work: `baseline_`, unless the bus was dead then.
+/// Returns the latest sample that shows which CTs work: the baseline, unless the bus was dead then.
 const BusSample& MismatchClassifier::get_load_sample() const {
-  const bool was_dead = get_max_magnitude(baseline_.voltage) + baseline_.restraint_pu < kDeadBusLimitPu;
-  return was_dead ? energized_sample_ : baseline_;
+  return is_dead(onset_.get_baseline()) ? energized_sample_ : onset_.get_baseline();
 }
 
-BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has_baseline) {
-  if (has_baseline && is_heavy_fault_inception(sample)) {
-    return BusState::faulted;
+BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has_baseline, const LoadEstimator& loads) {
+  const BusSample& baseline = onset_.get_baseline();
+  if (sample.tick - baseline.tick == kRampTestTime) {
+    is_load_mismatch_ = is_load_mismatch(sample, baseline);
   }
-  test_ramp(sample);
-  // A bus fault that follows can cancel such a CT's error in the mismatch, which then no longer bounds that error.
-  if (has_baseline && get_max_magnitude(subtract_phasors(sample.voltage, baseline_.voltage)) < kMinVoltageChangePu) {
-    distrusted_cts_ |= find_failing_cts(sample, baseline_) | suspect_cts_;
+  if (has_baseline && !is_dead(baseline) && sample.tick - baseline.tick >= kMinTimeToSaturate &&
+      get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) < kMinVoltageChangePu) {
+    distrusted_cts_ = find_suspect_cts(sample);
   }
   suspect_cts_ = find_suspect_cts(sample);
+  if (has_baseline && onset_.is_bus_fault() && suspect_cts_.none() &&
+      !(loads.has_overcurrent(baseline) && has_outflow(sample))) {
+    return BusState::faulted;
+  }
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
-  count_steady_fault_sample(sample,
-                            has_baseline && suspect_cts_.none() && !has_through_fault(sample, get_load_sample()));
+  const bool has_hidden_suspect =
+      loads.has_overcurrent(sample) && (onset_.get_hidden_suspects() & sample.closed_breakers).any();
+  count_steady_fault_sample(sample, has_baseline && suspect_cts_.none() && !has_hidden_suspect &&
+                                        !has_through_fault(sample, get_load_sample()));
   if (steady_fault_count_ >= kSteadySampleCount) {
     return BusState::faulted;
   }
@@ -91,44 +94,21 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
 }
 
 /// In a bus fault, a load reads like an open CT and each of two equal sources like a reversed one. They are exempt only
-/// if no reactance lies between the bus and the fault.
+/// if no reactance lies between the bus and the fault, and they did not carry its current first.
 TerminalSet MismatchClassifier::find_suspect_cts(const BusSample& sample) const {
   const BusSample& load_sample = get_load_sample();
-  const bool is_fault_at_bus = is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
-  const TerminalSet reversed_cts = find_reversed_cts(sample);
-  const bool has_equal_sources = is_fault_at_bus && is_single_step_ && has_parallel_pair(reversed_cts, load_sample);
-  return find_unverified_cts(sample, load_sample) |
-         find_open_cts(sample, load_sample, is_fault_at_bus && has_voltage_collapsed_) |
-         (has_equal_sources ? TerminalSet{} : reversed_cts);
-}
-
-/// Returns the voltage drop that the mismatch causes in an inductive source; 0 if the drop began before the mismatch.
-double MismatchClassifier::compute_voltage_drop(const BusSample& sample) const {
-  const Phasor drop = project_on_mismatch(subtract_phasors(baseline_.voltage, sample.voltage), sample);
-  const double step_pu = drop.imag() / to_milliseconds(sample.tick - baseline_.tick);
-  return drop.real() > -kVoltageErrorPu && step_pu > 2 * baseline_voltage_step_pu_ ? drop.imag() : 0;
-}
-
-bool MismatchClassifier::is_heavy_fault_inception(const BusSample& sample) const {
-  const Duration elapsed = sample.tick - baseline_.tick;
-  return elapsed <= kRampTestTime &&
-         compute_voltage_drop(sample) > std::max(kHeavyVoltageDropPu, kHeavyVoltageStepPu * to_milliseconds(elapsed)) &&
-         !has_outflow(sample) && (find_failing_cts(sample, baseline_) & branch_terminals_).none() &&
-         find_unverified_cts(sample, baseline_).none();
-}
-
-void MismatchClassifier::test_ramp(const BusSample& sample) {
-  const Duration elapsed = sample.tick - baseline_.tick;
-  const ThreePhase change = subtract_phasors(sample.mismatch, baseline_.mismatch);
-  if (elapsed == kRampTestTime / 2) {
-    extrapolated_change_ = scale_phasors(change, 2);
-  } else if (elapsed == kRampTestTime) {
-    has_voltage_collapsed_ &= get_magnitude(project_on_mismatch(sample.voltage, sample)) <
-                              get_magnitude(project_on_mismatch(get_load_sample().voltage, sample)) / 2;
-    is_single_step_ = get_max_magnitude(subtract_phasors(change, extrapolated_change_)) <
-                          kRampNoisePu + kRampToleranceRatio * sample.mismatch_pu &&
-                      compute_voltage_drop(sample) > kMinVoltageChangePu && !is_load_mismatch(sample, baseline_);
-  }
+  const bool has_settled = sample.tick - onset_.get_baseline().tick > 1ms * SampleHistory::kMaxAge;
+  const bool is_fault_at_bus = has_settled && is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
+  const TerminalSet reversed_cts = find_reversed_cts(sample) | onset_.get_reversing_cts();
+  const bool has_equal_sources = is_fault_at_bus && onset_.is_single_step() && onset_.has_voltage_drop() &&
+                                 !is_load_mismatch_ && has_parallel_pair(reversed_cts, load_sample);
+  const TerminalSet open_cts = find_open_cts(sample) | onset_.get_opening_cts();
+  const TerminalSet exempt_cts = (is_fault_at_bus && is_simultaneous_ ? find_passive_loads(sample, load_sample) &
+                                                                            onset_.get_synchronous_loads() & open_cts
+                                                                      : TerminalSet{}) |
+                                 (has_equal_sources ? reversed_cts : TerminalSet{});
+  return find_unloaded_cts(sample, load_sample) |
+         ((open_cts | reversed_cts) & (~exempt_cts | onset_.get_outflow_terminals()));
 }
 
 void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool may_be_fault) {

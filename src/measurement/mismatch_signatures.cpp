@@ -7,8 +7,12 @@ namespace {
 
 constexpr double kMismatchPickupPu = 0.04;
 constexpr double kMismatchPickupRatio = 0.03;
-/// An open CT reads less than this.
-constexpr double kNoiseCurrentPu = 0.012;
+/// 5 standard deviations.
+constexpr double kCtNoisePu = 0.01;
+/// Of the largest mismatch. A smaller one may be the error of a CT in a healthy phase.
+constexpr double kMinFaultedPhaseRatio = 0.3;
+constexpr double kDeadBusLimitPu = 0.1;
+constexpr double kLoadAdmittanceTolerance = 0.1;
 constexpr double kParallelCurrentTolerance = 0.5;
 constexpr double kMaxCurrentRiseRatio = 2;
 constexpr double kMaxOutflowRatio = 0.12;
@@ -16,37 +20,29 @@ constexpr double kMaxOutflowRatio = 0.12;
 constexpr double kRampTestShare = 0.65;
 constexpr double kRampTestTolerance = 0.25;
 
-/// Returns the closed terminals that satisfy `predicate(terminal_index, phase)` in every unbalanced phase.
-template <class Predicate>
-TerminalSet find_matching_terminals(const BusSample& sample, Predicate predicate) {
-  TerminalSet matches = sample.closed_breakers;
-  for (std::size_t phase = 0; phase < sample.mismatch.size(); ++phase) {
-    if (get_magnitude(sample.mismatch[phase]) > get_mismatch_pickup(sample)) {
-      for (std::size_t index = 0; index < sample.currents.size(); ++index) {
-        matches[index] = matches[index] && predicate(index, phase);
-      }
-    }
-  }
-  return matches;
-}
-
 }  // namespace
 
 TerminalSet find_reversed_cts(const BusSample& sample) {
-  return find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
-    return get_magnitude(sample.mismatch[phase] + 2.0 * sample.currents[index][phase]) < get_mismatch_pickup(sample);
+  return find_matching_terminals(sample, find_unbalanced_phases(sample), [&](std::size_t index, std::size_t phase) {
+    return get_magnitude(sample.mismatch[phase] + 2.0 * sample.currents[index][phase]) <
+           compute_accuracy_limit(sample, phase);
   });
 }
 
-TerminalSet find_open_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed) {
-  return find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
-    const double load_pu = std::max(get_magnitude(baseline.currents[index][phase]), 4 * kNoiseCurrentPu);
-    const bool is_load =
-        multiply_phasor(baseline.voltage[phase], std::conj(baseline.currents[index][phase])).real() > -kNoiseCurrentPu;
-    const bool has_lost_voltage =
-        has_voltage_collapsed && is_load &&
-        load_pu * get_magnitude(sample.voltage[phase]) < 2 * kNoiseCurrentPu * get_magnitude(baseline.voltage[phase]);
-    return get_magnitude(sample.currents[index][phase]) < kNoiseCurrentPu && !has_lost_voltage;
+TerminalSet find_open_cts(const BusSample& sample) {
+  return find_matching_terminals(sample, find_unbalanced_phases(sample), [&](std::size_t index, std::size_t phase) {
+    return is_noise_current(sample.currents[index][phase]);
+  });
+}
+
+TerminalSet find_passive_loads(const BusSample& sample, const BusSample& baseline) {
+  return find_matching_terminals(sample, ~PhaseSet{}, [&](std::size_t index, std::size_t phase) {
+    const Phasor load = baseline.currents[index][phase];
+    const Phasor deviation = multiply_phasor(sample.currents[index][phase], baseline.voltage[phase]) -
+                             multiply_phasor(load, sample.voltage[phase]);
+    return multiply_phasor(baseline.voltage[phase], std::conj(load)).real() > -kNoiseCurrentPu &&
+           get_magnitude(deviation) < 2 * kNoiseCurrentPu + kLoadAdmittanceTolerance * get_magnitude(load) *
+                                                                get_magnitude(sample.voltage[phase]);
   });
 }
 
@@ -54,18 +50,51 @@ double get_mismatch_pickup(const BusSample& sample) {
   return kMismatchPickupPu + kMismatchPickupRatio * sample.restraint_pu;
 }
 
-Phasor project_on_mismatch(const ThreePhase& phasors, const BusSample& sample) {
-  return compute_complex_power(phasors, sample.mismatch) * sample.mismatch_pu /
-         compute_complex_power(sample.mismatch, sample.mismatch).real();
+bool is_dead(const BusSample& sample) {
+  return get_max_magnitude(sample.voltage) + sample.restraint_pu < kDeadBusLimitPu;
 }
 
-TerminalSet find_unverified_cts(const BusSample& sample, const BusSample& baseline) {
-  const TerminalSet lightly_loaded = find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
-    return 2 * get_magnitude(baseline.currents[index][phase]) <
-           get_magnitude(baseline.mismatch[phase]) + get_mismatch_pickup(baseline) / 2;
-  });
+double get_mismatch_noise(const BusSample& sample) { return kCtNoisePu * std::sqrt(sample.currents.size()); }
+
+PhaseSet find_unbalanced_phases(const BusSample& sample) {
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = get_magnitude(sample.mismatch[phase]) >= std::min(get_mismatch_pickup(sample), sample.mismatch_pu);
+  }
+  return phases;
+}
+
+double compute_accuracy_limit(const BusSample& sample, std::size_t phase) {
+  double limit_pu = get_mismatch_noise(sample);
+  for (const ThreePhase& current : sample.currents) {
+    limit_pu += kCtAccuracyRatio * get_magnitude(current[phase]);
+  }
+  return std::min(limit_pu, get_mismatch_pickup(sample));
+}
+
+bool exceeds_ct_accuracy(const BusSample& sample) {
+  const auto exceeds_limit = [&](std::size_t phase) {
+    return get_magnitude(sample.mismatch[phase]) > compute_accuracy_limit(sample, phase);
+  };
+  return sample.mismatch_pu > kCtNoisePu && (exceeds_limit(0) || exceeds_limit(1) || exceeds_limit(2));
+}
+
+Phasor project_on_mismatch(const ThreePhase& phasors, const BusSample& sample) {
+  ThreePhase reference = sample.mismatch;
+  for (Phasor& value : reference) {
+    value = get_magnitude(value) < kMinFaultedPhaseRatio * sample.mismatch_pu ? 0 : value;
+  }
+  return compute_complex_power(phasors, reference) * sample.mismatch_pu / sum_norms(reference);
+}
+
+TerminalSet find_unloaded_cts(const BusSample& sample, const BusSample& baseline) {
+  const TerminalSet lightly_loaded =
+      find_matching_terminals(sample, find_unbalanced_phases(sample), [&](std::size_t index, std::size_t phase) {
+        return 2 * get_magnitude(baseline.currents[index][phase]) <
+               get_magnitude(baseline.mismatch[phase]) + get_mismatch_pickup(baseline) / 2;
+      });
   return (lightly_loaded & find_reversed_cts(sample)) |
-         find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
+         find_matching_terminals(sample, find_unbalanced_phases(sample), [&](std::size_t index, std::size_t phase) {
            return get_magnitude(sample.currents[index][phase]) < kNoiseCurrentPu &&
                   get_magnitude(baseline.currents[index][phase]) < kNoiseCurrentPu;
          });
@@ -82,22 +111,6 @@ bool has_parallel_pair(TerminalSet terminals, const BusSample& baseline) {
     }
   }
   return false;
-}
-
-TerminalSet find_failing_cts(const BusSample& sample, const BusSample& baseline) {
-  // The phasor filter still holds the rest of the CT's earlier current.
-  const double decayed_share = to_milliseconds(sample.tick - baseline.tick) / to_milliseconds(kRampTestTime);
-  const auto find_terminals = [&](double mismatch_share) {
-    return find_matching_terminals(sample, [&](std::size_t index, std::size_t phase) {
-      const Phasor before = baseline.currents[index][phase] + mismatch_share * baseline.mismatch[phase];
-      const Phasor remainder = sample.currents[index][phase] + mismatch_share * sample.mismatch[phase];
-      const double load_pu = get_magnitude(baseline.currents[index][phase]) + get_magnitude(baseline.mismatch[phase]);
-      return get_magnitude(remainder - before) <
-             decayed_share * load_pu + kNoiseCurrentPu + mismatch_share * get_mismatch_pickup(sample);
-    });
-  };
-  // An open CT reads none of the mismatch, and a reversed one half of it.
-  return find_terminals(0) | find_terminals(0.5);
 }
 
 bool is_load_mismatch(const BusSample& sample, const BusSample& baseline) {

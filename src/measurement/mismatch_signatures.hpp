@@ -8,6 +8,9 @@ namespace wabp {
 
 /// Shorter than the phasor filter, so a single step is still a straight ramp after this time.
 inline constexpr Duration kRampTestTime = 12ms;
+/// An open CT reads less than this.
+inline constexpr double kNoiseCurrentPu = 0.012;
+inline constexpr double kCtAccuracyRatio = 0.01;
 inline constexpr double kVoltageErrorPu = 0.005;
 inline constexpr double kCollapsedVoltagePu = 0.3;
 
@@ -17,26 +20,48 @@ struct ReactanceLimit {
   double ratio = 0;
 };
 
+inline bool is_noise_current(Phasor current) { return std::norm(current) < kNoiseCurrentPu * kNoiseCurrentPu; }
+
+/// Returns whether the bus has neither voltage nor current.
+bool is_dead(const BusSample& sample);
+
 double get_mismatch_pickup(const BusSample& sample);
+double get_mismatch_noise(const BusSample& sample);
+PhaseSet find_unbalanced_phases(const BusSample& sample);
+
+/// Returns the closed terminals that satisfy `predicate(terminal_index, phase)` in each of `phases`.
+template <class Predicate>
+TerminalSet find_matching_terminals(const BusSample& sample, PhaseSet phases, Predicate predicate) {
+  TerminalSet matches = sample.closed_breakers;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    for (std::size_t index = 0; phases[phase] && index < sample.currents.size(); ++index) {
+      matches[index] = matches[index] && predicate(index, phase);
+    }
+  }
+  return matches;
+}
+
+/// Returns the largest mismatch that healthy CTs can cause, which is at most the pickup.
+double compute_accuracy_limit(const BusSample& sample, std::size_t phase);
+bool exceeds_ct_accuracy(const BusSample& sample);
 
 /// Returns the component of `phasors` in the unbalanced phases, with the mismatch as the angle reference.
 Phasor project_on_mismatch(const ThreePhase& phasors, const BusSample& sample);
 
 /// Returns the terminals whose CT may have failed unnoticed before `baseline`, for lack of load, and fits the mismatch.
-TerminalSet find_unverified_cts(const BusSample& sample, const BusSample& baseline);
+TerminalSet find_unloaded_cts(const BusSample& sample, const BusSample& baseline);
 
-/// Returns the terminals that read no current. With `has_voltage_collapsed`, omits the loads whose current fell with
-/// the voltage.
-TerminalSet find_open_cts(const BusSample& sample, const BusSample& baseline, bool has_voltage_collapsed);
+/// Returns the terminals that read no current in the unbalanced phases.
+TerminalSet find_open_cts(const BusSample& sample);
+
+/// Returns the terminals that drew power, and whose current has followed the voltage in each phase.
+TerminalSet find_passive_loads(const BusSample& sample, const BusSample& baseline);
 
 /// Returns the terminals whose CT, if reversed, would cause this mismatch in a steady state.
 TerminalSet find_reversed_cts(const BusSample& sample);
 
 /// Returns whether two of `terminals` carry the same current in `baseline`, as parallel circuits do.
 bool has_parallel_pair(TerminalSet terminals, const BusSample& baseline);
-
-/// Returns the terminals whose CT may have failed just after `baseline`, whatever else happened then.
-TerminalSet find_failing_cts(const BusSample& sample, const BusSample& baseline);
 
 /// Returns whether the mismatch, kRampTestTime after `baseline`, is one terminal's load current lost or reversed.
 bool is_load_mismatch(const BusSample& sample, const BusSample& baseline);

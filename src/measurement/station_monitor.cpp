@@ -39,8 +39,4 @@ bool StationMonitor::has_bad_quality() const {
   return std::any_of(records_.begin(), records_.end(), std::mem_fn(&TerminalRecord::is_degraded));
 }
 
-bool StationMonitor::has_reference() const {
-  return std::all_of(buses_.begin(), buses_.end(), std::mem_fn(&BusMonitor::has_reference));
-}
-
 }  // namespace wabp

@@ -26,8 +26,6 @@ class StationMonitor {
   bool is_picked_up() const;
   /// Returns whether any terminal has bad quality or a failed instrument.
   bool has_bad_quality() const;
-  /// Returns whether every bus section has a pre-fault reference.
-  bool has_reference() const;
 
  private:
   std::vector<BusMonitor> buses_;

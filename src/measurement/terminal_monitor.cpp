@@ -21,6 +21,7 @@ constexpr double kInrushToSecondHarmonicRatio = 1 / 0.15;
 constexpr double kMaxVoltagePu = 1.15;
 constexpr double kUnboundedCurrentPu = 2000;
 
+constexpr double kDecayNoisePu = 0.011;
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;
@@ -34,6 +35,8 @@ constexpr std::chrono::milliseconds kOvercurrentHoldTime = 20ms;
 constexpr std::chrono::milliseconds kMaxReferenceAge = 3 * kCheckpointInterval;
 /// Largest relative change of the load estimate in one tick: it doubles in 0.7 s, and a fault hardly moves it.
 constexpr double kLoadSlewRatio = 0.001;
+/// While the terminal is undisturbed and its voltage normal, as after the outage of a neighboring line.
+constexpr double kSteadyLoadSlewRatio = 0.02;
 
 /// Returns whether the changes locate a disturbance behind the terminal that moved the voltage by `min_voltage_pu`.
 bool is_reverse_change(const ThreePhase& voltage_change, const ThreePhase& current_change, double min_voltage_pu) {
@@ -67,6 +70,16 @@ Direction compute_direction(const TerminalMeasurement& measurement, const ThreeP
                                                                                                  : Direction::forward;
 }
 
+/// An open CT's reading leaves the phasor filter at least as fast as a fault can lower the voltage.
+PhaseSet find_conducting_phases(const ThreePhase& current, const ThreePhase& earlier_current, double voltage_ratio) {
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] =
+        get_magnitude(current[phase]) > voltage_ratio * get_magnitude(earlier_current[phase]) + kDecayNoisePu;
+  }
+  return phases;
+}
+
 bool is_element_zone(const ZoneConfig& zone, TerminalId terminal) {
   return (zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer) &&
          std::any_of(zone.terminals.begin(), zone.terminals.end(),
@@ -82,7 +95,10 @@ bool is_current_disturbed(const ThreePhase& change, double current_pu) {
 TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal)
     : compensator_(terminal),
       breaker_(config.measurement.breaker_failure_timeout),
-      is_transformer_(terminal.kind == TerminalKind::transformer) {
+      is_transformer_(terminal.kind == TerminalKind::transformer),
+      impedance_share_(
+          std::min(std::lround(terminal.impedance.value_or(BranchImpedance{}).share * kImpedanceShareUnits),
+                   kImpedanceShareUnits - 1)) {
   for (const ZoneConfig& zone : config.zones) {
     if (is_element_zone(zone, terminal.id)) {
       element_zone_ = zone.id;
@@ -110,7 +126,8 @@ void TerminalMonitor::advance_checkpoints(std::size_t count, TerminalRecord& rec
 }
 
 void TerminalMonitor::update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                                    const BusConditions& bus, TerminalRecord& record) {
+                                    const ThreePhase& earlier_current, bool is_ct_unverified, const BusConditions& bus,
+                                    TerminalRecord& record) {
   const double current_pu = get_max_magnitude(measurement.current);
   breaker_.on_sample(bus.sample.tick, measurement.is_breaker_closed, current_pu);
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
@@ -121,18 +138,39 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   update_since(bus.sample.tick, corrected_direction, record);
   record.direction = corrected_direction;
   record.set_flag(TerminalFlag::breaker_closed, measurement.is_breaker_closed);
-  const PhaseSet overcurrent = detect_overcurrent(bus, measurement, current_pu);
+  const PhaseSet overcurrent = detect_overcurrent(bus, measurement, current_pu, is_disturbed(direction));
   const PhaseSet reverse_fault =
       detect_reverse_inception(current_step, bus) |
       (direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{});
   update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
                   record);
   masking_monitor_.update_record(bus.sample, bus.has_failed_vt, record);
+  if (is_ct_unverified) {
+    record.currents.overcurrent_phases |= kCtUnverifiedBit;
+  }
+  update_voltages(bus, current_step, find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio),
+                  record);
+}
+
+void TerminalMonitor::update_voltages(const BusConditions& bus, const ThreePhase& current_step,
+                                      PhaseSet conducting_phases, TerminalRecord& record) const {
+  record.voltages = {};
+  if (!record.has_flag(TerminalFlag::breaker_closed) || bus.has_failed_vt ||
+      !(is_disturbed(record.direction) || record.is_ct_unverified())) {
+    return;
+  }
+  if (const std::optional<ThreePhase> voltages = compensator_.divide_by_impedance(bus.sample.voltage)) {
+    const PhaseCurrents encoded = encode_currents<std::int16_t>(*voltages, {});
+    const double step = std::ldexp(get_max_magnitude(current_step) * kCurrentUnitsPerPu, -record.currents.exponent);
+    record.voltages = {encoded.exponent, encoded.mantissas, impedance_share_,
+                       static_cast<std::int16_t>(std::min<double>(step, INT16_MAX)),
+                       static_cast<std::uint8_t>(~encode_phases(~conducting_phases) & 7U)};
+    record.currents.overcurrent_phases |= kHasVoltagesBit;
+  }
 }
 
 /// Unlike an overcurrent, also detects a fault current that is still cancelling an opposite load current.
-TerminalMonitor::PhaseSet TerminalMonitor::detect_fault_infeed(const ThreePhase& superimposed_current,
-                                                               const BusConditions& bus) const {
+PhaseSet TerminalMonitor::detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const {
   const double limit_pu = kInfeedRatio * (load_pu_.value_or(0) + 1);
   const bool is_voltage_lower = has_voltage_fallen(bus.sample.voltage, bus.superimposed_voltage);
   PhaseSet phases;
@@ -142,8 +180,7 @@ TerminalMonitor::PhaseSet TerminalMonitor::detect_fault_infeed(const ThreePhase&
   return phases;
 }
 
-TerminalMonitor::PhaseSet TerminalMonitor::detect_reverse_inception(const ThreePhase& current_step,
-                                                                    const BusConditions& bus) {
+PhaseSet TerminalMonitor::detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus) {
   const double limit_pu = kInceptionStepRatio * (load_pu_.value_or(0) + 1);
   const bool has_voltage_stepped = get_max_magnitude(bus.voltage_step) > kMinReverseVoltageStepPu;
   const bool is_clearing = has_voltage_stepped && !has_voltage_fallen(bus.sample.voltage, bus.voltage_step);
@@ -167,23 +204,27 @@ std::uint8_t TerminalMonitor::encode_phases(PhaseSet phases) const {
   return (is_transformer_ && phases.any() ? phases.set() : phases).to_ulong();
 }
 
-TerminalMonitor::PhaseSet TerminalMonitor::detect_overcurrent(const BusConditions& bus,
-                                                              const TerminalMeasurement& measurement,
-                                                              double current_pu) {
+PhaseSet TerminalMonitor::detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement,
+                                             double current_pu, bool is_disturbed) {
   const Tick tick = bus.sample.tick;
   const double load_pu = load_pu_.value_or(current_pu);
   const bool is_fault_current =
       bus.lowest_voltage_pu < kMinLoadVoltagePu && current_pu > 2 * load_pu + kOvercurrentMarginPu;
   if (measurement.is_breaker_closed && !is_fault_current) {
-    const double max_step_pu = kLoadSlewRatio * (load_pu + kOvercurrentMarginPu);
+    const double max_step_pu =
+        (bus.lowest_voltage_pu < kMinLoadVoltagePu || is_disturbed ? kLoadSlewRatio : kSteadyLoadSlewRatio) *
+        (load_pu + kOvercurrentMarginPu);
     load_pu_ = std::clamp(current_pu, load_pu - max_step_pu, load_pu + max_step_pu);
   }
   const double load_limit_pu = kOvercurrentRatio * load_pu + kOvercurrentMarginPu;
+  // Behind a failed VT the load still flows.
+  const double undervoltage_limit_pu =
+      std::max(kUndervoltageCurrentLimitPu, bus.has_failed_vt ? kOvercurrentRatio * load_pu : 0);
   PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
     // A phase that has lost its voltage carries no load.
     const bool has_voltage = std::norm(bus.sample.voltage[phase]) > kLostVoltagePu * kLostVoltagePu;
-    const double limit_pu = has_voltage ? load_limit_pu : std::min(load_limit_pu, kUndervoltageCurrentLimitPu);
+    const double limit_pu = has_voltage ? load_limit_pu : std::min(load_limit_pu, undervoltage_limit_pu);
     if (std::norm(measurement.current[phase]) > limit_pu * limit_pu) {
       overcurrent_until_[phase] = tick + kOvercurrentHoldTime;
     }

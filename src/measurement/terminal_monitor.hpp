@@ -8,9 +8,13 @@
 
 namespace wabp {
 
+inline constexpr std::size_t kDecayTestAge = 8;
+
 /// What a terminal's record needs to know about its bus section at one tick.
 struct BusConditions {
   const BusSample& sample;
+  /// How far the voltage has fallen in the last kDecayTestAge ticks.
+  double voltage_ratio = 1;
   ThreePhase superimposed_voltage{};
   /// The change since the previous tick.
   ThreePhase voltage_step{};
@@ -40,25 +44,28 @@ class TerminalMonitor {
 
   /// `record` holds the bus section's flags.
   void update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                     const BusConditions& bus, TerminalRecord& record);
+                     const ThreePhase& earlier_current, bool is_ct_unverified, const BusConditions& bus,
+                     TerminalRecord& record);
 
   std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
 
  private:
-  using PhaseSet = std::bitset<3>;
-
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
   PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
   PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
   std::uint8_t encode_phases(PhaseSet phases) const;
-  PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu);
+  PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu,
+                              bool is_disturbed);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
                        std::uint8_t overcurrent_phases, TerminalRecord& record);
+  void update_voltages(const BusConditions& bus, const ThreePhase& current_step, PhaseSet conducting_phases,
+                       TerminalRecord& record) const;
 
   CurrentCompensator compensator_;
   BreakerMonitor breaker_;
   MaskingMonitor masking_monitor_;
   bool is_transformer_;
+  std::uint8_t impedance_share_;
   /// The zone of the terminal's line or transformer.
   std::optional<ZoneId> element_zone_;
   std::size_t checkpoint_capacity_ = 0;

@@ -16,12 +16,34 @@ void add_terminal(Plan& plan, PlanTerminal terminal) {
   plan.terminals.push_back(std::move(terminal));
 }
 
+/// Returns nothing for a tapped line whose sections are not proportional to one impedance.
+std::optional<BranchImpedance> make_branch_impedance(const Branch& branch, std::size_t end_index) {
+  constexpr double kTolerance = 0.02;
+  Impedance positive;
+  Impedance zero;
+  for (const BranchSection& section : branch.sections) {
+    positive += section.impedance_pu;
+    zero += section.zero_sequence_impedance_pu;
+  }
+  const auto get_share = [&](const BranchSection& section) { return std::abs(section.impedance_pu / positive); };
+  const bool is_proportional = std::ranges::all_of(branch.sections, [&](const BranchSection& section) {
+    return std::abs(section.impedance_pu / positive - get_share(section)) < kTolerance &&
+           std::abs(section.zero_sequence_impedance_pu / zero - get_share(section)) < kTolerance;
+  });
+  if (!is_proportional) {
+    return std::nullopt;
+  }
+  return BranchImpedance{positive.real(), positive.imag(), zero.real(), zero.imag(),
+                         branch.buses.size() > 2 ? get_share(branch.sections[end_index]) : 0.5};
+}
+
 TerminalConfig make_branch_terminal(const GridModel& grid, const Branch& branch, std::size_t end_index) {
   const Bus& bus = grid.buses[branch.buses[end_index]];
   const bool is_transformer = branch.kind == BranchKind::transformer;
   TerminalConfig terminal{.name = fmt::format("{} at {}", branch.name, bus.name),
                           .kind = is_transformer ? TerminalKind::transformer : TerminalKind::line,
-                          .bus = BusId{branch.buses[end_index]}};
+                          .bus = BusId{branch.buses[end_index]},
+                          .impedance = make_branch_impedance(branch, end_index)};
   for (const SubstationIndex substation : get_branch_substations(grid, branch)) {
     if (substation != bus.substation) {
       terminal.remote_substations.push_back(static_cast<NodeId>(substation));

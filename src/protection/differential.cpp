@@ -1,32 +1,9 @@
 #include "protection/differential.hpp"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
 
 namespace wabp {
 namespace {
-
-std::int64_t compute_norm(IntegerPhasor phasor) {
-  return phasor.real * phasor.real + phasor.imaginary * phasor.imaginary;
-}
-
-/// IEEE 754 square roots are correctly rounded, so the result is the same on every machine.
-std::int64_t compute_magnitude(IntegerPhasor phasor) {
-  return static_cast<std::int64_t>(std::sqrt(static_cast<double>(compute_norm(phasor))));
-}
-
-/// Limits the exponent, so that no record can overflow the sums and squares.
-template <class Mantissa>
-std::int64_t get_scale(const BlockCurrents<Mantissa>& currents) {
-  return std::int64_t{1} << std::min<int>(currents.exponent, kCurrentBits - std::numeric_limits<Mantissa>::digits);
-}
-
-template <class Mantissa>
-IntegerPhasor decode_phase(const BlockCurrents<Mantissa>& currents, std::size_t phase) {
-  const std::int64_t scale = get_scale(currents);
-  return {currents.mantissas[2 * phase] * scale, currents.mantissas[2 * phase + 1] * scale};
-}
 
 IntegerPhasor compute_negative_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPhasor c) {
   constexpr std::int64_t kOne = 65536;
@@ -39,7 +16,6 @@ IntegerPhasor compute_zero_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPha
   return {(a.real + b.real + c.real) / 3, (a.imaginary + b.imaginary + c.imaginary) / 3};
 }
 
-constexpr std::size_t kPhaseCount = 3;
 /// Unequal CT errors turn at most this share of a balanced current into negative or zero sequence.
 constexpr std::int64_t kCtErrorPercent = 2;
 /// Covers a CT that a second fault saturates before it has recovered from the first.
@@ -104,8 +80,8 @@ void Differential::add_checkpoint(const Checkpoint& checkpoint) {
 /// A saturated CT's output leads, so the current that it loses lags the through current. A fault's current leads it.
 bool Differential::may_be_distorted(std::size_t phase) const {
   const auto& [sum, largest] = elements_[phase];
-  const std::int64_t in_phase = sum.real * largest.real + sum.imaginary * largest.imaginary;
-  const std::int64_t leading = sum.imaginary * largest.real - sum.real * largest.imaginary;
+  const std::int64_t in_phase = compute_dot_product(sum, largest);
+  const std::int64_t leading = compute_dot_product(sum, get_quadrature(largest));
   const bool may_be_saturated = (through_fault_phases_ >> phase & 1U) != 0 && leading < in_phase / kMinLeadCotangent;
   const bool may_be_rotated =
       std::abs(in_phase - compute_norm(sum) / 2) < compute_norm(largest) * kCtErrorPercent / 100;

@@ -6,6 +6,7 @@
 
 #include "core/protection_settings.hpp"
 #include "core/terminal_record.hpp"
+#include "protection/integer_phasor.hpp"
 
 namespace wabp {
 
@@ -25,17 +26,6 @@ struct DifferentialValues {
 BOOST_DESCRIBE_STRUCT(DifferentialValues, (), (element, operate_milli_pu, restraint_milli_pu, threshold_milli_pu))
 
 inline constexpr std::size_t kDifferentialElementCount = 5;
-
-/// In current units.
-struct IntegerPhasor {
-  std::int64_t real = 0;
-  std::int64_t imaginary = 0;
-
-  void operator+=(IntegerPhasor other) {
-    real += other.real;
-    imaginary += other.imaginary;
-  }
-};
 
 /// The percentage differential of one zone at one tick.
 class Differential {

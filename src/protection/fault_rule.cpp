@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protection/ct_error_check.hpp"
+
 namespace wabp {
 namespace {
 
@@ -119,7 +121,7 @@ class ZoneEvaluation {
   RuleResult evaluate_operating_branch(const Differential& differential) const {
     const bool is_faulted = (has_direction(Direction::forward) || has_direction(Direction::unpolarized) ||
                              has_direction(Direction::open)) &&
-                            differential.exceeds_threshold(kOperatePercent);
+                            differential.exceeds_threshold(kOperatePercent) && !may_be_ct_error(records_);
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_recent =
           milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_);

@@ -14,6 +14,7 @@
 #include "core/enum_names.hpp"
 #include "core/node.hpp"
 #include "core/static_vector.hpp"
+#include "core/terminal_record.hpp"
 
 // The binary encoding of messages and log entries; see docs/wire-format.md. An aggregate is encoded as its fields in
 // declaration order, so a change to a field changes the format.
@@ -28,6 +29,16 @@ inline constexpr Duration kMaxEncodedTime{std::int64_t{1} << 62};
 
 template <std::size_t Capacity>
 using LengthPrefix = std::conditional_t<(Capacity < 256), std::uint8_t, std::uint16_t>;
+
+/// Visits the fields of a TerminalRecord in order; `voltages` only if the earlier fields announce it.
+template <class Record, class Visitor>
+void for_each_encoded_field(Record& record, Visitor visit_field) {
+  boost::pfr::for_each_field(record, [&]<class Field>(Field& field) {
+    if (!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) {
+      visit_field(field);
+    }
+  });
+}
 
 /// Writes values into a fixed buffer. After an overflow, is_valid() is false and get_size() still counts.
 class Encoder {
@@ -78,6 +89,10 @@ class Encoder {
   void write(const std::vector<T>& items) {
     write(static_cast<std::uint32_t>(items.size()));
     write_items(items.data(), items.size());
+  }
+
+  void write(const TerminalRecord& record) {
+    for_each_encoded_field(record, [this](const auto& field) { this->write(field); });
   }
 
   void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
@@ -186,6 +201,11 @@ class Decoder {
     const std::size_t count = read_value<std::uint32_t>();
     items.resize(check_condition(count <= bytes_.size()) ? count : 0);
     read_items(items.data(), items.size());
+  }
+
+  void read(TerminalRecord& record) {
+    record.voltages = {};
+    for_each_encoded_field(record, [this](auto& field) { this->read(field); });
   }
 
   void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }

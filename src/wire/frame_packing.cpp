@@ -6,24 +6,28 @@
 namespace wabp {
 namespace {
 
-template <class Tagged>
-auto tie_varying_fields(Tagged& tagged) {
-  auto& record = tagged.record;
-  return std::tie(record.direction, record.flags, record.since_age_ms, record.bus_age_ms, record.currents, tagged.tags);
+template <class Tagged, class Visitor>
+void for_each_varying_field(Tagged& tagged, Visitor visit_field) {
+  for_each_encoded_field(tagged.record, [&]<class Field>(Field& field) {
+    if constexpr (!std::is_same_v<const Field, const TerminalId> &&
+                  !std::is_same_v<const Field, const decltype(TerminalRecord::checkpoints)>) {
+      visit_field(field);
+    }
+  });
+  visit_field(tagged.tags);
 }
 
 auto tie_steady_fields(const TaggedRecord& tagged) {
   return std::tie(tagged.record.terminal, tagged.record.checkpoints);
 }
 
-static_assert(boost::pfr::tuple_size_v<TerminalRecord> == 7, "each field must be listed as varying or as steady");
-
 }  // namespace
 
 [[gnu::flatten]] void read_continuation(Decoder& decoder, Frame& frame) {
   frame.tick += 1ms;
   for (TaggedRecord& tagged : frame.records) {
-    std::apply([&](auto&... fields) { (decoder.read(fields), ...); }, tie_varying_fields(tagged));
+    tagged.record.voltages = {};
+    for_each_varying_field(tagged, [&](auto& field) { decoder.read(field); });
   }
 }
 
@@ -40,7 +44,7 @@ bool FramePacker::is_continuation(const Frame& frame) const {
   if (continues_last_frame) {
     encoder.write(kContinuationTypeCode);
     for (const TaggedRecord& tagged : frame.records) {
-      std::apply([&](const auto&... fields) { (encoder.write(fields), ...); }, tie_varying_fields(tagged));
+      for_each_varying_field(tagged, [&](const auto& field) { encoder.write(field); });
     }
   } else {
     encoder.write_with_type_code(frame);

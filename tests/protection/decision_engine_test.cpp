@@ -302,7 +302,7 @@ TEST_F(DecisionEngineTest, RefusesADetectableFaultUnderTheSlope) {
 
 TEST_F(DecisionEngineTest, RefusesAShortBusFaultThatEndsWithoutAnOpenBreakerAndNamesItsSubstation) {
   run_engine(10ms);
-  model.state.bus_fault_pu = {2, 0, 0};
+  model.state.bus_fault_pu = {0.8, 0, 0};
   run_engine(9ms);
   model.state = {};
   run_engine(150ms);

@@ -34,7 +34,10 @@ SubstationConfig make_line_substation_config(std::size_t end, const ZoneSettings
   const auto bus = static_cast<BusId>(end);
   return {.id = static_cast<NodeId>(end),
           .buses = {{.id = bus}},
-          .terminals = {{.id = static_cast<TerminalId>(end), .bus = bus},
+          .terminals = {{.id = static_cast<TerminalId>(end),
+                         .bus = bus,
+                         .impedance = BranchImpedance{kLineImpedance.real(), kLineImpedance.imag(),
+                                                      kLineImpedance.real(), kLineImpedance.imag()}},
                         {.id = static_cast<TerminalId>(end + 2), .kind = TerminalKind::feeder, .bus = bus}},
           .zones = make_line_master_config(line_settings).zones};
 }

@@ -8,10 +8,11 @@ namespace wabp {
 namespace {
 
 constexpr Tick kStartTick{1'000'001ms};
+constexpr Phasor kSourceImpedance{0, 0.005};
 
 Measurement make_load_measurement(Phasor current) {
   return {kStartTick,
-          {{make_balanced(1), true}},
+          {{make_balanced(1.0 - kSourceImpedance * current), true}},
           {{make_balanced(current), true, true}, {make_balanced(-current), true, true}}};
 }
 
@@ -29,9 +30,7 @@ TEST(StationMonitorTest, ReportsBadQualityUntilItsFirstCheckpointAndAfterALongGa
   Measurement measurement = make_load_measurement(1);
   for (int round = 0; round < 2; ++round) {
     EXPECT_FALSE(repeat_measurement(monitor, measurement, 31).is_usable());
-    EXPECT_FALSE(monitor.has_reference());
     EXPECT_TRUE(repeat_measurement(monitor, measurement, 1).is_usable());
-    EXPECT_TRUE(monitor.has_reference());
     EXPECT_FALSE(monitor.is_picked_up());
     measurement.tick += 10 * kCheckpointInterval;
   }

@@ -7,6 +7,7 @@ namespace wabp {
 namespace {
 
 constexpr int kCaseWarmUpMs = 130;
+constexpr int kFilterFillMs = 21;
 constexpr int kCaseEndMs = 200;
 constexpr int kSaturationStartMs = 4;
 constexpr int kSaturationStepMs = 17;
@@ -28,11 +29,7 @@ class CaseSimulation {
   }
 
   CaseMeasurements run_case() {
-    int first_ms = std::min(0, case_.faults.back().inception_ms);
-    for (const CaseFailure& failure : case_.failures) {
-      first_ms = std::min(first_ms, failure.from_ms);
-    }
-    for (int time_ms = first_ms - kCaseWarmUpMs; time_ms < kCaseEndMs; ++time_ms) {
+    for (int time_ms = case_.first_event_ms - kCaseWarmUpMs - kFilterFillMs; time_ms < kCaseEndMs; ++time_ms) {
       apply_faults(time_ms);
       apply_failures(time_ms);
       if (case_.has_saturation && time_ms > 0 && time_ms % kSaturationStepMs == kSaturationStartMs) {
@@ -118,7 +115,7 @@ class CaseSimulation {
     for (const ZoneTerminal& member : members) {
       const Measurement& load = result_.stations[member.substation].front();
       knees_pu_[member.terminal] =
-          2 * get_max_magnitude(load.terminals[get_terminal_index(member.terminal)].current) + 1;
+          2 * get_max_magnitude(load.terminals[get_terminal_index(plan_, member.terminal)].current) + 1;
     }
   }
 
@@ -138,14 +135,9 @@ class CaseSimulation {
     }
   }
 
-  std::size_t get_terminal_index(TerminalId terminal) const {
-    const auto& terminals = plan_.substation_terminals[to_underlying(get_terminal(plan_, terminal).substation)];
-    return std::ranges::find(terminals, terminal) - terminals.begin();
-  }
-
   void add_feeder_fault_current(StationUpdate& update) const {
     const std::size_t bus_count = plan_.substation_buses[to_underlying(update.substation)].size();
-    auto& parts = update.channels[bus_count + get_terminal_index(case_.faults[0].terminal)].parts;
+    auto& parts = update.channels[bus_count + get_terminal_index(plan_, case_.faults[0].terminal)].parts;
     for (std::size_t phase = 0; phase < feeder_fault_current_.size(); ++phase) {
       Phasor current = feeder_fault_current_[phase] * kChannelUnitsPerPu;
       for (const auto& [distortion, gain] : fault_terminal_gains_) {
@@ -168,7 +160,10 @@ class CaseSimulation {
     });
     for (auto& [substation, source] : sources_) {
       source.set_horizon(tick);
-      result_.stations[substation].push_back(*source.read_measurement(tick));
+      const Measurement& measurement = *source.read_measurement(tick);
+      if (time_ms >= case_.first_event_ms - kCaseWarmUpMs) {
+        result_.stations[substation].push_back(measurement);
+      }
     }
   }
 
@@ -184,6 +179,11 @@ class CaseSimulation {
 };
 
 }  // namespace
+
+std::size_t get_terminal_index(const Plan& plan, TerminalId terminal) {
+  const auto& terminals = plan.substation_terminals[to_underlying(get_terminal(plan, terminal).substation)];
+  return std::ranges::find(terminals, terminal) - terminals.begin();
+}
 
 CaseMeasurements simulate_case(const Plan& plan, const OperatingPoint& operating_point,
                                const FailureCase& failure_case) {

@@ -7,6 +7,9 @@
 namespace wabp {
 namespace {
 
+/// Longer than a case.
+constexpr int kFailureDurationMs = 1000;
+
 class CaseBuilder {
  public:
   CaseBuilder(const Plan& plan, std::uint64_t seed) : plan_(plan), random_(seed, 2) {
@@ -66,6 +69,7 @@ class CaseBuilder {
       fault.openings.emplace_back(breaker.terminal, clearance_ms + draw_integer(0, 17));
     }
     case_.faults.push_back(fault);
+    case_.first_event_ms = std::min(case_.first_event_ms, inception_ms);
   }
 
   /// On a branch of the same bus or of a neighboring one.
@@ -103,8 +107,9 @@ class CaseBuilder {
     ThreePhase gain;
     gain.fill(random_.draw_bernoulli(0.5) ? failed_gain : 1);
     gain[random_.draw_index(gain.size())] = failed_gain;
-    const int duration_ms = random_.draw_bernoulli(0.8) ? 1000 : draw_integer(5, 200);
+    const int duration_ms = random_.draw_bernoulli(0.8) ? kFailureDurationMs : draw_integer(5, 200);
     case_.failures.push_back({terminal, kind, gain, from_ms, from_ms + duration_ms});
+    case_.first_event_ms = std::min(case_.first_event_ms, from_ms);
   }
 
   const Plan& plan_;
@@ -125,8 +130,8 @@ std::optional<FailureCase> make_ordinary_case(const Plan& plan, const FailureCas
     return std::nullopt;
   }
   FailureCase ordinary = original;
-  ordinary.failures.clear();
   CaseFault& fault = ordinary.faults[fault_index];
+  ordinary.failures.clear();
   fault.zone = zone.id;
   fault.short_circuit.site =
       zone.kind == ZoneKind::bus ? FaultSite{original.bus} : make_branch_site(plan, end->terminal, 0);

@@ -32,6 +32,7 @@ struct CaseFailure {
 struct FailureCase {
   std::uint64_t seed = 0;
   BusIndex bus = 0;
+  int first_event_ms = 0;
   std::vector<CaseFault> faults;
   std::vector<CaseFailure> failures;
   /// Whether the first fault saturates its own CT and that of the strongest other terminal.

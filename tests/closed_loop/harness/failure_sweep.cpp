@@ -139,19 +139,31 @@ class GridSweep {
     return result.is_trip && tick < get_window_close_time(*result.window, zone.settings, {});
   }
 
+  NodeId get_substation() const { return static_cast<NodeId>(plan_.grid.buses[case_.bus].substation); }
+
+  const ThreePhase& get_bus_voltage(const Measurement& measurement) const {
+    const auto& buses = plan_.substation_buses[to_underlying(get_substation())];
+    return measurement.buses[std::ranges::find(buses, BusId{case_.bus}) - buses.begin()].voltage;
+  }
+
   void print_bus(std::size_t tick_index) const {
-    const std::size_t substation = plan_.grid.buses[case_.bus].substation;
-    const Measurement& measurement = measurements_.stations.at(static_cast<NodeId>(substation))[tick_index];
-    const auto& buses = plan_.substation_buses[substation];
+    const Measurement& measurement = measurements_.stations.at(get_substation())[tick_index];
     fmt::print("{} bus{}", (measurement.tick - measurements_.inception).count(),
-               format_phasors(measurement.buses[std::ranges::find(buses, BusId{case_.bus}) - buses.begin()].voltage));
-    for (std::size_t index = 0; index < measurement.terminals.size(); ++index) {
-      const TerminalId terminal = plan_.substation_terminals[substation][index];
-      if (get_terminal(plan_, terminal).config.bus == BusId{case_.bus}) {
-        fmt::print(" | t{}{}", to_underlying(terminal), format_phasors(measurement.terminals[index].current));
-      }
+               format_phasors(get_bus_voltage(measurement)));
+    for (const ZoneTerminal& member : get_bus_zone(plan_, case_.bus).terminals) {
+      fmt::print(" | t{}{}", to_underlying(member.terminal),
+                 format_phasors(measurement.terminals[get_terminal_index(plan_, member.terminal)].current));
     }
     fmt::print("\n");
+  }
+
+  /// Makes the terminal's current proportional to the voltage, as if no source were behind it.
+  void replace_with_load(TerminalId terminal, std::vector<Measurement>& history) const {
+    const std::size_t index = get_terminal_index(plan_, terminal);
+    const Phasor admittance = history[0].terminals[index].current[0] / get_bus_voltage(history[0])[0];
+    for (Measurement& measurement : history) {
+      measurement.terminals[index].current = scale_phasors(get_bus_voltage(measurement), admittance);
+    }
   }
 
   void judge_faulted_zone(const ZoneConfig& zone, bool has_tripped) {
@@ -168,7 +180,7 @@ class GridSweep {
   void judge_healthy_trip(const ZoneConfig& zone, Tick tick) {
     using enum SweepFinding;
     for (std::size_t index = 0; index < case_.faults.size(); ++index) {
-      if (equals_ordinary_fault(index, zone)) {
+      if (equals_ordinary_fault(index, zone, tick)) {
         add_finding(indistinguishable_trip, zone, tick);
         return;
       }
@@ -176,21 +188,24 @@ class GridSweep {
     add_finding(zone.kind == ZoneKind::bus ? healthy_bus_trip : healthy_branch_trip, zone, tick);
   }
 
-  /// Compares until the fault's first breaker opens, so that a trip that a longer wait would have avoided is no excuse.
-  bool equals_ordinary_fault(std::size_t fault_index, const ZoneConfig& zone) const {
+  /// Compares at least two cycles of the fault, so that a premature trip is not excused.
+  bool equals_ordinary_fault(std::size_t fault_index, const ZoneConfig& zone, Tick trip_tick) const {
     const std::optional<FailureCase> ordinary = make_ordinary_case(plan_, case_, fault_index, zone);
     if (!ordinary) {
       return false;
     }
-    const CaseMeasurements expected = simulate_case(plan_, operating_point_, *ordinary);
-    const Tick end =
-        get_tick(std::ranges::min(case_.faults[fault_index].openings, {}, &std::pair<TerminalId, int>::second).second);
-    return std::ranges::all_of(zone.terminals, [&](const ZoneTerminal& member) {
+    CaseMeasurements expected = simulate_case(plan_, operating_point_, *ordinary);
+    const Tick end = std::max(trip_tick, get_tick(case_.faults[fault_index].inception_ms) + 33ms);
+    const auto is_station_equal = [&](const ZoneTerminal& member) {
       return std::ranges::equal(measurements_.stations.at(member.substation), expected.stations.at(member.substation),
                                 [&](const Measurement& left, const Measurement& right) {
-                                  return left.tick >= end || are_measurements_equal(left, right);
+                                  return left.tick > end || are_measurements_equal(left, right);
                                 });
-    });
+    };
+    if (zone.kind == ZoneKind::bus && !is_station_equal(zone.terminals[0])) {
+      replace_with_load(case_.faults[fault_index].terminal, expected.stations.at(get_substation()));
+    }
+    return std::ranges::all_of(zone.terminals, is_station_equal);
   }
 
   void add_finding(SweepFinding finding, const ZoneConfig& zone, Tick tick) {

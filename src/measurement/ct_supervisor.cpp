@@ -1,0 +1,185 @@
+#include "measurement/ct_supervisor.hpp"
+
+#include "core/phasor_math.hpp"
+#include "measurement/mismatch_signatures.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kFilterSettlingTime = 20ms;
+/// Local relays clear a bus fault within this time, even with a stuck breaker.
+constexpr Duration kMaxBusFaultDuration = 550ms;
+constexpr std::size_t kMinVerifiedTickCount = 3;
+constexpr double kMinFaultStepPu = 0.02;
+constexpr double kMinFailureStepPu = 0.25;
+constexpr double kMinRetainedRatio = 0.7;
+/// Less than the error of an open or reversed CT.
+constexpr double kLoadToleranceRatio = 0.5;
+constexpr double kReversalToleranceRatio = 0.03;
+/// A real change of current moves the voltage by more than this.
+constexpr double kVoltageChangeNoisePu = 0.0006;
+constexpr double kMinSourceImpedancePu = 0.001;
+
+/// Returns whether a fault current out of the bus rose in the last balanced ticks and in the present one.
+bool has_rising_outflow(const SampleHistory& history, std::size_t index) {
+  const ThreePhase drop =
+      subtract_phasors(history.get_sample(kMinVerifiedTickCount + 1).voltage, history.get_sample(1).voltage);
+  for (std::size_t age = 0; age <= kMinVerifiedTickCount; ++age) {
+    const ThreePhase step =
+        subtract_phasors(history.get_sample(age).currents[index], history.get_sample(age + 1).currents[index]);
+    if (compute_complex_power(drop, step).imag() <= kMinFaultStepPu * get_max_magnitude(drop)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
+  const BusSample& sample = history.get_sample(0);
+  conducting_terminals_ = sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers;
+  const bool has_mismatch = exceeds_ct_accuracy(sample);
+  track_fault_currents(history, has_mismatch && sample.tick >= last_mismatch_tick_ + kFilterSettlingTime);
+  if (has_mismatch) {
+    on_mismatch(sample);
+  } else if (conducting_terminals_.none()) {
+    unverified_cts_.reset();
+  }
+  if (!has_failed_vt) {
+    detect_simultaneous_failures(sample, history.get_sample(SampleHistory::kMaxAge));
+  }
+  if (!has_failed_vt && has_failure_in_through_fault(history)) {
+    on_mismatch(sample);
+  }
+  if (sample.tick < last_mismatch_tick_ + kFilterSettlingTime ||
+      get_min_magnitude(sample.voltage) < LoadEstimator::kMinVoltagePu) {
+    return;
+  }
+  if (unverified_cts_.any()) {
+    verify_cts(sample);
+  }
+  has_failed_pair_ = unverified_cts_.any() && sample.tick >= last_mismatch_tick_ + kMaxBusFaultDuration;
+  loads_.on_sample(sample, unverified_cts_);
+}
+
+/// A CT that keeps reading a verified fault current may be saturated, but is neither open nor reversed.
+void CtSupervisor::track_fault_currents(const SampleHistory& history, bool is_onset) {
+  const BusSample& sample = history.get_sample(0);
+  for (std::size_t index = 0; index < sample.currents.size(); ++index) {
+    ThreePhase& peak = fault_currents_[index];
+    if (is_onset) {
+      peak = history.get_sample(1).currents[index];
+      fault_terminals_[index] = !unverified_cts_[index] && has_rising_outflow(history, index);
+    }
+    const ThreePhase& current = sample.currents[index];
+    if (fault_terminals_[index]) {
+      fault_terminals_[index] = compute_complex_power(current, peak).real() > kMinRetainedRatio * sum_norms(peak) &&
+                                get_max_magnitude(current) > sample.mismatch_pu;
+      peak = sum_norms(current) > sum_norms(peak) ? current : peak;
+    }
+  }
+}
+
+void CtSupervisor::on_mismatch(const BusSample& sample) {
+  if (sample.tick >= last_mismatch_tick_ + kFilterSettlingTime) {
+    closed_breakers_at_onset_ = sample.closed_breakers;
+  }
+  last_mismatch_tick_ = sample.tick;
+  unverified_cts_ = ~TerminalSet{} >> (kMaxZoneTerminals - sample.currents.size());
+}
+
+/// Two CTs in series that fail at the same instant never unbalance the bus.
+void CtSupervisor::detect_simultaneous_failures(const BusSample& sample, const BusSample& earlier) {
+  TerminalSet zero_readings;
+  for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
+    TerminalSet open_cts;
+    TerminalSet reversed_cts;
+    for (std::size_t index = 0; index < sample.currents.size(); ++index) {
+      const Phasor current = sample.currents[index][phase];
+      const Phasor before = earlier.currents[index][phase];
+      if (is_noise_current(current)) {
+        zero_readings.set(index);
+        open_cts[index] =
+            !is_noise_current(before / 2.0) && !is_noise_current(loads_.get_load_current(sample, index, phase) / 2.0) &&
+            get_magnitude(sample.voltage[phase]) < get_magnitude(earlier.voltage[phase]) + kVoltageChangeNoisePu;
+      } else if (std::norm(current + before) < std::norm(before)) {
+        const double change_pu = get_magnitude(current - before);
+        reversed_cts[index] = get_magnitude(current + before) < kNoiseCurrentPu + kReversalToleranceRatio * change_pu &&
+                              get_magnitude(sample.voltage[phase] - earlier.voltage[phase]) <
+                                  kVoltageChangeNoisePu + kMinSourceImpedancePu * change_pu;
+      }
+    }
+    if (open_cts.any() && open_cts.count() > 1 && sample.closed_breakers == earlier.closed_breakers) {
+      interrupted_cts_ |= open_cts;
+    }
+    if (reversed_cts.any() && (open_cts | reversed_cts).count() > 1) {
+      on_mismatch(sample);
+    }
+  }
+  interrupted_cts_ &= zero_readings;
+}
+
+/// Returns whether two fault currents begin to fall although the voltage keeps its trend.
+bool CtSupervisor::has_failure_in_through_fault(const SampleHistory& history) const {
+  const BusSample& sample = history.get_sample(0);
+  const BusSample& previous = history.get_sample(2);
+  const BusSample& oldest = history.get_sample(4);
+  for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < sample.currents.size(); ++index) {
+      const Phasor current = previous.currents[index][phase];
+      const Phasor step_change = sample.currents[index][phase] - 2.0 * current + oldest.currents[index][phase];
+      count += static_cast<std::size_t>(
+          std::norm(step_change) > kMinFailureStepPu * kMinFailureStepPu && sample.closed_breakers[index] &&
+          multiply_phasor(step_change, std::conj(current - loads_.get_load_current(previous, index, phase))).real() <
+              -std::norm(step_change) / 4);
+    }
+    if (count > 1 && get_magnitude(sample.voltage[phase] - 2.0 * previous.voltage[phase] + oldest.voltage[phase]) <
+                         kVoltageChangeNoisePu + kMinSourceImpedancePu * kMinFailureStepPu) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void CtSupervisor::verify_cts(const BusSample& sample) {
+  for (std::size_t index = 0; index < sample.currents.size(); ++index) {
+    bool reads_load = true;
+    for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
+      const Phasor load = loads_.get_load_current(sample, index, phase);
+      reads_load &= get_magnitude(sample.currents[index][phase] - load) <
+                    kNoiseCurrentPu + kLoadToleranceRatio * get_magnitude(load);
+    }
+    unverified_cts_[index] = unverified_cts_[index] && !reads_load;
+  }
+  const bool is_fault_cleared = (closed_breakers_at_onset_ & ~sample.closed_breakers).any() ||
+                                sample.tick >= last_mismatch_tick_ + kMaxBusFaultDuration;
+  if (is_fault_cleared) {
+    unverified_cts_ = find_cancelling_pairs(sample);
+  }
+}
+
+/// Returns the unverified CTs that read no current or a reversed one, where another does too and the errors can cancel.
+TerminalSet CtSupervisor::find_cancelling_pairs(const BusSample& sample) const {
+  TerminalSet pairs;
+  for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
+    TerminalSet suspects = unverified_cts_ & sample.closed_breakers;
+    for (std::size_t first = 0; first < sample.currents.size(); ++first) {
+      const Phasor current = sample.currents[first][phase];
+      const Phasor load = loads_.get_load_current(sample, first, phase);
+      suspects[first] =
+          suspects[first] && (is_noise_current(current) || std::norm(current + load) < std::norm(current - load));
+      for (std::size_t second = 0; suspects[first] && second < first; ++second) {
+        const Phasor other = sample.currents[second][phase];
+        if (suspects[second] && (is_noise_current(current) || is_noise_current(other) ||
+                                 get_magnitude(current + other) < get_mismatch_pickup(sample))) {
+          pairs.set(first).set(second);
+        }
+      }
+    }
+  }
+  return pairs;
+}
+
+}  // namespace wabp

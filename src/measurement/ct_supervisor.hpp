@@ -1,0 +1,45 @@
+#pragma once
+
+#include "measurement/load_estimator.hpp"
+#include "measurement/sample_history.hpp"
+
+namespace wabp {
+
+/// Tracks which CTs of a bus section its current sum does not verify. A sum of zero is no proof after a mismatch,
+/// because a bus fault's current or a second CT's error can cancel a CT's error.
+class CtSupervisor {
+ public:
+  explicit CtSupervisor(std::size_t terminal_count) : loads_(terminal_count), fault_currents_(terminal_count) {}
+
+  void on_sample(const SampleHistory& history, bool has_failed_vt);
+
+  TerminalSet get_unverified_cts() const {
+    return ((unverified_cts_ & ~fault_terminals_) | interrupted_cts_) & conducting_terminals_;
+  }
+  const LoadEstimator& get_loads() const { return loads_; }
+  /// Returns whether two CTs appear to have failed with errors that cancel.
+  bool has_failed_pair() const { return has_failed_pair_; }
+
+ private:
+  void track_fault_currents(const SampleHistory& history, bool is_onset);
+  void on_mismatch(const BusSample& sample);
+  void detect_simultaneous_failures(const BusSample& sample, const BusSample& earlier);
+  bool has_failure_in_through_fault(const SampleHistory& history) const;
+  void verify_cts(const BusSample& sample);
+  TerminalSet find_cancelling_pairs(const BusSample& sample) const;
+
+  LoadEstimator loads_;
+  /// Terminals whose fault current the sum verified before the mismatch, and that still read it; and each one's peak.
+  TerminalSet fault_terminals_;
+  std::vector<ThreePhase> fault_currents_;
+  TerminalSet unverified_cts_;
+  /// CTs whose load currents ended together, although the voltage remained.
+  TerminalSet interrupted_cts_;
+  /// The phasor filter holds a current for one cycle after its breaker opens.
+  TerminalSet conducting_terminals_;
+  TerminalSet closed_breakers_at_onset_;
+  Tick last_mismatch_tick_;
+  bool has_failed_pair_ = false;
+};
+
+}  // namespace wabp
