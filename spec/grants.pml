@@ -2,8 +2,8 @@
  * Bids, grants and epochs of two masters and three witnesses; see docs/authority.md.
  *
  * Time advances in rounds, and a grant lasts two of them. In the first FAILURE_ROUNDS rounds, up to FAILURE_BUDGET
- * failures occur: a lost bid or answer, a paused master, a needless timeout, or a restart with no state. Then the
- * network heals, although one master and one witness may stay dead.
+ * failures occur: a lost bid or answer, a paused master, a needless timeout, a shortened grant, or a restart with no
+ * state. Then the network heals, although one master and one witness may stay dead.
  *
  * Each SKIP_ macro removes one rule and must make an assertion fail.
  */
@@ -27,6 +27,7 @@ typedef Grant { byte epoch; byte from; byte until; byte highest_epoch }
 typedef Witness {
   Bid bids[2];
   Grant grant;
+  bool is_confirmed;
   byte vacant_rounds;
   byte quarantined_until;
   /* What any substation may have received: for each round from now and each master, the epoch that can start. */
@@ -86,6 +87,7 @@ inline restart_witness() {
 #endif
   set_bid(WITNESS.bids[0], 0, false, 0);
   set_bid(WITNESS.bids[1], 0, false, 0);
+  WITNESS.is_confirmed = false;
   WITNESS.vacant_rounds = 0
 }
 
@@ -102,14 +104,16 @@ inline select_master() {
 }
 
 /* Witness::update_grant */
-inline update_grant() {
+inline update_grant(extension) {
 #define BID WITNESS.bids[selected]
   if
   :: IS_BIDDING(selected) && BID.epoch == WITNESS.grant.epoch ->
-     WITNESS.grant.until = (BID.time_to_live == BID_TIMEOUT -> now + GRANT_LENGTH : WITNESS.grant.until)
+     WITNESS.grant.until = (BID.time_to_live == BID_TIMEOUT -> now + extension : WITNESS.grant.until);
+     WITNESS.is_confirmed = WITNESS.is_confirmed || (IS_CLAIMING(selected) && WITNESS.grant.from <= now)
   :: IS_BIDDING(selected) && BID.epoch != WITNESS.grant.epoch &&
      (BID.epoch >= WITNESS.grant.highest_epoch || BID.holds_authority) ->
      WITNESS.vacant_rounds = (selected == GRANTEE -> WITNESS.vacant_rounds : 0);
+     WITNESS.is_confirmed = false;
 #ifdef SKIP_GRANT_EXPIRY
      WITNESS.grant.until = now;
 #endif
@@ -120,7 +124,8 @@ inline update_grant() {
   for (offset : 0 .. GRANT_LENGTH - 1) {
     if
     :: WITNESS.grant.from <= now + offset && now + offset < WITNESS.grant.until &&
-       WITNESS.grant.highest_epoch <= WITNESS.grant.epoch -> WITNESS.announced[2 * offset + GRANTEE] = WITNESS.grant.epoch
+       (WITNESS.grant.highest_epoch <= WITNESS.grant.epoch || WITNESS.is_confirmed) ->
+       WITNESS.announced[2 * offset + GRANTEE] = WITNESS.grant.epoch
     :: else
     fi
   }
@@ -142,8 +147,9 @@ inline run_witness() {
     fi
   }
   if
-  :: d_step { select_master(); update_grant() }
-  :: inject_failure(); d_step { selected = 1 - GRANTEE; update_grant() }
+  :: d_step { select_master(); update_grant(GRANT_LENGTH) }
+  :: inject_failure(); d_step { select_master(); update_grant(GRANT_LENGTH - 1) }
+  :: inject_failure(); d_step { selected = 1 - GRANTEE; update_grant(GRANT_LENGTH) }
   fi;
   for (m : 0 .. 1) {
     if

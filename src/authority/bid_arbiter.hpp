@@ -14,6 +14,8 @@ struct GrantRun {
   Timestamp switched_at;
   /// The master has claimed authority since `switched_at`.
   bool is_claimed = false;
+  /// The master has held the epoch after `grant.from`, so this witness's earlier grants started no higher epoch.
+  bool is_confirmed = false;
 };
 
 /// Keeps the latest bid of each master, and selects the master that a witness grants next.

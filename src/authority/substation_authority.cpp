@@ -45,7 +45,7 @@ void SubstationAuthority::on_timer(Timestamp now, Timestamp drained_until, bool 
   }
   witness_.on_timer(now, drained_until);
   if (const Grant& grant = witness_.get_latest_grant(); std::exchange(own_grant_until_, grant.until) < grant.until) {
-    on_grant(self_, grant, now);
+    on_grant(self_, witness_.make_substation_grant(), now);
   }
   if (now >= next_grant_start_) {
     adopt_granted_epoch(now);

@@ -21,6 +21,8 @@ class SubstationAuthority {
   bool verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now);
   /// Adopts `epoch` and returns true if is_epoch_held().
   bool adopt_held_epoch(Epoch epoch, Timestamp now);
+  /// `epoch` must be known to have started, as is one that this substation's previous process had adopted.
+  void adopt_epoch(Epoch epoch);
 
   Timestamp get_next_deadline() const;
   Epoch get_current_epoch() const { return current_epoch_; }
@@ -33,7 +35,6 @@ class SubstationAuthority {
   void on_grant(NodeId witness, const Grant& grant, Timestamp now);
   void resume_at(Timestamp now);
   void adopt_granted_epoch(Timestamp now);
-  void adopt_epoch(Epoch epoch);
   std::optional<Epoch> find_granted_epoch(const GrantTally& tally, Timestamp now) const;
   bool is_authentic(Epoch epoch, const TaggedGrant& grant) const;
 

@@ -90,6 +90,8 @@ void Witness::update_grant(Timestamp now, Timestamp drained_until) {
     if (const Timestamp arrival = arbiter_.get_answer_arrival(bidder); arrival > run_.grant.until) {
       lapse_ended_at_ = arrival;
     }
+    run_.is_confirmed |=
+        bidder.bid.holds_authority && bidder.sent_at > run_.grant.from + 2 * area_.authority.clock_error_bound;
     extend_run(bidder.bid, now);
     // A master stages its decisions during a lapse, and its peer may name their targets sooner than it does.
     if (now < lapse_ended_at_ + area_.timing.command_deadline) {
@@ -137,6 +139,7 @@ void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
     run_.is_claimed = bid.holds_authority;
   }
   run_.grant = {area_.id, bid.witnesses, bid.epoch, from, until, cause, highest_epoch};
+  run_.is_confirmed = false;
   is_answer_due_[selection.master_index] = true;
   next_broadcast_at_ = bid.holds_authority ? kNever : now;
   broadcast_index_ = 0;
@@ -165,10 +168,18 @@ Timestamp Witness::compute_release_horizon(const Bid& bid, Timestamp from, Times
          area_.authority.grant_margin;
 }
 
+Grant Witness::make_substation_grant() const {
+  Grant grant = run_.grant;
+  if (run_.is_confirmed) {
+    grant.highest_epoch = grant.epoch;
+  }
+  return grant;
+}
+
 void Witness::send_to_substations(std::span<const NodeId> substations, Timestamp now) {
   for (const NodeId substation : substations) {
     if (substation != self_) {
-      now = sender_.send_message(substation, run_.grant, now);
+      now = sender_.send_message(substation, make_substation_grant(), now);
     }
   }
 }

@@ -23,6 +23,8 @@ class Witness {
 
   Timestamp get_next_deadline() const { return std::min({failure_deadline_, next_repeat_at_, next_broadcast_at_}); }
   const Grant& get_latest_grant() const { return run_.grant; }
+  /// Returns the latest grant. Its `highest_epoch` omits higher epochs that are known not to have started.
+  Grant make_substation_grant() const;
 
  private:
   void update_grant(Timestamp now, Timestamp drained_until);

@@ -83,7 +83,7 @@ struct Grant {
   Timestamp from;
   Timestamp until;
   HandoverCause cause = HandoverCause::startup;
-  /// The witness has granted no epoch above this one.
+  /// The witness has granted no epoch above this one; in a grant to a substation, none that can have started.
   Epoch highest_epoch{};
   /// Present in an answer to a master whose peer is bidding.
   std::optional<PeerBid> peer_bid;

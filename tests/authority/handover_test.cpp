@@ -132,6 +132,21 @@ TEST_F(Handover, WitnessesThatSwitchAloneInTurnStartNoEpoch) {
   EXPECT_EQ(area.run_decision(kTarget), 3ms);
 }
 
+TEST_F(Handover, WitnessesThatHaveReturnedReleaseALapsedHoldersDecision) {
+  for (std::size_t witness = 0; witness < 3; ++witness) {
+    area.set_paths({kPrimary}, {witness}, kCutPath);
+    area.run_for(40ms);
+    area.set_paths({kPrimary}, {witness}, kNormalPath);
+    area.run_for(150ms);
+  }
+  area.pause_node(kPrimary, 10ms);
+  area.run_for(10100us);
+  area.get_master(kPrimary).on_decision_staged(NodeId{kTarget}, area.get_time() + 15ms, area.get_time());
+  area.run_for(8ms);
+  EXPECT_TRUE(area.get_substation(kTarget).is_epoch_held(get_last_start().epoch, area.get_time()));
+  EXPECT_EQ(count_handovers(), 0);
+}
+
 TEST_F(Handover, HolderThatReceivesNoGrantsIsReplaced) {
   area.set_paths({0, 1, 2, 3, 4}, {kPrimary}, kCutPath);
   EXPECT_LT(measure_vacancy(1s), 60ms);
