@@ -4,6 +4,12 @@
 
 namespace wabp {
 
+DeliveryQueue::DeliveryQueue(std::size_t initial_capacity) : slots_(initial_capacity) {
+  for (Slot& slot : slots_) {
+    free_slots_.push_back(&slot);
+  }
+}
+
 void DeliveryQueue::push_datagram(Timestamp due_at, const SocketAddress& destination, ByteSpan bytes, bool is_command) {
   const std::lock_guard lock(heap_mutex_);
   if (free_slots_.empty()) {

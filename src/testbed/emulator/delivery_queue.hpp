@@ -24,6 +24,9 @@ class alignas(64) DeliveryQueue {
   /// Bounds the time for which a queue with a backlog delays the other queues of a thread.
   static constexpr std::size_t kMaxBatchSize = 4;
 
+  /// Allocates and touches the memory of `initial_capacity` datagrams. The queue grows past that on demand.
+  explicit DeliveryQueue(std::size_t initial_capacity);
+
   void push_datagram(Timestamp due_at, const SocketAddress& destination, ByteSpan bytes, bool is_command = false);
 
   /// Returns kNever if the queue is empty.

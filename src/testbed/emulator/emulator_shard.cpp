@@ -15,6 +15,7 @@ constexpr Duration kMaxDeliveryBacklog = 100ms;
 /// These let several threads deliver one broadcast or flood.
 constexpr std::size_t kBroadcastQueueCount = 4;
 constexpr std::size_t kFloodQueueCount = 4;
+constexpr std::size_t kDatagramsInFlightPerPath = 20;
 
 bool has_command(ByteSpan datagram) {
   MessageReader reader(datagram);
@@ -57,8 +58,12 @@ EmulatorShard::EmulatorShard(const ShardContext& context, ShardSettings settings
       shared_queue_count_ = kBroadcastQueueCount;
     }
   }
-  queues_.resize(shared_queue_count_ + exclusive_queues_.size() + kFloodQueueCount);
-  std::ranges::generate(queues_, [] { return std::make_unique<DeliveryQueue>(); });
+  const auto append_queues = [this](std::size_t count, std::size_t capacity) {
+    std::generate_n(std::back_inserter(queues_), count, [=] { return std::make_unique<DeliveryQueue>(capacity); });
+  };
+  append_queues(shared_queue_count_, area_.substations.size());
+  append_queues(exclusive_queues_.size(), kDatagramsInFlightPerPath * settings_.sources.size());
+  append_queues(kFloodQueueCount, 0);
 }
 
 void EmulatorShard::prepare_paths(NodeId source, std::span<const NodeId> destinations) {

@@ -164,6 +164,10 @@ ThreadScheduling HostScheduler::select_scheduling(const Plan& plan, NodeId node)
     return {process_class.realtime_priority,
             allocate_core(plan_node.is_master ? master_cores_ : substation_cores_, process_class.load_weight)};
   }
+  if (!dedicated_.nodes.empty() && &process_class == &kSubstationProcess) {
+    // Once a second, the kernel suspends the real-time threads of a core that they fill for 50 ms.
+    return {.cpu_index = allocate_core(shared_cores_, process_class.load_weight)};
+  }
   const bool needs_own_core =
       plan_node.is_master && get_area(plan, plan_node.area).substations.size() > kMaxSubstationsForSharedCore;
   return assign_process(process_class, needs_own_core ? std::nullopt : find_authority_area(plan, node));
