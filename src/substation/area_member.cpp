@@ -61,6 +61,7 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
 }
 
 void AreaMember::on_clock_fault(Timestamp now) {
+  heartbeat_expected_by_ = {};
   authority_.on_clock_fault(now);
   refusal_reporter_.on_clock_fault(now);
 }
@@ -83,12 +84,14 @@ void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) const {
   order_receiver_.get_orders().append_orders(snapshot.orders);
 }
 
-void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot) {
+void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now) {
+  heartbeat_expected_by_ = now + 5 * kHeartbeatInterval;
   for (const SignedOrder& order : snapshot.orders) {
     replay_order(order);
   }
   for (const SubstationSnapshot::AreaState& state : snapshot.areas) {
     if (state.area == area_.id) {
+      authority_.adopt_epoch(state.epoch);
       executor_.resume_execution(state.epoch);
       order_receiver_.set_caught_up(state.has_all_orders);
     }
@@ -99,7 +102,8 @@ void AreaMember::add_status(SubstationStatus& status) const {
   executor_.add_status(status);
   order_receiver_.get_orders().raise_alarms(status.alarms);
   if (area_index_ == 0) {
-    status.alarms.raise_if(Alarm::no_holder, refusal_reporter_.is_holder_silent(status.time));
+    status.alarms.raise_if(Alarm::no_holder,
+                           status.time >= heartbeat_expected_by_ && refusal_reporter_.is_holder_silent(status.time));
     status.epoch = authority_.get_current_epoch();
     status.is_witness = authority_.is_witness();
   }

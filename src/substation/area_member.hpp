@@ -37,7 +37,7 @@ class AreaMember {
 
   bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
   void add_to_snapshot(SubstationSnapshot& snapshot) const;
-  void restore_snapshot(const SubstationSnapshot& snapshot);
+  void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
 
  private:
   StationServices& station_;
@@ -49,6 +49,8 @@ class AreaMember {
   CommandExecutor executor_;
   RefusalReporter refusal_reporter_;
   FrameSender frame_sender_;
+  /// A replacement process raises Alarm::no_holder only after this.
+  Timestamp heartbeat_expected_by_;
 };
 
 }  // namespace wabp

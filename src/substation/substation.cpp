@@ -205,7 +205,7 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
     station_.clock_monitor.trust_clock();
   }
   for (const auto& member : members_) {
-    member->restore_snapshot(snapshot);
+    member->restore_snapshot(snapshot, now_);
   }
   if (snapshot.buses != collect_ids(station_.config.buses) ||
       snapshot.terminals != collect_ids(station_.config.terminals)) {

@@ -81,6 +81,19 @@ TEST(SnapshotTest, CommandMayRestOnThePredecessorsRecords) {
   }
 }
 
+TEST(SnapshotTest, ReplacedWitnessNeedsNoProofOfTheEpochAndRaisesNoAlarm) {
+  AreaHarness harness("");
+  AreaHarness::Host& host = harness.get_host(harness.area.witnesses.front());
+  const SubstationSnapshot snapshot =
+      dynamic_cast<Substation&>(*host.process).make_snapshot(host.source->copy_measurements());
+  harness.kill_node(host.id);
+  harness.start_node(host.id, snapshot);
+  SubstationStatus status;
+  dynamic_cast<Substation&>(*host.process).fill_status(status);
+  EXPECT_EQ(status.epoch, harness.get_status(harness.get_holder()).authority.epoch);
+  EXPECT_FALSE(status.alarms.contains(Alarm::no_holder));
+}
+
 TEST(SnapshotTest, SnapshotOfTheFirstReleaseIsAccepted) {
   std::vector<std::uint8_t> bytes = encode_snapshot({.measurements = {{.tick = Tick{5ms}}}});
   bytes.resize(bytes.size() - 2 * sizeof(std::uint32_t));

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs the nodes of examples/small-grid as systemd services, and checks their user, priority, restart and reload.
 # It changes the machine: run it as root on a disposable one, after installing wabp.
+# shellcheck disable=SC2317 # expect_condition calls the predicates.
 set -euo pipefail
 
 plan_directory=$(mktemp --directory)
