@@ -11,6 +11,10 @@ constexpr Duration kRefusalScanInterval = 2ms;
 
 }  // namespace
 
+bool is_plausible_tick(Tick tick, Timestamp received_at) {
+  return received_at - kMaxTickAge <= tick && tick <= received_at + kMaxTickLead;
+}
+
 DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener,
                                const ConflictHorizon& horizon)
     : listener_(listener),
@@ -51,7 +55,7 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
 
 void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
                                 Timestamp received_at) {
-  if (tick < received_at - kMaxTickAge || tick > received_at + kMaxTickLead) {
+  if (!is_plausible_tick(tick, received_at)) {
     ++counters_.implausible_tick_count;
     return;
   }
@@ -63,7 +67,7 @@ void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::sp
       continue;
     }
     if (const Tick previous_tick = store_.get_newest_tick(*index); tick > previous_tick + 1ms) {
-      report_gap(*index, previous_tick, tick);
+      report_gap(*index, previous_tick, tick, tagged.record, received_at);
     }
     if (store_.add_record(*index, tick, tagged, !source, received_at)) {
       select_zones(*index, tagged.record, tick);
@@ -74,11 +78,13 @@ void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::sp
   }
 }
 
-void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick) {
+void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick,
+                                const TerminalRecord& record, Timestamp received_at) {
   const TerminalZones& membership = terminal_zones_[terminal_index];
   for (const std::optional<std::uint32_t>& zone_index : {membership.branch, membership.bus}) {
     if (zone_index) {
-      zones_[*zone_index].tracker.on_gap(previous_tick, tick);
+      zones_[*zone_index].tracker.on_gap(previous_tick, tick, record, received_at);
+      track_zone(*zone_index, tick);
     }
   }
 }
@@ -126,7 +132,11 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
     }
     listener_.on_decision(zone.config, *window, evidence_, received_at);
   }
-  if (!zone.tracker.is_idle()) {
+  track_zone(zone_index, tick);
+}
+
+void DecisionEngine::track_zone(std::uint32_t zone_index, Tick tick) {
+  if (!zones_[zone_index].tracker.is_idle()) {
     active_until_[zone_index] = std::max(active_until_[zone_index], to_tick(tick + kMaxTickAge));
   }
   track_candidate(zone_index);

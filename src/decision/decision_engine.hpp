@@ -36,6 +36,9 @@ struct ZoneImpairment {
   SubstationSet substations;
 };
 
+/// Returns whether the engine evaluates records of `tick` that arrive at `received_at`.
+bool is_plausible_tick(Tick tick, Timestamp received_at);
+
 /// The part of a master that turns terminal records into decisions and refusals.
 class DecisionEngine {
  public:
@@ -95,10 +98,13 @@ class DecisionEngine {
   };
 
   void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);
-  void report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick);
+  void report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick, const TerminalRecord& record,
+                  Timestamp received_at);
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(const std::optional<std::uint32_t>& zone_index, bool is_picked_up, Tick tick);
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
+  /// Keeps evaluating a zone that is not idle at `tick`, and supervises its candidate.
+  void track_zone(std::uint32_t zone_index, Tick tick);
   void track_candidate(std::uint32_t zone_index);
   bool is_unobservable(const Zone& zone, Timestamp now) const;
   /// A fault in the direction of the substations of `cause` may be in any of their zones that no terminal observes.

@@ -75,7 +75,9 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   std::optional<Epoch> reported_epoch;
   const auto on_frame = [&](const Frame& frame) {
     engine_.on_records(envelope.sender, frame.tick, as_span(frame.records), envelope.received_at);
-    links_.on_frame(link_index, frame.tick);
+    if (is_plausible_tick(frame.tick, envelope.received_at)) {
+      links_.on_frame(link_index, frame.tick);
+    }
     frame_count_ += frame.part_index == 0 ? 1 : 0;
     reported_epoch = frame.epoch;
     return true;

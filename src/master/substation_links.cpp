@@ -11,6 +11,8 @@ constexpr int kHeartbeatsPerCall = 2;
 constexpr Duration kExpeditedSpacing = 15us;
 /// A longer gap between frames breaks a run.
 constexpr Duration kMaxFrameGap = 55ms;
+/// A substation distrusts its clock for less than this after a start or a correction.
+constexpr Duration kMaxOutageAge = 1s;
 constexpr Duration kReachabilityTimeout = 150ms;
 
 }  // namespace
@@ -98,7 +100,7 @@ void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, Tick durable_un
     heartbeat.order_digest = orders_.get_digest(link.substation);
     heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);
     sender_.send_message(link.substation, heartbeat, now);
-    if (link.alarms.contains(Alarm::clock_fault)) {
+    if (heartbeat.is_clock_good && link.alarms.contains(Alarm::clock_fault)) {
       send_outage_notice(link, now);
     }
     next_index_ = (next_index_ + 1) % links_.size();
@@ -108,14 +110,14 @@ void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, Tick durable_un
 }
 
 void SubstationLinks::send_outage_notice(const Link& link, Timestamp now) {
-  OutageNotice outage{link.previous_last_tick, link.first_tick};
+  OutageNotice outage{.until = to_tick(now)};
   for (const std::size_t index : link.neighbors) {
     const Link& neighbor = links_[index];
     const bool is_silent = now - neighbor.last_tick > kMaxFrameGap;
     outage.from = std::max(outage.from, is_silent ? neighbor.last_tick : neighbor.previous_last_tick);
     outage.until = std::min(outage.until, is_silent ? Tick::max() : neighbor.first_tick);
   }
-  if (outage.from != Tick{} && outage.from < outage.until) {
+  if (outage.from != Tick{} && std::max<Timestamp>(outage.from, now - kMaxOutageAge) < outage.until) {
     sender_.send_message(link.substation, outage, now);
   }
 }

@@ -63,7 +63,8 @@ class SubstationLinks {
     bool has_config_mismatch = false;
   };
 
-  /// Tells a substation that may have restarted when neither it nor a neighbor could have seen a fault in its zones.
+  /// Tells a substation that has restarted or has a wrong clock when neither it nor a neighbor could have seen a fault
+  /// in its zones.
   void send_outage_notice(const Link& link, Timestamp now);
 
   const TimingSettings& timing_;

@@ -43,6 +43,20 @@ bool has_flagged_terminal(ZoneRecords records, TerminalFlag flag) {
                      [flag](const TerminalRecord* record) { return record != nullptr && record->has_flag(flag); });
 }
 
+/// Returns whether the checkpoints in `record` of `tick` allow a change of current between `from` and `until`.
+bool has_current_changed(const TerminalRecord& record, Tick tick, Tick from, Tick until) {
+  Tick checkpoint_tick = get_checkpoint_tick(tick);
+  for (const Checkpoint& checkpoint : record.checkpoints) {
+    const std::chrono::milliseconds offset{checkpoint.change_offset_ms};
+    if (checkpoint.is_usable() && offset < kCheckpointInterval && checkpoint_tick + offset < until &&
+        from < checkpoint_tick + kCheckpointInterval) {
+      return true;
+    }
+    checkpoint_tick -= kCheckpointInterval;
+  }
+  return false;
+}
+
 bool awaits_bus_clearance(ZoneRecords records) {
   return std::ranges::any_of(records, [](const TerminalRecord* record) {
     return record->has_flag(TerminalFlag::bus_faulted) &&
@@ -138,10 +152,17 @@ void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, ZoneR
       std::ranges::any_of(records, [](const TerminalRecord* record) { return !record->checkpoints.empty(); });
 }
 
-void WindowTracker::on_gap(Tick previous_tick, Tick tick) {
+void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& record, Timestamp received_at) {
   last_gap_tick_ = std::max(last_gap_tick_, tick - 1ms);
-  if (tick > previous_tick + kMinFaultVisibility) {
-    last_long_gap_tick_ = std::max(last_long_gap_tick_, tick - 1ms);
+  if (tick <= previous_tick + kMinFaultVisibility) {
+    return;
+  }
+  last_long_gap_tick_ = std::max(last_long_gap_tick_, tick - 1ms);
+  // The substation itself reports what precedes a longer gap's last part.
+  const Tick start = std::max(previous_tick + 1ms, tick - 2 * kCheckpointInterval);
+  if (has_current_changed(record, tick, start, to_tick(tick - kMinFaultVisibility))) {
+    const auto member = std::ranges::find(zone_.terminals, record.terminal, &ZoneTerminal::terminal);
+    add_candidate({{zone_.id, 1, start}, RefusalReason::missing_frames, {member->substation}}, start, received_at);
   }
 }
 

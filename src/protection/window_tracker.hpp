@@ -37,8 +37,8 @@ class WindowTracker {
   /// Evaluates the records of `tick` that are known so far. Returns the window if they complete a new decision.
   std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at);
 
-  /// Notes that one terminal's records between `previous_tick` and `tick` have not arrived.
-  void on_gap(Tick previous_tick, Tick tick);
+  /// Notes that the records between `previous_tick` and `tick` of the terminal of `record` have not arrived.
+  void on_gap(Tick previous_tick, Tick tick, const TerminalRecord& record, Timestamp received_at);
 
   /// Notes that the zone may be faulted at `tick`. `refusal` is reported unless later records answer it.
   void add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at);

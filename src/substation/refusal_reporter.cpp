@@ -30,8 +30,7 @@ RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& are
       zones_(zones),
       executor_(executor),
       covered_until_(zones.size()),
-      masters_heard_at_{started_at, {}},
-      started_at_(started_at) {
+      masters_heard_at_{started_at, {}} {
   suspects_.reserve(kSuspectsPerZone * zones.size());
 }
 
@@ -58,33 +57,36 @@ void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::spa
   }
 }
 
-void RefusalReporter::detect_measurement_gap(Tick tick) {
-  if (!last_measured_tick_ || tick <= *last_measured_tick_ + kMaxBridgedGap) {
+void RefusalReporter::UnreportedInterval::extend(Tick added_from, Tick added_until) {
+  if (from >= until) {
+    from = std::max(from, added_from);
+  } else if (added_from > until) {
     return;
   }
-  if (gap_from_ >= gap_until_) {
-    gap_from_ = std::max(gap_from_, *last_measured_tick_);
+  until = std::max(until, std::min(added_until, added_from + kMaxRefusedGap));
+}
+
+void RefusalReporter::detect_measurement_gap(Tick tick) {
+  if (last_measured_tick_ && tick > *last_measured_tick_ + kMaxBridgedGap) {
+    gap_.extend(*last_measured_tick_, tick);
   }
-  gap_until_ = std::min(tick, *last_measured_tick_ + kMaxRefusedGap);
 }
 
 void RefusalReporter::on_outage_notice(const OutageNotice& outage) {
-  if (started_at_ && outage.from < *started_at_) {
-    gap_from_ = outage.from;
-    // The first checkpoint after the start gives the direction elements their reference.
-    gap_until_ =
-        std::min(std::min(outage.until, to_tick(*started_at_)) + kCheckpointInterval, outage.from + kMaxRefusedGap);
-    started_at_.reset();
-  }
+  // The first checkpoint after a start gives the direction elements their reference.
+  outage_.extend(outage.from, outage.until + kCheckpointInterval);
 }
 
-void RefusalReporter::report_measurement_gap(Timestamp now) {
+void RefusalReporter::report_first_window(UnreportedInterval& interval, Timestamp now) {
+  if (interval.from >= interval.until) {
+    return;
+  }
   for (const LocalZone& zone : zones_) {
     if (zone.config->kind != ZoneKind::breaker_failure) {
-      log_refusal({{zone.config->id, 1, gap_from_}, RefusalReason::missing_frames, {station_.config.id}}, now);
+      log_refusal({{zone.config->id, 1, interval.from}, RefusalReason::missing_frames, {station_.config.id}}, now);
     }
   }
-  gap_from_ = to_tick(gap_from_ + area_.timing.window_length);
+  interval.from = to_tick(interval.from + area_.timing.window_length);
 }
 
 void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {
@@ -129,9 +131,8 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
 
 void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
   detect_measurement_gap(to_tick(drained_until - kMaxBridgedGap));
-  if (gap_from_ < gap_until_) {
-    report_measurement_gap(now);
-  }
+  report_first_window(gap_, now);
+  report_first_window(outage_, now);
   std::erase_if(suspects_, [&](const Suspect& suspect) {
     // A pickup this close to an execution belongs to the fault that was tripped.
     const Timestamp executed_at = executor_.get_last_execution_time(suspect.zone_index);
@@ -148,7 +149,7 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
 
 void RefusalReporter::on_clock_fault(Timestamp now) {
   masters_heard_at_ = {now, {}};
-  gap_from_ = gap_until_ = {};
+  gap_ = {};
   if (last_measured_tick_) {
     last_measured_tick_ = to_tick(now - (station_.clock_monitor.get_monotonic_time() - last_measured_monotonic_));
   }

@@ -21,6 +21,14 @@ class RefusalReporter {
   bool has_recent_refusal(Timestamp now) const;
 
  private:
+  struct UnreportedInterval {
+    Tick from;
+    Tick until;
+
+    /// Adds the part of an interval that has not been reported yet.
+    void extend(Tick added_from, Tick added_until);
+  };
+
   struct Suspect {
     std::size_t zone_index = 0;
     Window window;
@@ -31,8 +39,8 @@ class RefusalReporter {
   void detect_measurement_gap(Tick tick);
   void detect_suspect(std::size_t zone_index, Tick tick, std::span<const TerminalRecord> records);
   void add_suspect(std::size_t zone_index, const Window& window, Tick tick);
-  /// Refuses every zone for one window of the time in which the substation did not measure.
-  void report_measurement_gap(Timestamp now);
+  /// Refuses every zone for the first window of `interval`, if it is not empty, and removes that window from it.
+  void report_first_window(UnreportedInterval& interval, Timestamp now);
   /// Returns when the masters' silence becomes too long to be explained by lost heartbeats.
   Timestamp get_silence_deadline() const;
   void log_refusal(const Refusal& refusal, Timestamp now);
@@ -48,14 +56,13 @@ class RefusalReporter {
   Timestamp holder_heard_at_;
   /// Each master's latest heartbeat with a good clock.
   std::array<Timestamp, 2> masters_heard_at_;
-  /// Reset once the time before it has been refused.
-  std::optional<Timestamp> started_at_;
   Timestamp last_refusal_at_;
   std::optional<Tick> last_measured_tick_;
   Duration last_measured_monotonic_{};
-  /// The part of the gaps in the measurements that has not yet been refused.
-  Tick gap_from_;
-  Tick gap_until_;
+  /// The time in which this process did not measure.
+  UnreportedInterval gap_;
+  /// On the masters' clock, so that a step of the local clock does not affect it.
+  UnreportedInterval outage_;
 };
 
 }  // namespace wabp

@@ -124,7 +124,7 @@ struct RefusalNotice {
   }
 };
 
-/// From a master to a substation that may have restarted: neither its frames nor those of any neighbor arrived in this
+/// From a master to a substation that distrusts its clock: neither its frames nor those of any neighbor arrived in this
 /// interval.
 struct OutageNotice {
   static constexpr std::uint8_t kTypeCode = 11;

@@ -291,6 +291,16 @@ TEST_F(DecisionEngineTest, RefusesAFaultThatEndsSoonAfterARefusal) {
   EXPECT_TRUE(has_refusal(kLineZone, inception - 90ms));
 }
 
+TEST_F(DecisionEngineTest, RefusesAFaultWhoseCurrentFlowedOnlyDuringAGapOfEveryEnd) {
+  run_engine(10ms);
+  model.state.line_fault_pu = {5, 0, 0};
+  model.advance_time(4ms);
+  apply_masked_fault();
+  model.advance_time(40ms);
+  run_engine(100ms);
+  EXPECT_TRUE(has_refusal(kLineZone));
+}
+
 TEST_F(DecisionEngineTest, RefusesADetectableFaultUnderTheSlope) {
   model.state.load_angle_radians = 0.6;
   run_engine(200ms);
