@@ -30,6 +30,8 @@ class RefusalTest : public testing::Test, protected AreaHarness {
     return delays;
   }
 
+  const ZoneConfig& get_faulted_zone() const { return plan.zones[to_underlying(grid.get_record().faults.at(0).zone)]; }
+
   const NodeId holder = get_holder();
   const NodeId standby = get_peer_master(area, holder);
 };
@@ -71,7 +73,7 @@ TEST_F(RefusalTest, SubstationsWithoutMastersWriteTheirRefusalAtOnce) {
   kill_node(holder);
   kill_node(standby);
   run_for(120ms);
-  const ZoneConfig& zone = plan.zones[to_underlying(grid.get_record().faults.at(0).zone)];
+  const ZoneConfig& zone = get_faulted_zone();
   const auto entries = read_entries<RefusalEntry>(zone.terminals[0].substation);
   const auto entry =
       std::ranges::find(entries, zone.id, [](const RefusalEntry& logged) { return logged.refusal.window.zone; });
@@ -120,18 +122,21 @@ TEST_F(RefusalTest, RestartedSubstationsRefuseTheTimeInWhichNoNeighborMeasured) 
   ASSERT_THAT(read_entries<RefusalEntry>(area.substations[0]), testing::IsEmpty());
   const Tick inception = to_tick(now + 50ms);
   restart_substations(area.substations);
-  const ZoneConfig& zone = plan.zones[to_underlying(grid.get_record().faults.at(0).zone)];
+  const ZoneConfig& zone = get_faulted_zone();
   EXPECT_TRUE(
       std::ranges::any_of(read_entries<RefusalEntry>(zone.terminals[0].substation), [&](const RefusalEntry& entry) {
         return entry.refusal.window.zone == zone.id && std::chrono::abs(entry.refusal.window.start - inception) <= 45ms;
       }));
 }
 
-TEST(RefusalNoticeTest, StandbyDecidesABusFaultWhoseCandidateTheHolderHasAnnounced) {
-  AreaHarness harness("[[event]]\nat_ms = 100\naction = 'fault'\nelement = 'bus'\ntype = 'ag'\nresistance_ohm = 50\n");
-  const NodeId standby = get_peer_master(harness.area, harness.get_holder());
-  harness.run_for(400ms);
-  const std::vector<DecisionEntry> entries = harness.read_entries<DecisionEntry>(standby);
+TEST_F(RefusalTest, StandbyDecidesAFaultWhoseCandidateTheHolderHasAnnounced) {
+  run_for(kFaultOffset);
+  const NodeId far_end = get_faulted_zone().terminals[1].substation;
+  drop_datagrams_if([&](const DatagramHeader& header) { return header.sender == far_end; });
+  run_for(45ms);
+  alter_datagram = nullptr;
+  run_for(100ms);
+  const std::vector<DecisionEntry> entries = read_entries<DecisionEntry>(standby);
   const auto entry = std::ranges::find(entries, standby, &DecisionEntry::master);
   ASSERT_NE(entry, entries.end());
   EXPECT_GT(entry->evidence.tick, entry->decision.window.start + 35ms);
