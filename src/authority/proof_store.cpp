@@ -28,6 +28,10 @@ void ProofStore::add_tags(NodeId witness, const GrantTags& message) {
   if (transfer.received_part_count >= message.part_count) {
     transfer.complete_until = message.until;
   }
+  // A witness that has returned covers only later instants, so the others must renew their tags.
+  if (proven_instant_ != Timestamp{}) {
+    proven_instant_ = std::clamp(message.from, proven_instant_, proven_instant_ + kProofRenewalInterval);
+  }
   for (const VerifierTag& tag : message.tags) {
     if (const auto proof = proofs_.find(tag.verifier); proof != proofs_.end()) {
       find_or_replace_entry(proof->second.grants, witness) = {witness, message.from, message.until, tag.tag};

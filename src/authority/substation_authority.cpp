@@ -150,8 +150,7 @@ std::optional<Epoch> SubstationAuthority::find_granted_epoch(const GrantTally& t
 
 bool SubstationAuthority::is_authentic(Epoch epoch, const TaggedGrant& grant) const {
   if (grant.witness == self_) {
-    const Grant& own_grant = witness_.get_latest_grant();
-    return own_grant.epoch == epoch && own_grant.from <= grant.from && grant.until <= own_grant.until;
+    return witness_.has_issued_grant(epoch, grant);
   }
   return any_of_equal(area_.substations, grant.witness) &&
          authenticator_.verify_tag(grant.tag, TagDomain::grant, grant.witness, area_.id, epoch, grant.from,

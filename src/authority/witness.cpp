@@ -1,5 +1,7 @@
 #include "authority/witness.hpp"
 
+#include <bit>
+
 #include "authority/quorum.hpp"
 #include "authority/timing.hpp"
 
@@ -196,13 +198,29 @@ void Witness::send_answer(std::size_t master_index, Timestamp now, Timestamp dra
   sender_.send_message(area_.masters[master_index], answer, now);
 }
 
+Tag Witness::compute_grant_tag(NodeId verifier, Epoch epoch, Timestamp from, Timestamp until) const {
+  // A node has no key with itself, so it uses its key with the substation that is least likely to be a witness.
+  const auto other =
+      std::find_if(area_.substations.rbegin(), area_.substations.rend(), [&](NodeId node) { return node != self_; });
+  const NodeId key_peer = verifier == self_ && other != area_.substations.rend() ? *other : verifier;
+  return authenticator_.compute_tag(TagDomain::grant, key_peer, area_.id, epoch, from, until);
+}
+
+bool Witness::has_issued_grant(Epoch epoch, const TaggedGrant& grant) const {
+  if (run_.grant.epoch == epoch && run_.grant.from <= grant.from && grant.until <= run_.grant.until) {
+    return true;
+  }
+  // The tag is zero without a key. Comparing one word takes constant time.
+  const auto expected_tag = std::bit_cast<std::uint64_t>(compute_grant_tag(self_, epoch, grant.from, grant.until));
+  return expected_tag != 0 && expected_tag == std::bit_cast<std::uint64_t>(grant.tag);
+}
+
 void Witness::send_tags(Timestamp now) {
   const Grant& grant = run_.grant;
   const auto part_count = static_cast<std::uint16_t>((substations_.size() - 1) / kMaxTagsPerMessage + 1);
   GrantTags message{area_.id, grant.epoch, grant.from, grant.until, part_count};
   for (const NodeId verifier : substations_) {
-    message.tags.push_back({verifier, authenticator_.compute_tag(TagDomain::grant, verifier, area_.id, grant.epoch,
-                                                                 grant.from, grant.until)});
+    message.tags.push_back({verifier, compute_grant_tag(verifier, grant.epoch, grant.from, grant.until)});
     if (message.tags.size() == kMaxTagsPerMessage || verifier == substations_.back()) {
       sender_.send_message(get_epoch_master(area_, grant.epoch), message, now);
       message.tags.clear();

@@ -25,6 +25,8 @@ class Witness {
   const Grant& get_latest_grant() const { return run_.grant; }
   /// Returns the latest grant. Its `highest_epoch` omits higher epochs that are known not to have started.
   Grant make_substation_grant() const;
+  /// Also recognizes the grants from before a restart.
+  bool has_issued_grant(Epoch epoch, const TaggedGrant& grant) const;
 
  private:
   void update_grant(Timestamp now, Timestamp drained_until);
@@ -35,6 +37,7 @@ class Witness {
   void send_to_staged_targets(std::size_t master_index, Timestamp now);
   void repeat_first_grant(Timestamp now);
   void send_answer(std::size_t master_index, Timestamp now, Timestamp drained_until);
+  Tag compute_grant_tag(NodeId verifier, Epoch epoch, Timestamp from, Timestamp until) const;
   void send_tags(Timestamp now);
   void continue_broadcast(Timestamp now);
 

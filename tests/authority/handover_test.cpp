@@ -46,6 +46,7 @@ TEST_F(Handover, GrantMarginShrinksWhereItWouldOutlastTheDeadline) {
 
 TEST_F(Handover, LostFirstGrantIsRepeatedBeforeTheNextBid) {
   area.set_paths({0, 1, 2, 3, 4}, {kTarget}, {.delay = 10300us, .loss_probability = 0.5});
+  area.set_paths({kPrimary, kSecondary}, {kTarget}, {9ms});
   for (int round = 0; round < 40; ++round) {
     area.pause_node(area.find_holder().value(), 30ms);
     EXPECT_TRUE(area.run_decision(kTarget)) << "round " << round;

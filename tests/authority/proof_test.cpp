@@ -46,6 +46,33 @@ TEST_F(EpochProofs, ServeASubstationThatWasCutOffDuringTheHandover) {
   EXPECT_EQ(area.run_decision(kTarget), 3ms);
 }
 
+TEST_F(EpochProofs, CountTheOwnGrantOfARestartedWitness) {
+  EpochProof proof = get_holder_proof(0);
+  std::ranges::sort(std::span(proof.grants.data(), proof.grants.size()), {}, &TaggedGrant::witness);
+  proof.grants.resize(3);
+  area.restart_node(0);
+  const auto verify_at_witness = [&] {
+    return area.get_substation(0).verify_proof(get_last_start().epoch, proof, area.get_time(), area.get_time());
+  };
+  proof.grants[0].until += 1ns;
+  EXPECT_FALSE(verify_at_witness());
+  proof.grants[0].until -= 1ns;
+  EXPECT_TRUE(verify_at_witness());
+}
+
+TEST_F(EpochProofs, StayValidWhileTheWitnessesRestartInTurn) {
+  for (std::size_t round = 0; round < 40; ++round) {
+    area.kill_node(round % kMaxWitnesses);
+    area.run_for(60ms);
+    area.restart_node(round % kMaxWitnesses);
+    area.run_for(80ms);
+    const EpochProof proof = get_holder_proof();
+    EXPECT_LT(std::ranges::max(as_span(proof.grants), {}, &TaggedGrant::from).from,
+              std::ranges::min(as_span(proof.grants), {}, &TaggedGrant::until).until)
+        << "round " << round;
+  }
+}
+
 TEST_F(EpochProofs, RejectAnotherEpochOrVerifier) {
   EXPECT_FALSE(verify_proof(get_holder_proof(), Epoch{to_underlying(get_last_start().epoch) + 2}));
   EXPECT_FALSE(verify_proof(get_holder_proof(kTarget - 1)));
