@@ -46,3 +46,35 @@ three rounds over all nodes (keys) and two (settings) missed no fault.
 Wrong guess: that replay reproduces the old process's records exactly. On real processes, a replacement between a frame and its
 command made the two ends verify different records for one tick, which the checker reported under P1. The old process now also
 waits until nothing is picked up, and replayed records are never used as evidence.
+
+## Rolling changes on real processes
+
+Following the documented procedures showed that two could not be done: nothing generated new pairwise keys (now
+`wabp rotate-keys`), and `plan.json` could not hold `alternate_settings`. Reading the replacement path then found these:
+
+| Defect | Change |
+|---|---|
+| A pickup between the decision to stop and the end of that loop iteration ended the old process without a snapshot | The condition is tested once, between iterations |
+| The waiting process did not read its equipment, and a signal during the wait ended it just after the takeover | It records measurements and resumes after the snapshot's last tick; a signal ends the wait |
+| Both processes published GOOSE, the new one from `stNum` 1 | It publishes after the takeover, and continues the number |
+| The HTTP port and token file were opened only after the old process had stopped, and a failure left no process | Validated before; the port is retried |
+| A replay that began inside a fault took the fault current for the load | It begins at the first healthy voltage |
+
+Two more needed experiments:
+
+- **A command in flight.** Waiting for no pickup is not enough. In virtual time, 880 replacements during 2,396 faults in 8
+  substations lost one fault that a run without replacements cleared. With the old process's sent records in the snapshot, they
+  lost none. (One other fault was missed in all three runs.)
+- **A replaced witness** rejected commands as `unproven_epoch` 100 to 280 ms after its start. Only its executor had the
+  snapshot's epoch, and it cannot verify its own earlier grant in a proof. Its authority state now adopts the epoch.
+
+`bench/rolling/rolling_benchmark.py --substations 30 --faults-per-second 10 --seconds 60` has 600 faults, 110 to 190 replacements
+and 8 to 14 master restarts. The machine had a load average of 15 to 80, including other real-time processes on the same cores,
+so these runs find defects but do not compare versions.
+
+| Version | Faults on time, by seed | Misses |
+|---|---|---|
+| Release 0.1.0 | 1: 594; 2: 590; 3: 600; 4: 600 | Not traced. Seed 2 had five unreported faults within 0.6 s |
+| All changes but the epoch | 1: 575, then 600; 2: 600; 3: 597; 4: 600 | The first run shared its cores with the release's, and had stalls to 85 ms. Seed 3 showed the witness defect |
+| The same with `--process-bus` | 2: 596; 3: 600; 4: 600 | The late substations had not been replaced within 6 s; not traced further |
+| All changes | 3: 599; 5: 600; 6: 600 | The rule refused a fault 46 ms after one on an adjacent line, 1.8 s after a replacement |
