@@ -66,6 +66,8 @@ enum class CheckpointCondition : std::uint8_t {
 inline constexpr std::uint8_t kCtUnverifiedBit = 1U << 6U;
 /// TerminalRecord::voltages is valid. Otherwise it is zero, and is not encoded.
 inline constexpr std::uint8_t kHasVoltagesBit = 1U << 7U;
+/// An unverified CT is either correct or has been reversed for a whole cycle.
+inline constexpr std::uint8_t kCtSteadyBit = 1U << 3U;
 inline constexpr std::int64_t kImpedanceShareUnits = 256;
 
 /// What the fault rule needs to check a branch's currents against its voltages.
@@ -77,8 +79,8 @@ struct BranchVoltages {
   std::uint8_t impedance_share = 0;
   /// The largest change of a phase current in the last tick, with the exponent of the record's currents.
   std::int16_t current_step = 0;
-  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened.
-  std::uint8_t conducting_phases = 0;
+  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bit 3: kCtSteadyBit.
+  std::uint8_t ct_evidence = 0;
 
   bool operator==(const BranchVoltages&) const = default;
 };
@@ -138,6 +140,7 @@ struct TerminalRecord {
   BranchVoltages voltages;
 
   bool has_voltages() const { return (currents.overcurrent_phases & kHasVoltagesBit) != 0; }
+  bool has_ct_evidence(unsigned bit) const { return has_voltages() && (voltages.ct_evidence & bit) != 0; }
   bool is_ct_unverified() const { return (currents.overcurrent_phases & kCtUnverifiedBit) != 0; }
   bool has_flag(TerminalFlag flag) const { return (flags & to_underlying(flag)) != 0; }
   void set_flag(TerminalFlag flag, bool value = true) {

@@ -20,7 +20,7 @@ void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time) {
   }
 }
 
-void BreakerMonitor::on_sample(Tick tick, bool is_closed, double current_pu) {
+void BreakerMonitor::on_sample(Tick tick, bool is_closed, double current_pu, bool has_undervoltage) {
   const bool has_reclosed = is_closed && !is_closed_;
   is_closed_ = is_closed;
   if (has_reclosed) {
@@ -32,7 +32,9 @@ void BreakerMonitor::on_sample(Tick tick, bool is_closed, double current_pu) {
   }
   // Another fault can take the current from a breaker that is still closed, which only postpones the expiry.
   if (timer_expiry_ && current_pu < kCurrentDetectorPu) {
-    timer_expiry_ = is_closed ? std::optional(std::max(*timer_expiry_, tick + 1ms)) : std::nullopt;
+    timer_expiry_ = is_closed && (tick < *timer_expiry_ || has_undervoltage)
+                        ? std::optional(std::max(*timer_expiry_, tick + 1ms))
+                        : std::nullopt;
   }
 }
 

@@ -13,7 +13,7 @@ class BreakerMonitor {
 
   /// `window_start` is set if the trip is for a fault on the terminal's own element.
   void on_trip(std::optional<Tick> window_start, Timestamp time);
-  void on_sample(Tick tick, bool is_closed, double current_pu);
+  void on_sample(Tick tick, bool is_closed, double current_pu, bool has_undervoltage);
 
   /// Returns whether the breaker is closed, and has been for longer than the phasor filter's length.
   bool is_steadily_closed(Tick tick) const;

@@ -36,6 +36,11 @@ double compute_voltage_ratio(const ThreePhase& voltage, const ThreePhase& earlie
   return std::sqrt(ratio);
 }
 
+bool are_parallel(const TerminalConfig& first, const TerminalConfig& second) {
+  return first.kind != TerminalKind::feeder && first.kind == second.kind &&
+         first.remote_substations == second.remote_substations;
+}
+
 }  // namespace
 
 BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
@@ -44,7 +49,7 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       references_(get_history_length(terminals_), terminals_.size()),
       history_(terminals_.size()),
       ct_supervisor_(terminals_.size()),
-      classifier_(terminals_.size(), config.frequency_hz) {
+      classifier_(find_parallel_circuits(config, terminals_), config.frequency_hz) {
   sample_.currents.resize(terminals_.size());
 }
 
@@ -68,6 +73,18 @@ std::size_t BusMonitor::get_history_length(const std::vector<Terminal>& terminal
     length = std::max(length, terminal.monitor.get_checkpoint_capacity());
   }
   return length;
+}
+
+std::vector<TerminalSet> BusMonitor::find_parallel_circuits(const SubstationConfig& config,
+                                                            const std::vector<Terminal>& terminals) {
+  std::vector<TerminalSet> circuits(terminals.size());
+  for (std::size_t first = 0; first < terminals.size(); ++first) {
+    for (std::size_t second = 0; second < terminals.size(); ++second) {
+      circuits[first][second] = first != second && are_parallel(config.terminals[terminals[first].index],
+                                                                config.terminals[terminals[second].index]);
+    }
+  }
+  return circuits;
 }
 
 void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time) {
@@ -119,7 +136,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     terminal.monitor.update_record(measurement.terminals[terminal.index],
                                    subtract_phasors(current, oldest.get_current(position)),
                                    history_.get_sample(kDecayTestAge).currents[position],
-                                   ct_supervisor_.get_unverified_cts()[position], conditions, record);
+                                   ct_supervisor_.get_status(sample_, position), conditions, record);
   }
 }
 
@@ -167,7 +184,10 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
   } else if (lowest_voltage_pu < kLostVoltagePu && !has_failed_vt_) {
     has_failed_vt_ = is_voltage_loss_unexplained(reference);
   }
-  classifier_.on_sample(history_, has_failed_vt_, ct_supervisor_.get_loads());
+  classifier_.on_sample(history_, has_failed_vt_, ct_supervisor_);
+  if (classifier_.get_state() == BusState::faulted) {
+    ct_supervisor_.on_bus_fault();
+  }
   return {.sample = sample_,
           .voltage_ratio = compute_voltage_ratio(sample_.voltage, history_.get_sample(kDecayTestAge).voltage),
           .superimposed_voltage = superimposed_voltage,

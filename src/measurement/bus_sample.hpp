@@ -11,6 +11,13 @@ namespace wabp {
 using TerminalSet = std::bitset<kMaxZoneTerminals>;
 using PhaseSet = std::bitset<3>;
 
+enum class CtStatus : std::uint8_t {
+  verified,
+  /// The CT is not open and has not failed within the last cycle, but it may be reversed.
+  steady,
+  unknown,
+};
+
 /// One bus section's measurements at one tick.
 struct BusSample {
   Tick tick;

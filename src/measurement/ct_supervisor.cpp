@@ -43,7 +43,7 @@ void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   track_fault_currents(history, has_mismatch && sample.tick >= last_mismatch_tick_ + kFilterSettlingTime);
   if (has_mismatch) {
     on_mismatch(sample);
-  } else if (conducting_terminals_.none()) {
+  } else if (is_bus_fault_ && is_dead(sample)) {
     unverified_cts_.reset();
   }
   if (!has_failed_vt) {
@@ -67,23 +67,37 @@ void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
 void CtSupervisor::track_fault_currents(const SampleHistory& history, bool is_onset) {
   const BusSample& sample = history.get_sample(0);
   for (std::size_t index = 0; index < sample.currents.size(); ++index) {
-    ThreePhase& peak = fault_currents_[index];
+    auto& [reference, peak] = fault_currents_[index];
     if (is_onset) {
-      peak = history.get_sample(1).currents[index];
+      reference = history.get_sample(kMinVerifiedTickCount + 1).currents[index];
+      peak = subtract_phasors(history.get_sample(1).currents[index], reference);
       fault_terminals_[index] = !unverified_cts_[index] && has_rising_outflow(history, index);
     }
-    const ThreePhase& current = sample.currents[index];
-    if (fault_terminals_[index]) {
-      fault_terminals_[index] = compute_complex_power(current, peak).real() > kMinRetainedRatio * sum_norms(peak) &&
-                                get_max_magnitude(current) > sample.mismatch_pu;
-      peak = sum_norms(current) > sum_norms(peak) ? current : peak;
+    if (fault_terminals_[index] && !conducting_terminals_[index]) {
+      unverified_cts_.reset(index);
+    } else if (fault_terminals_[index] && sample.closed_breakers[index]) {
+      const ThreePhase change = subtract_phasors(sample.currents[index], reference);
+      fault_terminals_[index] = compute_complex_power(change, peak).real() > kMinRetainedRatio * sum_norms(peak);
+      peak = sum_norms(change) > sum_norms(peak) ? change : peak;
     }
   }
+}
+
+CtStatus CtSupervisor::get_status(const BusSample& sample, std::size_t index) const {
+  if (!conducting_terminals_[index] || !(unverified_cts_ | interrupted_cts_)[index]) {
+    return CtStatus::verified;
+  }
+  const bool is_steady =
+      sample.tick >= last_mismatch_tick_ + kFilterSettlingTime
+          ? get_min_magnitude(sample.currents[index]) > kNoiseCurrentPu
+          : fault_terminals_[index] && get_max_magnitude(sample.currents[index]) > sample.mismatch_pu;
+  return is_steady ? CtStatus::steady : CtStatus::unknown;
 }
 
 void CtSupervisor::on_mismatch(const BusSample& sample) {
   if (sample.tick >= last_mismatch_tick_ + kFilterSettlingTime) {
     closed_breakers_at_onset_ = sample.closed_breakers;
+    is_bus_fault_ = false;
   }
   last_mismatch_tick_ = sample.tick;
   unverified_cts_ = ~TerminalSet{} >> (kMaxZoneTerminals - sample.currents.size());

@@ -12,15 +12,22 @@ class CtSupervisor {
   explicit CtSupervisor(std::size_t terminal_count) : loads_(terminal_count), fault_currents_(terminal_count) {}
 
   void on_sample(const SampleHistory& history, bool has_failed_vt);
+  /// The present mismatch is a bus fault, so it casts no doubt on the CTs once the bus is isolated.
+  void on_bus_fault() { is_bus_fault_ = true; }
 
-  TerminalSet get_unverified_cts() const {
-    return ((unverified_cts_ & ~fault_terminals_) | interrupted_cts_) & conducting_terminals_;
-  }
+  CtStatus get_status(const BusSample& sample, std::size_t index) const;
+  bool are_cts_verified() const { return unverified_cts_.none(); }
   const LoadEstimator& get_loads() const { return loads_; }
   /// Returns whether two CTs appear to have failed with errors that cancel.
   bool has_failed_pair() const { return has_failed_pair_; }
 
  private:
+  struct FaultCurrent {
+    ThreePhase reference{};
+    /// The largest change from `reference`.
+    ThreePhase peak{};
+  };
+
   void track_fault_currents(const SampleHistory& history, bool is_onset);
   void on_mismatch(const BusSample& sample);
   void detect_simultaneous_failures(const BusSample& sample, const BusSample& earlier);
@@ -29,9 +36,9 @@ class CtSupervisor {
   TerminalSet find_cancelling_pairs(const BusSample& sample) const;
 
   LoadEstimator loads_;
-  /// Terminals whose fault current the sum verified before the mismatch, and that still read it; and each one's peak.
+  /// Terminals whose fault current the sum verified before the mismatch, and that still read it.
   TerminalSet fault_terminals_;
-  std::vector<ThreePhase> fault_currents_;
+  std::vector<FaultCurrent> fault_currents_;
   TerminalSet unverified_cts_;
   /// CTs whose load currents ended together, although the voltage remained.
   TerminalSet interrupted_cts_;
@@ -39,6 +46,7 @@ class CtSupervisor {
   TerminalSet conducting_terminals_;
   TerminalSet closed_breakers_at_onset_;
   Tick last_mismatch_tick_;
+  bool is_bus_fault_ = false;
   bool has_failed_pair_ = false;
 };
 

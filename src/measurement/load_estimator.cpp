@@ -7,7 +7,6 @@ namespace {
 
 constexpr int kAveragedSampleCount = 8;
 constexpr double kSaturationLoadRatio = 1.5;
-constexpr double kSaturationMarginPu = 0.7;
 
 }  // namespace
 

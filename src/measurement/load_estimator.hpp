@@ -6,6 +6,9 @@
 
 namespace wabp {
 
+/// No CT saturates on a smaller rise of its current.
+inline constexpr double kSaturationMarginPu = 0.7;
+
 /// Averages each terminal's current over about 250 ms, relative to the bus voltage so that the frequency has no effect.
 class LoadEstimator {
  public:

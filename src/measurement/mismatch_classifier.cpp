@@ -24,14 +24,16 @@ constexpr ReactanceLimit kAmbiguousReactanceLimit{0.0005, 0.01};
 
 }  // namespace
 
-MismatchClassifier::MismatchClassifier(std::size_t terminal_count, double frequency_hz)
-    : onset_(terminal_count, frequency_hz), energized_sample_(onset_.get_baseline()) {}
+MismatchClassifier::MismatchClassifier(std::vector<TerminalSet> parallel_circuits, double frequency_hz)
+    : parallel_circuits_(std::move(parallel_circuits)),
+      onset_(parallel_circuits_.size(), frequency_hz),
+      energized_sample_(onset_.get_baseline()) {}
 
-void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed_vt, const LoadEstimator& loads) {
+void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed_vt, const CtSupervisor& supervisor) {
   const BusSample& sample = history.get_sample(0);
   if (sample.mismatch_pu <= get_mismatch_pickup(sample) &&
       (state_ == BusState::balanced || !exceeds_ct_accuracy(sample))) {
-    on_balanced_sample(sample);
+    on_balanced_sample(sample, supervisor);
     return;
   }
   last_unbalanced_tick_ = sample.tick;
@@ -44,19 +46,21 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
                            kCollapseVoltageStepPu * get_max_magnitude(get_load_sample().voltage);
   }
   if (state_ == BusState::unbalanced) {
+    const LoadEstimator& loads = supervisor.get_loads();
     onset_.on_sample(history, loads.has_overcurrent(sample));
     state_ =
         classify_mismatch(sample, !has_failed_vt && onset_tick_ - onset_.get_baseline().tick <= kMaxBaselineAge, loads);
   }
 }
 
-void MismatchClassifier::on_balanced_sample(const BusSample& sample) {
+void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor) {
   steady_fault_count_ = ct_failure_count_ = 0;
-  if (sample.tick >= last_unbalanced_tick_ + kResetTime) {
+  if (sample.tick >= last_unbalanced_tick_ + kResetTime || (state_ == BusState::faulted && is_dead(sample))) {
     state_ = BusState::balanced;
   }
   if (state_ == BusState::balanced) {
     distrusted_cts_.reset();
+    were_cts_verified_ = supervisor.are_cts_verified();
     if (sample.tick == get_checkpoint_tick(sample.tick) && get_min_magnitude(sample.voltage) > kEnergizedVoltagePu) {
       energized_sample_ = sample;
     }
@@ -73,18 +77,19 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
   if (sample.tick - baseline.tick == kRampTestTime) {
     is_load_mismatch_ = is_load_mismatch(sample, baseline);
   }
+  suspect_cts_ = find_suspect_cts(sample);
   if (has_baseline && !is_dead(baseline) && sample.tick - baseline.tick >= kMinTimeToSaturate &&
       get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) < kMinVoltageChangePu) {
-    distrusted_cts_ = find_suspect_cts(sample);
+    distrusted_cts_ = suspect_cts_;
   }
-  suspect_cts_ = find_suspect_cts(sample);
   if (has_baseline && onset_.is_bus_fault() && suspect_cts_.none() &&
       !(loads.has_overcurrent(baseline) && has_outflow(sample))) {
     return BusState::faulted;
   }
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
   const bool has_hidden_suspect =
-      loads.has_overcurrent(sample) && (onset_.get_hidden_suspects() & sample.closed_breakers).any();
+      (loads.has_overcurrent(sample) || sample.restraint_pu > baseline.restraint_pu + kSaturationMarginPu) &&
+      (onset_.get_hidden_suspects() & sample.closed_breakers).any();
   count_steady_fault_sample(sample, has_baseline && suspect_cts_.none() && !has_hidden_suspect &&
                                         !has_through_fault(sample, get_load_sample()));
   if (steady_fault_count_ >= kSteadySampleCount) {
@@ -98,17 +103,21 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
 TerminalSet MismatchClassifier::find_suspect_cts(const BusSample& sample) const {
   const BusSample& load_sample = get_load_sample();
   const bool has_settled = sample.tick - onset_.get_baseline().tick > 1ms * SampleHistory::kMaxAge;
-  const bool is_fault_at_bus = has_settled && is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
-  const TerminalSet reversed_cts = find_reversed_cts(sample) | onset_.get_reversing_cts();
-  const bool has_equal_sources = is_fault_at_bus && onset_.is_single_step() && onset_.has_voltage_drop() &&
-                                 !is_load_mismatch_ && has_parallel_pair(reversed_cts, load_sample);
-  const TerminalSet open_cts = find_open_cts(sample) | onset_.get_opening_cts();
-  const TerminalSet exempt_cts = (is_fault_at_bus && is_simultaneous_ ? find_passive_loads(sample, load_sample) &
-                                                                            onset_.get_synchronous_loads() & open_cts
-                                                                      : TerminalSet{}) |
-                                 (has_equal_sources ? reversed_cts : TerminalSet{});
+  const bool is_fault_at_bus =
+      has_settled && were_cts_verified_ && is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
+  TerminalSet loads;
+  TerminalSet equal_sources;
+  if (is_fault_at_bus && is_simultaneous_) {
+    loads = find_passive_loads(sample, load_sample) & onset_.get_synchronous_loads();
+  }
+  if (is_fault_at_bus && onset_.is_single_step() && !is_load_mismatch_ &&
+      (onset_.has_voltage_drop() || is_dead(onset_.get_baseline()))) {
+    equal_sources = find_equal_circuits(sample, parallel_circuits_);
+  }
+  const TerminalSet outflows = onset_.get_outflow_terminals();
   return find_unloaded_cts(sample, load_sample) |
-         ((open_cts | reversed_cts) & (~exempt_cts | onset_.get_outflow_terminals()));
+         ((find_open_cts(sample) | onset_.get_opening_cts()) & (~loads | outflows)) |
+         ((find_reversed_cts(sample) | onset_.get_reversing_cts()) & (~equal_sources | outflows));
 }
 
 void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool may_be_fault) {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "measurement/load_estimator.hpp"
+#include "measurement/ct_supervisor.hpp"
 #include "measurement/mismatch_onset.hpp"
 
 namespace wabp {
@@ -18,9 +18,10 @@ enum class BusState : std::uint8_t {
 /// Decides whether the mismatch of a bus section's currents is a bus fault or the error of a failed or saturated CT.
 class MismatchClassifier {
  public:
-  MismatchClassifier(std::size_t terminal_count, double frequency_hz);
+  /// `parallel_circuits` holds, for each terminal, the others that lead to the same buses.
+  MismatchClassifier(std::vector<TerminalSet> parallel_circuits, double frequency_hz);
 
-  void on_sample(const SampleHistory& history, bool has_failed_vt, const LoadEstimator& loads);
+  void on_sample(const SampleHistory& history, bool has_failed_vt, const CtSupervisor& supervisor);
 
   BusState get_state() const { return state_; }
   /// Returns whether a failure of this terminal's CT explains a standing mismatch.
@@ -31,12 +32,13 @@ class MismatchClassifier {
   Tick get_onset() const { return onset_tick_; }
 
  private:
-  void on_balanced_sample(const BusSample& sample);
+  void on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor);
   const BusSample& get_load_sample() const;
   BusState classify_mismatch(const BusSample& sample, bool has_baseline, const LoadEstimator& loads);
   TerminalSet find_suspect_cts(const BusSample& sample) const;
   void count_steady_fault_sample(const BusSample& sample, bool may_be_fault);
 
+  std::vector<TerminalSet> parallel_circuits_;
   BusState state_ = BusState::balanced;
   MismatchOnset onset_;
   BusSample energized_sample_;
@@ -46,6 +48,8 @@ class MismatchClassifier {
   /// The mismatch and a change of the voltage began in the same tick.
   bool is_simultaneous_ = false;
   bool is_load_mismatch_ = false;
+  /// Before the onset.
+  bool were_cts_verified_ = false;
   Tick onset_tick_;
   Tick last_unbalanced_tick_;
   /// For how many consecutive samples each explanation has held.

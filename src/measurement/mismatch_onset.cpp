@@ -7,6 +7,7 @@ namespace {
 
 /// The first tick may hold only part of a step.
 constexpr Duration kRampStartTime = 2ms;
+constexpr double kMinFirstTickShare = 0.05;
 /// Long enough for the phasor filter to settle.
 constexpr Duration kMaxAnalysisTime = 24ms;
 constexpr double kTypicalVariationShare = 0.15;
@@ -75,6 +76,7 @@ void MismatchOnset::start_analysis(const SampleHistory& history) {
   synchronous_loads_.reset();
   is_single_step_ = false;
   is_internal_ = true;
+  first_voltage_drop_pu_ = 0;
 }
 
 void MismatchOnset::on_sample(const SampleHistory& history, bool may_be_saturated) {
@@ -127,11 +129,16 @@ void MismatchOnset::on_unsaturated_sample(const BusSample& sample) {
       subtract_phasors(scale_phasors(subtract_phasors(baseline_.voltage, previous_sample_.voltage), tick_count),
                        subtract_phasors(sample.voltage, baseline_.voltage)),
       sample);
-  voltage_drop_pu_ = drop.real() > -kVoltageErrorPu ? drop.imag() / tick_count : 0;
+  if (tick_count == 1) {
+    first_voltage_drop_pu_ = exceeds_ct_accuracy(baseline_) ? 0 : drop.imag();
+  }
+  const bool is_immediate = first_voltage_drop_pu_ > kMinFirstTickShare * drop.imag() / tick_count;
+  voltage_drop_pu_ = is_immediate && drop.real() > -kVoltageErrorPu ? drop.imag() / tick_count : 0;
   mismatch_step_pu_ = get_max_magnitude(subtract_phasors(sample.mismatch, baseline_.mismatch)) / tick_count;
   for (std::size_t index = 0; index < sample.currents.size(); ++index) {
     outflow_terminals_[index] =
-        has_outflow_step(sample, previous_sample_, baseline_, index) ||
+        compute_outflow_rise(sample, previous_sample_, baseline_, index) >
+            kNoiseCurrentPu + 2 * kMaxOutflowStepRatio * mismatch_step_pu_ ||
         (!has_voltage_drop() && compute_outflow_rise(sample, earlier_sample_, baseline_, index) >
                                     kNoiseCurrentPu + kMinOutflowRatio * sample.mismatch_pu);
   }
@@ -143,38 +150,38 @@ TerminalSet MismatchOnset::find_failing_cts(const BusSample& sample, double mism
   const double min_decay_ratio =
       std::min(to_milliseconds(elapsed - 1ms) / cycle_ms_ * (1 - kFilterLengthTolerance), 1.0);
   const double max_decay_ratio = std::min(to_milliseconds(elapsed) / cycle_ms_ * (1 + kFilterLengthTolerance), 1.0);
-  return find_matching_terminals(sample, unbalanced_phases_, [&](std::size_t index, std::size_t phase) {
-    const double tolerance_pu = std::max(kNoiseCurrentPu, mismatch_share * compute_accuracy_limit(sample, phase));
-    const Phasor remainder = sample.currents[index][phase] + mismatch_share * sample.mismatch[phase];
-    if (elapsed > 1ms * SampleHistory::kMaxAge) {
-      // The margin covers another CT that has just begun to saturate.
-      return get_magnitude(remainder) < tolerance_pu * (1 + mismatch_share);
-    }
-    // The current of one cycle ago leaves the phasor filter along a straight line.
-    const Phasor reading = baseline_.currents[index][phase];
-    const double variation_pu = get_magnitude(reading - earlier_sample_.currents[index][phase]);
-    const bool is_ramping =
-        2 * cycle_ms_ * get_magnitude(reading - previous_sample_.currents[index][phase]) > variation_pu;
-    const Phasor earlier = is_ramping ? earlier_sample_.currents[index][phase] : reading;
-    const Phasor decay = reading + mismatch_share * baseline_.mismatch[phase] - remainder;
-    const double decay_ratio = std::clamp(
-        multiply_phasor(decay, std::conj(earlier)).real() / (std::norm(earlier) + kNoiseCurrentPu * kNoiseCurrentPu),
-        min_decay_ratio, max_decay_ratio);
-    return get_magnitude(decay - decay_ratio * earlier) <
-           tolerance_pu +
-               max_decay_ratio * (kNoiseCurrentPu + get_magnitude(baseline_.mismatch[phase]) * mismatch_share +
-                                  variation_share * variation_pu);
-  });
+  return find_matching_terminals(
+      sample, mismatch_share == kOpenCtShare ? unbalanced_phases_ : get_reversible_phases(unbalanced_phases_),
+      [&](std::size_t index, std::size_t phase) {
+        const double tolerance_pu = std::max(kNoiseCurrentPu, mismatch_share * compute_accuracy_limit(sample, phase));
+        const Phasor remainder = sample.currents[index][phase] + mismatch_share * sample.mismatch[phase];
+        if (elapsed > 1ms * SampleHistory::kMaxAge) {
+          // The margin covers another CT that has just begun to saturate.
+          return get_magnitude(remainder) < tolerance_pu * (1 + mismatch_share);
+        }
+        // The current of one cycle ago leaves the phasor filter along a straight line.
+        const Phasor reading = baseline_.currents[index][phase];
+        const double variation_pu = get_magnitude(reading - earlier_sample_.currents[index][phase]);
+        const bool is_ramping =
+            2 * cycle_ms_ * get_magnitude(reading - previous_sample_.currents[index][phase]) > variation_pu;
+        const Phasor earlier = is_ramping ? earlier_sample_.currents[index][phase] : reading;
+        const Phasor decay = reading + mismatch_share * baseline_.mismatch[phase] - remainder;
+        const double decay_ratio = std::clamp(multiply_phasor(decay, std::conj(earlier)).real() /
+                                                  (std::norm(earlier) + kNoiseCurrentPu * kNoiseCurrentPu),
+                                              min_decay_ratio, max_decay_ratio);
+        return get_magnitude(decay - decay_ratio * earlier) <
+               tolerance_pu +
+                   max_decay_ratio * (kNoiseCurrentPu +
+                                      (exceeds_ct_accuracy(baseline_) ? get_magnitude(baseline_.mismatch[phase]) : 0) +
+                                      variation_share * variation_pu);
+      });
 }
 
 bool MismatchOnset::has_voltage_drop() const { return voltage_drop_pu_ > kMinVoltageDropPu; }
 
 TerminalSet MismatchOnset::get_hidden_suspects() const {
-  if (has_voltage_drop() || is_dead(baseline_)) {
-    return is_single_step_ ? TerminalSet{} : outflow_terminals_;
-  }
-  return mismatch_step_pu_ > kSteepMismatchStepPu && outflow_terminals_.none() ? baseline_.closed_breakers
-                                                                               : outflow_terminals_;
+  const bool is_unexplained = !has_voltage_drop() && !is_dead(baseline_) && mismatch_step_pu_ > kSteepMismatchStepPu;
+  return is_unexplained && outflow_terminals_.none() ? baseline_.closed_breakers : outflow_terminals_;
 }
 
 }  // namespace wabp

@@ -54,6 +54,8 @@ class MismatchOnset {
   /// In each of the first ticks.
   double voltage_drop_pu_ = 0;
   double mismatch_step_pu_ = 0;
+  /// In the tick of the onset; 0 if a smaller mismatch preceded it.
+  double first_voltage_drop_pu_ = 0;
   ThreePhase extrapolated_mismatch_{};
   bool is_single_step_ = false;
   /// No current has risen out of the bus since the onset, which is recent.

@@ -13,7 +13,7 @@ constexpr double kCtNoisePu = 0.01;
 constexpr double kMinFaultedPhaseRatio = 0.3;
 constexpr double kDeadBusLimitPu = 0.1;
 constexpr double kLoadAdmittanceTolerance = 0.1;
-constexpr double kParallelCurrentTolerance = 0.5;
+constexpr double kParallelCurrentTolerance = 0.1;
 constexpr double kMaxCurrentRiseRatio = 2;
 constexpr double kMaxOutflowRatio = 0.12;
 /// Share of a step that a one-cycle filter has passed after kRampTestTime, between those of 50 and 60 Hz.
@@ -23,10 +23,11 @@ constexpr double kRampTestTolerance = 0.25;
 }  // namespace
 
 TerminalSet find_reversed_cts(const BusSample& sample) {
-  return find_matching_terminals(sample, find_unbalanced_phases(sample), [&](std::size_t index, std::size_t phase) {
-    return get_magnitude(sample.mismatch[phase] + 2.0 * sample.currents[index][phase]) <
-           compute_accuracy_limit(sample, phase);
-  });
+  return find_matching_terminals(sample, get_reversible_phases(find_unbalanced_phases(sample)),
+                                 [&](std::size_t index, std::size_t phase) {
+                                   return get_magnitude(sample.mismatch[phase] + 2.0 * sample.currents[index][phase]) <
+                                          compute_accuracy_limit(sample, phase);
+                                 });
 }
 
 TerminalSet find_open_cts(const BusSample& sample) {
@@ -100,17 +101,18 @@ TerminalSet find_unloaded_cts(const BusSample& sample, const BusSample& baseline
          });
 }
 
-bool has_parallel_pair(TerminalSet terminals, const BusSample& baseline) {
-  for (std::size_t first = 0; first < baseline.currents.size(); ++first) {
-    for (std::size_t second = 0; terminals[first] && second < first; ++second) {
-      if (terminals[second] &&
-          get_max_magnitude(subtract_phasors(baseline.currents[first], baseline.currents[second])) <
-              kParallelCurrentTolerance * get_max_magnitude(baseline.currents[first])) {
-        return true;
+TerminalSet find_equal_circuits(const BusSample& sample, std::span<const TerminalSet> parallel_circuits) {
+  TerminalSet terminals;
+  for (std::size_t first = 0; first < sample.currents.size(); ++first) {
+    for (std::size_t second = 0; second < first; ++second) {
+      if (parallel_circuits[first][second] &&
+          get_max_magnitude(subtract_phasors(sample.currents[first], sample.currents[second])) <
+              kParallelCurrentTolerance * get_max_magnitude(sample.currents[first])) {
+        terminals.set(first).set(second);
       }
     }
   }
-  return false;
+  return terminals;
 }
 
 bool is_load_mismatch(const BusSample& sample, const BusSample& baseline) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "measurement/bus_sample.hpp"
 
 // Stateless tests of what can explain a bus section's mismatch. `baseline` is the last balanced sample.
@@ -57,11 +59,16 @@ TerminalSet find_open_cts(const BusSample& sample);
 /// Returns the terminals that drew power, and whose current has followed the voltage in each phase.
 TerminalSet find_passive_loads(const BusSample& sample, const BusSample& baseline);
 
+/// One failure reverses one phase of a terminal, or all three.
+inline PhaseSet get_reversible_phases(PhaseSet unbalanced_phases) {
+  return unbalanced_phases.count() > 1 ? ~PhaseSet{} : unbalanced_phases;
+}
+
 /// Returns the terminals whose CT, if reversed, would cause this mismatch in a steady state.
 TerminalSet find_reversed_cts(const BusSample& sample);
 
-/// Returns whether two of `terminals` carry the same current in `baseline`, as parallel circuits do.
-bool has_parallel_pair(TerminalSet terminals, const BusSample& baseline);
+/// Returns the terminals that carry the same current as one of their `parallel_circuits`.
+TerminalSet find_equal_circuits(const BusSample& sample, std::span<const TerminalSet> parallel_circuits);
 
 /// Returns whether the mismatch, kRampTestTime after `baseline`, is one terminal's load current lost or reversed.
 bool is_load_mismatch(const BusSample& sample, const BusSample& baseline);

@@ -126,10 +126,11 @@ void TerminalMonitor::advance_checkpoints(std::size_t count, TerminalRecord& rec
 }
 
 void TerminalMonitor::update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                                    const ThreePhase& earlier_current, bool is_ct_unverified, const BusConditions& bus,
+                                    const ThreePhase& earlier_current, CtStatus ct_status, const BusConditions& bus,
                                     TerminalRecord& record) {
   const double current_pu = get_max_magnitude(measurement.current);
-  breaker_.on_sample(bus.sample.tick, measurement.is_breaker_closed, current_pu);
+  breaker_.on_sample(bus.sample.tick, measurement.is_breaker_closed, current_pu,
+                     bus.lowest_voltage_pu < kMinLoadVoltagePu);
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
   // The superimposed quantities are wrong while an earlier fault is in their reference. One tick's changes are not.
   const ThreePhase current_step = subtract_phasors(measurement.current, previous_current_);
@@ -145,26 +146,29 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
                   record);
   masking_monitor_.update_record(bus.sample, bus.has_failed_vt, record);
-  if (is_ct_unverified) {
+  if (ct_status != CtStatus::verified) {
     record.currents.overcurrent_phases |= kCtUnverifiedBit;
   }
-  update_voltages(bus, current_step, find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio),
-                  record);
+  const PhaseSet decaying_phases =
+      encode_phases(~find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio));
+  const bool is_steady =
+      ct_status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
+  update_voltages(bus, current_step, (~decaying_phases).to_ulong() | (is_steady ? kCtSteadyBit : 0U), record);
 }
 
 void TerminalMonitor::update_voltages(const BusConditions& bus, const ThreePhase& current_step,
-                                      PhaseSet conducting_phases, TerminalRecord& record) const {
+                                      std::uint8_t ct_evidence, TerminalRecord& record) const {
   record.voltages = {};
-  if (!record.has_flag(TerminalFlag::breaker_closed) || bus.has_failed_vt ||
-      !(is_disturbed(record.direction) || record.is_ct_unverified())) {
+  // For a cycle after the breaker closes, the phasor filter holds a bus voltage that was not the branch's.
+  if (!breaker_.is_steadily_closed(bus.sample.tick) || bus.has_failed_vt ||
+      !(is_disturbed(record.direction) || record.is_ct_unverified() || record.has_flag(TerminalFlag::undervoltage))) {
     return;
   }
   if (const std::optional<ThreePhase> voltages = compensator_.divide_by_impedance(bus.sample.voltage)) {
     const PhaseCurrents encoded = encode_currents<std::int16_t>(*voltages, {});
     const double step = std::ldexp(get_max_magnitude(current_step) * kCurrentUnitsPerPu, -record.currents.exponent);
     record.voltages = {encoded.exponent, encoded.mantissas, impedance_share_,
-                       static_cast<std::int16_t>(std::min<double>(step, INT16_MAX)),
-                       static_cast<std::uint8_t>(~encode_phases(~conducting_phases) & 7U)};
+                       static_cast<std::int16_t>(std::min<double>(step, INT16_MAX)), ct_evidence};
     record.currents.overcurrent_phases |= kHasVoltagesBit;
   }
 }

@@ -44,7 +44,7 @@ class TerminalMonitor {
 
   /// `record` holds the bus section's flags.
   void update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                     const ThreePhase& earlier_current, bool is_ct_unverified, const BusConditions& bus,
+                     const ThreePhase& earlier_current, CtStatus ct_status, const BusConditions& bus,
                      TerminalRecord& record);
 
   std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
@@ -58,7 +58,7 @@ class TerminalMonitor {
                               bool is_disturbed);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
                        std::uint8_t overcurrent_phases, TerminalRecord& record);
-  void update_voltages(const BusConditions& bus, const ThreePhase& current_step, PhaseSet conducting_phases,
+  void update_voltages(const BusConditions& bus, const ThreePhase& current_step, std::uint8_t ct_evidence,
                        TerminalRecord& record) const;
 
   CurrentCompensator compensator_;

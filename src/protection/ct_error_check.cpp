@@ -11,7 +11,12 @@ constexpr std::int64_t kVoltageErrorPerMille = 10;
 constexpr std::int64_t kImpedanceErrorPerMille = 50;
 /// A clock error of 100 us is 38 milliradians at 60 Hz.
 constexpr std::int64_t kMaxRotationPerMille = 45;
+constexpr std::int64_t kMaxUnexplainedPerMille = 600;
 constexpr std::int64_t kCurrentNoise = kCurrentUnitsPerPu / 50;
+/// Above this current, the ratio errors of the CTs limit the resolution of a bus sum more than their noise does.
+constexpr std::int64_t kNoiseFreeCurrent = kCurrentUnitsPerPu * 16 / 10;
+/// The charging bound is at least a tenth of the compensated charging current.
+constexpr std::int64_t kChargingBoundMultiple = 10;
 constexpr std::int64_t kSignatureTolerancePerMille = 15;
 /// The phasor filter's ramp changes a current by more than this share of its present value in each tick.
 constexpr std::int64_t kSettledStepPerMille = 40;
@@ -56,78 +61,128 @@ IntegerPhases compute_junction_voltage(const TerminalRecord& end, const IntegerP
   });
 }
 
-/// On a healthy branch, the other ends' measurements give the voltage at `suspect` without the use of its CT.
-bool contradicts_voltages(const TerminalRecord& suspect, const TerminalRecord& other,
-                          const IntegerPhases& differential) {
-  if (&suspect == &other || !suspect.has_voltages() || !other.has_voltages()) {
-    return false;
+class BranchCheck {
+ public:
+  explicit BranchCheck(ZoneRecords records) : records_(records) {
+    for (const TerminalRecord* end : records) {
+      differential_ =
+          make_phases([&](std::size_t phase) { return differential_[phase] + decode_phase(end->currents, phase); });
+      current_step_ += end->has_voltages() ? std::abs(end->voltages.current_step * get_scale(end->currents)) : 0;
+      has_failed_vt_ |= end->has_flag(TerminalFlag::instrument_failed) && end->has_flag(TerminalFlag::breaker_closed) &&
+                        !end->is_ct_unverified();
+    }
   }
-  const IntegerPhases voltage = decode_phases(suspect.voltages);
-  const IntegerPhases expected = compute_junction_voltage(suspect, differential);
-  const IntegerPhases actual = compute_junction_voltage(other, {});
-  const IntegerPhases residual =
-      remove_component(make_phases([&](std::size_t phase) { return expected[phase] - actual[phase]; }),
-                       make_phases([&](std::size_t phase) { return get_quadrature(voltage[phase]); }),
-                       -kMaxRotationPerMille, kMaxRotationPerMille);
-  const IntegerPhases through_current =
-      make_phases([&](std::size_t phase) { return differential[phase] - decode_phase(suspect.currents, phase); });
-  const std::int64_t largest_current =
-      std::max(compute_max_magnitude(through_current), compute_max_magnitude(decode_phases(other.currents)));
-  const std::int64_t other_error =
-      other.is_ct_unverified() ? std::abs(other.currents.error_bound * get_scale(other.currents)) : 0;
-  return compute_max_magnitude(residual) >
-         kCurrentNoise + other_error +
-             (kVoltageErrorPerMille * compute_max_magnitude(voltage) + kImpedanceErrorPerMille * largest_current) /
-                 kPerMille;
-}
 
-/// An open CT reads none of the differential current and a reversed one half of it, plus the part of its earlier
-/// current that is still in the phasor filter.
-bool resembles_failed_ct(const TerminalRecord& end, const IntegerPhases& differential) {
-  const std::size_t phase = find_largest_phase(differential);
-  const auto matches_share = [&](const Checkpoint& checkpoint, std::int64_t half_count) {
-    const IntegerPhasor remainder =
-        decode_phase(end.currents, phase) - scale_phasor(differential[phase], half_count, 2);
-    const IntegerPhasor earlier = decode_phase(checkpoint.currents, phase);
-    const std::int64_t reference = compute_magnitude(earlier) + half_count * compute_magnitude(differential[phase]);
-    return compute_max_magnitude(remove_component({remainder}, {earlier}, 0, kPerMille)) <
-           kCurrentNoise + kSignatureTolerancePerMille * reference / kPerMille;
-  };
-  return std::ranges::any_of(as_span(end.checkpoints), [&](const Checkpoint& checkpoint) {
-    return ((end.voltages.conducting_phases >> phase & 1U) == 0 && matches_share(checkpoint, 0)) ||
-           matches_share(checkpoint, 1);
-  });
-}
-
-bool has_settled(ZoneRecords records, const IntegerPhases& differential) {
-  std::int64_t step = 0;
-  for (const TerminalRecord* record : records) {
-    step += record->has_voltages() ? std::abs(record->voltages.current_step * get_scale(record->currents)) : 0;
+  /// Returns whether the currents alone leave doubt about the end's CT.
+  bool is_suspect(const TerminalRecord& end) const {
+    if (end.is_ct_unverified() && !end.has_ct_evidence(kCtSteadyBit)) {
+      return true;
+    }
+    if (end.direction == Direction::open) {
+      return false;
+    }
+    if (end.is_ct_unverified() || end.has_flag(TerminalFlag::bus_unbalanced)) {
+      return resembles_open_ct(end) || resembles_reversed_ct(end, kChargingBoundMultiple) ||
+             (!end.has_flag(TerminalFlag::bus_unbalanced) && resembles_saturated_reversed_ct(end));
+    }
+    // The bus sum can take a whole cycle to reveal a CT that failed as a bus fault began.
+    const std::int64_t magnitude = compute_max_magnitude(differential_);
+    return !has_failed_vt_ && current_step_ >= kSettledStepPerMille * magnitude / kPerMille &&
+           (resembles_open_ct(end) || (magnitude < kNoiseFreeCurrent && resembles_reversed_ct(end, 0)));
   }
-  return step < kSettledStepPerMille * compute_max_magnitude(differential) / kPerMille;
-}
+
+  /// Returns whether the voltages show that no error of the end's CT explains the differential current.
+  bool is_cleared_by_voltages(const TerminalRecord& end, std::int64_t impedance_error_per_mille) const {
+    return end.has_voltages() && std::ranges::any_of(records_, [&](const TerminalRecord* other) {
+             return other != &end && other->has_voltages() &&
+                    compute_fault_residual(end, *other) > compute_tolerance(end, *other, impedance_error_per_mille);
+           });
+  }
+
+ private:
+  /// On a healthy branch, the other ends' measurements give the voltage at `end` without the use of its CT. A fault
+  /// adds a residual: its current times its relative distance from `end`. Returns 0 for a residual in another
+  /// direction, such as that of a failing VT.
+  std::int64_t compute_fault_residual(const TerminalRecord& end, const TerminalRecord& other) const {
+    const IntegerPhases expected = compute_junction_voltage(end, differential_);
+    const IntegerPhases actual = compute_junction_voltage(other, {});
+    const IntegerPhases residual = remove_component(
+        make_phases([&](std::size_t phase) { return expected[phase] - actual[phase]; }),
+        make_phases([&](std::size_t phase) { return get_quadrature(decode_phase(end.voltages, phase)); }),
+        -kMaxRotationPerMille, kMaxRotationPerMille);
+    const std::int64_t magnitude = compute_max_magnitude(residual);
+    const std::int64_t unexplained = compute_max_magnitude(remove_component(residual, differential_, 0, kPerMille));
+    return unexplained < magnitude * kMaxUnexplainedPerMille / kPerMille ? magnitude : 0;
+  }
+
+  std::int64_t compute_tolerance(const TerminalRecord& end, const TerminalRecord& other,
+                                 std::int64_t impedance_error_per_mille) const {
+    const IntegerPhases through_current =
+        make_phases([&](std::size_t phase) { return differential_[phase] - decode_phase(end.currents, phase); });
+    const std::int64_t largest_current =
+        std::max(compute_max_magnitude(through_current), compute_max_magnitude(decode_phases(other.currents)));
+    const bool may_other_be_wrong = other.has_flag(TerminalFlag::bus_unbalanced) ||
+                                    (other.is_ct_unverified() && !other.has_ct_evidence(kCtSteadyBit));
+    return kCurrentNoise + (may_other_be_wrong ? std::abs(other.currents.error_bound * get_scale(other.currents)) : 0) +
+           (kVoltageErrorPerMille * compute_max_magnitude(decode_phases(end.voltages)) +
+            impedance_error_per_mille * largest_current) /
+               kPerMille;
+  }
+
+  bool resembles_open_ct(const TerminalRecord& end) const {
+    const std::size_t phase = find_largest_phase(differential_);
+    return !end.has_ct_evidence(1U << phase) && is_filter_remainder(end, decode_phase(end.currents, phase), 0);
+  }
+
+  /// A reversed CT reads half of the differential current, apart from the compensation of its charging current.
+  bool resembles_reversed_ct(const TerminalRecord& end, std::int64_t charging_bound_multiple) const {
+    const std::size_t phase = find_largest_phase(differential_);
+    return is_filter_remainder(
+        end, decode_phase(end.currents, phase) - scale_phasor(differential_[phase], 1, 2),
+        kSignatureTolerancePerMille * compute_magnitude(differential_[phase]) / kPerMille +
+            charging_bound_multiple * std::abs(end.currents.charging_bound * get_scale(end.currents)));
+  }
+
+  /// Saturation makes a reversed CT read less than the other ends' current, and lead it by under 45 degrees.
+  bool resembles_saturated_reversed_ct(const TerminalRecord& end) const {
+    const std::size_t phase = find_largest_phase(differential_);
+    const IntegerPhasor reading = decode_phase(end.currents, phase);
+    const IntegerPhasor others = differential_[phase] - reading;
+    const std::int64_t leading = compute_dot_product(reading, get_quadrature(others));
+    return (end.currents.overcurrent_phases >> phase & 1U) != 0 && compute_norm(reading) < compute_norm(others) &&
+           leading > 0 && leading < compute_dot_product(reading, others);
+  }
+
+  /// Returns whether `current` may be the part of an earlier current that is still in the phasor filter.
+  bool is_filter_remainder(const TerminalRecord& end, IntegerPhasor current, std::int64_t tolerance) const {
+    return std::ranges::any_of(as_span(end.checkpoints), [&](const Checkpoint& checkpoint) {
+      const IntegerPhasor earlier = decode_phase(checkpoint.currents, find_largest_phase(differential_));
+      return compute_max_magnitude(remove_component({current}, {earlier}, 0, kPerMille)) <
+             tolerance + kCurrentNoise + kSignatureTolerancePerMille * compute_magnitude(earlier) / kPerMille;
+    });
+  }
+
+  ZoneRecords records_;
+  IntegerPhases differential_{};
+  /// Bounds the change of `differential_` in the last tick.
+  std::int64_t current_step_ = 0;
+  bool has_failed_vt_ = false;
+};
 
 }  // namespace
 
 bool may_be_ct_error(ZoneRecords records) {
-  IntegerPhases differential{};
-  for (const TerminalRecord* record : records) {
-    differential =
-        make_phases([&](std::size_t phase) { return differential[phase] + decode_phase(record->currents, phase); });
-  }
-  const bool has_failed_vt = std::ranges::any_of(records, [](const TerminalRecord* end) {
-    return end->has_flag(TerminalFlag::instrument_failed) && end->has_flag(TerminalFlag::breaker_closed) &&
-           !end->is_ct_unverified();
-  });
+  const BranchCheck check(records);
   return std::ranges::any_of(records, [&](const TerminalRecord* end) {
-    // The bus sum can take a whole cycle to reveal a CT that failed as a bus fault began.
-    const bool is_suspect = end->is_ct_unverified() ||
-                            (!has_failed_vt && end->direction != Direction::open &&
-                             (end->has_flag(TerminalFlag::bus_unbalanced) || !has_settled(records, differential)) &&
-                             resembles_failed_ct(*end, differential));
-    return is_suspect && std::ranges::none_of(records, [&](const TerminalRecord* other) {
-             return contradicts_voltages(*end, *other, differential);
-           });
+    return check.is_suspect(*end) && !check.is_cleared_by_voltages(*end, kImpedanceErrorPerMille);
+  });
+}
+
+bool excludes_saturation(ZoneRecords records) {
+  const BranchCheck check(records);
+  return std::ranges::all_of(records, [&](const TerminalRecord* end) {
+    return !end->has_flag(TerminalFlag::bus_unbalanced) &&
+           check.is_cleared_by_voltages(*end, 2 * kImpedanceErrorPerMille);
   });
 }
 

@@ -8,4 +8,7 @@ namespace wabp {
 /// not cover; see docs/fault-rule.md. No record may be missing.
 bool may_be_ct_error(ZoneRecords records);
 
+/// Returns whether every bus sum and the voltages agree that no saturated CT causes a branch's differential current.
+bool excludes_saturation(ZoneRecords records);
+
 }  // namespace wabp

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protection/ct_error_check.hpp"
+
 namespace wabp {
 namespace {
 
@@ -161,6 +163,9 @@ Differential make_differential(const ZoneSettings& settings, ZoneRecords records
     } else {
       differential.add_record(*record);
     }
+  }
+  if (excludes_saturation(records)) {
+    differential.exclude_saturation();
   }
   return differential;
 }

@@ -34,6 +34,8 @@ class Differential {
 
   void add_record(const TerminalRecord& record);
   void add_checkpoint(const Checkpoint& checkpoint);
+  /// Call after the last record.
+  void exclude_saturation() { through_fault_phases_ = 0; }
 
   /// Returns whether any element exceeds `level_percent` of its pickup and first slope.
   bool exceeds_characteristic(int level_percent) const;

@@ -48,7 +48,7 @@ class HistoryAssessor {
       report(Finding::second_window);
     }
     if (decisions.empty()) {
-      report(!fault.is_detectable ? Finding::undetectable : is_refused ? Finding::refused : Finding::unreported);
+      report(!period.is_detectable ? Finding::undetectable : is_refused ? Finding::refused : Finding::unreported);
       return;
     }
     ++assessment_.counts[Finding::tripped];

@@ -57,8 +57,10 @@ class CaseSimulation {
       bool is_cleared = true;
       for (const auto& [breaker, opening_ms] : fault.openings) {
         is_cleared &= time_ms >= opening_ms;
-        if (time_ms == opening_ms) {
+        if (time_ms == opening_ms || (index == 0 && time_ms == case_.outage_from_ms)) {
           solver_.set_breaker_closed(breaker, false);
+        } else if (index == 0 && time_ms == 0 && case_.outage_from_ms) {
+          solver_.set_breaker_closed(breaker, true);
         }
       }
       if (time_ms >= fault.inception_ms && !is_cleared) {

@@ -29,6 +29,10 @@ class CaseBuilder {
     if (random_.draw_bernoulli(0.75)) {
       add_failures(random_.draw_bernoulli(0.7) ? terminal : draw_terminal(get_bus_zone(plan_, case_.bus)));
     }
+    if (random_.draw_bernoulli(0.1)) {
+      case_.outage_from_ms = draw_integer(-200, -50);
+      case_.first_event_ms = std::min(case_.first_event_ms, *case_.outage_from_ms);
+    }
     return case_;
   }
 
@@ -142,6 +146,9 @@ std::string format_failure_case(const Plan& plan, const FailureCase& failure_cas
   std::string text = fmt::format(
       "case {}, {} terminals{}{}", failure_case.seed, get_bus_zone(plan, failure_case.bus).terminals.size(),
       failure_case.has_saturation ? ", saturation" : "", failure_case.unprotected_zone ? ", line as feeder" : "");
+  if (failure_case.outage_from_ms) {
+    text += fmt::format(", open from {} ms", *failure_case.outage_from_ms);
+  }
   for (const CaseFault& fault : failure_case.faults) {
     const std::string element = fault.zone ? fmt::format("{} {}", get_name(plan.zones[to_underlying(*fault.zone)].kind),
                                                          to_underlying(*fault.zone))

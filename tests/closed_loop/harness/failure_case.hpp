@@ -37,6 +37,8 @@ struct FailureCase {
   std::vector<CaseFailure> failures;
   /// Whether the first fault saturates its own CT and that of the strongest other terminal.
   bool has_saturation = false;
+  /// If set, the first fault's breakers are open from this time, and close onto the fault.
+  std::optional<int> outage_from_ms;
   /// A line that the substations treat as a feeder, which gives a feeder fault a reactance.
   std::optional<ZoneId> unprotected_zone;
 };
