@@ -37,3 +37,5 @@ the selection, with a warning where a cut suspends both masters' majorities.
 
 The closed form uses the witnesses' own timing constants. Its error through a crash, about 0.3 ms either way, is the
 size of the unknown phase of the holder's last bid in its 0.5 ms interval.
+
+The search was later extended, and small areas may get three witnesses: see [failure-class-misses.md](failure-class-misses.md).
