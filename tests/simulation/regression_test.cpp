@@ -23,9 +23,9 @@ TEST_P(ProtectionRegression, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
                          testing::Values("line_fault_refused_during_bus_fault", "line_fault_outlasts_bus_fault",
                                          "line_fault_begins_with_bus_fault", "standby_clock_steps_forward",
-                                         "reversed_ct_near_fault", "reversed_ct_at_bolted_fault",
-                                         "open_ct_at_resistive_fault", "open_ct_near_bolted_fault",
-                                         "ct_saturated_twice", "open_ct_before_bus_fault"),
+                                         "drift_begins_during_pause", "reversed_ct_near_fault",
+                                         "reversed_ct_at_bolted_fault", "open_ct_at_resistive_fault",
+                                         "open_ct_near_bolted_fault", "ct_saturated_twice", "open_ct_before_bus_fault"),
                          [](const auto& parameter) { return parameter.param; });
 
 INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,

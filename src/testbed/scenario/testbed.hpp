@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "testbed/scenario/decision_trigger.hpp"
 #include "testbed/scenario/scenario.hpp"
 
@@ -15,7 +17,7 @@ struct ClockError {
   Duration step_sum{};
 
   Duration get_offset(Timestamp now) const {
-    return offset + std::chrono::duration_cast<Duration>((now - since) * (drift_ppm * 1e-6));
+    return offset + std::chrono::duration_cast<Duration>(std::max(now - since, Duration{}) * (drift_ppm * 1e-6));
   }
 };
 BOOST_DESCRIBE_STRUCT(ClockError, (), (offset, since, drift_ppm, step_sum))
