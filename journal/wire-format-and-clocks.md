@@ -44,9 +44,14 @@ one direction moves it by `d` and the offset by `d / 2`. An offset that is still
 now counts after three reports. The minima also age in seven steps of 50 ms instead of two of 250 ms, since the estimate lags by
 their window.
 
-| 6 of 24 substations drift, 140 faults | Excused healthy trips, before | After |
-|---|---|---|
-| 400 ppm | 8 | 0 |
-| 2,000 ppm | 32 | 2 |
+The first reference was the least round trip of the agreeing reports. Four campaign runs defeated it: a drift of about
+4,000 ppm for 0.2 s shortens one direction at once and lengthens the other only when its minima have aged out, so the reference
+learned a round trip that never existed. After its first six reports it now moves by at most 5 us a report.
+
+| Healthy trips | 1 s timeout | Least round trip | Rate-limited reference |
+|---|---|---|---|
+| Excused; 6 of 24 substations drift by 400 ppm, 140 faults | 8 | 0 | 0 |
+| The same at 2,000 ppm | 32 | 2 | 7 |
+| Not excused, in the four campaign runs | not run | 13 | 0 |
 
 At 2,000 ppm the lag of the minima alone is 0.3 ms. A free-running crystal drifts by under 100 ppm.

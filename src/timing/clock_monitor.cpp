@@ -15,8 +15,10 @@ constexpr Duration kSettlingTime = 700ms;
 constexpr Duration kDisagreementTimeout = 1s;
 constexpr std::size_t kMaxRequiredReports = 3;
 constexpr int kRequiredDriftReports = 3;
-/// The most that Peer::base_round_trip rises with one report, so that it follows a longer route and not jitter.
-constexpr Duration kMaxRoundTripRise = 5us;
+/// Peer::base_round_trip is the minimum of this many reports. Later ones change it by at most kMaxRoundTripChange,
+/// because drift shortens the measured round trip until the minima have aged out.
+constexpr int kInitialReportCount = 6;
+constexpr Duration kMaxRoundTripChange = 5us;
 
 }  // namespace
 
@@ -77,12 +79,20 @@ void ClockMonitor::on_peer_report(std::size_t peer_index, std::optional<Duration
 
 void ClockMonitor::detect_drift(Peer& peer, Duration offset, Duration round_trip) const {
   if (std::chrono::abs(offset) <= offset_tolerance_) {
-    peer.base_round_trip = std::min(round_trip, peer.base_round_trip.value_or(round_trip) + kMaxRoundTripRise);
+    const Duration change = round_trip - peer.base_round_trip;
+    if (peer.base_report_count == 0 || std::chrono::abs(change) > 4 * offset_tolerance_) {
+      peer.base_round_trip = round_trip;
+      peer.base_report_count = 1;
+    } else if (++peer.base_report_count <= kInitialReportCount) {
+      peer.base_round_trip += std::min(change, Duration{});
+    } else {
+      peer.base_round_trip += std::clamp(change, -kMaxRoundTripChange, kMaxRoundTripChange);
+    }
   }
   // Drift leaves the round trip constant. A delay change in one direction moves the offset by half of its size.
   const bool has_drifted =
-      peer.base_round_trip &&
-      std::chrono::abs(offset) - std::chrono::abs(round_trip - *peer.base_round_trip) / 2 > offset_tolerance_;
+      peer.base_report_count > 0 &&
+      std::chrono::abs(offset) - std::chrono::abs(round_trip - peer.base_round_trip) / 2 > offset_tolerance_;
   peer.drift_report_count = has_drifted ? std::min(peer.drift_report_count + 1, kRequiredDriftReports) : 0;
 }
 

@@ -38,8 +38,9 @@ class ClockMonitor {
     std::array<Duration, 7> minima{};
     std::optional<Duration> offset;
     Duration reported_at{};
-    /// The least round trip of the recent reports that agreed.
-    std::optional<Duration> base_round_trip;
+    /// The usual round trip of the reports that agreed, and their number on the present route.
+    Duration base_round_trip{};
+    std::int64_t base_report_count = 0;
     /// Consecutive reports with an offset above the tolerance that no change of the round trip explains.
     int drift_report_count = 0;
   };

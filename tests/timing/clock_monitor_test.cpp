@@ -94,6 +94,11 @@ TEST_F(ClockMonitorTest, DetectsADriftOf500PpmBefore700Microseconds) {
   }
 }
 
+TEST_F(ClockMonitorTest, DetectsADriftThatEndsBeforeTheMinimaAgeOut) {
+  run_for(1s);
+  EXPECT_EQ(run_for(200ms, 4us) + run_for(550ms), 1);
+}
+
 TEST_F(ClockMonitorTest, IgnoresAQueueInOneDirection) {
   run_for(1s);
   queue_delay = 5ms;
