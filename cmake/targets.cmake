@@ -29,6 +29,17 @@ function(wabp_reduce_optimization target)
   target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-O1>)
 endfunction()
 
+# Optimizes `target` for size, because a daemon's start-up code stays resident.
+function(wabp_optimize_for_size target)
+  target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-Os>)
+endfunction()
+
+# The same for the given sources of the current directory.
+function(wabp_optimize_sources_for_size)
+  wabp_exclude_from_unity_build(${ARGN})
+  set_source_files_properties(${ARGN} PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-Os>)
+endfunction()
+
 # Builds the current directory's sources as the installed program `name`. Further arguments are its dependencies.
 function(wabp_add_program name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

@@ -1,3 +1,3 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
 wabp_add_library(config wabp_control PkgConfig::tomlplusplus)
-wabp_reduce_optimization(wabp_config)
+wabp_optimize_for_size(wabp_config)

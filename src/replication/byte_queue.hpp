@@ -25,6 +25,7 @@ class ByteQueue {
   }
 
   /// Producer.
+  bool is_drained() const { return bytes_.write_available() == capacity_; }
   bool is_half_full() const { return bytes_.write_available() < capacity_ / 2; }
 
   /// Consumer.

@@ -7,6 +7,8 @@ namespace wabp {
 namespace {
 
 constexpr int kCompressionLevel = 1;
+/// Above the size of a substation's batches, so that a substation needs no memory for the compressor.
+constexpr std::size_t kMinCompressedSize = std::size_t{32} * 1024;
 
 struct BatchPrefix {
   BatchHeader header;
@@ -34,7 +36,7 @@ std::size_t get_max_batch_size(std::size_t batch_size) { return batch_size + kMa
 
 ByteVector encode_batch(const LogBatch& batch) {
   const ByteSpan entries = batch.entries.get_bytes();
-  if (get_encoded_size(BatchPrefix{}) + entries.size() > kLogFragmentSize) {
+  if (entries.size() >= kMinCompressedSize) {
     const auto buffer = std::make_unique_for_overwrite<std::uint8_t[]>(entries.size());
     const std::size_t size =
         ZSTD_compress(buffer.get(), entries.size(), entries.data(), entries.size(), kCompressionLevel);

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "replication/byte_queue.hpp"
+#include "replication/entry_queue.hpp"
 #include "replication/log_record.hpp"
 #include "replication/log_role.hpp"
 
@@ -30,12 +30,12 @@ class MessageQueue : public ByteQueue {
 /// Everything that the decision thread and the log thread share.
 struct LogChannel {
   explicit LogChannel(const LogRole& role)
-      : appended_entries(role.entry_queue_capacity, kMaxEntrySize),
+      : appended_entries(role.entry_queue_capacity),
         inbound_messages(role.message_queue_capacity),
         outbound_messages(role.message_queue_capacity) {}
 
   // Written by the decision thread.
-  ByteQueue appended_entries;
+  EntryQueue appended_entries;
   MessageQueue inbound_messages;
 
   // Written by the log thread.

@@ -3,6 +3,8 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <array>
+#include <cstdlib>
+#include <tuple>
 
 #include "runtime/file_descriptor.hpp"
 
