@@ -77,15 +77,20 @@ class OutcomeCheck {
     });
   }
 
-  /// Returns whether the zone's substations and all their neighbors were down from inception until clearance.
+  /// Returns whether the zone's substations and all their neighbors were down from inception until clearance, and the
+  /// former have not returned to report the outage.
   bool is_unobservable(const Demand& demand) const {
     const SubstationSet own_substations = get_substations(analysis_.get_zone(demand.zone).terminals);
     const auto is_own = [&](NodeId node) { return std::ranges::count(as_span(own_substations), node) > 0; };
     const auto is_down = [&](NodeId node) { return analysis_.get_timeline(node).is_down_throughout(demand.span); };
-    return std::ranges::all_of(analysis_.description.topology.zones, [&](const ZoneConfig& zone) {
-      return std::ranges::none_of(zone.terminals, is_own, &ZoneTerminal::substation) ||
-             std::ranges::all_of(zone.terminals, is_down, &ZoneTerminal::substation);
-    });
+    const auto has_returned = [&](NodeId node) {
+      return !analysis_.get_timeline(node).is_down_throughout({demand.span.from, analysis_.description.ended_at});
+    };
+    return std::ranges::none_of(as_span(own_substations), has_returned) &&
+           std::ranges::all_of(analysis_.description.topology.zones, [&](const ZoneConfig& zone) {
+             return std::ranges::none_of(zone.terminals, is_own, &ZoneTerminal::substation) ||
+                    std::ranges::all_of(zone.terminals, is_down, &ZoneTerminal::substation);
+           });
   }
 
   void mark_unobservable(const Demand& demand, FaultReport& result) {
