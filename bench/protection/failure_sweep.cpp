@@ -11,6 +11,8 @@ int main(int argc, char** argv) try {
   app.add_option("--first-case", options.first_case, "Seed of the first case");
   app.add_option("--cases", options.case_count, "Number of cases");
   app.add_option("--grid", options.grid.case_path, "Grid file or directory, in place of generated grids");
+  app.add_option("--clock-error-us", options.clock_error_us, "Largest undetected clock difference")
+      ->check(CLI::Range(0, 2000));
   app.add_flag("--trace", options.is_traced, "Print the measurements and the zones' records at each tick");
   CLI11_PARSE(app, argc, argv);
   wabp::SweepResult result = wabp::run_failure_sweep(options);

@@ -75,7 +75,7 @@ struct BranchVoltages {
   /// The terminal's voltages divided by the branch's series impedance, encoded like BlockCurrents.
   std::uint8_t exponent = 0;
   std::array<std::int16_t, 6> mantissas{};
-  /// BranchImpedance::share, in units of 1 / kImpedanceShareUnits.
+  /// BranchImpedance::share, in units of 1 / kImpedanceShareUnits. 0 if the bus VT does not measure the branch.
   std::uint8_t impedance_share = 0;
   /// The largest change of a phase current in the last tick, with the exponent of the record's currents.
   std::int16_t current_step = 0;

@@ -31,7 +31,8 @@ bool has_rising_outflow(const SampleHistory& history, std::size_t index) {
       return false;
     }
   }
-  return true;
+  return sum_norms(history.get_sample(1).voltage) <
+         sum_norms(history.get_sample(kMinVerifiedTickCount + 1).voltage) + kVoltageErrorPu;
 }
 
 }  // namespace
@@ -43,7 +44,7 @@ void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   track_fault_currents(history, has_mismatch && sample.tick >= last_mismatch_tick_ + kFilterSettlingTime);
   if (has_mismatch) {
     on_mismatch(sample);
-  } else if (is_bus_fault_ && is_dead(sample)) {
+  } else if (is_bus_fault_ && conducting_terminals_.none()) {
     unverified_cts_.reset();
   }
   if (!has_failed_vt) {

@@ -12,7 +12,6 @@ constexpr Duration kResetTime = 10ms;
 constexpr Duration kMaxBaselineAge = 4ms;
 
 constexpr double kEnergizedVoltagePu = 0.8;
-constexpr double kCollapseVoltageStepPu = 0.015;
 constexpr double kMinVoltageChangePu = 0.001;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
@@ -41,9 +40,6 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
     state_ = BusState::unbalanced;
     onset_tick_ = sample.tick;
     onset_.start_analysis(history);
-    is_simultaneous_ = !exceeds_ct_accuracy(onset_.get_baseline()) &&
-                       get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) >
-                           kCollapseVoltageStepPu * get_max_magnitude(get_load_sample().voltage);
   }
   if (state_ == BusState::unbalanced) {
     const LoadEstimator& loads = supervisor.get_loads();
@@ -55,12 +51,15 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
 
 void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor) {
   steady_fault_count_ = ct_failure_count_ = 0;
+  was_fault_ = false;
   if (sample.tick >= last_unbalanced_tick_ + kResetTime || (state_ == BusState::faulted && is_dead(sample))) {
     state_ = BusState::balanced;
   }
   if (state_ == BusState::balanced) {
     distrusted_cts_.reset();
-    were_cts_verified_ = supervisor.are_cts_verified();
+    if (supervisor.are_cts_verified()) {
+      last_verified_tick_ = sample.tick;
+    }
     if (sample.tick == get_checkpoint_tick(sample.tick) && get_min_magnitude(sample.voltage) > kEnergizedVoltagePu) {
       energized_sample_ = sample;
     }
@@ -82,8 +81,10 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
       get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) < kMinVoltageChangePu) {
     distrusted_cts_ = suspect_cts_;
   }
-  if (has_baseline && onset_.is_bus_fault() && suspect_cts_.none() &&
-      !(loads.has_overcurrent(baseline) && has_outflow(sample))) {
+  const bool is_fault = has_baseline && onset_.is_bus_fault() && suspect_cts_.none() &&
+                        !(loads.has_overcurrent(baseline) && has_outflow(sample));
+  // A CT that recovers in the middle of a tick shows its current only in the next one.
+  if (std::exchange(was_fault_, is_fault) && is_fault) {
     return BusState::faulted;
   }
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
@@ -103,15 +104,15 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
 TerminalSet MismatchClassifier::find_suspect_cts(const BusSample& sample) const {
   const BusSample& load_sample = get_load_sample();
   const bool has_settled = sample.tick - onset_.get_baseline().tick > 1ms * SampleHistory::kMaxAge;
-  const bool is_fault_at_bus =
-      has_settled && were_cts_verified_ && is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
+  const bool is_fault_at_bus = has_settled && (onset_.has_voltage_drop() || is_dead(onset_.get_baseline())) &&
+                               onset_tick_ <= last_verified_tick_ + 2ms &&
+                               is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
   TerminalSet loads;
   TerminalSet equal_sources;
-  if (is_fault_at_bus && is_simultaneous_) {
+  if (is_fault_at_bus) {
     loads = find_passive_loads(sample, load_sample) & onset_.get_synchronous_loads();
   }
-  if (is_fault_at_bus && onset_.is_single_step() && !is_load_mismatch_ &&
-      (onset_.has_voltage_drop() || is_dead(onset_.get_baseline()))) {
+  if (is_fault_at_bus && onset_.is_single_step() && !is_load_mismatch_) {
     equal_sources = find_equal_circuits(sample, parallel_circuits_);
   }
   const TerminalSet outflows = onset_.get_outflow_terminals();

@@ -45,11 +45,10 @@ class MismatchClassifier {
   TerminalSet suspect_cts_;
   /// CTs whose change explained the present mismatch while the voltage was still undisturbed.
   TerminalSet distrusted_cts_;
-  /// The mismatch and a change of the voltage began in the same tick.
-  bool is_simultaneous_ = false;
   bool is_load_mismatch_ = false;
-  /// Before the onset.
-  bool were_cts_verified_ = false;
+  /// The onset showed a bus fault at the previous sample.
+  bool was_fault_ = false;
+  Tick last_verified_tick_;
   Tick onset_tick_;
   Tick last_unbalanced_tick_;
   /// For how many consecutive samples each explanation has held.

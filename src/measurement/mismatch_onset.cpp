@@ -7,10 +7,9 @@ namespace {
 
 /// The first tick may hold only part of a step.
 constexpr Duration kRampStartTime = 2ms;
-constexpr double kMinFirstTickShare = 0.05;
+constexpr double kMinFirstImpedanceRatio = 0.3;
 /// Long enough for the phasor filter to settle.
 constexpr Duration kMaxAnalysisTime = 24ms;
-constexpr double kTypicalVariationShare = 0.15;
 /// A single step grows by less than this after kRampTestTime.
 constexpr double kMaxRampGrowthRatio = 1.8;
 /// In each tick.
@@ -19,9 +18,11 @@ constexpr double kSteepVoltageDropPu = 0.002;
 constexpr double kSteepMismatchStepPu = 0.3;
 /// Half of what the phasor filter passes in one tick, as a share of the mismatch after kMinTimeToSaturate.
 constexpr double kMinOutflowRatio = 0.05;
-/// The share of the mismatch that a failed CT reads.
-constexpr double kOpenCtShare = 0;
-constexpr double kReversedCtShare = 0.5;
+constexpr FailureSignature kOpenSignature{.mismatch_share = 0, .accuracy_share = 0, .variation_share = 1};
+constexpr FailureSignature kReversedSignature{.mismatch_share = 0.5, .accuracy_share = 0.5, .variation_share = 1};
+/// Narrower, because a match refuses a bus fault that saturates a CT.
+constexpr FailureSignature kLatchedReversedSignature{
+    .mismatch_share = 0.5, .accuracy_share = 0.33, .variation_share = 0.15};
 constexpr double kFilterLengthTolerance = 0.06;
 /// Less than the gain of a saturated CT.
 constexpr double kMaxOutflowStepRatio = 0.2;
@@ -65,6 +66,7 @@ double compute_outflow_rise(const BusSample& sample, const BusSample& before, co
 MismatchOnset::MismatchOnset(std::size_t terminal_count, double frequency_hz)
     : cycle_ms_(1000 / frequency_hz),
       baseline_{.currents = std::vector<ThreePhase>(terminal_count)},
+      first_sample_(baseline_),
       previous_sample_(baseline_),
       earlier_sample_(baseline_) {}
 
@@ -76,13 +78,13 @@ void MismatchOnset::start_analysis(const SampleHistory& history) {
   synchronous_loads_.reset();
   is_single_step_ = false;
   is_internal_ = true;
-  first_voltage_drop_pu_ = 0;
+  first_sample_ = history.get_sample(0);
 }
 
 void MismatchOnset::on_sample(const SampleHistory& history, bool may_be_saturated) {
   const BusSample& sample = history.get_sample(0);
   const Duration elapsed = sample.tick - baseline_.tick;
-  if (elapsed <= kMinTimeToSaturate) {
+  if (elapsed + (has_voltage_trend() ? 1ms : 0ms) <= kMinTimeToSaturate) {
     on_unsaturated_sample(sample);
   }
   if (elapsed <= kRampStartTime) {
@@ -99,9 +101,9 @@ void MismatchOnset::on_sample(const SampleHistory& history, bool may_be_saturate
     }
   }
   is_single_step_ &= sample.mismatch_pu < kMaxRampGrowthRatio * get_max_magnitude(extrapolated_mismatch_);
-  opening_cts_ &= find_failing_cts(sample, kOpenCtShare, 1);
+  opening_cts_ &= find_failing_cts(sample, kOpenSignature);
   if (elapsed > 1ms * SampleHistory::kMaxAge && (is_single_step_ || !may_be_saturated)) {
-    reversing_cts_ &= find_failing_cts(sample, kReversedCtShare, 1);
+    reversing_cts_ &= find_failing_cts(sample, kReversedSignature);
   }
   // A CT that recovers shows the current that it had hidden.
   for (std::size_t index = 0; is_internal_ && index < sample.currents.size(); ++index) {
@@ -120,21 +122,22 @@ bool MismatchOnset::has_outflow_step(const BusSample& sample, const BusSample& b
 
 void MismatchOnset::on_unsaturated_sample(const BusSample& sample) {
   const double tick_count = to_milliseconds(sample.tick - baseline_.tick);
+  mismatch_step_pu_ = get_max_magnitude(subtract_phasors(sample.mismatch, baseline_.mismatch)) / tick_count;
   unbalanced_phases_ = find_unbalanced_phases(sample);
   opening_cts_ = sample.closed_breakers;
-  may_have_reversed_ct_ = find_failing_cts(sample, kReversedCtShare, 1).any();
-  reversing_cts_ = find_failing_cts(sample, kReversedCtShare, kTypicalVariationShare);
+  may_have_reversed_ct_ = find_failing_cts(sample, kReversedSignature).any();
+  reversing_cts_ = find_failing_cts(sample, kLatchedReversedSignature);
   // A source is inductive, so a fault's current lowers the voltage in quadrature with itself.
   const Phasor drop = project_on_mismatch(
       subtract_phasors(scale_phasors(subtract_phasors(baseline_.voltage, previous_sample_.voltage), tick_count),
                        subtract_phasors(sample.voltage, baseline_.voltage)),
       sample);
-  if (tick_count == 1) {
-    first_voltage_drop_pu_ = exceeds_ct_accuracy(baseline_) ? 0 : drop.imag();
+  const double source_impedance_pu = drop.imag() / tick_count / std::max(mismatch_step_pu_, kNoiseCurrentPu);
+  if (sample.tick == first_sample_.tick) {
+    first_source_impedance_pu_ = has_earlier_mismatch() ? 0 : source_impedance_pu;
   }
-  const bool is_immediate = first_voltage_drop_pu_ > kMinFirstTickShare * drop.imag() / tick_count;
+  const bool is_immediate = first_source_impedance_pu_ > kMinFirstImpedanceRatio * source_impedance_pu;
   voltage_drop_pu_ = is_immediate && drop.real() > -kVoltageErrorPu ? drop.imag() / tick_count : 0;
-  mismatch_step_pu_ = get_max_magnitude(subtract_phasors(sample.mismatch, baseline_.mismatch)) / tick_count;
   for (std::size_t index = 0; index < sample.currents.size(); ++index) {
     outflow_terminals_[index] =
         compute_outflow_rise(sample, previous_sample_, baseline_, index) >
@@ -144,37 +147,49 @@ void MismatchOnset::on_unsaturated_sample(const BusSample& sample) {
   }
 }
 
-TerminalSet MismatchOnset::find_failing_cts(const BusSample& sample, double mismatch_share,
-                                            double variation_share) const {
-  const Duration elapsed = sample.tick - baseline_.tick;
-  const double min_decay_ratio =
-      std::min(to_milliseconds(elapsed - 1ms) / cycle_ms_ * (1 - kFilterLengthTolerance), 1.0);
-  const double max_decay_ratio = std::min(to_milliseconds(elapsed) / cycle_ms_ * (1 + kFilterLengthTolerance), 1.0);
-  return find_matching_terminals(
-      sample, mismatch_share == kOpenCtShare ? unbalanced_phases_ : get_reversible_phases(unbalanced_phases_),
-      [&](std::size_t index, std::size_t phase) {
-        const double tolerance_pu = std::max(kNoiseCurrentPu, mismatch_share * compute_accuracy_limit(sample, phase));
-        const Phasor remainder = sample.currents[index][phase] + mismatch_share * sample.mismatch[phase];
-        if (elapsed > 1ms * SampleHistory::kMaxAge) {
-          // The margin covers another CT that has just begun to saturate.
-          return get_magnitude(remainder) < tolerance_pu * (1 + mismatch_share);
-        }
-        // The current of one cycle ago leaves the phasor filter along a straight line.
-        const Phasor reading = baseline_.currents[index][phase];
-        const double variation_pu = get_magnitude(reading - earlier_sample_.currents[index][phase]);
-        const bool is_ramping =
-            2 * cycle_ms_ * get_magnitude(reading - previous_sample_.currents[index][phase]) > variation_pu;
-        const Phasor earlier = is_ramping ? earlier_sample_.currents[index][phase] : reading;
-        const Phasor decay = reading + mismatch_share * baseline_.mismatch[phase] - remainder;
-        const double decay_ratio = std::clamp(multiply_phasor(decay, std::conj(earlier)).real() /
-                                                  (std::norm(earlier) + kNoiseCurrentPu * kNoiseCurrentPu),
-                                              min_decay_ratio, max_decay_ratio);
-        return get_magnitude(decay - decay_ratio * earlier) <
-               tolerance_pu +
-                   max_decay_ratio * (kNoiseCurrentPu +
-                                      (exceeds_ct_accuracy(baseline_) ? get_magnitude(baseline_.mismatch[phase]) : 0) +
-                                      variation_share * variation_pu);
-      });
+TerminalSet MismatchOnset::find_failing_cts(const BusSample& sample, const FailureSignature& signature) const {
+  const PhaseSet phases =
+      signature.mismatch_share == 0 ? unbalanced_phases_ : get_reversible_phases(unbalanced_phases_);
+  const bool has_settled = sample.tick - baseline_.tick > 1ms * SampleHistory::kMaxAge;
+  return find_matching_terminals(sample, phases, [&](std::size_t index, std::size_t phase) {
+    const Phasor remainder = sample.currents[index][phase] + signature.mismatch_share * sample.mismatch[phase];
+    return (has_settled ? get_magnitude(remainder)
+                        : std::min(compute_decay_deviation(baseline_, sample, signature, index, phase),
+                                   compute_decay_deviation(first_sample_, sample, signature, index, phase))) <
+           std::max(kNoiseCurrentPu, signature.accuracy_share * compute_accuracy_limit(sample, phase));
+  });
+}
+
+/// A failed CT's current of one cycle ago leaves the phasor filter along a straight line. Returns the reading's
+/// distance from that line, less the uncertainty of that current. `start` is the baseline or, because a CT can fail in
+/// the middle of a tick, the first sample.
+double MismatchOnset::compute_decay_deviation(const BusSample& start, const BusSample& sample,
+                                              const FailureSignature& signature, std::size_t index,
+                                              std::size_t phase) const {
+  const double elapsed_ms = to_milliseconds(sample.tick - start.tick);
+  const double min_ratio = std::min(elapsed_ms, cycle_ms_ - 1) / cycle_ms_ * (1 - kFilterLengthTolerance);
+  const double max_ratio = std::min(elapsed_ms / cycle_ms_ * (1 + kFilterLengthTolerance), 1.0);
+  const Phasor reading = baseline_.currents[index][phase];
+  const double variation_pu = get_magnitude(reading - earlier_sample_.currents[index][phase]);
+  const bool is_ramping =
+      2 * cycle_ms_ * get_magnitude(reading - previous_sample_.currents[index][phase]) > variation_pu;
+  const Phasor earlier = is_ramping ? earlier_sample_.currents[index][phase] : reading;
+  const Phasor decay = start.currents[index][phase] - sample.currents[index][phase] +
+                       signature.mismatch_share * (start.mismatch[phase] - sample.mismatch[phase]);
+  const double ratio =
+      multiply_phasor(decay, std::conj(earlier)).real() / (std::norm(earlier) + kNoiseCurrentPu * kNoiseCurrentPu);
+  const double lost_pu = exceeds_ct_accuracy(baseline_) ? get_magnitude(baseline_.mismatch[phase]) : 0;
+  return get_magnitude(decay - std::clamp(ratio, min_ratio, max_ratio) * earlier) -
+         max_ratio * (kNoiseCurrentPu + lost_pu + signature.variation_share * variation_pu);
+}
+
+/// The baseline may hold the first fraction of a fault, which moves the voltage.
+bool MismatchOnset::has_voltage_trend() const {
+  return get_max_magnitude(subtract_phasors(baseline_.voltage, previous_sample_.voltage)) > kMinVoltageDropPu;
+}
+
+bool MismatchOnset::has_earlier_mismatch() const {
+  return exceeds_ct_accuracy(baseline_) && (exceeds_ct_accuracy(previous_sample_) || !has_voltage_trend());
 }
 
 bool MismatchOnset::has_voltage_drop() const { return voltage_drop_pu_ > kMinVoltageDropPu; }

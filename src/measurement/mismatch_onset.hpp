@@ -7,6 +7,14 @@ namespace wabp {
 
 inline constexpr Duration kMinTimeToSaturate = 4ms;
 
+struct FailureSignature {
+  /// The share of the mismatch that the failed CT reads.
+  double mismatch_share = 0;
+  /// The tolerance, as shares of the CTs' accuracy limit and of the current's change in the cycle before the onset.
+  double accuracy_share = 0;
+  double variation_share = 0;
+};
+
 /// What the beginning of a bus section's mismatch shows about its cause. No CT is saturated in a fault's first ticks,
 /// so the conclusions from them are kept for the whole mismatch.
 class MismatchOnset {
@@ -36,13 +44,18 @@ class MismatchOnset {
   TerminalSet get_synchronous_loads() const { return synchronous_loads_; }
 
  private:
+  bool has_voltage_trend() const;
+  bool has_earlier_mismatch() const;
   void on_unsaturated_sample(const BusSample& sample);
-  TerminalSet find_failing_cts(const BusSample& sample, double mismatch_share, double variation_share) const;
+  TerminalSet find_failing_cts(const BusSample& sample, const FailureSignature& signature) const;
+  double compute_decay_deviation(const BusSample& start, const BusSample& sample, const FailureSignature& signature,
+                                 std::size_t index, std::size_t phase) const;
   bool has_outflow_step(const BusSample& sample, const BusSample& before, const BusSample& after,
                         std::size_t index) const;
 
   double cycle_ms_;
   BusSample baseline_;
+  BusSample first_sample_;
   /// One tick before the baseline, and one cycle before it.
   BusSample previous_sample_;
   BusSample earlier_sample_;
@@ -54,8 +67,8 @@ class MismatchOnset {
   /// In each of the first ticks.
   double voltage_drop_pu_ = 0;
   double mismatch_step_pu_ = 0;
-  /// In the tick of the onset; 0 if a smaller mismatch preceded it.
-  double first_voltage_drop_pu_ = 0;
+  /// The voltage drop over the mismatch in the first tick; 0 if a smaller mismatch preceded it.
+  double first_source_impedance_pu_ = 0;
   ThreePhase extrapolated_mismatch_{};
   bool is_single_step_ = false;
   /// No current has risen out of the bus since the onset, which is recent.

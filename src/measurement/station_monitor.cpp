@@ -4,13 +4,29 @@
 #include <functional>
 
 namespace wabp {
+namespace {
+
+/// A bus fault that wabp refuses can look like a failed CT until local relays have cleared it.
+constexpr Duration kInstrumentAlarmDelay = 600ms;
+
+}  // namespace
 
 StationMonitor::StationMonitor(const SubstationConfig& config) {
   for (std::size_t index = 0; index < config.buses.size(); ++index) {
     buses_.emplace_back(config, index);
   }
   for (const TerminalConfig& terminal : config.terminals) {
-    records_.push_back({.terminal = terminal.id, .flags = to_underlying(TerminalFlag::bad_quality)});
+    records_.push_back({.terminal = terminal.id});
+  }
+  initial_buses_ = buses_;
+  reset_state();
+}
+
+void StationMonitor::reset_state() {
+  // Every vector keeps its size, so the assignment does not allocate.
+  buses_ = initial_buses_;
+  for (TerminalRecord& record : records_) {
+    record = {.terminal = record.terminal, .flags = to_underlying(TerminalFlag::bad_quality)};
   }
 }
 
@@ -18,6 +34,10 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
                                                                     bool is_clock_good) {
   for (BusMonitor& bus : buses_) {
     bus.update_records(measurement, is_clock_good, records_);
+  }
+  last_tick_ = measurement.tick;
+  if (!has_bad_quality()) {
+    last_good_tick_ = last_tick_;
   }
   return records_;
 }
@@ -37,6 +57,14 @@ bool StationMonitor::is_picked_up() const {
 
 bool StationMonitor::has_bad_quality() const {
   return std::any_of(records_.begin(), records_.end(), std::mem_fn(&TerminalRecord::is_degraded));
+}
+
+bool StationMonitor::has_measurement_alarm() const {
+  return last_tick_ > last_good_tick_ + kInstrumentAlarmDelay ||
+         std::ranges::any_of(records_, [](const TerminalRecord& record) {
+           return !record.is_usable() && !record.has_flag(TerminalFlag::bus_unbalanced) &&
+                  !record.has_flag(TerminalFlag::instrument_failed);
+         });
 }
 
 }  // namespace wabp

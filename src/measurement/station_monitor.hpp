@@ -19,6 +19,9 @@ class StationMonitor {
   /// increase and may have gaps.
   std::span<const TerminalRecord> process_measurement(const Measurement& measurement, bool is_clock_good);
 
+  /// Discards all history.
+  void reset_state();
+
   /// Starts the breaker-failure timer of `breaker`, which was tripped for `window` at `time`.
   void on_trip(TerminalId breaker, const Window& window, Timestamp time);
 
@@ -26,10 +29,15 @@ class StationMonitor {
   bool is_picked_up() const;
   /// Returns whether any terminal has bad quality or a failed instrument.
   bool has_bad_quality() const;
+  /// Like has_bad_quality(), but ignores a suspected instrument failure until it has outlasted any fault.
+  bool has_measurement_alarm() const;
 
  private:
   std::vector<BusMonitor> buses_;
+  std::vector<BusMonitor> initial_buses_;
   std::vector<TerminalRecord> records_;
+  Tick last_tick_;
+  Tick last_good_tick_;
 };
 
 }  // namespace wabp

@@ -159,15 +159,16 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
 void TerminalMonitor::update_voltages(const BusConditions& bus, const ThreePhase& current_step,
                                       std::uint8_t ct_evidence, TerminalRecord& record) const {
   record.voltages = {};
-  // For a cycle after the breaker closes, the phasor filter holds a bus voltage that was not the branch's.
-  if (!breaker_.is_steadily_closed(bus.sample.tick) || bus.has_failed_vt ||
-      !(is_disturbed(record.direction) || record.is_ct_unverified() || record.has_flag(TerminalFlag::undervoltage))) {
+  if (!is_disturbed(record.direction) && !record.is_ct_unverified() &&
+      !(record.has_flag(TerminalFlag::undervoltage) && record.has_flag(TerminalFlag::breaker_closed))) {
     return;
   }
   if (const std::optional<ThreePhase> voltages = compensator_.divide_by_impedance(bus.sample.voltage)) {
     const PhaseCurrents encoded = encode_currents<std::int16_t>(*voltages, {});
     const double step = std::ldexp(get_max_magnitude(current_step) * kCurrentUnitsPerPu, -record.currents.exponent);
-    record.voltages = {encoded.exponent, encoded.mantissas, impedance_share_,
+    // For a cycle after the breaker closes, the phasor filter holds a bus voltage that was not the branch's.
+    const bool is_branch_voltage = breaker_.is_steadily_closed(bus.sample.tick) && !bus.has_failed_vt;
+    record.voltages = {encoded.exponent, encoded.mantissas, is_branch_voltage ? impedance_share_ : std::uint8_t{},
                        static_cast<std::int16_t>(std::min<double>(step, INT16_MAX)), ct_evidence};
     record.currents.overcurrent_phases |= kHasVoltagesBit;
   }

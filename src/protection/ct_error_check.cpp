@@ -15,7 +15,7 @@ constexpr std::int64_t kMaxUnexplainedPerMille = 600;
 constexpr std::int64_t kCurrentNoise = kCurrentUnitsPerPu / 50;
 /// Above this current, the ratio errors of the CTs limit the resolution of a bus sum more than their noise does.
 constexpr std::int64_t kNoiseFreeCurrent = kCurrentUnitsPerPu * 16 / 10;
-/// The charging bound is at least a tenth of the compensated charging current.
+/// The charging bound is at least a tenth of the compensated charging current, and about all of it in an undervoltage.
 constexpr std::int64_t kChargingBoundMultiple = 10;
 constexpr std::int64_t kSignatureTolerancePerMille = 15;
 /// The phasor filter's ramp changes a current by more than this share of its present value in each tick.
@@ -81,25 +81,29 @@ class BranchCheck {
     if (end.direction == Direction::open) {
       return false;
     }
-    if (end.is_ct_unverified() || end.has_flag(TerminalFlag::bus_unbalanced)) {
-      return resembles_open_ct(end) || resembles_reversed_ct(end, kChargingBoundMultiple) ||
+    if (end.is_ct_unverified()) {
+      return resembles_reversed_ct(end, end.has_flag(TerminalFlag::undervoltage) ? 1 : kChargingBoundMultiple) ||
              (!end.has_flag(TerminalFlag::bus_unbalanced) && resembles_saturated_reversed_ct(end));
     }
     // The bus sum can take a whole cycle to reveal a CT that failed as a bus fault began.
-    const std::int64_t magnitude = compute_max_magnitude(differential_);
-    return !has_failed_vt_ && current_step_ >= kSettledStepPerMille * magnitude / kPerMille &&
-           (resembles_open_ct(end) || (magnitude < kNoiseFreeCurrent && resembles_reversed_ct(end, 0)));
+    return !has_failed_vt_ && !has_settled() &&
+           (resembles_open_ct(end) ||
+            (compute_max_magnitude(differential_) < kNoiseFreeCurrent && resembles_reversed_ct(end, 0)));
   }
 
   /// Returns whether the voltages show that no error of the end's CT explains the differential current.
   bool is_cleared_by_voltages(const TerminalRecord& end, std::int64_t impedance_error_per_mille) const {
-    return end.has_voltages() && std::ranges::any_of(records_, [&](const TerminalRecord* other) {
-             return other != &end && other->has_voltages() &&
+    return end.voltages.impedance_share != 0 && std::ranges::any_of(records_, [&](const TerminalRecord* other) {
+             return other != &end && other->voltages.impedance_share != 0 &&
                     compute_fault_residual(end, *other) > compute_tolerance(end, *other, impedance_error_per_mille);
            });
   }
 
  private:
+  bool has_settled() const {
+    return current_step_ < kSettledStepPerMille * compute_max_magnitude(differential_) / kPerMille;
+  }
+
   /// On a healthy branch, the other ends' measurements give the voltage at `end` without the use of its CT. A fault
   /// adds a residual: its current times its relative distance from `end`. Returns 0 for a residual in another
   /// direction, such as that of a failing VT.
@@ -157,7 +161,7 @@ class BranchCheck {
   bool is_filter_remainder(const TerminalRecord& end, IntegerPhasor current, std::int64_t tolerance) const {
     return std::ranges::any_of(as_span(end.checkpoints), [&](const Checkpoint& checkpoint) {
       const IntegerPhasor earlier = decode_phase(checkpoint.currents, find_largest_phase(differential_));
-      return compute_max_magnitude(remove_component({current}, {earlier}, 0, kPerMille)) <
+      return compute_max_magnitude(remove_component({current}, {earlier}, 0, has_settled() ? 0 : kPerMille)) <
              tolerance + kCurrentNoise + kSignatureTolerancePerMille * compute_magnitude(earlier) / kPerMille;
     });
   }

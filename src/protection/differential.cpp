@@ -22,6 +22,11 @@ IntegerPhasor compute_zero_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPha
 constexpr std::int64_t kCtErrorPercent = 2;
 /// Covers a CT that a second fault saturates before it has recovered from the first.
 constexpr std::int64_t kSaturatedSlopePercent = 95;
+/// A clock error of 0.55 to 1.2 ms gives a differential current between these shares of the through current. It shifts
+/// the phasor filter's ramp too, so the magnitudes may differ by kRampShiftPercent.
+constexpr std::int64_t kMinRotationPercent = 20;
+constexpr std::int64_t kMaxRotationPercent = 45;
+constexpr std::int64_t kRampShiftPercent = 15;
 /// 7 degrees.
 constexpr std::int64_t kMinLeadCotangent = 8;
 /// Above any sum of one zone's currents, and small enough to square.
@@ -85,8 +90,10 @@ bool Differential::may_be_distorted(std::size_t phase) const {
   const std::int64_t in_phase = compute_dot_product(sum, largest);
   const std::int64_t leading = compute_dot_product(sum, get_quadrature(largest));
   const bool may_be_saturated = (through_fault_phases_ >> phase & 1U) != 0 && leading < in_phase / kMinLeadCotangent;
-  const bool may_be_rotated =
-      std::abs(in_phase - compute_norm(sum) / 2) < compute_norm(largest) * kCtErrorPercent / 100;
+  const std::int64_t ratio_percent = compute_magnitude(sum) * 100 / (compute_magnitude(largest) + 1);
+  const bool is_near_slope = ratio_percent >= kMinRotationPercent && ratio_percent < kMaxRotationPercent;
+  const bool may_be_rotated = std::abs(in_phase - compute_norm(sum) / 2) <
+                              compute_norm(largest) * (is_near_slope ? kRampShiftPercent : kCtErrorPercent) / 100;
   return may_be_saturated || may_be_rotated;
 }
 

@@ -147,9 +147,8 @@ void Substation::process_measurement(const Measurement& measurement) {
   // A tick never repeats, except after a clock so far ahead that every master dropped its frames as stale.
   const Duration regression = last_recorded_tick_ - measurement.tick;
   if (regression >= kMaxTickRegression) {
-    // The monitor's timers lie in the future. This allocates, but only while the clock step keeps the station out of
-    // service.
-    station_.monitor = StationMonitor(station_.config);
+    // The monitor's timers lie in the future.
+    station_.monitor.reset_state();
   } else if (regression >= Duration{}) {
     return;
   }
@@ -227,7 +226,7 @@ void Substation::fill_status(SubstationStatus& status) const {
   status = {.time = now_, .log = station_.log.get_status(), .traffic = station_.endpoint.get_counters()};
   status.alarms = get_log_alarms(status.log);
   status.alarms.raise_if(Alarm::clock_fault, !station_.clock_monitor.is_good());
-  status.alarms.raise_if(Alarm::bad_measurement, station_.monitor.has_bad_quality() ||
+  status.alarms.raise_if(Alarm::bad_measurement, station_.monitor.has_measurement_alarm() ||
                                                      measurement_source_.has_failed_input(now_) ||
                                                      now_ - last_recorded_tick_ > kHeartbeatInterval);
   status.alarms.raise_if(Alarm::datagrams_rejected,

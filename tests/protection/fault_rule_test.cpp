@@ -141,6 +141,31 @@ TEST_F(FaultRuleTest, IgnoresFailedCtUnderLoadAndDuringAnExternalFault) {
   }
 }
 
+TEST_F(FaultRuleTest, IgnoresTwoFailedCtsWhoseErrorsCancelInTheBusSum) {
+  for (const double gain : {0.0, -1.0}) {
+    for (const auto interval : {0ms, 5ms, 200ms}) {
+      SCOPED_TRACE(testing::Message() << "gain " << gain << ", interval " << interval.count() << " ms");
+      model = LineModel();
+      model.state.line_ct_gain = gain;
+      model.advance_time(interval);
+      model.state.feeder_ct_gain = gain;
+      EXPECT_THAT(model.collect_trips(kLineZone, 800ms), IsEmpty());
+      model.state.external_fault_pu = kBoltedGroundFault;
+      EXPECT_THAT(model.collect_trips(kLineZone, 100ms), IsEmpty());
+    }
+  }
+}
+
+TEST_F(FaultRuleTest, TripsALineFaultThatItsVoltagesLocateWhileAnotherCtOfTheBusIsWrong) {
+  model.state.feeder_ct_gain = 0.8;
+  model.advance_time(200ms);
+  model.state.line_fault_pu = kBoltedGroundFault;
+  LineModel close_in = model;
+  close_in.state.fault_position = 0;
+  EXPECT_THAT(model.collect_trips(kLineZone, 40ms), SizeIs(Ge(30)));
+  EXPECT_THAT(close_in.collect_trips(kLineZone, 40ms), IsEmpty());
+}
+
 TEST_F(FaultRuleTest, FailedVtRaisesAnAlarmAndLeavesTheLineProtected) {
   model.state.vt_gain = 0;
   EXPECT_FALSE(model.has_any_trip(200ms));

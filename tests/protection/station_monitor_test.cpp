@@ -54,6 +54,26 @@ TEST(StationMonitorTest, ReportsBadQualityOnlyForTheTicksWithAnInvalidReading) {
   }
 }
 
+TEST(StationMonitorTest, RaisesTheAlarmOnlyForAnInstrumentFailureThatOutlastsAnyFault) {
+  LineModel model;
+  model.state.line_ct_gain = 0;
+  model.advance_time(550ms);
+  EXPECT_TRUE(model.get_monitor(0).has_bad_quality());
+  EXPECT_FALSE(model.get_monitor(0).has_measurement_alarm());
+  model.advance_time(100ms);
+  EXPECT_TRUE(model.get_monitor(0).has_measurement_alarm());
+}
+
+TEST(StationMonitorTest, AcceptsEarlierTicksAfterAReset) {
+  StationMonitor monitor(make_line_substation_config(0));
+  Measurement measurement = make_load_measurement(1);
+  repeat_measurement(monitor, measurement, 3000);
+  monitor.reset_state();
+  measurement.tick = kStartTick;
+  EXPECT_FALSE(repeat_measurement(monitor, measurement, 31).is_usable());
+  EXPECT_TRUE(repeat_measurement(monitor, measurement, 1).is_usable());
+}
+
 TEST(StationMonitorTest, DoesNotPickUpAtAnOffNominalFrequency) {
   LineModel model;
   model.frequency_deviation_hz = 0.5;

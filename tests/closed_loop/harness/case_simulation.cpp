@@ -19,6 +19,7 @@ class CaseSimulation {
       : plan_(plan), case_(failure_case), solver_(plan, operating_point), publisher_(plan, solver_) {
     Random random(case_.seed, 3);
     result_.inception = Tick{1'000'000ms} + 1ms * static_cast<int>(random.draw_index(kCheckpointInterval.count()));
+    inception_offset_ = random.draw_bernoulli(0.5) ? 0us : 1us * static_cast<int>(random.draw_index(1000));
     result_.detectable_durations.resize(case_.faults.size());
     for (const ZoneTerminal& member : get_bus_zone(plan, case_.bus).terminals) {
       add_source(member.substation, random);
@@ -46,7 +47,8 @@ class CaseSimulation {
     const SimulatedSourceConfig config{substation, plan_.substation_buses[index].size(),
                                        plan_.substation_terminals[index].size(), plan_.grid.frequency_hz, case_.seed};
     sources_.try_emplace(substation, config)
-        .first->second.set_clock_offset(50us * static_cast<int>(random.draw_index(3)));
+        .first->second.set_clock_offset(inception_offset_ +
+                                        case_.clock_error / 2 * static_cast<int>(random.draw_index(3)));
   }
 
   void apply_faults(int time_ms) {
@@ -176,6 +178,8 @@ class CaseSimulation {
   std::map<NodeId, SimulatedSource> sources_;
   std::map<TerminalId, double> knees_pu_;
   std::map<StatePublisher::DistortionId, ThreePhase> fault_terminal_gains_;
+  /// Common to all clocks, so that events fall between two ticks.
+  Duration inception_offset_{};
   ThreePhase feeder_fault_current_{};
   CaseMeasurements result_;
 };

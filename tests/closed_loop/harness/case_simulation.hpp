@@ -18,7 +18,7 @@ struct CaseMeasurements {
 /// Returns the index in Measurement::terminals.
 std::size_t get_terminal_index(const Plan& plan, TerminalId terminal);
 
-/// Runs `failure_case` in an open loop, with clock errors of up to 100 us between the substations.
+/// Runs `failure_case` in an open loop.
 CaseMeasurements simulate_case(const Plan& plan, const OperatingPoint& operating_point,
                                const FailureCase& failure_case);
 

@@ -32,6 +32,8 @@ struct CaseFailure {
 struct FailureCase {
   std::uint64_t seed = 0;
   BusIndex bus = 0;
+  /// The largest difference between two substations' clocks.
+  Duration clock_error{};
   int first_event_ms = 0;
   std::vector<CaseFault> faults;
   std::vector<CaseFailure> failures;

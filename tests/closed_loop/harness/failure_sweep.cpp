@@ -59,6 +59,7 @@ class GridSweep {
 
   void run_case(std::uint64_t seed) {
     case_ = draw_failure_case(plan_, seed);
+    case_.clock_error = 1us * options_.clock_error_us;
     measurements_ = simulate_case(plan_, operating_point_, case_);
     std::map<ZoneId, std::optional<Tick>> trips = find_trips();
     for (std::size_t index = 0; index < case_.faults.size(); ++index) {

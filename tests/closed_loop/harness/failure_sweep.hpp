@@ -29,6 +29,7 @@ struct SweepOptions {
   GridSpecification grid{.substation_count = 30};
   std::uint64_t first_case = 0;
   std::uint64_t case_count = 10'000;
+  int clock_error_us = 100;
   /// Prints the bus's measurements and the state of the zones at each tick.
   bool is_traced = false;
 };
