@@ -27,7 +27,7 @@ BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 QUICK_DURATION_S = 12
 COMPARISON_DELAY_MS = 4
 MAX_DETAIL_COUNT = 30
-POLLING_OPTIONS = {"automatic": [], "busy": ["--busy-polling"], "sleep": ["--no-busy-polling"]}
+POLLING_OPTIONS: dict[str, list[str]] = {"automatic": [], "busy": ["--busy-polling"], "sleep": ["--no-busy-polling"]}
 
 
 @dataclass(frozen=True)

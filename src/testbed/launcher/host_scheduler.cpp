@@ -105,7 +105,7 @@ HostScheduler::HostScheduler(const Plan& plan, const std::vector<NodeId>& host_n
   // Two runs on one machine are then unlikely to put their heaviest processes on the same cores.
   std::shuffle(shared_cores_.begin(), shared_cores_.end(), std::random_device());
   // The first and the last core get most device interrupts, so they stay shared.
-  std::ranges::stable_partition(shared_cores_, [&](const Core& core) {
+  std::stable_partition(shared_cores_.begin(), shared_cores_.end(), [&](const Core& core) {
     return core.cpu_index != cpu_indices.front() && core.cpu_index != cpu_indices.back();
   });
   master_cores_ = take_shared_cores(dedicated_.master_core_count);
@@ -163,10 +163,6 @@ ThreadScheduling HostScheduler::select_scheduling(const Plan& plan, NodeId node)
   if (is_dedicated(node)) {
     return {process_class.realtime_priority,
             allocate_core(plan_node.is_master ? master_cores_ : substation_cores_, process_class.load_weight)};
-  }
-  if (!dedicated_.nodes.empty() && &process_class == &kSubstationProcess) {
-    // Once a second, the kernel suspends the real-time threads of a core that they fill for 50 ms.
-    return {.cpu_index = allocate_core(shared_cores_, process_class.load_weight)};
   }
   const bool needs_own_core =
       plan_node.is_master && get_area(plan, plan_node.area).substations.size() > kMaxSubstationsForSharedCore;

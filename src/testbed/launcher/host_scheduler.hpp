@@ -39,7 +39,10 @@ struct ThreadScheduling {
   int realtime_priority = 0;
   std::optional<int> cpu_index;
 
-  auto operator<=>(const ThreadScheduling&) const = default;
+  bool operator<(const ThreadScheduling& other) const {
+    return realtime_priority != other.realtime_priority ? realtime_priority < other.realtime_priority
+                                                        : cpu_index < other.cpu_index;
+  }
 };
 
 /// Applies `scheduling` to the calling thread as far as the kernel permits.
