@@ -18,6 +18,9 @@ enum class RefusalReason : std::uint8_t {
 BOOST_DESCRIBE_ENUM(RefusalReason, missing_frames, bad_quality, contradictory_evidence, before_start, no_holder,
                     window_closed)
 
+/// Refusals cover this much of a time in which nothing was measured. Only alarms report the rest.
+inline constexpr std::chrono::milliseconds kMaxRefusedOutage = 10s;
+
 /// A window that closed without a decision although the zone may be faulted.
 struct Refusal {
   Window window;

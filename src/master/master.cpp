@@ -171,7 +171,7 @@ void Master::process_refusals(Timestamp drained_until) {
   engine_.on_timer(drained_until, clock_monitor_.is_good());
   refusals_.log_due_refusals();
   if (refusals_.is_notice_due()) {
-    refusals_.send_notice(engine_, clock_monitor_.is_good());
+    refusals_.send_notice(engine_, drained_until, clock_monitor_.is_good());
     update_durable_time(drained_until);
   }
 }

@@ -53,6 +53,17 @@ Timestamp SubstationLinks::get_refusal_bound(NodeId substation, Timestamp deadli
                   deadline > link.no_refusal_until ? deadline : link.no_refusal_from);
 }
 
+std::optional<Tick> SubstationLinks::find_silence_start(Timestamp now) const {
+  Tick last_tick;
+  for (const Link& link : links_) {
+    if (now - link.last_tick < kReachabilityTimeout) {
+      return std::nullopt;
+    }
+    last_tick = std::max(last_tick, link.last_tick);
+  }
+  return last_tick == Tick{} ? std::nullopt : std::optional(last_tick);
+}
+
 void SubstationLinks::on_frame(std::size_t index, Tick tick) {
   Link& link = links_[index];
   if (std::chrono::abs(tick - link.last_tick) > kMaxFrameGap) {

@@ -31,6 +31,9 @@ class SubstationLinks {
   /// Returns an upper bound on the start of every refusal of `substation` that becomes final before `deadline`.
   Timestamp get_refusal_bound(NodeId substation, Timestamp deadline) const;
 
+  /// Returns the tick of the last frame if every substation has become unreachable.
+  std::optional<Tick> find_silence_start(Timestamp now) const;
+
   void on_frame(std::size_t index, Tick tick);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
   void on_clock_fault();

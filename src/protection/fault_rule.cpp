@@ -141,8 +141,11 @@ class ZoneEvaluation {
         std::none_of(records_.begin(), records_.end(), [](const TerminalRecord* record) {
           return record->has_flag(TerminalFlag::tripped) && record->has_flag(TerminalFlag::breaker_closed);
         });
-    const std::optional<Tick> start = is_faulted && has_reclosed ? find_fault_start() : std::nullopt;
-    return start ? make_trip(*start) : RuleResult{};
+    if (!has_reclosed) {
+      return {};
+    }
+    const std::optional<Tick> start = is_faulted ? find_fault_start() : std::nullopt;
+    return start ? make_trip(*start) : make_candidate(tick_, RefusalReason::window_closed);
   }
 
   /// Returns the earliest `since` of the disturbed terminals.

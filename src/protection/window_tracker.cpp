@@ -185,7 +185,10 @@ std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, Zo
     return window;
   }
   if (!candidate_) {
-    candidate_ = Candidate{{window, *obstacle, find_deficient_substations(records)}, tick, tick, received_at};
+    // A window that had closed by `tick` may be that of an earlier fault.
+    const Tick start = tick < get_window_close_time(window, zone_.settings, timing_) ? window.start : tick;
+    candidate_ = Candidate{
+        {{zone_.id, window.stage, start}, *obstacle, find_deficient_substations(records)}, tick, tick, received_at};
   }
   candidate_->last_tick = std::max(candidate_->last_tick, tick);
   last_confirmed_tick_ = std::max(last_confirmed_tick_, tick);

@@ -17,8 +17,6 @@ constexpr Duration kJointSilenceTimeout = 2 * kHeartbeatInterval + 5ms;
 constexpr Duration kMaxReportDelay = 2s;
 /// After a longer gap, the direction elements have no reference from before it.
 constexpr Duration kMaxBridgedGap = 2 * kCheckpointInterval;
-/// Only Alarm::bad_measurement reports the rest of a longer gap.
-constexpr std::chrono::milliseconds kMaxRefusedGap = 10s;
 constexpr std::size_t kSuspectsPerZone = 16;
 
 }  // namespace
@@ -63,7 +61,7 @@ void RefusalReporter::UnreportedInterval::extend(Tick added_from, Tick added_unt
   } else if (added_from > until) {
     return;
   }
-  until = std::max(until, std::min(added_until, added_from + kMaxRefusedGap));
+  until = std::max(until, std::min(added_until, added_from + kMaxRefusedOutage));
 }
 
 void RefusalReporter::detect_measurement_gap(Tick tick) {

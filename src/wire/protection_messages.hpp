@@ -113,6 +113,7 @@ struct RefusalNotice {
   std::array<Tick, 64> latest_starts{};
   /// The exceptions: the sender may refuse each of these once it has closed.
   StaticVector<Window, 48> candidates;
+  bool are_all_substations_silent = false;
 
   Tick get_latest_start(ZoneId zone) const { return latest_starts[to_underlying(zone) % latest_starts.size()]; }
   bool covers_window(const Window& window) const {

@@ -129,6 +129,21 @@ TEST_F(RefusalTest, RestartedSubstationsRefuseTheTimeInWhichNoNeighborMeasured) 
       }));
 }
 
+TEST_F(RefusalTest, MastersRefuseASilentAreaOnlyIfBothHearNoSubstation) {
+  drop_datagrams_if(
+      [&](const DatagramHeader& header) { return header.receiver == standby && header.sender != holder; });
+  run_for(kFaultOffset - 50ms);
+  const Tick killed_at = to_tick(now);
+  std::ranges::for_each(area.substations, [&](NodeId substation) { kill_node(substation); });
+  run_for(400ms);
+  EXPECT_THAT(read_entries<RefusalEntry>(standby), testing::IsEmpty());
+  run_for(300ms);
+  EXPECT_TRUE(std::ranges::any_of(read_entries<RefusalEntry>(holder), [&](const RefusalEntry& entry) {
+    return entry.refusal.substations == SubstationSet{get_faulted_zone().terminals[0].substation} &&
+           std::chrono::abs(entry.refusal.window.start - killed_at - 50ms) <= 45ms;
+  }));
+}
+
 TEST_F(RefusalTest, StandbyDecidesAFaultWhoseCandidateTheHolderHasAnnounced) {
   run_for(kFaultOffset);
   const NodeId far_end = get_faulted_zone().terminals[1].substation;

@@ -25,7 +25,7 @@ SCHEMAS = {
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:28s _:?q",
     "SubstationHeartbeat": "_:28s _:?q",
-    "RefusalNotice": "_:384s _:*Window",
+    "RefusalNotice": "_:384s _:*Window _:B",
     "OutageNotice": "_:12s",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:28s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?26s",
