@@ -37,6 +37,7 @@ void Master::update_clock(const ClockReading& clock) {
     dispatcher_.on_clock_fault();
     engine_.on_clock_fault(now_);
     links_.on_clock_fault();
+    links_.assume_outage(now_);
     refusals_.on_clock_fault();
   }
 }
@@ -171,6 +172,10 @@ void Master::process_refusals(Timestamp drained_until) {
   engine_.on_timer(drained_until, clock_monitor_.is_good());
   refusals_.log_due_refusals();
   if (refusals_.is_notice_due()) {
+    if (!has_history_ && log_.get_status().decision_count > 0) {
+      has_history_ = true;
+      links_.assume_outage(now_);
+    }
     refusals_.send_notice(engine_, drained_until, clock_monitor_.is_good());
     update_durable_time(drained_until);
   }

@@ -96,6 +96,14 @@ void SubstationLinks::on_clock_fault() {
   }
 }
 
+void SubstationLinks::assume_outage(Timestamp now) {
+  for (Link& link : links_) {
+    if (link.last_tick == Tick{}) {
+      link.first_tick = link.last_tick = to_tick(now - kReachabilityTimeout);
+    }
+  }
+}
+
 void SubstationLinks::expedite_heartbeats() {
   expedited_count_ = links_.size();
   next_send_at_ = {};

@@ -37,6 +37,8 @@ class SubstationLinks {
   void on_frame(std::size_t index, Tick tick);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
   void on_clock_fault();
+  /// Treats each substation that has sent no frame as one that has just become unreachable.
+  void assume_outage(Timestamp now);
 
   /// Sends the next few heartbeats; `heartbeat` has the fields that are the same for all substations.
   void send_heartbeats(MasterHeartbeat heartbeat, Tick durable_until, Timestamp now);

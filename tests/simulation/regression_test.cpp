@@ -29,8 +29,9 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
                          [](const auto& parameter) { return parameter.param; });
 
 INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
-                         testing::Values("fault_under_through_current", "open_ct_hides_line_fault",
-                                         "fast_reclose_onto_bus_fault", "fast_reclose_with_open_end"),
+                         testing::Values("fault_under_through_current", "masters_restart_during_area_outage",
+                                         "open_ct_hides_line_fault", "fast_reclose_onto_bus_fault",
+                                         "fast_reclose_with_open_end"),
                          [](const auto& parameter) { return parameter.param; });
 
 // The campaign generated the next two scenarios, so some of their events have no valid target.
