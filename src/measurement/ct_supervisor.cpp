@@ -168,10 +168,14 @@ void CtSupervisor::verify_cts(const BusSample& sample) {
     }
     unverified_cts_[index] = unverified_cts_[index] && !reads_load;
   }
+  paired_cts_ &= unverified_cts_;
   const bool is_fault_cleared = (closed_breakers_at_onset_ & ~sample.closed_breakers).any() ||
                                 sample.tick >= last_mismatch_tick_ + kMaxBusFaultDuration;
   if (is_fault_cleared) {
-    unverified_cts_ = find_cancelling_pairs(sample);
+    const TerminalSet pairs = find_cancelling_pairs(sample);
+    // An open breaker hides the signature of a pair, but does not repair it.
+    paired_cts_ |= fault_terminals_.none() ? pairs : TerminalSet{};
+    unverified_cts_ = pairs | paired_cts_;
   }
 }
 
@@ -179,7 +183,7 @@ void CtSupervisor::verify_cts(const BusSample& sample) {
 TerminalSet CtSupervisor::find_cancelling_pairs(const BusSample& sample) const {
   TerminalSet pairs;
   for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
-    TerminalSet suspects = unverified_cts_ & sample.closed_breakers;
+    TerminalSet suspects = unverified_cts_ & conducting_terminals_;
     for (std::size_t first = 0; first < sample.currents.size(); ++first) {
       const Phasor current = sample.currents[first][phase];
       const Phasor load = loads_.get_load_current(sample, first, phase);

@@ -40,6 +40,7 @@ class CtSupervisor {
   TerminalSet fault_terminals_;
   std::vector<FaultCurrent> fault_currents_;
   TerminalSet unverified_cts_;
+  TerminalSet paired_cts_;
   /// CTs whose load currents ended together, although the voltage remained.
   TerminalSet interrupted_cts_;
   /// The phasor filter holds a current for one cycle after its breaker opens.

@@ -43,7 +43,8 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
   }
   if (state_ == BusState::unbalanced) {
     const LoadEstimator& loads = supervisor.get_loads();
-    onset_.on_sample(history, loads.has_overcurrent(sample));
+    const bool is_undistorted = onset_.is_single_step() && is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
+    onset_.on_sample(history, loads.has_overcurrent(sample) && !is_undistorted);
     state_ =
         classify_mismatch(sample, !has_failed_vt && onset_tick_ - onset_.get_baseline().tick <= kMaxBaselineAge, loads);
   }
@@ -90,7 +91,7 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
   const bool has_hidden_suspect =
       (loads.has_overcurrent(sample) || sample.restraint_pu > baseline.restraint_pu + kSaturationMarginPu) &&
-      (onset_.get_hidden_suspects() & sample.closed_breakers).any();
+      onset_.get_hidden_suspects().any();
   count_steady_fault_sample(sample, has_baseline && suspect_cts_.none() && !has_hidden_suspect &&
                                         !has_through_fault(sample, get_load_sample()));
   if (steady_fault_count_ >= kSteadySampleCount) {
@@ -111,6 +112,11 @@ TerminalSet MismatchClassifier::find_suspect_cts(const BusSample& sample) const 
   TerminalSet equal_sources;
   if (is_fault_at_bus) {
     loads = find_passive_loads(sample, load_sample) & onset_.get_synchronous_loads();
+    // A circuit whose parallel one feeds the fault has a source too.
+    const TerminalSet paired = find_equal_circuits(load_sample, parallel_circuits_);
+    for (std::size_t index = 0; index < parallel_circuits_.size(); ++index) {
+      loads[index] = loads[index] && !(paired[index] && (parallel_circuits_[index] & paired & ~loads).any());
+    }
   }
   if (is_fault_at_bus && onset_.is_single_step() && !is_load_mismatch_) {
     equal_sources = find_equal_circuits(sample, parallel_circuits_);

@@ -102,7 +102,7 @@ void MismatchOnset::on_sample(const SampleHistory& history, bool may_be_saturate
   }
   is_single_step_ &= sample.mismatch_pu < kMaxRampGrowthRatio * get_max_magnitude(extrapolated_mismatch_);
   opening_cts_ &= find_failing_cts(sample, kOpenSignature);
-  if (elapsed > 1ms * SampleHistory::kMaxAge && (is_single_step_ || !may_be_saturated)) {
+  if (elapsed > 1ms * SampleHistory::kMaxAge && !may_be_saturated) {
     reversing_cts_ &= find_failing_cts(sample, kReversedSignature);
   }
   // A CT that recovers shows the current that it had hidden.
@@ -123,7 +123,7 @@ bool MismatchOnset::has_outflow_step(const BusSample& sample, const BusSample& b
 void MismatchOnset::on_unsaturated_sample(const BusSample& sample) {
   const double tick_count = to_milliseconds(sample.tick - baseline_.tick);
   mismatch_step_pu_ = get_max_magnitude(subtract_phasors(sample.mismatch, baseline_.mismatch)) / tick_count;
-  unbalanced_phases_ = find_unbalanced_phases(sample);
+  unbalanced_phases_ = find_unbalanced_phases(sample) & find_dominant_phases(sample);
   opening_cts_ = sample.closed_breakers;
   may_have_reversed_ct_ = find_failing_cts(sample, kReversedSignature).any();
   reversing_cts_ = find_failing_cts(sample, kLatchedReversedSignature);

@@ -20,6 +20,14 @@ constexpr double kMaxOutflowRatio = 0.12;
 constexpr double kRampTestShare = 0.65;
 constexpr double kRampTestTolerance = 0.25;
 
+PhaseSet find_phases_above(const BusSample& sample, double mismatch_pu) {
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = get_magnitude(sample.mismatch[phase]) >= mismatch_pu;
+  }
+  return phases;
+}
+
 }  // namespace
 
 TerminalSet find_reversed_cts(const BusSample& sample) {
@@ -58,11 +66,11 @@ bool is_dead(const BusSample& sample) {
 double get_mismatch_noise(const BusSample& sample) { return kCtNoisePu * std::sqrt(sample.currents.size()); }
 
 PhaseSet find_unbalanced_phases(const BusSample& sample) {
-  PhaseSet phases;
-  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] = get_magnitude(sample.mismatch[phase]) >= std::min(get_mismatch_pickup(sample), sample.mismatch_pu);
-  }
-  return phases;
+  return find_phases_above(sample, std::min(get_mismatch_pickup(sample), sample.mismatch_pu));
+}
+
+PhaseSet find_dominant_phases(const BusSample& sample) {
+  return find_phases_above(sample, kMinFaultedPhaseRatio * sample.mismatch_pu);
 }
 
 double compute_accuracy_limit(const BusSample& sample, std::size_t phase) {
@@ -81,9 +89,10 @@ bool exceeds_ct_accuracy(const BusSample& sample) {
 }
 
 Phasor project_on_mismatch(const ThreePhase& phasors, const BusSample& sample) {
-  ThreePhase reference = sample.mismatch;
-  for (Phasor& value : reference) {
-    value = get_magnitude(value) < kMinFaultedPhaseRatio * sample.mismatch_pu ? 0 : value;
+  const PhaseSet phases = find_dominant_phases(sample);
+  ThreePhase reference{};
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    reference[phase] = phases[phase] ? sample.mismatch[phase] : 0;
   }
   return compute_complex_power(phasors, reference) * sample.mismatch_pu / sum_norms(reference);
 }

@@ -30,6 +30,8 @@ bool is_dead(const BusSample& sample);
 double get_mismatch_pickup(const BusSample& sample);
 double get_mismatch_noise(const BusSample& sample);
 PhaseSet find_unbalanced_phases(const BusSample& sample);
+/// Returns the phases whose mismatch is comparable to the largest.
+PhaseSet find_dominant_phases(const BusSample& sample);
 
 /// Returns the closed terminals that satisfy `predicate(terminal_index, phase)` in each of `phases`.
 template <class Predicate>

@@ -82,7 +82,8 @@ class BranchCheck {
       return false;
     }
     if (end.is_ct_unverified()) {
-      return resembles_reversed_ct(end, end.has_flag(TerminalFlag::undervoltage) ? 1 : kChargingBoundMultiple) ||
+      return (!has_settled() && resembles_open_ct(end)) ||
+             resembles_reversed_ct(end, end.has_flag(TerminalFlag::undervoltage) ? 1 : kChargingBoundMultiple) ||
              (!end.has_flag(TerminalFlag::bus_unbalanced) && resembles_saturated_reversed_ct(end));
     }
     // The bus sum can take a whole cycle to reveal a CT that failed as a bus fault began.

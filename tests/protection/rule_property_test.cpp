@@ -25,6 +25,9 @@ TerminalRecord draw_record() {
                         .since_age_ms = *rc::gen::arbitrary<std::uint16_t>(),
                         .bus_age_ms = *rc::gen::arbitrary<std::uint16_t>(),
                         .currents = draw_currents<std::int16_t>()};
+  record.voltages = {*rc::gen::arbitrary<std::uint8_t>(), draw_currents<std::int16_t>().mantissas,
+                     *rc::gen::arbitrary<std::uint8_t>(), *rc::gen::arbitrary<std::int16_t>(),
+                     *rc::gen::arbitrary<std::uint8_t>()};
   record.checkpoints.resize(draw_integer(0, kMaxCheckpoints));
   for (Checkpoint& checkpoint : record.checkpoints) {
     checkpoint = {*rc::gen::arbitrary<std::uint8_t>(),

@@ -24,6 +24,10 @@ void advance_frame(Frame& frame, Random& random) {
   for (TaggedRecord& tagged : frame.records) {
     tagged.record.flags = random.draw_index(256);
     tagged.record.currents.mantissas[0] = static_cast<std::int16_t>(random.draw_index(1000));
+    const bool has_voltages = random.draw_bernoulli(0.5);
+    tagged.record.currents.overcurrent_phases = has_voltages ? kHasVoltagesBit : 0;
+    tagged.record.voltages =
+        has_voltages ? BranchVoltages{.mantissas = tagged.record.currents.mantissas} : BranchVoltages{};
     tagged.tags = {Tag{tagged.record.flags}};
     if (random.draw_bernoulli(0.03)) {
       tagged.record.checkpoints = {{.change_offset_ms = tagged.record.flags}};

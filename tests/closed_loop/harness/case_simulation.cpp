@@ -33,7 +33,7 @@ class CaseSimulation {
     for (int time_ms = case_.first_event_ms - kCaseWarmUpMs - kFilterFillMs; time_ms < kCaseEndMs; ++time_ms) {
       apply_faults(time_ms);
       apply_failures(time_ms);
-      if (case_.has_saturation && time_ms > 0 && time_ms % kSaturationStepMs == kSaturationStartMs) {
+      if (time_ms > 0 && time_ms % kSaturationStepMs == kSaturationStartMs) {
         apply_saturation(time_ms - kSaturationStartMs);
       }
       read_sources(time_ms);
@@ -114,8 +114,7 @@ class CaseSimulation {
     std::vector<ZoneTerminal> members = get_bus_zone(plan_, case_.bus).terminals;
     std::ranges::sort(members, std::greater{},
                       [&](const ZoneTerminal& member) { return get_max_magnitude(get_true_current(member.terminal)); });
-    const std::size_t count = case_.faults[0].zone == get_bus_zone(plan_, case_.bus).id ? 1 : 2;
-    members.resize(std::min(members.size(), count));
+    members.resize(std::min(members.size(), case_.saturated_ct_count));
     for (const ZoneTerminal& member : members) {
       const Measurement& load = result_.stations[member.substation].front();
       knees_pu_[member.terminal] =

@@ -20,7 +20,9 @@ class CaseBuilder {
   FailureCase build_case() {
     const TerminalId terminal = draw_terminal(get_bus_zone(plan_, case_.bus));
     add_fault(terminal, random_.draw_bernoulli(0.4), 0);
-    case_.has_saturation = random_.draw_bernoulli(0.2);
+    if (random_.draw_bernoulli(0.2)) {
+      case_.saturated_ct_count = case_.faults[0].zone == get_bus_zone(plan_, case_.bus).id ? 1 : 2;
+    }
     if (random_.draw_bernoulli(0.3)) {
       add_second_fault();
     } else if (case_.faults[0].short_circuit.site.branch && random_.draw_bernoulli(0.2)) {
@@ -143,9 +145,10 @@ std::optional<FailureCase> make_ordinary_case(const Plan& plan, const FailureCas
 }
 
 std::string format_failure_case(const Plan& plan, const FailureCase& failure_case) {
-  std::string text = fmt::format(
-      "case {}, {} terminals{}{}", failure_case.seed, get_bus_zone(plan, failure_case.bus).terminals.size(),
-      failure_case.has_saturation ? ", saturation" : "", failure_case.unprotected_zone ? ", line as feeder" : "");
+  std::string text =
+      fmt::format("case {}, {} terminals{}{}", failure_case.seed, get_bus_zone(plan, failure_case.bus).terminals.size(),
+                  failure_case.saturated_ct_count > 0 ? ", saturation" : "",
+                  failure_case.unprotected_zone ? ", line as feeder" : "");
   if (failure_case.outage_from_ms) {
     text += fmt::format(", open from {} ms", *failure_case.outage_from_ms);
   }

@@ -37,8 +37,8 @@ struct FailureCase {
   int first_event_ms = 0;
   std::vector<CaseFault> faults;
   std::vector<CaseFailure> failures;
-  /// Whether the first fault saturates its own CT and that of the strongest other terminal.
-  bool has_saturation = false;
+  /// The first fault saturates the CTs with the largest currents.
+  std::size_t saturated_ct_count = 0;
   /// If set, the first fault's breakers are open from this time, and close onto the fault.
   std::optional<int> outage_from_ms;
   /// A line that the substations treat as a feeder, which gives a feeder fault a reactance.
