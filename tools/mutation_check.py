@@ -75,7 +75,7 @@ def check_mutants(mutated_texts: dict[str, dict[str, str]], options: argparse.Na
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--runs", type=int, default=50, help="most campaign runs for each mutant")
+    parser.add_argument("--runs", type=int, default=150, help="most campaign runs for each mutant")
     parser.add_argument("--jobs", type=int, default=8, help="compiler jobs and campaign threads")
     parser.add_argument("--dry-run", action="store_true", help="only check that each edit matches the source")
     options = parser.parse_args()

@@ -2,6 +2,7 @@
 #include <boost/range/join.hpp>
 #include <set>
 
+#include "checker/command_paths.hpp"
 #include "checker/evidence_times.hpp"
 #include "checker/feasibility.hpp"
 #include "checker/promise_checks.hpp"
@@ -20,7 +21,11 @@ constexpr Duration kMaxBreakerTime = 65ms;
 class OutcomeCheck {
  public:
   OutcomeCheck(const RunAnalysis& analysis, Report& report)
-      : analysis_(analysis), report_(report), feasibility_(analysis), refusals_(analysis) {
+      : analysis_(analysis),
+        report_(report),
+        feasibility_(analysis),
+        paths_(analysis, feasibility_),
+        refusals_(analysis) {
     for (const BreakerOperation& operation : analysis.record.grid.breaker_operations) {
       if (operation.origin == TripOrigin::wabp) {
         trips_.emplace(operation.breaker, operation.tripped_at);
@@ -231,9 +236,9 @@ class OutcomeCheck {
       const CommandResult* execution = window.second.find_execution(substation);
       Duration delay{};
       if (execution == nullptr) {
-        delay = compute_missed_path_delay(demand, window, master, substation, evidence_at);
+        delay = paths_.compute_missed_path_delay(demand, window, master, substation, evidence_at);
       } else if (get_epoch_master(analysis_.get_area(demand.zone), execution->result.epoch) == master) {
-        delay = compute_command_path_delay(demand, master, substation, {evidence_at, execution->true_time});
+        delay = paths_.compute_command_path_delay(demand, master, substation, {evidence_at, execution->true_time});
       }
       result.path_delay = std::max(result.path_delay.value_or(delay), delay);
     }
@@ -241,45 +246,6 @@ class OutcomeCheck {
       const Duration delay = analysis_.get_conditions(substation, master, demand.span.from).delay;
       result.frame_path_delay = std::max(result.frame_path_delay.value_or(delay), delay);
     }
-  }
-
-  /// For a substation that executed nothing, returns the shortest path of the masters that sent it the decision and had
-  /// not failed. If all had failed, returns that of the first to deliver it, or else that of `master`.
-  Duration compute_missed_path_delay(const Demand& demand, const IndexedWindow& window, NodeId master,
-                                     NodeId substation, Timestamp evidence_at) const {
-    std::optional<Duration> shortest_delay;
-    for (const CommandTraffic* command : window.second.commands) {
-      if (command->substation == substation && feasibility_.find_master_failure(command->master, demand).empty()) {
-        const Duration delay = compute_command_path_delay(demand, command->master, substation, {evidence_at, kNever});
-        shortest_delay = std::min(shortest_delay.value_or(delay), delay);
-      }
-    }
-    const NodeId sender = window.second.find_first_delivering_master(substation).value_or(master);
-    return shortest_delay.value_or(compute_command_path_delay(demand, sender, substation, {evidence_at, kNever}));
-  }
-
-  /// Returns the delay of the first of these paths that a command can have travelled in `span`: the direct one, the
-  /// detour through the peer master, and the shortest detour through a witness. If none fits, returns the direct one's.
-  Duration compute_command_path_delay(const Demand& demand, NodeId master, NodeId substation, TimeSpan span) const {
-    const AreaConfig& area = analysis_.get_area(demand.zone);
-    const InjectedConditions direct = analysis_.get_conditions(master, substation, span.from);
-    if (!direct.is_cut && span.from + direct.delay <= span.until) {
-      return direct.delay;
-    }
-    std::optional<Duration> detour_delay;
-    const auto add_detour = [&](NodeId relay) {
-      const InjectedConditions first_hop = analysis_.get_conditions(master, relay, span.from);
-      const InjectedConditions second_hop = analysis_.get_conditions(relay, substation, span.from + first_hop.delay);
-      const Duration delay = first_hop.delay + second_hop.delay;
-      if (!first_hop.is_cut && !second_hop.is_cut && span.from + delay <= span.until) {
-        detour_delay = std::min(detour_delay.value_or(delay), delay);
-      }
-    };
-    add_detour(get_peer_master(area, master));
-    if (!detour_delay && span.until != kNever) {
-      std::ranges::for_each(feasibility_.get_witnesses(area, span.from), add_detour);
-    }
-    return detour_delay.value_or(direct.delay);
   }
 
   void check_result(const Demand& demand, const FaultReport& result) {
@@ -303,6 +269,7 @@ class OutcomeCheck {
   const RunAnalysis& analysis_;
   Report& report_;
   FeasibilityJudge feasibility_;
+  CommandPaths paths_;
   RefusalIndex refusals_;
   std::set<std::pair<TerminalId, Timestamp>> trips_;
 };
