@@ -21,6 +21,32 @@ cpp-httplib costs 4.2 MB even when unused, so the server uses Boost.Beast; only 
 Linking the C libraries statically was the obvious guess and gained 1%: their code is mapped either way. The shared C++
 runtime (1.65 MB) and the libraries that depend on it (0.9 MB) were the cost. One shared C++ library brings the runtime
 back, and prometheus-cpp has no static or header-only form, so the metrics are formatted directly and were checked with
-`promtool check metrics`. The shipped build keeps PIE and the shared libsodium.
+`promtool check metrics`. The shipped build keeps PIE.
 
 Dropping start-up pages with `madvise` was not tried: it lowers the figure, and the first trip then takes the page faults.
+
+## Growth in storms
+
+Short runs showed 8.0 to 8.7 MB. A 300 s storm of 20 faults a second in 24 substations showed that the largest (14 terminals)
+kept growing, to 9.26 MB after 180 s. Two causes were found by reading: every page of the log queue's 512 KiB ring becomes
+resident in time, and the first compressed batch maps zstd.
+
+Each row adds one change. The figure is that substation's resident set after 12 s, one run each; equal programs differed by up to
+0.1 MB.
+
+| Change | MB | Kept |
+|---|---|---|
+| None | 8.31 | |
+| SQLite, zstd and libsodium static | 8.13 | yes |
+| A 16 KiB ring in front of the backlog ring; no compression below 32 KiB | 8.08 | yes: these end the growth |
+| The replacement's 400 ticks in single precision, in one array | 7.80 to 7.89 | yes |
+| `-Os` for configuration, HTTP, command line and bundled libraries; packed relocations | 7.28 | yes |
+| `malloc_trim` after start-up | 7.37 | no |
+| The testbed's injection library without the shared libsodium | 7.16 | yes |
+| No PIE (after 8 s) | 6.96 | no: the daemon parses network input |
+
+Over 300 s the result was 7.14 MB after 30 s and 7.18 MB from 150 s on. The master stayed at 25.88 MB from 120 s on.
+
+The aim of 7 MB was missed. Of the 7.2 MB, 1.6 MB is anonymous; the rest is clean mapped code, of which libc has 1.5 MB, libm
+0.7 MB and the injection library 0.2 MB. The wrong guess was that unused code stays on disk: of the program's text, only about
+the size of zstd was not resident, so its size matters more than its use.

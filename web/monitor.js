@@ -15,6 +15,7 @@ const makeColumn = (label, key, decimalCount) =>
   ({label, decimalCount, getValue: (row) => Array.isArray(row[key]) ? formatList(row[key]) : row[key]});
 const getOutcomeColor = (outcome) => OUTCOME_COLORS[outcome] ?? "muted";
 const collectRows = (areas, key) => areas.flatMap((area) => area[key].map((row) => ({area: area.area, ...row})));
+const findUnknownAreas = (areas) => areas.filter((area) => area.state === "unknown").map((area) => area.area);
 
 function formatList(items, maxCount = 5) {
   return items.slice(0, maxCount).join(", ") + (items.length > maxCount ? ` and ${items.length - maxCount} more` : "");
@@ -40,7 +41,8 @@ function updatePanel(id, data, createContent) {
 }
 
 function createSummaryTiles(areas) {
-  const createCountTile = (label, value, color) => ({label, value, color: value > 0 ? color : "good"});
+  const createCountTile = (label, value, color) => value === 0 && findUnknownAreas(areas).length > 0 ?
+    {label, value: "unknown", color: "muted"} : {label, value, color: value > 0 ? color : "good"};
   const heldCount = areas.filter((area) => area.holder).length;
   return createTiles([
     {label: "areas with a holder", value: `${heldCount} / ${areas.length}`, color: heldCount < areas.length ? "bad" : "good"},
@@ -91,8 +93,9 @@ function createLatencyChart({decisions, deadline}) {
       cx: chart.scaleX(getSeconds(decision)), cy: chart.scaleY(decision.latency_ms ?? maxLatency)},
     createSvg("title", {}, `${decision.zone}: ${decision.outcome}`)));
   }
+  const hasLatency = (outcome) => decisions.some((row) => row.outcome === outcome && row.latency_ms !== null);
   const outcomes = [...new Set(decisions.map((decision) => decision.outcome))].map((outcome) =>
-    ({label: outcome + (outcome === "on_time" ? "" : " (top edge)"), color: getOutcomeColor(outcome)}));
+    ({label: outcome + (hasLatency(outcome) ? "" : " (top edge)"), color: getOutcomeColor(outcome)}));
   return [chart.svg, createLegend([...outcomes, limit])];
 }
 
@@ -152,17 +155,23 @@ async function refreshTimeline(id) {
   updatePanel("timeline", await fetchJson(`explain?id=${id}`), createTimeline);
 }
 
+/** An area whose masters do not answer must not look as if it had no rows. */
+function updateAreaPanel(id, areas, key, columns) {
+  updatePanel(id, {rows: collectRows(areas, key), unknownAreas: findUnknownAreas(areas)}, ({rows, unknownAreas}) => [
+    unknownAreas.length > 0 ? createBadge(`unknown for area ${formatList(unknownAreas)}`, "bad") : null,
+    rows.length > 0 || unknownAreas.length === 0 ? createTable(columns, rows) : null,
+  ]);
+}
+
 function showAreas(areas) {
   updatePanel("tiles", areas, createSummaryTiles);
   updatePanel("areas", areas, createAreaTable);
   const errors = collectRows(areas, "errors").map(({area, name}) => ({area, alarm: "no HTTP answer", nodes: [name]}));
   updatePanel("alarms", [...errors, ...collectRows(areas, "alarms")], (rows) =>
     createTable([makeColumn("Area", "area"), makeColumn("Alarm", "alarm"), makeColumn("Nodes", "nodes")], rows));
-  updatePanel("zones", collectRows(areas, "unprotected_zones"), (rows) =>
-    createTable([makeColumn("Zone", "zone"), makeColumn("Reason", "reason"), makeColumn("Substations", "substations")], rows));
-  updatePanel("orders", collectRows(areas, "active_orders"), (rows) =>
-    createTable(["Area", "Action", "Scope", "Target", "Operator", "Reason"].map(
-      (label) => makeColumn(label, label.toLowerCase())), rows));
+  const makeColumns = (...labels) => labels.map((label) => makeColumn(label, label.toLowerCase()));
+  updateAreaPanel("zones", areas, "unprotected_zones", makeColumns("Zone", "Reason", "Substations"));
+  updateAreaPanel("orders", areas, "active_orders", makeColumns("Area", "Action", "Scope", "Target", "Operator", "Reason"));
 }
 
 function showFailure(error) {

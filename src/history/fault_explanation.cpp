@@ -25,6 +25,9 @@ OrderedJson describe_record(const AreaCatalog& catalog, const TerminalRecord& re
       description["flags"].push_back(kFlagNames[bit]);
     }
   }
+  if (record.is_ct_unverified()) {
+    description["flags"].push_back("ct_unverified");
+  }
   return description;
 }
 
