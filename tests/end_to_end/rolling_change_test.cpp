@@ -27,10 +27,8 @@ class RollingChange : public StormDeploymentTest {
   }
 };
 
-/// WABP_PREVIOUS_PROGRAM_DIRECTORY selects the version to upgrade from.
 TEST_F(RollingChange, UpgradesProgramsWithoutMissingAFault) {
-  const char* previous_directory = std::getenv("WABP_PREVIOUS_PROGRAM_DIRECTORY");
-  start_storm(previous_directory != nullptr ? previous_directory : WABP_PROGRAM_DIRECTORY);
+  start_storm();
   restart_masters();
   replace_substations();
   expect_no_missed_fault();

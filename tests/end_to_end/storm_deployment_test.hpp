@@ -30,11 +30,20 @@ class StormDeploymentTest : public OperatorTest {
     }
   }
 
+  /// WABP_PREVIOUS_PROGRAM_DIRECTORY selects the version to upgrade from.
+  static std::filesystem::path get_initial_program_directory() {
+    const char* previous_directory = std::getenv("WABP_PREVIOUS_PROGRAM_DIRECTORY");
+    return previous_directory != nullptr ? previous_directory : WABP_PROGRAM_DIRECTORY;
+  }
+
   /// Writes `plan` to plan.json, and the nodes' files from that.
   void write_node_files() const {
     write_plan_file(plan, get_path("run/plan.json"));
-    run_program({"wabp", "plan", "--verify", get_path("run"), "--output", get_path("run"), "--addresses",
-                 get_path("addresses.csv")});
+    ChildProcess planner = ChildProcess::spawn_program(
+        {.arguments = {get_initial_program_directory() / "wabp", "plan", "--verify", get_path("run"), "--output",
+                       get_path("run"), "--addresses", get_path("addresses.csv")},
+         .output_file = get_path("output.log")});
+    expect_exit_status(planner, 0);
   }
 
   std::filesystem::path get_config_path(const PlanNode& node) const {
@@ -48,10 +57,10 @@ class StormDeploymentTest : public OperatorTest {
     return ChildProcess::spawn_program({.arguments = arguments, .output_file = get_path("output.log")});
   }
 
-  void start_storm(const std::filesystem::path& program_directory = WABP_PROGRAM_DIRECTORY) {
+  void start_storm() {
     grid_thread_ = std::jthread([this](const std::stop_token& stop_token) { serve_grid(stop_token); });
     for (const PlanNode& node : plan.nodes) {
-      daemons_.push_back(start_daemon(node, program_directory));
+      daemons_.push_back(start_daemon(node, get_initial_program_directory()));
     }
     wait_for_both_masters();
     is_storm_requested_ = true;
