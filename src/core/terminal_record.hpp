@@ -68,6 +68,8 @@ inline constexpr std::uint8_t kCtUnverifiedBit = 1U << 6U;
 inline constexpr std::uint8_t kHasVoltagesBit = 1U << 7U;
 /// An unverified CT is either correct or has been reversed for a whole cycle.
 inline constexpr std::uint8_t kCtSteadyBit = 1U << 3U;
+/// At most one current of the bus section is high enough to saturate a CT, so its error would unbalance the bus.
+inline constexpr std::uint8_t kSaturationVisibleBit = 1U << 4U;
 inline constexpr std::int64_t kImpedanceShareUnits = 256;
 
 /// What the fault rule needs to check a branch's currents against its voltages.
@@ -79,7 +81,8 @@ struct BranchVoltages {
   std::uint8_t impedance_share = 0;
   /// The largest change of a phase current in the last tick, with the exponent of the record's currents.
   std::int16_t current_step = 0;
-  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bit 3: kCtSteadyBit.
+  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 and 4: kCtSteadyBit and
+  /// kSaturationVisibleBit.
   std::uint8_t ct_evidence = 0;
 
   bool operator==(const BranchVoltages&) const = default;

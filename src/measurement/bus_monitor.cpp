@@ -197,7 +197,8 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
           .is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu,
           .has_failed_vt = has_failed_vt_,
           .has_failed_ct = classifier_.get_state() == BusState::ct_failed,
-          .is_faulted = classifier_.get_state() == BusState::faulted};
+          .is_faulted = classifier_.get_state() == BusState::faulted,
+          .may_saturation_cancel = ct_supervisor_.may_saturation_cancel(sample_.tick)};
 }
 
 /// A mismatch that has rotated away from its peak may be the sum of two errors: that of a saturated CT, then a failed

@@ -6,12 +6,13 @@
 namespace wabp {
 namespace {
 
-constexpr Duration kFilterSettlingTime = 20ms;
+constexpr std::chrono::milliseconds kFilterSettlingTime = 20ms;
 /// Local relays clear a bus fault within this time, even with a stuck breaker.
 constexpr Duration kMaxBusFaultDuration = 550ms;
 constexpr std::size_t kMinVerifiedTickCount = 3;
 constexpr double kMinFaultStepPu = 0.02;
 constexpr double kMinFailureStepPu = 0.25;
+constexpr double kMinSaturatedCurrentPu = 0.9;
 constexpr double kMinRetainedRatio = 0.7;
 /// Less than the error of an open or reversed CT.
 constexpr double kLoadToleranceRatio = 0.5;
@@ -35,11 +36,33 @@ bool has_rising_outflow(const SampleHistory& history, std::size_t index) {
          sum_norms(history.get_sample(kMinVerifiedTickCount + 1).voltage) + kVoltageErrorPu;
 }
 
+/// Extrapolates each current to the end of the phasor filter's ramp.
+bool has_two_high_currents(const SampleHistory& history) {
+  PhaseSet high_phases;
+  for (std::size_t index = 0; index < history.get_sample(0).currents.size(); ++index) {
+    for (std::size_t phase = 0; phase < high_phases.size(); ++phase) {
+      const Phasor current = history.get_sample(0).currents[index][phase];
+      const Phasor step = current - history.get_sample(1).currents[index][phase];
+      if (std::max(std::norm(current), std::norm(current + to_milliseconds(kFilterSettlingTime) * step)) >
+          kMinSaturatedCurrentPu * kMinSaturatedCurrentPu) {
+        if (high_phases[phase]) {
+          return true;
+        }
+        high_phases.set(phase);
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   const BusSample& sample = history.get_sample(0);
   conducting_terminals_ = sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers;
+  if (has_two_high_currents(history)) {
+    saturation_until_ = sample.tick + kFilterSettlingTime;
+  }
   const bool has_mismatch = exceeds_ct_accuracy(sample);
   track_fault_currents(history, has_mismatch && sample.tick >= last_mismatch_tick_ + kFilterSettlingTime);
   if (has_mismatch) {
@@ -60,7 +83,7 @@ void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   if (unverified_cts_.any()) {
     verify_cts(sample);
   }
-  has_failed_pair_ = unverified_cts_.any() && sample.tick >= last_mismatch_tick_ + kMaxBusFaultDuration;
+  has_failed_pair_ = (paired_cts_ & unverified_cts_).any() && sample.tick >= last_mismatch_tick_ + kMaxBusFaultDuration;
   loads_.on_sample(sample, unverified_cts_);
 }
 
@@ -100,6 +123,8 @@ void CtSupervisor::on_mismatch(const BusSample& sample) {
     closed_breakers_at_onset_ = sample.closed_breakers;
     is_bus_fault_ = false;
   }
+  has_failure_evidence_ =
+      (has_failure_evidence_ && unverified_cts_.any()) || sample.mismatch_pu > get_mismatch_pickup(sample);
   last_mismatch_tick_ = sample.tick;
   unverified_cts_ = ~TerminalSet{} >> (kMaxZoneTerminals - sample.currents.size());
 }
@@ -125,11 +150,12 @@ void CtSupervisor::detect_simultaneous_failures(const BusSample& sample, const B
                                   kVoltageChangeNoisePu + kMinSourceImpedancePu * change_pu;
       }
     }
-    if (open_cts.any() && open_cts.count() > 1 && sample.closed_breakers == earlier.closed_breakers) {
+    if (open_cts.count() > 1 && sample.closed_breakers == earlier.closed_breakers) {
       interrupted_cts_ |= open_cts;
     }
     if (reversed_cts.any() && (open_cts | reversed_cts).count() > 1) {
       on_mismatch(sample);
+      has_failure_evidence_ = true;
     }
   }
   interrupted_cts_ &= zero_readings;
@@ -174,7 +200,7 @@ void CtSupervisor::verify_cts(const BusSample& sample) {
   if (is_fault_cleared) {
     const TerminalSet pairs = find_cancelling_pairs(sample);
     // An open breaker hides the signature of a pair, but does not repair it.
-    paired_cts_ |= fault_terminals_.none() ? pairs : TerminalSet{};
+    paired_cts_ |= has_failure_evidence_ && fault_terminals_.none() ? pairs : TerminalSet{};
     unverified_cts_ = pairs | paired_cts_;
   }
 }

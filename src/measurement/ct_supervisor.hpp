@@ -16,6 +16,8 @@ class CtSupervisor {
   void on_bus_fault() { is_bus_fault_ = true; }
 
   CtStatus get_status(const BusSample& sample, std::size_t index) const;
+  /// Returns whether two currents of one phase have been high enough to saturate their CTs in the last cycle.
+  bool may_saturation_cancel(Tick tick) const { return tick <= saturation_until_; }
   bool are_cts_verified() const { return unverified_cts_.none(); }
   const LoadEstimator& get_loads() const { return loads_; }
   /// Returns whether two CTs appear to have failed with errors that cancel.
@@ -47,7 +49,10 @@ class CtSupervisor {
   TerminalSet conducting_terminals_;
   TerminalSet closed_breakers_at_onset_;
   Tick last_mismatch_tick_;
+  Tick saturation_until_;
   bool is_bus_fault_ = false;
+  /// Since the CTs were last verified, the mismatch has reached its pickup or two readings have reversed exactly.
+  bool has_failure_evidence_ = false;
   bool has_failed_pair_ = false;
 };
 

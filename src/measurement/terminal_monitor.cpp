@@ -153,7 +153,10 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
       encode_phases(~find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio));
   const bool is_steady =
       ct_status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
-  update_voltages(bus, current_step, (~decaying_phases).to_ulong() | (is_steady ? kCtSteadyBit : 0U), record);
+  update_voltages(bus, current_step,
+                  (~decaying_phases).to_ulong() | (is_steady ? kCtSteadyBit : 0U) |
+                      (bus.may_saturation_cancel ? 0U : kSaturationVisibleBit),
+                  record);
 }
 
 void TerminalMonitor::update_voltages(const BusConditions& bus, const ThreePhase& current_step,

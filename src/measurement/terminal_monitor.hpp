@@ -25,6 +25,7 @@ struct BusConditions {
   bool has_failed_vt = false;
   bool has_failed_ct = false;
   bool is_faulted = false;
+  bool may_saturation_cancel = false;
 };
 
 /// Returns whether `change` exceeds the noise and the load variation of a current of `current_pu`.

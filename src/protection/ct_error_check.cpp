@@ -100,6 +100,18 @@ class BranchCheck {
            });
   }
 
+  /// Returns whether saturation of the end's CT can explain the differential current of get_fault_phase().
+  bool may_be_saturated(const TerminalRecord& end) const {
+    const IntegerPhasor reading = decode_phase(end.currents, get_fault_phase());
+    const bool reads_most =
+        has_settled() && compute_norm(reading) > compute_norm(differential_[get_fault_phase()] - reading);
+    return end.has_flag(TerminalFlag::bus_unbalanced) || end.is_ct_unverified() ||
+           !(reads_most || end.has_ct_evidence(kSaturationVisibleBit) ||
+             is_cleared_by_voltages(end, 2 * kImpedanceErrorPerMille));
+  }
+
+  std::size_t get_fault_phase() const { return find_largest_phase(differential_); }
+
  private:
   bool has_settled() const {
     return current_step_ < kSettledStepPerMille * compute_max_magnitude(differential_) / kPerMille;
@@ -135,13 +147,13 @@ class BranchCheck {
   }
 
   bool resembles_open_ct(const TerminalRecord& end) const {
-    const std::size_t phase = find_largest_phase(differential_);
+    const std::size_t phase = get_fault_phase();
     return !end.has_ct_evidence(1U << phase) && is_filter_remainder(end, decode_phase(end.currents, phase), 0);
   }
 
   /// A reversed CT reads half of the differential current, apart from the compensation of its charging current.
   bool resembles_reversed_ct(const TerminalRecord& end, std::int64_t charging_bound_multiple) const {
-    const std::size_t phase = find_largest_phase(differential_);
+    const std::size_t phase = get_fault_phase();
     return is_filter_remainder(
         end, decode_phase(end.currents, phase) - scale_phasor(differential_[phase], 1, 2),
         kSignatureTolerancePerMille * compute_magnitude(differential_[phase]) / kPerMille +
@@ -150,7 +162,7 @@ class BranchCheck {
 
   /// Saturation makes a reversed CT read less than the other ends' current, and lead it by under 45 degrees.
   bool resembles_saturated_reversed_ct(const TerminalRecord& end) const {
-    const std::size_t phase = find_largest_phase(differential_);
+    const std::size_t phase = get_fault_phase();
     const IntegerPhasor reading = decode_phase(end.currents, phase);
     const IntegerPhasor others = differential_[phase] - reading;
     const std::int64_t leading = compute_dot_product(reading, get_quadrature(others));
@@ -161,7 +173,7 @@ class BranchCheck {
   /// Returns whether `current` may be the part of an earlier current that is still in the phasor filter.
   bool is_filter_remainder(const TerminalRecord& end, IntegerPhasor current, std::int64_t tolerance) const {
     return std::ranges::any_of(as_span(end.checkpoints), [&](const Checkpoint& checkpoint) {
-      const IntegerPhasor earlier = decode_phase(checkpoint.currents, find_largest_phase(differential_));
+      const IntegerPhasor earlier = decode_phase(checkpoint.currents, get_fault_phase());
       return compute_max_magnitude(remove_component({current}, {earlier}, 0, has_settled() ? 0 : kPerMille)) <
              tolerance + kCurrentNoise + kSignatureTolerancePerMille * compute_magnitude(earlier) / kPerMille;
     });
@@ -183,12 +195,11 @@ bool may_be_ct_error(ZoneRecords records) {
   });
 }
 
-bool excludes_saturation(ZoneRecords records) {
+unsigned find_unsaturated_phases(ZoneRecords records) {
   const BranchCheck check(records);
-  return std::ranges::all_of(records, [&](const TerminalRecord* end) {
-    return !end->has_flag(TerminalFlag::bus_unbalanced) &&
-           check.is_cleared_by_voltages(*end, 2 * kImpedanceErrorPerMille);
-  });
+  const bool may_be_saturated =
+      std::ranges::any_of(records, [&](const TerminalRecord* end) { return check.may_be_saturated(*end); });
+  return may_be_saturated ? 0U : 1U << check.get_fault_phase();
 }
 
 }  // namespace wabp

@@ -8,7 +8,7 @@ namespace wabp {
 /// not cover; see docs/fault-rule.md. No record may be missing.
 bool may_be_ct_error(ZoneRecords records);
 
-/// Returns whether every bus sum and the voltages agree that no saturated CT causes a branch's differential current.
-bool excludes_saturation(ZoneRecords records);
+/// Returns the bit of the phase with a branch's largest differential current if no saturated CT can cause it; else 0.
+unsigned find_unsaturated_phases(ZoneRecords records);
 
 }  // namespace wabp

@@ -171,9 +171,7 @@ Differential make_differential(const ZoneSettings& settings, ZoneRecords records
       differential.add_record(*record);
     }
   }
-  if (excludes_saturation(records)) {
-    differential.exclude_saturation();
-  }
+  differential.exclude_saturation(find_unsaturated_phases(records));
   return differential;
 }
 

@@ -35,7 +35,7 @@ class Differential {
   void add_record(const TerminalRecord& record);
   void add_checkpoint(const Checkpoint& checkpoint);
   /// Call after the last record.
-  void exclude_saturation() { through_fault_phases_ = 0; }
+  void exclude_saturation(unsigned phases) { through_fault_phases_ &= ~phases; }
 
   /// Returns whether any element exceeds `level_percent` of its pickup and first slope.
   bool exceeds_characteristic(int level_percent) const;

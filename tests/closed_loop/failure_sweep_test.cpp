@@ -14,5 +14,13 @@ TEST(FailureSweepTest, NoHealthyZoneTripsUnlessItsMeasurementsEqualThoseOfAnOrdi
   EXPECT_GT(result.counts[tripped_with_failure], result.counts[missed_with_failure]);
 }
 
+TEST(FailureSweepTest, RareCombinationsTripNoHealthyZone) {
+  using enum SweepFinding;
+  for (const std::uint64_t seed : {215322, 227739, 234112, 241084, 1010715, 1024308, 1046718, 1055362, 1117007}) {
+    SweepResult result = run_failure_sweep({.first_case = seed, .case_count = 1});
+    EXPECT_EQ(result.counts[healthy_bus_trip] + result.counts[healthy_branch_trip], 0) << result.details;
+  }
+}
+
 }  // namespace
 }  // namespace wabp
