@@ -82,8 +82,9 @@ BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has
       get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) < kMinVoltageChangePu) {
     distrusted_cts_ = suspect_cts_;
   }
-  const bool is_fault = has_baseline && onset_.is_bus_fault() && suspect_cts_.none() &&
-                        !(loads.has_overcurrent(baseline) && has_outflow(sample));
+  const bool is_fault =
+      has_baseline && onset_.is_bus_fault() && suspect_cts_.none() &&
+      !(loads.has_overcurrent(baseline) && (has_outflow(sample) || had_larger_current(sample, baseline)));
   // A CT that recovers in the middle of a tick shows its current only in the next one.
   if (std::exchange(was_fault_, is_fault) && is_fault) {
     return BusState::faulted;

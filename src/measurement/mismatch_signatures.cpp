@@ -156,6 +156,12 @@ bool has_outflow(const BusSample& sample) {
   });
 }
 
+bool had_larger_current(const BusSample& sample, const BusSample& baseline) {
+  return std::ranges::any_of(baseline.currents, [&](const ThreePhase& current) {
+    return project_on_mismatch(current, sample).real() > sample.mismatch_pu / 2;
+  });
+}
+
 bool is_resistive_mismatch(const BusSample& sample, ReactanceLimit limit) {
   const Phasor voltage = project_on_mismatch(sample.voltage, sample);
   // Between two phases the fault's voltage can be zero while theirs are not, and errors scale with the latter.

@@ -81,6 +81,9 @@ bool has_through_fault(const BusSample& sample, const BusSample& baseline);
 /// Returns whether a terminal carries fault current out of the bus, as a saturated CT still shows in an external fault.
 bool has_outflow(const BusSample& sample);
 
+/// Returns whether a terminal carried over half the mismatch in its direction, which saturation could have lost.
+bool had_larger_current(const BusSample& sample, const BusSample& baseline);
+
 /// Returns whether the mismatch is in phase with the bus voltage, or that voltage is zero, as in a fault.
 bool is_resistive_mismatch(const BusSample& sample, ReactanceLimit limit);
 

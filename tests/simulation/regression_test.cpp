@@ -25,7 +25,8 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
                                          "line_fault_begins_with_bus_fault", "standby_clock_steps_forward",
                                          "drift_begins_during_pause", "reversed_ct_near_fault",
                                          "reversed_ct_at_bolted_fault", "open_ct_at_resistive_fault",
-                                         "open_ct_near_bolted_fault", "ct_saturated_twice", "open_ct_before_bus_fault"),
+                                         "open_ct_near_bolted_fault", "ct_saturated_twice", "open_ct_before_bus_fault",
+                                         "reclose_onto_bus_with_open_ct"),
                          [](const auto& parameter) { return parameter.param; });
 
 INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
@@ -34,13 +35,17 @@ INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
                                          "fast_reclose_with_open_end"),
                          [](const auto& parameter) { return parameter.param; });
 
-// The campaign generated the next two scenarios, so some of their events have no valid target.
+// The campaign generated the next three scenarios, so some of their events have no valid target.
 TEST(ErrorBoundRegression, SaturatedCtsDoNotHideAReversedCt) {
   EXPECT_THAT(simulate_regression("reversed_and_saturated_cts").violations, testing::IsEmpty());
 }
 
 TEST(BusRegression, SteadySaturationErrorIsNotABusFault) {
   EXPECT_THAT(simulate_regression("steady_saturation_error").violations, testing::IsEmpty());
+}
+
+TEST(BusRegression, SaturationOfAThroughCurrentIsNotABusFault) {
+  EXPECT_THAT(simulate_regression("saturation_with_remote_opening").violations, testing::IsEmpty());
 }
 
 TEST(DirectionRegression, FaultTripsWhileAnEarlierFaultIsInTheReference) {
