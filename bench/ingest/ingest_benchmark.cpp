@@ -1,8 +1,8 @@
 // Measures how many frames a second one master core takes from a UDP socket, at one frame a datagram. The frames are
-// those of a storm. They are queued in the socket one tick at a time, and only the draining is timed.
+// those of a storm. Sender threads keep a few ticks queued, so the master never waits and none is dropped.
 
 #include <fmt/core.h>
-#include <barrier>
+#include <atomic>
 #include <random>
 #include <thread>
 
@@ -21,6 +21,8 @@ namespace wabp {
 namespace {
 
 constexpr std::size_t kFaultCount = 100;
+constexpr int kMaxSenderCount = 8;
+constexpr std::size_t kQueuedTicks = 4;
 constexpr Duration kDuration = 5500ms;
 constexpr Timestamp kStart{1'800'000'000s};
 constexpr std::string_view kScenario = R"(
@@ -42,6 +44,17 @@ struct SocketTransport final : Transport {
   SocketAddress destination;
 };
 
+using Datagram = std::vector<std::uint8_t>;
+
+struct RecordingTransport final : Transport {
+  Timestamp send_datagram(NodeId /*node*/, ByteSpan datagram, TrafficClass /*traffic_class*/) override {
+    ticks.back().emplace_back(datagram.begin(), datagram.end());
+    return kStart;
+  }
+
+  std::vector<std::vector<Datagram>> ticks;
+};
+
 struct FrameSource {
   FrameSource(const Plan& plan, NodeId node, const KeyRing& keys, Transport& transport)
       : config(make_substation_config(plan, node)), monitor(config), endpoint(node, keys, transport, kStart) {}
@@ -57,11 +70,85 @@ struct FrameSource {
       remaining = fill_records(frame, remaining);
       endpoint.send_message(master, frame, measurement.tick);
     }
+    if (measurement.tick.time_since_epoch() % kHeartbeatInterval ==
+        to_underlying(config.id) * 1ms % kHeartbeatInterval) {
+      endpoint.send_message(master, SubstationHeartbeat{}, measurement.tick);
+    }
   }
 
   SubstationConfig config;
   StationMonitor monitor;
   Endpoint endpoint;
+};
+
+/// Returns the datagrams of each tick, for each sender thread. One thread sends all datagrams of a substation.
+std::vector<RecordingTransport> record_storm(const Scenario& scenario, const Plan& plan, const MasterConfig& config,
+                                             const std::vector<KeyRing>& keys) {
+  GridSimulator grid(plan, make_grid_events(scenario), scenario.seed);
+  VirtualEquipment equipment(plan, grid, scenario.seed);
+  grid.start_scenario(kStart);
+  std::vector<RecordingTransport> recordings(std::clamp(count_available_cores() - 1, 1, kMaxSenderCount));
+  std::deque<FrameSource> sources;
+  for (const NodeId node : config.area.substations) {
+    sources.emplace_back(plan, node, keys[to_underlying(node)], recordings[sources.size() % recordings.size()]);
+  }
+  const NodeId peer_id = get_peer_master(config.area, config.id);
+  Endpoint peer(peer_id, keys[to_underlying(peer_id)], recordings.front(), kStart);
+  for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
+    equipment.advance_to(now);
+    for (RecordingTransport& recording : recordings) {
+      recording.ticks.emplace_back();
+    }
+    if ((now - kStart) % 5ms == 0ms) {
+      peer.send_message(config.id, RefusalNotice{}, now);
+    }
+    for (FrameSource& source : sources) {
+      while (const Measurement* measurement = equipment.get_source(source.config.id).read_measurement(now)) {
+        source.send_frame(*measurement, config.id);
+      }
+    }
+  }
+  return recordings;
+}
+
+/// Sends a tick once the master has received as many datagrams as precede it by kQueuedTicks ticks.
+class StormSender {
+ public:
+  StormSender(std::vector<RecordingTransport> recordings, const UdpSocket& receiver)
+      : recordings_(std::move(recordings)), release_counts_(kQueuedTicks), running_count_(recordings_.size()) {
+    for (std::size_t tick = 0; tick < recordings_.front().ticks.size(); ++tick) {
+      release_counts_.push_back(release_counts_.back());
+      for (const RecordingTransport& recording : recordings_) {
+        release_counts_.back() += recording.ticks[tick].size();
+      }
+    }
+    for (const RecordingTransport& recording : recordings_) {
+      threads_.emplace_back([this, &recording, &receiver] { send_recording(recording, receiver); });
+    }
+  }
+
+  void count_received(std::size_t datagram_count) { received_count_ += datagram_count; }
+  bool has_finished() const { return running_count_ == 0; }
+
+ private:
+  void send_recording(const RecordingTransport& recording, const UdpSocket& receiver) {
+    SocketTransport transport(receiver);
+    for (std::size_t tick = 0; tick < recording.ticks.size(); ++tick) {
+      while (received_count_ < release_counts_[tick]) {
+        std::this_thread::sleep_for(50us);
+      }
+      for (const Datagram& datagram : recording.ticks[tick]) {
+        transport.send_datagram({}, datagram, TrafficClass::bulk);
+      }
+    }
+    --running_count_;
+  }
+
+  std::vector<RecordingTransport> recordings_;
+  std::vector<std::size_t> release_counts_;
+  std::atomic<std::size_t> received_count_ = 0;
+  std::atomic<std::size_t> running_count_;
+  std::vector<std::jthread> threads_;
 };
 
 struct Timings {
@@ -70,74 +157,52 @@ struct Timings {
 };
 
 /// The master's clock follows the send times of the datagrams.
-void drain_socket(UdpSocket& socket, Master& master, Timings& timings) {
+Timings receive_storm(StormSender& sender, UdpSocket& socket, Master& master) {
+  Timings timings;
   const Duration start = read_monotonic_time();
-  for (std::size_t batch_size = socket.get_batch_size(); batch_size == socket.get_batch_size();) {
+  Timestamp now = kStart;
+  for (bool is_drained = false; !is_drained;) {
+    const bool has_sender_finished = sender.has_finished();
     const Duration receive_start = read_monotonic_time();
     const std::span<const ReceivedDatagram> batch = socket.receive_batch();
     timings.receive += read_monotonic_time() - receive_start;
-    batch_size = batch.size();
     for (const ReceivedDatagram& datagram : batch) {
-      const Timestamp now = decode_header(datagram.bytes).value().sent_at;
+      now = std::max(now, decode_header(datagram.bytes).value().sent_at);
       master.on_datagram(datagram.bytes, now, {now, now - kStart});
     }
+    master.on_timer({now, now - kStart}, now);
+    sender.count_received(batch.size());
+    is_drained = has_sender_finished && batch.empty();
   }
-  timings.total += read_monotonic_time() - start;
+  timings.total = read_monotonic_time() - start;
+  return timings;
 }
 
 bool run_benchmark(std::uint32_t seed) {
   const Scenario scenario = parse_scenario(fmt::format(kScenario, seed, kFaultCount), "ingest.toml");
   const Plan plan = make_plan(scenario);
   const std::vector<KeyRing> keys = make_key_rings(plan);
-  GridSimulator grid(plan, make_grid_events(scenario), seed);
-  VirtualEquipment equipment(plan, grid, seed);
-  grid.start_scenario(kStart);
-
   UdpSocket master_socket{SocketAddress{}};
   const UdpSocket command_sink{SocketAddress{}};
-  SocketTransport frame_transport(master_socket);
   SocketTransport command_transport(command_sink);
   const MasterConfig config = make_master_config(plan, plan.areas.front().masters.front());
   MemoryLogStore store;
   const auto log = make_deterministic_log_service(config, store, Incarnation{1});
   Master master(config, keys[to_underlying(config.id)], command_transport, *log, {kStart});
-  std::deque<FrameSource> sources;
-  for (const NodeId node : config.area.substations) {
-    sources.emplace_back(plan, node, keys[to_underlying(node)], frame_transport);
-  }
 
-  Timings timings;
-  std::uint64_t sent_count = 0;
-  // The senders have their own thread, so that they do not evict the master's data from its core's cache.
-  std::barrier turn(2);
-  std::jthread sender([&] {
-    for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
-      equipment.advance_to(now);
-      for (FrameSource& source : sources) {
-        while (const Measurement* measurement = equipment.get_source(source.config.id).read_measurement(now)) {
-          source.send_frame(*measurement, config.id);
-          ++sent_count;
-        }
-      }
-      turn.arrive_and_wait();
-      turn.arrive_and_wait();
-    }
-  });
+  StormSender sender(record_storm(scenario, plan, config, keys), master_socket);
   pin_to_core(::sched_getcpu());
-  for (Timestamp now = kStart; now < kStart + kDuration; now += 1ms) {
-    turn.arrive_and_wait();
-    drain_socket(master_socket, master, timings);
-    master.on_timer({now, now - kStart}, now);
-    turn.arrive_and_wait();
-  }
+  const Timings timings = receive_storm(sender, master_socket, master);
+  const std::uint64_t sent_count = config.area.substations.size() * (kDuration / 1ms);
 
   MasterStatus status;
   master.fill_status(status);
   const auto frame_count = static_cast<std::int64_t>(status.frame_count);
-  fmt::print("seed {}: {} of {} frames, {} of {} faults decided; {} ns a frame, {} of them in recvmmsg; {} frames/s\n",
-             seed, frame_count, sent_count, status.outcomes.decision_count, kFaultCount,
-             (timings.total / frame_count).count(), (timings.receive / frame_count).count(),
-             frame_count * 1s / timings.total);
+  fmt::print(
+      "seed {}: {} of {} frames, {} of {} faults decided, {} refusals; {} ns a frame, {} of them in recvmmsg; {} "
+      "frames/s\n",
+      seed, frame_count, sent_count, status.outcomes.decision_count, kFaultCount, status.refusal_count,
+      (timings.total / frame_count).count(), (timings.receive / frame_count).count(), frame_count * 1s / timings.total);
   return status.frame_count == sent_count && status.outcomes.decision_count == kFaultCount;
 }
 
