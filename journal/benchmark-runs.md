@@ -4,6 +4,8 @@ Five series, each on a fresh 32-core AMD EPYC VM that ran nothing else. *Wait* i
 waited for the host's, measured outside the VM. No run had a violation unless it says so. Rows that
 [docs/benchmarks.md](../docs/benchmarks.md) reports in full appear here only with their seeds and waits.
 
+[emulator-stalls.md](emulator-stalls.md) has the later runs, and traces the stalls and unreported faults below.
+
 ## What the runs showed
 
 - **The host decides the tails.** The same commit gave a mean of 0.24 ms above the path with a wait of 22 s in 54 s, and

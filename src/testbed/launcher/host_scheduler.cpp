@@ -81,7 +81,7 @@ void poll_while_idle(int cpu_index) {
   const sched_param parameters{};
   ::sched_setscheduler(0, SCHED_IDLE, &parameters);
   while (true) {
-    read_monotonic_time();  // A PAUSE instruction would make the hypervisor deschedule the core.
+    read_monotonic_time();  // A PAUSE instruction can make the hypervisor deschedule the core.
   }
 }
 
