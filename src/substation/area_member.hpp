@@ -36,6 +36,7 @@ class AreaMember {
   void add_status(SubstationStatus& status) const;
 
   bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
+  bool has_unconfirmed_suspect() const { return refusal_reporter_.has_unconfirmed_suspect(); }
   void add_to_snapshot(SubstationSnapshot& snapshot) const;
   void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
 

@@ -110,7 +110,9 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
   if (!heartbeat.is_clock_good) {
     return;
   }
-  masters_heard_at_[get_master_index(area_, envelope.sender)] = envelope.received_at;
+  const std::size_t master_index = get_master_index(area_, envelope.sender);
+  masters_heard_at_[master_index] = envelope.received_at;
+  confirmed_until_[master_index] = heartbeat.reported_until;
   const auto is_observed = [&](const Suspect& suspect) { return heartbeat.reported_from <= suspect.window.start; };
   const auto has_holder = [&](const Suspect& suspect) { return holder_heard_at_ >= suspect.window.start; };
   std::erase_if(suspects_, [&](const Suspect& suspect) {
@@ -171,6 +173,10 @@ void RefusalReporter::log_refusal(const Refusal& refusal, Timestamp now) {
 
 bool RefusalReporter::has_recent_refusal(Timestamp now) const {
   return now < last_refusal_at_ + kAnnouncementTime + area_.timing.command_deadline;
+}
+
+bool RefusalReporter::has_unconfirmed_suspect() const {
+  return !suspects_.empty() && suspects_.back().window.start > std::ranges::max(confirmed_until_);
 }
 
 bool RefusalReporter::is_holder_silent(Timestamp now) const { return now - holder_heard_at_ > kHeartbeatTimeout; }

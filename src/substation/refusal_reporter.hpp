@@ -19,6 +19,8 @@ class RefusalReporter {
   bool is_holder_silent(Timestamp now) const;
   /// Returns whether the heartbeats must raise Alarm::no_holder, so that the masters allow for a refusal.
   bool has_recent_refusal(Timestamp now) const;
+  /// Returns whether no master has confirmed the first frames of a possible fault, so that only this process knows it.
+  bool has_unconfirmed_suspect() const;
 
  private:
   struct UnreportedInterval {
@@ -54,6 +56,8 @@ class RefusalReporter {
   /// Oldest first.
   std::vector<Suspect> suspects_;
   Timestamp holder_heard_at_;
+  /// Each master's latest MasterHeartbeat::reported_until.
+  std::array<Tick, 2> confirmed_until_{};
   /// Each master's latest heartbeat with a good clock.
   std::array<Timestamp, 2> masters_heard_at_;
   Timestamp last_refusal_at_;

@@ -175,7 +175,9 @@ Timestamp Substation::get_next_deadline() const {
 
 bool Substation::is_replaceable() const {
   // A failed instrument can keep a terminal picked up indefinitely.
-  const bool is_disturbed = station_.monitor.is_picked_up() && !station_.monitor.has_bad_quality();
+  const bool is_disturbed =
+      (station_.monitor.is_picked_up() || std::ranges::any_of(members_, &AreaMember::has_unconfirmed_suspect)) &&
+      !station_.monitor.has_bad_quality();
   return !is_disturbed && std::ranges::none_of(members_, [&](const auto& member) {
     return member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
                                       2 * member->get_area().timing.window_length);

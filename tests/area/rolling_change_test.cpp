@@ -2,6 +2,7 @@
 
 #include "area_harness/area_harness.hpp"
 #include "replacement/snapshot_format.hpp"
+#include "wire/datagram.hpp"
 
 namespace wabp {
 namespace {
@@ -92,6 +93,23 @@ TEST(SnapshotTest, ReplacedWitnessNeedsNoProofOfTheEpochAndRaisesNoAlarm) {
   dynamic_cast<Substation&>(*host.process).fill_status(status);
   EXPECT_EQ(status.epoch, harness.get_status(harness.get_holder()).authority.epoch);
   EXPECT_FALSE(status.alarms.contains(Alarm::no_holder));
+}
+
+TEST(SnapshotTest, ReplacementWaitsForTheRefusalOfAFaultThatNoMasterReceived) {
+  AreaHarness harness(
+      "[[event]]\nat_ms = 1000\naction = 'fault'\ntype = 'abc'\nresistance_ohm = 0\nlocal_clear_ms = 40");
+  const NodeId substation = harness.area.substations.front();
+  harness.run_for(1s);
+  harness.alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
+    if (decode_header(datagram).value().sender == substation) {
+      datagram.clear();
+    }
+  };
+  harness.run_for(20ms);
+  harness.replace_node(substation);
+  const auto get_reason = [](const RefusalEntry& entry) { return entry.refusal.reason; };
+  EXPECT_GT(std::ranges::count(harness.read_entries<RefusalEntry>(substation), RefusalReason::no_holder, get_reason),
+            0);
 }
 
 TEST(SnapshotTest, SnapshotOfTheFirstReleaseIsAccepted) {
