@@ -12,6 +12,8 @@ constexpr std::uint32_t kMaxPayloadBytes = 16 << 20;
 /// A silent peer counts as lost after this time. It exceeds any partition that a run should survive.
 constexpr int kPeerTimeoutMs = 120'000;
 constexpr int kKeepaliveIdleSeconds = 30;
+/// With the kernel's default of 75 s, two lost probes would end the connection.
+constexpr int kKeepaliveIntervalSeconds = 2;
 
 void set_option(const FileDescriptor& socket, int level, int option, int value) {
   check_system_call(::setsockopt(socket.get(), level, option, &value, sizeof value), "setsockopt");
@@ -24,6 +26,7 @@ FileDescriptor create_tcp_socket() {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kPeerTimeoutMs);
   return socket;
 }
