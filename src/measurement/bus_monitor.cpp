@@ -187,6 +187,8 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
   classifier_.on_sample(history_, has_failed_vt_, ct_supervisor_);
   if (classifier_.get_state() == BusState::faulted) {
     ct_supervisor_.on_bus_fault();
+  } else if (classifier_.get_state() == BusState::ct_failed) {
+    ct_supervisor_.on_ct_failure();
   }
   return {.sample = sample_,
           .voltage_ratio = compute_voltage_ratio(sample_.voltage, history_.get_sample(kDecayTestAge).voltage),

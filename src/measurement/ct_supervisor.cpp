@@ -73,7 +73,7 @@ void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   if (!has_failed_vt) {
     detect_simultaneous_failures(sample, history.get_sample(SampleHistory::kMaxAge));
   }
-  if (!has_failed_vt && has_failure_in_through_fault(history)) {
+  if (!has_failed_vt && (has_failure_in_through_fault(history, 1) || has_failure_in_through_fault(history, 2))) {
     on_mismatch(sample);
   }
   if (sample.tick < last_mismatch_tick_ + kFilterSettlingTime ||
@@ -111,16 +111,17 @@ CtStatus CtSupervisor::get_status(const BusSample& sample, std::size_t index) co
   if (!conducting_terminals_[index] || !(unverified_cts_ | interrupted_cts_)[index]) {
     return CtStatus::verified;
   }
+  const ThreePhase& current = sample.currents[index];
   const bool is_steady =
       sample.tick >= last_mismatch_tick_ + kFilterSettlingTime
-          ? get_min_magnitude(sample.currents[index]) > kNoiseCurrentPu
-          : fault_terminals_[index] && get_max_magnitude(sample.currents[index]) > sample.mismatch_pu;
+          ? get_min_magnitude(current) > kNoiseCurrentPu
+          : fault_terminals_[index] && get_max_magnitude(current) > sample.mismatch_pu && !find_open_cts(sample)[index];
   return is_steady ? CtStatus::steady : CtStatus::unknown;
 }
 
 void CtSupervisor::on_mismatch(const BusSample& sample) {
   if (sample.tick >= last_mismatch_tick_ + kFilterSettlingTime) {
-    closed_breakers_at_onset_ = sample.closed_breakers;
+    closed_breakers_at_onset_ = has_identified_failure_ ? closed_breakers_at_onset_ : sample.closed_breakers;
     is_bus_fault_ = false;
   }
   has_failure_evidence_ =
@@ -162,10 +163,10 @@ void CtSupervisor::detect_simultaneous_failures(const BusSample& sample, const B
 }
 
 /// Returns whether two fault currents begin to fall although the voltage keeps its trend.
-bool CtSupervisor::has_failure_in_through_fault(const SampleHistory& history) const {
+bool CtSupervisor::has_failure_in_through_fault(const SampleHistory& history, std::size_t tick_count) const {
   const BusSample& sample = history.get_sample(0);
-  const BusSample& previous = history.get_sample(2);
-  const BusSample& oldest = history.get_sample(4);
+  const BusSample& previous = history.get_sample(tick_count);
+  const BusSample& oldest = history.get_sample(2 * tick_count);
   for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
     std::size_t count = 0;
     for (std::size_t index = 0; index < sample.currents.size(); ++index) {
@@ -185,6 +186,11 @@ bool CtSupervisor::has_failure_in_through_fault(const SampleHistory& history) co
 }
 
 void CtSupervisor::verify_cts(const BusSample& sample) {
+  const bool has_breaker_opened = (closed_breakers_at_onset_ & ~sample.closed_breakers).any();
+  // An outage changes the loads, so that a reversed CT may read its earlier one.
+  if (has_identified_failure_ && has_breaker_opened) {
+    return;
+  }
   for (std::size_t index = 0; index < sample.currents.size(); ++index) {
     bool reads_load = true;
     for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
@@ -195,9 +201,9 @@ void CtSupervisor::verify_cts(const BusSample& sample) {
     unverified_cts_[index] = unverified_cts_[index] && !reads_load;
   }
   paired_cts_ &= unverified_cts_;
-  const bool is_fault_cleared = (closed_breakers_at_onset_ & ~sample.closed_breakers).any() ||
-                                sample.tick >= last_mismatch_tick_ + kMaxBusFaultDuration;
-  if (is_fault_cleared) {
+  const bool is_fault_cleared = has_breaker_opened || sample.tick >= last_mismatch_tick_ + kMaxBusFaultDuration;
+  has_identified_failure_ &= unverified_cts_.any();
+  if (is_fault_cleared && !has_identified_failure_) {
     const TerminalSet pairs = find_cancelling_pairs(sample);
     // An open breaker hides the signature of a pair, but does not repair it.
     paired_cts_ |= has_failure_evidence_ && fault_terminals_.none() ? pairs : TerminalSet{};

@@ -14,6 +14,8 @@ class CtSupervisor {
   void on_sample(const SampleHistory& history, bool has_failed_vt);
   /// The present mismatch is a bus fault, so it casts no doubt on the CTs once the bus is isolated.
   void on_bus_fault() { is_bus_fault_ = true; }
+  /// The present mismatch is a failed CT, so only its earlier load verifies a CT again.
+  void on_ct_failure() { has_identified_failure_ = true; }
 
   CtStatus get_status(const BusSample& sample, std::size_t index) const;
   /// Returns whether two currents of one phase have been high enough to saturate their CTs in the last cycle.
@@ -33,7 +35,7 @@ class CtSupervisor {
   void track_fault_currents(const SampleHistory& history, bool is_onset);
   void on_mismatch(const BusSample& sample);
   void detect_simultaneous_failures(const BusSample& sample, const BusSample& earlier);
-  bool has_failure_in_through_fault(const SampleHistory& history) const;
+  bool has_failure_in_through_fault(const SampleHistory& history, std::size_t tick_count) const;
   void verify_cts(const BusSample& sample);
   TerminalSet find_cancelling_pairs(const BusSample& sample) const;
 
@@ -53,6 +55,7 @@ class CtSupervisor {
   bool is_bus_fault_ = false;
   /// Since the CTs were last verified, the mismatch has reached its pickup or two readings have reversed exactly.
   bool has_failure_evidence_ = false;
+  bool has_identified_failure_ = false;
   bool has_failed_pair_ = false;
 };
 

@@ -203,8 +203,10 @@ class GridSweep {
                                   return left.tick > end || are_measurements_equal(left, right);
                                 });
     };
-    if (zone.kind == ZoneKind::bus && !is_station_equal(zone.terminals[0])) {
-      replace_with_load(case_.faults[fault_index].terminal, expected.stations.at(get_substation()));
+    const TerminalId terminal = case_.faults[fault_index].terminal;
+    if (zone.kind == ZoneKind::bus && get_terminal(plan_, terminal).config.bus == BusId{case_.bus} &&
+        !is_station_equal(zone.terminals[0])) {
+      replace_with_load(terminal, expected.stations.at(get_substation()));
     }
     return std::ranges::all_of(zone.terminals, is_station_equal);
   }
