@@ -25,6 +25,10 @@ overlap, so the evidence has to come from combinations that nobody chose.
 | After more fixes to the rule and the checker | 1,003,057 | 14 of 5,620 |
 | After four of those were fixed in the rule; new seeds | 1,003,448 | 6 of 5,703 |
 | After one more fix; new seeds | 1,002,625 | 14 of 5,689 |
+| Final refusals (final-refusals.md), a stricter checker and area-wide failures; new seeds | 1,003,401 | 7 of 5,616 |
+| After fixes; new seeds | 1,002,607 | 9 of 5,705 |
+| After fixes; new seeds | 1,004,069 | 6 of 5,679 |
+| After fixes; new seeds | 1,002,947 | 4 of 5,794 |
 
 The expectation was that authority and replication would fail. They did not: the only P1, P3 and P5 findings were errors
 of the testbed. Nearly every real violation was in the fault rule, where faults overlap or a CT saturates.

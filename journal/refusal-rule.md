@@ -1,5 +1,7 @@
 # When a master refuses
 
+final-refusals.md describes what later replaced the locks below.
+
 ## Problem
 
 Every detectable fault needs a decision or a refusal, but one fault gives over a hundred healthy lines a forward end, and

@@ -50,4 +50,4 @@ can show that the rule tripped between two checkpoints. Two guards cover the cas
 and a master decides one window a zone until it sees the zone isolated. The test now asserts one window while the
 fault's current flows, and one decision always. Two masters can still differ if no trip executes, and one of them
 received neither a complete tick before the interruption nor its peer's forwarded evidence. refusal-rule.md describes the
-locks that narrow this case.
+locks that narrowed this case, and final-refusals.md the rule that replaced them.

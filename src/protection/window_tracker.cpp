@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kAnswerTimeout = 40ms;
 /// Breakers take longer than this to interrupt a fault.
 constexpr Duration kMinClearingTime = 20ms;
+/// Local relays clear any fault within this time.
+constexpr Duration kMaxClearingTime = 1s;
 /// A bus fault that trips has left the phasor filter this long after its inception, even with a stuck breaker.
 constexpr Duration kMaxBusClearingTime = 300ms;
 /// A detectable fault has twice the pickup current, so it operates the differential within half a cycle.
@@ -79,10 +81,7 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
   const bool is_usable = has_usable_evidence(records);
   const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && has_disturbed_terminal(records);
-  if (last_reclose_tick_ < last_isolated_tick_ && last_isolated_tick_ < tick &&
-      has_flagged_terminal(records, TerminalFlag::breaker_closed)) {
-    last_reclose_tick_ = tick;
-  }
+  track_reclose(tick, records);
   const bool had_candidate_ended = candidate_ && has_candidate_ended();
   if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
     track_fault_state(result, tick, records);
@@ -93,6 +92,10 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
     last_fault_tick_ = std::max(last_fault_tick_, tick);
   } else if (result.window || (is_picked_up && !is_usable)) {
     on_suspected_fault(result.window.value_or(Window{zone_.id, 1, tick}), result.reason, tick, records, received_at);
+  } else if (is_usable && !result.is_healthy && follows_reclose(tick) &&
+             has_flagged_terminal(records, TerminalFlag::tripped)) {
+    // A stuck breaker still reports the previous window.
+    on_suspected_fault({zone_.id, 1, tick}, RefusalReason::window_closed, tick, records, received_at);
   } else if (result.is_healthy || is_picked_up) {
     on_answer(tick, zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records) || has_undervoltage(records),
               received_at);
@@ -101,6 +104,24 @@ std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, 
     candidate_.reset();
   }
   return decision;
+}
+
+void WindowTracker::track_reclose(Tick tick, ZoneRecords records) {
+  if (last_reclose_tick_ < last_isolated_tick_ && last_isolated_tick_ < tick &&
+      has_flagged_terminal(records, TerminalFlag::breaker_closed)) {
+    last_reclose_tick_ = tick;
+  }
+  if (tick <= closed_count_tick_ || std::ranges::count(records, nullptr) > 0) {
+    return;
+  }
+  // A zone with a stuck breaker recloses without having been isolated.
+  const std::ptrdiff_t closed_count = std::ranges::count_if(
+      records, [](const TerminalRecord* record) { return record->has_flag(TerminalFlag::breaker_closed); });
+  if (std::exchange(closed_count_, closed_count) < closed_count &&
+      last_fault_tick_ > std::max(fault_free_tick_, last_reclose_tick_)) {
+    last_reclose_tick_ = tick;
+  }
+  closed_count_tick_ = tick;
 }
 
 void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, ZoneRecords records,
@@ -146,6 +167,9 @@ void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, ZoneR
   }
   if (!result.is_healthy && tick > fault_free_tick_) {
     first_unhealthy_tick_ = std::min(first_unhealthy_tick_, tick);
+    if (last_fault_tick_ > fault_free_tick_ && tick < last_fault_tick_ + kMaxClearingTime) {
+      last_uncleared_tick_ = std::max(last_uncleared_tick_, tick);
+    }
   }
   is_recoverable_ =
       fault_free_tick_ + kCheckpointInterval > tick &&

@@ -58,7 +58,7 @@ class WindowTracker {
   /// Returns whether on_records() need not be called until a record is picked up or has undervoltage.
   bool is_idle() const { return !candidate_ && is_recoverable_; }
   /// Returns the latest tick at which the records showed a fault.
-  Tick get_last_fault_tick() const { return last_fault_tick_; }
+  Tick get_last_fault_tick() const { return std::max(last_fault_tick_, last_uncleared_tick_); }
 
  private:
   struct Candidate {
@@ -78,6 +78,7 @@ class WindowTracker {
   bool is_candidate_tripped(Tick tick, ZoneRecords records) const;
   /// Returns whether the candidate's fault is over, so that a later trip concerns another one.
   bool has_candidate_ended() const;
+  void track_reclose(Tick tick, ZoneRecords records);
   /// Returns whether a breaker has reclosed between the latest trip and `tick`.
   bool follows_reclose(Tick tick) const { return first_trip_tick_ < last_reclose_tick_ && last_reclose_tick_ <= tick; }
   /// Notes that the complete records of `tick` call for neither a trip nor a refusal.
@@ -105,7 +106,9 @@ class WindowTracker {
   Tick last_gap_tick_;
   Tick last_long_gap_tick_;
   Tick last_answered_tick_;
+  /// The latest tick that tripped, and the latest at which that fault's current still flowed.
   Tick last_fault_tick_;
+  Tick last_uncleared_tick_;
   /// The start of the latest window that the fault rule tripped, whether it was decided or refused.
   Tick last_trip_start_;
   /// The tick that first tripped that window.
@@ -115,6 +118,9 @@ class WindowTracker {
   /// The latest tick at which every breaker was open, and the latest at which a breaker ended that state.
   Tick last_isolated_tick_;
   Tick last_reclose_tick_;
+  /// The number of closed breakers at the latest complete tick.
+  std::ptrdiff_t closed_count_ = 0;
+  Tick closed_count_tick_;
   Tick last_final_refusal_start_;
   Tick last_deferred_refusal_start_;
   /// The end of the latest refused window.

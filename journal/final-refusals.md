@@ -1,0 +1,84 @@
+# Making a refusal final
+
+## Problem
+
+A campaign of 1,002,625 faults had four runs with a P2 violation and seven with a P4 violation. Five locks and timers had
+been added one by one (refusal-rule.md). Each depended on what one master had received, and the checker exempted refusals
+made while a fault was masked.
+
+| Seeds | Cause |
+|---|---|
+| 414090 | The rule took the current of two opening, tripped ends for a reclose. A master that had been paused decided that second window. |
+| 408061 | Inferred from the fault types, not traced: a fault between two phases masks another while every phase keeps 0.5 pu to ground, which released the lock. |
+| 422011 | A master without authority, cut off for 39 ms, refused a masked fault. The holder knew nothing of it. |
+| 409150, 421066 | Passed to the checker. In the first, it matched a window that a clock far ahead had dated. |
+| 410141 | A backward clock step left the rate limiter in the future, so the standby dropped every datagram for 740 ms. |
+| 424013, 414108, 422079 | A short bus fault lost its supply, and the re-energized bus cancelled the candidate. |
+| 415227 | An open CT hid a line fault. The bus was refused, but the refusal named no substation. |
+| 414110 | 0.44 pu under 2 pu of through current read as healthy. |
+
+## Options rejected on paper
+
+A node without frames cannot tell a fault from none, and a node with frames cannot tell a masked fault from none. Something
+has to give.
+
+| Option | Why not |
+|---|---|
+| Trip only within 90 ms of a tick that was healthy under voltage | Needs no message, but loses every fault behind a stuck breaker's undervoltage, and every switch onto a fault after an outage. |
+| Keep the lock in the substations | One end cannot see that a line's fault is over, and the master that refuses is the one that cannot reach them. |
+| Call a standby's refusal provisional | Changes the checker, not what the operator reads. |
+| Write every pickup to disk at once | The only way to lose no report when every node crashes. It puts a sync on most of an area's substations at each fault's inception. |
+
+## Chosen
+
+docs/refusals.md has the rules. A decision needs a proof of when its fault did not yet exist, and a bound on every node's
+refusals; silence counts as the worst case. The locks, their timeouts and the 65 ms rule are gone. The proof takes two spare
+bits of each checkpoint, so no stored format changed. Release 0.1.0 counts the two new messages as malformed.
+
+| Step, mixed campaign | Runs | On time before, % | After, % |
+|---|---|---|---|
+| Proof only at over 0.5 pu | 200 | 94.26 | 90.70 |
+| The same | 24 | 94.90 | 93.01 |
+| Also under an undervoltage that has not risen since (kept) | 24 | 94.90 | 96.04 |
+| Also binding refusals from 32 ms before the fault, and notices for each zone; measured together, on another generator | 684 | 92.96 | 93.35 |
+
+The first guess was that 0.5% of faults begin in a long undervoltage. In these dense storms the holder refused 3%. The
+remedy was hindsight: a masked fault returns only when the voltage rises, and a new one makes it fall. About 1% of the mixed
+campaign's faults are still refused by a holder because they may have been refused or decided. With a holder killed in
+mid-decision every 1.5 s in storms on 40 substations, none of 7,200 faults failed `--strict`, before or after.
+
+## What went wrong on the way
+
+| Mistake | Found by | Fix |
+|---|---|---|
+| One latest start for all zones in the notice | Reasoning: a dead substation would restrict the standby everywhere | 64 entries |
+| Candidates and refusals shared those entries, so the holder's open candidate read as an older refusal | 14 of 5,500 classic runs: a slow bus fault with a failover | Candidates are listed apart |
+| The timers were constants | The equipment tests, whose deadline is 1 s, refused every fault | They scale with the settings |
+| A blown VT fuse read as masking | Classic runs | Only with overcurrent |
+| A refusal for a stuck breaker without current (written, then removed) | It would have preceded the trip when the current returned | The timer is postponed instead |
+| Reading the clock fault alarm as "restarted", and counting implausible ticks as frames | Seed 701083 | Outages are reported in the masters' time |
+
+## Campaigns
+
+The checker had no exemption for masked faults, and the generator now also fails all substations at once.
+
+| Seeds from | Faults | P2 | Runs with P4 | What they were |
+|---|---|---|---|---|
+| 600,000 | 1,003,401 | 0 | 5 | Two breaker-failure timers dropped; a fault while all substations were down; masters and substations crashed 118 and 69 ms apart |
+| 700,000 | 1,002,607 | 0 | 4 | Area-wide clock steps with a restart; 3 ms of fault current inside a 50 ms reroute; a dropped timer; a simulator error in drift |
+| 800,000 | 1,004,069 | 0 | 5 | Four of that simulator error; both masters killed while all substations were down |
+| 900,000 | 1,002,947 | 0 | 2 | Both masters killed while all substations were down (924080); a breaker-failure stage after a reclose (910035), probably wrongly demanded, since the testbed frees a stuck breaker after the first clearance |
+
+No campaign was clean. Each of the first three found a new way to leave a fault unreported, so more probably remain.
+
+## Left alone
+
+- A second fault can hold a phase on slope 2 until the healthy checkpoint has left the records: 1 in 62,000 storm faults,
+  and 1 in 3,600 in areas of 10 to 30 substations. Starting a window at a restrained checkpoint would trip these, and also CT errors
+  that had been restrained for long.
+- A reclose after 20 ms of dead time is often refused, because no checkpoint shows the zone healthy.
+- A `contradictory_evidence` refusal whose explanation shows both ends open looked spurious. In the one record examined it
+  began 377 ms after a refused fault, when local relays clear: apparently that fault's decaying current. The stored frames are from the end of
+  the window. It was not reproduced.
+- A refusal covers a second fault that begins over 32 ms into its window only if that fault is not tripped. Binding it would
+  forbid trips for a window after every disturbance that any node missed.
