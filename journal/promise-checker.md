@@ -65,9 +65,9 @@ scripted five wrong answers that all passed. `tests/checker/exemption_test.cpp` 
 
 The second row was expected to change little: it added no failure in 74 runs. In about 1,700 runs on areas of 7 to 16
 substations it found 7 trips after a refusal; in the two that were traced, a cut had opened the refused window 11 and 24 ms
-before the fault. After the change to the product ([refusal-rule.md](refusal-rule.md)), over 4,000 such runs had none.
+before the fault. After the change to the product ([final-refusals.md](final-refusals.md)), over 4,000 such runs had none.
 
-Five verdicts were wrong in the other direction. Each change was reviewed independently.
+Six verdicts were wrong in the other direction. Each change was reviewed independently.
 
 | False finding | Cause |
 |---|---|
@@ -75,6 +75,7 @@ Five verdicts were wrong in the other direction. Each change was reviewed indepe
 | Unreported fault | The grid simulator's lookahead placed it on a line that had been tripped 14 ms earlier. |
 | Breaker-failure stage refused | The stage was not due, and another zone's refusal named its substation. |
 | Breaker-failure stage unreported | The stuck breaker was already open. |
+| Breaker-failure stage unreported | It was demanded after a reclose, when the grid simulator had already freed the breaker. |
 | Avoidable refusal | Each master was cut from a different end. Masters forward decisions, not frames, and P4 assumes one that reaches both ends. |
 
 ## What it cannot see

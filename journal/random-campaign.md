@@ -9,7 +9,7 @@ overlap, so the evidence has to come from combinations that nobody chose.
 
 - The generator emits the text of a scenario file, and the run parses that text. A failed seed is then reproducible by
   construction, and the reader is exercised too.
-- Each run enables a random subset of 17 episode kinds, so that frequent failures do not mask the others.
+- Each run enables a random subset of 18 episode kinds, so that frequent failures do not mask the others.
 - Runs are summed in seed order, which makes the result independent of the thread count. The cost is that one large
   grid holds back the output of later seeds.
 
@@ -60,12 +60,46 @@ of the testbed. Nearly every real violation was in the fault rule, where faults 
 | Unreported | The fault was masked within 2 ms, reclosed onto a dead bus, was the second on one line, or was placed on a line that was already opening. |
 | P2: a trip after a refusal | The refusal's window began while the fault carried less than the pickup current. The first guess, that a standby's refusal should not bind the holder, explained none of the three runs and was reverted. |
 
-## Open findings
+## Unreported faults and late deadlines
+
+The seven P4 failures on commit ba65da5 had five causes. Each was found by printing one zone's records tick by tick; the
+product's four were confirmed by a minimal change that made the seed pass.
+
+| Seeds | Cause |
+|---|---|
+| 410141 | Not the deadline logic. The rate limiter kept a reading of a clock that then stepped back by 842 ms, and dropped every datagram for 740 ms. |
+| 424013, 414108, 422079 | A bus fault lost its supply, the bus was energized again within 90 ms, and the healthy records cancelled the refusal. |
+| 415227 | The CT of the only feeding end opened 3 ms before the fault. Only the bus saw it, and its refusal named no substation. |
+| 414110 | A fault of 0.44 pu under 2.0 pu of through current was below the slope, which counted as healthy. |
+| 421066 | The testbed placed the fault on a line that clock drift had just tripped. |
+
+## Scenarios like hand-written ones
+
+The mixed campaign cannot run with `--strict`, since its overlapping failures cause misses all the time. It therefore did
+not show a classic case that is always refused. The `classic` class has one fault and at most two other events.
+
+| Code | Runs | Failed | Of those, a wrong trip or no report |
+|---|---|---|---|
+| 7638762 | 3,000 | 74 | 15 |
+| 38d8b8b: final refusals, new CT supervision | over 15,500 | 293 | 10 |
+| 037bc56 | over 9,500 | 200 | 1 |
+| 84d53da | 6,000 | 123 | 1 |
+
+It found three regressions of the safety fixes that no promise covers: a standby refused every slow bus fault that its
+holder had announced; a blown VT fuse under a load above 1 pu blocked a line for good; and 1% of close-in line faults with
+a saturated CT were refused.
+
+The share of failed runs hardly fell, because most are recloses after 20 ms. Rewriting a terminal's checkpoints at a
+reclose would let those trip. It was not built: P2 rests on checkpoints that never change, and real dead times are ten times
+longer. Such recloses went unreported in several ways, though, and the first fixes each covered one. The last two were for
+a zone that a stuck breaker keeps from being isolated. Of 240 aimed cases 27 were unreported; treating a new bus mismatch as
+a new fault left 25, and taking any rise in the number of closed breakers as a reclose left none.
+
+## Earlier findings
 
 The second campaign of a million faults had no real P2 or P6 finding and no unreported fault. The third had all three,
-so one clean sample of this size does not show their absence. Its 14 seeds (commit ba65da5) are in
-`docs/simulation.md`; their causes have not been established. 409150 may be an error of the checker, since it dates the
-refusal before the fault. The earlier seeds below are from commit eb5a4c7 (under 300,000) and 5226fae.
+so one clean sample of this size does not show their absence. The seeds below are from commit eb5a4c7 (under 300,000) and
+5226fae, and were not rerun after the fixes above.
 
 | Seeds | Finding |
 |---|---|
@@ -84,5 +118,5 @@ refusal before the fault. The earlier seeds below are from commit eb5a4c7 (under
 - The `holder_crash` class at first passed `--strict` while `holder_pause` failed it with the same 1.1% of late
   faults. The checker excused every miss within a second of a restart. Comparing classes found that.
 - All five mutants were first caught within two runs. After later changes the epoch mutant survived three runs and was
-  caught in the ninth, so the check keeps its default of 50. The required-set mutant edits master and substation together, since
+  caught in the ninth, and later in the 36th, so the default rose from 50 runs to 150. The required-set mutant edits master and substation together, since
   either check alone prevents the trip.

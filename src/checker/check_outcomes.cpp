@@ -62,9 +62,11 @@ class OutcomeCheck {
     const TerminalId breaker = analysis_.get_zone(demand.zone).terminals.at(0).terminal;
     const Timestamp latest_trip = demand.span.until - MeasurementSettings{}.breaker_failure_timeout - kReportTime;
     const auto trip = trips_.lower_bound({breaker, demand.span.from});
-    const bool was_closed =
-        std::ranges::count(analysis_.record.grid.faults[demand.fault_index].necessary_breakers, breaker) > 0;
-    return was_closed && trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
+    const InjectedFault& fault = analysis_.record.grid.faults[demand.fault_index];
+    // The grid simulator frees the breaker after the first period.
+    const bool was_stuck_closed =
+        std::ranges::count(fault.necessary_breakers, breaker) > 0 && demand.span.from <= fault.periods.front().from;
+    return was_stuck_closed && trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
            !has_adjacent_fault(demand, breaker, trip->second + MeasurementSettings{}.breaker_failure_timeout) &&
            feasibility_.can_detect_breaker_failure(demand);
   }

@@ -192,6 +192,17 @@ TEST_F(Violations, P4DemandsNoBreakerFailureStageAfterARefusedReclose) {
   expect_no_violation({.is_strict = false});
 }
 
+TEST_F(Violations, P4DemandsNoBreakerFailureStageAfterALateReclose) {
+  record.grid.faults[0].stuck_breaker = TerminalId{1};
+  record.grid.faults[0].periods.push_back({kInception + 1s, kInception + 1400ms});
+  add_trip();
+  add_trip(kBreakerFailureTrip);
+  ScriptedTrip reclose{.targets = {kMiddle}, .evidence_tick = kEvidenceTick + 1s};
+  reclose.decision.window.start += 1s;
+  add_trip(reclose);
+  expect_no_violation({.is_strict = false});
+}
+
 TEST_F(Violations, P4ExecutionPastTheDeadline) {
   add_trip({.command_delay = 16ms});
   expect_violation(Promise::p4, "past its deadline");

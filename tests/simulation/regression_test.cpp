@@ -32,7 +32,8 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
 INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
                          testing::Values("fault_under_through_current", "masters_restart_during_area_outage",
                                          "open_ct_hides_line_fault", "fast_reclose_onto_bus_fault",
-                                         "fast_reclose_with_open_end"),
+                                         "fast_reclose_with_open_end", "fast_reclose_without_checkpoint",
+                                         "fast_reclose_with_stuck_breaker"),
                          [](const auto& parameter) { return parameter.param; });
 
 // The campaign generated the next three scenarios, so some of their events have no valid target.

@@ -123,9 +123,15 @@ TEST(FailureScenarios, FaultThatNoSubstationMeasuresIsRefusedAfterTheRestart) {
   EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
 }
 
-TEST(FailureScenarios, FaultThatNoSubstationMeasuresIsNotedWithoutARestart) {
+TEST(FailureScenarios, FaultThatNoSubstationMeasuresIsNotedOnlyIfNoNodeCanRefuseIt) {
   Scenario scenario = read_shipped_scenario("failures/all_substations_down");
   scenario.events.resize(2);
+  const Report refused = check_run(simulate_scenario(scenario, make_plan(scenario)).record, {});
+  EXPECT_EQ(refused.faults.at(0).outcome, FaultOutcome::refused);
+  EXPECT_THAT(refused.notes, testing::IsEmpty());
+
+  scenario.events.push_back(scenario.events.front());
+  std::get<NodeAction>(scenario.events.back().action).target.kind = NodeSelector::Kind::masters;
   const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record, {});
   EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::refused);
   EXPECT_THAT(report.notes, Contains(testing::HasSubstr("every substation that could measure it was down")));
