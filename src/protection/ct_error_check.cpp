@@ -17,6 +17,7 @@ constexpr std::int64_t kCurrentNoise = kCurrentUnitsPerPu / 50;
 constexpr std::int64_t kNoiseFreeCurrent = kCurrentUnitsPerPu * 16 / 10;
 /// The charging bound is at least a tenth of the compensated charging current, and about all of it in an undervoltage.
 constexpr std::int64_t kChargingBoundMultiple = 10;
+constexpr std::int64_t kMinOperatingCurrent = kCurrentUnitsPerPu * 15 / 100;
 constexpr std::int64_t kSignatureTolerancePerMille = 15;
 /// The phasor filter's ramp changes a current by more than this share of its present value in each tick.
 constexpr std::int64_t kSettledStepPerMille = 40;
@@ -148,16 +149,23 @@ class BranchCheck {
 
   bool resembles_open_ct(const TerminalRecord& end) const {
     const std::size_t phase = get_fault_phase();
-    return !end.has_ct_evidence(1U << phase) && is_filter_remainder(end, decode_phase(end.currents, phase), 0);
+    return !end.has_ct_evidence(1U << phase) && is_filter_remainder(end, phase, decode_phase(end.currents, phase), 0);
   }
 
   /// A reversed CT reads half of the differential current, apart from the compensation of its charging current.
   bool resembles_reversed_ct(const TerminalRecord& end, std::int64_t charging_bound_multiple) const {
-    const std::size_t phase = get_fault_phase();
-    return is_filter_remainder(
-        end, decode_phase(end.currents, phase) - scale_phasor(differential_[phase], 1, 2),
-        kSignatureTolerancePerMille * compute_magnitude(differential_[phase]) / kPerMille +
-            charging_bound_multiple * std::abs(end.currents.charging_bound * get_scale(end.currents)));
+    const std::int64_t charging =
+        charging_bound_multiple * std::abs(end.currents.charging_bound * get_scale(end.currents));
+    for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+      const std::int64_t magnitude = compute_magnitude(differential_[phase]);
+      // Saturation can restrain the largest phase while a reversed CT operates another.
+      if ((phase == get_fault_phase() || (end.is_ct_unverified() && magnitude > kMinOperatingCurrent)) &&
+          is_filter_remainder(end, phase, decode_phase(end.currents, phase) - scale_phasor(differential_[phase], 1, 2),
+                              kSignatureTolerancePerMille * magnitude / kPerMille + charging)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// Saturation makes a reversed CT read less than the other ends' current, and lead it by under 45 degrees.
@@ -171,9 +179,10 @@ class BranchCheck {
   }
 
   /// Returns whether `current` may be the part of an earlier current that is still in the phasor filter.
-  bool is_filter_remainder(const TerminalRecord& end, IntegerPhasor current, std::int64_t tolerance) const {
+  bool is_filter_remainder(const TerminalRecord& end, std::size_t phase, IntegerPhasor current,
+                           std::int64_t tolerance) const {
     return std::ranges::any_of(as_span(end.checkpoints), [&](const Checkpoint& checkpoint) {
-      const IntegerPhasor earlier = decode_phase(checkpoint.currents, get_fault_phase());
+      const IntegerPhasor earlier = decode_phase(checkpoint.currents, phase);
       return compute_max_magnitude(remove_component({current}, {earlier}, 0, has_settled() ? 0 : kPerMille)) <
              tolerance + kCurrentNoise + kSignatureTolerancePerMille * compute_magnitude(earlier) / kPerMille;
     });

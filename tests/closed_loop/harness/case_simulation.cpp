@@ -115,7 +115,8 @@ class CaseSimulation {
     std::ranges::sort(members, std::greater{},
                       [&](const ZoneTerminal& member) { return get_max_magnitude(get_true_current(member.terminal)); });
     members.resize(std::min(members.size(), case_.saturated_ct_count));
-    for (const ZoneTerminal& member : members) {
+    result_.saturated_cts = case_.saturated_cts.empty() ? members : case_.saturated_cts;
+    for (const ZoneTerminal& member : result_.saturated_cts) {
       const Measurement& load = result_.stations[member.substation].front();
       knees_pu_[member.terminal] =
           2 * get_max_magnitude(load.terminals[get_terminal_index(plan_, member.terminal)].current) + 1;

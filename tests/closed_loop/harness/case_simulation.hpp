@@ -13,6 +13,7 @@ struct CaseMeasurements {
   std::map<NodeId, std::vector<Measurement>> stations;
   /// For each fault, how long its current exceeded the documented pickup.
   std::vector<Duration> detectable_durations;
+  std::vector<ZoneTerminal> saturated_cts;
 };
 
 /// Returns the index in Measurement::terminals.

@@ -39,6 +39,8 @@ struct FailureCase {
   std::vector<CaseFailure> failures;
   /// The first fault saturates the CTs with the largest currents.
   std::size_t saturated_ct_count = 0;
+  /// If not empty, these saturate instead.
+  std::vector<ZoneTerminal> saturated_cts;
   /// If set, the first fault's breakers are open from this time, and close onto the fault.
   std::optional<int> outage_from_ms;
   /// A line that the substations treat as a feeder, which gives a feeder fault a reactance.

@@ -191,10 +191,11 @@ class GridSweep {
 
   /// Compares at least two cycles of the fault, so that a premature trip is not excused.
   bool equals_ordinary_fault(std::size_t fault_index, const ZoneConfig& zone, Tick trip_tick) const {
-    const std::optional<FailureCase> ordinary = make_ordinary_case(plan_, case_, fault_index, zone);
+    std::optional<FailureCase> ordinary = make_ordinary_case(plan_, case_, fault_index, zone);
     if (!ordinary) {
       return false;
     }
+    ordinary->saturated_cts = measurements_.saturated_cts;
     CaseMeasurements expected = simulate_case(plan_, operating_point_, *ordinary);
     const Tick end = std::max(trip_tick, get_tick(case_.faults[fault_index].inception_ms) + 33ms);
     const auto is_station_equal = [&](const ZoneTerminal& member) {
