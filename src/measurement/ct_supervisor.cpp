@@ -16,6 +16,8 @@ constexpr double kMinSaturatedCurrentPu = 0.9;
 constexpr double kMinRetainedRatio = 0.7;
 /// Less than the error of an open or reversed CT.
 constexpr double kLoadToleranceRatio = 0.5;
+/// A smaller current can really reverse with no measurable change of the voltage.
+constexpr double kMinReversalPu = 0.1;
 constexpr double kReversalToleranceRatio = 0.03;
 /// A real change of current moves the voltage by more than this.
 constexpr double kVoltageChangeNoisePu = 0.0006;
@@ -146,7 +148,8 @@ void CtSupervisor::detect_simultaneous_failures(const BusSample& sample, const B
             get_magnitude(sample.voltage[phase]) < get_magnitude(earlier.voltage[phase]) + kVoltageChangeNoisePu;
       } else if (std::norm(current + before) < std::norm(before)) {
         const double change_pu = get_magnitude(current - before);
-        reversed_cts[index] = get_magnitude(current + before) < kNoiseCurrentPu + kReversalToleranceRatio * change_pu &&
+        reversed_cts[index] = change_pu > kMinReversalPu &&
+                              get_magnitude(current + before) < kNoiseCurrentPu + kReversalToleranceRatio * change_pu &&
                               get_magnitude(sample.voltage[phase] - earlier.voltage[phase]) <
                                   kVoltageChangeNoisePu + kMinSourceImpedancePu * change_pu;
       }
