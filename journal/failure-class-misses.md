@@ -117,6 +117,10 @@ shares with another substation. And a returned witness's tags shared no instant 
 
 ## Not solved
 
+The final campaign, on fresh seeds, left 15 misses in 186,900 faults of the three holder classes with equal paths: 99.992%,
+so a class of 30,000 passes or fails by chance. In each, the holder failed 2.3 to 4.2 ms after the standby's evidence.
+Three traces show lost frames directly, as a later evidence tick; in the others I did not check the frames.
+
 If loss delays the holder's evidence by 2 ms or more and the holder then fails, the standby's deadline is too near. Two
 remedies were rejected by reasoning only. Duplicating urgent frames adds datagrams, which are the limit between machines.
 Switching whenever the holder has not commanded in time needs delays that a witness does not know, and hands over
