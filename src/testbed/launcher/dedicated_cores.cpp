@@ -19,7 +19,9 @@ constexpr std::size_t kSubstationsPerEmulatorCore = 60;
 std::optional<DedicatedCores> fit_areas(const Plan& plan, const std::set<AreaId>& areas, std::size_t core_count,
                                         const SchedulingOptions& options) {
   DedicatedCores cores{.master_core_count = 2 * areas.size()};
+  std::size_t witness_count = 0;
   for (const AreaId area : areas) {
+    witness_count += get_area(plan, area).witnesses.size();
     std::ranges::copy(get_area(plan, area).masters, std::inserter(cores.nodes, cores.nodes.end()));
     std::ranges::copy(get_served_substations(get_area(plan, area)), std::inserter(cores.nodes, cores.nodes.end()));
   }
@@ -37,7 +39,10 @@ std::optional<DedicatedCores> fit_areas(const Plan& plan, const std::set<AreaId>
     return std::nullopt;
   }
   if (has_all_nodes) {
-    cores.substation_core_count = std::min(count_cores(kPreferredSubstationsPerCore), core_count - used_count);
+    // Witnesses have a higher priority, so several on one core can starve its other substations.
+    const std::size_t preferred_count =
+        options.substation_core_count.value_or(std::max(count_cores(kPreferredSubstationsPerCore), witness_count));
+    cores.substation_core_count = std::min(preferred_count, core_count - used_count);
   }
   return cores;
 }
