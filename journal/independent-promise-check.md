@@ -177,8 +177,18 @@ The campaign never fails all substations at once. Of 600 simulations of one faul
 | `fb1740f` | Not as strict: `RefusesALineFaultWhileItsBusStaysFaulted` starts its line fault at 300 ms, not 200 ms, where it now fails. Rerun at 200 ms, the line is refused later and never tripped, so no wrong answer is hidden, but that case needs a test again. |
 | `b56cb4a` | Sound. A failed master's path no longer counts as a miss's physical limit, which removes misses from the 99.99% target's denominator; that is no gain of the product. Drift is excused for less time, and the campaign fails whole areas. Its seeds now give other scenarios. |
 | `c090494` | Granted: if each master is cut from a required substation, neither is reachable. |
+| `7613d69`, `662a928` | Stricter: masking no longer voids a refusal, and restarted substations must report their outage. The deleted masking test is contained in its replacement. |
+| `9604b6f` | Moves code unchanged. The mutation check gets 150 runs, not 50, so its pass says less about how soon the campaign finds a defect. |
+| `f3baf43` | Sound: no breaker-failure stage is due after a reclose, because the testbed frees the breaker 50 ms after clearance and the timer takes 120 ms. A stage that is decided is still judged. No scenario can make a breaker stick at a reclose. |
+| `10340e9` | Restores both cases lost in `053be8a` and `fb1740f`; the refusal at 200 ms is allowed 145 ms, not 95 ms. `SubstationsWithoutMastersWriteTheirRefusalAtOnce` kills the masters later, and also passes with its old timing. |
+| `38d8b8b` | Changes two workloads, which fail when restored. The short bus fault of 2 pu now trips, correctly, so 0.8 pu tests the refusal. Two monitor tests gained a source impedance; with an ideal source, which no grid has, their faults no longer trip. |
+| `38d8b8b`, `6969ef9` | Not as strict: the failure sweep calls more healthy trips indistinguishable. It compares two cycles, not the time until the first opening, and may replace a terminal with a load. The requirements grant no such class, so only the sum of both counts is comparable. |
+| `63a3dda` | The closed loop judges detectability for each period, as the checker does. Its 16 tests also pass with the old rule. |
+| `6eed843` | The ingest benchmark keeps its pass condition and now times timers and heartbeats, but with warm caches and full batches. Its rates are not comparable with earlier ones. |
+| `6816a9c` | The same assertions, with the evidence delayed by dropped frames instead of a slow bus fault. |
+| `3d389f0`, `84d53da`, `aac88f6` | Their changed tests are as strict or stricter. |
 
-The last commit reviewed is `95a6624`.
+The last commit reviewed is `f479116`.
 
 ## Fourth pass
 

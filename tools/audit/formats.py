@@ -78,6 +78,8 @@ ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "
                               "OrderEntry", "TripTestEntry", "TraceEntry", "RejectedOrderEntry"], 1))
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
+VOLTAGES_SIZE = 17
+HAS_VOLTAGES_BIT = 0x80
 
 
 class Window(NamedTuple):
@@ -94,6 +96,10 @@ def get_fields(schema: str) -> list[list[str]]:
 @cache
 def get_struct(kind: str) -> struct.Struct | None:
     return struct.Struct("<" + kind) if len(kind) == 1 or kind[0].isdigit() else None
+
+
+def get_voltages_size(record: bytes) -> int:
+    return VOLTAGES_SIZE if record[RECORD_PREFIX_SIZE - 1] & HAS_VOLTAGES_BIT else 0
 
 
 class Decoder:
@@ -128,8 +134,8 @@ class Decoder:
         if kind == "tick":
             return int.from_bytes(self.read_bytes(6), "little") * MILLISECOND
         if kind == "record":
-            checkpoint_count = self.data[self.offset + RECORD_PREFIX_SIZE]
-            return self.read_bytes(RECORD_PREFIX_SIZE + 1 + CHECKPOINT_SIZE * checkpoint_count)
+            header = self.read_bytes(RECORD_PREFIX_SIZE + 1)
+            return header + self.read_bytes(CHECKPOINT_SIZE * header[-1] + get_voltages_size(header))
         return self.read_bytes(self.read_value("I")).decode()
 
 
@@ -137,7 +143,9 @@ def read_continuation(decoder: Decoder, previous: Any) -> Any:
     """Returns the frame of the tick after `previous`, which has the same terminals and checkpoints."""
     records = []
     for tagged in previous.records:
-        record = tagged.record[:4] + decoder.read_bytes(RECORD_PREFIX_SIZE - 4) + tagged.record[RECORD_PREFIX_SIZE:]
+        checkpoints = tagged.record[RECORD_PREFIX_SIZE:len(tagged.record) - get_voltages_size(tagged.record)]
+        prefix = tagged.record[:4] + decoder.read_bytes(RECORD_PREFIX_SIZE - 4)
+        record = prefix + checkpoints + decoder.read_bytes(get_voltages_size(prefix))
         records.append(SimpleNamespace(record=record, tags=decoder.read_value("*Q")))
     return SimpleNamespace(schema="Frame", tick=previous.tick + MILLISECOND, epoch=previous.epoch, records=records)
 
