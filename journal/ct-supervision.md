@@ -7,7 +7,7 @@ healthy branches tripped. A CT that failed near a close-in fault tripped its hea
 trips in a million faults, too few to design against.
 
 `failure_sweep` aims at them, open-loop, at about 4 ms a case. The earlier rule had 872 healthy trips in 18,000 cases (288
-buses, 584 branches), apart from 29 with the measurements of an ordinary fault. The present one has 7 and 26 in 102,000.
+buses, 584 branches), apart from 29 with the measurements of an ordinary fault. The present one has 7 and 29 in 102,000.
 The sweep grew during the work, so counts from different steps below are comparable only within a row.
 
 ## What cannot be fixed
@@ -17,8 +17,8 @@ fault. Refusing one refuses the other. The rule therefore trips when the measure
 faults, and the sweep tests this by simulating the ordinary fault.
 
 The opposite choice was made for a bus fault of which one terminal feeds half. Tripping would make every reversal at the
-inception of a close-in fault a healthy trip, so it is refused. That is most of the 21 single bus faults, and of the 19 with
-saturation, that the last sweep missed. A short-circuit study in the planner could name the terminals that really feed
+inception of a close-in fault a healthy trip, so it is refused. The last sweep missed 14 single bus faults, and 16 with
+saturation; this was the usual cause among those traced. A short-circuit study in the planner could name the terminals that really feed
 half; it was not built.
 
 ## Branches
@@ -86,5 +86,8 @@ fault, and so counted 7 identical cases as distinguishable.
 
 ## What remains
 
-Each sweep on fresh seeds has found a few new cases. Of the last 7, three differ from an ordinary fault only through an event
-after the trip, and in two both CTs of a bus failed while they carried no current. Two have several wrong CTs during a fault.
+Each sweep on fresh seeds has found new cases at about the same rate, 7 in 102,000, so single fixes no longer converge. In the
+sweep from 5,000,000, five of the 7 had a CT that failed at the inception or without current, and probably equal an ordinary
+fault until the trip. The other two were fixed. The sweep from 6,000,000 then found 6002888, 6014022, 6019354, 6050993,
+6059549, 6062842 and 6087648. All but 6050993 have several wrong CTs on one bus. Missed bus faults were 238 in the first sweep
+and 286 in the second; the fixes' share of that rise was not measured.

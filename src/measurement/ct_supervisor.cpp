@@ -13,6 +13,8 @@ constexpr std::size_t kMinVerifiedTickCount = 3;
 constexpr double kMinFaultStepPu = 0.02;
 constexpr double kMinFailureStepPu = 0.25;
 constexpr double kMinSaturatedCurrentPu = 0.9;
+/// A fault current verifies only the CTs of its own phases.
+constexpr double kMinFaultPhaseShare = 0.5;
 constexpr double kMinRetainedRatio = 0.7;
 /// Less than the error of an open or reversed CT.
 constexpr double kLoadToleranceRatio = 0.5;
@@ -97,7 +99,9 @@ void CtSupervisor::track_fault_currents(const SampleHistory& history, bool is_on
     if (is_onset) {
       reference = history.get_sample(kMinVerifiedTickCount + 1).currents[index];
       peak = subtract_phasors(history.get_sample(1).currents[index], reference);
-      fault_terminals_[index] = !unverified_cts_[index] && has_rising_outflow(history, index);
+      fault_terminals_[index] =
+          !unverified_cts_[index] && has_rising_outflow(history, index) &&
+          get_magnitude(project_on_mismatch(peak, sample)) > kMinFaultPhaseShare * get_max_magnitude(peak);
     }
     if (fault_terminals_[index] && !conducting_terminals_[index]) {
       unverified_cts_.reset(index);

@@ -138,10 +138,14 @@ void MismatchOnset::on_unsaturated_sample(const BusSample& sample) {
   }
   const bool is_immediate = first_source_impedance_pu_ > kMinFirstImpedanceRatio * source_impedance_pu;
   voltage_drop_pu_ = is_immediate && drop.real() > -kVoltageErrorPu ? drop.imag() / tick_count : 0;
+  // A drop that is smaller than the trend may be the rest of a fault that began within the baseline's tick.
+  const bool is_new_drop =
+      voltage_drop_pu_ > get_max_magnitude(subtract_phasors(baseline_.voltage, previous_sample_.voltage));
+  const double outflow_ratio = (is_new_drop ? 2 : 1) * kMaxOutflowStepRatio;
   for (std::size_t index = 0; index < sample.currents.size(); ++index) {
     outflow_terminals_[index] =
         compute_outflow_rise(sample, previous_sample_, baseline_, index) >
-            kNoiseCurrentPu + 2 * kMaxOutflowStepRatio * mismatch_step_pu_ ||
+            kNoiseCurrentPu + outflow_ratio * mismatch_step_pu_ ||
         (!has_voltage_drop() && compute_outflow_rise(sample, earlier_sample_, baseline_, index) >
                                     kNoiseCurrentPu + kMinOutflowRatio * sample.mismatch_pu);
   }
