@@ -100,3 +100,17 @@ Each has 50 kills in 75 s. All had no violation.
 | Also the other areas' substations without real-time priority | Never protected in three runs, on the VM with the suspect disk |
 
 Stalls of 52 to 55 ms remain. That length matches the share that the kernel takes from real-time threads that fill a core.
+
+## Small machines
+
+Five witnesses on one dedicated core starved its three other substations for 6.8 s under TSan. Each witness now gets a core
+where one is free: 21 instead of 8 of that run's 22 faults were on time.
+
+On two cores of a host that stole 5 to 15% of their time, the demo without a real-time priority used 80% of both and collapsed.
+
+| Substations / faults | Valid runs | On time |
+|---|---|---|
+| 16 / 20 | 1 of 3; the emulator was overloaded | 2, 6, 3 |
+| 10 / 20 | 2 of 3; no line was left for a fault | 12, 7, 11 |
+| 8 / 20 | 0 of 3; the same | 10, 15, 13 |
+| 10 / 10, chosen | 5 of 5 | 8, 8, 6, 6, 6 |

@@ -16,6 +16,9 @@ constexpr const char* kDemoScenario =
 
 constexpr std::size_t kSubstationsPerCore = 8;
 constexpr std::size_t kMinSubstationCount = 16;
+/// Without a real-time priority, 16 substations can saturate two cores. 10 have too few lines for 20 faults.
+constexpr std::size_t kUnprivilegedSubstationCount = 10;
+constexpr std::size_t kUnprivilegedFaultCount = 10;
 
 /// Without a real-time priority, a core that another task is using does not count.
 int count_usable_cores() {
@@ -25,7 +28,14 @@ int count_usable_cores() {
 Scenario make_demo_scenario() {
   Scenario scenario = parse_scenario(kDemoScenario, "demo.toml");
   const int core_count = count_usable_cores();
-  const std::size_t supported_count = std::max(kMinSubstationCount, kSubstationsPerCore * core_count);
+  std::size_t supported_count = std::max(kMinSubstationCount, kSubstationsPerCore * core_count);
+  auto& storm = std::get<StormAction>(std::get<GridAction>(scenario.events.front().action));
+  if (supported_count == kMinSubstationCount && !is_realtime_permitted()) {
+    supported_count = kUnprivilegedSubstationCount;
+    storm.count = kUnprivilegedFaultCount;
+  }
+  fmt::print("Demo: a storm of {} faults in one second, with the commanding master killed in mid-decision.\n",
+             storm.count);
   if (supported_count < scenario.grid.substation_count) {
     fmt::print("This machine offers {} core{}, so the demo runs a smaller area: {} substations instead of {}.\n",
                core_count, core_count == 1 ? "" : "s", supported_count, scenario.grid.substation_count);
@@ -44,7 +54,6 @@ CommandHandler configure_demo(CLI::App& parser) {
   const auto options = std::make_shared<LaunchOptions>();
   parser.add_option("-o,--output", options->output_directory, "Output directory (default: a new temporary directory)");
   return [options] {
-    fmt::print("Demo: a storm of 20 faults in one second, with the commanding master killed in mid-decision.\n");
     if (options->output_directory.empty()) {
       options->output_directory = create_temporary_directory();
     }
