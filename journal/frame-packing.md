@@ -71,5 +71,6 @@ It costs 47% more bytes and gains nothing: the next tick completes the same deci
 ## Not built
 
 A second socket for urgent traffic. Urgent datagrams carry their own DSCP, but share the socket. Between VMs the queue
-  forms in the host's network path, before any socket.
-That judgement is reasoned, not measured.
+forms in the host's network path, before any socket: [the command trace](many-machines.md) found 0.18 ms at the median
+from the kernel's receipt of a frame to the command, while grants took 13 ms to reach the kernel around the missed
+faults. A second socket could shorten only the former. That is an inference; the socket itself was not measured.

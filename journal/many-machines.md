@@ -72,3 +72,71 @@ violations for it: 5,723 unreported faults, and trips at times and places that t
 were not examined one by one. The probable cause is the grid simulator, pinned under SCHED_FIFO and near a full core,
 starving that core's tunnel threads. Between machines it now uses the default scheduler, and a run ends as soon as the
 simulator is 200 ms behind. Neither change has been tried on 1,000 machines.
+
+## Which stage makes a fault late
+
+The guesses above were made without knowing where the time went. The record has no real arrival times, so
+`bench/hosts/command_trace.patch` logs each command and staged decision as it leaves the emulator, reaches the
+substation's kernel, is read and is executed. It writes from the decision thread, so it stays a patch.
+
+All runs on 122 machines follow, in their order, at commits from a2d04de to f479116. The storms share one seed and have
+400 faults; the other runs have 800. Settings are bid / timeout / margin = 2 / 4 / 7 ms unless stated. None had a
+violation or an unreported fault. The last three columns count decisions that a substation did not execute.
+
+| Run | On time | Handovers | Probes late | No authority | Network | Other |
+|---|---|---|---|---|---|---|
+| Storm, 0.5 / 1.25 / 3, no trace | 313 | 97 | 3.8% | | | |
+| Failures, no trace; 3 of 24 through a kill | 521 | 106 | 2.3% | | | |
+| Storm, 0.5 / 1.25 / 3 | 278 | 124 | 2.9% | 96 | 22 | 4 |
+| Storm | 347 | 62 | 1.6% | 44 | 8 | 0 |
+| Storm, 2 / 12 / 25 | 367 | 15 | 2.5% | 26 | 6 | 1 |
+| Failures; 11 of 24 | 655 | 94 | 0.8% | 106 | 11 | 16 |
+| Storm, fixed cores | 385 | 41 | 0.7% | 13 | 2 | 0 |
+| Storm, not pinned | 320 | 48 | 2.8% | 57 | 7 | 4 |
+| Storm, default scheduler on hosts of several cores | 349 | 40 | 0.3% | 34 | 6 | 11 |
+| Storm | 329 | 58 | 1.5% | 60 | 9 | 1 |
+| Storm, fixed cores | 338 | 50 | 1.5% | 51 | 9 | 2 |
+| Storm, not pinned | 349 | 48 | 2.2% | 45 | 5 | 1 |
+| Storm, fixed cores | 360 | 49 | 1.3% | 32 | 7 | 1 |
+| The same, longer bidding | 346 | 32 | 0.5% | 41 | 7 | 5 |
+| Storm, fixed cores | 346 | 50 | 2.8% | 49 | 5 | 0 |
+| The same, longer bidding | 323 | 90 | 2.9% | 62 | 13 | 2 |
+| Storm, fixed cores | 361 | 48 | 2.4% | 31 | 5 | 0 |
+| The same, longer bidding | 335 | 75 | 2.3% | 58 | 4 | 2 |
+| Storm; worst clock error bound 32 ms | 353 | 18 | 13.8% | 38 | 3 | 3 |
+| Storm; worst clock error bound 69 ms | 368 | 1 | 11.8% | 24 | 3 | 1 |
+| Storm of 800 faults with two real partitions | 706 | 70 | 1.6% | 67 | 17 | 2 |
+| Failures; 10 of 24 | 681 | 101 | 0.5% | 69 | 17 | 24 |
+
+Four misses in five are for lack of authority. In the fourth run, the stages of the first copy to arrive took, at
+p50 / p99: master 0.18 / 0.77 ms, emulator 0.04 / 0.13, network 2.1 / 10.3, receiving host 0.02 / 0.13. So the suspicion
+that the testbed overloads the one-core hosts was wrong; the one that was sampled was 83% idle.
+
+**Wrong guess: both masters stop bidding.** Their evidence came 20 to 70 ms after the window's start in many misses, and
+a master that hears no majority for 25 ms sends probes. `bench/hosts/longer_bidding.patch` bids for 75 ms more. It was
+worse in three of three alternated pairs, and was not kept. A trace of the masters' states showed why it could not help:
+of 119 misses without an immediate command, a master was bidding in 117, and in 76 a witness was granting it. The
+witnesses' answers took a median of 13 ms to arrive at those times. So the holder's grants end before it receives them,
+and releasing its staged decision takes two more hops, through a witness, for which this network leaves no time. Not
+tried: witnesses that send grants to the substations throughout a fault, and a smaller burst of frames at inception.
+
+**Core placement: no clear gain.** A master's tunnel used over two cores, and the master can be pinned under SCHED_FIFO
+to a core that takes the tunnel's interrupts. *Fixed cores* put it and its emulator on two that take none. The first
+run's 96% was luck: five runs gave 338 to 385, against 329 to 368 in four with random cores. Not kept.
+
+## 1,432 processes on 593 machines
+
+One run: 5,749 of 6,400 on time, 1.8% of the probes late, and the grid simulator at most 26 ms late. The checker found
+39 violations, all between 1.5 and 2.7 s. Joining each logged execution with the simulator's breaker operations explained
+them. Of 11,984 trips, 63 took over 60 ms to reach the simulator, all in areas 0 to 3, whose distributors shared one host.
+Each of the 34 violations of P6 is a breaker-failure stage that starts 120 ms after a trip of that substation with a delay
+of 54 to 325 ms. The 5 of P1 are logged executions with delays of 364 to 424 ms. Why that host queued is unknown.
+
+Left to do: the launcher should measure this delay and declare such a run invalid. The run was not repeated.
+
+## A lost control connection
+
+The first attempt at an hour of storms, on five machines, ended after 5.5 minutes: the coordinator's kernel aborted one
+idle control connection on a timeout, on a host whose tunnel dropped 1.4% of its outgoing packets. Keepalive probes began
+after 30 s and followed at the kernel's default of 75 s, so only two fitted into the timeout of 120 s. They now follow
+every 2 s.
