@@ -91,3 +91,9 @@ sweep from 5,000,000, five of the 7 had a CT that failed at the inception or wit
 fault until the trip. The other two were fixed. The sweep from 6,000,000 then found 6002888, 6014022, 6019354, 6050993,
 6059549, 6062842 and 6087648. All but 6050993 have several wrong CTs on one bus. Missed bus faults were 238 in the first sweep
 and 286 in the second; the fixes' share of that rise was not measured.
+
+## Waiting out a possible reversal
+
+Case 6050993 had one reversed CT and was distinguishable. A line whose currents resemble a reversal now waits for the filter up
+to a differential of 4 pu instead of 1.6 pu, unless the voltages clear it. That removes this case and 6087648; the sweep was not
+repeated. It costs speed: 605 instead of 611 of the same 615 bolted storm faults pick up within 3 ms. All 1,200 faults still trip.

@@ -14,7 +14,7 @@ constexpr std::int64_t kMaxRotationPerMille = 45;
 constexpr std::int64_t kMaxUnexplainedPerMille = 600;
 constexpr std::int64_t kCurrentNoise = kCurrentUnitsPerPu / 50;
 /// Above this current, the ratio errors of the CTs limit the resolution of a bus sum more than their noise does.
-constexpr std::int64_t kNoiseFreeCurrent = kCurrentUnitsPerPu * 16 / 10;
+constexpr std::int64_t kNoiseFreeCurrent = kCurrentUnitsPerPu * 4;
 /// The charging bound is at least a tenth of the compensated charging current, and about all of it in an undervoltage.
 constexpr std::int64_t kChargingBoundMultiple = 10;
 constexpr std::int64_t kMinOperatingCurrent = kCurrentUnitsPerPu * 15 / 100;

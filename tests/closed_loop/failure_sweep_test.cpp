@@ -17,7 +17,7 @@ TEST(FailureSweepTest, NoHealthyZoneTripsUnlessItsMeasurementsEqualThoseOfAnOrdi
 TEST(FailureSweepTest, RareCombinationsTripNoHealthyZone) {
   using enum SweepFinding;
   for (const std::uint64_t seed : {215322, 227739, 234112, 241084, 1010715, 1024308, 1046718, 1055362, 1117007, 1001861,
-                                   2020669, 3050412, 3074134, 3088131, 4087479, 5049271, 5068910}) {
+                                   2020669, 3050412, 3074134, 3088131, 4087479, 5049271, 5068910, 6050993}) {
     SweepResult result = run_failure_sweep({.first_case = seed, .case_count = 1});
     EXPECT_EQ(result.counts[healthy_bus_trip] + result.counts[healthy_branch_trip], 0) << result.details;
   }
