@@ -58,8 +58,6 @@ void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::spa
 void RefusalReporter::UnreportedInterval::extend(Tick added_from, Tick added_until) {
   if (from >= until) {
     from = std::max(from, added_from);
-  } else if (added_from > until) {
-    return;
   }
   until = std::max(until, std::min(added_until, added_from + kMaxRefusedOutage));
 }
@@ -71,6 +69,10 @@ void RefusalReporter::detect_measurement_gap(Tick tick) {
 }
 
 void RefusalReporter::on_outage_notice(const OutageNotice& outage) {
+  // The master repeats the notice of a later outage.
+  if (outage_.from < outage_.until && outage.from > outage_.until) {
+    return;
+  }
   // The first checkpoint after a start gives the direction elements their reference.
   outage_.extend(outage.from, outage.until + kCheckpointInterval);
 }

@@ -157,5 +157,21 @@ TEST_F(RefusalTest, StandbyDecidesAFaultWhoseCandidateTheHolderHasAnnounced) {
   EXPECT_GT(entry->evidence.tick, entry->decision.window.start + 35ms);
 }
 
+TEST(MeasurementGapTest, SecondGapIsRefusedWhileTheFirstIsStillBeingLogged) {
+  AreaHarness harness("");
+  AreaHarness::Host& host = harness.get_host(harness.area.substations.back());
+  for (int pause_count = 0; pause_count < 2; ++pause_count) {
+    std::unique_ptr<Node> paused_process = std::move(host.process);
+    harness.run_for(1500ms);
+    host.process = std::move(paused_process);
+    harness.run_for(2ms);
+  }
+  const Timestamp second_gap_time = harness.now - 1s;
+  harness.run_for(1s);
+  EXPECT_TRUE(std::ranges::any_of(harness.read_entries<RefusalEntry>(host.id), [&](const RefusalEntry& entry) {
+    return std::chrono::abs(entry.refusal.window.start - second_gap_time) < harness.area.timing.window_length;
+  }));
+}
+
 }  // namespace
 }  // namespace wabp
