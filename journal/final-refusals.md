@@ -82,3 +82,10 @@ No campaign was clean. Each of the first three found a new way to leave a fault 
   the window. It was not reproduced.
 - A refusal covers a second fault that begins over 32 ms into its window only if that fault is not tripped. Binding it would
   forbid trips for a window after every disturbance that any node missed.
+
+## Two reports that a substation lost
+
+- `--replace` discarded a pickup that no master had received, before the old process had logged its refusal. The replacement now
+  waits until a master has confirmed the pickup's first frame or the refusal is logged.
+- The independent check saw an unreported fault when both ends stalled repeatedly while both masters were down. A gap in the
+  measurements is logged one window at a time, and a second gap was dropped until the first was complete. The gaps now merge.
