@@ -187,8 +187,10 @@ The campaign never fails all substations at once. Of 600 simulations of one faul
 | `6eed843` | The ingest benchmark keeps its pass condition and now times timers and heartbeats, but with warm caches and full batches. Its rates are not comparable with earlier ones. |
 | `6816a9c` | The same assertions, with the evidence delayed by dropped frames instead of a slow bus fault. |
 | `3d389f0`, `84d53da`, `aac88f6` | Their changed tests are as strict or stricter. |
+| `2614d2b` | Not as strict: after the packaging tests ended as invalid runs on a busy host, their unprivileged demo on two cores shrank from 16 substations and 20 faults to 10 and 10. Accepted, because they test the installation and their assertions are unchanged. |
+| `f18a61d`, `6cdf51a`, `7e00fb7` | They add seeds or a test. |
 
-The last commit reviewed is `f479116`.
+The last commit reviewed is `7e00fb7`.
 
 ## Fourth pass
 
@@ -214,6 +216,35 @@ Also open at that commit:
 - A fault while every substation is down is in no log, and the checker calls it `refused`. The 600 simulations above
   no longer have an unreported fault.
 - A simulated drift of 2,000 ppm in 6 of 24 substations still trips 3 healthy lines before it is detected.
+
+## Fifth pass
+
+All 12 scenarios were recorded at `2614d2b`, and again at `6cdf51a`, on a 32-core VM whose host was busy. At each commit only
+`floods` and `full_area` were recorded a second time, because the run was invalid or the capture incomplete. Neither
+ever passed, so the script's exit status was 1. The table counts their second recordings.
+
+| Commit | Scenarios | Datagrams | Answers | Faults | On time | Late | Refused or inhibited | Mutations caught | Promise violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `2614d2b` | The other 10 | 7,099,029 | 1,981 | 993 | 832 | 57 | 104 | all 219 | 0 |
+| | `floods`, an invalid run | 504,484 | 156 | 81 | 81 | 0 | 0 | all 19 | 0 |
+| | `full_area`, an invalid run | 1,045,208 | 97 | 120 | 53 | 34 | 33 | all 20 | 0 |
+| `6cdf51a` | The other 10 | 7,615,191 | 2,070 | 993 | 868 | 18 | 107 | all 219 | 0 |
+| | `floods`, an invalid run | 481,257 | 143 | 81 | 81 | 0 | 0 | all 19 | 0 |
+
+The fourth pass's breach of P6 did not recur. In all four recordings of `floods`, the link emulator lost 3 to 11% of the datagrams
+to buffer overflow. At `6cdf51a` both captures of `full_area` dropped packets, so only the product's checker judged it, and found no
+violation.
+
+The first recording of `full_area` at `2614d2b` was invalid too: substations waited up to 1.8 s for a core, and nothing tripped. It
+breached P4 in two ways.
+
+| Finding | Cause |
+|---|---|
+| `wabp decisions` lacked 6 faults | The testbed. The masters had merged few or none of 30 substations' refusals. For the two that were traced, the capture shows that the emulator delivered almost none of their log fragments. |
+| The product's checker found an unreported fault, which the script did not flag. Both ends stalled for about 1 s while both masters lost power. | The product, at one end: a substation dropped a second measurement gap while it was still logging the first. The other end's silence was not explained. |
+
+50 simulations missed the second finding. It appeared with both masters down throughout and two pauses of every substation 10 ms
+apart, and disappeared without the branch that dropped the gap. `7e00fb7` fixes it; that commit was read but not recorded.
 
 ## Promises that the audit does not check
 
