@@ -1,12 +1,12 @@
 # Benchmark runs on one machine
 
-Five series, each on a fresh 32-core AMD EPYC VM that ran nothing else. *Wait* is the time that the VM's cores together
+Eight series, each on a fresh 32-core AMD EPYC VM that ran nothing else. *Wait* is the time that the VM's cores together
 waited for the host's, measured outside the VM. No run had a violation unless it says so. Rows that
 [docs/benchmarks.md](../docs/benchmarks.md) reports in full appear here only with their seeds and waits.
 
-[emulator-stalls.md](emulator-stalls.md) has the later runs, and traces the stalls and unreported faults below.
+[emulator-stalls.md](emulator-stalls.md) has the runs between series 5 and 6, and traces the stalls and unreported faults of series 1 to 5.
 
-## What the runs showed
+## What series 1 to 5 showed
 
 - **The host decides the tails.** The same commit gave a mean of 0.24 ms above the path with a wait of 22 s in 54 s, and
   0.53 ms with 207 s. Series 4 and 5 met a busy host, and they hold the 300 valid kills: 301 of 358 interrupted faults were
@@ -90,3 +90,89 @@ The overload with smaller shards had 8 of 231 faults on time and 109 unreported 
 | overload, 6 | 812156127 | 2 of 158; 42 unreported (P4) | | 15 / 252 | 0 |
 
 The largest substation of the monitored run reached 8.7 MB.
+
+## Results that series 6 and 7 replaced
+
+| Row, N x S, commit | Figure | Target | Measured | Verdict |
+|---|---|---|---|---|
+| `storm`, 3 x 50, 04d94f3 | Faults on time, at 120,000 frames/s | None late of 30,000 | 3,000 of 3,000 | Met on a tenth of the sample |
+| | Latency above path delay, mean | 0.35 ms | 0.24 / 0.31 / 0.53 ms | Missed in one run |
+| | The same, p99.9 | 1 ms | 1.7 / 2.3 / 10.4 ms | Missed |
+| | Last required frame to command sent, p50 | 25 us | 28 / 35 / 33 us | Missed |
+| | The same, p99.9 | 200 us | 126 / 543 / 2,560 us | Missed in two runs |
+| | Bolted faults within 15 ms of inception | 99% | 135 of 136 / 98 of 99 / 122 of 126 | Missed: 98.3% |
+| | Longest stall | | 4.5 / 8.7 / 26 ms | |
+| | Needless handovers | | 5 / 14 / 39 | |
+| | Resident set of a master | 64 MB | 32 MB, 0.6 MB of it added in the second half | Met; not measured for an hour |
+| | Resident set of the largest substation | 8 MB | 8.02 / 8.24 / 7.97 MB | Missed in two runs |
+| | Busiest second of a substation, median and maximum | | 3.5 to 3.7 and 21 to 23 Mbit/s | |
+| | Busiest second of a link, median and maximum | | 1.8 to 2.3 and 167 to 222 Mbit/s; load at most 22% | |
+| `monitored`, 1 x 25, 04d94f3 | Faults on time, with 46 polls | As `storm` | 497 of 500; master p50 35 us; mean 1.05 ms above the path; stalls to 84 ms | Median unchanged; tail inconclusive |
+| `storm`, 3 x 30, eb9450b | Faults on time | None late | 1,799 of 1,800; one refusal that the simulator repeats | Too few for p99.9 |
+| | Latency above path delay, mean; maximum | 0.35 ms | 0.26 / 0.26 / 0.25 ms; 0.81 / 1.07 / 0.74 ms | Mean met |
+| | Link emulator's lateness, p99; maximum | | 0.15 to 0.16 ms; 0.94 / 0.55 / 1.27 ms | |
+| `pause`, 3 x 32, 5c12d87 | Faults on time, 63 pauses | 99.9% | 1,920 of 1,920; stalls to 46 ms | Met |
+| `ingest`, 3 runs, 3fcb792 | Frames/s on one core, none dropped | 1,000,000 | 499,000 / 504,000 / 398,000; `recvmmsg` takes 45% of the time | Missed |
+| `overload`'s scenario, 3 x 4, eb9450b | Faults on time | All | 1 / 0 / 9 of 800; the others late or refused | Missed |
+
+## Series 6: 975f6c1, the cost of the control room and the process bus
+
+| Row, seconds | Seed | On time | Above path, mean / max, ms | Master p50 / max, us | Stalls, count / max ms | Steal, s |
+|---|---|---|---|---|---|---|
+| storm, 30 | 830401 | 600 of 600 | 0.299 / 4.1 | 36 / 393 | 9 / 2.3 | 2.2 |
+| control-room, 30 | 830401 | 600 of 600 | 0.286 / 0.8 | 33 / 131 | 0 | 0.6 |
+| monitored, 30 | 830401 | 600 of 600 | 0.303 / 0.9 | 33 / 103 | 1 / 1.2 | 1.0 |
+| rolling, 110 | 830411 | 2,200 of 2,200 | 0.249 / 1.4 | 27 / 162 | 2 / 1.2 | 0.8 |
+| storm, 30 | 830402 | 598 of 600 | 0.265 / 2.0 | 26 / 105 | 22 / 3.9 | 0.8 |
+| control-room, 30 | 830402 | 600 of 600 | 0.266 / 1.9 | 27 / 648 | 0 | 0.2 |
+| monitored, 30 | 830402 | 600 of 600 | 0.294 / 1.7 | 32 / 230 | 0 | 0.3 |
+| pause, 25 | 830421 | 500 of 500 | 0.343 / 7.5 | 25 / 156 | 2 / 1.4 | 0.2 |
+| pause, 25 | 830422 | 500 of 500 | 0.374 / 6.6 | 30 / 5,490 | 1 / 1.2 | 0.3 |
+| pause, 25 | 830423 | 500 of 500 | 0.360 / 7.3 | 30 / 119 | 0 | 0.2 |
+| storm, 30 | 830403 | 600 of 600 | 0.256 / 2.5 | 27 / 366 | 2 / 2.1 | 0.4 |
+| control-room, 30 | 830403 | 600 of 600 | 0.252 / 0.9 | 24 / 154 | 0 | 0.1 |
+| monitored, 30 | 830403 | 600 of 600 | 0.291 / 0.8 | 30 / 160 | 5 / 1.5 | 0.4 |
+| overload, 6 | 830431 | 7 of 1,200 | | 30,800 / 79,300 | 587 / 6.7 | 15 |
+| overload, 6 | 830432 | 3 of 1,200 | | 48,700 / 83,100 | 916 / 9.6 | 21 |
+| overload, 6 | 830433 | 2 of 1,200 | | 38,500 / 79,700 | 450 / 7.5 | 15 |
+
+- **Not explained:** the late faults of `storm` seed 830402, at 24,772 and 26,540 ms, with paths of 7.6 and 5.3 ms. Each was
+  decided, but a necessary breaker accepted no command. No listed stall overlapped them, and there was no handover.
+  The record was not kept. The simulator and two repeats in series 7, all on later commits, had every fault on time.
+- With the process bus, the substation's mean share was 0.105 to 0.126 ms, against 0.077 to 0.094 ms in `control-room`.
+  Its largest substation had 10.6, 11.0 and 11.6 MB. Neither that nor its five slow bolted faults were traced.
+- The rolling run's report has 122 P4 entries, one for each original daemon that exited with status 0 when it was
+  replaced. The script expects those, and found no other. The median replacement took 0.14 s and the longest 4.3 s.
+
+## Series 7: 438e1da, 30,000 faults
+
+One ingest run preceded each long storm. It dropped no frame.
+
+| Seconds | Seed | On time | Above path, mean / p99.9, ms | Master p50 / p99.9, us | Handovers | Stalls, count / max ms | Steal, s | Ingest, frames/s |
+|---|---|---|---|---|---|---|---|---|
+| 30 | 830402 | 600 of 600 | 0.28 / 1.8 | 34 / 235 | 0 | 6 / 1.9 | 1.5 | |
+| 30 | 830402 | 600 of 600 | 0.30 / 0.94 | 34 / 159 | 1 | 0 | 0.9 | |
+| 250 | 846102 | 5,000 of 5,000 | 0.28 / 0.90 | 31 / 134 | 1 | 5 / 1.5 | 3.4 | 385,000 |
+| 250 | 846103 | 5,000 of 5,000 | 0.25 / 0.76 | 27 / 157 | 1 | 6 / 2.5 | 2.0 | 417,000 |
+| 250 | 846104 | 5,000 of 5,000 | 0.26 / 0.82 | 28 / 135 | 0 | 18 / 3.5 | 2.5 | 439,000 |
+| 250 | 846105 | 5,000 of 5,000 | 0.27 / 0.87 | 29 / 158 | 1 | 1 / 1.1 | 2.6 | 410,000 |
+| 250, invalid | 846106 | 4,078 of 5,000 | 1.24 / 10.6 | 38 / 20,775 | 372 | 27,586 / 37,392 | 1,464 | 407,000 |
+| 250 | 846107 | 4,999 of 5,000 | 0.50 / 5.1 | 37 / 1,583 | 81 | 8,875 / 41 | 586 | 275,000 |
+
+- In seed 846106 the link emulator was up to 3 s late, and substations waited 367 ms for a core. Its 922 misses were all
+  reported, 385 as late and 537 as refused.
+- For the late fault of seed 846107, the holder sent both commands 10 ms after inception. One substation executed its
+  command 7.6 ms later; the other rejected its own as `past_deadline` after 22.9 ms. A host stall is likely, but not shown.
+
+## Series 8: 6cdf51a, 30 kills in each run of 45 s
+
+Each run had 900 of 900 faults on time and no needless handover.
+
+| Row | Seed | Interrupted, all on time | Kill to command, p50 / max, ms | Stalls, count / max ms | Steal, s |
+|---|---|---|---|---|---|
+| kill | 917200 | 35 | 10.9 / 12.4 | 2 / 1.1 | 0.9 |
+| kill-slow | 917201 | 35 | 18.0 / 21.7 | 0 | 0.4 |
+| kill | 917202 | 36 | 11.6 / 13.2 | 3 / 2.1 | 0.3 |
+| kill-slow | 917203 | 36 | 18.0 / 20.9 | 0 | 0.4 |
+| kill | 917204 | 35 | 11.2 / 13.2 | 2 / 1.3 | 0.3 |
+| kill-slow | 917205 | 34 | 18.3 / 20.5 | 0 | 0.4 |
