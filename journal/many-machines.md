@@ -140,3 +140,13 @@ The first attempt at an hour of storms, on five machines, ended after 5.5 minute
 idle control connection on a timeout, on a host whose tunnel dropped 1.4% of its outgoing packets. Keepalive probes began
 after 30 s and followed at the kernel's default of 75 s, so only two fitted into the timeout of 120 s. They now follow
 every 2 s.
+
+## An hour of storms
+
+Two runs replaced that attempt, both with the limit on a grid simulator stall raised from 0.2 to 60 s. The one on a
+single machine gave [the documented figures](../docs/multiple-machines.md#memory-over-an-hour), and 332 MB of log for
+each master. The other had 72,000 faults in 48 minutes on four machines, with both masters on one of them: the larger
+master went from 34.3 to 34.4 MB, and the largest substation from 7.42 to 7.49 MB.
+
+Neither was judged. The second left a record of 2.4 GB, almost all from the masters' host, which is unexplained. Writing
+it took 3 minutes, and `wabp check` had used 7.5 minutes and 4 GB without finishing when the machines were released.
