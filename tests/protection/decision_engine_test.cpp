@@ -42,6 +42,21 @@ class DecisionEngineTest : public testing::Test, public DecisionListener, public
     }
   }
 
+  void expect_line_refusal_during_bus_fault(std::chrono::milliseconds line_fault_delay,
+                                            std::chrono::milliseconds refusal_timeout) {
+    run_engine(10ms);
+    model.state.bus_fault_pu = kBoltedGroundFault;
+    run_engine(line_fault_delay);
+    EXPECT_THAT(refusals, IsEmpty());
+    const Window window{kLineZone, 1, model.get_next_tick()};
+    model.state.line_fault_pu = kBoltedThreePhaseFault;
+    run_engine(refusal_timeout);
+    EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::contradictory_evidence}));
+    model.state.bus_fault_pu = {};
+    run_engine(200ms);
+    EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBusZones[0])));
+  }
+
   Window apply_line_fault() {
     model.state.line_fault_pu = kBoltedGroundFault;
     return {kLineZone, 1, model.get_next_tick()};
@@ -151,31 +166,11 @@ TEST_F(DecisionEngineTest, DoesNotTripAnOlderFaultWhoseCurrentIsInterruptedAndRe
 }
 
 TEST_F(DecisionEngineTest, RefusesALineFaultWhileItsBusStaysFaulted) {
-  run_engine(10ms);
-  model.state.bus_fault_pu = kBoltedGroundFault;
-  run_engine(300ms);
-  EXPECT_THAT(refusals, IsEmpty());
-  const Window window{kLineZone, 1, model.get_next_tick()};
-  model.state.line_fault_pu = kBoltedThreePhaseFault;
-  run_engine(95ms);
-  EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::contradictory_evidence}));
-  model.state.bus_fault_pu = {};
-  run_engine(200ms);
-  EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBusZones[0])));
+  expect_line_refusal_during_bus_fault(300ms, 95ms);
 }
 
 TEST_F(DecisionEngineTest, RefusesALineFaultOnceItsBusIsOverdueToClear) {
-  run_engine(10ms);
-  model.state.bus_fault_pu = kBoltedGroundFault;
-  run_engine(200ms);
-  EXPECT_THAT(refusals, IsEmpty());
-  const Window window{kLineZone, 1, model.get_next_tick()};
-  model.state.line_fault_pu = kBoltedThreePhaseFault;
-  run_engine(145ms);
-  EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::contradictory_evidence}));
-  model.state.bus_fault_pu = {};
-  run_engine(200ms);
-  EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBusZones[0])));
+  expect_line_refusal_during_bus_fault(200ms, 145ms);
 }
 
 TEST_F(DecisionEngineTest, ForwardedEvidenceAfterARefusalTripsOnlyANewFault) {
