@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "adapters/simulated/station_update.hpp"
 #include "closed_loop/harness/case_simulation.hpp"
 #include "closed_loop/harness/closed_loop.hpp"
 #include "measurement/station_monitor.hpp"
@@ -83,13 +84,11 @@ class GridSweep {
   const ZoneConfig& get_zone(ZoneId zone) const { return plan_.zones[to_underlying(zone)]; }
   Tick get_tick(int time_ms) const { return measurements_.inception + 1ms * time_ms; }
 
-  /// Returns the zones that have at most one failed instrument.
+  /// Returns the bus section and its protected branches.
   std::map<ZoneId, std::optional<Tick>> list_judged_zones() const {
     std::map<ZoneId, std::optional<Tick>> zones;
     const ZoneConfig& bus_zone = get_bus_zone(plan_, case_.bus);
-    if (case_.failures.size() < 2) {
-      zones[bus_zone.id];
-    }
+    zones[bus_zone.id];
     for (const ZoneTerminal& member : bus_zone.terminals) {
       const auto branch = get_terminal(plan_, member.terminal).branch;
       if (branch && get_branch_zone(plan_, *branch).id != case_.unprotected_zone) {
@@ -167,8 +166,19 @@ class GridSweep {
     }
   }
 
+  /// Counts the zone's own instruments that are failed at some time from `first` to `last`.
+  std::ptrdiff_t count_failures(const ZoneConfig& zone, Tick first, Tick last) const {
+    return std::ranges::count_if(case_.failures, [&](const CaseFailure& failure) {
+      return get_tick(failure.from_ms) <= last && get_tick(failure.until_ms) > first &&
+             std::ranges::count(zone.terminals, failure.terminal, &ZoneTerminal::terminal) > 0;
+    });
+  }
+
   void judge_faulted_zone(const ZoneConfig& zone, bool has_tripped) {
     using enum SweepFinding;
+    if (count_failures(zone, Tick::min(), Tick::max()) > 1) {
+      return;
+    }
     if (!case_.failures.empty()) {
       ++result_.counts[has_tripped ? tripped_with_failure : missed_with_failure];
     } else if (has_tripped) {
@@ -180,6 +190,10 @@ class GridSweep {
 
   void judge_healthy_trip(const ZoneConfig& zone, Tick tick) {
     using enum SweepFinding;
+    if (count_failures(zone, tick - get_filter_length(plan_.grid.frequency_hz), tick) > 1) {
+      add_finding(trip_with_two_failures, zone, tick);
+      return;
+    }
     for (std::size_t index = 0; index < case_.faults.size(); ++index) {
       if (equals_ordinary_fault(index, zone, tick)) {
         add_finding(indistinguishable_trip, zone, tick);

@@ -21,9 +21,12 @@ enum class SweepFinding : std::uint8_t {
   indistinguishable_trip,
   healthy_bus_trip,
   healthy_branch_trip,
+  /// A healthy zone tripped while two of its own instruments were failed, which P6 does not cover.
+  trip_with_two_failures,
 };
 BOOST_DESCRIBE_ENUM(SweepFinding, tripped, missed_bus_fault, missed_branch_fault, tripped_with_failure,
-                    missed_with_failure, indistinguishable_trip, healthy_bus_trip, healthy_branch_trip)
+                    missed_with_failure, indistinguishable_trip, healthy_bus_trip, healthy_branch_trip,
+                    trip_with_two_failures)
 
 struct SweepOptions {
   GridSpecification grid{.substation_count = 30};
