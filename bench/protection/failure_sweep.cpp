@@ -13,6 +13,9 @@ int main(int argc, char** argv) try {
   app.add_option("--grid", options.grid.case_path, "Grid file or directory, in place of generated grids");
   app.add_option("--clock-error-us", options.clock_error_us, "Largest undetected clock difference")
       ->check(CLI::Range(0, 2000));
+  app.add_flag("--coincident", options.has_coincident_cases,
+               "Draw up to four faults, and one CT failure at an inception or a breaker's opening");
+  app.add_flag("--bus-only", options.is_bus_only, "Judge no branch");
   app.add_flag("--trace", options.is_traced, "Print the measurements and the zones' records at each tick");
   CLI11_PARSE(app, argc, argv);
   wabp::SweepResult result = wabp::run_failure_sweep(options);

@@ -9,6 +9,7 @@ namespace {
 
 /// Longer than a case.
 constexpr int kFailureDurationMs = 1000;
+constexpr std::pair kNearbyInceptionRangeMs{-140, 60};
 
 class CaseBuilder {
  public:
@@ -24,7 +25,7 @@ class CaseBuilder {
       case_.saturated_ct_count = case_.faults[0].zone == get_bus_zone(plan_, case_.bus).id ? 1 : 2;
     }
     if (random_.draw_bernoulli(0.3)) {
-      add_second_fault();
+      add_nearby_fault(kNearbyInceptionRangeMs);
     } else if (case_.faults[0].short_circuit.site.branch && random_.draw_bernoulli(0.2)) {
       case_.unprotected_zone = case_.faults[0].zone;
     }
@@ -38,7 +39,32 @@ class CaseBuilder {
     return case_;
   }
 
+  FailureCase build_coincident_case() {
+    const ZoneConfig& bus_zone = get_bus_zone(plan_, case_.bus);
+    add_fault(draw_terminal(bus_zone), random_.draw_bernoulli(0.2), 0);
+    if (random_.draw_bernoulli(0.6)) {
+      case_.saturated_ct_count = case_.faults[0].zone == bus_zone.id ? 1 : draw_integer(1, 2);
+    }
+    for (int count = draw_integer(0, 3); count > 0; --count) {
+      add_nearby_fault(random_.draw_bernoulli(0.5) ? std::pair{-10, 20} : kNearbyInceptionRangeMs);
+    }
+    const CaseFault& fault = case_.faults[random_.draw_index(case_.faults.size())];
+    const int event_ms = random_.draw_bernoulli(0.8) ? fault.inception_ms : fault.openings[0].second;
+    const int from_ms = event_ms + (random_.draw_bernoulli(0.6) ? draw_integer(-2, 5) : draw_integer(-25, 25));
+    const bool is_at_fault =
+        get_terminal(plan_, fault.terminal).config.bus == BusId{case_.bus} && random_.draw_bernoulli(0.7);
+    const TerminalId terminal = is_at_fault ? fault.terminal : draw_terminal(bus_zone);
+    if (random_.draw_bernoulli(0.8)) {
+      add_failure(terminal, draw_ct_failure_kind(), from_ms);
+    }
+    return case_;
+  }
+
  private:
+  InstrumentFailureKind draw_ct_failure_kind() {
+    return random_.draw_bernoulli(0.5) ? InstrumentFailureKind::ct_open : InstrumentFailureKind::ct_reversed;
+  }
+
   int draw_integer(int low, int high) { return low + static_cast<int>(random_.draw_index(high - low + 1)); }
 
   TerminalId draw_terminal(const ZoneConfig& zone) {
@@ -79,15 +105,16 @@ class CaseBuilder {
   }
 
   /// On a branch of the same bus or of a neighboring one.
-  void add_second_fault() {
+  void add_nearby_fault(std::pair<int, int> inception_range_ms) {
     TerminalId terminal = draw_terminal(get_bus_zone(plan_, case_.bus));
     if (const auto branch = get_terminal(plan_, terminal).branch; branch && random_.draw_bernoulli(0.7)) {
       const BusId bus = get_terminal(plan_, draw_terminal(get_branch_zone(plan_, *branch))).config.bus;
       terminal = draw_terminal(get_bus_zone(plan_, to_underlying(bus)));
     }
     const auto branch = get_terminal(plan_, terminal).branch;
-    if (branch && branch != case_.faults[0].short_circuit.site.branch) {
-      add_fault(terminal, false, draw_integer(-140, 60));
+    const auto is_on_branch = [&](const CaseFault& fault) { return fault.short_circuit.site.branch == branch; };
+    if (branch && std::ranges::none_of(case_.faults, is_on_branch)) {
+      add_fault(terminal, false, draw_integer(inception_range_ms.first, inception_range_ms.second));
     }
   }
 
@@ -97,13 +124,10 @@ class CaseBuilder {
       add_failure(terminal, InstrumentFailureKind::vt_fuse, from_ms);
       return;
     }
-    const auto draw_kind = [this] {
-      return random_.draw_bernoulli(0.5) ? InstrumentFailureKind::ct_open : InstrumentFailureKind::ct_reversed;
-    };
-    add_failure(terminal, draw_kind(), from_ms);
+    add_failure(terminal, draw_ct_failure_kind(), from_ms);
     const TerminalId second = draw_terminal(get_bus_zone(plan_, case_.bus));
     if (second != terminal && random_.draw_bernoulli(0.3)) {
-      const InstrumentFailureKind kind = draw_kind();
+      const InstrumentFailureKind kind = draw_ct_failure_kind();
       add_failure(second, kind, from_ms + std::abs(draw_offset_ms()));
     }
   }
@@ -126,6 +150,10 @@ class CaseBuilder {
 }  // namespace
 
 FailureCase draw_failure_case(const Plan& plan, std::uint64_t seed) { return CaseBuilder(plan, seed).build_case(); }
+
+FailureCase draw_coincident_case(const Plan& plan, std::uint64_t seed) {
+  return CaseBuilder(plan, seed).build_coincident_case();
+}
 
 std::optional<FailureCase> make_ordinary_case(const Plan& plan, const FailureCase& original, std::size_t fault_index,
                                               const ZoneConfig& zone) {

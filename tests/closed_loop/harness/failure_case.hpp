@@ -50,6 +50,10 @@ struct FailureCase {
 /// Returns a case whose failures are concentrated near the fault, in time and in position.
 FailureCase draw_failure_case(const Plan& plan, std::uint64_t seed);
 
+/// Returns a case with up to four overlapping faults, frequent saturation, and at most one CT failure, which begins
+/// near an inception or a breaker's opening.
+FailureCase draw_coincident_case(const Plan& plan, std::uint64_t seed);
+
 /// Returns `original` without its instrument failures, and with fault `fault_index` moved into `zone`, next to the CT.
 std::optional<FailureCase> make_ordinary_case(const Plan& plan, const FailureCase& original, std::size_t fault_index,
                                               const ZoneConfig& zone);

@@ -59,7 +59,7 @@ class GridSweep {
         result_(result) {}
 
   void run_case(std::uint64_t seed) {
-    case_ = draw_failure_case(plan_, seed);
+    case_ = options_.has_coincident_cases ? draw_coincident_case(plan_, seed) : draw_failure_case(plan_, seed);
     case_.clock_error = 1us * options_.clock_error_us;
     measurements_ = simulate_case(plan_, operating_point_, case_);
     std::map<ZoneId, std::optional<Tick>> trips = find_trips();
@@ -91,7 +91,7 @@ class GridSweep {
     zones[bus_zone.id];
     for (const ZoneTerminal& member : bus_zone.terminals) {
       const auto branch = get_terminal(plan_, member.terminal).branch;
-      if (branch && get_branch_zone(plan_, *branch).id != case_.unprotected_zone) {
+      if (branch && !options_.is_bus_only && get_branch_zone(plan_, *branch).id != case_.unprotected_zone) {
         zones[get_branch_zone(plan_, *branch).id];
       }
     }
@@ -103,6 +103,9 @@ class GridSweep {
     std::map<ZoneId, std::optional<Tick>> trips = list_judged_zones();
     std::map<NodeId, StationMonitor> monitors;
     for (const auto& [substation, history] : measurements_.stations) {
+      if (options_.is_bus_only && substation != get_substation()) {
+        continue;
+      }
       SubstationConfig config = make_substation_config(plan_, substation);
       std::erase_if(config.zones, [&](const ZoneConfig& zone) { return zone.id == case_.unprotected_zone; });
       monitors.emplace(substation, config);

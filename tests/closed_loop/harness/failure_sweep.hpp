@@ -33,6 +33,10 @@ struct SweepOptions {
   std::uint64_t first_case = 0;
   std::uint64_t case_count = 10'000;
   int clock_error_us = 100;
+  /// Selects draw_coincident_case() in place of draw_failure_case().
+  bool has_coincident_cases = false;
+  /// Judges no branch, which is several times faster.
+  bool is_bus_only = false;
   /// Prints the bus's measurements and the state of the zones at each tick.
   bool is_traced = false;
 };
