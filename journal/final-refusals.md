@@ -89,3 +89,14 @@ No campaign was clean. Each of the first three found a new way to leave a fault 
   waits until a master has confirmed the pickup's first frame or the refusal is logged.
 - The independent check saw an unreported fault when both ends stalled repeatedly while both masters were down. A gap in the
   measurements is logged one window at a time, and a second gap was dropped until the first was complete. The gaps now merge.
+
+## A saturated master
+
+With 360 substations both masters fell up to 3 s behind their sockets. Refusals follow the receive time of the last datagram
+read, and replication shares the socket, so 4 of 800 faults were unreported when the run ended and 21 decisions had one copy.
+
+The master now drops unread frames that are older than a window. Two other thresholds were considered and not built. Dropping
+down to an empty queue would let later frames trip on time, but it restarts the deadline, which the promises forbid. Dropping at
+once would also discard the backlog of a pause, from which a master still logs its decisions; so it waits 250 ms. In virtual
+time, with half the processor that the idle frames need, neither master had reported a fault 1 s after it; now both logs hold
+both refusals.

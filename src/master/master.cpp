@@ -18,6 +18,7 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       transport_(transport),
       log_(log),
       endpoint_(config.id, keys, transport, start.time),
+      load_shedder_(config.area.timing),
       clock_monitor_(config.area, config.area.substations.size() + config.area.tie_substations.size(), start),
       authority_(config.area, config.id, endpoint_, start.time),
       orders_(config.area, config.zones, log),
@@ -44,6 +45,10 @@ void Master::update_clock(const ClockReading& clock) {
 
 void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {
   update_clock(clock);
+  if (load_shedder_.should_shed(datagram, received_at, clock)) {
+    endpoint_.reject_datagram(DropCause::overload, received_at);
+    return;
+  }
   const std::optional<Envelope> envelope = endpoint_.accept_datagram(datagram, received_at);
   if (!envelope) {
     return;
@@ -159,6 +164,7 @@ void Master::on_refusal(const Refusal& refusal) {
 
 void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
+  load_shedder_.on_timer(clock, drained_until);
   authority_.on_timer(now_, clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog);
   dispatcher_.on_timer(now_, drained_until);
   process_refusals(drained_until);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "master/command_dispatcher.hpp"
+#include "master/load_shedder.hpp"
 #include "master/order_dispatcher.hpp"
 #include "master/refusal_coordinator.hpp"
 #include "master/substation_links.hpp"
@@ -51,6 +52,7 @@ class Master final : public Node, private DecisionListener {
   Transport& transport_;
   LogService& log_;
   Endpoint endpoint_;
+  LoadShedder load_shedder_;
   ClockMonitor clock_monitor_;
   MasterAuthority authority_;
   OrderTable orders_;

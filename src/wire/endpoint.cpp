@@ -62,14 +62,18 @@ std::optional<Envelope> Endpoint::accept_datagram(ByteSpan datagram, Timestamp r
   const std::optional<DropCause> cause =
       header ? find_drop_cause(*header, datagram, received_at) : DropCause::malformed;
   if (cause) {
-    count_drop(*cause);
-    if (cause != DropCause::replayed) {
-      last_rejection_at_ = received_at;
-    }
+    reject_datagram(*cause, received_at);
     return std::nullopt;
   }
   ++counters_.accepted_datagrams;
   return Envelope{.sender = header->sender, .sent_at = header->sent_at, .received_at = received_at};
+}
+
+void Endpoint::reject_datagram(DropCause cause, Timestamp received_at) {
+  count_drop(cause);
+  if (cause != DropCause::replayed) {
+    last_rejection_at_ = received_at;
+  }
 }
 
 std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header, ByteSpan datagram,

@@ -43,6 +43,8 @@ class Endpoint final : public MessageSender {
     }
   }
 
+  /// Counts the drop of a whole datagram; see get_last_rejection_time().
+  void reject_datagram(DropCause cause, Timestamp received_at);
   void count_drop(DropCause cause) { ++counters_.drops[to_underlying(cause)]; }
   const TrafficCounters& get_counters() const { return counters_; }
   /// Receive time of the latest datagram that was dropped for a cause other than duplication.
