@@ -6,6 +6,7 @@
 #include "measurement/station_monitor.hpp"
 #include "planner/node_config.hpp"
 #include "planner/scenario_plan.hpp"
+#include "support/sole_master_horizon.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 
 namespace wabp {
@@ -68,7 +69,7 @@ void measure_decision_engine(benchmark::State& state) {
   AreaSnapshot area(state.range(0));
   const MasterConfig config = make_master_config(area.plan, area.plan.areas[0].masters[0]);
   DiscardingListener listener;
-  DecisionEngine engine(config, area.tick, listener);
+  DecisionEngine engine(config, area.tick, listener, kSoleMasterHorizon);
   while (state.KeepRunning()) {
     area.tick += 1ms;
     for (std::size_t index = 0; index < area.frames.size(); ++index) {

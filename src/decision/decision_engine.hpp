@@ -44,7 +44,7 @@ class DecisionEngine {
  public:
   /// `config`, `listener` and `horizon` must outlive the engine. No member function allocates.
   DecisionEngine(const MasterConfig& config, Timestamp started_at, DecisionListener& listener,
-                 const ConflictHorizon& horizon = kSoleMasterHorizon);
+                 const ConflictHorizon& horizon);
 
   /// `source` is the authenticated sender, or nullopt for records that the peer master forwarded.
   void on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,

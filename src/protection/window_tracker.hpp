@@ -18,21 +18,12 @@ class ConflictHorizon {
   virtual bool may_refuse(const Window& window) const = 0;
 };
 
-/// The horizon of a master that has always held authority and is the only node that refuses.
-class SoleMasterHorizon final : public ConflictHorizon {
- public:
-  Timestamp get_refusal_bound(const ZoneConfig& /*zone*/, Timestamp /*deadline*/) const override { return {}; }
-  Timestamp get_tenure_start() const override { return {}; }
-  bool may_refuse(const Window& /*window*/) const override { return true; }
-};
-inline const SoleMasterHorizon kSoleMasterHorizon;
-
 /// Reduces one zone's stream of records to at most one decision for each fault, or else a refusal.
 class WindowTracker {
  public:
   /// `zone`, `timing` and `horizon` must outlive the tracker. Windows that start before `started_at` are refused.
   WindowTracker(const ZoneConfig& zone, const TimingSettings& timing, Timestamp started_at,
-                const ConflictHorizon& horizon = kSoleMasterHorizon);
+                const ConflictHorizon& horizon);
 
   /// Evaluates the records of `tick` that are known so far. Returns the window if they complete a new decision.
   std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at);

@@ -10,6 +10,7 @@
 #include "decision/decision_engine.hpp"
 #include "measurement/station_monitor.hpp"
 #include "planner/node_config.hpp"
+#include "support/sole_master_horizon.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 
 namespace wabp {
@@ -50,7 +51,8 @@ class ClosedLoop final : public DecisionListener {
         current_records_(plan.terminals.size()) {
     for (const PlanNode& node : plan.nodes) {
       if (node.is_master) {
-        engines_.emplace_back(master_configs_.emplace_back(make_master_config(plan, node.id)), now_, *this);
+        engines_.emplace_back(master_configs_.emplace_back(make_master_config(plan, node.id)), now_, *this,
+                              kSoleMasterHorizon);
       } else {
         add_station(make_substation_config(plan, node.id));
       }
