@@ -132,7 +132,7 @@ them. Of 11,984 trips, 63 took over 60 ms to reach the simulator, all in areas 0
 Each of the 34 violations of P6 is a breaker-failure stage that starts 120 ms after a trip of that substation with a delay
 of 54 to 325 ms. The 5 of P1 are logged executions with delays of 364 to 424 ms. Why that host queued is unknown.
 
-Left to do: the launcher should measure this delay and declare such a run invalid. The run was not repeated.
+The launcher now measures this delay; see [testbed-errors.md](testbed-errors.md).
 
 ## A lost control connection
 

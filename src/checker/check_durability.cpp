@@ -77,12 +77,26 @@ void check_saved_marks(const RunAnalysis& analysis, NodeId master, NodeId peer, 
   }
 }
 
+/// Returns whether `time` is after a restart event, and before the node's host carried it out.
+bool is_restart_pending(const RunAnalysis& analysis, NodeId node, Timestamp time) {
+  constexpr Duration kMaxRestartDelay = 1s;
+  const Timestamp restarted_at = analysis.get_timeline(node).get_restart_time(time);
+  std::optional<Timestamp> killed_at;
+  for (const ArchivedLog& archive : analysis.record.archived_logs) {
+    if (archive.log.node == node && archive.at >= restarted_at - analysis.get_host_clock_tolerance()) {
+      killed_at = std::min(killed_at.value_or(kNever), archive.at);
+    }
+  }
+  return time < killed_at && time < restarted_at + kMaxRestartDelay;
+}
+
 /// Judges that `node` did `action` at `time`, and that no log holds it.
 void check_unlogged_action(const RunAnalysis& analysis, NodeId node, Timestamp time, const std::string& action,
                            Report& report) {
   const NodeTimeline& timeline = analysis.get_timeline(node);
   const TimeSpan span{time, time + kSyncTimeout};
-  if (!analysis.is_observed(node) || timeline.is_disrupted(span) || timeline.is_disk_impaired(span)) {
+  if (!analysis.is_observed(node) || timeline.is_disrupted(span) || timeline.is_disk_impaired(span) ||
+      is_restart_pending(analysis, node, time)) {
     return;
   }
   // A real disk can stall without an event, and commands do not wait for it.
@@ -103,7 +117,9 @@ void check_window(const RunAnalysis& analysis, const Window& window, const Windo
   std::map<NodeId, Timestamp> first_send_times;
   for (const CommandTraffic* command : history.commands) {
     sets.push_back(make_breaker_set(command->breakers));
-    first_send_times.emplace(command->master, command->first_sent_at);
+    // A relayed copy has an entry of its own, with a later time.
+    Timestamp& sent_at = first_send_times.try_emplace(command->master, kNever).first->second;
+    sent_at = std::min(sent_at, command->first_sent_at);
   }
   if (!history.decisions.empty() && std::ranges::count(sets, sets.front()) != std::ssize(sets)) {
     add_violation(report, Promise::p3, "the logged decision for {} was reissued with different breakers",

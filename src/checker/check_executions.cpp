@@ -1,11 +1,12 @@
 #include <algorithm>
 
 #include "checker/promise_checks.hpp"
+#include "checker/trip_signals.hpp"
 
 namespace wabp {
 namespace {
 
-/// Largest time between an execution and the grid simulator's receipt of its trip.
+/// Largest time between an execution and the sending of its trip signal.
 constexpr Duration kTripTransferTime = 100ms;
 
 using Defect = std::optional<std::string>;
@@ -102,13 +103,12 @@ void check_breaker_operations(const RunAnalysis& analysis, Report& report) {
   for (const auto& [breaker, spans] : find_commanded_trips(analysis)) {
     trips.emplace(breaker, spans);
   }
-  for (const BreakerOperation& operation : analysis.record.grid.breaker_operations) {
-    if (operation.origin == TripOrigin::wabp &&
-        !trips[operation.breaker].intersects({operation.tripped_at, operation.tripped_at})) {
+  for_each_trip(analysis.record, [&](const BreakerOperation& operation, const TripSignal& signal) {
+    if (!trips[operation.breaker].intersects({signal.sent_at, signal.sent_at})) {
       add_violation(report, Promise::p1, "breaker {} was tripped at {} without an executed command",
-                    analysis.get_terminal_name(operation.breaker), analysis.format_time(operation.tripped_at));
+                    analysis.get_terminal_name(operation.breaker), analysis.format_time(signal.sent_at));
     }
-  }
+  });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "checker/feasibility.hpp"
 #include "checker/promise_checks.hpp"
+#include "checker/trip_signals.hpp"
 
 namespace wabp {
 namespace {
@@ -72,7 +73,31 @@ std::optional<std::string_view> find_broken_assumption(const RunAnalysis& analys
   return std::nullopt;
 }
 
-void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window, Report& report) {
+void report_late_signals(const RunAnalysis& analysis, std::span<const LateTripSignal> late_signals, Report& report) {
+  if (late_signals.empty()) {
+    return;
+  }
+  const TripSignal slowest =
+      std::ranges::max(late_signals, {}, [](const LateTripSignal& late) { return late.signal.get_delay(); }).signal;
+  report.invalid_reasons.push_back(fmt::format(
+      "the testbed delayed {} trip signal(s) by up to {:.0f} ms ({} at {}), so their breakers seemed to have failed",
+      late_signals.size(), to_milliseconds(slowest.get_delay()), analysis.get_terminal_name(slowest.breaker),
+      analysis.format_time(slowest.sent_at)));
+}
+
+/// Returns whether `window` is the breaker-failure stage that `late` demanded of a correct substation.
+bool is_caused_by(const RunAnalysis& analysis, const Window& window, const LateTripSignal& late) {
+  const ZoneConfig& zone = analysis.get_zone(window.zone);
+  if (zone.kind != ZoneKind::breaker_failure || zone.terminals.at(0).terminal != late.signal.breaker) {
+    return false;
+  }
+  const Duration tolerance = 2ms + analysis.get_host_clock_tolerance();
+  return late.apparent_failure.widen_by(tolerance, tolerance)
+      .contains(analysis.get_timeline(zone.terminals[0].substation).to_true_time(window.start));
+}
+
+void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window,
+                        std::span<const LateTripSignal> late_signals, Report& report) {
   if (window.second.executions.empty()) {
     ++report.unexecuted_wrong_decision_count;
     report.notes.push_back(fmt::format("a master decided to trip the healthy zone {}; no breaker executed it",
@@ -86,6 +111,9 @@ void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window
   if (const auto assumption = find_broken_assumption(analysis, zone, *window.second.get_first_evidence_tick())) {
     ++report.excused_healthy_trip_count;
     report.notes.push_back(fmt::format("outside the assumptions of P6, as {}: {}", *assumption, detail));
+  } else if (std::ranges::any_of(late_signals,
+                                 [&](const auto& late) { return is_caused_by(analysis, window.first, late); })) {
+    report.invalid_reasons.push_back(detail + "; the testbed had delayed its trip signal");
   } else {
     report.violations.push_back({Promise::p6, detail});
   }
@@ -104,8 +132,10 @@ void check_breaker_set(const RunAnalysis& analysis, const Window& window, const 
 }  // namespace
 
 void check_selectivity(const RunAnalysis& analysis, Report& report) {
+  const std::vector<LateTripSignal> late_signals = find_late_trip_signals(analysis.record);
+  report_late_signals(analysis, late_signals, report);
   for (const IndexedWindow* window : analysis.unmatched_windows) {
-    check_healthy_zone(analysis, *window, report);
+    check_healthy_zone(analysis, *window, late_signals, report);
   }
   for (const auto& [window, history] : analysis.windows) {
     for (const CommandResult& execution : history.executions) {

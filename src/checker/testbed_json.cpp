@@ -53,7 +53,11 @@ ReportJson make_testbed_json(const RunFacts& facts) {
       clock_errors_ms.push_back(to_milliseconds(*host.clock_error));
     }
   }
+  std::vector<double> trip_delays_ms;
+  std::ranges::transform(facts.record.trip_signals, std::back_inserter(trip_delays_ms),
+                         [](const TripSignal& signal) { return to_milliseconds(signal.get_delay()); });
   return {{"stall_ms", summarize_values(stalls_ms)},
+          {"trip_signal_delay_ms", summarize_values(trip_delays_ms)},
           {"clock_error_ms", summarize_values(clock_errors_ms)},
           {"hosts", hosts}};
 }

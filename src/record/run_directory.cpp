@@ -18,8 +18,11 @@ constexpr std::string_view kRecordExtension = ".record";
 
 struct FileHeader {
   std::array<char, 8> magic{'w', 'a', 'b', 'p', '-', 'r', 'u', 'n'};
-  std::uint32_t version = 3;
+  std::uint32_t version = 4;
 };
+
+/// Lacks RunRecord::trip_signals, the last field.
+constexpr std::uint32_t kVersionWithoutTripSignals = 3;
 
 void write_compressed_file(const fs::path& path, ByteSpan bytes) {
   gzFile file = gzopen(path.c_str(), "wb3");
@@ -48,7 +51,7 @@ std::vector<std::uint8_t> read_compressed_file(const fs::path& path) {
 }
 
 RunRecord read_record_file(const fs::path& path) {
-  const std::vector<std::uint8_t> bytes = read_compressed_file(path);
+  std::vector<std::uint8_t> bytes = read_compressed_file(path);
   ByteSpan input = bytes;
   FileHeader header{.magic = {}};
   if (input.size() >= sizeof header) {
@@ -57,7 +60,10 @@ RunRecord read_record_file(const fs::path& path) {
   if (header.magic != FileHeader{}.magic) {
     throw InputError(fmt::format("{}: not a wabp run record", path.string()));
   }
-  if (header.version != FileHeader{}.version) {
+  if (header.version == kVersionWithoutTripSignals) {
+    encode_record_value(std::vector<TripSignal>{}, bytes);
+    input = ByteSpan(bytes).subspan(sizeof header);
+  } else if (header.version != FileHeader{}.version) {
     throw InputError(fmt::format("{}: record version {} is not supported; expected {}", path.string(), header.version,
                                  FileHeader{}.version));
   }

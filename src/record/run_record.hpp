@@ -94,6 +94,17 @@ struct RunDescription {
   Topology topology;
 };
 
+/// One trip signal on its way through the testbed.
+struct TripSignal {
+  TerminalId breaker{};
+  /// When it left the substation.
+  Timestamp sent_at;
+  /// Equals BreakerOperation::tripped_at.
+  Timestamp received_at;
+
+  Duration get_delay() const { return received_at - sent_at; }
+};
+
 /// Everything that the checker judges: a whole run, or one host's share of it.
 struct RunRecord {
   std::optional<RunDescription> description;
@@ -110,6 +121,8 @@ struct RunRecord {
   std::vector<std::string> invalid_reasons;
   /// One message for each daemon that ended although no event killed it. Each is a violation.
   std::vector<std::string> unexpected_exits;
+  /// Empty in a simulation, where they have no delay.
+  std::vector<TripSignal> trip_signals;
 };
 
 /// Adds the record of another emulator shard or host.

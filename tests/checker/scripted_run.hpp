@@ -28,6 +28,10 @@ struct ScriptedTrip {
   Verdict verdict = Verdict::executed;
 };
 
+inline const ScriptedTrip kBreakerFailureTrip{
+    .decision = {{kBreakerFailure, 2, kInception + 132ms}, {TerminalId{0}, TerminalId{2}}},
+    .evidence_tick = kInception + 132ms};
+
 /// A run with one fault on the west line, whose traffic and logs each test scripts.
 class ScriptedRun : public testing::Test, protected RecordedNetwork {
  protected:

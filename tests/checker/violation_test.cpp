@@ -11,10 +11,6 @@ class Violations : public ScriptedRun {
 
 const ScriptedTrip kEastLineTrip{.decision = {{kEastLine, 1, kInception}, {TerminalId{2}, TerminalId{3}}},
                                  .targets = {kMiddle, kEast}};
-const ScriptedTrip kBreakerFailureTrip{
-    .decision = {{kBreakerFailure, 2, kInception + 132ms}, {TerminalId{0}, TerminalId{2}}},
-    .evidence_tick = kInception + 132ms};
-
 TEST_F(Violations, P1StaleEpoch) {
   add_trip();
   get_command_entry(kWest).current_epoch = kStandbyEpoch;
@@ -169,6 +165,15 @@ TEST_F(Violations, P3UnloggedExecutionUnlessTheSubstationWasKilled) {
   expect_violation(Promise::p3, "and never logged it");
   add_event(InjectedAction::kill, kWest, kEvidenceTime + 5ms);
   EXPECT_EQ(expect_no_violation().faults[0].outcome, FaultOutcome::on_time);
+}
+
+TEST_F(Violations, P3UnloggedExecutionUnlessTheHostRestartedTheSubstationAfterIt) {
+  add_trip();
+  logs[kWest] = {};
+  restart_node(kWest, kEvidenceTime);
+  expect_violation(Promise::p3, "and never logged it");
+  record.archived_logs.back().at = kEvidenceTime + 5ms;
+  expect_no_violation();
 }
 
 TEST_F(Violations, P4UnreportedFaultDespiteRefusalsOfOtherZonesAndTimes) {

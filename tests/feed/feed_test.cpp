@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 #include <map>
+#include <numbers>
+#include <thread>
 
 #include "adapters/simulated/simulated_equipment.hpp"
 #include "planner/node_config.hpp"
@@ -61,6 +63,11 @@ class FeedTest : public testing::Test {
     equipment.emplace(config, SimulatedEquipmentConfig{to_string(distributor_proxy.get_address()), kSeed});
   }
 
+  void advance_reference() {
+    reference.advance_to(now);
+    expected[to_tick(now)] = *reference.get_source(config.id).read_measurement(now);
+  }
+
   void exchange_datagrams() {
     service.process_events(now);
     service_proxy.forward_datagrams(now);
@@ -72,8 +79,7 @@ class FeedTest : public testing::Test {
   int run_feed(Duration duration) {
     int valid_count = 0;
     for (const Timestamp end = now + duration; now < end; now += 1ms) {
-      reference.advance_to(now);
-      expected[to_tick(now)] = *reference.get_source(config.id).read_measurement(now);
+      advance_reference();
       exchange_datagrams();
       while (const Measurement* measurement = equipment->read_measurement(now)) {
         if (measurement->terminals[0].is_valid) {
@@ -121,6 +127,29 @@ TEST_F(FeedTest, RecoversFromACutLongerThanTheRetention) {
     proxy->is_cut = false;
     EXPECT_GT(run_feed(700ms), 300);
   }
+}
+
+TEST_F(FeedTest, MeasuresTheDelayOfATripSignalOnTheTrueClock) {
+  const Timestamp started_at = read_system_time();
+  equipment->trip_breaker(config.terminals[0].id, now + 1h);
+  std::this_thread::sleep_for(60ms);
+  run_feed(100ms);
+  ASSERT_EQ(service.get_trip_signals().size(), 1);
+  EXPECT_GE(service.get_trip_signals()[0].get_delay(), 60ms);
+  EXPECT_LE(service.get_trip_signals()[0].get_delay(), read_system_time() - started_at);
+}
+
+TEST_F(FeedTest, ClockDriftRotatesTheMeasurements) {
+  service.set_clock_error(config.id, {.since = now, .drift_ppm = 1000}, now);
+  Phasor ratio;
+  for (const Timestamp end = now + 1s; now < end; now += 1ms) {
+    advance_reference();
+    exchange_datagrams();
+    while (const Measurement* measurement = equipment->read_measurement(now)) {
+      ratio = measurement->buses[0].voltage[0] / expected.at(measurement->tick).buses[0].voltage[0];
+    }
+  }
+  EXPECT_NEAR(std::arg(ratio), -2 * std::numbers::pi * config.frequency_hz * 0.001, 0.05);
 }
 
 TEST_F(FeedTest, EachTripArrivesExactlyOnce) {

@@ -115,5 +115,48 @@ TEST_P(EmulatorShardTest, DeliversToAMasterAheadOfABacklogToSubstations) {
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, EmulatorShardTest, testing::Values(1, 3));
 
+/// The shard holds one second of a flood to the first master, none of which has been delivered.
+class FloodTest : public EmulatorShardTest {
+ protected:
+  FloodTest() {
+    shards.front().apply_request(SetFloodRate{substation, 100'000});
+    forward_frame(masters[0]);
+  }
+
+  void forward_frame(NodeId destination) {
+    send_frame(substation_socket, destination);
+    pollfd descriptor{.fd = shards.front().get_descriptor(), .events = POLLIN};
+    wait_for_events({&descriptor, 1}, 30s);
+    std::vector<EmulatorReport> reports;
+    shards.front().poll_socket(read_system_time() + 1s, {}, reports);
+  }
+
+  /// Returns how many of the datagrams of one batch are the unchanged frame to each master.
+  std::array<std::size_t, 2> deliver_batch() {
+    DeliveryLog log;
+    shards.front().send_due_datagrams(read_system_time() + 1s, log);
+    std::array<std::size_t, 2> counts{};
+    for (std::size_t index = log.summary.lateness.make_summary("").sample_count; index > 0; --index) {
+      const ByteSpan bytes = receive_datagram().bytes;
+      for (const std::size_t master_index : {0, 1}) {
+        counts[master_index] +=
+            std::ranges::equal(bytes, make_test_datagram(substation, masters[master_index], Frame{}));
+      }
+    }
+    return counts;
+  }
+};
+
+TEST_F(FloodTest, DeliversBatchedCopiesAsSeparateDatagrams) {
+  EXPECT_GT(deliver_batch()[0], 100);
+  EXPECT_EQ(shards.front().count_overflows(), 0);
+}
+
+TEST_F(FloodTest, BacklogOfCopiesDoesNotBlockOtherDatagrams) {
+  deliver_batch();
+  forward_frame(masters[1]);
+  EXPECT_EQ(deliver_batch()[1], 1);
+}
+
 }  // namespace
 }  // namespace wabp

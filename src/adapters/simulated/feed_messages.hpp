@@ -37,7 +37,7 @@ struct FeedTrip {
   static constexpr std::uint8_t kTypeCode = 3;
   NodeId substation{};
   TerminalId breaker{};
-  /// On the substation's clock. Serves only to recognize a retransmission.
+  /// The true time at which the signal left the substation. Also identifies a retransmission.
   Timestamp tripped_at;
 
   bool operator==(const FeedTrip&) const = default;

@@ -1,5 +1,7 @@
 #include "adapters/simulated/simulated_equipment.hpp"
 
+#include <sys/time.h>
+
 namespace wabp {
 namespace {
 
@@ -7,6 +9,13 @@ constexpr Duration kPollInterval = 3ms;
 
 SocketAddress select_local_address(const SocketAddress& distributor_address) {
   return {distributor_address.host == INADDR_LOOPBACK ? INADDR_LOOPBACK : INADDR_ANY, 0};
+}
+
+/// The injection library shifts clock_gettime, but not gettimeofday.
+Timestamp read_unshifted_time() {
+  timeval time{};
+  ::gettimeofday(&time, nullptr);
+  return Timestamp{std::chrono::seconds{time.tv_sec} + std::chrono::microseconds{time.tv_usec}};
 }
 
 }  // namespace
@@ -30,9 +39,13 @@ const Measurement* SimulatedEquipment::read_measurement(Timestamp now) {
   return source_.read_measurement(now);
 }
 
-void SimulatedEquipment::trip_breaker(TerminalId breaker, Timestamp now) {
+void SimulatedEquipment::trip_breaker(TerminalId breaker, Timestamp /*now*/) {
+  send_trip(breaker, read_unshifted_time());
+}
+
+void SimulatedEquipment::send_trip(TerminalId breaker, Timestamp tripped_at) {
   std::erase_if(unacknowledged_trips_, [&](const FeedTrip& trip) { return trip.breaker == breaker; });
-  unacknowledged_trips_.push_back({substation_, breaker, now});
+  unacknowledged_trips_.push_back({substation_, breaker, tripped_at});
   send_feed_datagram(socket_, distributor_address_, {unacknowledged_trips_.back()});
 }
 

@@ -18,6 +18,8 @@ class SimulatedEquipment final : public MeasurementSource, public BreakerDriver,
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_.get_wakeup_time(required_tick); }
   void trip_breaker(TerminalId breaker, Timestamp now) override;
+  /// `tripped_at` is the true time at which the signal left the substation.
+  void send_trip(TerminalId breaker, Timestamp tripped_at);
 
   /// The feed runs ahead of the measurements, so it is read when the substation wakes, and never wakes it.
   int get_descriptor() const override { return -1; }

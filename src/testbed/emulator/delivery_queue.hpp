@@ -18,28 +18,38 @@ struct DeliveryLog {
   std::deque<CommandDelivery> commands;
 };
 
+struct Delivery {
+  SocketAddress destination;
+  bool is_command = false;
+  /// Up to DeliveryQueue::kMaxCopyCount. The copies leave in one system call, and arrive as separate datagrams.
+  std::size_t copy_count = 1;
+};
+
 /// Datagrams in flight, which leave in the order of their due times and then of their insertion. Thread-safe.
 class alignas(64) DeliveryQueue {
  public:
   /// Bounds the time for which a queue with a backlog delays the other queues of a thread.
   static constexpr std::size_t kMaxBatchSize = 4;
 
+  /// One UDP_SEGMENT send holds at most 64 KiB.
+  static constexpr std::size_t kMaxCopyCount = 50;
+
   /// Allocates and touches the memory of `initial_capacity` datagrams. The queue grows past that on demand.
   explicit DeliveryQueue(std::size_t initial_capacity);
 
-  void push_datagram(Timestamp due_at, const SocketAddress& destination, ByteSpan bytes, bool is_command = false);
+  void push_datagram(Timestamp due_at, const Delivery& delivery, ByteSpan bytes);
 
+  std::size_t get_size();
   /// Returns kNever if the queue is empty.
   Timestamp get_next_due_time() const { return next_due_at_.load(std::memory_order_relaxed); }
 
-  /// Sends up to kMaxBatchSize datagrams that are due at `now`, and returns their number. Never waits: returns 0 while
-  /// another thread is sending.
+  /// Sends the datagrams that are due at `now` until it has sent kMaxBatchSize, and returns their number. Never waits:
+  /// returns 0 while another thread is sending.
   std::size_t send_due_datagrams(Timestamp now, const UdpSocket& socket, DeliveryLog& log);
 
  private:
   struct Slot {
-    SocketAddress destination;
-    bool is_command = false;
+    Delivery delivery;
     StaticVector<std::uint8_t, kMaxDatagramSize> bytes;
   };
   using HeapEntry = std::tuple<Timestamp, std::uint64_t, Slot*>;

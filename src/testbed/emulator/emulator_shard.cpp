@@ -15,6 +15,10 @@ constexpr Duration kMaxDeliveryBacklog = 100ms;
 /// These let several threads deliver one broadcast or flood.
 constexpr std::size_t kBroadcastQueueCount = 4;
 constexpr std::size_t kFloodQueueCount = 4;
+/// The copies of a flood that fall due within one such interval are sent together at its end.
+using FloodBatchInterval = std::chrono::duration<std::int64_t, std::ratio<1, 2000>>;
+/// In batches of copies. Bounds the memory of a queue to 20 MB.
+constexpr std::size_t kMaxFloodQueueSize = 16'000;
 constexpr std::size_t kDatagramsInFlightPerPath = 20;
 
 bool has_command(ByteSpan datagram) {
@@ -95,7 +99,9 @@ bool EmulatorShard::poll_socket(Timestamp now, Duration min_interval, std::vecto
   if (!has_backlog) {
     drained_at_ = now;
   }
-  generate_floods(now);
+  for (auto& [source, flood] : floods_) {
+    generate_flood(flood, now);
+  }
   report_activity(now);
   std::ranges::move(reports_, std::back_inserter(reports));
   reports_.clear();
@@ -178,8 +184,10 @@ void EmulatorShard::accept_datagram(NodeId source, NodeId destination, const Rec
       network_.transmit_datagram(source, destination, datagram.bytes.size(), datagram.received_at);
   for (const Timestamp due_at : transmission.delivery_times) {
     select_queue(destination)
-        .push_datagram(due_at, context_.node_addresses[to_underlying(destination)], datagram.bytes,
-                       is_master(area_, source) && has_command(datagram.bytes));
+        .push_datagram(due_at,
+                       {context_.node_addresses[to_underlying(destination)],
+                        is_master(area_, source) && has_command(datagram.bytes)},
+                       datagram.bytes);
   }
   recorder_.record_datagram(
       {source, datagram.bytes, datagram.received_at, transmission.get_first_delivery(), transmission.conditions});
@@ -203,23 +211,36 @@ void EmulatorShard::check_triggers(NodeId source, const ReceivedDatagram& datagr
   });
 }
 
-Transmission EmulatorShard::transmit_flood_copy(NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at) {
-  Transmission transmission = network_.transmit_datagram(source, destination, bytes.size(), sent_at);
-  DeliveryQueue& queue = *queues_[queues_.size() - 1 - copy_count_++ % kFloodQueueCount];
-  for (const Timestamp due_at : transmission.delivery_times) {
-    if (queue.get_next_due_time() < sent_at - kMaxDeliveryBacklog) {
-      ++dropped_copy_count_;
+void EmulatorShard::queue_flood_copies(Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count) {
+  while (copy_count > 0) {
+    const Delivery delivery{.destination = context_.node_addresses[to_underlying(destination)],
+                            .copy_count = std::min(copy_count, DeliveryQueue::kMaxCopyCount)};
+    copy_count -= delivery.copy_count;
+    DeliveryQueue& queue = *queues_[queues_.size() - 1 - flood_batch_count_++ % kFloodQueueCount];
+    if (queue.get_size() < kMaxFloodQueueSize) {
+      queue.push_datagram(due_at, delivery, bytes);
     } else {
-      queue.push_datagram(due_at, context_.node_addresses[to_underlying(destination)], bytes);
+      dropped_copy_count_ += delivery.copy_count;
     }
   }
-  return transmission;
 }
 
-void EmulatorShard::generate_floods(Timestamp now) {
-  for (auto& [source, flood] : floods_) {
-    flood.send_due_copies(now, recorder_,
-                          [this](auto... arguments) { return this->transmit_flood_copy(arguments...); });
+void EmulatorShard::generate_flood(Flood& flood, Timestamp now) {
+  struct Copies {
+    ByteSpan bytes;
+    std::size_t count = 0;
+  };
+  std::map<std::pair<Timestamp, NodeId>, Copies> batches;
+  flood.send_due_copies(now, recorder_, [&](NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at) {
+    Transmission transmission = network_.transmit_datagram(source, destination, bytes.size(), sent_at);
+    for (Timestamp& due_at : transmission.delivery_times) {
+      due_at = std::chrono::ceil<FloodBatchInterval>(due_at);
+      ++batches.try_emplace({due_at, destination}, Copies{bytes}).first->second.count;
+    }
+    return transmission;
+  });
+  for (const auto& [key, copies] : batches) {
+    queue_flood_copies(key.first, key.second, copies.bytes, copies.count);
   }
 }
 

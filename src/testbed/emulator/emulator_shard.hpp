@@ -70,8 +70,8 @@ class EmulatorShard {
   bool receive_datagrams();
   void accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram);
   void check_triggers(NodeId source, const ReceivedDatagram& datagram);
-  Transmission transmit_flood_copy(NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at);
-  void generate_floods(Timestamp now);
+  void queue_flood_copies(Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count);
+  void generate_flood(Flood& flood, Timestamp now);
   void report_activity(Timestamp now);
 
   const ShardContext& context_;
@@ -100,7 +100,7 @@ class EmulatorShard {
   Timestamp next_activity_check_;
   Timestamp next_activity_report_;
   bool is_starting_ = true;
-  std::uint64_t copy_count_ = 0;
+  std::uint64_t flood_batch_count_ = 0;
   std::uint64_t dropped_copy_count_ = 0;
   std::uint64_t startup_overflow_count_ = 0;
 };

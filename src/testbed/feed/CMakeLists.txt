@@ -1,1 +1,1 @@
-wabp_add_library(feed wabp_power wabp_runtime)
+wabp_add_library(feed wabp_power wabp_runtime wabp_scenario)

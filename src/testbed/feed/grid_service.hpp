@@ -3,9 +3,11 @@
 #include <boost/circular_buffer.hpp>
 #include <vector>
 
+#include "record/run_record.hpp"
 #include "runtime/pollable.hpp"
 #include "testbed/feed/feed_sender.hpp"
 #include "testbed/power/grid_simulator.hpp"
+#include "testbed/scenario/testbed.hpp"
 
 namespace wabp {
 
@@ -20,7 +22,12 @@ class GridService final : public Pollable {
   void process_events(Timestamp now) override;
   Timestamp get_next_deadline() const override { return next_deadline_; }
 
+  /// Shifts the timing of the measurements of `substation` by `error`, also as that drifts.
+  void set_clock_error(NodeId substation, const ClockError& error, Timestamp now);
+  const std::deque<TripSignal>& get_trip_signals() const { return trip_signals_; }
+
  private:
+  void update_drifting_clocks(Timestamp now);
   void on_trip(const FeedTrip& trip, const ReceivedDatagram& received);
 
   const Plan& plan_;
@@ -29,6 +36,9 @@ class GridService final : public Pollable {
   /// Indexed by AreaId.
   std::vector<FeedSender> senders_;
   boost::circular_buffer<FeedTrip> recent_trips_;
+  std::deque<TripSignal> trip_signals_;
+  std::map<NodeId, ClockError> drifting_clocks_;
+  Timestamp next_drift_update_;
   Timestamp next_deadline_;
 };
 

@@ -20,8 +20,6 @@ constexpr Duration kMaxClockError = 2ms;
 constexpr Duration kMaxGridStall = 200ms;
 /// Such a run continues for this long without new faults, so that the nodes can report those that they measured.
 constexpr Duration kOverloadDrainTime = 3s;
-/// How often the measurements of a substation follow its drifting clock.
-constexpr Duration kDriftUpdateInterval = 5ms;
 
 /// Margins that are larger between machines.
 struct CoordinationTiming {
@@ -171,17 +169,7 @@ class Coordinator final : Testbed {
       grid_.cancel_pending_events();
     }
     if (now >= grid_deadline || entries.back().revents != 0) {
-      update_drifting_clocks(now);
       service_.process_events(now);
-    }
-  }
-
-  void update_drifting_clocks(Timestamp now) {
-    if (now >= next_drift_update_) {
-      next_drift_update_ = now + kDriftUpdateInterval;
-      for (const auto& [substation, error] : drifting_clocks_) {
-        grid_.set_clock_offset(substation, error.get_offset(now));
-      }
     }
   }
 
@@ -222,7 +210,8 @@ class Coordinator final : Testbed {
                                                    .topology = setup_.topology},
                      .grid = grid_.get_record(),
                      .events = executor_->get_injected_events(),
-                     .invalid_reasons = grid_.get_invalid_reasons()};
+                     .invalid_reasons = grid_.get_invalid_reasons(),
+                     .trip_signals = {service_.get_trip_signals().begin(), service_.get_trip_signals().end()}};
     std::ranges::copy(executor_->get_invalid_reasons(), std::back_inserter(record.invalid_reasons));
     if (feed_failed_at_) {
       const std::size_t unmeasured_count = mark_unmeasured_faults(record.grid, *feed_failed_at_);
@@ -262,11 +251,7 @@ class Coordinator final : Testbed {
   void set_clock_error(NodeId node, const ClockError& error) override {
     send_to_host_of(node, SetClockError{node, error});
     if (!get_node(setup_.plan, node).is_master) {
-      grid_.set_clock_offset(node, error.get_offset(read_system_time()));
-      drifting_clocks_.erase(node);
-      if (error.drift_ppm != 0) {
-        drifting_clocks_[node] = error;
-      }
+      service_.set_clock_error(node, error, read_system_time());
     }
   }
   void set_flood_rate(NodeId node, double datagrams_per_second) override {
@@ -284,8 +269,6 @@ class Coordinator final : Testbed {
   /// By area and then by shard.
   std::map<AreaId, std::map<NodeId, AreaActivity>> activities_;
   std::optional<ScenarioExecutor> executor_;
-  std::map<NodeId, ClockError> drifting_clocks_;
-  Timestamp next_drift_update_;
   std::optional<Timestamp> drain_until_;
   /// The start of the first stall of the grid simulator that exceeded kMaxGridStall.
   std::optional<Timestamp> feed_failed_at_;

@@ -6,10 +6,10 @@
 
 namespace wabp {
 
-void LatenessRecorder::record_action(Timestamp due_at, Timestamp performed_at) {
+void LatenessRecorder::record_action(Timestamp due_at, Timestamp performed_at, std::uint64_t count) {
   const Duration lateness = std::max(performed_at - due_at, 1ns);
   const auto bucket = static_cast<std::size_t>(std::log2(static_cast<float>(lateness.count())) * kBucketsPerOctave);
-  ++counts[std::min(bucket, counts.size() - 1)];
+  counts[std::min(bucket, counts.size() - 1)] += count;
   maximum = std::max(maximum, lateness);
   if (lateness <= kStallThreshold) {
     return;

@@ -15,7 +15,7 @@ struct LatenessRecorder {
   /// An action that is later than this is a stall.
   static constexpr Duration kStallThreshold = 1ms;
 
-  void record_action(Timestamp due_at, Timestamp performed_at);
+  void record_action(Timestamp due_at, Timestamp performed_at, std::uint64_t count = 1);
   void add_samples(const LatenessRecorder& other);
   LatenessSummary make_summary(std::string component) const;
   /// Reports the stalls without a LatenessSummary, by whose maximum the checker would widen its tolerances.

@@ -176,7 +176,7 @@ void Switchyard::receive_trips() {
       const ByteSpan value = get_goose_entry(*pdu, index).content;
       const bool is_tripping = !value.empty() && value[0] != 0;
       if (is_tripping && !trip_signals_[index]) {
-        equipment_.trip_breaker(breakers_[index], *received_at);
+        equipment_.send_trip(breakers_[index], *received_at);
       }
       trip_signals_[index] = is_tripping;
     }
