@@ -23,6 +23,12 @@ def pack_address(address: str) -> bytes:
     return socket.inet_aton(host) + int(port).to_bytes(2, "big")
 
 
+def remove_copies(payload: bytes) -> bytes:
+    """A flood's identical copies are sent with UDP segmentation, which a capture shows as one concatenated payload."""
+    size = payload.find(payload[:HEADER.size], 1)
+    return payload[:size] if size > 0 and payload == payload[:size] * (len(payload) // size) else payload
+
+
 def read_datagrams(path: Path) -> Iterator[tuple[int, bytes, bytes, bytes]]:
     """Yields the capture time, source, destination and payload of each Ethernet frame with IPv4 and UDP."""
     with path.open("rb") as file:
@@ -31,7 +37,7 @@ def read_datagrams(path: Path) -> Iterator[tuple[int, bytes, bytes, bytes]]:
             seconds, fraction, size, _ = struct.unpack("<4I", header)
             frame = file.read(size)
             source, destination = frame[26:30] + frame[34:36], frame[30:34] + frame[36:38]
-            yield seconds * 10**9 + fraction * scale, source, destination, frame[42:]
+            yield seconds * 10**9 + fraction * scale, source, destination, remove_copies(frame[42:])
 
 
 class Capture:
