@@ -67,21 +67,20 @@ class OutcomeCheck {
     const bool was_stuck_closed =
         std::ranges::count(fault.necessary_breakers, breaker) > 0 && demand.span.from <= fault.periods.front().from;
     return was_stuck_closed && trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
-           !has_adjacent_fault(demand, breaker, trip->second + MeasurementSettings{}.breaker_failure_timeout) &&
+           has_carried_current(breaker,
+                               {trip->second + MeasurementSettings{}.breaker_failure_timeout, demand.span.until}) &&
            feasibility_.can_detect_breaker_failure(demand);
   }
 
-  /// A bolted fault at the substation of `breaker` can take all current from it, so that its timer expires without
-  /// effect.
-  bool has_adjacent_fault(const Demand& demand, TerminalId breaker, Timestamp time) const {
-    return std::ranges::any_of(analysis_.demands, [&](const Demand& other) {
-      const std::vector<InjectedFault>& faults = analysis_.record.grid.faults;
-      return other.span.from <= time && demand.span.until <= other.span.until + kReportTime && other.is_detectable &&
-             faults[other.fault_index].resistance_ohm == 0 &&
-             faults[other.fault_index].zone != faults[demand.fault_index].zone &&
-             std::ranges::count(analysis_.get_zone(other.zone).terminals, analysis_.get_substation(breaker),
-                                &ZoneTerminal::substation) > 0;
-    });
+  /// Returns whether the stuck `breaker` carried current for one cycle of `span`. Another fault can take all of it.
+  bool has_carried_current(TerminalId breaker, TimeSpan span) const {
+    Duration duration = span.until - span.from;
+    for (const StuckBreakerGap& gap : analysis_.record.grid.stuck_breaker_gaps) {
+      if (gap.breaker == breaker) {
+        duration -= std::max(std::min(gap.until, span.until) - std::max(gap.from, span.from), Duration{});
+      }
+    }
+    return duration >= kFilterMemory;
   }
 
   /// Returns whether the zone's substations and all their neighbors were down from inception until clearance, and the

@@ -71,9 +71,24 @@ class WindowIndexBuilder {
     } else if (const auto* outcome = std::get_if<OutcomeEntry>(&entry)) {
       index[outcome->window].outcomes.push_back(*outcome);
     } else if (const auto* refusal = std::get_if<RefusalEntry>(&entry)) {
-      index[refusal->refusal.window].refusals.push_back(*refusal);
+      add_refusal(*refusal);
     } else if (const auto* command = std::get_if<CommandEntry>(&entry)) {
       add_command(*command, adopted_epoch);
+    }
+  }
+
+  void add_refusal(const RefusalEntry& entry) {
+    Window window = entry.refusal.window;
+    index[window].refusals.push_back(entry);
+    if (!entry.is_interval()) {
+      return;
+    }
+    const TimingSettings& timing = facts_.get_area(window.zone).timing;
+    const Timestamp first_start =
+        std::max<Timestamp>(window.start, facts_.description.started_at - timing.window_length);
+    for (window.start = to_tick(entry.time - get_deferral_time(timing)); window.start > first_start;
+         window.start = to_tick(window.start - timing.window_length)) {
+      index[window].refusals.push_back(entry);
     }
   }
 

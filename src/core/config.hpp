@@ -58,6 +58,11 @@ BOOST_DESCRIBE_STRUCT(TimingSettings, (),
                       (command_deadline, window_length, retransmit_interval, stream_hold, max_frame_hold,
                        clock_offset_tolerance))
 
+/// Returns the least time from a window's start until a refusal of any node but the holder is final: 500 ms by default.
+constexpr Duration get_deferral_time(const TimingSettings& timing) {
+  return timing.window_length + timing.command_deadline + 395ms;
+}
+
 struct AreaConfig {
   AreaId id{};
   /// The primary, then the standby.

@@ -62,6 +62,13 @@ struct RefusalEntry {
   /// When the refusal becomes final. A substation writes the entry earlier.
   Timestamp time;
 
+  /// True for a substation's refusal of the time before its start. It covers every window that starts from
+  /// `refusal.window.start` until get_deferral_time() before `time`.
+  bool is_interval() const {
+    return refusal.reason == RefusalReason::before_start &&
+           std::ranges::count(as_span(refusal.substations), reporter) > 0;
+  }
+
   bool operator==(const RefusalEntry&) const = default;
 };
 

@@ -54,6 +54,10 @@ void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
     if (summary["reason"].is_null() || !entry.refusal.substations.empty()) {
       summary["reason"] = get_name(entry.refusal.reason);
     }
+    if (entry.is_interval()) {
+      const TimingSettings& timing = fault.catalog->get_area().timing;
+      summary["refused_until"] = format_time(entry.time - get_deferral_time(timing) + timing.window_length);
+    }
     substations.insert(entry.refusal.substations.begin(), entry.refusal.substations.end());
   }
   summary["missing_substations"] = fault.catalog->get_node_names(substations);

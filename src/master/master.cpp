@@ -28,6 +28,7 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       trace_recorder_(engine_, log),
       dispatcher_(config, endpoint_, authority_, links_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
+      started_at_(start.time),
       now_(start.time) {}
 
 void Master::update_clock(const ClockReading& clock) {
@@ -178,12 +179,22 @@ void Master::process_refusals(Timestamp drained_until) {
   engine_.on_timer(drained_until, clock_monitor_.is_good());
   refusals_.log_due_refusals();
   if (refusals_.is_notice_due()) {
-    if (!has_history_ && log_.get_status().decision_count > 0) {
-      has_history_ = true;
-      links_.assume_outage(now_);
-    }
+    detect_restart();
     refusals_.send_notice(engine_, drained_until, clock_monitor_.is_good());
     update_durable_time(drained_until);
+  }
+}
+
+void Master::detect_restart() {
+  if (has_history_) {
+    return;
+  }
+  if (const Tick history_tick = log_.get_status().history_tick; history_tick != Tick{}) {
+    has_history_ = true;
+    links_.assume_outage(now_);
+    if (history_tick < started_at_) {
+      links_.announce_restart(history_tick);
+    }
   }
 }
 

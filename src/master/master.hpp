@@ -41,6 +41,7 @@ class Master final : public Node, private DecisionListener {
   void process_refusals(Timestamp drained_until);
   void update_durable_time(Timestamp drained_until);
   void send_heartbeats();
+  void detect_restart();
   void process_log();
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
@@ -63,6 +64,7 @@ class Master final : public Node, private DecisionListener {
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
 
+  Timestamp started_at_;
   Timestamp now_;
   Tick stream_until_;
   Epoch logged_epoch_{};

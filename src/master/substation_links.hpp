@@ -39,6 +39,8 @@ class SubstationLinks {
   void on_clock_fault();
   /// Treats each substation that has sent no frame as one that has just become unreachable.
   void assume_outage(Timestamp now);
+  /// Adds a RestartNotice to the first heartbeats of each restarted substation. The log ended at `history_tick`.
+  void announce_restart(Tick history_tick);
 
   /// Sends the next few heartbeats; `heartbeat` has the fields that are the same for all substations.
   void send_heartbeats(MasterHeartbeat heartbeat, Tick durable_until, Timestamp now);
@@ -66,6 +68,9 @@ class SubstationLinks {
     Timestamp no_refusal_until;
     AlarmSet alarms;
     bool has_config_mismatch = false;
+    /// A substation distrusts its clock from its start until it hears a master.
+    bool has_reported_clock_fault = false;
+    int pending_restart_notice_count = 0;
   };
 
   /// Tells a substation that has restarted or has a wrong clock when neither it nor a neighbor could have seen a fault
@@ -81,6 +86,7 @@ class SubstationLinks {
   std::size_t next_index_ = 0;
   std::size_t expedited_count_ = 0;
   Timestamp next_send_at_;
+  RestartNotice restart_notice_;
 };
 
 }  // namespace wabp

@@ -33,9 +33,4 @@ ZoneSettings make_reporting_settings(ZoneSettings settings);
 /// Returns the instant from which nothing executes for `window`.
 Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing);
 
-/// Returns the least time from a window's start until a refusal of any node but the holder is final: 500 ms by default.
-constexpr Duration get_deferral_time(const TimingSettings& timing) {
-  return timing.window_length + timing.command_deadline + 395ms;
-}
-
 }  // namespace wabp

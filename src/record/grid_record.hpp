@@ -64,11 +64,20 @@ struct InstrumentFailure {
   std::optional<Timestamp> until;
 };
 
+/// An interval in the first period of a fault in which its stuck breaker carried no detectable current.
+struct StuckBreakerGap {
+  TerminalId breaker{};
+  Timestamp from;
+  /// kNever if the run ended first.
+  Timestamp until;
+};
+
 /// The grid simulator's part of a run record.
 struct GridRecord {
   std::vector<InjectedFault> faults;
   std::vector<BreakerOperation> breaker_operations;
   std::vector<InstrumentFailure> instrument_failures;
+  std::vector<StuckBreakerGap> stuck_breaker_gaps;
 };
 
 }  // namespace wabp

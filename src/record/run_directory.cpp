@@ -21,8 +21,15 @@ struct FileHeader {
   std::uint32_t version = 4;
 };
 
-/// Lacks RunRecord::trip_signals, the last field.
-constexpr std::uint32_t kVersionWithoutTripSignals = 3;
+constexpr std::uint32_t kPreviousVersion = 3;
+
+/// kPreviousVersion lacks GridRecord::stuck_breaker_gaps and RunRecord::trip_signals.
+void decode_previous_version(ByteSpan& input, RunRecord& record) {
+  const auto decode_fields = [&](auto&... fields) { (decode_record_value(input, fields), ...); };
+  decode_fields(record.description, record.hosts, record.grid.faults, record.grid.breaker_operations,
+                record.grid.instrument_failures, record.events, record.traffic, record.final_logs, record.archived_logs,
+                record.invalid_reasons, record.unexpected_exits);
+}
 
 void write_compressed_file(const fs::path& path, ByteSpan bytes) {
   gzFile file = gzopen(path.c_str(), "wb3");
@@ -51,7 +58,7 @@ std::vector<std::uint8_t> read_compressed_file(const fs::path& path) {
 }
 
 RunRecord read_record_file(const fs::path& path) {
-  std::vector<std::uint8_t> bytes = read_compressed_file(path);
+  const std::vector<std::uint8_t> bytes = read_compressed_file(path);
   ByteSpan input = bytes;
   FileHeader header{.magic = {}};
   if (input.size() >= sizeof header) {
@@ -60,16 +67,17 @@ RunRecord read_record_file(const fs::path& path) {
   if (header.magic != FileHeader{}.magic) {
     throw InputError(fmt::format("{}: not a wabp run record", path.string()));
   }
-  if (header.version == kVersionWithoutTripSignals) {
-    encode_record_value(std::vector<TripSignal>{}, bytes);
-    input = ByteSpan(bytes).subspan(sizeof header);
-  } else if (header.version != FileHeader{}.version) {
+  if (header.version != FileHeader{}.version && header.version != kPreviousVersion) {
     throw InputError(fmt::format("{}: record version {} is not supported; expected {}", path.string(), header.version,
                                  FileHeader{}.version));
   }
   RunRecord record;
   try {
-    decode_record_value(input, record);
+    if (header.version == kPreviousVersion) {
+      decode_previous_version(input, record);
+    } else {
+      decode_record_value(input, record);
+    }
   } catch (const std::length_error& error) {
     throw InputError(fmt::format("{}: byte {}: {}", path.string(), bytes.size() - input.size(), error.what()));
   }

@@ -16,6 +16,20 @@ constexpr Duration kReplayRetryInterval = 1ms;
 constexpr std::uint64_t kScrubStepRecordCount = 1000;
 constexpr int kMaxMessagesPerStep = 4096;
 
+/// Returns the tick of the last record up to `sequence` whose key is a time.
+std::optional<Tick> find_last_tick(LogStore& store, std::uint64_t sequence) {
+  std::optional<Tick> tick;
+  for (; sequence > 0 && !tick; --sequence) {
+    store.read_records(sequence, [&](const LogRecord& record) {
+      if (record.key.tick > kLastRejectedOrderTick) {
+        tick = record.key.tick;
+      }
+      return false;
+    });
+  }
+  return tick;
+}
+
 }  // namespace
 
 LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation)
@@ -24,6 +38,7 @@ LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel
       channel_(channel),
       incarnation_(incarnation),
       state_(store.open_log()),
+      initial_tick_(find_last_tick(store, state_.end.entry_count)),
       initial_entry_count_(state_.end.entry_count) {
   state_.is_history_complete = false;
   for (const LogSubscriber& subscriber : role.subscribers) {

@@ -30,6 +30,8 @@ class LogReplica {
   void start_commit(const EntryList& local_entries, Timestamp now);
 
   const LogState& get_state() const { return state_; }
+  /// See LogStatus::history_tick.
+  Tick get_history_tick() const { return initial_tick_.value_or(state_.latest_decision_tick); }
   Timestamp get_next_deadline(Timestamp now) const;
 
  private:
@@ -50,6 +52,7 @@ class LogReplica {
   LogChannel& channel_;
   Incarnation incarnation_;
   LogState state_;
+  std::optional<Tick> initial_tick_;
   bool is_state_changed_ = true;
   std::map<NodeId, BatchSender> senders_;
   std::map<NodeId, BatchReceiver> receivers_;

@@ -24,6 +24,8 @@ struct LogStatus {
   bool is_history_complete = false;
   /// True once read_replayed_entry() has returned every replayed entry that the log held at start-up.
   bool is_replay_complete = false;
+  /// The tick of the last entry at start-up or, if the log was empty, of the latest decision. Tick{} if there is none.
+  Tick history_tick;
 };
 
 /// A node's log and its replication, as the decision thread sees them. No function blocks.

@@ -85,6 +85,7 @@ void LogWorker::finish_commit() {
   channel_.is_disk_failed = false;
   channel_.decision_count = state.decision_count;
   channel_.unsaved_decision_count = state.decision_count - std::min(state.decision_count, state.saved_decision_count);
+  channel_.history_tick = replica_->get_history_tick();
   channel_.conflict_count = state.conflict_count;
   channel_.is_history_complete = state.is_history_complete;
   std::exchange(pending_entries_, {}).for_each_entry([this](ByteSpan entry_bytes) {

@@ -70,7 +70,8 @@ LogStatus QueuedLogService::get_status() const {
           .is_disk_stalled = monotonic_time_ - operation_seen_at_ > kStallTimeout,
           .is_disk_failed = channel_.is_disk_failed,
           .is_history_complete = !is_master_ || channel_.is_history_complete,
-          .is_replay_complete = is_replay_complete_};
+          .is_replay_complete = is_replay_complete_,
+          .history_tick = channel_.history_tick};
 }
 
 const LogEntry* QueuedLogService::read_replayed_entry() {

@@ -43,6 +43,10 @@ void AreaMember::on_master_message(const Envelope& /*envelope*/, const OutageNot
   refusal_reporter_.on_outage_notice(outage);
 }
 
+void AreaMember::on_master_message(const Envelope& /*envelope*/, const RestartNotice& notice, Timestamp now) {
+  refusal_reporter_.on_restart_notice(notice, now);
+}
+
 void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
   authority_.on_message(envelope, message, now);
   executor_.process_staged_decisions(now);

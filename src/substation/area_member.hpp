@@ -25,6 +25,7 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
   void replay_order(const SignedOrder& signed_order) { order_receiver_.get_orders().replay_order(signed_order); }
   void on_master_message(const Envelope& envelope, const OutageNotice& outage, Timestamp now);
+  void on_master_message(const Envelope& envelope, const RestartNotice& notice, Timestamp now);
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_records(Tick tick, std::span<const TerminalRecord> records, bool is_urgent, Timestamp now);
   void on_timer(Timestamp now, Timestamp drained_until);

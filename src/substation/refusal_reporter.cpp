@@ -28,7 +28,8 @@ RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& are
       zones_(zones),
       executor_(executor),
       covered_until_(zones.size()),
-      masters_heard_at_{started_at, {}} {
+      masters_heard_at_{started_at, {}},
+      start_monotonic_(station.clock_monitor.get_monotonic_time()) {
   suspects_.reserve(kSuspectsPerZone * zones.size());
 }
 
@@ -77,15 +78,31 @@ void RefusalReporter::on_outage_notice(const OutageNotice& outage) {
   outage_.extend(outage.from, outage.until + kCheckpointInterval);
 }
 
+void RefusalReporter::on_restart_notice(const RestartNotice& notice, Timestamp now) {
+  const Timestamp started_at = now - (station_.clock_monitor.get_monotonic_time() - start_monotonic_);
+  if (notice.unreported_from < std::min(to_tick(started_at), refused_before_start_from_)) {
+    refused_before_start_from_ = notice.unreported_from;
+    refuse_all_zones(notice.unreported_from, to_tick(started_at), RefusalReason::before_start, now);
+  }
+}
+
+void RefusalReporter::refuse_all_zones(Tick first_start, Tick last_start, RefusalReason reason, Timestamp now) {
+  for (const LocalZone& zone : zones_) {
+    if (zone.config->kind != ZoneKind::breaker_failure) {
+      log_refusal({{zone.config->id, 1, first_start}, reason, {station_.config.id}}, last_start, now);
+    }
+  }
+}
+
+void RefusalReporter::refuse_suspect(const Suspect& suspect, Timestamp now) {
+  log_refusal({suspect.window, RefusalReason::no_holder}, suspect.window.start, now);
+}
+
 void RefusalReporter::report_first_window(UnreportedInterval& interval, Timestamp now) {
   if (interval.from >= interval.until) {
     return;
   }
-  for (const LocalZone& zone : zones_) {
-    if (zone.config->kind != ZoneKind::breaker_failure) {
-      log_refusal({{zone.config->id, 1, interval.from}, RefusalReason::missing_frames, {station_.config.id}}, now);
-    }
-  }
+  refuse_all_zones(interval.from, interval.from, RefusalReason::missing_frames, now);
   interval.from = to_tick(interval.from + area_.timing.window_length);
 }
 
@@ -96,7 +113,7 @@ void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, 
     return;
   }
   if (suspects_.size() == suspects_.capacity()) {
-    log_refusal({suspects_.front().window, RefusalReason::no_holder}, tick);
+    refuse_suspect(suspects_.front(), tick);
     suspects_.erase(suspects_.begin());
   }
   const Window suspect_window{window.zone, window.stage, tick};
@@ -144,7 +161,7 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
     if (drained_until < std::min(suspect.report_at, get_silence_deadline())) {
       return false;
     }
-    log_refusal({suspect.window, RefusalReason::no_holder}, now);
+    refuse_suspect(suspect, now);
     return true;
   });
 }
@@ -166,10 +183,10 @@ Timestamp RefusalReporter::get_silence_deadline() const {
   return later + (later - earlier < kJointSilenceTimeout ? kJointSilenceTimeout : kHeartbeatTimeout);
 }
 
-void RefusalReporter::log_refusal(const Refusal& refusal, Timestamp now) {
+void RefusalReporter::log_refusal(const Refusal& refusal, Tick last_start, Timestamp now) {
   last_refusal_at_ = now;
-  const Timestamp final_at = std::max(refusal.window.start + get_deferral_time(area_.timing),
-                                      now + kAnnouncementTime + area_.timing.command_deadline);
+  const Timestamp final_at =
+      std::max(last_start + get_deferral_time(area_.timing), now + kAnnouncementTime + area_.timing.command_deadline);
   station_.log.append_entry(RefusalEntry{.reporter = station_.config.id, .refusal = refusal, .time = final_at});
 }
 

@@ -14,6 +14,8 @@ class RefusalReporter {
   void on_records(Tick tick, std::span<const TerminalRecord> records);
   void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
   void on_outage_notice(const OutageNotice& outage);
+  /// Refuses every zone up to the start of this process, if its predecessor may have lost a report too.
+  void on_restart_notice(const RestartNotice& notice, Timestamp now);
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault(Timestamp now);
   bool is_holder_silent(Timestamp now) const;
@@ -45,7 +47,10 @@ class RefusalReporter {
   void report_first_window(UnreportedInterval& interval, Timestamp now);
   /// Returns when the masters' silence becomes too long to be explained by lost heartbeats.
   Timestamp get_silence_deadline() const;
-  void log_refusal(const Refusal& refusal, Timestamp now);
+  void refuse_all_zones(Tick first_start, Tick last_start, RefusalReason reason, Timestamp now);
+  void refuse_suspect(const Suspect& suspect, Timestamp now);
+  /// `last_start` is the start of the last window that `refusal` covers.
+  void log_refusal(const Refusal& refusal, Tick last_start, Timestamp now);
 
   StationServices& station_;
   const AreaConfig& area_;
@@ -67,6 +72,8 @@ class RefusalReporter {
   UnreportedInterval gap_;
   /// On the masters' clock, so that a step of the local clock does not affect it.
   UnreportedInterval outage_;
+  Duration start_monotonic_;
+  Tick refused_before_start_from_ = Tick::max();
 };
 
 }  // namespace wabp

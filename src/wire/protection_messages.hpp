@@ -133,7 +133,15 @@ struct OutageNotice {
   Tick until;
 };
 
-using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
-                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice, OutageNotice>;
+/// From a restarted master to a substation that may have restarted too: reports of windows that start at
+/// `unreported_from` or later may have been lost with the master's previous process.
+struct RestartNotice {
+  static constexpr std::uint8_t kTypeCode = 12;
+  Tick unreported_from;
+};
+
+using ProtectionMessage =
+    std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest, MasterHeartbeat,
+                 SubstationHeartbeat, RefusalNotice, OutageNotice, RestartNotice>;
 
 }  // namespace wabp

@@ -115,6 +115,27 @@ TEST_F(ExemptionLimits, RefusalDoesNotMakeABreakerFailureStageDue) {
   EXPECT_THAT(expect_no_violation().faults[0].later_stages, testing::IsEmpty());
 }
 
+TEST_F(ExemptionLimits, BreakerFailureStageIsDueOnceTheCurrentReturnsForOneCycle) {
+  record.grid.faults[0].stuck_breaker = TerminalId{1};
+  const Timestamp cleared_at = record.grid.faults[0].periods[0].until.value();
+  add_trip();
+  record.grid.stuck_breaker_gaps = {{TerminalId{1}, kInception + 50ms, cleared_at - 20ms}};
+  expect_no_violation();
+  record.grid.stuck_breaker_gaps[0].until = cleared_at - 21ms;
+  expect_violation(Promise::p4, "breaker_failure stage");
+  record.grid.stuck_breaker_gaps = {{TerminalId{0}, kInception, cleared_at}};
+  expect_violation(Promise::p4, "breaker_failure stage");
+}
+
+TEST_F(ExemptionLimits, RefusalBeforeStartCoversOnlyItsInterval) {
+  const Refusal refusal{{kWestLine, 1, kInception - 900ms}, RefusalReason::before_start, {kWest}};
+  add_refusal(kPrimary, refusal, kInception + 600ms);
+  add_refusal(kWest, refusal, kInception + 410ms);
+  expect_violation(Promise::p4, "neither decided nor refused");
+  add_refusal(kWest, refusal, kInception + 411ms);
+  EXPECT_EQ(expect_no_violation({.is_strict = false}).faults[0].outcome, FaultOutcome::refused);
+}
+
 TEST_F(ExemptionLimits, OpenStuckBreakerNeedsNoBreakerFailureStage) {
   record.grid.faults[0].stuck_breaker = TerminalId{1};
   record.grid.faults[0].necessary_breakers = {TerminalId{0}};

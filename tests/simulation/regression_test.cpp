@@ -33,7 +33,9 @@ INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
                          testing::Values("fault_under_through_current", "masters_restart_during_area_outage",
                                          "open_ct_hides_line_fault", "fast_reclose_onto_bus_fault",
                                          "fast_reclose_with_open_end", "fast_reclose_without_checkpoint",
-                                         "fast_reclose_with_stuck_breaker"),
+                                         "fast_reclose_with_stuck_breaker", "all_nodes_crash_before_logging",
+                                         "stuck_breaker_without_current", "last_master_restarts_during_area_outage",
+                                         "substations_restart_long_after_masters"),
                          [](const auto& parameter) { return parameter.param; });
 
 // The campaign generated the next three scenarios, so some of their events have no valid target.

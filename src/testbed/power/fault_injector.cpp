@@ -7,6 +7,8 @@ namespace {
 
 /// From clearance until disconnectors isolate a stuck breaker.
 constexpr Duration kStuckBreakerIsolationDelay = 50ms;
+/// The documented current detector of the breaker-failure stage, 0.05 pu, plus measurement noise.
+constexpr double kDetectableBreakerCurrentPu = 0.06;
 
 ShortCircuit make_short_circuit(const Plan& plan, const FaultAction& action, const FaultPlacement& placement) {
   const FaultSite site = plan.zones[to_underlying(placement.zone)].kind == ZoneKind::bus
@@ -114,6 +116,7 @@ void FaultInjector::solve_network() {
   for (std::size_t index = 0; index < results.size(); ++index) {
     update_detectability(*active_faults_[index], results[index].current);
     active_faults_[index]->is_extinguished = !results[index].is_energized;
+    record_stuck_breaker_gap(*active_faults_[index]);
   }
   end_extinguished_periods();
 }
@@ -136,9 +139,23 @@ void FaultInjector::update_detectability(ActiveFault& fault, const ThreePhase& c
       get_max_magnitude(current) / get_detectable_current_pu(system_.plan.zones[to_underlying(record.zone)].settings);
 }
 
+void FaultInjector::record_stuck_breaker_gap(ActiveFault& fault) {
+  const InjectedFault& record = system_.record.faults[fault.record_index];
+  std::vector<StuckBreakerGap>& gaps = system_.record.stuck_breaker_gaps;
+  const bool is_gap = record.stuck_breaker && record.periods.size() == 1 && !fault.is_extinguished &&
+                      system_.solver.get_max_phase_current(*record.stuck_breaker) < kDetectableBreakerCurrentPu;
+  if (is_gap && !fault.gap_index) {
+    fault.gap_index = gaps.size();
+    gaps.push_back({*record.stuck_breaker, system_.timeline.get_present(), kNever});
+  } else if (!is_gap && fault.gap_index) {
+    gaps[*std::exchange(fault.gap_index, std::nullopt)].until = system_.timeline.get_present();
+  }
+}
+
 void FaultInjector::end_extinguished_periods() {
   for (const std::shared_ptr<ActiveFault>& fault : active_faults_) {
     if (fault->is_extinguished) {
+      record_stuck_breaker_gap(*fault);
       end_period(*fault);
     }
   }

@@ -41,6 +41,8 @@ class FaultInjector {
     Tick solved_at;
     /// The integral of `pickup_multiple` while it was at least 1.
     double pickup_integral_ms = 0;
+    /// The open element of GridRecord::stuck_breaker_gaps.
+    std::optional<std::size_t> gap_index;
   };
 
   void begin_period(const ActiveFault& fault);
@@ -50,6 +52,7 @@ class FaultInjector {
                              std::function<void(ActiveFault&)> action);
   void trip_by_backup_relay(const ZoneConfig& zone);
   void update_detectability(ActiveFault& fault, const ThreePhase& current);
+  void record_stuck_breaker_gap(ActiveFault& fault);
   void end_extinguished_periods();
   void end_period(const ActiveFault& fault);
   void reclose_element(const ActiveFault& fault);
