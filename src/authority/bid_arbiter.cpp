@@ -29,6 +29,7 @@ void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
   if (envelope.sent_at < bidder.sent_at && is_bidding(master_index, envelope.received_at)) {
     return;
   }
+  lapse_monitor_.record_bid(envelope, bid);
   bidder.bid = bid;
   bidder.sent_at = envelope.sent_at;
   bidder.received_at = envelope.received_at;
@@ -38,6 +39,11 @@ void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
   if (bidder.first_staged_until < get_answer_arrival(bidders_[1 - master_index]) + area_.authority.failure_timeout) {
     bidder.first_staged_until = bid.staged_until;
   }
+}
+
+void BidArbiter::clear_bids() {
+  bidders_ = {};
+  lapse_monitor_ = LapseMonitor(area_.authority);
 }
 
 Timestamp BidArbiter::get_answer_arrival(const Bidder& bidder) const {
@@ -51,8 +57,9 @@ Timestamp BidArbiter::compute_grant_end(std::size_t master_index) const {
   const Bidder& standby = bidders_[1 - master_index];
   const AuthoritySettings& settings = area_.authority;
   const Timestamp arrival = get_answer_arrival(holder);
-  const Timestamp earliest_end = arrival + settings.failure_timeout;
-  Timestamp end = arrival + settings.grant_margin;
+  const Timestamp earliest_end = arrival + settings.failure_timeout + lapse_monitor_.get_floor_extension(arrival);
+  Timestamp end =
+      std::max(earliest_end, arrival + settings.grant_margin + lapse_monitor_.get_margin_extension(arrival));
   if (!is_bidding(1 - master_index, holder.received_at)) {
     return end;
   }

@@ -2,8 +2,7 @@
 
 #include <array>
 
-#include "core/config.hpp"
-#include "wire/message.hpp"
+#include "authority/lapse_monitor.hpp"
 
 namespace wabp {
 
@@ -41,17 +40,18 @@ class BidArbiter {
     HandoverCause cause = HandoverCause::lease_lapsed;
   };
 
-  explicit BidArbiter(const AreaConfig& area) : area_(area) {}
+  explicit BidArbiter(const AreaConfig& area) : area_(area), lapse_monitor_(area.authority) {}
 
   void record_bid(const Envelope& envelope, const Bid& bid);
-  void clear_bids() { bidders_ = {}; }
+  void clear_bids();
 
   const Bidder& get_bidder(std::size_t master_index) const { return bidders_[master_index]; }
   bool is_bidding(std::size_t master_index, Timestamp drained_until) const;
   /// Returns when the answer to the latest bid reaches `bidder`.
   Timestamp get_answer_arrival(const Bidder& bidder) const;
   /// Returns the end of the grant for the master's latest bid. Its margin shrinks, down to
-  /// AuthoritySettings::failure_timeout, where that lets the other master's decision meet its deadline.
+  /// AuthoritySettings::failure_timeout, where that lets the other master's decision meet its deadline. LapseMonitor
+  /// extends both limits.
   Timestamp compute_grant_end(std::size_t master_index) const;
   Selection select_master(const GrantRun& run, Timestamp drained_until) const;
   /// Returns when the master of `run` loses this witness under AuthoritySettings::failure_timeout, or kNever.
@@ -64,6 +64,7 @@ class BidArbiter {
 
   const AreaConfig& area_;
   std::array<Bidder, 2> bidders_;
+  LapseMonitor lapse_monitor_;
 };
 
 }  // namespace wabp

@@ -131,7 +131,7 @@ bool MasterAuthority::request_handover(Timestamp now) {
     const Duration peer_delay = std::min(link.answer.peer_bid.value_or(PeerBid{}).witness_delay, kMaxWitnessDelay);
     return link.delay.get_delay() + std::max(link.delay.get_delay(), peer_delay);
   });
-  tenure_.plan_end(now + notice_delay + area_.authority.grant_margin);
+  tenure_.plan_end(std::max(now + area_.authority.grant_margin, tenure_.get_granted_until()) + notice_delay);
   next_bid_at_ = now;
   return true;
 }

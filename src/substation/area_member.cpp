@@ -52,8 +52,8 @@ void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityM
   executor_.process_staged_decisions(now);
 }
 
-void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, bool is_urgent, Timestamp now) {
-  frame_sender_.on_tick(tick, is_urgent, authority_.get_current_epoch(), now);
+void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now) {
+  frame_sender_.on_tick(tick, urgency, authority_.get_current_epoch(), now);
   refusal_reporter_.on_records(tick, records);
 }
 

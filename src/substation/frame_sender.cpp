@@ -40,11 +40,11 @@ Tick FrameSender::get_next_send_tick(Tick tick) const {
   return is_streaming(tick + 1ms) ? tick + 1ms : get_next_idle_tick(tick - idle_delay_) + idle_delay_;
 }
 
-void FrameSender::on_tick(Tick tick, bool is_urgent, Epoch epoch, Timestamp now) {
+void FrameSender::on_tick(Tick tick, Urgency urgency, Epoch epoch, Timestamp now) {
   if (is_streaming(tick)) {
     queue_frame(tick, epoch, now);
-    has_urgent_frame_ |= is_urgent;
-    is_send_due_ |= is_urgent || tick >= oldest_queued_tick_ + area_.timing.max_frame_hold;
+    urgency_ = std::max(urgency_, urgency);
+    is_send_due_ |= urgency != Urgency::none || tick >= oldest_queued_tick_ + area_.timing.max_frame_hold;
     return;
   }
   if (get_next_send_tick(tick - 1ms) == tick) {
@@ -87,12 +87,19 @@ void FrameSender::send_due_frames(Timestamp now) {
 }
 
 void FrameSender::flush_frames(Timestamp now) {
-  const TrafficClass traffic_class = has_urgent_frame_ ? TrafficClass::urgent : TrafficClass::bulk;
-  has_urgent_frame_ = is_send_due_ = false;
+  const Urgency urgency = std::exchange(urgency_, Urgency::none);
+  is_send_due_ = false;
   const ByteSpan frames = packer_.take_payload();
   if (frames.empty()) {
     return;
   }
+  send_frames(frames, urgency == Urgency::none ? TrafficClass::bulk : TrafficClass::urgent, now);
+  if (urgency == Urgency::critical) {
+    send_frames(frames, TrafficClass::urgent, now);
+  }
+}
+
+void FrameSender::send_frames(ByteSpan frames, TrafficClass traffic_class, Timestamp now) {
   for (std::size_t index = 0; index < area_.masters.size(); ++index) {
     std::array<std::uint8_t, kMaxPayloadSize> buffer;
     Encoder encoder(buffer);

@@ -2,6 +2,7 @@
 
 #include "substation/local_zone.hpp"
 #include "substation/station_services.hpp"
+#include "substation/urgency_detector.hpp"
 #include "wire/frame_packing.hpp"
 
 namespace wabp {
@@ -12,7 +13,7 @@ class FrameSender {
   FrameSender(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones);
 
   /// Queues the frame that is due once the history holds `tick`, if there is one.
-  void on_tick(Tick tick, bool is_urgent, Epoch epoch, Timestamp now);
+  void on_tick(Tick tick, Urgency urgency, Epoch epoch, Timestamp now);
   /// Sends the queued frames if one of them is urgent or idle, or has waited long enough.
   void send_due_frames(Timestamp now);
   /// `heartbeats` are in the order of AreaConfig::masters. They share the next datagram of frames if it has room.
@@ -25,6 +26,7 @@ class FrameSender {
  private:
   bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
   void flush_frames(Timestamp now);
+  void send_frames(ByteSpan frames, TrafficClass traffic_class, Timestamp now);
   void queue_frame(Tick tick, Epoch epoch, Timestamp now);
 
   StationServices& station_;
@@ -39,7 +41,8 @@ class FrameSender {
   FramePacker packer_;
   std::optional<std::array<SubstationHeartbeat, 2>> heartbeats_;
   Tick oldest_queued_tick_;
-  bool has_urgent_frame_ = false;
+  /// The highest of the queued frames.
+  Urgency urgency_ = Urgency::none;
   bool is_send_due_ = false;
 };
 

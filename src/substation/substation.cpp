@@ -155,9 +155,9 @@ void Substation::process_measurement(const Measurement& measurement) {
   last_recorded_tick_ = measurement.tick;
   const auto records = station_.monitor.process_measurement(measurement, station_.clock_monitor.is_good());
   station_.history.store_records(measurement.tick, records);
-  const bool is_urgent = urgency_detector_.detect_urgency(measurement, records);
+  const Urgency urgency = urgency_detector_.detect_urgency(measurement, records);
   for (const auto& member : members_) {
-    member->on_records(measurement.tick, records, is_urgent, now_);
+    member->on_records(measurement.tick, records, urgency, now_);
   }
 }
 

@@ -10,6 +10,9 @@ namespace {
 // Changes in one tick; journal/frame-packing.md compares other thresholds.
 constexpr double kVoltageFallPu = 0.001;
 constexpr double kCurrentChangePu = 0.012;
+constexpr double kSteepVoltageFallPu = 0.01;
+constexpr double kSteepCurrentRisePu = 0.1;
+constexpr int kCriticalTickCount = 4;
 
 /// Returns whether the magnitude of any phase is more than `threshold` greater in `high` than in `low`.
 bool exceeds_magnitude(const ThreePhase& high, const ThreePhase& low, double threshold) {
@@ -45,20 +48,29 @@ bool UrgencyDetector::Terminal::is_urgent(const ThreePhase& new_current, const T
           (record.direction == Direction::forward && direction != Direction::forward) || is_current_building);
 }
 
-bool UrgencyDetector::detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records) {
+Urgency UrgencyDetector::detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records) {
   bool is_urgent = false;
+  bool is_steep = false;
   for (std::size_t index = 0; index < voltages_.size(); ++index) {
     is_urgent = is_urgent || exceeds_magnitude(voltages_[index], measurement.buses[index].voltage, kVoltageFallPu);
+    is_steep = is_steep || exceeds_magnitude(voltages_[index], measurement.buses[index].voltage, kSteepVoltageFallPu);
     voltages_[index] = measurement.buses[index].voltage;
   }
   for (std::size_t index = 0; index < terminals_.size(); ++index) {
     Terminal& terminal = terminals_[index];
     is_urgent = is_urgent || terminal.is_urgent(measurement.terminals[index].current, records[index]);
+    is_steep =
+        is_steep || (terminal.is_branch && records[index].direction == Direction::forward &&
+                     exceeds_magnitude(measurement.terminals[index].current, terminal.current, kSteepCurrentRisePu));
     terminal.current = measurement.terminals[index].current;
     terminal.flags = records[index].flags;
     terminal.direction = records[index].direction;
   }
-  return is_urgent;
+  steep_tick_count_ = is_steep ? steep_tick_count_ + 1 : 0;
+  if (is_steep && steep_tick_count_ <= kCriticalTickCount) {
+    return Urgency::critical;
+  }
+  return is_urgent ? Urgency::urgent : Urgency::none;
 }
 
 }  // namespace wabp

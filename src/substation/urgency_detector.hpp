@@ -8,6 +8,15 @@
 
 namespace wabp {
 
+enum class Urgency : std::uint8_t {
+  /// The frame may wait to be packed.
+  none,
+  urgent,
+  /// One of the first frames of a nearby fault. It is sent twice, because a holder that loses several of them decides
+  /// so long after the standby that a handover misses the standby's deadline.
+  critical,
+};
+
 /// Finds the ticks whose frames may complete a decision and so must not wait to be packed with later ones.
 ///
 /// A zone's evidence becomes sufficient while a fault's current builds up through the phasor filter, which each end
@@ -16,8 +25,8 @@ class UrgencyDetector {
  public:
   explicit UrgencyDetector(const SubstationConfig& config);
 
-  /// Takes every tick in order. Returns whether its frame is urgent.
-  bool detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records);
+  /// Takes every tick in order.
+  Urgency detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records);
 
  private:
   struct Terminal {
@@ -33,6 +42,8 @@ class UrgencyDetector {
 
   std::vector<Terminal> terminals_;
   std::vector<ThreePhase> voltages_;
+  /// Consecutive ticks that changed as fast as near a fault.
+  std::int64_t steep_tick_count_ = 0;
 };
 
 }  // namespace wabp
