@@ -53,9 +53,11 @@ struct TerminalConfig {
   bool removes_zero_sequence = false;
   /// Without it, the terminal's records carry no voltages, and its branch cannot trip while a CT is unverified.
   std::optional<BranchImpedance> impedance;
+  /// A source feeds a fault of the bus through this terminal, so a reading of 0 in such a fault means an open CT.
+  bool has_source = false;
 };
 BOOST_DESCRIBE_STRUCT(TerminalConfig, (),
                       (id, name, kind, bus, remote_substations, charging_susceptance_pu, zero_sequence_susceptance_pu,
-                       ratio, phase_shift_degrees, removes_zero_sequence, impedance))
+                       ratio, phase_shift_degrees, removes_zero_sequence, impedance, has_source))
 
 }  // namespace wabp

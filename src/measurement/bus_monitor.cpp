@@ -49,7 +49,8 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       references_(get_history_length(terminals_), terminals_.size()),
       history_(terminals_.size()),
       ct_supervisor_(terminals_.size()),
-      classifier_(find_parallel_circuits(config, terminals_), config.frequency_hz) {
+      classifier_(find_parallel_circuits(config, terminals_), find_source_terminals(config, terminals_),
+                  config.frequency_hz) {
   sample_.currents.resize(terminals_.size());
 }
 
@@ -85,6 +86,14 @@ std::vector<TerminalSet> BusMonitor::find_parallel_circuits(const SubstationConf
     }
   }
   return circuits;
+}
+
+TerminalSet BusMonitor::find_source_terminals(const SubstationConfig& config, const std::vector<Terminal>& terminals) {
+  TerminalSet sources;
+  for (std::size_t position = 0; position < terminals.size(); ++position) {
+    sources[position] = config.terminals[terminals[position].index].has_source;
+  }
+  return sources;
 }
 
 void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time) {

@@ -31,6 +31,7 @@ class BusMonitor {
   static std::vector<Terminal> make_terminals(const SubstationConfig& config, const BusConfig& bus);
   static std::vector<TerminalSet> find_parallel_circuits(const SubstationConfig& config,
                                                          const std::vector<Terminal>& terminals);
+  static TerminalSet find_source_terminals(const SubstationConfig& config, const std::vector<Terminal>& terminals);
   static std::size_t get_history_length(const std::vector<Terminal>& terminals);
 
   bool read_sample(const Measurement& measurement);

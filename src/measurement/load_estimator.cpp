@@ -6,7 +6,8 @@ namespace wabp {
 namespace {
 
 constexpr int kAveragedSampleCount = 8;
-constexpr double kSaturationLoadRatio = 1.5;
+constexpr double kSaturationLoadRatio = 1.25;
+constexpr double kMinSaturationCurrentPu = 0.9;
 
 }  // namespace
 
@@ -28,11 +29,8 @@ Phasor LoadEstimator::get_load_current(const BusSample& sample, std::size_t inde
   return multiply_phasor(admittances_[index][phase], sample.voltage[phase]);
 }
 
-bool LoadEstimator::has_overcurrent(const BusSample& sample) const {
-  return !std::ranges::equal(
-      sample.currents, admittances_, [](const ThreePhase& current, const ThreePhase& admittance) {
-        return get_max_magnitude(current) < kSaturationLoadRatio * get_max_magnitude(admittance) + kSaturationMarginPu;
-      });
+double LoadEstimator::get_saturation_current(std::size_t index) const {
+  return std::max(kMinSaturationCurrentPu, kSaturationLoadRatio * get_max_magnitude(admittances_[index]));
 }
 
 }  // namespace wabp

@@ -6,9 +6,6 @@
 
 namespace wabp {
 
-/// No CT saturates on a smaller rise of its current.
-inline constexpr double kSaturationMarginPu = 0.7;
-
 /// Averages each terminal's current over about 250 ms, relative to the bus voltage so that the frequency has no effect.
 class LoadEstimator {
  public:
@@ -20,8 +17,8 @@ class LoadEstimator {
 
   /// Returns the terminal's load current at the voltage of `sample`.
   Phasor get_load_current(const BusSample& sample, std::size_t index, std::size_t phase) const;
-  /// Returns whether any terminal's current is so far above its load that its CT may be saturated.
-  bool has_overcurrent(const BusSample& sample) const;
+  /// Returns the least current, in pu, that may saturate the terminal's CT.
+  double get_saturation_current(std::size_t index) const;
 
  private:
   std::vector<ThreePhase> admittances_;

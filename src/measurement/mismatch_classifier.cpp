@@ -10,12 +10,18 @@ namespace {
 constexpr Duration kResetTime = 10ms;
 /// After a longer gap in the samples, the onset is unknown.
 constexpr Duration kMaxBaselineAge = 4ms;
+/// Long enough for the phasor filter to settle.
+constexpr Duration kMaxOnsetAge = 24ms;
 
+/// In each tick.
+constexpr double kSteepVoltageDropPu = 0.002;
 constexpr double kEnergizedVoltagePu = 0.8;
 constexpr double kMinVoltageChangePu = 0.001;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
 constexpr int kSteadySampleCount = 22;
+/// The noise of the unfiltered mismatch.
+constexpr double kMaxDistortionPu = 0.2;
 constexpr double kResistanceTolerance = 0.12;
 /// The limit for any bus fault, and for one whose currents a failed CT explains as well.
 constexpr ReactanceLimit kReactanceLimit{kVoltageErrorPu, 0.25};
@@ -23,8 +29,10 @@ constexpr ReactanceLimit kAmbiguousReactanceLimit{0.0005, 0.01};
 
 }  // namespace
 
-MismatchClassifier::MismatchClassifier(std::vector<TerminalSet> parallel_circuits, double frequency_hz)
+MismatchClassifier::MismatchClassifier(std::vector<TerminalSet> parallel_circuits, TerminalSet source_terminals,
+                                       double frequency_hz)
     : parallel_circuits_(std::move(parallel_circuits)),
+      source_terminals_(source_terminals),
       onset_(parallel_circuits_.size(), frequency_hz),
       energized_sample_(onset_.get_baseline()) {}
 
@@ -42,17 +50,14 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
     onset_.start_analysis(history);
   }
   if (state_ == BusState::unbalanced) {
-    const LoadEstimator& loads = supervisor.get_loads();
-    const bool is_undistorted = onset_.is_single_step() && is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
-    onset_.on_sample(history, loads.has_overcurrent(sample) && !is_undistorted);
-    state_ =
-        classify_mismatch(sample, !has_failed_vt && onset_tick_ - onset_.get_baseline().tick <= kMaxBaselineAge, loads);
+    onset_.on_sample(history, supervisor.get_loads());
+    const bool has_baseline = !has_failed_vt && onset_tick_ - onset_.get_baseline().tick <= kMaxBaselineAge;
+    state_ = classify_mismatch(history, has_baseline, supervisor.get_loads());
   }
 }
 
 void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor) {
   steady_fault_count_ = ct_failure_count_ = 0;
-  was_fault_ = false;
   if (sample.tick >= last_unbalanced_tick_ + kResetTime || (state_ == BusState::faulted && is_dead(sample))) {
     state_ = BusState::balanced;
   }
@@ -72,60 +77,73 @@ const BusSample& MismatchClassifier::get_load_sample() const {
   return is_dead(onset_.get_baseline()) ? energized_sample_ : onset_.get_baseline();
 }
 
-BusState MismatchClassifier::classify_mismatch(const BusSample& sample, bool has_baseline, const LoadEstimator& loads) {
-  const BusSample& baseline = onset_.get_baseline();
-  if (sample.tick - baseline.tick == kRampTestTime) {
-    is_load_mismatch_ = is_load_mismatch(sample, baseline);
+BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, bool has_baseline,
+                                               const LoadEstimator& loads) {
+  const BusSample& sample = history.get_sample(0);
+  const MismatchExplanations candidates = find_candidates(sample);
+  identify_failed_cts(sample, has_baseline, candidates);
+  // A second failure would change the mismatch so that no single one explains it.
+  const bool began_with_failure =
+      distrusted_cts_.any() ||
+      (!onset_.is_inception() && !onset_.get_explanations().is_saturation && !onset_.get_explanations().is_empty());
+  const bool may_be_fault = has_baseline && suspect_cts_.none() && !began_with_failure;
+  const MismatchExplanations last_cycle = explain_last_cycle(history, loads);
+  MismatchExplanations explanations = onset_.get_explanations() & candidates;
+  if (onset_.has_settled(sample)) {
+    explanations.open_cts &= last_cycle.open_cts | find_rising_currents(sample, history.get_sample(2));
   }
-  suspect_cts_ = find_suspect_cts(sample);
-  if (has_baseline && !is_dead(baseline) && sample.tick - baseline.tick >= kMinTimeToSaturate &&
-      get_max_magnitude(subtract_phasors(sample.voltage, get_load_sample().voltage)) < kMinVoltageChangePu) {
-    distrusted_cts_ = suspect_cts_;
-  }
-  const bool is_fault =
-      has_baseline && onset_.is_bus_fault() && suspect_cts_.none() &&
-      !(loads.has_overcurrent(baseline) && (has_outflow(sample) || had_larger_current(sample, baseline)));
-  // A CT that recovers in the middle of a tick shows its current only in the next one.
-  if (std::exchange(was_fault_, is_fault) && is_fault) {
+  count_steady_fault_sample(sample, may_be_fault && (explanations & last_cycle).is_empty());
+  const bool is_recent_inception =
+      onset_.get_voltage_drop() > kSteepVoltageDropPu && sample.tick < onset_tick_ + kMaxOnsetAge;
+  if ((may_be_fault && is_recent_inception && explanations.is_empty()) || steady_fault_count_ >= kSteadySampleCount) {
     return BusState::faulted;
   }
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
-  const bool has_hidden_suspect =
-      (loads.has_overcurrent(sample) || sample.restraint_pu > baseline.restraint_pu + kSaturationMarginPu) &&
-      onset_.get_hidden_suspects().any();
-  count_steady_fault_sample(sample, has_baseline && suspect_cts_.none() && !has_hidden_suspect &&
-                                        !has_through_fault(sample, get_load_sample()));
-  if (steady_fault_count_ >= kSteadySampleCount) {
-    return BusState::faulted;
-  }
   return ct_failure_count_ >= kSteadySampleCount ? BusState::ct_failed : BusState::unbalanced;
 }
 
-/// In a bus fault, a load reads like an open CT and each of two equal sources like a reversed one. They are exempt only
-/// if no reactance lies between the bus and the fault, and they did not carry its current first.
-TerminalSet MismatchClassifier::find_suspect_cts(const BusSample& sample) const {
+/// Finds the CTs whose failure explains the mismatch exactly, without saturation.
+void MismatchClassifier::identify_failed_cts(const BusSample& sample, bool has_baseline,
+                                             const MismatchExplanations& candidates) {
+  const BusSample& baseline = onset_.get_baseline();
+  suspect_cts_ = find_unloaded_cts(sample, get_load_sample()) | (find_open_cts(sample) & candidates.open_cts) |
+                 (find_reversed_cts(sample) & candidates.reversed_cts);
+  if (has_baseline && !is_dead(baseline) && sample.tick - baseline.tick >= kMinTimeToSaturate &&
+      get_max_magnitude(subtract_phasors(sample.voltage, baseline.voltage)) < kMinVoltageChangePu) {
+    suspect_cts_ |= find_changed_cts(sample, baseline);
+    distrusted_cts_ = suspect_cts_;
+  }
+}
+
+MismatchExplanations MismatchClassifier::explain_last_cycle(const SampleHistory& history,
+                                                            const LoadEstimator& loads) const {
+  const BusSample& sample = history.get_sample(0);
+  const bool is_undistorted = onset_.has_settled(sample) && onset_.get_distortion() < kMaxDistortionPu &&
+                              is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
+  BusEstimate estimate = estimate_last_cycle(history, loads);
+  for (PhaseEstimate& phase : estimate) {
+    phase.mismatch.uncertainty_pu = is_undistorted ? onset_.get_distortion() : 0;
+  }
+  return explain_mismatch(estimate, sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers,
+                          !is_undistorted);
+}
+
+/// Returns the CT errors that must be ruled out. In a bus fault, a load reads like an open CT and each of two equal
+/// sources like a reversed one. They are exempt only if the mismatch began with the fault, and no reactance lies
+/// between the bus and the fault.
+MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample) const {
+  if (!onset_.has_settled(sample) || !onset_.is_inception() || onset_.get_explanations().is_saturation ||
+      onset_tick_ > last_verified_tick_ + 2ms || !is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
+    return {};
+  }
   const BusSample& load_sample = get_load_sample();
-  const bool has_settled = sample.tick - onset_.get_baseline().tick > 1ms * SampleHistory::kMaxAge;
-  const bool is_fault_at_bus = has_settled && (onset_.has_voltage_drop() || is_dead(onset_.get_baseline())) &&
-                               onset_tick_ <= last_verified_tick_ + 2ms &&
-                               is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
-  TerminalSet loads;
-  TerminalSet equal_sources;
-  if (is_fault_at_bus) {
-    loads = find_passive_loads(sample, load_sample) & onset_.get_synchronous_loads();
-    // A circuit whose parallel one feeds the fault has a source too.
-    const TerminalSet paired = find_equal_circuits(load_sample, parallel_circuits_);
-    for (std::size_t index = 0; index < parallel_circuits_.size(); ++index) {
-      loads[index] = loads[index] && !(paired[index] && (parallel_circuits_[index] & paired & ~loads).any());
-    }
+  TerminalSet loads = find_passive_loads(sample, load_sample) & onset_.get_synchronous_loads() & ~source_terminals_;
+  // A circuit whose parallel one feeds the fault has a source too.
+  const TerminalSet paired = find_equal_circuits(load_sample, parallel_circuits_);
+  for (std::size_t index = 0; index < parallel_circuits_.size(); ++index) {
+    loads[index] = loads[index] && !(paired[index] && (parallel_circuits_[index] & paired & ~loads).any());
   }
-  if (is_fault_at_bus && onset_.is_single_step() && !is_load_mismatch_) {
-    equal_sources = find_equal_circuits(sample, parallel_circuits_);
-  }
-  const TerminalSet outflows = onset_.get_outflow_terminals();
-  return find_unloaded_cts(sample, load_sample) |
-         ((find_open_cts(sample) | onset_.get_opening_cts()) & (~loads | outflows)) |
-         ((find_reversed_cts(sample) | onset_.get_reversing_cts()) & (~equal_sources | outflows));
+  return {.open_cts = ~loads, .reversed_cts = ~find_equal_circuits(sample, parallel_circuits_)};
 }
 
 void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool may_be_fault) {

@@ -16,10 +16,11 @@ enum class BusState : std::uint8_t {
 };
 
 /// Decides whether the mismatch of a bus section's currents is a bus fault or the error of a failed or saturated CT.
+/// It is a fault only once saturation and the failure of each single CT have been ruled out.
 class MismatchClassifier {
  public:
   /// `parallel_circuits` holds, for each terminal, the others that lead to the same buses.
-  MismatchClassifier(std::vector<TerminalSet> parallel_circuits, double frequency_hz);
+  MismatchClassifier(std::vector<TerminalSet> parallel_circuits, TerminalSet source_terminals, double frequency_hz);
 
   void on_sample(const SampleHistory& history, bool has_failed_vt, const CtSupervisor& supervisor);
 
@@ -34,20 +35,20 @@ class MismatchClassifier {
  private:
   void on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor);
   const BusSample& get_load_sample() const;
-  BusState classify_mismatch(const BusSample& sample, bool has_baseline, const LoadEstimator& loads);
-  TerminalSet find_suspect_cts(const BusSample& sample) const;
+  BusState classify_mismatch(const SampleHistory& history, bool has_baseline, const LoadEstimator& loads);
+  MismatchExplanations explain_last_cycle(const SampleHistory& history, const LoadEstimator& loads) const;
+  void identify_failed_cts(const BusSample& sample, bool has_baseline, const MismatchExplanations& candidates);
+  MismatchExplanations find_candidates(const BusSample& sample) const;
   void count_steady_fault_sample(const BusSample& sample, bool may_be_fault);
 
   std::vector<TerminalSet> parallel_circuits_;
+  TerminalSet source_terminals_;
   BusState state_ = BusState::balanced;
   MismatchOnset onset_;
   BusSample energized_sample_;
   TerminalSet suspect_cts_;
   /// CTs whose change explained the present mismatch while the voltage was still undisturbed.
   TerminalSet distrusted_cts_;
-  bool is_load_mismatch_ = false;
-  /// The onset showed a bus fault at the previous sample.
-  bool was_fault_ = false;
   Tick last_verified_tick_;
   Tick onset_tick_;
   Tick last_unbalanced_tick_;

@@ -5,27 +5,12 @@
 namespace wabp {
 namespace {
 
-/// The first tick may hold only part of a step.
-constexpr Duration kRampStartTime = 2ms;
 constexpr double kMinFirstImpedanceRatio = 0.3;
-/// Long enough for the phasor filter to settle.
-constexpr Duration kMaxAnalysisTime = 24ms;
-/// A single step grows by less than this after kRampTestTime.
-constexpr double kMaxRampGrowthRatio = 1.8;
 /// In each tick.
 constexpr double kMinVoltageDropPu = 0.0006;
-constexpr double kSteepVoltageDropPu = 0.002;
-constexpr double kSteepMismatchStepPu = 0.3;
-/// Half of what the phasor filter passes in one tick, as a share of the mismatch after kMinTimeToSaturate.
-constexpr double kMinOutflowRatio = 0.05;
-constexpr FailureSignature kOpenSignature{.mismatch_share = 0, .accuracy_share = 0, .variation_share = 1};
-constexpr FailureSignature kReversedSignature{.mismatch_share = 0.5, .accuracy_share = 0.5, .variation_share = 1};
-/// Narrower, because a match refuses a bus fault that saturates a CT.
-constexpr FailureSignature kLatchedReversedSignature{
-    .mismatch_share = 0.5, .accuracy_share = 0.33, .variation_share = 0.15};
-constexpr double kFilterLengthTolerance = 0.06;
-/// Less than the gain of a saturated CT.
-constexpr double kMaxOutflowStepRatio = 0.2;
+constexpr double kFilterLengthTolerance = 0.03;
+/// The shorter span shows a recent step in full, and the longer one a step that noise hides in one tick.
+constexpr std::array<std::size_t, 2> kSlopeSpans{1, 4};
 /// A load's admittance comes from the samples of at least kLoadFitAge, and is tested on those up to kLoadTestAge.
 constexpr std::size_t kLoadFitAge = 14;
 constexpr std::size_t kLoadTestAge = 8;
@@ -55,10 +40,22 @@ bool has_followed_voltage(const SampleHistory& history, std::size_t index) {
          kAveragedNoisePu + kCtAccuracyRatio * get_magnitude(power / norm);
 }
 
-/// Returns how far a terminal's current rose from `before` to `after` in the direction of the mismatch of `sample`.
-double compute_outflow_rise(const BusSample& sample, const BusSample& before, const BusSample& after,
-                            std::size_t index) {
-  return project_on_mismatch(subtract_phasors(after.currents[index], before.currents[index]), sample).real();
+/// Bounds the unfiltered values of the cycle before the baseline: a step moves the filtered value, which
+/// `get_value(sample)` returns, by 1 / `cycle_ms` of its height in each tick.
+template <class Getter>
+CurrentEstimate estimate_earlier_reading(const SampleHistory& history, double cycle_ms, double noise_pu,
+                                         Getter get_value) {
+  // The baseline may hold the first fraction of a fault.
+  constexpr std::size_t kNewestAge = 2;
+  double slope_pu = 0;
+  for (const std::size_t span : kSlopeSpans) {
+    for (std::size_t age = kNewestAge; age + span <= SampleHistory::kMaxAge; ++age) {
+      const Phasor change = get_value(history.get_sample(age)) - get_value(history.get_sample(age + span));
+      slope_pu = std::max(slope_pu, (get_magnitude(change) - noise_pu) / static_cast<double>(span));
+    }
+  }
+  const Phasor reading = get_value(history.get_sample(kNewestAge));
+  return {reading, cycle_ms * slope_pu + kFilterLengthTolerance * get_magnitude(reading)};
 }
 
 }  // namespace
@@ -66,125 +63,113 @@ double compute_outflow_rise(const BusSample& sample, const BusSample& before, co
 MismatchOnset::MismatchOnset(std::size_t terminal_count, double frequency_hz)
     : cycle_ms_(1000 / frequency_hz),
       baseline_{.currents = std::vector<ThreePhase>(terminal_count)},
-      first_sample_(baseline_),
       previous_sample_(baseline_),
-      earlier_sample_(baseline_) {}
+      first_unexplained_sample_(baseline_) {}
 
 void MismatchOnset::start_analysis(const SampleHistory& history) {
   baseline_ = history.get_sample(1);
-  earlier_sample_ = history.get_sample(SampleHistory::kMaxAge);
   previous_sample_ = history.get_sample(2);
-  outflow_terminals_.reset();
+  explanations_ = previous_tick_explanations_ = {};
   synchronous_loads_.reset();
-  is_single_step_ = false;
-  is_internal_ = true;
-  first_sample_ = history.get_sample(0);
+  unsaturated_mismatch_ = {};
+  distortion_pu_ = voltage_drop_pu_ = 0;
+  for (std::size_t phase = 0; phase < earlier_readings_.size(); ++phase) {
+    PhaseEstimate& readings = earlier_readings_[phase];
+    readings.mismatch = estimate_earlier_reading(history, cycle_ms_, get_mismatch_noise(baseline_),
+                                                 [&](const BusSample& sample) { return sample.mismatch[phase]; });
+    readings.terminals.clear();
+    for (std::size_t index = 0; index < baseline_.currents.size(); ++index) {
+      readings.terminals.push_back(estimate_earlier_reading(
+          history, cycle_ms_, kCtNoisePu, [&](const BusSample& sample) { return sample.currents[index][phase]; }));
+    }
+  }
 }
 
-void MismatchOnset::on_sample(const SampleHistory& history, bool may_be_saturated) {
+void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator& loads) {
   const BusSample& sample = history.get_sample(0);
   const Duration elapsed = sample.tick - baseline_.tick;
   if (elapsed + (has_voltage_trend() ? 1ms : 0ms) <= kMinTimeToSaturate) {
-    on_unsaturated_sample(sample);
-  }
-  if (elapsed <= kRampStartTime) {
-    extrapolated_mismatch_ = sample.mismatch;
-  } else if (elapsed == (kRampStartTime + kRampTestTime) / 2) {
-    extrapolated_mismatch_ = subtract_phasors(scale_phasors(sample.mismatch, 2), extrapolated_mismatch_);
-  } else if (elapsed == kRampTestTime) {
-    is_single_step_ = get_max_magnitude(subtract_phasors(sample.mismatch, extrapolated_mismatch_)) <
-                      2 * get_mismatch_noise(sample) + kCtAccuracyRatio / 2 * sample.mismatch_pu;
-  }
-  if (elapsed == 1ms * kLoadTestAge) {
+    measure_voltage_drop(history);
+    rule_out_explanations(history, loads);
+  } else if (elapsed == 1ms * kLoadTestAge) {
     for (std::size_t index = 0; index < sample.currents.size(); ++index) {
       synchronous_loads_[index] = is_dead(baseline_) || has_followed_voltage(history, index);
     }
+  } else if (has_settled(sample)) {
+    measure_distortion(sample);
   }
-  is_single_step_ &= sample.mismatch_pu < kMaxRampGrowthRatio * get_max_magnitude(extrapolated_mismatch_);
-  opening_cts_ &= find_failing_cts(sample, kOpenSignature);
-  if (elapsed > 1ms * SampleHistory::kMaxAge && !may_be_saturated) {
-    reversing_cts_ &= find_failing_cts(sample, kReversedSignature);
-  }
-  // A CT that recovers shows the current that it had hidden.
-  for (std::size_t index = 0; is_internal_ && index < sample.currents.size(); ++index) {
-    is_internal_ = !has_outflow_step(sample, history.get_sample(1), sample, index);
-  }
-  is_internal_ &= elapsed <= kMaxAnalysisTime;
-  is_bus_fault_ = is_internal_ && elapsed >= kRampStartTime && voltage_drop_pu_ > kSteepVoltageDropPu &&
-                  outflow_terminals_.none() && !may_have_reversed_ct_;
 }
 
-bool MismatchOnset::has_outflow_step(const BusSample& sample, const BusSample& before, const BusSample& after,
-                                     std::size_t index) const {
-  return compute_outflow_rise(sample, before, after, index) >
-         kMaxOutflowStepRatio * mismatch_step_pu_ + get_max_magnitude(earlier_sample_.currents[index]) / cycle_ms_;
+bool MismatchOnset::is_inception() const { return voltage_drop_pu_ > kMinVoltageDropPu || is_dead(baseline_); }
+
+bool MismatchOnset::has_settled(const BusSample& sample) const {
+  return sample.tick - baseline_.tick > 1ms * SampleHistory::kMaxAge;
 }
 
-void MismatchOnset::on_unsaturated_sample(const BusSample& sample) {
+/// A CT can fail, or recover, at any instant. It was failed in each tick that saturation does not explain, so the test
+/// covers the interval between two such ticks. The last may hold a recovery, so the next tick must confirm it.
+void MismatchOnset::rule_out_explanations(const SampleHistory& history, const LoadEstimator& loads) {
+  const BusSample& sample = history.get_sample(0);
+  const TerminalSet closed_breakers = baseline_.closed_breakers | sample.closed_breakers;
+  MismatchExplanations explanations =
+      explain_mismatch(estimate_interval(history.get_sample(1), history, loads), closed_breakers, true);
+  if (!explanations.is_saturation && first_unexplained_sample_.tick <= baseline_.tick) {
+    first_unexplained_sample_ = sample;
+    explanations = {};
+  }
+  // Without a voltage drop, the onset may be the saturation that an earlier fault causes.
+  if (!explanations.is_saturation && is_inception() && !has_new_overcurrent(history, loads)) {
+    const BusEstimate estimate = estimate_interval(first_unexplained_sample_, history, loads);
+    explanations = explain_mismatch(estimate, closed_breakers, false);
+    std::ranges::transform(estimate, unsaturated_mismatch_.begin(),
+                           [](const PhaseEstimate& phase) { return phase.mismatch.current; });
+  }
+  explanations_ = explanations_ & (explanations | previous_tick_explanations_);
+  previous_tick_explanations_ = explanations;
+}
+
+/// Undoes the phasor filter to get the average readings since `start`.
+BusEstimate MismatchOnset::estimate_interval(const BusSample& start, const SampleHistory& history,
+                                             const LoadEstimator& loads) const {
+  BusEstimate estimate = estimate_last_cycle(history, loads);
+  const double gain = cycle_ms_ / to_milliseconds(history.get_sample(0).tick - start.tick);
+  const auto undo_filter = [gain](CurrentEstimate& value, Phasor start_value, const CurrentEstimate& earlier) {
+    value.current = earlier.current + gain * (value.current - start_value);
+    value.uncertainty_pu = earlier.uncertainty_pu;
+  };
+  for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
+    estimate[phase].noise_gain = gain;
+    undo_filter(estimate[phase].mismatch, start.mismatch[phase], earlier_readings_[phase].mismatch);
+    for (std::size_t index = 0; index < start.currents.size(); ++index) {
+      undo_filter(estimate[phase].terminals[index], start.currents[index][phase],
+                  earlier_readings_[phase].terminals[index]);
+    }
+  }
+  return estimate;
+}
+
+void MismatchOnset::measure_voltage_drop(const SampleHistory& history) {
+  const BusSample& sample = history.get_sample(0);
   const double tick_count = to_milliseconds(sample.tick - baseline_.tick);
-  mismatch_step_pu_ = get_max_magnitude(subtract_phasors(sample.mismatch, baseline_.mismatch)) / tick_count;
-  unbalanced_phases_ = find_unbalanced_phases(sample) & find_dominant_phases(sample);
-  opening_cts_ = sample.closed_breakers;
-  may_have_reversed_ct_ = find_failing_cts(sample, kReversedSignature).any();
-  reversing_cts_ = find_failing_cts(sample, kLatchedReversedSignature);
+  const double mismatch_step_pu = get_max_magnitude(subtract_phasors(sample.mismatch, baseline_.mismatch)) / tick_count;
   // A source is inductive, so a fault's current lowers the voltage in quadrature with itself.
   const Phasor drop = project_on_mismatch(
       subtract_phasors(scale_phasors(subtract_phasors(baseline_.voltage, previous_sample_.voltage), tick_count),
                        subtract_phasors(sample.voltage, baseline_.voltage)),
       sample);
-  const double source_impedance_pu = drop.imag() / tick_count / std::max(mismatch_step_pu_, kNoiseCurrentPu);
-  if (sample.tick == first_sample_.tick) {
+  const double source_impedance_pu = drop.imag() / tick_count / std::max(mismatch_step_pu, kNoiseCurrentPu);
+  if (history.get_sample(1).tick == baseline_.tick) {
     first_source_impedance_pu_ = has_earlier_mismatch() ? 0 : source_impedance_pu;
   }
   const bool is_immediate = first_source_impedance_pu_ > kMinFirstImpedanceRatio * source_impedance_pu;
   voltage_drop_pu_ = is_immediate && drop.real() > -kVoltageErrorPu ? drop.imag() / tick_count : 0;
-  // A drop that is smaller than the trend may be the rest of a fault that began within the baseline's tick.
-  const bool is_new_drop =
-      voltage_drop_pu_ > get_max_magnitude(subtract_phasors(baseline_.voltage, previous_sample_.voltage));
-  const double outflow_ratio = (is_new_drop ? 2 : 1) * kMaxOutflowStepRatio;
-  for (std::size_t index = 0; index < sample.currents.size(); ++index) {
-    outflow_terminals_[index] =
-        compute_outflow_rise(sample, previous_sample_, baseline_, index) >
-            kNoiseCurrentPu + outflow_ratio * mismatch_step_pu_ ||
-        (!has_voltage_drop() && compute_outflow_rise(sample, earlier_sample_, baseline_, index) >
-                                    kNoiseCurrentPu + kMinOutflowRatio * sample.mismatch_pu);
-  }
 }
 
-TerminalSet MismatchOnset::find_failing_cts(const BusSample& sample, const FailureSignature& signature) const {
-  const PhaseSet phases =
-      signature.mismatch_share == 0 ? unbalanced_phases_ : get_reversible_phases(unbalanced_phases_);
-  const bool has_settled = sample.tick - baseline_.tick > 1ms * SampleHistory::kMaxAge;
-  return find_matching_terminals(sample, phases, [&](std::size_t index, std::size_t phase) {
-    const Phasor remainder = sample.currents[index][phase] + signature.mismatch_share * sample.mismatch[phase];
-    return (has_settled ? get_magnitude(remainder)
-                        : std::min(compute_decay_deviation(baseline_, sample, signature, index, phase),
-                                   compute_decay_deviation(first_sample_, sample, signature, index, phase))) <
-           std::max(kNoiseCurrentPu, signature.accuracy_share * compute_accuracy_limit(sample, phase));
-  });
-}
-
-/// A failed CT's current of one cycle ago leaves the phasor filter along a straight line. Returns the reading's
-/// distance from that line, less the uncertainty of that current. `start` is the baseline or, because a CT can fail in
-/// the middle of a tick, the first sample.
-double MismatchOnset::compute_decay_deviation(const BusSample& start, const BusSample& sample,
-                                              const FailureSignature& signature, std::size_t index,
-                                              std::size_t phase) const {
-  const double elapsed_ms = to_milliseconds(sample.tick - start.tick);
-  const double min_ratio = std::min(elapsed_ms, cycle_ms_ - 1) / cycle_ms_ * (1 - kFilterLengthTolerance);
-  const double max_ratio = std::min(elapsed_ms / cycle_ms_ * (1 + kFilterLengthTolerance), 1.0);
-  const Phasor reading = baseline_.currents[index][phase];
-  const double variation_pu = get_magnitude(reading - earlier_sample_.currents[index][phase]);
-  const bool is_ramping =
-      2 * cycle_ms_ * get_magnitude(reading - previous_sample_.currents[index][phase]) > variation_pu;
-  const Phasor earlier = is_ramping ? earlier_sample_.currents[index][phase] : reading;
-  const Phasor decay = start.currents[index][phase] - sample.currents[index][phase] +
-                       signature.mismatch_share * (start.mismatch[phase] - sample.mismatch[phase]);
-  const double ratio =
-      multiply_phasor(decay, std::conj(earlier)).real() / (std::norm(earlier) + kNoiseCurrentPu * kNoiseCurrentPu);
-  const double lost_pu = exceeds_ct_accuracy(baseline_) ? get_magnitude(baseline_.mismatch[phase]) : 0;
-  return get_magnitude(decay - std::clamp(ratio, min_ratio, max_ratio) * earlier) -
-         max_ratio * (kNoiseCurrentPu + lost_pu + signature.variation_share * variation_pu);
+void MismatchOnset::measure_distortion(const BusSample& sample) {
+  const double ratio = std::clamp(sample.mismatch_pu / std::max(get_max_magnitude(unsaturated_mismatch_), kCtNoisePu),
+                                  1 - kFilterLengthTolerance, 1 + kFilterLengthTolerance);
+  const ThreePhase change = subtract_phasors(sample.mismatch, scale_phasors(unsaturated_mismatch_, ratio));
+  distortion_pu_ = std::max(distortion_pu_, get_magnitude(project_on_mismatch(change, sample)));
 }
 
 /// The baseline may hold the first fraction of a fault, which moves the voltage.
@@ -194,13 +179,6 @@ bool MismatchOnset::has_voltage_trend() const {
 
 bool MismatchOnset::has_earlier_mismatch() const {
   return exceeds_ct_accuracy(baseline_) && (exceeds_ct_accuracy(previous_sample_) || !has_voltage_trend());
-}
-
-bool MismatchOnset::has_voltage_drop() const { return voltage_drop_pu_ > kMinVoltageDropPu; }
-
-TerminalSet MismatchOnset::get_hidden_suspects() const {
-  const bool is_unexplained = !has_voltage_drop() && !is_dead(baseline_) && mismatch_step_pu_ > kSteepMismatchStepPu;
-  return is_unexplained && outflow_terminals_.none() ? baseline_.closed_breakers : outflow_terminals_;
 }
 
 }  // namespace wabp

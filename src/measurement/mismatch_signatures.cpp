@@ -7,18 +7,10 @@ namespace {
 
 constexpr double kMismatchPickupPu = 0.04;
 constexpr double kMismatchPickupRatio = 0.03;
-/// 5 standard deviations.
-constexpr double kCtNoisePu = 0.01;
-/// Of the largest mismatch. A smaller one may be the error of a CT in a healthy phase.
-constexpr double kMinFaultedPhaseRatio = 0.3;
 constexpr double kDeadBusLimitPu = 0.1;
 constexpr double kLoadAdmittanceTolerance = 0.1;
 constexpr double kParallelCurrentTolerance = 0.1;
-constexpr double kMaxCurrentRiseRatio = 2;
 constexpr double kMaxOutflowRatio = 0.12;
-/// Share of a step that a one-cycle filter has passed after kRampTestTime, between those of 50 and 60 Hz.
-constexpr double kRampTestShare = 0.65;
-constexpr double kRampTestTolerance = 0.25;
 
 PhaseSet find_phases_above(const BusSample& sample, double mismatch_pu) {
   PhaseSet phases;
@@ -41,6 +33,23 @@ TerminalSet find_reversed_cts(const BusSample& sample) {
 TerminalSet find_open_cts(const BusSample& sample) {
   return find_matching_terminals(sample, find_unbalanced_phases(sample), [&](std::size_t index, std::size_t phase) {
     return is_noise_current(sample.currents[index][phase]);
+  });
+}
+
+TerminalSet find_changed_cts(const BusSample& sample, const BusSample& baseline) {
+  const double limit_pu = get_max_magnitude(subtract_phasors(sample.mismatch, baseline.mismatch)) / 2;
+  TerminalSet terminals;
+  for (std::size_t index = 0; index < sample.currents.size(); ++index) {
+    terminals[index] = get_max_magnitude(subtract_phasors(sample.currents[index], baseline.currents[index])) >
+                       std::max(limit_pu, kNoiseCurrentPu);
+  }
+  return terminals;
+}
+
+TerminalSet find_rising_currents(const BusSample& sample, const BusSample& earlier) {
+  return ~find_matching_terminals(sample, find_dominant_phases(sample), [&](std::size_t index, std::size_t phase) {
+    return get_magnitude(sample.currents[index][phase]) <
+           get_magnitude(earlier.currents[index][phase]) + kCtNoisePu / 2;
   });
 }
 
@@ -124,41 +133,9 @@ TerminalSet find_equal_circuits(const BusSample& sample, std::span<const Termina
   return terminals;
 }
 
-bool is_load_mismatch(const BusSample& sample, const BusSample& baseline) {
-  for (std::size_t phase = 0; phase < sample.mismatch.size(); ++phase) {
-    const Phasor mismatch = sample.mismatch[phase];
-    const auto matches_load = [&](const ThreePhase& load) {
-      return std::min(get_magnitude(mismatch - kRampTestShare * load[phase]),
-                      get_magnitude(mismatch - 2 * kRampTestShare * load[phase])) <
-             kRampTestTolerance * get_magnitude(mismatch);
-    };
-    if (get_magnitude(mismatch) > get_mismatch_pickup(sample) &&
-        std::any_of(baseline.currents.begin(), baseline.currents.end(), matches_load)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool has_through_fault(const BusSample& sample, const BusSample& baseline) {
-  for (std::size_t index = 0; index < sample.currents.size(); ++index) {
-    if (get_max_magnitude(sample.currents[index]) - get_max_magnitude(baseline.currents[index]) >
-        kMaxCurrentRiseRatio * sample.mismatch_pu) {
-      return true;
-    }
-  }
-  return false;
-}
-
 bool has_outflow(const BusSample& sample) {
   return std::any_of(sample.currents.begin(), sample.currents.end(), [&](const ThreePhase& current) {
     return project_on_mismatch(current, sample).real() > kMaxOutflowRatio * sample.mismatch_pu;
-  });
-}
-
-bool had_larger_current(const BusSample& sample, const BusSample& baseline) {
-  return std::ranges::any_of(baseline.currents, [&](const ThreePhase& current) {
-    return project_on_mismatch(current, sample).real() > sample.mismatch_pu / 2;
   });
 }
 

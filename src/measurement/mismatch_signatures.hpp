@@ -8,10 +8,12 @@
 
 namespace wabp {
 
-/// Shorter than the phasor filter, so a single step is still a straight ramp after this time.
-inline constexpr Duration kRampTestTime = 12ms;
 /// An open CT reads less than this.
 inline constexpr double kNoiseCurrentPu = 0.012;
+/// 5 standard deviations.
+inline constexpr double kCtNoisePu = 0.01;
+/// Of the largest mismatch. A smaller one may be the error of a CT in a healthy phase.
+inline constexpr double kMinFaultedPhaseRatio = 0.3;
 inline constexpr double kCtAccuracyRatio = 0.01;
 inline constexpr double kVoltageErrorPu = 0.005;
 inline constexpr double kCollapsedVoltagePu = 0.3;
@@ -58,6 +60,12 @@ TerminalSet find_unloaded_cts(const BusSample& sample, const BusSample& baseline
 /// Returns the terminals that read no current in the unbalanced phases.
 TerminalSet find_open_cts(const BusSample& sample);
 
+/// Returns the terminals whose reading has changed since `baseline` by at least half as much as the mismatch.
+TerminalSet find_changed_cts(const BusSample& sample, const BusSample& baseline);
+
+/// Returns the terminals whose reading has grown since `earlier` as that of an open CT does after its recovery.
+TerminalSet find_rising_currents(const BusSample& sample, const BusSample& earlier);
+
 /// Returns the terminals that drew power, and whose current has followed the voltage in each phase.
 TerminalSet find_passive_loads(const BusSample& sample, const BusSample& baseline);
 
@@ -72,17 +80,8 @@ TerminalSet find_reversed_cts(const BusSample& sample);
 /// Returns the terminals that carry the same current as one of their `parallel_circuits`.
 TerminalSet find_equal_circuits(const BusSample& sample, std::span<const TerminalSet> parallel_circuits);
 
-/// Returns whether the mismatch, kRampTestTime after `baseline`, is one terminal's load current lost or reversed.
-bool is_load_mismatch(const BusSample& sample, const BusSample& baseline);
-
-/// Returns whether a terminal's current has risen by far more than the mismatch, which a bus fault cannot cause.
-bool has_through_fault(const BusSample& sample, const BusSample& baseline);
-
 /// Returns whether a terminal carries fault current out of the bus, as a saturated CT still shows in an external fault.
 bool has_outflow(const BusSample& sample);
-
-/// Returns whether a terminal carried over half the mismatch in its direction, which saturation could have lost.
-bool had_larger_current(const BusSample& sample, const BusSample& baseline);
 
 /// Returns whether the mismatch is in phase with the bus voltage, or that voltage is zero, as in a fault.
 bool is_resistive_mismatch(const BusSample& sample, ReactanceLimit limit);

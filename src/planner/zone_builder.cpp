@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <set>
 
 #include "core/errors.hpp"
 
@@ -63,24 +64,62 @@ TerminalConfig make_branch_terminal(const GridModel& grid, const Branch& branch,
   return terminal;
 }
 
+/// Searches for the sources that feed a bus fault.
+class SourceFinder {
+ public:
+  explicit SourceFinder(const GridModel& grid) : neighbors_(grid.buses.size()) {
+    for (const Source& source : grid.sources) {
+      source_buses_.insert(source.bus);
+    }
+    for (const Branch& branch : grid.branches) {
+      for (const BusIndex bus : branch.buses) {
+        neighbors_[bus].insert(neighbors_[bus].end(), branch.buses.begin(), branch.buses.end());
+      }
+    }
+  }
+
+  bool has_source(BusIndex bus) const { return source_buses_.contains(bus); }
+
+  /// Returns whether `branch` leads to a source without passing through `bus`.
+  bool has_source_behind(const Branch& branch, BusIndex bus) const {
+    std::set<BusIndex> visited{bus};
+    std::vector<BusIndex> queue = branch.buses;
+    for (std::size_t index = 0; index < queue.size(); ++index) {
+      if (const BusIndex next = queue[index]; visited.insert(next).second) {
+        if (has_source(next)) {
+          return true;
+        }
+        queue.insert(queue.end(), neighbors_[next].begin(), neighbors_[next].end());
+      }
+    }
+    return false;
+  }
+
+ private:
+  std::set<BusIndex> source_buses_;
+  std::vector<std::vector<BusIndex>> neighbors_;
+};
+
 void add_terminals(Plan& plan) {
   const GridModel& grid = plan.grid;
+  const SourceFinder sources(grid);
   plan.substation_terminals.resize(grid.substations.size());
   plan.substation_buses.resize(grid.substations.size());
   for (BranchIndex branch = 0; branch < grid.branches.size(); ++branch) {
     for (std::uint32_t end_index = 0; end_index < grid.branches[branch].buses.size(); ++end_index) {
       add_terminal(plan, {make_branch_terminal(grid, grid.branches[branch], end_index), {}, branch, end_index});
+      plan.terminals.back().config.has_source =
+          sources.has_source_behind(grid.branches[branch], grid.branches[branch].buses[end_index]);
     }
-  }
-  std::vector<bool> has_source(grid.buses.size());
-  for (const Source& source : grid.sources) {
-    has_source[source.bus] = true;
   }
   for (BusIndex index = 0; index < grid.buses.size(); ++index) {
     const Bus& bus = grid.buses[index];
     plan.substation_buses[bus.substation].push_back(BusId{index});
-    if (has_source[index] || bus.load_pu != 0.0 || bus.shunt_pu != 0.0) {
-      add_terminal(plan, {{.name = "feeder at " + bus.name, .kind = TerminalKind::feeder, .bus = BusId{index}}});
+    if (sources.has_source(index) || bus.load_pu != 0.0 || bus.shunt_pu != 0.0) {
+      add_terminal(plan, {{.name = "feeder at " + bus.name,
+                           .kind = TerminalKind::feeder,
+                           .bus = BusId{index},
+                           .has_source = sources.has_source(index)}});
     }
   }
 }

@@ -38,13 +38,17 @@ INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
                                          "substations_restart_long_after_masters"),
                          [](const auto& parameter) { return parameter.param; });
 
-// The campaign generated the next three scenarios, so some of their events have no valid target.
+// The campaign generated the next four scenarios, so some of their events have no valid target.
 TEST(ErrorBoundRegression, SaturatedCtsDoNotHideAReversedCt) {
   EXPECT_THAT(simulate_regression("reversed_and_saturated_cts").violations, testing::IsEmpty());
 }
 
 TEST(BusRegression, SteadySaturationErrorIsNotABusFault) {
   EXPECT_THAT(simulate_regression("steady_saturation_error").violations, testing::IsEmpty());
+}
+
+TEST(BusRegression, ReversedCtAmidLineFaultsIsNotABusFault) {
+  EXPECT_THAT(simulate_regression("reversed_ct_amid_line_faults").violations, testing::IsEmpty());
 }
 
 TEST(BusRegression, SaturationOfAThroughCurrentIsNotABusFault) {

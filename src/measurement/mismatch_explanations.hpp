@@ -1,0 +1,54 @@
+#pragma once
+
+#include "core/static_vector.hpp"
+#include "measurement/load_estimator.hpp"
+#include "measurement/sample_history.hpp"
+
+// Finds the CT errors that can cause a bus section's mismatch: saturation of any CTs, alone or with one failed CT.
+
+namespace wabp {
+
+/// What one CT has read, on average, over some interval.
+struct CurrentEstimate {
+  Phasor current;
+  double uncertainty_pu = 0;
+  /// A smaller current does not saturate the CT.
+  double saturation_pu = 0;
+};
+
+struct PhaseEstimate {
+  StaticVector<CurrentEstimate, kMaxZoneTerminals> terminals;
+  CurrentEstimate mismatch;
+  /// The noise of each estimate over that of one sample. `uncertainty_pu` excludes it.
+  double noise_gain = 1;
+};
+
+using BusEstimate = std::array<PhaseEstimate, 3>;
+
+/// By default, nothing is ruled out.
+struct MismatchExplanations {
+  /// No CT need have failed: saturation or the uncertainty covers the mismatch.
+  bool is_saturation = true;
+  TerminalSet open_cts = ~TerminalSet{};
+  TerminalSet reversed_cts = ~TerminalSet{};
+
+  bool is_empty() const { return !is_saturation && open_cts.none() && reversed_cts.none(); }
+};
+
+MismatchExplanations operator&(const MismatchExplanations& left, const MismatchExplanations& right);
+MismatchExplanations operator|(const MismatchExplanations& left, const MismatchExplanations& right);
+
+inline constexpr Duration kMinTimeToSaturate = 4ms;
+
+/// Returns whether a current has risen, within the last cycle and at least kMinTimeToSaturate ago, enough to saturate
+/// its CT.
+bool has_new_overcurrent(const SampleHistory& history, const LoadEstimator& loads);
+
+/// Returns the newest readings, which are the averages over the last cycle.
+BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads);
+
+/// Finds a failure only if it lasted for the whole interval of `estimate`. Without `may_be_saturated`, a reversed CT
+/// must explain the mismatch alone.
+MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet closed_breakers, bool may_be_saturated);
+
+}  // namespace wabp
