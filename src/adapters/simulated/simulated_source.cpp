@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/math/constants/constants.hpp>
 
+#include "core/phasor_math.hpp"
+
 namespace wabp {
 namespace {
 
@@ -158,14 +160,17 @@ void SimulatedSource::select_taps(Timestamp true_time) {
 
 ThreePhase SimulatedSource::compute_phasors(std::size_t channel_index, double noise_deviation,
                                             const Phasor* noise) const {
+  std::array<double, 6> parts{};
+  for (const FilterTap& tap : taps_) {
+#pragma GCC unroll 6
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      parts[index] += tap.weight * tap.channels[channel_index].parts[index];
+    }
+  }
   ThreePhase phasors;
   for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
-    Phasor average;
-    for (const FilterTap& tap : taps_) {
-      const auto& parts = tap.channels[channel_index].parts;
-      average += tap.weight * Phasor(parts[2 * phase], parts[2 * phase + 1]);
-    }
-    phasors[phase] = average * gains_[channel_index][phase] + noise_deviation * noise[3 * channel_index + phase];
+    phasors[phase] = multiply_phasor({parts[2 * phase], parts[2 * phase + 1]}, gains_[channel_index][phase]) +
+                     noise_deviation * noise[3 * channel_index + phase];
   }
   return phasors;
 }

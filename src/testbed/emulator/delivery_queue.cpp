@@ -1,52 +1,12 @@
 #include "testbed/emulator/delivery_queue.hpp"
 
-#include <netinet/udp.h>
-#include <cstring>
-
 #include "runtime/clock.hpp"
 
 namespace wabp {
-namespace {
 
-/// Returns false if the kernel or the route does not support UDP segmentation.
-bool send_segmented_copies(const UdpSocket& socket, const Delivery& delivery, ByteSpan bytes) {
-  std::array<iovec, DeliveryQueue::kMaxCopyCount> buffers{};
-  buffers.fill({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
-  sockaddr_in address = to_native_address(delivery.destination);
-  const auto segment_size = static_cast<std::uint16_t>(bytes.size());
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof segment_size)> control_buffer{};
-  const msghdr header{.msg_name = &address,
-                      .msg_namelen = sizeof address,
-                      .msg_iov = buffers.data(),
-                      .msg_iovlen = delivery.copy_count,
-                      .msg_control = control_buffer.data(),
-                      .msg_controllen = control_buffer.size()};
-  cmsghdr* control = CMSG_FIRSTHDR(&header);
-  control->cmsg_len = CMSG_LEN(sizeof segment_size);
-  control->cmsg_level = SOL_UDP;
-  control->cmsg_type = UDP_SEGMENT;
-  std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
-  return ::sendmsg(socket.get_descriptor(), &header, 0) >= 0;
-}
-
-/// Returns the number of copies that did not fit into the socket's send buffer.
-std::size_t send_copies(const UdpSocket& socket, const Delivery& delivery, ByteSpan bytes) {
-  if (delivery.copy_count > 1 && send_segmented_copies(socket, delivery, bytes)) {
-    return 0;
-  }
-  std::size_t overflow_count = 0;
-  for (std::size_t index = 0; index < delivery.copy_count; ++index) {
-    if (!socket.send_datagram(delivery.destination, bytes) && errno == EAGAIN) {
-      ++overflow_count;
-    }
-  }
-  return overflow_count;
-}
-
-}  // namespace
-
-DeliveryQueue::DeliveryQueue(std::size_t initial_capacity) : slots_(initial_capacity) {
-  for (Slot& slot : slots_) {
+DeliveryQueue::DeliveryQueue(BatchSender sender, std::size_t initial_capacity)
+    : sender_(std::move(sender)), slots_(initial_capacity) {
+  for (OutgoingDatagram& slot : slots_) {
     free_slots_.push_back(&slot);
   }
 }
@@ -56,12 +16,17 @@ void DeliveryQueue::push_datagram(Timestamp due_at, const Delivery& delivery, By
   if (free_slots_.empty()) {
     free_slots_.push_back(&slots_.emplace_back());
   }
-  Slot* slot = free_slots_.back();
+  OutgoingDatagram* slot = free_slots_.back();
   free_slots_.pop_back();
   slot->delivery = delivery;
-  slot->bytes.assign(bytes.data(), bytes.data() + bytes.size());
+  slot->due_at = due_at;
+  slot->size = bytes.size();
+  std::ranges::copy(bytes, slot->bytes.begin());
   heap_.emplace(due_at, push_count_++, slot);
-  update_next_due_time();
+  // Each store invalidates the cache line in the backup threads.
+  if (due_at < get_next_due_time()) {
+    update_next_due_time();
+  }
 }
 
 std::size_t DeliveryQueue::get_size() {
@@ -69,37 +34,36 @@ std::size_t DeliveryQueue::get_size() {
   return heap_.size();
 }
 
-std::size_t DeliveryQueue::send_due_datagrams(Timestamp now, const UdpSocket& socket, DeliveryLog& log) {
+bool DeliveryQueue::send_due_datagrams(Timestamp now, DeliveryLog& log) {
   std::unique_lock lock(send_mutex_, std::defer_lock);
-  if (get_next_due_time() > now || !lock.try_lock()) {
-    return 0;
+  if (get_next_due_time() > now || !lock.try_lock() || !pop_batch(now)) {
+    return false;
   }
-  std::size_t sent_count = 0;
-  for (std::optional<HeapEntry> entry; sent_count < kMaxBatchSize && (entry = pop_due_entry(now));) {
-    const auto [due_at, sequence, slot] = *entry;
-    log.summary.overflow_count += send_copies(socket, slot->delivery, as_span(slot->bytes));
-    sent_count += slot->delivery.copy_count;
-    const Timestamp sent_at = read_system_time();
-    log.summary.lateness.record_action(due_at, sent_at, slot->delivery.copy_count);
-    if (slot->delivery.is_command) {
-      log.commands.push_back({slot->delivery.destination, due_at, sent_at});
+  log.summary.overflow_count += sender_.send_datagrams(as_span(batch_));
+  const Timestamp sent_at = read_system_time();
+  for (const OutgoingDatagram* datagram : batch_) {
+    log.summary.lateness.record_action(datagram->due_at, sent_at, datagram->delivery.copy_count);
+    if (datagram->delivery.is_command) {
+      log.commands.push_back({datagram->delivery.destination, datagram->due_at, sent_at});
     }
   }
-  return sent_count;
+  return true;
 }
 
-std::optional<DeliveryQueue::HeapEntry> DeliveryQueue::pop_due_entry(Timestamp now) {
+bool DeliveryQueue::pop_batch(Timestamp now) {
   const std::unique_lock lock(heap_mutex_, std::try_to_lock);
-  if (!lock || get_next_due_time() > now) {
-    return std::nullopt;
+  if (!lock) {
+    return false;
   }
-  const HeapEntry entry = heap_.top();
-  heap_.pop();
+  free_slots_.insert(free_slots_.end(), batch_.begin(), batch_.end());
+  batch_.clear();
+  for (std::size_t copy_count = 0;
+       copy_count < batch_.capacity() && !heap_.empty() && std::get<Timestamp>(heap_.top()) <= now; heap_.pop()) {
+    batch_.push_back(std::get<OutgoingDatagram*>(heap_.top()));
+    copy_count += batch_.back()->delivery.copy_count;
+  }
   update_next_due_time();
-  if (Slot* sent_slot = std::exchange(popped_slot_, std::get<Slot*>(entry))) {
-    free_slots_.push_back(sent_slot);
-  }
-  return entry;
+  return !batch_.empty();
 }
 
 void DeliveryQueue::update_next_due_time() {

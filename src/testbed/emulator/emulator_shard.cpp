@@ -42,7 +42,7 @@ EmulatorShard::EmulatorShard(const ShardContext& context, ShardSettings settings
       recorder_(context.topology) {
   const auto add_exclusive_queues = [this](std::span<const NodeId> destinations) {
     for (const NodeId destination : destinations) {
-      exclusive_queues_.emplace(destination, exclusive_queues_.size());
+      exclusive_queues_.emplace(destination, nullptr);
     }
   };
   for (const NodeId source : settings_.sources) {
@@ -62,12 +62,22 @@ EmulatorShard::EmulatorShard(const ShardContext& context, ShardSettings settings
       shared_queue_count_ = kBroadcastQueueCount;
     }
   }
-  const auto append_queues = [this](std::size_t count, std::size_t capacity) {
-    std::generate_n(std::back_inserter(queues_), count, [=] { return std::make_unique<DeliveryQueue>(capacity); });
+  create_queues();
+}
+
+void EmulatorShard::create_queues() {
+  const auto append_shared_queues = [this](std::size_t count, std::size_t capacity) {
+    std::generate_n(std::back_inserter(queues_), count,
+                    [&] { return std::make_unique<DeliveryQueue>(BatchSender(socket_, std::nullopt), capacity); });
   };
-  append_queues(shared_queue_count_, area_.substations.size());
-  append_queues(exclusive_queues_.size(), kDatagramsInFlightPerPath * settings_.sources.size());
-  append_queues(kFloodQueueCount, 0);
+  append_shared_queues(shared_queue_count_, area_.substations.size());
+  for (auto& [destination, queue] : exclusive_queues_) {
+    queues_.push_back(
+        std::make_unique<DeliveryQueue>(BatchSender(socket_, context_.node_addresses[to_underlying(destination)]),
+                                        kDatagramsInFlightPerPath * settings_.sources.size()));
+    queue = queues_.back().get();
+  }
+  append_shared_queues(kFloodQueueCount, 0);
 }
 
 void EmulatorShard::prepare_paths(NodeId source, std::span<const NodeId> destinations) {
@@ -81,8 +91,7 @@ void EmulatorShard::prepare_paths(NodeId source, std::span<const NodeId> destina
 
 DeliveryQueue& EmulatorShard::select_queue(NodeId destination) {
   const auto entry = exclusive_queues_.find(destination);
-  return *queues_[entry != exclusive_queues_.end() ? shared_queue_count_ + entry->second
-                                                   : to_underlying(destination) % shared_queue_count_];
+  return entry != exclusive_queues_.end() ? *entry->second : *queues_[to_underlying(destination) % shared_queue_count_];
 }
 
 void EmulatorShard::apply_request(const EmulatorRequest& request) {
@@ -109,11 +118,11 @@ bool EmulatorShard::poll_socket(Timestamp now, Duration min_interval, std::vecto
 }
 
 bool EmulatorShard::send_due_datagrams(Timestamp now, DeliveryLog& log) {
-  std::size_t sent_count = 0;
+  bool has_sent = false;
   for (const std::unique_ptr<DeliveryQueue>& queue : queues_) {
-    sent_count += queue->send_due_datagrams(now, socket_, log);
+    has_sent |= queue->send_due_datagrams(now, log);
   }
-  return sent_count > 0;
+  return has_sent;
 }
 
 Timestamp EmulatorShard::get_next_due_time() const {
@@ -214,7 +223,7 @@ void EmulatorShard::check_triggers(NodeId source, const ReceivedDatagram& datagr
 void EmulatorShard::queue_flood_copies(Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count) {
   while (copy_count > 0) {
     const Delivery delivery{.destination = context_.node_addresses[to_underlying(destination)],
-                            .copy_count = std::min(copy_count, DeliveryQueue::kMaxCopyCount)};
+                            .copy_count = std::min(copy_count, Delivery::kMaxCopyCount)};
     copy_count -= delivery.copy_count;
     DeliveryQueue& queue = *queues_[queues_.size() - 1 - flood_batch_count_++ % kFloodQueueCount];
     if (queue.get_size() < kMaxFloodQueueSize) {

@@ -28,6 +28,8 @@ struct ShardSettings {
   Duration min_wake_interval = 1us;
   /// Of the primary thread.
   std::size_t thread_index = 0;
+  /// Absent if every other thread is a backup.
+  std::optional<std::size_t> backup_thread_index;
 };
 
 /// Forwards the datagrams of its sources through the network model, and records them. Thread-safe.
@@ -55,6 +57,7 @@ class EmulatorShard {
   TrafficRecord take_record() { return recorder_.take_record(); }
 
  private:
+  void create_queues();
   void prepare_paths(NodeId source, std::span<const NodeId> destinations);
   DeliveryQueue& select_queue(NodeId destination);
   bool has_source(NodeId node) const { return std::ranges::binary_search(settings_.sources, node); }
@@ -85,7 +88,7 @@ class EmulatorShard {
   std::vector<std::unique_ptr<DeliveryQueue>> queues_;
   std::size_t shared_queue_count_ = 1;
   /// Bids and grants never wait behind the broadcasts of a handover, which would cause the next handover.
-  boost::container::flat_map<NodeId, std::size_t> exclusive_queues_;
+  boost::container::flat_map<NodeId, DeliveryQueue*> exclusive_queues_;
   alignas(64) std::atomic<Timestamp> drained_at_{};
 
   /// Guards the receive buffers of `socket_` and the members below.

@@ -24,6 +24,11 @@ bool can_time_receives(const EmulatorShard& shard, Timestamp next_due_at) {
   return next_due_at != kNever && shard.get_min_path_delay() >= kMinDelayForTimedReceive;
 }
 
+/// Deadlines on common multiples share one timer interrupt.
+Timestamp get_next_multiple(Timestamp time, Duration interval) {
+  return Timestamp{(time.time_since_epoch() / interval + 1) * interval};
+}
+
 }  // namespace
 
 TrafficRecord ShardPool::run_until_stopped(std::size_t thread_count,
@@ -33,7 +38,11 @@ TrafficRecord ShardPool::run_until_stopped(std::size_t thread_count,
   for (std::size_t index = 0; index < thread_count; ++index) {
     Worker& worker = workers[index];
     for (EmulatorShard& shard : shards_) {
-      (shard.get_settings().thread_index == index ? worker.primary_shards : worker.backup_shards).push_back(&shard);
+      if (shard.get_settings().thread_index == index) {
+        worker.primary_shards.push_back(&shard);
+      } else if (shard.get_settings().backup_thread_index.value_or(index) == index) {
+        worker.backup_shards.push_back(&shard);
+      }
     }
     worker.next_backup_check = worker.backup_shards.empty() ? kNever : Timestamp{};
     threads.emplace_back([&, index] {
@@ -88,7 +97,7 @@ bool ShardPool::serve_shards(Worker& worker, Timestamp woke_at, Timestamp now) {
       has_taken_over |=
           shard->poll_socket(now, kTimedReceiveInterval + kCheckInterval + kTakeoverDelay, worker.reports);
     }
-    worker.next_backup_check = has_taken_over ? now : now + kCheckInterval;
+    worker.next_backup_check = has_taken_over ? now : get_next_multiple(now, kCheckInterval);
     has_worked |= has_taken_over;
   }
   return has_worked;
@@ -112,9 +121,7 @@ Timestamp ShardPool::compute_wake_time(Worker& worker, Timestamp woke_at) {
   Timestamp wake_at = std::min(woke_at + kMaxSleep, worker.next_backup_check);
   for (const EmulatorShard* shard : worker.primary_shards) {
     const Timestamp due_at = shard->get_next_due_time();
-    // Shards that share a core then share one timer interrupt.
-    const Duration interval = shard->get_settings().min_wake_interval;
-    wake_at = std::min(wake_at, std::max(due_at, Timestamp{(woke_at.time_since_epoch() / interval + 1) * interval}));
+    wake_at = std::min(wake_at, std::max(due_at, get_next_multiple(woke_at, shard->get_settings().min_wake_interval)));
     if (can_time_receives(*shard, due_at)) {
       wake_at = std::min(wake_at, woke_at + shard->get_min_path_delay() / 2);
     } else {

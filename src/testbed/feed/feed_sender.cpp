@@ -77,21 +77,21 @@ void FeedSender::trim_log(Tick horizon) {
 void FeedSender::send_batches(const UdpSocket& socket, Tick horizon, Receiver& receiver) const {
   // The other receiver's request may have restarted the stream.
   receiver.next_sequence = std::max(receiver.next_sequence, first_sequence_);
-  StaticVector<std::uint8_t, kMaxFeedDatagramSize> payload;
+  std::array<std::uint8_t, kMaxFeedDatagramSize> buffer;
   do {
     FeedBatch batch{stream_, receiver.next_sequence, receiver.next_sequence == restart_sequence_};
-    payload.clear();
+    Encoder payload(buffer);
     for (; receiver.next_sequence < get_end_sequence(); ++receiver.next_sequence) {
       const std::vector<std::uint8_t>& bytes = log_[receiver.next_sequence - first_sequence_].bytes;
-      if (!payload.empty() && payload.size() + bytes.size() > kMaxPayloadSize) {
+      if (payload.get_size() > 0 && payload.get_size() + bytes.size() > kMaxPayloadSize) {
         break;
       }
-      payload.insert(payload.end(), bytes.data(), bytes.data() + bytes.size());
+      payload.write_bytes(bytes.data(), bytes.size());
     }
     if (receiver.next_sequence == get_end_sequence()) {
       batch.horizon = horizon;
     }
-    send_feed_datagram(socket, receiver.address, {batch, as_span(payload)});
+    send_feed_datagram(socket, receiver.address, {batch, payload.get_bytes()});
   } while (receiver.next_sequence < get_end_sequence());
 }
 

@@ -6,15 +6,41 @@ namespace wabp {
 namespace {
 
 /// For the grid simulator, the distributors, the agent, every log thread and the device interrupts.
-constexpr std::size_t kMinSharedCoreCount = 4;
+constexpr std::size_t kMinSharedCoreCount = 2;
+constexpr std::size_t kPreferredSharedCoreCount = 4;
 /// The nodes of areas without faults that one further shared core carries.
 constexpr std::size_t kIdleNodesPerCore = 80;
 /// The substations of one core wake on the same tick, and each delays the next by 15 to 30 us.
 constexpr std::size_t kPreferredSubstationsPerCore = 10;
 constexpr std::size_t kMaxSubstationsPerCore = 22;
+constexpr std::size_t kWitnessLoadInSubstations = 4;
 /// The broadcasts of a handover occupy two threads.
 constexpr std::size_t kMinEmulatorCoreCount = 3;
 constexpr std::size_t kSubstationsPerEmulatorCore = 60;
+
+struct CoreDemand {
+  /// Starts at the minimum.
+  std::size_t count = 0;
+  std::size_t preferred_count = 0;
+};
+
+CoreDemand make_demand(std::optional<std::size_t> requested_count, std::size_t min_count, std::size_t preferred_count) {
+  return {requested_count.value_or(min_count), requested_count.value_or(preferred_count)};
+}
+
+std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
+
+/// Gives one core to each of `demands` in turn.
+void distribute_spare_cores(std::size_t spare_count, std::initializer_list<CoreDemand*> demands) {
+  for (std::size_t round_count = spare_count; round_count > 0; --round_count) {
+    for (CoreDemand* demand : demands) {
+      if (spare_count > 0 && demand->count < demand->preferred_count) {
+        ++demand->count;
+        --spare_count;
+      }
+    }
+  }
+}
 
 std::optional<DedicatedCores> fit_areas(const Plan& plan, const std::set<AreaId>& areas, std::size_t core_count,
                                         const SchedulingOptions& options) {
@@ -26,24 +52,27 @@ std::optional<DedicatedCores> fit_areas(const Plan& plan, const std::set<AreaId>
     std::ranges::copy(get_served_substations(get_area(plan, area)), std::inserter(cores.nodes, cores.nodes.end()));
   }
   const std::size_t substation_count = cores.nodes.size() - cores.master_core_count;
-  const auto count_cores = [&](std::size_t per_core) {
-    return options.substation_core_count.value_or((substation_count + per_core - 1) / per_core);
-  };
-  const bool has_all_nodes = cores.nodes.size() == plan.nodes.size();
+  const std::size_t idle_node_count = plan.nodes.size() - cores.nodes.size();
   const std::size_t frame_core_count = substation_count / kSubstationsPerEmulatorCore;
-  cores.emulator_core_count = options.emulator_core_count.value_or(
-      has_all_nodes ? kMinEmulatorCoreCount + frame_core_count : std::max(kMinEmulatorCoreCount, 1 + frame_core_count));
-  const std::size_t used_count =
-      cores.get_core_count() + kMinSharedCoreCount + (plan.nodes.size() - cores.nodes.size()) / kIdleNodesPerCore;
-  if (areas.empty() || used_count + count_cores(kMaxSubstationsPerCore) > core_count) {
+  CoreDemand emulator = make_demand(options.emulator_core_count, std::max(kMinEmulatorCoreCount, 1 + frame_core_count),
+                                    kMinEmulatorCoreCount + frame_core_count);
+  // Witnesses have a higher priority, so several on one core can starve its other substations.
+  CoreDemand substations = make_demand(
+      options.substation_core_count,
+      divide_rounding_up(substation_count + kWitnessLoadInSubstations * witness_count, kMaxSubstationsPerCore),
+      std::max(divide_rounding_up(substation_count, kPreferredSubstationsPerCore), witness_count));
+  CoreDemand shared{
+      idle_node_count == 0 ? kMinSharedCoreCount : kPreferredSharedCoreCount + idle_node_count / kIdleNodesPerCore,
+      kPreferredSharedCoreCount};
+  const std::size_t min_count = cores.master_core_count + emulator.count + substations.count + shared.count;
+  if (areas.empty() || min_count > core_count) {
     return std::nullopt;
   }
-  if (has_all_nodes) {
-    // Witnesses have a higher priority, so several on one core can starve its other substations.
-    const std::size_t preferred_count =
-        options.substation_core_count.value_or(std::max(count_cores(kPreferredSubstationsPerCore), witness_count));
-    cores.substation_core_count = std::min(preferred_count, core_count - used_count);
+  if (idle_node_count == 0) {
+    distribute_spare_cores(core_count - min_count, {&substations, &emulator, &shared, &substations});
+    cores.substation_core_count = substations.count;
   }
+  cores.emulator_core_count = emulator.count;
   return cores;
 }
 

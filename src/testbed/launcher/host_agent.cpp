@@ -6,6 +6,7 @@
 #include "record/run_directory.hpp"
 #include "runtime/clock.hpp"
 #include "testbed/feed/distributor.hpp"
+#include "testbed/launcher/core_balancer.hpp"
 #include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/link_emulator.hpp"
 #include "testbed/launcher/node_deployment.hpp"
@@ -136,10 +137,23 @@ class HostAgent {
     }
   }
 
+  void monitor_substation_cores() {
+    std::set<ThreadScheduling> schedulings;
+    std::vector<pid_t> process_ids;
+    for (const auto& [node, scheduling] : setup_.scheduler.get_substation_schedulings()) {
+      schedulings.insert(scheduling);
+      if (const std::optional<pid_t> process_id = nodes_.at(node).get_process_id()) {
+        process_ids.push_back(*process_id);
+      }
+    }
+    stall_monitor_.start_threads(schedulings);
+    core_balancer_.emplace(process_ids);
+  }
+
   void handle_request(const BeginScenario& request) {
     initial_steal_time_ = read_steal_time();
     if (!setup_.is_distributed()) {
-      stall_monitor_.start_threads(setup_.scheduler.get_substation_schedulings());
+      monitor_substation_cores();
     }
     is_starting_ = false;
     emulator_.broadcast_request(request);
@@ -262,6 +276,7 @@ class HostAgent {
   std::vector<ChildProcess> switchyards_;
   LinkEmulator emulator_;
   StallMonitor stall_monitor_;
+  std::optional<CoreBalancer> core_balancer_;
   std::map<NodeId, NodeProcess> nodes_;
   std::set<NodeId> polled_nodes_;
   Duration next_exit_check_{};

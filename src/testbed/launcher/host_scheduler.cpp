@@ -10,7 +10,7 @@
 namespace wabp {
 namespace {
 
-constexpr int kAuthorityGroupWeight = kEmulatorProcess.load_weight + 5 * kWitnessProcess.load_weight;
+constexpr double kAuthorityGroupWeight = 35;
 
 /// A substation's load in a storm, relative to one of an idle area.
 constexpr int kStormLoadFactor = 4;
@@ -41,6 +41,17 @@ const ProcessClass& get_process_class(const Plan& plan, NodeId node) {
   return find_authority_area(plan, node) ? kWitnessProcess : kSubstationProcess;
 }
 
+double estimate_load_weight(const Plan& plan, NodeId node) {
+  constexpr double kMeanTerminalCount = 5;
+  constexpr double kWeightPerTerminal = 0.075;
+  const double class_weight = get_process_class(plan, node).load_weight;
+  if (get_node(plan, node).is_master) {
+    return class_weight;
+  }
+  const auto terminal_count = static_cast<double>(plan.substation_terminals[to_underlying(node)].size());
+  return class_weight + kWeightPerTerminal * (terminal_count - kMeanTerminalCount);
+}
+
 std::optional<AreaId> find_authority_area(const Plan& plan, NodeId node) {
   const AreaConfig& area = get_area(plan, get_node(plan, node).area);
   return is_master(area, node) || std::ranges::count(area.witnesses, node) > 0 ? std::optional(area.id) : std::nullopt;
@@ -56,9 +67,9 @@ void apply_scheduling(const ThreadScheduling& scheduling) {
   }
 }
 
-std::vector<int> get_cpu_affinity() {
+std::vector<int> get_cpu_affinity(pid_t thread_id) {
   cpu_set_t mask{};
-  ::sched_getaffinity(0, sizeof mask, &mask);
+  ::sched_getaffinity(thread_id, sizeof mask, &mask);
   std::vector<int> cpu_indices;
   for (int cpu_index = 0; cpu_index < CPU_SETSIZE; ++cpu_index) {
     if (CPU_ISSET(cpu_index, &mask)) {
@@ -68,12 +79,12 @@ std::vector<int> get_cpu_affinity() {
   return cpu_indices;
 }
 
-void set_cpu_affinity(const std::vector<int>& cpu_indices) {
+void set_cpu_affinity(const std::vector<int>& cpu_indices, pid_t thread_id) {
   cpu_set_t mask{};
   for (const int cpu_index : cpu_indices) {
     CPU_SET(cpu_index, &mask);
   }
-  ::sched_setaffinity(0, sizeof mask, &mask);
+  ::sched_setaffinity(thread_id, sizeof mask, &mask);
 }
 
 void poll_while_idle(int cpu_index) {
@@ -148,7 +159,7 @@ std::vector<ThreadScheduling> HostScheduler::get_emulator_threads() const {
 ThreadScheduling HostScheduler::assign_node(const Plan& plan, NodeId node) {
   const ThreadScheduling scheduling = select_scheduling(plan, node);
   if (&get_process_class(plan, node) == &kSubstationProcess && (dedicated_.nodes.empty() || is_dedicated(node))) {
-    substation_schedulings_.insert(scheduling);
+    substation_schedulings_[node] = scheduling;
   }
   return scheduling;
 }
@@ -162,7 +173,10 @@ ThreadScheduling HostScheduler::select_scheduling(const Plan& plan, NodeId node)
   }
   if (is_dedicated(node)) {
     return {process_class.realtime_priority,
-            allocate_core(plan_node.is_master ? master_cores_ : substation_cores_, process_class.load_weight)};
+            allocate_core(plan_node.is_master ? master_cores_ : substation_cores_, estimate_load_weight(plan, node))};
+  }
+  if (&process_class == &kSubstationProcess) {
+    return assign_process({process_class.realtime_priority, estimate_load_weight(plan, node)});
   }
   const bool needs_own_core =
       plan_node.is_master && get_area(plan, plan_node.area).substations.size() > kMaxSubstationsForSharedCore;
@@ -190,7 +204,7 @@ ThreadScheduling HostScheduler::assign_process(const ProcessClass& process_class
   return {process_class.realtime_priority, entry->second};
 }
 
-int HostScheduler::allocate_core(std::vector<Core>& cores, int load_weight) {
+int HostScheduler::allocate_core(std::vector<Core>& cores, double load_weight) {
   Core& core = *std::ranges::min_element(cores, {}, &Core::load_weight);
   core.load_weight += load_weight;
   return core.cpu_index;

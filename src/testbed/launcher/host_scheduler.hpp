@@ -20,11 +20,11 @@ enum class HostCapacity : std::uint8_t {
 struct ProcessClass {
   int realtime_priority = 0;
   /// Relative weight when processes are distributed over cores.
-  int load_weight = 0;
+  double load_weight = 0;
 };
 
 inline constexpr ProcessClass kSubstationProcess{10, 1};
-inline constexpr ProcessClass kWitnessProcess{20, 3};
+inline constexpr ProcessClass kWitnessProcess{20, 5};
 /// The weight is for each area.
 inline constexpr ProcessClass kGridProcess{25, 6};
 inline constexpr ProcessClass kMasterProcess{30, 15};
@@ -33,6 +33,8 @@ inline constexpr ProcessClass kDistributorProcess{35, 6};
 inline constexpr int kAgentPriority = 45;
 
 const ProcessClass& get_process_class(const Plan& plan, NodeId node);
+/// Returns the load weight of the node's class, adjusted for the size of a substation.
+double estimate_load_weight(const Plan& plan, NodeId node);
 
 struct ThreadScheduling {
   /// SCHED_FIFO priority; 0 keeps the default scheduler.
@@ -48,9 +50,9 @@ struct ThreadScheduling {
 /// Applies `scheduling` to the calling thread as far as the kernel permits.
 void apply_scheduling(const ThreadScheduling& scheduling);
 
-/// Both act on the affinity mask of the calling thread, which its children inherit.
-std::vector<int> get_cpu_affinity();
-void set_cpu_affinity(const std::vector<int>& cpu_indices);
+/// Both act on the affinity mask of a thread, by default the calling one. Its children inherit the mask.
+std::vector<int> get_cpu_affinity(pid_t thread_id = 0);
+void set_cpu_affinity(const std::vector<int>& cpu_indices, pid_t thread_id = 0);
 
 /// Spins on `cpu_index` at the lowest priority, so that the core never halts.
 [[noreturn]] void poll_while_idle(int cpu_index);
@@ -82,16 +84,16 @@ class HostScheduler {
   /// The same for the decision thread of `node`, which may get a dedicated core.
   ThreadScheduling assign_node(const Plan& plan, NodeId node);
   /// Returns the assignments of the ordinary substations, or of the dedicated ones if there are any.
-  const std::set<ThreadScheduling>& get_substation_schedulings() const { return substation_schedulings_; }
+  const std::map<NodeId, ThreadScheduling>& get_substation_schedulings() const { return substation_schedulings_; }
 
  private:
   struct Core {
     int cpu_index = 0;
-    int load_weight = 0;
+    double load_weight = 0;
   };
 
   ThreadScheduling select_scheduling(const Plan& plan, NodeId node);
-  static int allocate_core(std::vector<Core>& cores, int load_weight);
+  static int allocate_core(std::vector<Core>& cores, double load_weight);
   std::vector<Core> take_shared_cores(std::size_t count);
 
   DedicatedCores dedicated_;
@@ -100,7 +102,7 @@ class HostScheduler {
   std::vector<Core> emulator_cores_;
   std::vector<Core> substation_cores_;
   std::map<AreaId, int> authority_cpu_indices_;
-  std::set<ThreadScheduling> substation_schedulings_;
+  std::map<NodeId, ThreadScheduling> substation_schedulings_;
   HostCapacity capacity_ = HostCapacity::ample;
   bool is_realtime_permitted_ = false;
 };

@@ -1,6 +1,7 @@
 #include "testbed/launcher/launcher.hpp"
 
 #include <fmt/core.h>
+#include <sys/personality.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <algorithm>
@@ -40,6 +41,12 @@ void raise_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+/// Daemons with equal code addresses share a core's branch predictions. A container may refuse this.
+void disable_address_randomization() {
+  constexpr unsigned kQueryPersonality = 0xFFFF'FFFF;
+  ::personality(::personality(kQueryPersonality) | ADDR_NO_RANDOMIZE);
 }
 
 ControlChannel connect_to_coordinator(const Host& coordinator) {
@@ -112,7 +119,7 @@ void adapt_to_host(RunSetup& setup) {
   // may carry the host's network traffic.
   if (!setup.is_distributed()) {
     setup.coordinator_scheduling = setup.scheduler.assign_process(
-        {kGridProcess.realtime_priority, kGridProcess.load_weight * static_cast<int>(setup.plan.areas.size())});
+        {kGridProcess.realtime_priority, kGridProcess.load_weight * static_cast<double>(setup.plan.areas.size())});
   }
   if (setup.scheduler.get_capacity() == HostCapacity::scarce && !setup.is_distributed() && !setup.scenario.authority) {
     reduce_bid_rate(setup.plan, setup.scheduler);
@@ -121,6 +128,9 @@ void adapt_to_host(RunSetup& setup) {
 
 AgentStatus run_processes(RunSetup& setup, std::vector<CommandDelivery>& deliveries) {
   raise_descriptor_limit();
+  if (!setup.is_distributed()) {
+    disable_address_randomization();
+  }
   set_cpu_affinity(setup.scheduler.get_shared_cpu_indices());
   WorkerProcess agent = start_agent(setup);
   const ProcessGroupGuard group_guard(agent.process);

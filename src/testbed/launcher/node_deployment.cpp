@@ -10,12 +10,11 @@ namespace {
 
 std::map<NodeId, ThreadScheduling> assign_nodes(RunSetup& setup) {
   std::map<NodeId, ThreadScheduling> schedulings;
-  for (const ProcessClass* process_class : {&kMasterProcess, &kWitnessProcess, &kSubstationProcess}) {
-    for (const NodeId node : setup.placement.get_host_nodes(setup.host_index)) {
-      if (&get_process_class(setup.plan, node) == process_class) {
-        schedulings[node] = setup.scheduler.assign_node(setup.plan, node);
-      }
-    }
+  std::vector<NodeId> nodes = setup.placement.get_host_nodes(setup.host_index);
+  std::ranges::stable_sort(nodes, std::greater<>(),
+                           [&](NodeId node) { return estimate_load_weight(setup.plan, node); });
+  for (const NodeId node : nodes) {
+    schedulings[node] = setup.scheduler.assign_node(setup.plan, node);
   }
   return schedulings;
 }

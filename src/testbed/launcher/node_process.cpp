@@ -12,6 +12,11 @@
 namespace wabp {
 namespace {
 
+bool has_node_action(const Scenario& scenario) {
+  return std::ranges::any_of(
+      scenario.events, [](const ScenarioEvent& event) { return std::holds_alternative<NodeAction>(event.action); });
+}
+
 bool uses_power_loss(const Scenario& scenario) {
   return std::ranges::any_of(scenario.events, [](const ScenarioEvent& event) {
     const auto* action = std::get_if<NodeAction>(&event.action);
@@ -46,17 +51,20 @@ NodeProcess::NodeProcess(const RunSetup& setup, NodeId node, const SharedArray<I
       journals_writes_(uses_power_loss(setup.scenario)),
       is_busy_polling_(setup.is_busy_polling(node)),
       next_damage_seed_(setup.scenario.seed) {
-  const std::filesystem::path& library = setup.programs.injection_library;
   invocation_ = {.arguments = {node_.is_master ? setup.programs.master : setup.programs.substation, "--config",
                                get_node_config_path(setup.output_directory, node_)},
-                 // LD_PRELOAD cannot hold a path with spaces, so the library's directory goes into LD_LIBRARY_PATH.
-                 .environment = {prepend_to_variable("LD_PRELOAD", library.filename()),
-                                 prepend_to_variable("LD_LIBRARY_PATH", library.parent_path()),
-                                 prepend_to_variable("ASAN_OPTIONS", "verify_asan_link_order=0"),
-                                 fmt::format("{}={}", kPageDescriptorVariable, pages.get_descriptor()),
-                                 fmt::format("{}={}", kPageIndexVariable, page_index)},
-                 .output_file = get_node_directory(setup.output_directory, node_) / "output.log",
-                 .inherited_descriptor = pages.get_descriptor()};
+                 .output_file = get_node_directory(setup.output_directory, node_) / "output.log"};
+  if (!has_node_action(setup.scenario)) {
+    return;
+  }
+  const std::filesystem::path& library = setup.programs.injection_library;
+  // LD_PRELOAD cannot hold a path with spaces, so the library's directory goes into LD_LIBRARY_PATH.
+  invocation_.environment = {prepend_to_variable("LD_PRELOAD", library.filename()),
+                             prepend_to_variable("LD_LIBRARY_PATH", library.parent_path()),
+                             prepend_to_variable("ASAN_OPTIONS", "verify_asan_link_order=0"),
+                             fmt::format("{}={}", kPageDescriptorVariable, pages.get_descriptor()),
+                             fmt::format("{}={}", kPageIndexVariable, page_index)};
+  invocation_.inherited_descriptor = pages.get_descriptor();
   if (journals_writes_) {
     invocation_.environment.push_back(
         fmt::format("{}={}", kUndoDirectoryVariable, disk_.get_undo_directory().string()));

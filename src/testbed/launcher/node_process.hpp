@@ -26,6 +26,8 @@ class NodeProcess {
               RunRecord& record);
 
   void start_daemon();
+  /// Returns nullopt while the node is down.
+  std::optional<pid_t> get_process_id() const { return process_ ? std::optional(process_->get_id()) : std::nullopt; }
   void kill_daemon();
   /// Prepares the disk on another thread; poll_restart() then starts the daemon.
   void begin_restart(DiskMode disk);

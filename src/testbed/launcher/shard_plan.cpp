@@ -19,6 +19,10 @@ constexpr ShardClass kModerateSubstationShards{60, 500us};
 constexpr ShardClass kScarceAuthorityShards{7, 500us};
 constexpr ShardClass kScarceSubstationShards{60, 1ms};
 
+/// A wake-up costs as much as five datagrams, so a thread with more sources than this wakes less often.
+constexpr std::size_t kMaxSourcesAtFullRate = 35;
+constexpr Duration kLoadedThreadWakeInterval = 200us;
+
 /// Spreads the shards of the witnesses over the threads.
 constexpr std::size_t kShardOverheadInSources = 10;
 
@@ -46,6 +50,22 @@ void assign_primary_threads(const Plan& plan, PoolPlan& pool) {
       std::size_t& source_count = *std::ranges::min_element(frame_threads);
       source_count += shard.sources.size() + kShardOverheadInSources;
       shard.thread_index = &source_count - source_counts.data();
+      // Frames never come in broadcasts, and each backup thread costs the primary one cache misses.
+      if (!find_authority_area(plan, shard.sources.front()) && frame_threads.size() > 1) {
+        shard.backup_thread_index = 1 + shard.thread_index % frame_threads.size();
+      }
+    }
+  }
+}
+
+void limit_wake_rate(PoolPlan& pool) {
+  std::vector<std::size_t> source_counts(pool.threads.size());
+  for (const ShardSettings& shard : pool.shards) {
+    source_counts[shard.thread_index] += shard.sources.size();
+  }
+  for (ShardSettings& shard : pool.shards) {
+    if (source_counts[shard.thread_index] > kMaxSourcesAtFullRate) {
+      shard.min_wake_interval = kLoadedThreadWakeInterval;
     }
   }
 }
@@ -78,6 +98,7 @@ std::vector<PoolPlan> plan_pools(const Plan& plan, const std::vector<NodeId>& no
   }
   if (!dedicated_pool.shards.empty()) {
     assign_primary_threads(plan, dedicated_pool);
+    limit_wake_rate(dedicated_pool);
     pools.push_back(std::move(dedicated_pool));
   }
   return pools;
