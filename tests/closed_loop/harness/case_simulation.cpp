@@ -1,6 +1,7 @@
 #include "closed_loop/harness/case_simulation.hpp"
 
 #include "adapters/simulated/simulated_source.hpp"
+#include "closed_loop/harness/fourier_filter.hpp"
 #include "testbed/power/state_publisher.hpp"
 
 namespace wabp {
@@ -38,14 +39,23 @@ class CaseSimulation {
       }
       read_sources(time_ms);
     }
+    if (case_.has_fourier_filter) {
+      for (auto& [substation, measurements] : result_.stations) {
+        apply_fourier_filter(measurements, plan_.grid.frequency_hz);
+      }
+    }
     return std::move(result_);
   }
 
  private:
   void add_source(NodeId substation, Random& random) {
     const std::size_t index = to_underlying(substation);
-    const SimulatedSourceConfig config{substation, plan_.substation_buses[index].size(),
-                                       plan_.substation_terminals[index].size(), plan_.grid.frequency_hz, case_.seed};
+    const SimulatedSourceConfig config{substation,
+                                       plan_.substation_buses[index].size(),
+                                       plan_.substation_terminals[index].size(),
+                                       plan_.grid.frequency_hz,
+                                       case_.seed,
+                                       !case_.has_fourier_filter};
     sources_.try_emplace(substation, config)
         .first->second.set_clock_offset(inception_offset_ +
                                         case_.clock_error / 2 * static_cast<int>(random.draw_index(3)));

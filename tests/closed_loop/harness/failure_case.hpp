@@ -34,6 +34,8 @@ struct FailureCase {
   BusIndex bus = 0;
   /// The largest difference between two substations' clocks.
   Duration clock_error{};
+  /// Selects apply_fourier_filter() in place of the simulator's linear ramp.
+  bool has_fourier_filter = false;
   int first_event_ms = 0;
   std::vector<CaseFault> faults;
   std::vector<CaseFailure> failures;

@@ -35,6 +35,7 @@ struct SweepOptions {
   int clock_error_us = 100;
   /// Selects draw_coincident_case() in place of draw_failure_case().
   bool has_coincident_cases = false;
+  bool has_fourier_filter = false;
   /// Judges no branch, which is several times faster.
   bool is_bus_only = false;
   /// Prints the bus's measurements and the state of the zones at each tick.
