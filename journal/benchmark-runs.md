@@ -139,6 +139,10 @@ The largest substation of the monitored run reached 8.7 MB.
 - **Not explained:** the late faults of `storm` seed 830402, at 24,772 and 26,540 ms, with paths of 7.6 and 5.3 ms. Each was
   decided, but a necessary breaker accepted no command. No listed stall overlapped them, and there was no handover.
   The record was not kept. The simulator and two repeats in series 7, all on later commits, had every fault on time.
+  The simulator shows that both are among the 7 of 600 faults that begin within 3 ms of two others, and the reported paths imply that
+  the farther end missed. That suggested a load peak, but in a real run on that grid with 40 such triples all 240 faults were on time, at most 1.5 ms
+  above their paths. A stall of 8 to 10 ms of one substation's core would explain them, and the stall monitor, which samples every 10.13 ms, can
+  miss one. That is unproven.
 - With the process bus, the substation's mean share was 0.105 to 0.126 ms, against 0.077 to 0.094 ms in `control-room`.
   Its largest substation had 10.6, 11.0 and 11.6 MB. Neither that nor its five slow bolted faults were traced.
 - The rolling run's report has 122 P4 entries, one for each original daemon that exited with status 0 when it was

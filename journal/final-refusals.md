@@ -100,3 +100,20 @@ down to an empty queue would let later frames trip on time, but it restarts the 
 once would also discard the backlog of a pause, from which a master still logs its decisions; so it waits 250 ms. In virtual
 time, with half the processor that the idle frames need, neither master had reported a fault 1 s after it; now both logs hold
 both refusals.
+
+## When every node crashes
+
+Seeds 616093, 820021 and 924080 were first documented as outside P4. They differ: the masters died 75 ms after inception and
+the substations 69 ms later; the masters died with a deferred refusal 426 ms old; and the only master restarted during an
+outage of all substations. In each, a restarted master assumed an outage of only 150 ms.
+
+| Option, on paper | Why not |
+|---|---|
+| Write deferred refusals at once, as substations do | Fixes one seed of three. |
+| Write a liveness mark periodically | A sync on every node forever, and a new stored format. |
+| Assume an outage of 10 s, with one refusal for each window | 111 entries for each zone at each of its ends after every planned restart, and still nothing for a longer outage. |
+
+Chosen: the master's last log entry bounds what it can have lost, and a restarted substation refuses that whole interval in one entry
+for each zone. The entry's final time already implies the interval's end, so no stored format changed, and the masters' bound on
+refusals holds as it was. The three seeds and three minimal scenarios pass. The cost is a refusal of time that the peer
+did observe, when one master and a substation restart within about a second. A campaign cannot find an unreported fault in such an interval.

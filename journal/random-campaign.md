@@ -120,3 +120,11 @@ so one clean sample of this size does not show their absence. The seeds below ar
 - All five mutants were first caught within two runs. After later changes the epoch mutant survived three runs and was
   caught in the ninth, and later in the 36th, so the default rose from 50 runs to 150. The required-set mutant edits master and substation together, since
   either check alone prevents the trip.
+
+## A breaker-failure stage that was not due
+
+Seed 1209243 looked like a dropped timer, since the substation had restarted 175 ms before. Printing the breaker's samples
+showed the timer running, and under 0.01 pu through the stuck breaker from 60 ms after the trip until the fault ended. The checker
+had guessed such a loss of current from a bolted fault at the same substation, and this run had none. Widening the guess would have
+excused real misses. The grid simulator now records when the stuck breaker has no current, and the guess is gone. Of 200 aimed runs, 5
+had the false finding before and none after.

@@ -170,8 +170,11 @@ std::string FeasibilityJudge::find_instrument_failure(const ZoneConfig& zone, No
 std::string FeasibilityJudge::find_master_failure(NodeId master, const Demand& demand) const {
   const AreaConfig& area = analysis_.get_area(demand.zone);
   const TimeSpan span = get_decision_span(analysis_, demand);
-  // A master that sent the decision has finished recovering.
-  const TimeSpan failure_span = has_sent_decision(master, demand) ? span : add_recovery_time(span);
+  // A master that sent the decision has finished recovering, unless the area still awaits its first holder.
+  const bool had_holder = std::ranges::any_of(area.masters, [&](NodeId holder) {
+    return analysis_.is_holder(holder, {span.from, demand.span.from});
+  });
+  const TimeSpan failure_span = had_holder && has_sent_decision(master, demand) ? span : add_recovery_time(span);
   std::string failure = find_failure_in_spans(master, area, span, failure_span);
   if (failure.empty() && compute_majority_delay(master, area, span) > kMaxWitnessDelay) {
     return analysis_.get_node_name(master) + " did not reach a majority of the witnesses";

@@ -136,6 +136,13 @@ TEST_F(ExemptionLimits, RefusalBeforeStartCoversOnlyItsInterval) {
   EXPECT_EQ(expect_no_violation({.is_strict = false}).faults[0].outcome, FaultOutcome::refused);
 }
 
+TEST_F(ExemptionLimits, RestartDoesNotExcuseALateDecisionOnceTheAreaHasAHolder) {
+  restart_node(kPrimary, kInception - 300ms);
+  restart_node(kStandby, kInception - 300ms);
+  add_trip({.verdict = Verdict::past_deadline});
+  expect_violation(Promise::p4, "allowed it on time", {.is_strict = true});
+}
+
 TEST_F(ExemptionLimits, OpenStuckBreakerNeedsNoBreakerFailureStage) {
   record.grid.faults[0].stuck_breaker = TerminalId{1};
   record.grid.faults[0].necessary_breakers = {TerminalId{0}};
