@@ -70,6 +70,13 @@ inline constexpr std::uint8_t kHasVoltagesBit = 1U << 7U;
 inline constexpr std::uint8_t kCtSteadyBit = 1U << 3U;
 /// At most one current of the bus section is high enough to saturate a CT, so its error would unbalance the bus.
 inline constexpr std::uint8_t kSaturationVisibleBit = 1U << 4U;
+/// The latest fault may be behind the terminal: it has measured one there, a breaker of its bus has just closed, or
+/// its reading has changed its slope without the voltage.
+inline constexpr std::uint8_t kExternalFaultBit = 1U << 5U;
+/// The terminal's own breaker has just closed.
+inline constexpr std::uint8_t kBreakerSwitchedBit = 1U << 6U;
+/// The bus sum would reveal a reversal of this CT even if a second CT had failed.
+inline constexpr std::uint8_t kReversalVisibleBit = 1U << 7U;
 inline constexpr std::int64_t kImpedanceShareUnits = 256;
 
 /// What the fault rule needs to check a branch's currents against its voltages.
@@ -81,8 +88,8 @@ struct BranchVoltages {
   std::uint8_t impedance_share = 0;
   /// The largest change of a phase current in the last tick, with the exponent of the record's currents.
   std::int16_t current_step = 0;
-  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 and 4: kCtSteadyBit and
-  /// kSaturationVisibleBit.
+  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 to 7: kCtSteadyBit to
+  /// kReversalVisibleBit.
   std::uint8_t ct_evidence = 0;
 
   bool operator==(const BranchVoltages&) const = default;

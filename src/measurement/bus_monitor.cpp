@@ -41,6 +41,17 @@ bool are_parallel(const TerminalConfig& first, const TerminalConfig& second) {
          first.remote_substations == second.remote_substations;
 }
 
+TerminalSet find_feeders(const SubstationConfig& config, const BusConfig& bus) {
+  TerminalSet feeders;
+  std::size_t position = 0;
+  for (const TerminalConfig& terminal : config.terminals) {
+    if (terminal.bus == bus.id) {
+      feeders[position++] = terminal.kind == TerminalKind::feeder;
+    }
+  }
+  return feeders;
+}
+
 }  // namespace
 
 BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
@@ -48,7 +59,7 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       terminals_(make_terminals(config, config.buses[bus_index])),
       references_(get_history_length(terminals_), terminals_.size()),
       history_(terminals_.size()),
-      ct_supervisor_(terminals_.size()),
+      ct_supervisor_(find_parallel_circuits(config, terminals_), find_feeders(config, config.buses[bus_index])),
       classifier_(find_parallel_circuits(config, terminals_), find_source_terminals(config, terminals_),
                   config.frequency_hz) {
   sample_.currents.resize(terminals_.size());
@@ -145,7 +156,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     terminal.monitor.update_record(measurement.terminals[terminal.index],
                                    subtract_phasors(current, oldest.get_current(position)),
                                    history_.get_sample(kDecayTestAge).currents[position],
-                                   ct_supervisor_.get_status(sample_, position), conditions, record);
+                                   ct_supervisor_.assess_ct(history_, position), conditions, record);
   }
 }
 

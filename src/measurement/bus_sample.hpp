@@ -18,6 +18,12 @@ enum class CtStatus : std::uint8_t {
   unknown,
 };
 
+struct CtAssessment {
+  CtStatus status = CtStatus::verified;
+  /// kExternalFaultBit, kBreakerSwitchedBit and kReversalVisibleBit.
+  std::uint8_t evidence = 0;
+};
+
 /// One bus section's measurements at one tick.
 struct BusSample {
   Tick tick;

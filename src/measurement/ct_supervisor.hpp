@@ -9,7 +9,8 @@ namespace wabp {
 /// because a bus fault's current or a second CT's error can cancel a CT's error.
 class CtSupervisor {
  public:
-  explicit CtSupervisor(std::size_t terminal_count) : loads_(terminal_count), fault_currents_(terminal_count) {}
+  /// `parallel_circuits` has one element for each terminal.
+  CtSupervisor(std::vector<TerminalSet> parallel_circuits, TerminalSet feeders);
 
   void on_sample(const SampleHistory& history, bool has_failed_vt);
   /// The present mismatch is a bus fault, so it casts no doubt on the CTs once the bus is isolated.
@@ -18,6 +19,7 @@ class CtSupervisor {
   void on_ct_failure() { has_identified_failure_ = true; }
 
   CtStatus get_status(const BusSample& sample, std::size_t index) const;
+  CtAssessment assess_ct(const SampleHistory& history, std::size_t index) const;
   /// Returns whether two currents of one phase have been high enough to saturate their CTs in the last cycle.
   bool may_saturation_cancel(Tick tick) const { return tick <= saturation_until_; }
   bool are_cts_verified() const { return unverified_cts_.none(); }
@@ -33,16 +35,22 @@ class CtSupervisor {
   };
 
   void track_fault_currents(const SampleHistory& history, bool is_onset);
+  void track_closures(const SampleHistory& history);
+  bool may_mask_reversal(const SampleHistory& history, std::size_t index) const;
   void on_mismatch(const BusSample& sample);
   void detect_simultaneous_failures(const BusSample& sample, const BusSample& earlier);
   bool has_failure_in_through_fault(const SampleHistory& history, std::size_t tick_count) const;
   void verify_cts(const BusSample& sample);
   TerminalSet find_cancelling_pairs(const BusSample& sample) const;
 
+  std::vector<TerminalSet> parallel_circuits_;
+  TerminalSet feeders_;
   LoadEstimator loads_;
   /// Terminals whose fault current the sum verified before the mismatch, and that still read it.
   TerminalSet fault_terminals_;
   std::vector<FaultCurrent> fault_currents_;
+  /// For each terminal, the last tick at which its breaker was closed and a phase read no current.
+  std::vector<Tick> last_zero_ticks_;
   TerminalSet unverified_cts_;
   TerminalSet paired_cts_;
   /// CTs whose load currents ended together, although the voltage remained.
@@ -50,6 +58,12 @@ class CtSupervisor {
   /// The phasor filter holds a current for one cycle after its breaker opens.
   TerminalSet conducting_terminals_;
   TerminalSet closed_breakers_at_onset_;
+  /// The terminals that a recent closure affects; those whose breaker closed; and those that had no current before.
+  TerminalSet switched_terminals_;
+  TerminalSet switched_breakers_;
+  TerminalSet untested_cts_;
+  /// The last closure of a breaker, or the last tick of a fault that began with it.
+  Tick last_switching_tick_;
   Tick last_mismatch_tick_;
   Tick saturation_until_;
   bool is_bus_fault_ = false;

@@ -28,10 +28,14 @@ constexpr double kInfeedRatio = 0.25;
 /// Changes in one tick. Over the phasor filter's ramp they add up to about 0.5 and 0.05 pu.
 constexpr double kInceptionStepRatio = 0.03;
 constexpr double kMinReverseVoltageStepPu = 0.003;
+/// Exceeds the noise of a difference of two steps.
+constexpr double kMinStepChangePu = 0.02;
+/// An inception between two ticks changes the steps of both, and each is compared with the step two ticks earlier.
+constexpr std::chrono::milliseconds kInceptionDuration = 3ms;
 constexpr double kUndervoltageCurrentLimitPu = 1;
 constexpr double kMinLoadVoltagePu = 0.9;
-/// A saturated CT's error stays in the phasor filter after the current has fallen.
-constexpr std::chrono::milliseconds kOvercurrentHoldTime = 20ms;
+/// A current, or a CT's error, stays in the phasor filter for at most this long.
+constexpr std::chrono::milliseconds kFilterHoldTime = 20ms;
 constexpr std::chrono::milliseconds kMaxReferenceAge = 3 * kCheckpointInterval;
 /// Largest relative change of the load estimate in one tick: it doubles in 0.7 s, and a fault hardly moves it.
 constexpr double kLoadSlewRatio = 0.001;
@@ -126,7 +130,7 @@ void TerminalMonitor::advance_checkpoints(std::size_t count, TerminalRecord& rec
 }
 
 void TerminalMonitor::update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                                    const ThreePhase& earlier_current, CtStatus ct_status, const BusConditions& bus,
+                                    const ThreePhase& earlier_current, CtAssessment ct, const BusConditions& bus,
                                     TerminalRecord& record) {
   const double current_pu = get_max_magnitude(measurement.current);
   breaker_.on_sample(bus.sample.tick, measurement.is_breaker_closed, current_pu,
@@ -134,8 +138,10 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
   // The superimposed quantities are wrong while an earlier fault is in their reference. One tick's changes are not.
   const ThreePhase current_step = subtract_phasors(measurement.current, previous_current_);
-  const Direction corrected_direction =
-      direction == Direction::reverse && is_forward_inception(current_step, bus) ? Direction::forward : direction;
+  track_inceptions(current_step, bus);
+  const bool is_forward =
+      bus.sample.tick < last_forward_inception_ + kFilterHoldTime || is_forward_inception(current_step, bus);
+  const Direction corrected_direction = direction == Direction::reverse && is_forward ? Direction::forward : direction;
   update_since(bus.sample.tick, corrected_direction, record);
   record.direction = corrected_direction;
   record.set_flag(TerminalFlag::breaker_closed, measurement.is_breaker_closed);
@@ -146,15 +152,19 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
                   record);
   masking_monitor_.update_record(bus.sample, bus.has_failed_vt, record);
-  if (ct_status != CtStatus::verified) {
+  if (ct.status != CtStatus::verified) {
     record.currents.overcurrent_phases |= kCtUnverifiedBit;
+  }
+  if ((reverse_fault.any() && bus.sample.tick >= last_forward_inception_ + kMaxReferenceAge) ||
+      bus.sample.tick < last_distortion_ + kFilterHoldTime) {
+    ct.evidence |= kExternalFaultBit;
   }
   const PhaseSet decaying_phases =
       encode_phases(~find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio));
   const bool is_steady =
-      ct_status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
+      ct.status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
   update_voltages(bus, current_step,
-                  (~decaying_phases).to_ulong() | (is_steady ? kCtSteadyBit : 0U) |
+                  (~decaying_phases).to_ulong() | ct.evidence | (is_steady ? kCtSteadyBit : 0U) |
                       (bus.may_saturation_cancel ? 0U : kSaturationVisibleBit),
                   record);
 }
@@ -207,6 +217,29 @@ PhaseSet TerminalMonitor::detect_reverse_inception(const ThreePhase& current_ste
   return phases;
 }
 
+/// A fault changes the slopes of the voltage and the current together. A CT that fails changes only the latter.
+void TerminalMonitor::track_inceptions(const ThreePhase& current_step, const BusConditions& bus) {
+  const ThreePhase voltage_change = subtract_phasors(bus.voltage_step, previous_steps_.back().voltage);
+  const ThreePhase current_change = subtract_phasors(current_step, previous_steps_.back().current);
+  previous_steps_ = {Step{bus.voltage_step, current_step}, previous_steps_.front()};
+  if (get_max_magnitude(current_change) < kMinStepChangePu) {
+    return;
+  }
+  if (get_max_magnitude(voltage_change) < kMinReverseVoltagePu) {
+    last_distortion_ = bus.sample.tick;
+  }
+  if (!has_voltage_fallen(bus.sample.voltage, voltage_change)) {
+    return;
+  }
+  if (is_reverse_change(voltage_change, current_change, kMinReverseVoltagePu)) {
+    last_reverse_inception_ = bus.sample.tick;
+    last_forward_inception_ = {};
+  } else if (bus.sample.tick > last_reverse_inception_ + kInceptionDuration &&
+             is_reverse_change(voltage_change, scale_phasors(current_change, -1), kMinReverseVoltageStepPu)) {
+    last_forward_inception_ = bus.sample.tick;
+  }
+}
+
 std::uint8_t TerminalMonitor::encode_phases(PhaseSet phases) const {
   // A transformer's compensation spreads one CT's error over all phases.
   return (is_transformer_ && phases.any() ? phases.set() : phases).to_ulong();
@@ -234,7 +267,7 @@ PhaseSet TerminalMonitor::detect_overcurrent(const BusConditions& bus, const Ter
     const bool has_voltage = std::norm(bus.sample.voltage[phase]) > kLostVoltagePu * kLostVoltagePu;
     const double limit_pu = has_voltage ? load_limit_pu : std::min(load_limit_pu, undervoltage_limit_pu);
     if (std::norm(measurement.current[phase]) > limit_pu * limit_pu) {
-      overcurrent_until_[phase] = tick + kOvercurrentHoldTime;
+      overcurrent_until_[phase] = tick + kFilterHoldTime;
     }
     phases[phase] = tick < overcurrent_until_[phase];
   }

@@ -45,15 +45,22 @@ class TerminalMonitor {
 
   /// `record` holds the bus section's flags.
   void update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                     const ThreePhase& earlier_current, CtStatus ct_status, const BusConditions& bus,
+                     const ThreePhase& earlier_current, CtAssessment ct, const BusConditions& bus,
                      TerminalRecord& record);
 
   std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
 
  private:
+  /// The changes in one tick.
+  struct Step {
+    ThreePhase voltage{};
+    ThreePhase current{};
+  };
+
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
   PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
   PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
+  void track_inceptions(const ThreePhase& current_step, const BusConditions& bus);
   std::uint8_t encode_phases(PhaseSet phases) const;
   PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu,
                               bool is_disturbed);
@@ -72,6 +79,12 @@ class TerminalMonitor {
   std::size_t checkpoint_capacity_ = 0;
   Tick direction_since_;
   ThreePhase previous_current_{};
+  /// Newest first.
+  std::array<Step, 2> previous_steps_{};
+  Tick last_forward_inception_;
+  Tick last_reverse_inception_;
+  /// The last change of the current's slope without one of the voltage's.
+  Tick last_distortion_;
   std::optional<double> load_pu_;
   std::array<Tick, 3> overcurrent_until_{};
   std::array<Tick, 3> reverse_inception_until_{};

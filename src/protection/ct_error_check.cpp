@@ -11,13 +11,16 @@ constexpr std::int64_t kVoltageErrorPerMille = 10;
 constexpr std::int64_t kImpedanceErrorPerMille = 50;
 /// A clock error of 100 us is 38 milliradians at 60 Hz.
 constexpr std::int64_t kMaxRotationPerMille = 45;
+/// The same error as a share of a tick.
+constexpr std::int64_t kClockErrorPerMille = 100;
+/// Two equal currents whose CTs' ratios differ by 1.2% deviate from half their sum by this share of it.
+constexpr std::int64_t kRatioErrorPerMille = 3;
 constexpr std::int64_t kMaxUnexplainedPerMille = 600;
 constexpr std::int64_t kCurrentNoise = kCurrentUnitsPerPu / 50;
-/// Above this current, the ratio errors of the CTs limit the resolution of a bus sum more than their noise does.
-constexpr std::int64_t kNoiseFreeCurrent = kCurrentUnitsPerPu * 4;
 /// The charging bound is at least a tenth of the compensated charging current, and about all of it in an undervoltage.
 constexpr std::int64_t kChargingBoundMultiple = 10;
 constexpr std::int64_t kMinOperatingCurrent = kCurrentUnitsPerPu * 15 / 100;
+constexpr std::int64_t kMaxCheckpointSpread = kCurrentUnitsPerPu / 20;
 constexpr std::int64_t kSignatureTolerancePerMille = 15;
 /// The phasor filter's ramp changes a current by more than this share of its present value in each tick.
 constexpr std::int64_t kSettledStepPerMille = 40;
@@ -62,6 +65,22 @@ IntegerPhases compute_junction_voltage(const TerminalRecord& end, const IntegerP
   });
 }
 
+/// Bounds the compensation of the charging current, which a failed CT does not affect.
+std::int64_t get_max_charging(const TerminalRecord& end) {
+  return (end.has_flag(TerminalFlag::undervoltage) ? 1 : kChargingBoundMultiple) *
+         std::abs(end.currents.charging_bound * get_scale(end.currents));
+}
+
+/// After another disturbance, the current before an inception may differ from every checkpoint's.
+std::int64_t compute_checkpoint_spread(const TerminalRecord& end, std::size_t phase) {
+  std::int64_t spread = 0;
+  for (const Checkpoint& checkpoint : end.checkpoints) {
+    spread = std::max(spread, compute_magnitude(decode_phase(checkpoint.currents, phase) -
+                                                decode_phase(end.checkpoints.front().currents, phase)));
+  }
+  return std::min(spread / 2, kMaxCheckpointSpread);
+}
+
 class BranchCheck {
  public:
   explicit BranchCheck(ZoneRecords records) : records_(records) {
@@ -83,14 +102,24 @@ class BranchCheck {
       return false;
     }
     if (end.is_ct_unverified()) {
-      return (!has_settled() && resembles_open_ct(end)) ||
-             resembles_reversed_ct(end, end.has_flag(TerminalFlag::undervoltage) ? 1 : kChargingBoundMultiple) ||
-             (!end.has_flag(TerminalFlag::bus_unbalanced) && resembles_saturated_reversed_ct(end));
+      return !has_settled() || may_be_reversed(end);
     }
-    // The bus sum can take a whole cycle to reveal a CT that failed as a bus fault began.
-    return !has_failed_vt_ && !has_settled() &&
-           (resembles_open_ct(end) ||
-            (compute_max_magnitude(differential_) < kNoiseFreeCurrent && resembles_reversed_ct(end, 0)));
+    if (has_failed_vt_) {
+      return false;
+    }
+    // A zero bus sum is no proof, because a bus fault or a second failed CT can cancel the error. A reading that fits
+    // a failed CT therefore counts only once it has settled, and if nothing points to a fault behind the end.
+    if (may_have_external_fault(end)) {
+      return (!has_settled() && !reads_most(end)) || resembles_open_ct(end, get_max_charging(end)) ||
+             may_be_reversed(end);
+    }
+    const bool may_be_masked = !end.has_ct_evidence(kReversalVisibleBit) && equals_reversed_ct(end);
+    if (!has_settled()) {
+      return resembles_open_ct(end, 0) || may_be_masked;
+    }
+    // A bus that carries fault current has a source, which would feed a fault of the branch too.
+    return (end.has_voltages() && !end.has_ct_evidence(kSaturationVisibleBit) && resembles_open_ct(end, 0)) ||
+           may_be_masked;
   }
 
   /// Returns whether the voltages show that no error of the end's CT explains the differential current.
@@ -103,12 +132,9 @@ class BranchCheck {
 
   /// Returns whether saturation of the end's CT can explain the differential current of get_fault_phase().
   bool may_be_saturated(const TerminalRecord& end) const {
-    const IntegerPhasor reading = decode_phase(end.currents, get_fault_phase());
-    const bool reads_most =
-        has_settled() && compute_norm(reading) > compute_norm(differential_[get_fault_phase()] - reading);
     return end.has_flag(TerminalFlag::bus_unbalanced) || end.is_ct_unverified() ||
-           !(reads_most || end.has_ct_evidence(kSaturationVisibleBit) ||
-             is_cleared_by_voltages(end, 2 * kImpedanceErrorPerMille));
+           !((has_settled() && reads_most(end)) || end.has_ct_evidence(kSaturationVisibleBit) ||
+             is_cleared_by_voltages(end, kImpedanceErrorPerMille));
   }
 
   std::size_t get_fault_phase() const { return find_largest_phase(differential_); }
@@ -116,6 +142,19 @@ class BranchCheck {
  private:
   bool has_settled() const {
     return current_step_ < kSettledStepPerMille * compute_max_magnitude(differential_) / kPerMille;
+  }
+
+  /// No failed or saturated CT reads more than the other ends' current.
+  bool reads_most(const TerminalRecord& end) const {
+    const IntegerPhasor reading = decode_phase(end.currents, get_fault_phase());
+    return compute_norm(reading) > compute_norm(differential_[get_fault_phase()] - reading);
+  }
+
+  /// A closure at the end's bus points to a fault behind it only if the branch was already energized.
+  bool may_have_external_fault(const TerminalRecord& end) const {
+    return end.has_ct_evidence(kExternalFaultBit) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
+             return other != &end && other->has_ct_evidence(kBreakerSwitchedBit);
+           });
   }
 
   /// On a healthy branch, the other ends' measurements give the voltage at `end` without the use of its CT. A fault
@@ -147,25 +186,52 @@ class BranchCheck {
                kPerMille;
   }
 
-  bool resembles_open_ct(const TerminalRecord& end) const {
+  bool resembles_open_ct(const TerminalRecord& end, std::int64_t tolerance) const {
     const std::size_t phase = get_fault_phase();
-    return !end.has_ct_evidence(1U << phase) && is_filter_remainder(end, phase, decode_phase(end.currents, phase), 0);
+    // One failure opens one phase or all three.
+    const bool is_multiphase = std::ranges::count_if(differential_, [&](IntegerPhasor current) {
+                                 return 2 * compute_norm(current) > compute_norm(differential_[phase]);
+                               }) > 1;
+    return !end.has_ct_evidence(is_multiphase ? (1U << kPhaseCount) - 1 : 1U << phase) &&
+           is_filter_remainder(end, phase, decode_phase(end.currents, phase), kCurrentNoise + tolerance);
+  }
+
+  bool may_be_reversed(const TerminalRecord& end) const {
+    return resembles_reversed_ct(end, get_max_charging(end)) ||
+           (!end.has_flag(TerminalFlag::bus_unbalanced) && resembles_saturated_reversed_ct(end));
   }
 
   /// A reversed CT reads half of the differential current, apart from the compensation of its charging current.
-  bool resembles_reversed_ct(const TerminalRecord& end, std::int64_t charging_bound_multiple) const {
-    const std::int64_t charging =
-        charging_bound_multiple * std::abs(end.currents.charging_bound * get_scale(end.currents));
+  bool resembles_reversed_ct(const TerminalRecord& end, std::int64_t tolerance) const {
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
       const std::int64_t magnitude = compute_magnitude(differential_[phase]);
       // Saturation can restrain the largest phase while a reversed CT operates another.
       if ((phase == get_fault_phase() || (end.is_ct_unverified() && magnitude > kMinOperatingCurrent)) &&
           is_filter_remainder(end, phase, decode_phase(end.currents, phase) - scale_phasor(differential_[phase], 1, 2),
-                              kSignatureTolerancePerMille * magnitude / kPerMille + charging)) {
+                              kSignatureTolerancePerMille * magnitude / kPerMille + kCurrentNoise + tolerance)) {
         return true;
       }
     }
     return false;
+  }
+
+  /// Like resembles_reversed_ct(), within the accuracy of the instruments. A clock error mostly rotates the ends'
+  /// currents, so the tolerance is smaller in the direction of the differential current than across it.
+  bool equals_reversed_ct(const TerminalRecord& end) const {
+    const std::size_t phase = get_fault_phase();
+    const IntegerPhasor differential = differential_[phase];
+    const std::int64_t magnitude = compute_magnitude(differential) + 1;
+    const std::int64_t ramp_shift = current_step_ * kClockErrorPerMille / 4;
+    const std::int64_t along = kCurrentNoise / 2 + (kRatioErrorPerMille * magnitude + ramp_shift) / kPerMille;
+    const std::int64_t across =
+        std::max(along, kCurrentNoise / 2 + kSignatureTolerancePerMille * magnitude / kPerMille);
+    const auto transform_phasor = [&](IntegerPhasor phasor) {
+      return IntegerPhasor{compute_dot_product(phasor, differential) / magnitude,
+                           compute_dot_product(phasor, get_quadrature(differential)) / magnitude * along / across};
+    };
+    return is_filter_remainder(end, phase, decode_phase(end.currents, phase) - scale_phasor(differential, 1, 2),
+                               along * 4 / 3 + (has_settled() ? 0 : compute_checkpoint_spread(end, phase)),
+                               transform_phasor);
   }
 
   /// Saturation makes a reversed CT read less than the other ends' current, and lead it by under 45 degrees.
@@ -179,12 +245,14 @@ class BranchCheck {
   }
 
   /// Returns whether `current` may be the part of an earlier current that is still in the phasor filter.
-  bool is_filter_remainder(const TerminalRecord& end, std::size_t phase, IntegerPhasor current,
-                           std::int64_t tolerance) const {
+  template <class Transform = std::identity>
+  bool is_filter_remainder(const TerminalRecord& end, std::size_t phase, IntegerPhasor current, std::int64_t tolerance,
+                           Transform transform_phasor = {}) const {
     return std::ranges::any_of(as_span(end.checkpoints), [&](const Checkpoint& checkpoint) {
-      const IntegerPhasor earlier = decode_phase(checkpoint.currents, phase);
-      return compute_max_magnitude(remove_component({current}, {earlier}, 0, has_settled() ? 0 : kPerMille)) <
-             tolerance + kCurrentNoise + kSignatureTolerancePerMille * compute_magnitude(earlier) / kPerMille;
+      const IntegerPhasor earlier =
+          has_settled() ? IntegerPhasor{} : transform_phasor(decode_phase(checkpoint.currents, phase));
+      return compute_max_magnitude(remove_component({transform_phasor(current)}, {earlier}, 0, kPerMille)) <
+             tolerance + kSignatureTolerancePerMille * compute_magnitude(earlier) / kPerMille;
     });
   }
 

@@ -175,6 +175,14 @@ Differential make_differential(const ZoneSettings& settings, ZoneRecords records
   return differential;
 }
 
+Differential make_checkpoint_differential(const ZoneSettings& settings, ZoneRecords records, std::size_t index) {
+  Differential differential(settings);
+  for (const TerminalRecord* record : records) {
+    differential.add_checkpoint(record->checkpoints[index]);
+  }
+  return differential;
+}
+
 std::array<DifferentialValues, kDifferentialElementCount> compute_differential(const ZoneSettings& settings,
                                                                                ZoneRecords records) {
   return make_differential(settings, records).get_values();

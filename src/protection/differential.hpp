@@ -74,6 +74,9 @@ class Differential {
 /// Returns the differential of the present currents. No record may be missing.
 Differential make_differential(const ZoneSettings& settings, ZoneRecords records);
 
+/// Returns the differential of the checkpoints at `index`, which every record must have.
+Differential make_checkpoint_differential(const ZoneSettings& settings, ZoneRecords records, std::size_t index);
+
 /// Returns the values of each differential element, for reports. No record may be missing.
 std::array<DifferentialValues, kDifferentialElementCount> compute_differential(const ZoneSettings& settings,
                                                                                ZoneRecords records);

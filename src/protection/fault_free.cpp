@@ -30,11 +30,7 @@ bool is_bus_fault_free(ZoneRecords records, std::size_t index, bool allows_under
 }
 
 bool exceeds_dropout(const ZoneSettings& settings, ZoneRecords records, std::size_t index) {
-  Differential differential(settings);
-  for (const TerminalRecord* record : records) {
-    differential.add_checkpoint(record->checkpoints[index]);
-  }
-  return differential.exceeds_characteristic(kDropoutPercent);
+  return make_checkpoint_differential(settings, records, index).exceeds_characteristic(kDropoutPercent);
 }
 
 bool is_branch_fault_free(ZoneSettings settings, ZoneRecords records, std::size_t index, bool allows_undervoltage) {

@@ -160,13 +160,12 @@ class ZoneEvaluation {
   }
 
   CheckpointState classify_checkpoint(std::size_t index) const {
-    Differential differential(settings_);
     for (const TerminalRecord* record : records_) {
       if (index >= record->checkpoints.size() || !record->checkpoints[index].is_usable()) {
         return CheckpointState::unknown;
       }
-      differential.add_checkpoint(record->checkpoints[index]);
     }
+    const Differential differential = make_checkpoint_differential(settings_, records_, index);
     if (!differential.exceeds_characteristic(kDropoutPercent)) {
       return CheckpointState::healthy;
     }

@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include "closed_loop/harness/failure_sweep.hpp"
+
+namespace wabp {
+namespace {
+
+void expect_no_healthy_branch_trip(std::initializer_list<std::uint64_t> cases) {
+  using enum SweepFinding;
+  for (const std::uint64_t seed : cases) {
+    SweepResult result = run_failure_sweep({.first_case = seed, .case_count = 1});
+    EXPECT_EQ(result.counts[healthy_branch_trip] + result.counts[indistinguishable_trip], 0) << result.details;
+  }
+}
+
+TEST(BranchSecurityTest, IgnoresAClosureOntoAnExternalFaultWithUntestedCts) {
+  expect_no_healthy_branch_trip({6014022, 6019354, 20021523, 20220919, 20248543, 20218975, 21009039, 21858526});
+}
+
+TEST(BranchSecurityTest, IgnoresTwoCtsThatOpenAsABusFaultRaisesTheHealthyPhasesVoltage) {
+  expect_no_healthy_branch_trip({6059549, 21111569});
+}
+
+TEST(BranchSecurityTest, IgnoresTwoCtsThatFailInTheFirstCycleOfAThroughFault) {
+  expect_no_healthy_branch_trip({20024243, 21381941, 21534783, 21784486});
+}
+
+TEST(BranchSecurityTest, IgnoresAReversalThatASecondFailedCtCancelsInTheBusSum) {
+  expect_no_healthy_branch_trip({21161735, 21524753, 21575391, 21599502, 21829011, 21865152});
+}
+
+TEST(BranchSecurityTest, IgnoresTwoReversedCtsThatSaturate) { expect_no_healthy_branch_trip({22557983}); }
+
+TEST(BranchSecurityTest, IgnoresAnOpenCtThatRecovers) { expect_no_healthy_branch_trip({21379989}); }
+
+}  // namespace
+}  // namespace wabp
