@@ -115,13 +115,25 @@ On real processes, a replaced witness rejected commands as `unproven_epoch` for 
 that, and scripted tests reproduce both. It could not verify its own earlier grant; it now tags that grant with a key that it
 shares with another substation. And a returned witness's tags shared no instant with the others' until the next renewal.
 
-## Not solved
+## Lost frames before a crash
 
-The final campaign, on fresh seeds, left 15 misses in 186,900 faults of the three holder classes with equal paths: 99.992%,
+The campaign at 9e14047, on fresh seeds, left 15 misses in 186,900 faults of the three holder classes with equal paths: 99.992%,
 so a class of 30,000 passes or fails by chance. In each, the holder failed 2.3 to 4.2 ms after the standby's evidence.
 Three traces show lost frames directly, as a later evidence tick; in the others I did not check the frames.
 
 If loss delays the holder's evidence by 2 ms or more and the holder then fails, the standby's deadline is too near. Two
-remedies were rejected by reasoning only. Duplicating urgent frames adds datagrams, which are the limit between machines.
+more misses, in 25,000 faults, confirmed it: the holder decided 2.0 and 2.9 ms after the standby.
+
 Switching whenever the holder has not commanded in time needs delays that a witness does not know, and hands over
-without any failure.
+without any failure, so it was not built. Duplicating urgent frames was first rejected too, because datagrams are the
+limit between machines. That was wrong: only the substations near the fault need it, and only for its first ticks.
+Offline, on 10,434 frames that decisions rested on, in storms with many weak faults:
+
+| Sent twice | Share of those frames | Datagrams a millisecond added to about 50 |
+|---|---|---|
+| First 3 ticks in which a voltage falls 0.03 or a forward current rises 0.3 pu | 64% | 0.2 |
+| The same with 0.01 and 0.1 | 76% | 0.7 |
+| First 6 ticks, counting a voltage's rotation too | 82% | 1.9 |
+
+The middle thresholds were built, with four ticks. With the holder paused at each decision and losing 5% of its frames
+in bursts of two, in areas of 14 substations, misses fell from 37 to 9 of 3,000 bolted faults, and from 29 to 12 at 25 ohm.

@@ -8,7 +8,7 @@
 namespace wabp {
 namespace {
 
-// journal/delay-spikes.md compares other values.
+// journal/delay-spikes.md explains these values.
 constexpr Duration kMinSpikeHeight = 2ms;
 /// A delay that lasts longer is a route change, which the grants follow within a round trip.
 constexpr Duration kMaxSpikeLength = 80ms;
