@@ -27,6 +27,7 @@ struct TerminalMeasurement {
   bool is_breaker_closed = true;
   bool is_valid = false;
   /// Largest second-harmonic current of any phase. It restrains a transformer's differential during inrush.
+  /// Exactly 0 only from a source whose phasors follow each step with a straight ramp.
   double second_harmonic_pu = 0;
 };
 

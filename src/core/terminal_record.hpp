@@ -87,6 +87,7 @@ struct BranchVoltages {
   /// BranchImpedance::share, in units of 1 / kImpedanceShareUnits. 0 if the bus VT does not measure the branch.
   std::uint8_t impedance_share = 0;
   /// The largest change of a phase current in the last tick, with the exponent of the record's currents.
+  /// Negative if the phasors are estimated from waveforms, whose transients ripple; it is then the recent peak.
   std::int16_t current_step = 0;
   /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 to 7: kCtSteadyBit to
   /// kReversalVisibleBit.

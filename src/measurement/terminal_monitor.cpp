@@ -32,6 +32,8 @@ constexpr double kMinReverseVoltageStepPu = 0.003;
 constexpr double kMinStepChangePu = 0.02;
 /// An inception between two ticks changes the steps of both, and each is compared with the step two ticks earlier.
 constexpr std::chrono::milliseconds kInceptionDuration = 3ms;
+constexpr double kMinLastingDistortionPu = 0.05;
+constexpr double kStepToSecondHarmonicRatio = 0.25;
 constexpr double kUndervoltageCurrentLimitPu = 1;
 constexpr double kMinLoadVoltagePu = 0.9;
 /// A current, or a CT's error, stays in the phasor filter for at most this long.
@@ -83,6 +85,9 @@ PhaseSet find_conducting_phases(const ThreePhase& current, const ThreePhase& ear
   }
   return phases;
 }
+
+/// Only a source that estimates its phasors from waveforms measures a second harmonic, if only that of its noise.
+bool has_ripple(const TerminalMeasurement& measurement) { return measurement.second_harmonic_pu > 0; }
 
 bool is_element_zone(const ZoneConfig& zone, TerminalId terminal) {
   return (zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer) &&
@@ -155,22 +160,46 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   if (ct.status != CtStatus::verified) {
     record.currents.overcurrent_phases |= kCtUnverifiedBit;
   }
-  if ((reverse_fault.any() && bus.sample.tick >= last_forward_inception_ + kMaxReferenceAge) ||
-      bus.sample.tick < last_distortion_ + kFilterHoldTime) {
+  is_overcurrent_distorted_ &= overcurrent.any();
+  if (may_have_external_fault(measurement, direction, reverse_fault, bus.sample.tick)) {
     ct.evidence |= kExternalFaultBit;
   }
   const PhaseSet decaying_phases =
       encode_phases(~find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio));
   const bool is_steady =
       ct.status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
-  update_voltages(bus, current_step,
+  update_voltages(bus, track_step_peak(measurement, current_step, bus.sample.tick),
                   (~decaying_phases).to_ulong() | ct.evidence | (is_steady ? kCtSteadyBit : 0U) |
                       (bus.may_saturation_cancel ? 0U : kSaturationVisibleBit),
                   record);
 }
 
-void TerminalMonitor::update_voltages(const BusConditions& bus, const ThreePhase& current_step,
-                                      std::uint8_t ct_evidence, TerminalRecord& record) const {
+bool TerminalMonitor::may_have_external_fault(const TerminalMeasurement& measurement, Direction direction,
+                                              PhaseSet reverse_fault, Tick tick) const {
+  // With a ripple, the steps of every fault current point both ways.
+  const bool is_reverse_fault_latest = has_ripple(measurement)
+                                           ? direction == Direction::reverse ||
+                                                 get_min_magnitude(measurement.current) < kDecayNoisePu ||
+                                                 tick < last_reverse_inception_ + kFilterHoldTime / 2
+                                           : tick >= last_forward_inception_ + kMaxReferenceAge;
+  return (reverse_fault.any() && is_reverse_fault_latest) || is_overcurrent_distorted_ ||
+         tick < last_distortion_ + kFilterHoldTime;
+}
+
+/// Returns BranchVoltages::current_step in pu. A ripple takes the steps to zero twice a cycle, but not the second
+/// harmonic.
+double TerminalMonitor::track_step_peak(const TerminalMeasurement& measurement, const ThreePhase& current_step,
+                                        Tick tick) {
+  const double step_pu = get_max_magnitude(current_step);
+  if (!has_ripple(measurement)) {
+    return step_pu;
+  }
+  recent_steps_pu_[static_cast<std::size_t>(tick.time_since_epoch().count()) % recent_steps_pu_.size()] = step_pu;
+  return -std::max(std::ranges::max(recent_steps_pu_), kStepToSecondHarmonicRatio * measurement.second_harmonic_pu);
+}
+
+void TerminalMonitor::update_voltages(const BusConditions& bus, double step_pu, std::uint8_t ct_evidence,
+                                      TerminalRecord& record) const {
   record.voltages = {};
   if (!is_disturbed(record.direction) && !record.is_ct_unverified() &&
       !(record.has_flag(TerminalFlag::undervoltage) && record.has_flag(TerminalFlag::breaker_closed))) {
@@ -178,11 +207,11 @@ void TerminalMonitor::update_voltages(const BusConditions& bus, const ThreePhase
   }
   if (const std::optional<ThreePhase> voltages = compensator_.divide_by_impedance(bus.sample.voltage)) {
     const PhaseCurrents encoded = encode_currents<std::int16_t>(*voltages, {});
-    const double step = std::ldexp(get_max_magnitude(current_step) * kCurrentUnitsPerPu, -record.currents.exponent);
+    const double step = std::floor(std::ldexp(step_pu * kCurrentUnitsPerPu, -record.currents.exponent));
     // For a cycle after the breaker closes, the phasor filter holds a bus voltage that was not the branch's.
     const bool is_branch_voltage = breaker_.is_steadily_closed(bus.sample.tick) && !bus.has_failed_vt;
     record.voltages = {encoded.exponent, encoded.mantissas, is_branch_voltage ? impedance_share_ : std::uint8_t{},
-                       static_cast<std::int16_t>(std::min<double>(step, INT16_MAX)), ct_evidence};
+                       static_cast<std::int16_t>(std::clamp<double>(step, -INT16_MAX, INT16_MAX)), ct_evidence};
     record.currents.overcurrent_phases |= kHasVoltagesBit;
   }
 }
@@ -227,6 +256,7 @@ void TerminalMonitor::track_inceptions(const ThreePhase& current_step, const Bus
   }
   if (get_max_magnitude(voltage_change) < kMinReverseVoltagePu) {
     last_distortion_ = bus.sample.tick;
+    is_overcurrent_distorted_ |= get_max_magnitude(current_change) > kMinLastingDistortionPu;
   }
   if (!has_voltage_fallen(bus.sample.voltage, voltage_change)) {
     return;

@@ -66,7 +66,10 @@ class TerminalMonitor {
                               bool is_disturbed);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
                        std::uint8_t overcurrent_phases, TerminalRecord& record);
-  void update_voltages(const BusConditions& bus, const ThreePhase& current_step, std::uint8_t ct_evidence,
+  bool may_have_external_fault(const TerminalMeasurement& measurement, Direction direction, PhaseSet reverse_fault,
+                               Tick tick) const;
+  double track_step_peak(const TerminalMeasurement& measurement, const ThreePhase& current_step, Tick tick);
+  void update_voltages(const BusConditions& bus, double step_pu, std::uint8_t ct_evidence,
                        TerminalRecord& record) const;
 
   CurrentCompensator compensator_;
@@ -81,10 +84,14 @@ class TerminalMonitor {
   ThreePhase previous_current_{};
   /// Newest first.
   std::array<Step, 2> previous_steps_{};
+  /// Half a cycle of steps, in pu, by tick.
+  std::array<double, 10> recent_steps_pu_{};
   Tick last_forward_inception_;
   Tick last_reverse_inception_;
   /// The last change of the current's slope without one of the voltage's.
   Tick last_distortion_;
+  /// Such a change was large, and the overcurrent in which it happened still flows.
+  bool is_overcurrent_distorted_ = false;
   std::optional<double> load_pu_;
   std::array<Tick, 3> overcurrent_until_{};
   std::array<Tick, 3> reverse_inception_until_{};

@@ -15,6 +15,10 @@ constexpr std::int64_t kMaxRotationPerMille = 45;
 constexpr std::int64_t kClockErrorPerMille = 100;
 /// Two equal currents whose CTs' ratios differ by 1.2% deviate from half their sum by this share of it.
 constexpr std::int64_t kRatioErrorPerMille = 3;
+/// A phasor's ripple, and that of the voltage across an inductance, is at most this multiple of its largest step.
+constexpr std::int64_t kRippleStepMultiple = 4;
+/// A current that leaves the phasor filter ripples by this share.
+constexpr std::int64_t kRipplePerMille = 300;
 constexpr std::int64_t kMaxUnexplainedPerMille = 600;
 constexpr std::int64_t kCurrentNoise = kCurrentUnitsPerPu / 50;
 /// The charging bound is at least a tenth of the compensated charging current, and about all of it in an undervoltage.
@@ -88,6 +92,7 @@ class BranchCheck {
       differential_ =
           make_phases([&](std::size_t phase) { return differential_[phase] + decode_phase(end->currents, phase); });
       current_step_ += end->has_voltages() ? std::abs(end->voltages.current_step * get_scale(end->currents)) : 0;
+      ripple_ += get_ripple_bound(*end);
       has_failed_vt_ |= end->has_flag(TerminalFlag::instrument_failed) && end->has_flag(TerminalFlag::breaker_closed) &&
                         !end->is_ct_unverified();
     }
@@ -113,7 +118,7 @@ class BranchCheck {
       return (!has_settled() && !reads_most(end)) || resembles_open_ct(end, get_max_charging(end)) ||
              may_be_reversed(end);
     }
-    const bool may_be_masked = !end.has_ct_evidence(kReversalVisibleBit) && equals_reversed_ct(end);
+    const bool may_be_masked = !has_ramp_evidence(end, kReversalVisibleBit) && equals_reversed_ct(end);
     if (!has_settled()) {
       return resembles_open_ct(end, 0) || may_be_masked;
     }
@@ -133,7 +138,7 @@ class BranchCheck {
   /// Returns whether saturation of the end's CT can explain the differential current of get_fault_phase().
   bool may_be_saturated(const TerminalRecord& end) const {
     return end.has_flag(TerminalFlag::bus_unbalanced) || end.is_ct_unverified() ||
-           !((has_settled() && reads_most(end)) || end.has_ct_evidence(kSaturationVisibleBit) ||
+           !((has_settled() && reads_most(end)) || has_ramp_evidence(end, kSaturationVisibleBit) ||
              is_cleared_by_voltages(end, kImpedanceErrorPerMille));
   }
 
@@ -144,10 +149,16 @@ class BranchCheck {
     return current_step_ < kSettledStepPerMille * compute_max_magnitude(differential_) / kPerMille;
   }
 
+  /// For evidence that the substation derives from a straight ramp.
+  bool has_ramp_evidence(const TerminalRecord& end, unsigned bits) const {
+    return end.has_ct_evidence(bits) && (ripple_ == 0 || has_settled());
+  }
+
   /// No failed or saturated CT reads more than the other ends' current.
   bool reads_most(const TerminalRecord& end) const {
     const IntegerPhasor reading = decode_phase(end.currents, get_fault_phase());
-    return compute_norm(reading) > compute_norm(differential_[get_fault_phase()] - reading);
+    return compute_magnitude(reading) >
+           compute_magnitude(differential_[get_fault_phase()] - reading) + (ripple_ > 0 ? current_step_ / 2 : 0);
   }
 
   /// A closure at the end's bus points to a fault behind it only if the branch was already energized.
@@ -180,7 +191,8 @@ class BranchCheck {
         std::max(compute_max_magnitude(through_current), compute_max_magnitude(decode_phases(other.currents)));
     const bool may_other_be_wrong = other.has_flag(TerminalFlag::bus_unbalanced) ||
                                     (other.is_ct_unverified() && !other.has_ct_evidence(kCtSteadyBit));
-    return kCurrentNoise + (may_other_be_wrong ? std::abs(other.currents.error_bound * get_scale(other.currents)) : 0) +
+    return kCurrentNoise + ripple_ +
+           (may_other_be_wrong ? std::abs(other.currents.error_bound * get_scale(other.currents)) : 0) +
            (kVoltageErrorPerMille * compute_max_magnitude(decode_phases(end.voltages)) +
             impedance_error_per_mille * largest_current) /
                kPerMille;
@@ -192,7 +204,7 @@ class BranchCheck {
     const bool is_multiphase = std::ranges::count_if(differential_, [&](IntegerPhasor current) {
                                  return 2 * compute_norm(current) > compute_norm(differential_[phase]);
                                }) > 1;
-    return !end.has_ct_evidence(is_multiphase ? (1U << kPhaseCount) - 1 : 1U << phase) &&
+    return !has_ramp_evidence(end, is_multiphase ? (1U << kPhaseCount) - 1 : 1U << phase) &&
            is_filter_remainder(end, phase, decode_phase(end.currents, phase), kCurrentNoise + tolerance);
   }
 
@@ -252,7 +264,8 @@ class BranchCheck {
       const IntegerPhasor earlier =
           has_settled() ? IntegerPhasor{} : transform_phasor(decode_phase(checkpoint.currents, phase));
       return compute_max_magnitude(remove_component({transform_phasor(current)}, {earlier}, 0, kPerMille)) <
-             tolerance + kSignatureTolerancePerMille * compute_magnitude(earlier) / kPerMille;
+             tolerance +
+                 (ripple_ > 0 ? kRipplePerMille : kSignatureTolerancePerMille) * compute_magnitude(earlier) / kPerMille;
     });
   }
 
@@ -260,10 +273,17 @@ class BranchCheck {
   IntegerPhases differential_{};
   /// Bounds the change of `differential_` in the last tick.
   std::int64_t current_step_ = 0;
+  /// The sum of the ends' get_ripple_bound().
+  std::int64_t ripple_ = 0;
   bool has_failed_vt_ = false;
 };
 
 }  // namespace
+
+std::int64_t get_ripple_bound(const TerminalRecord& end) {
+  return end.has_voltages() ? kRippleStepMultiple * std::max(-end.voltages.current_step, 0) * get_scale(end.currents)
+                            : 0;
+}
 
 bool may_be_ct_error(ZoneRecords records) {
   const BranchCheck check(records);

@@ -4,6 +4,9 @@
 
 namespace wabp {
 
+/// Returns how far a transient may have taken the end's currents from a straight ramp, in current units.
+std::int64_t get_ripple_bound(const TerminalRecord& end);
+
 /// Returns whether a branch's differential current may be the error of one end's CT that the record's error bound does
 /// not cover; see docs/fault-rule.md. No record may be missing.
 bool may_be_ct_error(ZoneRecords records);

@@ -64,6 +64,7 @@ class Differential {
   std::array<Element, kDifferentialElementCount> elements_{};
   std::int64_t error_bound_ = 0;
   std::int64_t charging_bound_ = 0;
+  std::int64_t ripple_bound_ = 0;
   /// Bit sets of the phases with overcurrent at one or more terminals, and at two or more.
   unsigned overcurrent_phases_ = 0;
   unsigned through_fault_phases_ = 0;

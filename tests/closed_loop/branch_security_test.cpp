@@ -5,10 +5,11 @@
 namespace wabp {
 namespace {
 
-void expect_no_healthy_branch_trip(std::initializer_list<std::uint64_t> cases) {
+void expect_no_healthy_branch_trip(std::initializer_list<std::uint64_t> cases, bool has_fourier_filter = false) {
   using enum SweepFinding;
   for (const std::uint64_t seed : cases) {
-    SweepResult result = run_failure_sweep({.first_case = seed, .case_count = 1});
+    SweepResult result =
+        run_failure_sweep({.first_case = seed, .case_count = 1, .has_fourier_filter = has_fourier_filter});
     EXPECT_EQ(result.counts[healthy_branch_trip] + result.counts[indistinguishable_trip], 0) << result.details;
   }
 }
@@ -29,9 +30,17 @@ TEST(BranchSecurityTest, IgnoresAReversalThatASecondFailedCtCancelsInTheBusSum) 
   expect_no_healthy_branch_trip({21161735, 21524753, 21575391, 21599502, 21829011, 21865152});
 }
 
-TEST(BranchSecurityTest, IgnoresTwoReversedCtsThatSaturate) { expect_no_healthy_branch_trip({22557983}); }
+TEST(BranchSecurityTest, IgnoresTwoReversedCtsThatSaturate) { expect_no_healthy_branch_trip({22174632, 22557983}); }
 
 TEST(BranchSecurityTest, IgnoresAnOpenCtThatRecovers) { expect_no_healthy_branch_trip({21379989}); }
+
+TEST(BranchSecurityTest, IgnoresAFailedCtInTheTransientOfTheFourierFilter) {
+  expect_no_healthy_branch_trip({23000106, 23000136, 23000279, 23000522, 23000714, 23000869, 23001209}, true);
+}
+
+TEST(BranchSecurityTest, IgnoresSaturationInTheTransientOfTheFourierFilter) {
+  expect_no_healthy_branch_trip({23001890, 23002010, 23003514, 23009820, 23012949, 23013365, 23017747}, true);
+}
 
 }  // namespace
 }  // namespace wabp
