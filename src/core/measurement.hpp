@@ -21,6 +21,9 @@ struct BusMeasurement {
   bool is_valid = false;
 };
 
+/// The noise of TerminalMeasurement::tick_current over that of `current`: about the root of the ticks in a cycle.
+inline constexpr double kTickNoiseGain = 4;
+
 struct TerminalMeasurement {
   /// Positive from the bus into the element.
   ThreePhase current{};
@@ -29,6 +32,9 @@ struct TerminalMeasurement {
   /// Largest second-harmonic current of any phase. It restrains a transformer's differential during inrush.
   /// Exactly 0 only from a source whose phasors follow each step with a straight ramp.
   double second_harmonic_pu = 0;
+  /// The last tick's share of `current`, scaled to a whole cycle. It holds nothing from before that tick, but has more
+  /// noise and, from waveforms, a ripple as large as itself. A source that leaves it 0 delays or loses bus trips.
+  ThreePhase tick_current{};
 };
 
 /// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.

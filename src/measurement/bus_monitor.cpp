@@ -63,6 +63,7 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       classifier_(find_parallel_circuits(config, terminals_), find_source_terminals(config, terminals_),
                   config.frequency_hz) {
   sample_.currents.resize(terminals_.size());
+  sample_.tick_currents.resize(terminals_.size());
 }
 
 std::vector<BusMonitor::Terminal> BusMonitor::make_terminals(const SubstationConfig& config, const BusConfig& bus) {
@@ -183,11 +184,13 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     const std::size_t index = terminals_[position].index;
     if (index >= measurement.terminals.size() || !measurement.terminals[index].is_valid ||
-        !std::isfinite(measurement.terminals[index].second_harmonic_pu)) {
+        !std::isfinite(measurement.terminals[index].second_harmonic_pu +
+                       sum_norms(measurement.terminals[index].tick_current))) {
       return false;
     }
     const TerminalMeasurement& reading = measurement.terminals[index];
     sample_.currents[position] = reading.current;
+    sample_.tick_currents[position] = reading.tick_current;
     sample_.closed_breakers[position] = reading.is_breaker_closed;
     sample_.mismatch = subtract_phasors(sample_.mismatch, reading.current);
     sample_.restraint_pu = std::max(sample_.restraint_pu, get_max_magnitude(reading.current));

@@ -36,6 +36,8 @@ struct BusSample {
   double mismatch_pu = 0;
   /// The largest phase current of any terminal.
   double restraint_pu = 0;
+  /// See TerminalMeasurement::tick_current.
+  std::vector<ThreePhase> tick_currents = currents;
 };
 
 }  // namespace wabp

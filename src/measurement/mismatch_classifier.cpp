@@ -14,14 +14,12 @@ constexpr Duration kMaxBaselineAge = 4ms;
 constexpr Duration kMaxOnsetAge = 24ms;
 
 /// In each tick.
-constexpr double kSteepVoltageDropPu = 0.002;
+constexpr double kSteepVoltageStepPu = 0.002;
 constexpr double kEnergizedVoltagePu = 0.8;
 constexpr double kMinVoltageChangePu = 0.001;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
 constexpr int kSteadySampleCount = 22;
-/// The noise of the unfiltered mismatch.
-constexpr double kMaxDistortionPu = 0.2;
 constexpr double kResistanceTolerance = 0.12;
 /// The limit for any bus fault, and for one whose currents a failed CT explains as well.
 constexpr ReactanceLimit kReactanceLimit{kVoltageErrorPu, 0.25};
@@ -48,6 +46,7 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
     state_ = BusState::unbalanced;
     onset_tick_ = sample.tick;
     onset_.start_analysis(history);
+    passive_loads_ = onset_.get_synchronous_loads() & ~source_terminals_;
   }
   if (state_ == BusState::unbalanced) {
     onset_.on_sample(history, supervisor.get_loads());
@@ -80,21 +79,21 @@ const BusSample& MismatchClassifier::get_load_sample() const {
 BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, bool has_baseline,
                                                const LoadEstimator& loads) {
   const BusSample& sample = history.get_sample(0);
+  if (has_settled(sample)) {
+    passive_loads_ &= find_passive_loads(sample, get_load_sample());
+  }
   const MismatchExplanations candidates = find_candidates(sample);
   identify_failed_cts(sample, has_baseline, candidates);
   // A second failure would change the mismatch so that no single one explains it.
-  const bool began_with_failure =
-      distrusted_cts_.any() ||
-      (!onset_.is_inception() && !onset_.get_explanations().is_saturation && !onset_.get_explanations().is_empty());
+  const bool began_with_failure = distrusted_cts_.any() || onset_.is_ct_failure();
   const bool may_be_fault = has_baseline && suspect_cts_.none() && !began_with_failure;
-  const MismatchExplanations last_cycle = explain_last_cycle(history, loads);
-  MismatchExplanations explanations = onset_.get_explanations() & candidates;
-  if (onset_.has_settled(sample)) {
-    explanations.open_cts &= last_cycle.open_cts | find_rising_currents(sample, history.get_sample(2));
-  }
+  const MismatchExplanations explanations = onset_.get_explanations() & candidates;
+  const MismatchExplanations last_cycle =
+      explain_mismatch(estimate_last_cycle(history, loads),
+                       sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers, true);
   count_steady_fault_sample(sample, may_be_fault && (explanations & last_cycle).is_empty());
   const bool is_recent_inception =
-      onset_.get_voltage_drop() > kSteepVoltageDropPu && sample.tick < onset_tick_ + kMaxOnsetAge;
+      onset_.get_voltage_step() > kSteepVoltageStepPu && sample.tick < onset_tick_ + kMaxOnsetAge;
   if ((may_be_fault && is_recent_inception && explanations.is_empty()) || steady_fault_count_ >= kSteadySampleCount) {
     return BusState::faulted;
   }
@@ -115,35 +114,25 @@ void MismatchClassifier::identify_failed_cts(const BusSample& sample, bool has_b
   }
 }
 
-MismatchExplanations MismatchClassifier::explain_last_cycle(const SampleHistory& history,
-                                                            const LoadEstimator& loads) const {
-  const BusSample& sample = history.get_sample(0);
-  const bool is_undistorted = onset_.has_settled(sample) && onset_.get_distortion() < kMaxDistortionPu &&
-                              is_resistive_mismatch(sample, kAmbiguousReactanceLimit);
-  BusEstimate estimate = estimate_last_cycle(history, loads);
-  for (PhaseEstimate& phase : estimate) {
-    phase.mismatch.uncertainty_pu = is_undistorted ? onset_.get_distortion() : 0;
-  }
-  return explain_mismatch(estimate, sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers,
-                          !is_undistorted);
-}
-
 /// Returns the CT errors that must be ruled out. In a bus fault, a load reads like an open CT and each of two equal
 /// sources like a reversed one. They are exempt only if the mismatch began with the fault, and no reactance lies
 /// between the bus and the fault.
 MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample) const {
-  if (!onset_.has_settled(sample) || !onset_.is_inception() || onset_.get_explanations().is_saturation ||
-      onset_tick_ > last_verified_tick_ + 2ms || !is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
+  const BusSample& load_sample = get_load_sample();
+  if (!has_settled(sample) || onset_.get_explanations().is_saturation || onset_tick_ > last_verified_tick_ + 2ms ||
+      !is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
     return {};
   }
-  const BusSample& load_sample = get_load_sample();
-  TerminalSet loads = find_passive_loads(sample, load_sample) & onset_.get_synchronous_loads() & ~source_terminals_;
+  TerminalSet loads = passive_loads_;
   // A circuit whose parallel one feeds the fault has a source too.
   const TerminalSet paired = find_equal_circuits(load_sample, parallel_circuits_);
   for (std::size_t index = 0; index < parallel_circuits_.size(); ++index) {
     loads[index] = loads[index] && !(paired[index] && (parallel_circuits_[index] & paired & ~loads).any());
   }
-  return {.open_cts = ~loads, .reversed_cts = ~find_equal_circuits(sample, parallel_circuits_)};
+  // During another fault, a change of the voltage does not show that the mismatch began with an inception.
+  const bool was_healthy = get_min_magnitude(load_sample.voltage) > kEnergizedVoltagePu;
+  const TerminalSet equal_sources = was_healthy ? find_equal_circuits(sample, parallel_circuits_) : TerminalSet{};
+  return {.open_cts = ~loads, .reversed_cts = ~equal_sources};
 }
 
 void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool may_be_fault) {

@@ -36,7 +36,7 @@ class MismatchClassifier {
   void on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor);
   const BusSample& get_load_sample() const;
   BusState classify_mismatch(const SampleHistory& history, bool has_baseline, const LoadEstimator& loads);
-  MismatchExplanations explain_last_cycle(const SampleHistory& history, const LoadEstimator& loads) const;
+  bool has_settled(const BusSample& sample) const { return sample.tick >= onset_tick_ + 1ms * SampleHistory::kMaxAge; }
   void identify_failed_cts(const BusSample& sample, bool has_baseline, const MismatchExplanations& candidates);
   MismatchExplanations find_candidates(const BusSample& sample) const;
   void count_steady_fault_sample(const BusSample& sample, bool may_be_fault);
@@ -46,6 +46,8 @@ class MismatchClassifier {
   BusState state_ = BusState::balanced;
   MismatchOnset onset_;
   BusSample energized_sample_;
+  /// Terminals whose current has followed the voltage throughout the present mismatch.
+  TerminalSet passive_loads_;
   TerminalSet suspect_cts_;
   /// CTs whose change explained the present mismatch while the voltage was still undisturbed.
   TerminalSet distrusted_cts_;

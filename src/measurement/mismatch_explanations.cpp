@@ -1,5 +1,7 @@
 #include "measurement/mismatch_explanations.hpp"
 
+#include <limits>
+
 #include "core/phasor_math.hpp"
 #include "measurement/mismatch_signatures.hpp"
 
@@ -9,9 +11,17 @@ namespace {
 /// The current that a saturated CT loses, over its reading, is in the triangle of 0 and these: it lags by 40 to 80
 /// degrees, and is up to 1.8 times as large.
 constexpr std::array<Phasor, 2> kSaturationLosses{Phasor{1.379, -1.157}, Phasor{0.313, -1.773}};
-constexpr double kMaxSaturationLossRatio = 1.8;
 /// The triangle's outward unit normals.
 constexpr std::array<Phasor, 3> kSaturationNormals{Phasor{0.643, 0.766}, Phasor{-0.985, -0.174}, Phasor{0.5, -0.866}};
+/// The most that a saturated CT loses, over its reading and over its true current.
+constexpr double kMaxLossRatio = 1.8;
+constexpr double kMaxLostShare = 0.7;
+constexpr std::size_t kSaturationAge = kMinTimeToSaturate / 1ms;
+/// The ripple of two tick currents a quarter cycle apart cancels in the sum of their norms, to within this ratio.
+constexpr std::size_t kQuarterCycleAge = 4;
+constexpr double kMaxSteadyNormRatio = 2.2;
+/// A tick's result counts only if the next confirms it, so a lower noise limit suffices.
+constexpr double kConfirmedNoiseShare = 0.7;
 
 double project_phasor(Phasor phasor, Phasor direction) { return multiply_phasor(phasor, std::conj(direction)).real(); }
 
@@ -22,9 +32,7 @@ bool is_within_saturation(const PhaseEstimate& estimate, double tolerance_pu) {
   for (std::size_t index = 0; index < estimate.terminals.size(); ++index) {
     const CurrentEstimate& terminal = estimate.terminals[index];
     saturable_cts[index] =
-        get_magnitude(terminal.current) + terminal.uncertainty_pu + estimate.noise_gain * kCtNoisePu / 2 >
-        terminal.saturation_pu;
-    tolerance_pu += saturable_cts[index] ? kMaxSaturationLossRatio * terminal.uncertainty_pu : 0;
+        get_magnitude(terminal.current) + estimate.noise_gain * kCtNoisePu / 2 > terminal.saturation_pu;
   }
   const auto is_separating = [&](Phasor direction) {
     double limit = tolerance_pu * get_magnitude(direction);
@@ -35,9 +43,9 @@ bool is_within_saturation(const PhaseEstimate& estimate, double tolerance_pu) {
             {0.0, project_phasor(kSaturationLosses[0], relative), project_phasor(kSaturationLosses[1], relative)});
       }
     }
-    return project_phasor(estimate.mismatch.current, direction) > limit;
+    return project_phasor(estimate.mismatch, direction) > limit;
   };
-  bool is_outside = is_separating(estimate.mismatch.current);
+  bool is_outside = is_separating(estimate.mismatch);
   for (std::size_t index = 0; !is_outside && index < estimate.terminals.size(); ++index) {
     is_outside = saturable_cts[index] && std::ranges::any_of(kSaturationNormals, [&](Phasor normal) {
                    return is_separating(multiply_phasor(normal, estimate.terminals[index].current));
@@ -49,7 +57,7 @@ bool is_within_saturation(const PhaseEstimate& estimate, double tolerance_pu) {
 /// Returns the largest mismatch that unsaturated, healthy CTs can cause in `estimate`.
 double compute_tolerance(const PhaseEstimate& estimate) {
   double tolerance_pu =
-      estimate.mismatch.uncertainty_pu + estimate.noise_gain * kCtNoisePu * std::sqrt(estimate.terminals.size());
+      estimate.uncertainty_pu + estimate.noise_gain * kCtNoisePu * std::sqrt(estimate.terminals.size());
   for (const CurrentEstimate& terminal : estimate.terminals) {
     tolerance_pu += kCtAccuracyRatio * get_magnitude(terminal.current);
   }
@@ -58,7 +66,7 @@ double compute_tolerance(const PhaseEstimate& estimate) {
 
 void reverse_current(PhaseEstimate& estimate, std::size_t index) {
   Phasor& current = estimate.terminals[index].current;
-  estimate.mismatch.current += 2.0 * current;
+  estimate.mismatch += 2.0 * current;
   current = -current;
 }
 
@@ -67,9 +75,8 @@ TerminalSet find_reversal_explanations(PhaseEstimate estimate, TerminalSet candi
   for (std::size_t index = 0; index < estimate.terminals.size(); ++index) {
     if (candidates[index]) {
       reverse_current(estimate, index);
-      const double limit_pu = tolerance_pu + 2 * estimate.terminals[index].uncertainty_pu;
-      candidates[index] = may_be_saturated ? is_within_saturation(estimate, limit_pu)
-                                           : get_magnitude(estimate.mismatch.current) < limit_pu;
+      candidates[index] = may_be_saturated ? is_within_saturation(estimate, tolerance_pu)
+                                           : get_magnitude(estimate.mismatch) < tolerance_pu;
       reverse_current(estimate, index);
     }
   }
@@ -80,35 +87,79 @@ TerminalSet find_zero_currents(const PhaseEstimate& estimate) {
   TerminalSet terminals;
   for (std::size_t index = 0; index < estimate.terminals.size(); ++index) {
     const CurrentEstimate& terminal = estimate.terminals[index];
-    terminals[index] =
-        get_magnitude(terminal.current) < terminal.uncertainty_pu + estimate.noise_gain * kNoiseCurrentPu;
+    terminals[index] = get_magnitude(terminal.current) < estimate.noise_gain * kNoiseCurrentPu;
   }
   return terminals;
 }
 
+/// Returns the current that leaves the bus, in the direction of the mismatch, through CTs that it can saturate.
+double sum_saturable_outflows(const PhaseEstimate& estimate) {
+  double outflow_pu = 0;
+  for (const CurrentEstimate& terminal : estimate.terminals) {
+    const double current_pu = get_magnitude(terminal.current);
+    outflow_pu +=
+        current_pu > terminal.saturation_pu && project_phasor(terminal.current, estimate.mismatch) > 0 ? current_pu : 0;
+  }
+  return outflow_pu;
+}
+
 /// Returns the phases whose mismatch is comparable to the largest, and which saturation alone cannot explain.
 PhaseSet find_unexplained_phases(const BusEstimate& estimate) {
-  const double largest_pu =
-      get_max_magnitude({estimate[0].mismatch.current, estimate[1].mismatch.current, estimate[2].mismatch.current});
+  double limit_pu = 0;
+  for (const PhaseEstimate& phase : estimate) {
+    limit_pu = std::max(limit_pu, kMinFaultedPhaseRatio * get_magnitude(phase.mismatch));
+    if (get_magnitude(phase.mismatch) > compute_tolerance(phase)) {
+      limit_pu = std::max(limit_pu, phase.outflow_restraint * sum_saturable_outflows(phase));
+    }
+  }
   PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] = get_magnitude(estimate[phase].mismatch.current) > kMinFaultedPhaseRatio * largest_pu &&
+    phases[phase] = get_magnitude(estimate[phase].mismatch) > limit_pu &&
                     !is_within_saturation(estimate[phase], compute_tolerance(estimate[phase]));
   }
   return phases;
 }
 
+/// Returns whether a CT's current has risen enough to saturate it, from a cycle until kMinTimeToSaturate ago.
+bool has_current_risen(const SampleHistory& history, const LoadEstimator& loads, std::size_t index) {
+  const double saturation_pu = loads.get_saturation_current(index);
+  for (std::size_t phase = 0; phase < PhaseSet{}.size(); ++phase) {
+    const auto get_norm = [&](std::size_t age) {
+      return std::norm(history.get_sample(age).tick_currents[index][phase]);
+    };
+    double lowest_norm = std::numeric_limits<double>::infinity();
+    for (std::size_t age = SampleHistory::kMaxAge - kQuarterCycleAge; age >= kSaturationAge; --age) {
+      const double norm = get_norm(age) + get_norm(age + kQuarterCycleAge);
+      if (norm > std::max(saturation_pu * saturation_pu, kMaxSteadyNormRatio * lowest_norm)) {
+        return true;
+      }
+      lowest_norm = std::min(lowest_norm, norm);
+    }
+  }
+  return false;
+}
+
 /// Returns whether a CT's current, in the last cycle, has been high enough for long enough to saturate it.
 bool has_had_overcurrent(const SampleHistory& history, const LoadEstimator& loads, std::size_t index) {
-  constexpr std::size_t kSaturationAge = kMinTimeToSaturate / 1ms;
-  constexpr double kFilterGain = SampleHistory::kMaxAge;
-  const ThreePhase& oldest = history.get_sample(SampleHistory::kMaxAge).currents[index];
-  const ThreePhase& newest = history.get_sample(kSaturationAge).currents[index];
-  const ThreePhase fall = subtract_phasors(history.get_sample(kSaturationAge + 1).currents[index], newest);
-  const double unfiltered_pu =
-      get_max_magnitude(subtract_phasors(oldest, scale_phasors(fall, kFilterGain))) - kFilterGain * kCtNoisePu;
-  return std::max({get_max_magnitude(oldest), get_max_magnitude(newest), unfiltered_pu}) >
-         loads.get_saturation_current(index);
+  const auto get_current = [&](std::size_t age) { return get_max_magnitude(history.get_sample(age).currents[index]); };
+  return std::max(get_current(SampleHistory::kMaxAge), get_current(kSaturationAge)) >
+             loads.get_saturation_current(index) ||
+         has_current_risen(history, loads, index);
+}
+
+BusEstimate make_estimate(const std::vector<ThreePhase>& currents, double noise_gain, const SampleHistory& history,
+                          const LoadEstimator& loads) {
+  BusEstimate estimate;
+  for (std::size_t index = 0; index < currents.size(); ++index) {
+    // A saturated CT stays so for a while after its current has fallen.
+    const double saturation_pu = has_had_overcurrent(history, loads, index) ? 0 : loads.get_saturation_current(index);
+    for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
+      estimate[phase].terminals.push_back({currents[index][phase], saturation_pu});
+      estimate[phase].mismatch -= currents[index][phase];
+      estimate[phase].noise_gain = noise_gain;
+    }
+  }
+  return estimate;
 }
 
 }  // namespace
@@ -124,41 +175,41 @@ MismatchExplanations operator|(const MismatchExplanations& left, const MismatchE
 }
 
 bool has_new_overcurrent(const SampleHistory& history, const LoadEstimator& loads) {
-  const BusSample& oldest = history.get_sample(SampleHistory::kMaxAge);
-  for (std::size_t index = 0; index < oldest.currents.size(); ++index) {
-    if (get_max_magnitude(oldest.currents[index]) < loads.get_saturation_current(index) &&
-        has_had_overcurrent(history, loads, index)) {
+  for (std::size_t index = 0; index < history.get_sample(0).currents.size(); ++index) {
+    if (has_current_risen(history, loads, index)) {
       return true;
     }
   }
   return false;
 }
 
-BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads) {
-  const BusSample& sample = history.get_sample(0);
-  BusEstimate estimate;
+BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads) {
+  const std::vector<ThreePhase>& currents = history.get_sample(0).tick_currents;
+  BusEstimate estimate = make_estimate(currents, kConfirmedNoiseShare * kTickNoiseGain, history, loads);
   for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
-    estimate[phase].mismatch.current = sample.mismatch[phase];
-  }
-  for (std::size_t index = 0; index < sample.currents.size(); ++index) {
-    // A saturated CT stays so for a while after its current has fallen.
-    const double saturation_pu = has_had_overcurrent(history, loads, index) ? 0 : loads.get_saturation_current(index);
-    for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
-      estimate[phase].terminals.push_back({.current = sample.currents[index][phase], .saturation_pu = saturation_pu});
+    estimate[phase].outflow_restraint = kMaxLossRatio;
+    for (std::size_t index = 0; index < currents.size(); ++index) {
+      // Near a waveform's zero crossing, a CT's angle error scales with the slope.
+      estimate[phase].uncertainty_pu +=
+          kCtAccuracyRatio * get_magnitude(currents[index][phase] - history.get_sample(1).tick_currents[index][phase]);
+      // In one tick of a waveform, the loss of an earlier overcurrent has no definite angle.
+      if (estimate[phase].terminals[index].saturation_pu == 0) {
+        estimate[phase].uncertainty_pu +=
+            kMaxLostShare * get_magnitude(history.get_sample(kSaturationAge).currents[index][phase]);
+      }
     }
   }
   return estimate;
+}
+
+BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads) {
+  return make_estimate(history.get_sample(0).currents, 1, history, loads);
 }
 
 MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet closed_breakers, bool may_be_saturated) {
   const PhaseSet phases = find_unexplained_phases(estimate);
   if (phases.none()) {
     return {};
-  }
-  // A mismatch in another phase shows that saturation has begun.
-  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    may_be_saturated |=
-        !phases[phase] && get_magnitude(estimate[phase].mismatch.current) > compute_tolerance(estimate[phase]);
   }
   MismatchExplanations explanations{false, closed_breakers, closed_breakers};
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {

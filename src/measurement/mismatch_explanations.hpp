@@ -8,19 +8,22 @@
 
 namespace wabp {
 
-/// What one CT has read, on average, over some interval.
 struct CurrentEstimate {
   Phasor current;
-  double uncertainty_pu = 0;
   /// A smaller current does not saturate the CT.
   double saturation_pu = 0;
 };
 
+/// What the CTs of one phase have read over some interval.
 struct PhaseEstimate {
   StaticVector<CurrentEstimate, kMaxZoneTerminals> terminals;
-  CurrentEstimate mismatch;
-  /// The noise of each estimate over that of one sample. `uncertainty_pu` excludes it.
+  Phasor mismatch;
+  /// The noise of each current over that of a one-cycle phasor.
   double noise_gain = 1;
+  /// A further error of the mismatch, in any direction.
+  double uncertainty_pu = 0;
+  /// Saturation explains a mismatch, at any angle, of up to this multiple of the high currents out of the bus.
+  double outflow_restraint = 0;
 };
 
 using BusEstimate = std::array<PhaseEstimate, 3>;
@@ -44,7 +47,7 @@ inline constexpr Duration kMinTimeToSaturate = 4ms;
 /// its CT.
 bool has_new_overcurrent(const SampleHistory& history, const LoadEstimator& loads);
 
-/// Returns the newest readings, which are the averages over the last cycle.
+BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads);
 BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads);
 
 /// Finds a failure only if it lasted for the whole interval of `estimate`. Without `may_be_saturated`, a reversed CT

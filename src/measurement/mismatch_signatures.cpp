@@ -46,13 +46,6 @@ TerminalSet find_changed_cts(const BusSample& sample, const BusSample& baseline)
   return terminals;
 }
 
-TerminalSet find_rising_currents(const BusSample& sample, const BusSample& earlier) {
-  return ~find_matching_terminals(sample, find_dominant_phases(sample), [&](std::size_t index, std::size_t phase) {
-    return get_magnitude(sample.currents[index][phase]) <
-           get_magnitude(earlier.currents[index][phase]) + kCtNoisePu / 2;
-  });
-}
-
 TerminalSet find_passive_loads(const BusSample& sample, const BusSample& baseline) {
   return find_matching_terminals(sample, ~PhaseSet{}, [&](std::size_t index, std::size_t phase) {
     const Phasor load = baseline.currents[index][phase];

@@ -63,9 +63,6 @@ TerminalSet find_open_cts(const BusSample& sample);
 /// Returns the terminals whose reading has changed since `baseline` by at least half as much as the mismatch.
 TerminalSet find_changed_cts(const BusSample& sample, const BusSample& baseline);
 
-/// Returns the terminals whose reading has grown since `earlier` as that of an open CT does after its recovery.
-TerminalSet find_rising_currents(const BusSample& sample, const BusSample& earlier);
-
 /// Returns the terminals that drew power, and whose current has followed the voltage in each phase.
 TerminalSet find_passive_loads(const BusSample& sample, const BusSample& baseline);
 

@@ -53,7 +53,7 @@ void RecordingSource::store_measurement(const Measurement& measurement) {
   }
   for (const TerminalMeasurement& terminal : measurement.terminals) {
     *reading++ = {convert_precision<float>(terminal.current), static_cast<float>(terminal.second_harmonic_pu),
-                  terminal.is_breaker_closed, terminal.is_valid};
+                  terminal.is_breaker_closed, terminal.is_valid, convert_precision<float>(terminal.tick_current)};
   }
 }
 
@@ -67,7 +67,7 @@ void RecordingSource::load_measurement(std::size_t number, Measurement& measurem
   }
   for (TerminalMeasurement& terminal : measurement.terminals) {
     terminal = {convert_precision<double>(reading->phasors), reading->is_breaker_closed, reading->is_valid,
-                reading->second_harmonic_pu};
+                reading->second_harmonic_pu, convert_precision<double>(reading->tick_current)};
     ++reading;
   }
 }

@@ -30,6 +30,7 @@ class RecordingSource final : public MeasurementSource {
     float second_harmonic_pu = 0;
     bool is_breaker_closed = true;
     bool is_valid = false;
+    std::array<std::complex<float>, 3> tick_current{};
   };
 
   std::size_t get_channel_count() const { return repeated_.buses.size() + repeated_.terminals.size(); }

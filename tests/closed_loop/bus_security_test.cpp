@@ -5,26 +5,41 @@
 namespace wabp {
 namespace {
 
-void expect_no_bus_trip(std::initializer_list<std::uint64_t> seeds, bool has_coincident_cases) {
+void expect_no_bus_trip(std::initializer_list<std::uint64_t> seeds, SweepOptions options) {
   using enum SweepFinding;
+  options.case_count = 1;
+  options.is_bus_only = true;
   for (const std::uint64_t seed : seeds) {
-    SweepResult result = run_failure_sweep(
-        {.first_case = seed, .case_count = 1, .has_coincident_cases = has_coincident_cases, .is_bus_only = true});
+    options.first_case = seed;
+    SweepResult result = run_failure_sweep(options);
     EXPECT_EQ(result.counts[healthy_bus_trip] + result.counts[indistinguishable_trip], 0) << result.details;
   }
 }
 
 TEST(BusSecurityTest, SaturationDoesNotHideAFailedCt) {
-  expect_no_bus_trip({6002888, 6062842, 6132106, 6142759, 6161826, 6163060, 6159209, 6171738}, false);
+  expect_no_bus_trip({6002888, 6062842, 6132106, 6142759, 6161826, 6163060, 6159209, 6171738}, {});
 }
 
 TEST(BusSecurityTest, CtFailureAmidOverlappingFaultsTripsNoBus) {
   expect_no_bus_trip(
-      {1502, 5920, 22860, 34211, 77442, 94272, 96344, 100537, 102889, 138104, 175248, 175364, 195041, 244924}, true);
+      {1502, 5920, 22860, 34211, 77442, 94272, 96344, 100537, 102889, 138104, 175248, 175364, 195041, 244924},
+      {.has_coincident_cases = true});
 }
 
 TEST(BusSecurityTest, OpenCtOfABranchWithASourceDoesNotPassForALoad) {
-  expect_no_bus_trip({6020469, 6028028, 6113944, 6186617}, false);
+  expect_no_bus_trip({6020469, 6028028, 6113944, 6186617}, {});
+}
+
+TEST(BusSecurityTest, FourierFilterTransientTripsNoBus) {
+  expect_no_bus_trip({1010782, 1013761, 1024348, 1025176, 1027229, 2003059, 2080577, 2238728},
+                     {.has_coincident_cases = true, .has_fourier_filter = true});
+}
+
+TEST(BusSecurityTest, BusFaultsTripOnPhasorsFromWaveforms) {
+  using enum SweepFinding;
+  SweepResult result = run_failure_sweep({.case_count = 500, .has_fourier_filter = true, .is_bus_only = true});
+  EXPECT_EQ(result.counts[healthy_bus_trip], 0) << result.details;
+  EXPECT_GT(result.counts[tripped], 5 * result.counts[missed_bus_fault]) << result.details;
 }
 
 }  // namespace

@@ -98,10 +98,10 @@ std::vector<LineRecords> LineModel::advance_time(std::chrono::milliseconds durat
     const Channels channels = filter_channels();
     LineRecords& current = history.emplace_back(LineRecords{.tick = next_tick_});
     for (std::size_t end = 0; end < monitors_.size(); ++end) {
-      const Measurement measurement{
-          next_tick_,
-          {{channels[3 * end], true}},
-          {{channels[3 * end + 1], state.is_closed, true}, {channels[3 * end + 2], true, true}}};
+      const Measurement measurement{next_tick_,
+                                    {{channels[3 * end], true}},
+                                    {{channels[3 * end + 1], state.is_closed, true, 0, filter_.front()[3 * end + 1]},
+                                     {channels[3 * end + 2], true, true, 0, filter_.front()[3 * end + 2]}}};
       for (const TerminalRecord& record : monitors_[end].process_measurement(measurement, is_clock_good || end == 1)) {
         current.records[to_underlying(record.terminal)] = record;
       }

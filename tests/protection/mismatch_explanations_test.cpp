@@ -13,7 +13,7 @@ constexpr TerminalSet kThreeTerminals{0b111};
 BusEstimate make_bus_estimate(const std::array<Phasor, 3>& readings) {
   BusEstimate estimate;
   for (const Phasor reading : readings) {
-    estimate[0].mismatch.current -= reading;
+    estimate[0].mismatch -= reading;
     estimate[0].terminals.push_back({.current = reading, .saturation_pu = 1});
     estimate[1].terminals.push_back({.saturation_pu = 1});
     estimate[2].terminals.push_back({.saturation_pu = 1});

@@ -97,6 +97,7 @@ Measurement& MeasurementAssembler::assemble_measurement(Tick tick) {
     }
     TerminalMeasurement& terminal = measurement_.terminals[input.index];
     terminal.current = phasors.fundamental;
+    terminal.tick_current = phasors.last_tick;
     terminal.is_valid = estimate.has_value();
     terminal.second_harmonic_pu = get_max_magnitude(phasors.second_harmonic);
   }
@@ -104,6 +105,7 @@ Measurement& MeasurementAssembler::assemble_measurement(Tick tick) {
     TerminalMeasurement balance{.is_valid = true};
     for (const std::size_t index : feeder.other_terminal_indices) {
       balance.current = subtract_phasors(balance.current, measurement_.terminals[index].current);
+      balance.tick_current = subtract_phasors(balance.tick_current, measurement_.terminals[index].tick_current);
       balance.is_valid &= measurement_.terminals[index].is_valid;
     }
     measurement_.terminals[feeder.terminal_index] = balance;

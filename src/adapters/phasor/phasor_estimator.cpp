@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numbers>
 
+#include "core/phasor_math.hpp"
+
 namespace wabp {
 namespace {
 
@@ -12,6 +14,8 @@ using Seconds = std::chrono::duration<double>;
 constexpr Seconds kOffsetTimeConstant = 30ms;
 /// A larger value would cost the running integrals their precision.
 constexpr double kMaxSampleMagnitude = 1e6;
+/// Under a tick, so that at 4,000 samples a second or more it takes nothing from the previous tick's last sample.
+constexpr Duration kTickWindow = 750us;
 
 }  // namespace
 
@@ -91,7 +95,9 @@ std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) 
     }
     return phasors;
   };
-  return PhasorEstimate{compute_harmonic(1), compute_harmonic(2)};
+  return PhasorEstimate{compute_harmonic(1), compute_harmonic(2),
+                        scale_phasors(subtract_phasors(end[1], interpolate_integrals(time - kTickWindow)[1]),
+                                      std::numbers::sqrt2 * (Seconds(cycle_) / kTickWindow))};
 }
 
 }  // namespace wabp

@@ -20,6 +20,8 @@ struct EstimatorSettings {
 struct PhasorEstimate {
   ThreePhase fundamental{};
   ThreePhase second_harmonic{};
+  /// The Fourier integral of the fundamental over the last tick alone.
+  ThreePhase last_tick{};
 };
 
 /// A one-cycle Fourier filter with rejection of a decaying DC offset, for samples at any rate. It is linear, so

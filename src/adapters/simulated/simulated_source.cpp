@@ -80,6 +80,7 @@ SimulatedSource::SimulatedSource(const SimulatedSourceConfig& config)
   }
   gains_ = instrument_gains_;
   taps_.reserve(filter_length_ / 1ms + 1);
+  tick_taps_.reserve(2);
 }
 
 bool SimulatedSource::add_update(const StationUpdate& update) {
@@ -139,29 +140,30 @@ const Measurement* SimulatedSource::read_measurement(Timestamp now) {
   }
   next_tick_ = tick + 1ms;
   measurement_.tick = tick;
-  select_taps(tick - clock_offset_);
+  select_taps(tick - clock_offset_, filter_length_, taps_);
+  select_taps(tick - clock_offset_, 1ms, tick_taps_);
   fill_measurement(is_valid && !taps_.empty());
   return &measurement_;
 }
 
-void SimulatedSource::select_taps(Timestamp true_time) {
-  taps_.clear();
-  const Timestamp window_start = true_time - filter_length_;
-  const double scale = 1 / static_cast<double>(filter_length_.count());
+void SimulatedSource::select_taps(Timestamp true_time, Duration length, std::vector<FilterTap>& taps) const {
+  taps.clear();
+  const Timestamp window_start = true_time - length;
+  const double scale = 1 / static_cast<double>(length.count());
   Timestamp end = true_time;
   for (auto segment = segments_.rbegin(); segment != segments_.rend() && end > window_start; ++segment) {
     if (segment->start < end) {
       const Timestamp start = std::max(segment->start, window_start);
-      taps_.push_back({&channel_states_[segment->channel_offset], static_cast<double>((end - start).count()) * scale});
+      taps.push_back({&channel_states_[segment->channel_offset], static_cast<double>((end - start).count()) * scale});
       end = start;
     }
   }
 }
 
-ThreePhase SimulatedSource::compute_phasors(std::size_t channel_index, double noise_deviation,
-                                            const Phasor* noise) const {
+ThreePhase SimulatedSource::compute_phasors(std::span<const FilterTap> taps, std::size_t channel_index,
+                                            double noise_deviation, const Phasor* noise) const {
   std::array<double, 6> parts{};
-  for (const FilterTap& tap : taps_) {
+  for (const FilterTap& tap : taps) {
 #pragma GCC unroll 6
     for (std::size_t index = 0; index < parts.size(); ++index) {
       parts[index] += tap.weight * tap.channels[channel_index].parts[index];
@@ -176,15 +178,19 @@ ThreePhase SimulatedSource::compute_phasors(std::size_t channel_index, double no
 }
 
 void SimulatedSource::fill_measurement(bool is_valid) {
-  const Phasor* noise = &noise_table_[random_.draw_bits() % kNoiseOffsetCount];
+  const std::uint64_t bits = random_.draw_bits();
+  const Phasor* noise = &noise_table_[bits % kNoiseOffsetCount];
+  const Phasor* tick_noise = &noise_table_[bits / kNoiseOffsetCount % kNoiseOffsetCount];
   std::size_t channel_index = 0;
   for (BusMeasurement& bus : measurement_.buses) {
-    bus.voltage = compute_phasors(channel_index++, kVoltageTransformer.noise_deviation_pu, noise);
+    bus.voltage = compute_phasors(taps_, channel_index++, kVoltageTransformer.noise_deviation_pu, noise);
     bus.is_valid = is_valid;
   }
   for (TerminalMeasurement& terminal : measurement_.terminals) {
     terminal.is_breaker_closed = taps_.empty() || taps_.front().channels[channel_index].is_breaker_closed;
-    terminal.current = compute_phasors(channel_index++, kCurrentTransformer.noise_deviation_pu, noise);
+    terminal.tick_current =
+        compute_phasors(tick_taps_, channel_index, kTickNoiseGain * kCurrentTransformer.noise_deviation_pu, tick_noise);
+    terminal.current = compute_phasors(taps_, channel_index++, kCurrentTransformer.noise_deviation_pu, noise);
     terminal.is_valid = is_valid;
   }
 }

@@ -60,8 +60,9 @@ class SimulatedSource final : public MeasurementSource {
     double weight = 0;
   };
 
-  void select_taps(Timestamp true_time);
-  ThreePhase compute_phasors(std::size_t channel_index, double noise_deviation, const Phasor* noise) const;
+  void select_taps(Timestamp true_time, Duration length, std::vector<FilterTap>& taps) const;
+  ThreePhase compute_phasors(std::span<const FilterTap> taps, std::size_t channel_index, double noise_deviation,
+                             const Phasor* noise) const;
   void fill_measurement(bool is_valid);
 
   double frequency_hz_;
@@ -75,6 +76,7 @@ class SimulatedSource final : public MeasurementSource {
   boost::circular_buffer<Segment> segments_;
   std::vector<ChannelState> channel_states_;
   std::vector<FilterTap> taps_;
+  std::vector<FilterTap> tick_taps_;
   Duration clock_offset_{};
   Tick horizon_;
   std::optional<Tick> next_tick_;

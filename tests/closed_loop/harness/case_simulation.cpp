@@ -41,7 +41,7 @@ class CaseSimulation {
     }
     if (case_.has_fourier_filter) {
       for (auto& [substation, measurements] : result_.stations) {
-        apply_fourier_filter(measurements, plan_.grid.frequency_hz);
+        apply_fourier_filter(measurements, plan_.grid.frequency_hz, case_.has_dc_offset);
       }
     }
     return std::move(result_);

@@ -131,6 +131,7 @@ class ClosedLoop final : public DecisionListener {
       }
       for (TerminalMeasurement& terminal : measurement_.terminals) {
         terminal.current = scale_phasors(terminal.current, station.clock_rotation);
+        terminal.tick_current = scale_phasors(terminal.tick_current, station.clock_rotation);
       }
       StationFrame& frame = station.get_frame(measurement_.tick);
       frame.records.clear();

@@ -36,6 +36,7 @@ struct FailureCase {
   Duration clock_error{};
   /// Selects apply_fourier_filter() in place of the simulator's linear ramp.
   bool has_fourier_filter = false;
+  bool has_dc_offset = false;
   int first_event_ms = 0;
   std::vector<CaseFault> faults;
   std::vector<CaseFailure> failures;

@@ -61,6 +61,8 @@ class GridSweep {
   void run_case(std::uint64_t seed) {
     case_ = options_.has_coincident_cases ? draw_coincident_case(plan_, seed) : draw_failure_case(plan_, seed);
     case_.has_fourier_filter = options_.has_fourier_filter;
+    // The reading of a CT that fails is not continuous.
+    case_.has_dc_offset = case_.failures.empty();
     case_.clock_error = 1us * options_.clock_error_us;
     measurements_ = simulate_case(plan_, operating_point_, case_);
     std::map<ZoneId, std::optional<Tick>> trips = find_trips();
