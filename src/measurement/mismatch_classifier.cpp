@@ -57,6 +57,9 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
 
 void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor) {
   steady_fault_count_ = ct_failure_count_ = 0;
+  if (state_ == BusState::faulted) {
+    stuck_breakers_ = sample.closed_breakers;
+  }
   if (sample.tick >= last_unbalanced_tick_ + kResetTime || (state_ == BusState::faulted && is_dead(sample))) {
     state_ = BusState::balanced;
   }
@@ -67,6 +70,7 @@ void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSup
     }
     if (sample.tick == get_checkpoint_tick(sample.tick) && get_min_magnitude(sample.voltage) > kEnergizedVoltagePu) {
       energized_sample_ = sample;
+      stuck_breakers_.reset();
     }
   }
 }
@@ -91,7 +95,8 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
   const MismatchExplanations last_cycle =
       explain_mismatch(estimate_last_cycle(history, loads),
                        sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers, true);
-  count_steady_fault_sample(sample, may_be_fault && (explanations & last_cycle).is_empty());
+  const bool has_open_ct = !last_cycle.is_saturation && (last_cycle & candidates).open_cts.any();
+  count_steady_fault_sample(sample, may_be_fault && !has_open_ct && (explanations & last_cycle).is_empty());
   const bool is_recent_inception =
       onset_.get_voltage_step() > kSteepVoltageStepPu && sample.tick < onset_tick_ + kMaxOnsetAge;
   if ((may_be_fault && is_recent_inception && explanations.is_empty()) || steady_fault_count_ >= kSteadySampleCount) {
@@ -129,6 +134,8 @@ MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample
   for (std::size_t index = 0; index < parallel_circuits_.size(); ++index) {
     loads[index] = loads[index] && !(paired[index] && (parallel_circuits_[index] & paired & ~loads).any());
   }
+  // At a reclose, the far end of a stuck breaker's branch is still open.
+  loads |= is_dead(onset_.get_baseline()) ? stuck_breakers_ : TerminalSet{};
   // During another fault, a change of the voltage does not show that the mismatch began with an inception.
   const bool was_healthy = get_min_magnitude(load_sample.voltage) > kEnergizedVoltagePu;
   const TerminalSet equal_sources = was_healthy ? find_equal_circuits(sample, parallel_circuits_) : TerminalSet{};

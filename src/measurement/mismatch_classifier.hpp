@@ -48,6 +48,8 @@ class MismatchClassifier {
   BusSample energized_sample_;
   /// Terminals whose current has followed the voltage throughout the present mismatch.
   TerminalSet passive_loads_;
+  /// The breakers that were still closed when a bus fault ended, until the bus is healthy again.
+  TerminalSet stuck_breakers_;
   TerminalSet suspect_cts_;
   /// CTs whose change explained the present mismatch while the voltage was still undisturbed.
   TerminalSet distrusted_cts_;

@@ -18,6 +18,11 @@ constexpr double kMinLoadShare = 0.85;
 constexpr double kMaxLoadShare = 2.5;
 constexpr double kMinThroughRisePu = 0.3;
 
+double get_tick_mismatch(const BusSample& sample) {
+  return get_max_magnitude(
+      std::accumulate(sample.tick_currents.begin(), sample.tick_currents.end(), ThreePhase{}, subtract_phasors));
+}
+
 /// Returns whether a terminal's current has behaved like a load's, up to the first unbalanced sample.
 bool has_followed_voltage(const SampleHistory& history, double cycle_ms, std::size_t index) {
   const BusSample& reference = history.get_sample(kLoadReferenceAge);
@@ -29,7 +34,9 @@ bool has_followed_voltage(const SampleHistory& history, double cycle_ms, std::si
         cycle_ms * get_max_magnitude(subtract_phasors(sample.voltage, history.get_sample(age + 1).voltage)) /
         (get_max_magnitude(reference.voltage) + kVoltageErrorPu);
     const double current_pu = std::sqrt(sum_norms(sample.tick_currents[index]));
-    if (current_pu + noise_pu / 2 < (kMinLoadShare - voltage_loss) * load_pu ||
+    const bool has_early_mismatch = voltage_loss < cycle_ms * kMinVoltageStepPu &&
+                                    get_tick_mismatch(sample) > get_mismatch_pickup(sample) + noise_pu;
+    if (has_early_mismatch || current_pu + noise_pu / 2 < (kMinLoadShare - voltage_loss) * load_pu ||
         current_pu > kMaxLoadShare * load_pu + 2 * noise_pu) {
       return false;
     }
@@ -40,8 +47,7 @@ bool has_followed_voltage(const SampleHistory& history, double cycle_ms, std::si
 /// Returns whether a current rose, in the baseline's tick, by far more than the mismatch: an external fault came first.
 bool has_through_current_risen(const SampleHistory& history) {
   const std::vector<ThreePhase>& currents = history.get_sample(1).tick_currents;
-  const double mismatch_pu =
-      get_max_magnitude(std::accumulate(currents.begin(), currents.end(), ThreePhase{}, subtract_phasors));
+  const double mismatch_pu = get_tick_mismatch(history.get_sample(1));
   for (std::size_t index = 0; index < currents.size(); ++index) {
     const double earlier_pu = std::max(kMaxLoadShare * get_max_magnitude(history.get_sample(2).currents[index]),
                                        get_max_magnitude(history.get_sample(kLoadReferenceAge).tick_currents[index]));

@@ -33,6 +33,7 @@ TEST(BusSecurityTest, OpenCtOfABranchWithASourceDoesNotPassForALoad) {
 TEST(BusSecurityTest, FourierFilterTransientTripsNoBus) {
   expect_no_bus_trip({1010782, 1013761, 1024348, 1025176, 1027229, 2003059, 2080577, 2238728},
                      {.has_coincident_cases = true, .has_fourier_filter = true});
+  expect_no_bus_trip({30050616, 30092219}, {.has_fourier_filter = true});
 }
 
 TEST(BusSecurityTest, BusFaultsTripOnPhasorsFromWaveforms) {

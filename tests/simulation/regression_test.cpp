@@ -3,9 +3,9 @@
 namespace wabp {
 namespace {
 
-Report simulate_regression(const std::string& name) {
+Report simulate_regression(const std::string& name, const CheckOptions& options = {}) {
   const Scenario scenario = read_scenario(WABP_SOURCE_DIRECTORY "/tests/simulation/regressions/" + name + ".toml");
-  Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record, {});
+  Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record, options);
   EXPECT_FALSE(report.faults.empty());
   return report;
 }
@@ -53,6 +53,11 @@ TEST(BusRegression, ReversedCtAmidLineFaultsIsNotABusFault) {
 
 TEST(BusRegression, SaturationOfAThroughCurrentIsNotABusFault) {
   EXPECT_THAT(simulate_regression("saturation_with_remote_opening").violations, testing::IsEmpty());
+}
+
+TEST(BusRegression, RecloseTripsWhileTheStuckBreakersLineIsOpenEnded) {
+  EXPECT_THAT(simulate_regression("bus_reclose_after_stuck_breaker", {.is_strict = true}).violations,
+              testing::IsEmpty());
 }
 
 TEST(DirectionRegression, FaultTripsWhileAnEarlierFaultIsInTheReference) {
