@@ -116,8 +116,11 @@ outage of all substations. In each, a restarted master assumed an outage of only
 Chosen: the master's last log entry bounds what it can have lost, and a restarted substation refuses that whole interval in one entry
 for each zone. The entry's final time already implies the interval's end, so no stored format changed, and the masters' bound on
 refusals holds as it was. The three seeds and three minimal scenarios pass. The cost is a refusal of time that the peer
-did observe, when one master and a substation restart within about a second. A campaign cannot find an unreported fault in such an interval.
+did observe, when one master and a substation restart within about a second.
+
+At first the checker accepted such an entry for any fault inside it. A review showed that this hid a fault that running nodes had ignored, and
+that the campaign's final repair often causes one. It now counts only if every node that had to report the fault failed.
 
 In 699 random runs that kill and restart both masters and most or all substations, with every kind of disk, 54 had an unreported fault
 before and 3 after. In those three the first master to return had an empty or old disk. Sending the notice to substations with a good clock
-too might fix two, but every `--replace` before a master's restart would then be refused as an outage.
+too should fix at least one, but every `--replace` before a master's restart would then be refused as an outage.

@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace wabp {
+namespace {
+
+/// The documented longest time from a fault until each node that saw it has written its refusal.
+constexpr Duration kMaxRefusalDelay = 2500ms;
+
+/// Returns whether both masters and each substation of the zone failed before they had to report `demand`.
+bool have_all_reporters_failed(const RunAnalysis& analysis, const Demand& demand) {
+  const Timestamp due_at = demand.span.from + kMaxRefusalDelay;
+  const auto has_failed = [&](NodeId node) {
+    const NodeTimeline& timeline = analysis.get_timeline(node);
+    return timeline.is_down({demand.span.from, due_at}) || timeline.is_disrupted({due_at, due_at}) ||
+           timeline.is_disk_impaired({due_at, due_at});
+  };
+  return std::ranges::all_of(analysis.get_area(demand.zone).masters, has_failed) &&
+         std::ranges::all_of(analysis.get_zone(demand.zone).terminals, has_failed, &ZoneTerminal::substation);
+}
+
+}  // namespace
 
 RefusalIndex::RefusalIndex(const RunAnalysis& analysis) : analysis_(analysis) {
   for (const auto& [window, history] : analysis.windows) {
@@ -29,18 +47,20 @@ RefusalIndex::RefusalIndex(const RunAnalysis& analysis) : analysis_(analysis) {
 
 const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const Demand& demand) const {
   const AreaConfig& area = analysis_.get_area(demand.zone);
-  const auto follows_inception = [&](const RefusalEntry& entry) {
-    return analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time) >= demand.span.from;
+  // The refusal of an interval must not hide that a running node ignored the fault.
+  const auto is_report = [&](const RefusalEntry& entry) {
+    return analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time) >= demand.span.from &&
+           (!entry.is_interval() || have_all_reporters_failed(analysis_, demand));
   };
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
-    return std::tuple(follows_inception(*entry.second), entry.first >= to_tick(demand.span.from),
+    return std::tuple(is_report(*entry.second), entry.first >= to_tick(demand.span.from),
                       !entry.second->refusal.substations.empty(), is_master(area, entry.second->reporter));
   };
   const auto end = refusals.upper_bound(demand.span.until + kFilterMemory);
   const auto best =
       std::max_element(refusals.upper_bound(demand.span.from - area.timing.window_length), end,
                        [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
-  return best != end && follows_inception(*best->second) ? best->second : nullptr;
+  return best != end && is_report(*best->second) ? best->second : nullptr;
 }
 
 const RefusalEntry* RefusalIndex::find_refusal(const Demand& demand,

@@ -128,6 +128,7 @@ TEST_F(ExemptionLimits, BreakerFailureStageIsDueOnceTheCurrentReturnsForOneCycle
 }
 
 TEST_F(ExemptionLimits, RefusalBeforeStartCoversOnlyItsInterval) {
+  add_event(InjectedAction::kill, kPrimary, kInception).targets = {kPrimary, kStandby, kWest, kMiddle};
   const Refusal refusal{{kWestLine, 1, kInception - 900ms}, RefusalReason::before_start, {kWest}};
   add_refusal(kPrimary, refusal, kInception + 600ms);
   add_refusal(kWest, refusal, kInception + 410ms);
@@ -141,6 +142,16 @@ TEST_F(ExemptionLimits, RestartDoesNotExcuseALateDecisionOnceTheAreaHasAHolder) 
   restart_node(kStandby, kInception - 300ms);
   add_trip({.verdict = Verdict::past_deadline});
   expect_violation(Promise::p4, "allowed it on time", {.is_strict = true});
+}
+
+TEST_F(ExemptionLimits, RefusalBeforeStartDoesNotExcuseARunningNode) {
+  add_refusal(kWest, {{kWestLine, 1, kInception - 900ms}, RefusalReason::before_start, {kWest}}, kInception + 7s);
+  std::vector<NodeId>& killed_nodes = add_event(InjectedAction::kill, kWest, kInception).targets;
+  for (const NodeId running_node : {kPrimary, kStandby, kMiddle}) {
+    killed_nodes = {kPrimary, kStandby, kWest, kMiddle};
+    std::erase(killed_nodes, running_node);
+    expect_violation(Promise::p4, "neither decided nor refused");
+  }
 }
 
 TEST_F(ExemptionLimits, OpenStuckBreakerNeedsNoBreakerFailureStage) {
