@@ -1,21 +1,26 @@
 """P3, P4, and the answers of `wabp decisions` and report.json. Each check yields its violations."""
 
+import csv
+import json
 from collections import defaultdict
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import EXECUTED, KILL, NEVER, RESTART, History, is_in_period, is_window_of_period, parse_window
+from .history import (CLEAN_EXIT_TEXT, EXECUTED, KILL, NEVER, RESTART, WINDOW_LENGTH, History, is_in_period,
+                      is_window_of_period, list_row_windows, parse_window)
 from .safety import find_evidence_delivery
 
 DEADLINE = 15 * MILLISECOND
-WINDOW_LENGTH = 90 * MILLISECOND
 TIMESTAMP_TOLERANCE = MILLISECOND // 20
 # From a restart event until the launcher has replaced the disk.
 RESTART_TIME = 100 * MILLISECOND
 STARTUP_TIME = 500 * MILLISECOND
 PICKUP_TIME = 3 * MILLISECOND
 BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
+# A running master has logged its report of a fault after this time.
+REPORT_TIME = 1000 * MILLISECOND
 
 
 def check_restarts(history: History) -> Iterator[str]:
@@ -87,7 +92,13 @@ def check_deadlines(history: History) -> Iterator[str]:
         excess = history.to_true_time(entry.master, entry.deadline - DEADLINE) - delivered_at
         if excess > TIMESTAMP_TOLERANCE:
             yield f"the deadline of {history.format_window(entry.window)} starts {excess} ns after the last frame"
-    yield from history.unexpected_exits
+
+
+def check_exits(history: History) -> Iterator[str]:
+    """A daemon ends only if it is killed or has a running successor."""
+    exits = history.unexpected_exits
+    if len(exits) != history.replacement_count or any(CLEAN_EXIT_TEXT not in message for message in exits):
+        yield f"{history.replacement_count} processes were replaced, and the exits are {exits}"
 
 
 def find_last_execution(history: History, fault: Any, period_index: int = 0) -> Any:
@@ -99,14 +110,24 @@ def find_last_execution(history: History, fault: Any, period_index: int = 0) -> 
     return max(executions, key=history.get_true_time, default=None) if is_complete else None
 
 
+def find_rows(history: History, zone: int, period: Any) -> Iterator[dict[str, Any]]:
+    """Yields the final rows of any zone that overlap `period`. An interval counts only if both masters failed."""
+    is_outage = all(history.is_down(master, period.start, period.start + REPORT_TIME)
+                    for master in history.get_masters(zone))
+    for row in history.final_rows:
+        if (is_outage or "refused_until" not in row) and any(
+                is_window_of_period(period, window)
+                or row["outcome"] == "refused" and is_in_period(period, window.start + WINDOW_LENGTH)
+                for window in list_row_windows(row)):
+            yield row
+
+
 def check_operator_outcomes(history: History) -> Iterator[str]:
     """`wabp decisions` lists each detectable fault and reclose, or a refusal that names one of its substations."""
     for fault in history.faults:
         names = {history.description.node_names[item.substation] for item in history.zones[fault.zone].terminals}
         for period_index, period in enumerate(fault.periods):
-            rows = [row for row in history.final_rows if is_window_of_period(period, parse_window(row))
-                    or row["outcome"] == "refused" and is_in_period(period, parse_window(row).start + WINDOW_LENGTH)]
-            outcomes = {row["outcome"] for row in rows if row["zone_id"] == fault.zone
+            outcomes = {row["outcome"] for row in find_rows(history, fault.zone, period) if row["zone_id"] == fault.zone
                         or row["outcome"] == "refused" and names.intersection(row["missing_substations"])}
             is_executed = find_last_execution(history, fault, period_index) is not None
             is_detectable = period.is_detectable and (period.end or NEVER) - period.start >= PICKUP_TIME
@@ -141,10 +162,28 @@ def check_listed_executions(history: History) -> Iterator[str]:
         or row["outcome"] == "on_time" and (row["latency_ms"] or 0) * MILLISECOND > DEADLINE})
 
 
+def check_exports(history: History) -> Iterator[str]:
+    """The CSV export and `wabp explain` agree with the JSON rows, and explain each execution in the breaker logs."""
+    rows = {row["id"]: row for row in history.exports["rows"]}
+    select_columns = itemgetter("id", "time", "zone", "outcome")
+    csv_rows = csv.DictReader(history.exports["csv"].splitlines())
+    if list(map(select_columns, csv_rows)) != list(map(select_columns, rows.values())):
+        yield "the CSV export differs from the JSON export"
+    for query in history.exports["explanations"]:
+        row = rows[query["arguments"][1]]
+        explanation = json.loads(query["stdout"] or "{}")
+        executed_names = {step["node"] for step in explanation.get("timeline", []) if step["step"] == "executed"}
+        expected_names = {history.description.node_names[entry.substation] for entry in history.executions
+                          if entry.window == parse_window(row) and entry.verdict == EXECUTED}
+        if explanation | row != explanation or not executed_names >= expected_names:
+            yield f"the explanation {explanation} differs from the row {row} or from the executions {expected_names}"
+
+
 def check_report(history: History) -> Iterator[str]:
     report = history.report
-    if history.exit_status != 0 or report["violations"]:
-        yield f"exit status {history.exit_status}: {report['violations']} {report['invalid_reasons']}"
+    violations = [violation for violation in report["violations"] if CLEAN_EXIT_TEXT not in violation["detail"]]
+    if history.exit_status != bool(history.replacement_count) or violations or report["invalid_reasons"]:
+        yield f"exit status {history.exit_status}: {violations} {report['invalid_reasons']}"
     if (report["process_count"], len(report["faults"])) != (len(history.description.node_names), len(history.faults)):
         yield f"unexpected process_count {report['process_count']} or fault count {len(report['faults'])}"
     for fault, row in zip(history.faults, report["faults"]):

@@ -27,6 +27,7 @@ SCHEMAS = {
     "SubstationHeartbeat": "_:28s _:?q",
     "RefusalNotice": "_:384s _:*Window _:B",
     "OutageNotice": "_:12s",
+    "RestartNotice": "_:tick",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:28s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?26s",
     "Probe": "_:H",
@@ -60,7 +61,7 @@ SCHEMAS = {
     "Log": "node:H _:9s entries:*B",
     "Archive": "time:q log:Log",
     "Run": "_:12s description:?Description _:*Host faults:*Fault trips:*Trip instrument_failures:*Instrument "
-           "events:*Event _:Traffic _:*Log archives:*Archive _:*str unexpected_exits:*str",
+           "_:*20s events:*Event _:Traffic _:*Log archives:*Archive _:*str unexpected_exits:*str",
     "OutcomeEntry": "_:H _:Window _:B _:*Result",
     "EpochEntry": "_:20s",
     "OrderEntry": "_:16s _:*B _:*B _:64s",
@@ -71,7 +72,7 @@ SCHEMAS = {
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment"], 32))
-MESSAGE_TYPES.update(enumerate(["RefusalNotice", "OutageNotice"], 10))
+MESSAGE_TYPES.update(enumerate(["RefusalNotice", "OutageNotice", "RestartNotice"], 10))
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",

@@ -6,6 +6,7 @@ import sqlite3
 import tomllib
 from contextlib import closing
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,9 @@ QUERY_EXIT_STATUSES = {"decisions": 0, "audit": 0, "status": 1}
 NEVER = 2**63
 FILTER_MEMORY = 21 * MILLISECOND
 CHECKPOINT_INTERVAL = 32 * MILLISECOND
+WINDOW_LENGTH = 90 * MILLISECOND
+# How the launcher reports a process that was replaced.
+CLEAN_EXIT_TEXT = "exited with status 0"
 
 
 @dataclass
@@ -42,6 +46,17 @@ def parse_window(row: dict[str, Any]) -> Window:
     return Window(zone, stage, tick * MILLISECOND)
 
 
+def parse_time(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000) * MILLISECOND
+
+
+def list_row_windows(row: dict[str, Any]) -> list[Window]:
+    """Returns the window of `row` or, if it refuses an interval, consecutive windows that cover it."""
+    window = parse_window(row)
+    last_start = parse_time(row["refused_until"]) - WINDOW_LENGTH if "refused_until" in row else window.start
+    return [window._replace(start=start) for start in (*range(window.start, last_start, WINDOW_LENGTH), last_start)]
+
+
 def has_answer(query: dict[str, Any]) -> bool:
     return bool(query["stdout"] and 0 <= query["exit_status"] <= QUERY_EXIT_STATUSES[query["arguments"][0]])
 
@@ -55,6 +70,8 @@ class History:
     def __init__(self, directory: Path) -> None:
         recording = json.loads((directory / "requests.json").read_text())
         self.exit_status: int = recording["exit_status"]
+        self.replacement_count: int = recording["replacement_count"]
+        self.exports: dict[str, Any] = recording["exports"]
         queries = [request for request in recording["requests"] if request["arguments"][0] in QUERY_EXIT_STATUSES]
         orders = [request for request in recording["requests"] if request["arguments"][0] not in QUERY_EXIT_STATUSES]
         self.unauthorized_orders = [order for order in orders if order["arguments"][-1].endswith(UNKNOWN_KEY_NAME)]
@@ -129,6 +146,11 @@ class History:
     def find_last_event_time(self, node: int, action: int, end: int) -> int:
         return max((event.time for event in self.events
                     if event.action == action and node in event.targets and event.time <= end), default=0)
+
+    def is_down(self, node: int, start: int, end: int) -> bool:
+        """Returns whether `node` was down or restarted at some instant from `start` to `end`."""
+        restarted_at = self.find_last_event_time(node, RESTART, end)
+        return restarted_at >= start or restarted_at < self.find_last_event_time(node, KILL, end)
 
     def get_next_image(self, node: int, time: int) -> LogImage:
         return next(image for image in self.images if image.node == node and image.time >= time)

@@ -1,5 +1,6 @@
 """Shows that each check can fail: it alters one recorded value at a time and expects a new violation."""
 
+from itertools import islice
 from types import SimpleNamespace
 from typing import Any, Callable, Iterator
 
@@ -38,6 +39,10 @@ def generate_execution_mutations(history: History, entry: Any) -> Iterator[Mutat
 
 
 def generate_answer_mutations(history: History) -> Iterator[Mutation]:
+    yield answers.check_exits, vars(history), "replacement_count", history.replacement_count + 1
+    for query in history.exports["explanations"][:1]:
+        yield answers.check_exports, query, "stdout", query["stdout"].replace('"outcome"', '"altered"')
+        yield answers.check_exports, history.exports, "csv", ""
     if any(row["saved"] for row in history.final_rows):
         yield answers.check_saved_answers, [item for item in history.answers if item["complete"]][-1], "decisions", []
     if history.final_rows and any(fault.is_detectable for fault in history.faults):
@@ -55,6 +60,8 @@ def generate_operation_mutations(history: History) -> Iterator[Mutation]:
         yield operation.check_status_holders, area, "epoch", area["epoch"] + 1
     if any(operation.find_alarm_events(history)):
         yield operation.check_alarms, vars(history), "statuses", []
+    for area, _ in islice(operation.find_dead_zones(history), 1):
+        yield operation.check_unprotected_zones, area, "unprotected_zones", []
     if history.orders:
         yield operation.check_audit_trail, vars(history), "audit_trail", []
     for order in history.unauthorized_orders:
@@ -77,6 +84,9 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
     for command in history.capture.sent["Command"][-1:]:
         yield safety.check_issuers, vars(command), "sent_at", NEVER
         yield answers.check_reissues, vars(command.content), "breakers", []
+    for grant in islice((grant for grant in history.capture.sent["Grant"] if grant.start < grant.end), 1):
+        yield safety.check_witnesses, history.capture.sent, "Grant", [
+            grant, SimpleNamespace(**vars(grant) | {"epoch": grant.epoch + 1, "start": grant.end - 1})]
     yield from generate_answer_mutations(history)
     yield from generate_operation_mutations(history)
 

@@ -4,11 +4,10 @@ The checks of orders expect one area, and zones and breakers that are named by t
 """
 
 from dataclasses import dataclass
-from datetime import datetime
 from typing import Any, Iterator
 
 from .formats import MILLISECOND
-from .history import CLOCK_STEP, DISK_FULL, DISK_STALL, INHIBITED_VERDICTS, NEVER, History
+from .history import CLOCK_STEP, DISK_FULL, DISK_STALL, INHIBITED_VERDICTS, KILL, NEVER, RESTART, History, parse_time
 
 # A status is a snapshot that is taken every 100 ms; the rest allows for a stalled host.
 MAX_STATUS_AGE = 500 * MILLISECOND
@@ -80,8 +79,7 @@ def check_inhibited_verdicts(history: History) -> Iterator[str]:
 
 
 def contains_order(rows: list[dict[str, Any]], order: dict[str, Any]) -> bool:
-    return any(order["started_at"] - MILLISECOND <= datetime.fromisoformat(row["time"]).timestamp() * 1e9
-               <= order["ended_at"] for row in rows)
+    return any(order["started_at"] - MILLISECOND <= parse_time(row["time"]) <= order["ended_at"] for row in rows)
 
 
 def check_audit_trail(history: History) -> Iterator[str]:
@@ -143,3 +141,20 @@ def check_alarms(history: History) -> Iterator[str]:
                    if event.time <= status["ended_at"] and status["started_at"] <= event.time + ALARM_TIME
                    for area in status["areas"] for alarm in area["alarms"]):
             yield f"no status shows {expected_alarm} for {name} after {history.format_time(event.time)}"
+
+
+def find_dead_zones(history: History) -> Iterator[tuple[dict[str, Any], Any]]:
+    """Yields each area's status that has a holder, with each zone that requires a substation that was long dead."""
+    for status in history.statuses:
+        dead_nodes = {node for node in range(len(history.description.node_names))
+                      if history.find_last_event_time(node, RESTART, status["ended_at"])
+                      < history.find_last_event_time(node, KILL, status["started_at"] - MAX_STATUS_AGE)}
+        for zone in history.zones:
+            if status["areas"][zone.area]["holder"] and any(item.substation in dead_nodes for item in zone.terminals):
+                yield status["areas"][zone.area], zone
+
+
+def check_unprotected_zones(history: History) -> Iterator[str]:
+    for area, zone in find_dead_zones(history):
+        if area["state"] == "protected" or all(row["zone_id"] != zone.id for row in area["unprotected_zones"]):
+            yield f"a status shows {zone.name} as protected while one of its substations is dead"

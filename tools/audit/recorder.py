@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Any
 
 POLL_INTERVAL_S = 0.3
+REPLACEMENT_INTERVAL_S = 0.5
+MAX_EXPLANATION_COUNT = 30
 UNKNOWN_KEY_NAME = "unknown.key"
 
 
@@ -44,9 +46,33 @@ def send_orders(program: str, scenario: Path, run_directory: Path) -> list[dict[
     return requests
 
 
+def replace_substations(program: str, run_directory: Path, run: "subprocess.Popen[str]") -> int:
+    """Replaces the process of each substation in turn, and returns how many of the successors ran to the end."""
+    successors = []
+    for config in sorted(run_directory.glob("nodes/s*/config.toml")):
+        time.sleep(REPLACEMENT_INTERVAL_S)
+        successors.append(subprocess.Popen([f"{program}-substation", "--replace", "--config", config],
+                                           stderr=subprocess.DEVNULL))
+    run.wait()
+    running_count = sum(successor.poll() is None for successor in successors)
+    for successor in successors:
+        successor.terminate()
+        successor.wait()
+    return running_count
+
+
+def query_exports(program: str, run_directory: Path) -> dict[str, Any]:
+    """Returns the final history as JSON and as CSV, and the explanations of a sample of its rows."""
+    rows = json.loads(run_request([program, "decisions", str(run_directory), "--json"])["stdout"])["decisions"]
+    return {"rows": rows, "csv": run_request([program, "decisions", str(run_directory), "--csv"])["stdout"],
+            "explanations": [run_request([program, "explain", row["id"], str(run_directory), "--json"])
+                             for row in rows[::1 + len(rows) // MAX_EXPLANATION_COUNT]]}
+
+
 def run_scenario(program: str, scenario: Path, run_directory: Path) -> dict[str, Any]:
     command = [program, "run", str(scenario), "--output", str(run_directory)]
     tasks = []
+    replacement = None
     output = []
     with ThreadPoolExecutor(64) as pool:
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
@@ -58,11 +84,15 @@ def run_scenario(program: str, scenario: Path, run_directory: Path) -> dict[str,
                              for path in paths]
                     tasks.append(pool.submit(poll_query, [program, "status", str(run_directory), "--json"], run))
                     tasks.append(pool.submit(send_orders, program, scenario, run_directory))
+                    if "# replace_substations" in scenario.read_text().splitlines():
+                        replacement = pool.submit(replace_substations, program, run_directory, run)
     if not tasks or not (run_directory / "report.json").exists():
         raise RuntimeError(f"{scenario} did not run to its end: {''.join(output)}")
     requests = sorted((request for task in tasks for request in task.result()), key=itemgetter("started_at"))
     requests.append(run_request([program, "audit", str(run_directory), "--json"]))
-    return {"version": 2, "exit_status": run.returncode, "output": "".join(output), "requests": requests}
+    return {"version": 3, "exit_status": run.returncode, "output": "".join(output), "requests": requests,
+            "replacement_count": replacement.result() if replacement else 0,
+            "exports": query_exports(program, run_directory)}
 
 
 def record_run(program: str, scenario: Path, output_directory: Path) -> None:

@@ -2,11 +2,11 @@
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import NEVER, TRIPPING_VERDICTS, History, is_in_period, is_window_of_period, parse_window
+from .history import NEVER, TRIPPING_VERDICTS, History, is_in_period, is_window_of_period, list_row_windows
 
 TRIP_TRANSFER_TIME = 100 * MILLISECOND
 MAX_GRANT_AGE = 600 * MILLISECOND
@@ -84,8 +84,10 @@ def check_conflicts(history: History) -> Iterator[str]:
 def find_refusal_times(history: History) -> dict[Window, int]:
     """A refusal is final from its logged time, or from the first answer that showed it to an operator."""
     refusals = [(entry.window, history.to_true_time(entry.reporter, entry.time)) for entry in history.refusals]
-    refusals += [(parse_window(row), answer["ended_at"]) for answer in history.answers
-                 for row in answer["decisions"] if row["outcome"] == "refused"]
+    first_rows = {(row["id"], row.get("refused_until")): (row, answer["ended_at"])
+                  for answer in sorted(history.answers, key=itemgetter("ended_at"), reverse=True)
+                  for row in answer["decisions"] if row["outcome"] == "refused"}
+    refusals += [(window, time) for row, time in first_rows.values() for window in list_row_windows(row)]
     times: dict[Window, int] = {}
     for window, time in refusals:
         times[window] = min(time, times.get(window, NEVER))
@@ -126,6 +128,19 @@ def check_issuers(history: History) -> Iterator[str]:
         time = history.get_true_time(entry)
         if entry.was_staged and not has_quorum(history, entry.substation, entry.epoch, entry.issued_at, time):
             yield f"node {entry.substation} released {history.format_window(entry.window)} without a quorum"
+
+
+def check_witnesses(history: History) -> Iterator[str]:
+    """No witness grants one instant to both masters, even across its restart. An epoch's parity names its master."""
+    grants = {(grant.start, grant.end, grant.area, grant.sender, grant.epoch % 2)
+              for grant in history.capture.sent["Grant"] if grant.start < grant.end}
+    granted_until: dict[tuple[int, int, int], int] = defaultdict(int)
+    overlaps = set()
+    for start, end, area, witness, parity in sorted(grants):
+        if start < granted_until[area, witness, 1 - parity]:
+            overlaps.add(f"node {witness} granted {history.format_time(start)} to both masters")
+        granted_until[area, witness, parity] = max(granted_until[area, witness, parity], end)
+    yield from sorted(overlaps)
 
 
 def check_exclusion(history: History) -> Iterator[str]:
