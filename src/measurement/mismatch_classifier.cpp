@@ -20,6 +20,7 @@ constexpr double kMinVoltageChangePu = 0.001;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
 constexpr int kSteadySampleCount = 22;
+constexpr double kMaxGrowthRatio = 1.5;
 constexpr double kResistanceTolerance = 0.12;
 /// The limit for any bus fault, and for one whose currents a failed CT explains as well.
 constexpr ReactanceLimit kReactanceLimit{kVoltageErrorPu, 0.25};
@@ -47,11 +48,18 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
     onset_tick_ = sample.tick;
     onset_.start_analysis(history);
     passive_loads_ = onset_.get_synchronous_loads() & ~source_terminals_;
+  } else if (state_ == BusState::faulted && !onset_.get_explanations().is_empty() &&
+             sample.mismatch_pu > kMaxGrowthRatio * classified_mismatch_pu_) {
+    // The evidence for a steady mismatch, which may be too small to trip, does not cover a much larger one.
+    state_ = BusState::unbalanced;
+    steady_fault_count_ = 0;
   }
   if (state_ == BusState::unbalanced) {
     onset_.on_sample(history, supervisor.get_loads());
     const bool has_baseline = !has_failed_vt && onset_tick_ - onset_.get_baseline().tick <= kMaxBaselineAge;
     state_ = classify_mismatch(history, has_baseline, supervisor.get_loads());
+    classified_mismatch_pu_ = sample.mismatch_pu;
+    had_failed_ct_ |= state_ == BusState::ct_failed;
   }
 }
 
@@ -67,6 +75,7 @@ void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSup
     distrusted_cts_.reset();
     if (supervisor.are_cts_verified()) {
       last_verified_tick_ = sample.tick;
+      had_failed_ct_ = false;
     }
     if (sample.tick == get_checkpoint_tick(sample.tick) && get_min_magnitude(sample.voltage) > kEnergizedVoltagePu) {
       energized_sample_ = sample;
@@ -75,9 +84,10 @@ void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSup
   }
 }
 
-/// Returns the latest sample that shows which CTs work: the baseline, unless the bus was dead then.
+/// Returns the latest sample that shows which CTs work: the baseline, unless its voltage had collapsed.
 const BusSample& MismatchClassifier::get_load_sample() const {
-  return is_dead(onset_.get_baseline()) ? energized_sample_ : onset_.get_baseline();
+  return get_max_magnitude(onset_.get_baseline().voltage) < kCollapsedVoltagePu ? energized_sample_
+                                                                                : onset_.get_baseline();
 }
 
 BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, bool has_baseline,
@@ -89,7 +99,8 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
   const MismatchExplanations candidates = find_candidates(sample);
   identify_failed_cts(sample, has_baseline, candidates);
   // A second failure would change the mismatch so that no single one explains it.
-  const bool began_with_failure = distrusted_cts_.any() || onset_.is_ct_failure();
+  const bool began_with_failure =
+      distrusted_cts_.any() || onset_.is_ct_failure() || (had_failed_ct_ && onset_.get_explanations().is_saturation);
   const bool may_be_fault = has_baseline && suspect_cts_.none() && !began_with_failure;
   const MismatchExplanations explanations = onset_.get_explanations() & candidates;
   const MismatchExplanations last_cycle =
@@ -97,9 +108,12 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
                        sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers, true);
   const bool has_open_ct = !last_cycle.is_saturation && (last_cycle & candidates).open_cts.any();
   count_steady_fault_sample(sample, may_be_fault && !has_open_ct && (explanations & last_cycle).is_empty());
+  // The phasor filter holds the mismatch of a CT for a cycle after its recovery.
+  const bool is_steady_fault =
+      steady_fault_count_ >= kSteadySampleCount && get_tick_mismatch(sample) > sample.mismatch_pu / 2;
   const bool is_recent_inception =
       onset_.get_voltage_step() > kSteepVoltageStepPu && sample.tick < onset_tick_ + kMaxOnsetAge;
-  if ((may_be_fault && is_recent_inception && explanations.is_empty()) || steady_fault_count_ >= kSteadySampleCount) {
+  if ((may_be_fault && is_recent_inception && explanations.is_empty()) || is_steady_fault) {
     return BusState::faulted;
   }
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
@@ -137,7 +151,8 @@ MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample
   // At a reclose, the far end of a stuck breaker's branch is still open.
   loads |= is_dead(onset_.get_baseline()) ? stuck_breakers_ : TerminalSet{};
   // During another fault, a change of the voltage does not show that the mismatch began with an inception.
-  const bool was_healthy = get_min_magnitude(load_sample.voltage) > kEnergizedVoltagePu;
+  const bool was_healthy =
+      is_dead(onset_.get_baseline()) || get_min_magnitude(onset_.get_baseline().voltage) > kEnergizedVoltagePu;
   const TerminalSet equal_sources = was_healthy ? find_equal_circuits(sample, parallel_circuits_) : TerminalSet{};
   return {.open_cts = ~loads, .reversed_cts = ~equal_sources};
 }

@@ -53,6 +53,9 @@ class MismatchClassifier {
   TerminalSet suspect_cts_;
   /// CTs whose change explained the present mismatch while the voltage was still undisturbed.
   TerminalSet distrusted_cts_;
+  /// A failed CT has been identified since the CTs were last verified.
+  bool had_failed_ct_ = false;
+  double classified_mismatch_pu_ = 0;
   Tick last_verified_tick_;
   Tick onset_tick_;
   Tick last_unbalanced_tick_;

@@ -147,6 +147,15 @@ bool has_had_overcurrent(const SampleHistory& history, const LoadEstimator& load
          has_current_risen(history, loads, index);
 }
 
+/// Returns the largest tick current, in pu, of the quarter cycle that ended kMinTimeToSaturate ago.
+double get_earlier_peak(const SampleHistory& history, std::size_t index, std::size_t phase) {
+  double peak_pu = 0;
+  for (std::size_t age = kSaturationAge; age <= kSaturationAge + kQuarterCycleAge; ++age) {
+    peak_pu = std::max(peak_pu, get_magnitude(history.get_sample(age).tick_currents[index][phase]));
+  }
+  return peak_pu;
+}
+
 BusEstimate make_estimate(const std::vector<ThreePhase>& currents, double noise_gain, const SampleHistory& history,
                           const LoadEstimator& loads) {
   BusEstimate estimate;
@@ -194,8 +203,7 @@ BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator
           kCtAccuracyRatio * get_magnitude(currents[index][phase] - history.get_sample(1).tick_currents[index][phase]);
       // In one tick of a waveform, the loss of an earlier overcurrent has no definite angle.
       if (estimate[phase].terminals[index].saturation_pu == 0) {
-        estimate[phase].uncertainty_pu +=
-            kMaxLostShare * get_magnitude(history.get_sample(kSaturationAge).currents[index][phase]);
+        estimate[phase].uncertainty_pu += kMaxLostShare * get_earlier_peak(history, index, phase);
       }
     }
   }

@@ -1,6 +1,5 @@
 #include "measurement/mismatch_onset.hpp"
 
-#include <numeric>
 #include <utility>
 
 #include "core/phasor_math.hpp"
@@ -17,11 +16,6 @@ constexpr double kMinLoadShare = 0.85;
 /// The ripple of a tick's current, and a DC offset.
 constexpr double kMaxLoadShare = 2.5;
 constexpr double kMinThroughRisePu = 0.3;
-
-double get_tick_mismatch(const BusSample& sample) {
-  return get_max_magnitude(
-      std::accumulate(sample.tick_currents.begin(), sample.tick_currents.end(), ThreePhase{}, subtract_phasors));
-}
 
 /// Returns whether a terminal's current has behaved like a load's, up to the first unbalanced sample.
 bool has_followed_voltage(const SampleHistory& history, double cycle_ms, std::size_t index) {
@@ -79,9 +73,11 @@ void MismatchOnset::start_analysis(const SampleHistory& history) {
 void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator& loads) {
   const BusSample& sample = history.get_sample(0);
   const Duration elapsed = sample.tick - baseline_.tick;
-  // The baseline may hold the first fraction of a fault, which moves the voltage.
-  if (elapsed <= 1ms ||
-      elapsed + (get_max_magnitude(voltage_trend_) > kMinVoltageStepPu ? 1ms : 0ms) > kMinTimeToSaturate) {
+  // The baseline may hold the first fraction of a fault, or an earlier fault.
+  const bool is_disturbed =
+      get_max_magnitude(voltage_trend_) > kMinVoltageStepPu ||
+      (get_min_magnitude(baseline_.voltage) < LoadEstimator::kMinVoltagePu && !is_dead(baseline_));
+  if (elapsed <= 1ms || elapsed + (is_disturbed ? 1ms : 0ms) > kMinTimeToSaturate) {
     return;
   }
   const ThreePhase slope =

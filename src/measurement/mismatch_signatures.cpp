@@ -1,5 +1,7 @@
 #include "measurement/mismatch_signatures.hpp"
 
+#include <numeric>
+
 #include "core/phasor_math.hpp"
 
 namespace wabp {
@@ -59,6 +61,11 @@ TerminalSet find_passive_loads(const BusSample& sample, const BusSample& baselin
 
 double get_mismatch_pickup(const BusSample& sample) {
   return kMismatchPickupPu + kMismatchPickupRatio * sample.restraint_pu;
+}
+
+double get_tick_mismatch(const BusSample& sample) {
+  return get_max_magnitude(
+      std::accumulate(sample.tick_currents.begin(), sample.tick_currents.end(), ThreePhase{}, subtract_phasors));
 }
 
 bool is_dead(const BusSample& sample) {

@@ -30,6 +30,8 @@ inline bool is_noise_current(Phasor current) { return std::norm(current) < kNois
 bool is_dead(const BusSample& sample);
 
 double get_mismatch_pickup(const BusSample& sample);
+/// Returns the largest mismatch, in pu, of the sample's tick currents.
+double get_tick_mismatch(const BusSample& sample);
 double get_mismatch_noise(const BusSample& sample);
 PhaseSet find_unbalanced_phases(const BusSample& sample);
 /// Returns the phases whose mismatch is comparable to the largest.

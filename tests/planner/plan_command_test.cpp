@@ -87,6 +87,15 @@ TEST_F(PlanCommand, VerifyFindsChangedNodeFiles) {
   verify_plan(1, "Farrow/config.toml differs from plan.json");
 }
 
+TEST_F(PlanCommand, VerifyAcceptsAConfigurationWithoutSourceKeys) {
+  plan_example();
+  const std::string file = "plan/nodes/Calder/config.toml";
+  const std::string text = directory.read_file(file);
+  ASSERT_THAT(text, HasSubstr("has_source = true"));
+  directory.write_file(file, boost::replace_all_copy(text, "has_source = true", ""));
+  verify_plan(0, "8 substations in 1 area");
+}
+
 TEST_F(PlanCommand, VerifyJudgesAnEditedPlan) {
   verify_edit([](Json& plan) { plan["links"][0]["bandwidth_mbit_s"] = 2500; }, 0, "not written from this plan.json");
   verify_edit([](Json& plan) { plan["areas"][0]["masters"][1] = plan["areas"][0]["masters"][0]; }, 1, "0.0 km apart");

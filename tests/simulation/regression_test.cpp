@@ -55,6 +55,10 @@ TEST(BusRegression, SaturationOfAThroughCurrentIsNotABusFault) {
   EXPECT_THAT(simulate_regression("saturation_with_remote_opening").violations, testing::IsEmpty());
 }
 
+TEST(BusRegression, SmallMismatchOfTwoOpenCtsDoesNotTripOnALaterLineFault) {
+  EXPECT_THAT(simulate_regression("line_fault_after_two_open_cts").violations, testing::IsEmpty());
+}
+
 TEST(BusRegression, RecloseTripsWhileTheStuckBreakersLineIsOpenEnded) {
   EXPECT_THAT(simulate_regression("bus_reclose_after_stuck_breaker", {.is_strict = true}).violations,
               testing::IsEmpty());

@@ -104,7 +104,12 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
   }
   SubstationDaemonConfig config = read_substation_config(path);
   std::ranges::for_each(config.substation.areas, ignore_operators);
-  check_equal(config.substation, make_substation_config(plan, node.id));
+  SubstationConfig expected = make_substation_config(plan, node.id);
+  // Files of release 0.2.0 lack this key.
+  if (std::ranges::none_of(config.substation.terminals, &TerminalConfig::has_source)) {
+    std::ranges::for_each(expected.terminals, [](TerminalConfig& terminal) { terminal.has_source = false; });
+  }
+  check_equal(config.substation, expected);
   return read_peer_keys(config.runtime);
 }
 
