@@ -54,13 +54,22 @@ void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
     if (summary["reason"].is_null() || !entry.refusal.substations.empty()) {
       summary["reason"] = get_name(entry.refusal.reason);
     }
-    if (entry.is_interval()) {
-      const TimingSettings& timing = fault.catalog->get_area().timing;
-      summary["refused_until"] = format_time(entry.time - get_deferral_time(timing) + timing.window_length);
-    }
     substations.insert(entry.refusal.substations.begin(), entry.refusal.substations.end());
   }
   summary["missing_substations"] = fault.catalog->get_node_names(substations);
+}
+
+/// Returns the end of the longest refused interval, or null.
+OrderedJson find_refusal_end(const FaultHistory& fault) {
+  std::optional<Timestamp> final_at;
+  for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+    if (entry.is_interval()) {
+      final_at = std::max(final_at.value_or(entry.time), entry.time);
+    }
+  }
+  const TimingSettings& timing = fault.catalog->get_area().timing;
+  return final_at ? OrderedJson(format_time(*final_at - get_deferral_time(timing) + timing.window_length))
+                  : OrderedJson();
 }
 
 std::set<NodeId> find_targets(const FaultHistory& fault, const FaultFacts& facts) {
@@ -144,7 +153,8 @@ OrderedJson summarize_fault(const FaultHistory& fault) {
                          {"executed_substations", OrderedJson::array()},
                          {"missing_substations", OrderedJson::array()},
                          {"saved", fault.is_saved},
-                         {"conflict", facts.breaker_sets.size() > 1}};
+                         {"conflict", facts.breaker_sets.size() > 1},
+                         {"refused_until", find_refusal_end(fault)}};
   if (facts.breaker_sets.empty()) {
     summary["saved"] = nullptr;
     add_refusal(fault, summary);

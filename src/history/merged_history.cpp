@@ -8,6 +8,9 @@
 namespace wabp {
 namespace {
 
+/// Refusals are not joined across a multiple of this interval, so that the rows of a long series of refusals do not
+/// depend on where a query starts.
+constexpr auto kGroupingInterval = 1s;
 constexpr auto kFaultSearchRadius = 500ms;
 
 void merge_history(FaultHistory& target, FaultHistory& source) {
@@ -27,6 +30,22 @@ bool is_subsequent_fault(const FaultHistory& refused, const FaultHistory& decide
          std::ranges::any_of(refused.get_entries<RefusalEntry>(), [&](const RefusalEntry& entry) {
            return entry.refusal.reason == RefusalReason::window_closed && entry.refusal.window.start > commanded_until;
          });
+}
+
+bool has_interval_refusal(const FaultHistory& fault) {
+  return std::ranges::any_of(fault.get_entries<RefusalEntry>(), &RefusalEntry::is_interval);
+}
+
+/// Returns whether `other`, whose window overlaps that of `fault`, belongs in the same row.
+bool is_same_fault(const FaultHistory& fault, const FaultHistory& other) {
+  if (other.window.zone != fault.window.zone || has_interval_refusal(fault) || has_interval_refusal(other)) {
+    return false;
+  }
+  if (fault.decision_copy_count + other.decision_copy_count > 0) {
+    return std::min(fault.decision_copy_count, other.decision_copy_count) == 0;
+  }
+  return fault.window.start.time_since_epoch() / kGroupingInterval ==
+         other.window.start.time_since_epoch() / kGroupingInterval;
 }
 
 std::set<NodeId> find_merged_substations(const FaultHistory& fault, const LogState& state) {
@@ -86,11 +105,11 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
   const Tick start = fault.window.start;
   for (std::size_t index = 0; index < lookahead_.size() || merge_next_window();) {
     FaultHistory& other = lookahead_[index];
-    if (std::chrono::abs(other.window.start - start) > fault.catalog->get_area().timing.window_length ||
+    if (std::chrono::abs(other.window.start - start) >= fault.catalog->get_area().timing.window_length ||
         is_subsequent_fault(fault, other) || is_subsequent_fault(other, fault)) {
       break;
     }
-    if (other.window.zone == fault.window.zone && std::min(fault.decision_copy_count, other.decision_copy_count) == 0) {
+    if (is_same_fault(fault, other)) {
       merge_history(fault, other);
       lookahead_.erase(lookahead_.begin() + static_cast<std::ptrdiff_t>(index));
     } else {
@@ -161,7 +180,8 @@ bool MergedHistory::merge_next_window() {
 
 PageQuery make_fault_query(const Window& window) {
   return {.first = window.start - kFaultSearchRadius,
-          .last = window.start + kFaultSearchRadius,
+          .last = window.start + kGroupingInterval + kFaultSearchRadius,
+          .order = SortOrder::descending,
           .includes_local_entries = true};
 }
 

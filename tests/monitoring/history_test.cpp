@@ -73,6 +73,33 @@ TEST_F(History, RefusalsOfOneFaultAreOneRow) {
   EXPECT_EQ(faults[0]["timeline"].size(), 2);
 }
 
+TEST_F(History, EachRowOfALongRefusalSeriesIsFoundByItsId) {
+  LogContents log;
+  for (int tick = 1000; tick < 5000; tick += 25) {
+    log.entries.emplace_back(make_refusal_entry(kPrimary, tick));
+  }
+  write_logs(log, {});
+  const OrderedJson rows = list_faults({.order = SortOrder::descending});
+  ASSERT_GE(rows.size(), 40);
+  const MasterClients clients = make_clients();
+  for (const OrderedJson& row : rows) {
+    const Window window = parse_decision_id(row["id"]);
+    MergedHistory history(get_history_sources(clients), make_fault_query(window));
+    EXPECT_EQ(summarize_fault(find_fault(history, window).value())["id"], row["id"]);
+  }
+}
+
+TEST_F(History, RefusedIntervalIsNotPartOfATripAtItsStart) {
+  RefusalEntry interval = make_refusal_entry(kSubstation, 120);
+  interval.refusal.reason = RefusalReason::before_start;
+  interval.time = Timestamp{9410ms};
+  write_logs({.entries = {make_command_entry(100), interval}}, {});
+  const OrderedJson faults = list_faults();
+  ASSERT_EQ(faults.size(), 2);
+  EXPECT_EQ(faults[0]["refused_until"], nullptr);
+  EXPECT_EQ(faults[1]["refused_until"], format_time(Timestamp{9s}));
+}
+
 TEST_F(History, RefusedRecloseIsNotPartOfTheEarlierTrip) {
   RefusalEntry reclose = make_refusal_entry(kPrimary, 170);
   reclose.refusal.reason = RefusalReason::window_closed;

@@ -54,7 +54,7 @@ void print_table(MergedHistory& history, const DecisionsOptions& options) {
   OrderedJson rows = OrderedJson::array();
   for_each_summary(history, options, [&](const OrderedJson& summary) { rows.push_back(summary); });
   fmt::print("{}", format_table(rows, {"id", "time", "area", "zone", "outcome", "latency_ms", "master", "saved",
-                                       "reason", "missing_substations"}));
+                                       "reason", "missing_substations", "refused_until"}));
   if (!options.limit && rows.size() == kDefaultTableLimit) {
     fmt::print("These are the latest {}; --limit, --csv and --json give more.\n", kDefaultTableLimit);
   }
@@ -72,7 +72,11 @@ void print_json(MergedHistory& history, const DecisionsOptions& options) {
 
 void print_csv(MergedHistory& history, const DecisionsOptions& options, const AreaCatalog& catalog) {
   const auto make_row = [&](OrderedJson summary) {
+    // A column keeps its position across releases.
+    const OrderedJson refused_until = summary["refused_until"];
+    summary.erase("refused_until");
     summary["history_complete"] = history.is_complete();
+    summary["refused_until"] = refused_until;
     return summary;
   };
   fmt::print("{}", format_csv_row(get_keys(make_row(summarize_fault({&catalog})))));
