@@ -17,6 +17,7 @@ class BreakerMonitor {
 
   /// Returns whether the breaker is closed, and has been for longer than the phasor filter's length.
   bool is_steadily_closed(Tick tick) const;
+  bool is_open_after_trip() const { return !is_closed_ && window_start_; }
   /// Returns the start of the window for which the breaker was recently tripped, until it recloses.
   std::optional<Tick> get_window_start() const { return window_start_; }
   /// Returns the timer's expiry while current flows through the tripped breaker after it.

@@ -300,6 +300,8 @@ void CtSupervisor::verify_cts(const BusSample& sample) {
   if (has_identified_failure_ && has_breaker_opened) {
     return;
   }
+  TerminalSet deviating_cts;
+  bool has_open_ct = false;
   for (std::size_t index = 0; index < sample.currents.size(); ++index) {
     bool reads_load = true;
     for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
@@ -307,8 +309,11 @@ void CtSupervisor::verify_cts(const BusSample& sample) {
       reads_load &= get_magnitude(sample.currents[index][phase] - load) <
                     kNoiseCurrentPu + kLoadToleranceRatio * get_magnitude(load);
     }
-    unverified_cts_[index] = unverified_cts_[index] && !reads_load;
+    deviating_cts[index] = unverified_cts_[index] && !reads_load;
+    has_open_ct |= deviating_cts[index] && last_zero_ticks_[index] == sample.tick;
   }
+  // An open CT can hide a fault that has reversed another current, whose reversed CT then reads its load.
+  unverified_cts_ = has_open_ct ? unverified_cts_ : deviating_cts;
   paired_cts_ &= unverified_cts_;
   const bool is_fault_cleared = has_breaker_opened || sample.tick >= last_mismatch_tick_ + kMaxBusFaultDuration;
   has_identified_failure_ &= unverified_cts_.any();

@@ -32,7 +32,7 @@ constexpr double kMinReverseVoltageStepPu = 0.003;
 constexpr double kMinStepChangePu = 0.02;
 /// An inception between two ticks changes the steps of both, and each is compared with the step two ticks earlier.
 constexpr std::chrono::milliseconds kInceptionDuration = 3ms;
-constexpr double kMinLastingDistortionPu = 0.05;
+constexpr double kMinFaultStepChangePu = 0.05;
 constexpr double kStepToSecondHarmonicRatio = 0.25;
 constexpr double kUndervoltageCurrentLimitPu = 1;
 constexpr double kMinLoadVoltagePu = 0.9;
@@ -89,6 +89,18 @@ PhaseSet find_conducting_phases(const ThreePhase& current, const ThreePhase& ear
 /// Only a source that estimates its phasors from waveforms measures a second harmonic, if only that of its noise.
 bool has_ripple(const TerminalMeasurement& measurement) { return measurement.second_harmonic_pu > 0; }
 
+/// A short dead time may hold no checkpoint, so those of the cleared fault must let the reclose start a window.
+void discard_cleared_fault(TerminalRecord& record) {
+  for (Checkpoint& checkpoint : record.checkpoints) {
+    if (std::ranges::any_of(checkpoint.currents.mantissas, [&](int mantissa) {
+          return std::ldexp(std::abs(mantissa), checkpoint.currents.exponent) > kCurrentPickupPu * kCurrentUnitsPerPu;
+        })) {
+      checkpoint.currents = encode_currents<std::int8_t>({}, {.charging_bound_pu = kUnboundedCurrentPu});
+      checkpoint.set_condition(CheckpointCondition::inconclusive);
+    }
+  }
+}
+
 bool is_element_zone(const ZoneConfig& zone, TerminalId terminal) {
   return (zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer) &&
          std::any_of(zone.terminals.begin(), zone.terminals.end(),
@@ -138,12 +150,15 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
                                     const ThreePhase& earlier_current, CtAssessment ct, const BusConditions& bus,
                                     TerminalRecord& record) {
   const double current_pu = get_max_magnitude(measurement.current);
+  if (breaker_.is_open_after_trip() && measurement.is_breaker_closed) {
+    discard_cleared_fault(record);
+  }
   breaker_.on_sample(bus.sample.tick, measurement.is_breaker_closed, current_pu,
                      bus.lowest_voltage_pu < kMinLoadVoltagePu);
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
   // The superimposed quantities are wrong while an earlier fault is in their reference. One tick's changes are not.
   const ThreePhase current_step = subtract_phasors(measurement.current, previous_current_);
-  track_inceptions(current_step, bus);
+  track_inceptions(current_step, record.direction, bus);
   const bool is_forward =
       bus.sample.tick < last_forward_inception_ + kFilterHoldTime || is_forward_inception(current_step, bus);
   const Direction corrected_direction = direction == Direction::reverse && is_forward ? Direction::forward : direction;
@@ -195,7 +210,9 @@ double TerminalMonitor::track_step_peak(const TerminalMeasurement& measurement, 
     return step_pu;
   }
   recent_steps_pu_[static_cast<std::size_t>(tick.time_since_epoch().count()) % recent_steps_pu_.size()] = step_pu;
-  return -std::max(std::ranges::max(recent_steps_pu_), kStepToSecondHarmonicRatio * measurement.second_harmonic_pu);
+  const double harmonic_pu = measurement.second_harmonic_pu;
+  return -std::max(
+      step_pu, std::clamp(std::ranges::max(recent_steps_pu_), kStepToSecondHarmonicRatio * harmonic_pu, harmonic_pu));
 }
 
 void TerminalMonitor::update_voltages(const BusConditions& bus, double step_pu, std::uint8_t ct_evidence,
@@ -247,7 +264,8 @@ PhaseSet TerminalMonitor::detect_reverse_inception(const ThreePhase& current_ste
 }
 
 /// A fault changes the slopes of the voltage and the current together. A CT that fails changes only the latter.
-void TerminalMonitor::track_inceptions(const ThreePhase& current_step, const BusConditions& bus) {
+void TerminalMonitor::track_inceptions(const ThreePhase& current_step, Direction previous_direction,
+                                       const BusConditions& bus) {
   const ThreePhase voltage_change = subtract_phasors(bus.voltage_step, previous_steps_.back().voltage);
   const ThreePhase current_change = subtract_phasors(current_step, previous_steps_.back().current);
   previous_steps_ = {Step{bus.voltage_step, current_step}, previous_steps_.front()};
@@ -256,7 +274,7 @@ void TerminalMonitor::track_inceptions(const ThreePhase& current_step, const Bus
   }
   if (get_max_magnitude(voltage_change) < kMinReverseVoltagePu) {
     last_distortion_ = bus.sample.tick;
-    is_overcurrent_distorted_ |= get_max_magnitude(current_change) > kMinLastingDistortionPu;
+    is_overcurrent_distorted_ |= get_max_magnitude(current_change) > kMinFaultStepChangePu;
   }
   if (!has_voltage_fallen(bus.sample.voltage, voltage_change)) {
     return;
@@ -267,6 +285,12 @@ void TerminalMonitor::track_inceptions(const ThreePhase& current_step, const Bus
   } else if (bus.sample.tick > last_reverse_inception_ + kInceptionDuration &&
              is_reverse_change(voltage_change, scale_phasors(current_change, -1), kMinReverseVoltageStepPu)) {
     last_forward_inception_ = bus.sample.tick;
+    // Two CTs in series can reverse unnoticed, and no checkpoint may hold the current that they leave in the filter.
+    if (bus.sample.closed_breakers.count() == 2 && is_disturbed(previous_direction) &&
+        bus.sample.tick > direction_since_ + kInceptionDuration &&
+        get_max_magnitude(current_change) > kMinFaultStepChangePu) {
+      last_distortion_ = bus.sample.tick;
+    }
   }
 }
 

@@ -60,7 +60,7 @@ class TerminalMonitor {
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
   PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
   PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
-  void track_inceptions(const ThreePhase& current_step, const BusConditions& bus);
+  void track_inceptions(const ThreePhase& current_step, Direction previous_direction, const BusConditions& bus);
   std::uint8_t encode_phases(PhaseSet phases) const;
   PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu,
                               bool is_disturbed);

@@ -18,7 +18,7 @@ constexpr std::int64_t kRatioErrorPerMille = 3;
 /// A phasor's ripple, and that of the voltage across an inductance, is at most this multiple of its largest step.
 constexpr std::int64_t kRippleStepMultiple = 4;
 /// A current that leaves the phasor filter ripples by this share.
-constexpr std::int64_t kRipplePerMille = 300;
+constexpr std::int64_t kRipplePerMille = 200;
 constexpr std::int64_t kMaxUnexplainedPerMille = 600;
 constexpr std::int64_t kCurrentNoise = kCurrentUnitsPerPu / 50;
 /// The charging bound is at least a tenth of the compensated charging current, and about all of it in an undervoltage.
@@ -118,7 +118,7 @@ class BranchCheck {
       return (!has_settled() && !reads_most(end)) || resembles_open_ct(end, get_max_charging(end)) ||
              may_be_reversed(end);
     }
-    const bool may_be_masked = !has_ramp_evidence(end, kReversalVisibleBit) && equals_reversed_ct(end);
+    const bool may_be_masked = !end.has_ct_evidence(kReversalVisibleBit) && equals_reversed_ct(end);
     if (!has_settled()) {
       return resembles_open_ct(end, 0) || may_be_masked;
     }

@@ -123,9 +123,12 @@ class ZoneEvaluation {
                              has_direction(Direction::open)) &&
                             differential.exceeds_threshold(kOperatePercent) && !may_be_ct_error(records_);
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
-      const bool is_recent =
-          milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_);
-      return is_faulted && is_recent ? make_trip(get_since(*tripped)) : evaluate_reclosed_branch(is_faulted);
+      const bool is_same_fault =
+          milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_) &&
+          !(may_have_reclosed() && std::ranges::any_of(records_, [](const TerminalRecord* record) {
+              return record->has_ct_evidence(kBreakerSwitchedBit);
+            }));
+      return is_faulted && is_same_fault ? make_trip(get_since(*tripped)) : evaluate_reclosed_branch(is_faulted);
     }
     if (!is_faulted) {
       return make_candidate(find_pickup_start(), get_contradiction_reason());
@@ -134,14 +137,16 @@ class ZoneEvaluation {
     return start ? make_trip(*start) : make_candidate(find_pickup_start(), RefusalReason::window_closed);
   }
 
+  bool may_have_reclosed() const {
+    return has_flag(TerminalFlag::breaker_closed) &&
+           std::none_of(records_.begin(), records_.end(), [](const TerminalRecord* record) {
+             return record->has_flag(TerminalFlag::tripped) && record->has_flag(TerminalFlag::breaker_closed);
+           });
+  }
+
   /// One end may reclose onto a fault while another still reports the previous window.
   RuleResult evaluate_reclosed_branch(bool is_faulted) const {
-    const bool has_reclosed =
-        has_flag(TerminalFlag::breaker_closed) &&
-        std::none_of(records_.begin(), records_.end(), [](const TerminalRecord* record) {
-          return record->has_flag(TerminalFlag::tripped) && record->has_flag(TerminalFlag::breaker_closed);
-        });
-    if (!has_reclosed) {
+    if (!may_have_reclosed()) {
       return {};
     }
     const std::optional<Tick> start = is_faulted ? find_fault_start() : std::nullopt;

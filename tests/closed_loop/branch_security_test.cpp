@@ -27,12 +27,17 @@ TEST(BranchSecurityTest, IgnoresTwoCtsThatFailInTheFirstCycleOfAThroughFault) {
 }
 
 TEST(BranchSecurityTest, IgnoresAReversalThatASecondFailedCtCancelsInTheBusSum) {
-  expect_no_healthy_branch_trip({21161735, 21524753, 21575391, 21599502, 21829011, 21865152});
+  expect_no_healthy_branch_trip({21161735, 21524753, 21575391, 21599502, 21829011, 21865152, 30178706});
 }
 
 TEST(BranchSecurityTest, IgnoresTwoReversedCtsThatSaturate) { expect_no_healthy_branch_trip({22174632, 22557983}); }
 
 TEST(BranchSecurityTest, IgnoresAnOpenCtThatRecovers) { expect_no_healthy_branch_trip({21379989}); }
+
+TEST(BranchSecurityTest, IgnoresAReversedCtThatReadsItsLoadWhileAnOpenOneHidesAFault) {
+  expect_no_healthy_branch_trip({31052911});
+  expect_no_healthy_branch_trip({31052911}, true);
+}
 
 TEST(BranchSecurityTest, IgnoresAFailedCtInTheTransientOfTheFourierFilter) {
   expect_no_healthy_branch_trip({23000106, 23000136, 23000279, 23000522, 23000714, 23000869, 23001209}, true);

@@ -236,6 +236,24 @@ TEST_F(FaultRuleTest, RecloseOntoAFaultStartsANewWindowAndNoBreakerFailure) {
   EXPECT_THAT(model.collect_trips(kLineZone, 60ms), repeats_window(expected, 58));
 }
 
+TEST_F(FaultRuleTest, RecloseAfterAShortDeadTimeStartsOneNewWindowWithinACycle) {
+  for (auto elapsed = 0ms; elapsed < 3 * kCheckpointInterval; ++elapsed) {
+    const auto dead_time = 20ms + 15ms * (elapsed / kCheckpointInterval);
+    model = LineModel(kDefaultLineSettings, {.fault_position = 0.3});
+    model.advance_time(elapsed);
+    apply_and_trip_line_fault();
+    const Tick trip_tick = model.get_next_tick();
+    model.advance_time(40ms);
+    model.state.is_closed = false;
+    model.advance_time(dead_time);
+    model.state.is_closed = true;
+    const std::vector<Window> windows = model.collect_trips(kLineZone, 20ms);
+    ASSERT_FALSE(windows.empty()) << "inception after " << elapsed.count() << " ms";
+    EXPECT_THAT(model.collect_trips(kLineZone, 60ms), Each(windows[0]));
+    EXPECT_GT(windows[0].start, trip_tick);
+  }
+}
+
 TEST_F(FaultRuleTest, CurrentThatReturnsAsBothEndsOpenStartsNoWindow) {
   apply_and_trip_line_fault();
   model.state.line_fault_pu = {};
