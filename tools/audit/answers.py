@@ -175,8 +175,9 @@ def check_exports(history: History) -> Iterator[str]:
         executed_names = {step["node"] for step in explanation.get("timeline", []) if step["step"] == "executed"}
         expected_names = {history.description.node_names[entry.substation] for entry in history.executions
                           if entry.window == parse_window(row) and entry.verdict == EXECUTED}
-        if explanation | row != explanation or not executed_names >= expected_names:
-            yield f"the explanation {explanation} differs from the row {row} or from the executions {expected_names}"
+        differences = {key: explanation.get(key) for key, value in row.items() if explanation.get(key) != value}
+        if differences or not executed_names >= expected_names:
+            yield f"the explanation of {row['id']} has {differences} and the executions {executed_names}"
 
 
 def check_report(history: History) -> Iterator[str]:

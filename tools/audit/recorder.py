@@ -99,7 +99,9 @@ def record_run(program: str, scenario: Path, output_directory: Path) -> None:
     """Expects a network namespace without other processes, because it captures all UDP traffic on loopback."""
     output_directory.mkdir(parents=True)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", "1500", "-f", "udp", "-w", f"{output_directory}/capture.pcap"]
+    # Without `inbound`, the kernel copies each loopback packet twice.
+    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", "1500", "-f", "inbound and udp",
+               "-w", f"{output_directory}/capture.pcap"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as capture:
         try:
             if not any(line.startswith("File:") for line in capture.stderr or []):
