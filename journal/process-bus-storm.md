@@ -28,3 +28,9 @@ all 56 bolted faults with short paths tripped within 15 ms of inception.
 
 The largest substation had 12.0 MB resident. The testbed sets `max_delay_ms = 200` so that its own stalls invalidate nothing,
 and the estimator then keeps 300 ms of samples for each input instead of 105 ms.
+
+## Memory
+
+Each sample took 160 bytes of running integrals, so 18 inputs held 3.5 MB. Lowering `max_delay_ms` in the testbed would have
+hidden that. A tick is now estimated as soon as its samples have arrived. Only one window of samples is kept, and the backlog
+holds estimates in single precision. On seed 830401 the largest substation went from 10.4 to 7.6 MB.

@@ -22,6 +22,11 @@ inline ThreePhase scale_phasors(const ThreePhase& phasors, Phasor factor) {
           multiply_phasor(phasors[2], factor)};
 }
 
+template <class Target, class Source>
+std::array<std::complex<Target>, 3> convert_precision(const std::array<std::complex<Source>, 3>& phasors) {
+  return {std::complex<Target>(phasors[0]), std::complex<Target>(phasors[1]), std::complex<Target>(phasors[2])};
+}
+
 /// Unlike std::abs, does not guard against overflow.
 inline double get_magnitude(Phasor phasor) { return std::sqrt(std::norm(phasor)); }
 

@@ -2,15 +2,9 @@
 
 #include <algorithm>
 
+#include "core/phasor_math.hpp"
+
 namespace wabp {
-namespace {
-
-template <class Target, class Source>
-std::array<std::complex<Target>, 3> convert_precision(const std::array<std::complex<Source>, 3>& phasors) {
-  return {std::complex<Target>(phasors[0]), std::complex<Target>(phasors[1]), std::complex<Target>(phasors[2])};
-}
-
-}  // namespace
 
 RecordingSource::RecordingSource(MeasurementSource& source, const SubstationConfig& config) : source_(source) {
   repeated_.buses.resize(config.buses.size());

@@ -29,9 +29,9 @@ Timestamp read_system_time() { return Timestamp{read_posix_clock(CLOCK_REALTIME)
 
 Duration read_monotonic_time() { return read_posix_clock(CLOCK_MONOTONIC); }
 
-void wait_for_events(std::span<pollfd> descriptors, Duration timeout) {
+bool wait_for_events(std::span<pollfd> descriptors, Duration timeout) {
   const timespec native_timeout = to_timespec(std::max(timeout, Duration{}));
-  ::ppoll(descriptors.data(), descriptors.size(), &native_timeout, nullptr);
+  return ::ppoll(descriptors.data(), descriptors.size(), &native_timeout, nullptr) >= 0;
 }
 
 ClockReading SystemClock::read_clock() {

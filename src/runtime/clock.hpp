@@ -16,7 +16,8 @@ Timestamp read_system_time();
 Duration read_monotonic_time();
 
 /// Sleeps until one of `descriptors` is ready, a signal arrives or `timeout` passes. A negative timeout counts as 0.
-void wait_for_events(std::span<pollfd> descriptors, Duration timeout);
+/// Returns false if a signal or an error ended the wait.
+bool wait_for_events(std::span<pollfd> descriptors, Duration timeout);
 
 class SystemClock {
  public:

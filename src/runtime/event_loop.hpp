@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "runtime/clock.hpp"
+#include "runtime/descriptor_set.hpp"
 #include "runtime/pollable.hpp"
 #include "runtime/udp_socket.hpp"
 
@@ -18,7 +20,8 @@ class EventLoop {
   void run_iteration();
 
  private:
-  void wait_for_work();
+  /// Returns a recent time at which the socket was empty, if the wait showed that.
+  std::optional<Timestamp> wait_for_work();
   /// Returns the time before which all datagrams have been delivered to the node.
   Timestamp deliver_datagrams();
   void process_pollables();
@@ -28,6 +31,8 @@ class EventLoop {
   std::vector<std::shared_ptr<Pollable>> pollables_;
   /// One for each pollable, then the socket.
   std::vector<pollfd> descriptors_;
+  /// Absent for a lone socket, such as a master's, because it adds to the cost of each arrival.
+  std::optional<DescriptorSet> descriptor_set_;
   bool is_busy_polling_;
   bool has_pollable_descriptor_ = false;
   bool has_backlog_ = true;

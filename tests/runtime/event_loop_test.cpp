@@ -1,6 +1,7 @@
 #include "runtime/event_loop.hpp"
 
 #include <gtest/gtest.h>
+#include <algorithm>
 
 #include "core/errors.hpp"
 
@@ -48,6 +49,31 @@ TEST_F(EventLoopTest, KeepsAnOversizedDatagramRecognizable) {
   send_bytes(5000, TrafficClass::urgent);
   loop.run_iteration();
   EXPECT_EQ(node.sizes, std::vector{kMaxDatagramSize + 1});
+}
+
+TEST_F(EventLoopTest, AdvancesTheDrainTimeWhileIdleAndThenDeliversAnArrival) {
+  loop.run_iteration();
+  const Timestamp before_sleep = read_system_time();
+  loop.run_iteration();
+  EXPECT_GT(node.drained_until, before_sleep + 10ms);
+  const Timestamp drained_until = node.drained_until;
+  send_bytes(1);
+  loop.run_iteration();
+  ASSERT_EQ(node.receive_times.size(), 1);
+  EXPECT_GE(node.receive_times[0], drained_until);
+}
+
+TEST_F(EventLoopTest, DescriptorSetMarksOnlyTheReadableEntries) {
+  const UdpSocket idle_socket{SocketAddress{}};
+  std::array entries{pollfd{-1, POLLIN}, pollfd{idle_socket.get_descriptor(), POLLIN},
+                     pollfd{socket.get_descriptor(), POLLIN}};
+  DescriptorSet descriptors(entries);
+  send_bytes(1);
+  ASSERT_TRUE(descriptors.wait_for_input(30s));
+  EXPECT_EQ(std::ranges::find(entries, POLLIN, &pollfd::revents), &entries[2]);
+  socket.receive_batch();
+  ASSERT_TRUE(descriptors.wait_for_input(0s));
+  EXPECT_EQ(entries[2].revents, 0);
 }
 
 TEST(SocketAddressTest, ParsesHostAndPort) {

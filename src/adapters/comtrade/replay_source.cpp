@@ -14,13 +14,14 @@ constexpr Duration kBreakerOpeningTime = 50ms;
 constexpr Duration kHistoryLength = 100ms;
 constexpr std::chrono::milliseconds kMaxBacklog = 1s;
 
-EstimatorSettings make_estimator_settings(double frequency_hz, const std::vector<Duration>& offsets) {
+TickEstimator make_estimator(double frequency_hz, const std::vector<Duration>& offsets) {
   std::ptrdiff_t history_count = 0;
   for (auto first = offsets.begin(); first != offsets.end(); ++first) {
     history_count = std::max(history_count, std::upper_bound(first, offsets.end(), *first + kHistoryLength) - first);
   }
-  return {frequency_hz, from_milliseconds(1e3 / frequency_hz / kMinSamplesPerCycle),
-          static_cast<std::size_t>(history_count) + 1};
+  return {{frequency_hz, from_milliseconds(1e3 / frequency_hz / kMinSamplesPerCycle),
+           static_cast<std::size_t>(history_count) + 1},
+          kHistoryLength};
 }
 
 template <class Channel>
@@ -72,7 +73,7 @@ std::vector<PhaseSamples> extract_samples(const ComtradeRecord& record, const Co
 ReplaySource::ReplaySource(const SubstationConfig& substation, const ComtradeReplayConfig& config,
                            const std::vector<std::string>& unmetered_feeders, const ComtradeRecord& record)
     : assembler_(substation, {config.inputs.begin(), config.inputs.end()}, unmetered_feeders,
-                 make_estimator_settings(substation.frequency_hz, record.sample_offsets)),
+                 make_estimator(substation.frequency_hz, record.sample_offsets)),
       start_time_(config.start_unix_s * 1s + config.start_offset),
       stops_after_trip_(config.stops_after_trip),
       sample_offsets_(record.sample_offsets) {

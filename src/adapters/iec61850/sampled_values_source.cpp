@@ -10,20 +10,24 @@ namespace {
 
 constexpr double kMaxLostSampleCount = 3;
 constexpr std::chrono::milliseconds kMaxDelayLimit = 500ms;
-/// Covers the estimator's window and one batch of frames.
-constexpr Duration kHistoryMargin = 100ms;
+/// Covers one batch of frames.
+constexpr Duration kBacklogMargin = 80ms;
+/// Covers the estimator's window.
+constexpr double kHistoryCycleCount = 1.125;
 constexpr std::chrono::milliseconds kMaxBacklog = 1s;
 /// A sample further ahead of its arrival shows a wrong sample rate or a wrong clock.
 constexpr Duration kMaxSampleLead = 1ms;
 
-EstimatorSettings make_estimator_settings(double frequency_hz, const SampledValuesConfig& config) {
+TickEstimator make_estimator(double frequency_hz, const SampledValuesConfig& config) {
   if (config.sample_rate < 1000 || config.max_delay < 1ms || config.max_delay > kMaxDelayLimit) {
     throw InputError(
         fmt::format("equipment: sample_rate = {} and max_delay_ms = {}; expected at least 1000, and 1 to {}",
                     config.sample_rate, to_milliseconds(config.max_delay), kMaxDelayLimit.count()));
   }
-  return {frequency_hz, from_milliseconds((kMaxLostSampleCount + 1.5) * 1e3 / config.sample_rate),
-          static_cast<std::size_t>((config.max_delay + kHistoryMargin) * config.sample_rate / 1s)};
+  const double history_sample_count = kHistoryCycleCount * config.sample_rate / frequency_hz + kMaxLostSampleCount + 2;
+  return {{frequency_hz, from_milliseconds((kMaxLostSampleCount + 1.5) * 1e3 / config.sample_rate),
+           static_cast<std::size_t>(history_sample_count)},
+          config.max_delay + kBacklogMargin};
 }
 
 std::optional<PhaseSamples> extract_samples(const SampledValuesAsdu& asdu, const SampledValuesInput& input) {
@@ -49,7 +53,7 @@ SampledValuesSource::SampledValuesSource(const SubstationConfig& substation, Sam
                                          const std::vector<std::string>& unmetered_feeders)
     : config_(std::move(config)),
       assembler_(substation, {config_.inputs.begin(), config_.inputs.end()}, unmetered_feeders,
-                 make_estimator_settings(substation.frequency_hz, config_)) {}
+                 make_estimator(substation.frequency_hz, config_)) {}
 
 void SampledValuesSource::on_frame(ByteSpan frame, Timestamp received_at) {
   drained_until_ = received_at;

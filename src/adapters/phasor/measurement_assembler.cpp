@@ -10,9 +10,9 @@ namespace wabp {
 MeasurementAssembler::MeasurementAssembler(const SubstationConfig& substation,
                                            const std::vector<InstrumentInput>& inputs,
                                            const std::vector<std::string>& unmetered_feeders,
-                                           const EstimatorSettings& settings) {
+                                           const TickEstimator& estimator) {
   for (const InstrumentInput& input : inputs) {
-    inputs_.push_back(make_input(substation, input, settings));
+    inputs_.push_back(make_input(substation, input, estimator));
   }
   for (const std::string& name : unmetered_feeders) {
     unmetered_feeders_.push_back(make_unmetered_feeder(substation, name));
@@ -29,17 +29,15 @@ MeasurementAssembler::MeasurementAssembler(const SubstationConfig& substation,
 
 MeasurementAssembler::Input MeasurementAssembler::make_input(const SubstationConfig& substation,
                                                              const InstrumentInput& input,
-                                                             const EstimatorSettings& settings) {
+                                                             const TickEstimator& estimator) {
   if (input.bus && !input.terminal) {
     const std::size_t index = find_name_index(substation.buses, *input.bus, "bus");
-    return {true, index, input.scale * std::numbers::sqrt3 / (1e3 * substation.buses[index].base_kv),
-            PhasorEstimator(settings)};
+    return {true, index, input.scale * std::numbers::sqrt3 / (1e3 * substation.buses[index].base_kv), estimator};
   }
   if (input.terminal && !input.bus) {
     const std::size_t index = find_name_index(substation.terminals, *input.terminal, "terminal");
     const BusConfig& bus = *std::ranges::find(substation.buses, substation.terminals[index].bus, &BusConfig::id);
-    return {false, index, input.scale * std::numbers::sqrt3 * bus.base_kv / (1e3 * kBaseMva),
-            PhasorEstimator(settings)};
+    return {false, index, input.scale * std::numbers::sqrt3 * bus.base_kv / (1e3 * kBaseMva), estimator};
   }
   throw InputError(
       fmt::format(R"(equipment: an input has bus = "{}" and terminal = "{}"; expected exactly one of them)",
@@ -89,7 +87,7 @@ void MeasurementAssembler::clear_samples() {
 Measurement& MeasurementAssembler::assemble_measurement(Tick tick) {
   measurement_.tick = tick;
   for (const Input& input : inputs_) {
-    const std::optional<PhasorEstimate> estimate = input.estimator.estimate_phasors(tick);
+    const std::optional<PhasorEstimate> estimate = input.estimator.find_estimate(tick);
     const PhasorEstimate phasors = estimate.value_or(PhasorEstimate{});
     if (input.is_voltage) {
       measurement_.buses[input.index] = {phasors.fundamental, estimate.has_value()};

@@ -10,8 +10,8 @@ namespace wabp {
 namespace {
 
 constexpr ProcessClass kSwitchyardProcess{35, 6};
-/// A tick's last frame leaves about 10 us later for each further switchyard of a process.
-constexpr std::size_t kSwitchyardsPerProcess = 20;
+/// A tick's last frame leaves about 17 us later for each further switchyard of a process.
+constexpr std::size_t kSwitchyardsPerProcess = 12;
 
 }  // namespace
 

@@ -9,7 +9,7 @@ namespace wabp {
 namespace {
 
 /// Not a multiple of the tick, so that the samples fall on every phase of it.
-constexpr Duration kStallSampleInterval = 10'130us;
+constexpr Duration kStallSampleInterval = 3'130us;
 
 }  // namespace
 

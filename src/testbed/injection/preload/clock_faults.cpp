@@ -1,4 +1,5 @@
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 #include <cstring>
 
@@ -23,6 +24,16 @@ void shift_receive_time(msghdr& header, Duration offset) {
       std::memcpy(CMSG_DATA(control), &time, sizeof time);
     }
   }
+}
+
+/// Returns `timeout` in true time, which may be in `storage`.
+const timespec* scale_timeout(const timespec* timeout, timespec& storage) {
+  const double drift_rate = get_injection_page().clock_error.load().drift_ppm * 1e-6;
+  if (timeout == nullptr || drift_rate == 0) {
+    return timeout;
+  }
+  storage = to_timespec(std::chrono::ceil<Duration>(from_timespec(*timeout) / (1 + drift_rate)));
+  return &storage;
 }
 
 }  // namespace
@@ -54,13 +65,14 @@ WABP_INTERPOSED int recvmmsg(int descriptor, mmsghdr* headers, unsigned int capa
 }
 
 WABP_INTERPOSED int ppoll(pollfd* descriptors, nfds_t count, const timespec* timeout, const sigset_t* signal_mask) {
-  const double drift_rate = get_injection_page().clock_error.load().drift_ppm * 1e-6;
-  timespec true_timeout{};
-  if (timeout != nullptr && drift_rate != 0) {
-    true_timeout = to_timespec(std::chrono::ceil<Duration>(from_timespec(*timeout) / (1 + drift_rate)));
-    timeout = &true_timeout;
-  }
-  return WABP_ORIGINAL(ppoll)(descriptors, count, timeout, signal_mask);
+  timespec storage{};
+  return WABP_ORIGINAL(ppoll)(descriptors, count, scale_timeout(timeout, storage), signal_mask);
+}
+
+WABP_INTERPOSED int epoll_pwait2(int descriptor, epoll_event* events, int capacity, const timespec* timeout,
+                                 const sigset_t* signal_mask) {
+  timespec storage{};
+  return WABP_ORIGINAL(epoll_pwait2)(descriptor, events, capacity, scale_timeout(timeout, storage), signal_mask);
 }
 
 }  // namespace wabp

@@ -1,0 +1,36 @@
+#include "adapters/phasor/tick_estimator.hpp"
+
+#include "core/phasor_math.hpp"
+
+namespace wabp {
+
+TickEstimator::TickEstimator(const EstimatorSettings& settings, Duration max_backlog)
+    : estimator_(settings), max_sample_interval_(settings.max_sample_interval), entries_(max_backlog / 1ms) {}
+
+void TickEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
+  const Timestamp previous_time = std::max(get_last_sample_time(), time - max_sample_interval_);
+  estimator_.add_sample(time, values);
+  for (Tick tick = to_tick(previous_time) + 1ms; tick <= get_last_sample_time(); tick += 1ms) {
+    if (const std::optional<PhasorEstimate> estimate = estimator_.estimate_phasors(tick)) {
+      entries_[get_slot(tick)] = {tick, convert_precision<float>(estimate->fundamental),
+                                  convert_precision<float>(estimate->second_harmonic),
+                                  convert_precision<float>(estimate->last_tick)};
+    }
+  }
+}
+
+void TickEstimator::clear_samples() {
+  estimator_.clear_samples();
+  std::ranges::fill(entries_, Entry{});
+}
+
+std::optional<PhasorEstimate> TickEstimator::find_estimate(Tick tick) const {
+  const Entry& entry = entries_[get_slot(tick)];
+  if (entry.tick != tick) {
+    return std::nullopt;
+  }
+  return PhasorEstimate{convert_precision<double>(entry.fundamental), convert_precision<double>(entry.second_harmonic),
+                        convert_precision<double>(entry.last_tick)};
+}
+
+}  // namespace wabp
