@@ -119,7 +119,9 @@ refusals holds as it was. The three seeds and three minimal scenarios pass. The 
 did observe, when one master and a substation restart within about a second.
 
 At first the checker accepted such an entry for any fault inside it. A review showed that this hid a fault that running nodes had ignored, and
-that the campaign's final repair often causes one. It now counts only if every node that had to report the fault failed.
+that the campaign's final repair often causes one. It now counts only if every node that had to report the fault failed. That alone
+rejected true reports in 12 of the runs below, mostly because a master had just restarted; a start-up, a wrong clock and an unmeasured
+fault now count too.
 
 In 699 random runs that kill and restart both masters and most or all substations, with every kind of disk, 54 had an unreported fault
 before and 3 after. In those three the first master to return had an empty or old disk. Sending the notice to substations with a good clock

@@ -83,20 +83,13 @@ class OutcomeCheck {
     return duration >= kFilterMemory;
   }
 
-  /// Returns whether the zone's substations and all their neighbors were down from inception until clearance, and the
-  /// former have not returned to report the outage.
+  /// Returns whether no substation measured the fault, and those of its zone have not returned to report the outage.
   bool is_unobservable(const Demand& demand) const {
-    const SubstationSet own_substations = get_substations(analysis_.get_zone(demand.zone).terminals);
-    const auto is_own = [&](NodeId node) { return std::ranges::count(as_span(own_substations), node) > 0; };
-    const auto is_down = [&](NodeId node) { return analysis_.get_timeline(node).is_down_throughout(demand.span); };
     const auto has_returned = [&](NodeId node) {
       return !analysis_.get_timeline(node).is_down_throughout({demand.span.from, analysis_.description.ended_at});
     };
-    return std::ranges::none_of(as_span(own_substations), has_returned) &&
-           std::ranges::all_of(analysis_.description.topology.zones, [&](const ZoneConfig& zone) {
-             return std::ranges::none_of(zone.terminals, is_own, &ZoneTerminal::substation) ||
-                    std::ranges::all_of(zone.terminals, is_down, &ZoneTerminal::substation);
-           });
+    return std::ranges::none_of(analysis_.get_zone(demand.zone).terminals, has_returned, &ZoneTerminal::substation) &&
+           is_unmeasured(analysis_, demand);
   }
 
   void mark_unobservable(const Demand& demand, FaultReport& result) {

@@ -8,8 +8,6 @@ namespace wabp {
 namespace {
 
 constexpr double kMaxUsableLossPercent = 10;
-/// How long after a restart, a clock correction or an instrument's repair a node may still be unable to protect.
-constexpr Duration kRecoveryTime = 1s;
 /// How long after a pause or a cut has ended a node may still be catching up.
 constexpr Duration kReconnectionTime = 100ms;
 /// From the start of a demand to its last possible deadline: one filter cycle, the frame path and the command deadline.
@@ -56,6 +54,16 @@ bool has_sent_decision(NodeId master, const Demand& demand) {
 
 bool is_usable(const InjectedConditions& conditions) {
   return !conditions.is_cut && conditions.loss_percent < kMaxUsableLossPercent;
+}
+
+bool is_unmeasured(const RunAnalysis& analysis, const Demand& demand) {
+  const SubstationSet own_substations = get_substations(analysis.get_zone(demand.zone).terminals);
+  const auto is_own = [&](NodeId node) { return std::ranges::count(as_span(own_substations), node) > 0; };
+  const auto is_down = [&](NodeId node) { return analysis.get_timeline(node).is_down_throughout(demand.span); };
+  return std::ranges::all_of(analysis.description.topology.zones, [&](const ZoneConfig& zone) {
+    return std::ranges::none_of(zone.terminals, is_own, &ZoneTerminal::substation) ||
+           std::ranges::all_of(zone.terminals, is_down, &ZoneTerminal::substation);
+  });
 }
 
 FeasibilityJudge::FeasibilityJudge(const RunAnalysis& analysis)

@@ -4,6 +4,12 @@
 
 namespace wabp {
 
+/// How long after a restart, a clock correction or an instrument's repair a node may still be unable to protect.
+inline constexpr Duration kRecoveryTime = 1s;
+
+/// Returns whether the zone's substations and all their neighbors were down from inception until clearance.
+bool is_unmeasured(const RunAnalysis& analysis, const Demand& demand);
+
 /// Returns whether two nodes exchange messages under `conditions`.
 bool is_usable(const InjectedConditions& conditions);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "checker/feasibility.hpp"
+
 namespace wabp {
 namespace {
 
@@ -10,13 +12,15 @@ constexpr Duration kMaxRefusalDelay = 2500ms;
 
 /// Returns whether both masters and each substation of the zone failed before they had to report `demand`.
 bool have_all_reporters_failed(const RunAnalysis& analysis, const Demand& demand) {
+  const AreaConfig& area = analysis.get_area(demand.zone);
   const Timestamp due_at = demand.span.from + kMaxRefusalDelay;
   const auto has_failed = [&](NodeId node) {
     const NodeTimeline& timeline = analysis.get_timeline(node);
-    return timeline.is_down({demand.span.from, due_at}) || timeline.is_disrupted({due_at, due_at}) ||
-           timeline.is_disk_impaired({due_at, due_at});
+    return timeline.is_down({demand.span.from - kRecoveryTime, due_at}) || timeline.is_disrupted({due_at, due_at}) ||
+           timeline.is_disk_impaired({due_at, due_at}) ||
+           timeline.get_clock_error(demand.span) > area.timing.window_length;
   };
-  return std::ranges::all_of(analysis.get_area(demand.zone).masters, has_failed) &&
+  return std::ranges::all_of(area.masters, has_failed) &&
          std::ranges::all_of(analysis.get_zone(demand.zone).terminals, has_failed, &ZoneTerminal::substation);
 }
 
@@ -50,7 +54,7 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
   // The refusal of an interval must not hide that a running node ignored the fault.
   const auto is_report = [&](const RefusalEntry& entry) {
     return analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time) >= demand.span.from &&
-           (!entry.is_interval() || have_all_reporters_failed(analysis_, demand));
+           (!entry.is_interval() || have_all_reporters_failed(analysis_, demand) || is_unmeasured(analysis_, demand));
   };
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
     return std::tuple(is_report(*entry.second), entry.first >= to_tick(demand.span.from),
