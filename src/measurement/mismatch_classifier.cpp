@@ -103,11 +103,7 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
       distrusted_cts_.any() || onset_.is_ct_failure() || (had_failed_ct_ && onset_.get_explanations().is_saturation);
   const bool may_be_fault = has_baseline && suspect_cts_.none() && !began_with_failure;
   const MismatchExplanations explanations = onset_.get_explanations() & candidates;
-  const MismatchExplanations last_cycle =
-      explain_mismatch(estimate_last_cycle(history, loads),
-                       sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers, true);
-  const bool has_open_ct = !last_cycle.is_saturation && (last_cycle & candidates).open_cts.any();
-  count_steady_fault_sample(sample, may_be_fault && !has_open_ct && (explanations & last_cycle).is_empty());
+  count_steady_fault_sample(sample, may_be_fault && is_last_cycle_unexplained(history, loads, candidates));
   // The phasor filter holds the mismatch of a CT for a cycle after its recovery.
   const bool is_steady_fault =
       steady_fault_count_ >= kSteadySampleCount && get_tick_mismatch(sample) > sample.mismatch_pu / 2;
@@ -118,6 +114,23 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
   }
   ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
   return ct_failure_count_ >= kSteadySampleCount ? BusState::ct_failed : BusState::unbalanced;
+}
+
+bool MismatchClassifier::is_last_cycle_unexplained(const SampleHistory& history, const LoadEstimator& loads,
+                                                   const MismatchExplanations& candidates) const {
+  const BusSample& sample = history.get_sample(0);
+  const TerminalSet closed_breakers =
+      sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers;
+  MismatchExplanations explanations =
+      explain_mismatch(estimate_last_cycle(history, loads), closed_breakers, true) & candidates;
+  if (!explanations.is_saturation && explanations.open_cts.any()) {
+    return false;
+  }
+  // Saturation would rotate the mismatch away from the voltage.
+  if (!explanations.is_saturation && is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
+    explanations = explanations & onset_.get_tentative_explanations();
+  }
+  return (explanations & onset_.get_explanations()).is_empty();
 }
 
 /// Finds the CTs whose failure explains the mismatch exactly, without saturation.

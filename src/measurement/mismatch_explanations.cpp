@@ -192,7 +192,7 @@ bool has_new_overcurrent(const SampleHistory& history, const LoadEstimator& load
   return false;
 }
 
-BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads) {
+BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads, bool may_saturation_begin) {
   const std::vector<ThreePhase>& currents = history.get_sample(0).tick_currents;
   BusEstimate estimate = make_estimate(currents, kConfirmedNoiseShare * kTickNoiseGain, history, loads);
   for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
@@ -202,7 +202,7 @@ BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator
       estimate[phase].uncertainty_pu +=
           kCtAccuracyRatio * get_magnitude(currents[index][phase] - history.get_sample(1).tick_currents[index][phase]);
       // In one tick of a waveform, the loss of an earlier overcurrent has no definite angle.
-      if (estimate[phase].terminals[index].saturation_pu == 0) {
+      if (may_saturation_begin && estimate[phase].terminals[index].saturation_pu == 0) {
         estimate[phase].uncertainty_pu += kMaxLostShare * get_earlier_peak(history, index, phase);
       }
     }

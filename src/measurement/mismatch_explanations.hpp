@@ -47,7 +47,8 @@ inline constexpr Duration kMinTimeToSaturate = 4ms;
 /// its CT.
 bool has_new_overcurrent(const SampleHistory& history, const LoadEstimator& loads);
 
-BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads);
+/// `may_saturation_begin` allows for the loss of a part of each earlier overcurrent.
+BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads, bool may_saturation_begin);
 BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads);
 
 /// Finds a failure only if it lasted for the whole interval of `estimate`. Without `may_be_saturated`, a reversed CT

@@ -10,6 +10,7 @@ namespace {
 
 /// In each tick.
 constexpr double kMinVoltageStepPu = 0.0006;
+constexpr double kMaxEarlierStepRatio = 0.1;
 /// A load's current is compared with the one of this age, in each later tick.
 constexpr std::size_t kLoadReferenceAge = 8;
 constexpr double kMinLoadShare = 0.85;
@@ -52,6 +53,18 @@ bool has_through_current_risen(const SampleHistory& history) {
   return false;
 }
 
+/// Returns the largest change of the voltage's trend, in pu a tick, at the ages whose faults can now saturate a CT.
+double find_earlier_voltage_step(const SampleHistory& history) {
+  const auto get_trend = [&](std::size_t age) {
+    return subtract_phasors(history.get_sample(age).voltage, history.get_sample(age + 1).voltage);
+  };
+  double step_pu = 0;
+  for (std::size_t age = 2; age <= kMinTimeToSaturate / 1ms + 1; ++age) {
+    step_pu = std::max(step_pu, get_max_magnitude(subtract_phasors(get_trend(age), get_trend(age + 1))));
+  }
+  return step_pu;
+}
+
 }  // namespace
 
 MismatchOnset::MismatchOnset(std::size_t terminal_count, double frequency_hz)
@@ -61,7 +74,8 @@ void MismatchOnset::start_analysis(const SampleHistory& history) {
   baseline_ = history.get_sample(1);
   voltage_trend_ = subtract_phasors(baseline_.voltage, history.get_sample(2).voltage);
   voltage_step_pu_ = 0;
-  explanations_ = previous_tick_explanations_ = {};
+  earlier_step_pu_ = find_earlier_voltage_step(history);
+  conclusive_ = tentative_ = {};
   is_ct_failure_ = false;
   follows_external_fault_ = has_through_current_risen(history);
   for (std::size_t index = 0; index < baseline_.currents.size(); ++index) {
@@ -83,13 +97,28 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
   const ThreePhase slope =
       scale_phasors(subtract_phasors(sample.voltage, baseline_.voltage), 1 / to_milliseconds(elapsed));
   voltage_step_pu_ = get_max_magnitude(subtract_phasors(slope, voltage_trend_));
-  const MismatchExplanations explanations =
-      explain_mismatch(estimate_last_tick(history, loads), baseline_.closed_breakers | sample.closed_breakers, false);
-  const MismatchExplanations confirmed = explanations | std::exchange(previous_tick_explanations_, explanations);
+  const auto explain_two_ticks = [&](Evidence& evidence, bool may_saturation_begin) {
+    const MismatchExplanations explanations =
+        explain_mismatch(estimate_last_tick(history, loads, may_saturation_begin),
+                         baseline_.closed_breakers | sample.closed_breakers, false);
+    return explanations | std::exchange(evidence.previous_tick, explanations);
+  };
+  const MismatchExplanations with_saturation = explain_two_ticks(conclusive_, true);
+  const MismatchExplanations without_saturation = explain_two_ticks(tentative_, false);
   if (voltage_step_pu_ <= kMinVoltageStepPu && !is_dead(baseline_)) {
-    is_ct_failure_ = !confirmed.is_saturation && !confirmed.is_empty();
-  } else if (!follows_external_fault_ && !has_new_overcurrent(history, loads)) {
-    explanations_ = explanations_ & confirmed;
+    is_ct_failure_ = !with_saturation.is_saturation && !with_saturation.is_empty();
+    return;
+  }
+  if (follows_external_fault_) {
+    return;
+  }
+  const bool is_isolated = earlier_step_pu_ < 2 * kMinVoltageStepPu + kMaxEarlierStepRatio * voltage_step_pu_;
+  if (is_isolated) {
+    tentative_.explanations = tentative_.explanations & without_saturation;
+  }
+  if (!has_new_overcurrent(history, loads)) {
+    Evidence& evidence = is_isolated ? conclusive_ : tentative_;
+    evidence.explanations = evidence.explanations & with_saturation;
   }
 }
 

@@ -17,7 +17,9 @@ class MismatchOnset {
   /// Returns the last balanced sample.
   const BusSample& get_baseline() const { return baseline_; }
   /// Returns the CT errors that the first ticks have not ruled out.
-  const MismatchExplanations& get_explanations() const { return explanations_; }
+  const MismatchExplanations& get_explanations() const { return conclusive_.explanations; }
+  /// The same, provided that no earlier disturbance began to saturate a CT in just those ticks.
+  const MismatchExplanations& get_tentative_explanations() const { return tentative_.explanations; }
   /// Returns whether a failed CT explained the first ticks, and no fault began in them.
   bool is_ct_failure() const { return is_ct_failure_; }
   /// Returns by how much, in pu a tick, the voltage left its trend as the mismatch appeared.
@@ -26,13 +28,19 @@ class MismatchOnset {
   TerminalSet get_synchronous_loads() const { return synchronous_loads_; }
 
  private:
+  struct Evidence {
+    MismatchExplanations explanations;
+    MismatchExplanations previous_tick;
+  };
+
   double cycle_ms_;
   BusSample baseline_;
   /// The voltage's change in the baseline's tick.
   ThreePhase voltage_trend_{};
   double voltage_step_pu_ = 0;
-  MismatchExplanations explanations_;
-  MismatchExplanations previous_tick_explanations_;
+  double earlier_step_pu_ = 0;
+  Evidence conclusive_;
+  Evidence tentative_;
   TerminalSet synchronous_loads_;
   bool follows_external_fault_ = false;
   bool is_ct_failure_ = false;

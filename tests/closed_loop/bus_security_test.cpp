@@ -22,7 +22,7 @@ TEST(BusSecurityTest, SaturationDoesNotHideAFailedCt) {
 
 TEST(BusSecurityTest, CtFailureAmidOverlappingFaultsTripsNoBus) {
   expect_no_bus_trip({1502, 5920, 22860, 34211, 77442, 94272, 96344, 100537, 102889, 138104, 175248, 175364, 195041,
-                      244924, 43016061, 43050866, 43098764},
+                      244924, 43014719, 43016061, 43050866, 43098764},
                      {.has_coincident_cases = true});
 }
 
@@ -31,7 +31,7 @@ TEST(BusSecurityTest, OpenCtOfABranchWithASourceDoesNotPassForALoad) {
 }
 
 TEST(BusSecurityTest, FourierFilterTransientTripsNoBus) {
-  expect_no_bus_trip({1010782, 1013761, 1024348, 1025176, 1027229, 2003059, 2080577, 2238728, 41008840},
+  expect_no_bus_trip({1010782, 1013761, 1024348, 1025176, 1027229, 2003059, 2080577, 2238728, 41008840, 41051305},
                      {.has_coincident_cases = true, .has_fourier_filter = true});
   expect_no_bus_trip({30050616, 30092219}, {.has_fourier_filter = true});
 }
