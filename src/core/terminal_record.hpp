@@ -87,7 +87,8 @@ struct BranchVoltages {
   /// BranchImpedance::share, in units of 1 / kImpedanceShareUnits. 0 if the bus VT does not measure the branch.
   std::uint8_t impedance_share = 0;
   /// The largest change of a phase current in the last tick, with the exponent of the record's currents.
-  /// Negative if the phasors are estimated from waveforms, whose transients ripple; it is then the recent peak.
+  /// Negative if the phasors are estimated from waveforms, whose transients ripple; it is then the recent peak,
+  /// and with TerminalRecord::is_ct_doubtful() at least the step of the voltages above.
   std::int16_t current_step = 0;
   /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 to 7: kCtSteadyBit to
   /// kReversalVisibleBit.
@@ -153,6 +154,7 @@ struct TerminalRecord {
   bool has_voltages() const { return (currents.overcurrent_phases & kHasVoltagesBit) != 0; }
   bool has_ct_evidence(unsigned bit) const { return has_voltages() && (voltages.ct_evidence & bit) != 0; }
   bool is_ct_unverified() const { return (currents.overcurrent_phases & kCtUnverifiedBit) != 0; }
+  bool is_ct_doubtful() const { return is_ct_unverified() || has_ct_evidence(kExternalFaultBit); }
   bool has_flag(TerminalFlag flag) const { return (flags & to_underlying(flag)) != 0; }
   void set_flag(TerminalFlag flag, bool value = true) {
     flags = value ? flags | to_underlying(flag) : flags & ~to_underlying(flag);

@@ -8,10 +8,6 @@ namespace {
 
 constexpr double kCurrentPickupPu = 0.05;
 constexpr double kCurrentPickupRatio = 0.03;
-/// Unit phasor at the typical angle of a source impedance, 75 degrees.
-constexpr Phasor kImpedanceAngle{0.2588, 0.9659};
-/// A very strong source holds its voltage during a forward fault, so a reverse one must show at least this change.
-constexpr double kMinReverseVoltagePu = 0.001;
 
 /// A failed CT's error equals the bus mismatch, apart from the ratio errors of the healthy CTs.
 constexpr double kMismatchMargin = 1.25;
@@ -25,35 +21,14 @@ constexpr double kDecayNoisePu = 0.011;
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;
-/// Changes in one tick. Over the phasor filter's ramp they add up to about 0.5 and 0.05 pu.
+/// A change in one tick that adds up to about 0.5 pu over the phasor filter's ramp.
 constexpr double kInceptionStepRatio = 0.03;
-constexpr double kMinReverseVoltageStepPu = 0.003;
-/// Exceeds the noise of a difference of two steps.
-constexpr double kMinStepChangePu = 0.02;
-/// An inception between two ticks changes the steps of both, and each is compared with the step two ticks earlier.
-constexpr std::chrono::milliseconds kInceptionDuration = 3ms;
-constexpr double kMinFaultStepChangePu = 0.05;
-constexpr double kStepToSecondHarmonicRatio = 0.25;
 constexpr double kUndervoltageCurrentLimitPu = 1;
 constexpr double kMinLoadVoltagePu = 0.9;
-/// A current, or a CT's error, stays in the phasor filter for at most this long.
-constexpr std::chrono::milliseconds kFilterHoldTime = 20ms;
-constexpr std::chrono::milliseconds kMaxReferenceAge = 3 * kCheckpointInterval;
 /// Largest relative change of the load estimate in one tick: it doubles in 0.7 s, and a fault hardly moves it.
 constexpr double kLoadSlewRatio = 0.001;
 /// While the terminal is undisturbed and its voltage normal, as after the outage of a neighboring line.
 constexpr double kSteadyLoadSlewRatio = 0.02;
-
-/// Returns whether the changes locate a disturbance behind the terminal that moved the voltage by `min_voltage_pu`.
-bool is_reverse_change(const ThreePhase& voltage_change, const ThreePhase& current_change, double min_voltage_pu) {
-  // The sum over the phases equals the sum over the positive, negative and zero sequences.
-  const Phasor power = compute_complex_power(voltage_change, current_change);
-  return multiply_phasor(power, std::conj(kImpedanceAngle)).real() > min_voltage_pu * get_max_magnitude(current_change);
-}
-
-bool has_voltage_fallen(const ThreePhase& voltage, const ThreePhase& voltage_change) {
-  return compute_complex_power(voltage_change, subtract_phasors(voltage, voltage_change)).real() < 0;
-}
 
 bool is_forward_inception(const ThreePhase& current_step, const BusConditions& bus) {
   return get_max_magnitude(current_step) > kCurrentPickupPu &&
@@ -85,9 +60,6 @@ PhaseSet find_conducting_phases(const ThreePhase& current, const ThreePhase& ear
   }
   return phases;
 }
-
-/// Only a source that estimates its phasors from waveforms measures a second harmonic, if only that of its noise.
-bool has_ripple(const TerminalMeasurement& measurement) { return measurement.second_harmonic_pu > 0; }
 
 /// A short dead time may hold no checkpoint, so those of the cleared fault must let the reclose start a window.
 void discard_cleared_fault(TerminalRecord& record) {
@@ -158,9 +130,9 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
   // The superimposed quantities are wrong while an earlier fault is in their reference. One tick's changes are not.
   const ThreePhase current_step = subtract_phasors(measurement.current, previous_current_);
-  track_inceptions(current_step, record.direction, bus);
-  const bool is_forward =
-      bus.sample.tick < last_forward_inception_ + kFilterHoldTime || is_forward_inception(current_step, bus);
+  inceptions_.on_step(bus.sample, {bus.voltage_step, current_step}, measurement.second_harmonic_pu,
+                      is_disturbed(record.direction) ? direction_since_ : bus.sample.tick);
+  const bool is_forward = inceptions_.has_forward_inception() || is_forward_inception(current_step, bus);
   const Direction corrected_direction = direction == Direction::reverse && is_forward ? Direction::forward : direction;
   update_since(bus.sample.tick, corrected_direction, record);
   record.direction = corrected_direction;
@@ -175,47 +147,25 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   if (ct.status != CtStatus::verified) {
     record.currents.overcurrent_phases |= kCtUnverifiedBit;
   }
-  is_overcurrent_distorted_ &= overcurrent.any();
-  if (may_have_external_fault(measurement, direction, reverse_fault, bus.sample.tick)) {
+  if (overcurrent.none()) {
+    inceptions_.on_normal_current();
+  }
+  if (inceptions_.may_have_external_fault(
+          reverse_fault.any(),
+          direction == Direction::reverse || get_min_magnitude(measurement.current) < kDecayNoisePu)) {
     ct.evidence |= kExternalFaultBit;
   }
   const PhaseSet decaying_phases =
       encode_phases(~find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio));
   const bool is_steady =
       ct.status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
-  update_voltages(bus, track_step_peak(measurement, current_step, bus.sample.tick),
+  update_voltages(bus,
                   (~decaying_phases).to_ulong() | ct.evidence | (is_steady ? kCtSteadyBit : 0U) |
                       (bus.may_saturation_cancel ? 0U : kSaturationVisibleBit),
                   record);
 }
 
-bool TerminalMonitor::may_have_external_fault(const TerminalMeasurement& measurement, Direction direction,
-                                              PhaseSet reverse_fault, Tick tick) const {
-  // With a ripple, the steps of every fault current point both ways.
-  const bool is_reverse_fault_latest = has_ripple(measurement)
-                                           ? direction == Direction::reverse ||
-                                                 get_min_magnitude(measurement.current) < kDecayNoisePu ||
-                                                 tick < last_reverse_inception_ + kFilterHoldTime / 2
-                                           : tick >= last_forward_inception_ + kMaxReferenceAge;
-  return (reverse_fault.any() && is_reverse_fault_latest) || is_overcurrent_distorted_ ||
-         tick < last_distortion_ + kFilterHoldTime;
-}
-
-/// Returns BranchVoltages::current_step in pu. A ripple takes the steps to zero twice a cycle, but not the second
-/// harmonic.
-double TerminalMonitor::track_step_peak(const TerminalMeasurement& measurement, const ThreePhase& current_step,
-                                        Tick tick) {
-  const double step_pu = get_max_magnitude(current_step);
-  if (!has_ripple(measurement)) {
-    return step_pu;
-  }
-  recent_steps_pu_[static_cast<std::size_t>(tick.time_since_epoch().count()) % recent_steps_pu_.size()] = step_pu;
-  const double harmonic_pu = measurement.second_harmonic_pu;
-  return -std::max(
-      step_pu, std::clamp(std::ranges::max(recent_steps_pu_), kStepToSecondHarmonicRatio * harmonic_pu, harmonic_pu));
-}
-
-void TerminalMonitor::update_voltages(const BusConditions& bus, double step_pu, std::uint8_t ct_evidence,
+void TerminalMonitor::update_voltages(const BusConditions& bus, std::uint8_t ct_evidence,
                                       TerminalRecord& record) const {
   record.voltages = {};
   if (!is_disturbed(record.direction) && !record.is_ct_unverified() &&
@@ -224,12 +174,19 @@ void TerminalMonitor::update_voltages(const BusConditions& bus, double step_pu, 
   }
   if (const std::optional<ThreePhase> voltages = compensator_.divide_by_impedance(bus.sample.voltage)) {
     const PhaseCurrents encoded = encode_currents<std::int16_t>(*voltages, {});
-    const double step = std::floor(std::ldexp(step_pu * kCurrentUnitsPerPu, -record.currents.exponent));
     // For a cycle after the breaker closes, the phasor filter holds a bus voltage that was not the branch's.
     const bool is_branch_voltage = breaker_.is_steadily_closed(bus.sample.tick) && !bus.has_failed_vt;
-    record.voltages = {encoded.exponent, encoded.mantissas, is_branch_voltage ? impedance_share_ : std::uint8_t{},
-                       static_cast<std::int16_t>(std::clamp<double>(step, -INT16_MAX, INT16_MAX)), ct_evidence};
+    record.voltages = {encoded.exponent, encoded.mantissas, is_branch_voltage ? impedance_share_ : std::uint8_t{}, 0,
+                       ct_evidence};
     record.currents.overcurrent_phases |= kHasVoltagesBit;
+    double step_pu = inceptions_.get_step_bound();
+    // A waveform's transient can show in the voltage before it does in any current.
+    if (step_pu < 0 && record.is_ct_doubtful()) {
+      step_pu = std::min(step_pu,
+                         -get_max_magnitude(compensator_.divide_by_impedance(bus.voltage_step).value_or(ThreePhase{})));
+    }
+    const double step = std::floor(std::ldexp(step_pu * kCurrentUnitsPerPu, -record.currents.exponent));
+    record.voltages.current_step = static_cast<std::int16_t>(std::clamp<double>(step, -INT16_MAX, INT16_MAX));
   }
 }
 
@@ -261,37 +218,6 @@ PhaseSet TerminalMonitor::detect_reverse_inception(const ThreePhase& current_ste
     phases[phase] = bus.sample.tick < until;
   }
   return phases;
-}
-
-/// A fault changes the slopes of the voltage and the current together. A CT that fails changes only the latter.
-void TerminalMonitor::track_inceptions(const ThreePhase& current_step, Direction previous_direction,
-                                       const BusConditions& bus) {
-  const ThreePhase voltage_change = subtract_phasors(bus.voltage_step, previous_steps_.back().voltage);
-  const ThreePhase current_change = subtract_phasors(current_step, previous_steps_.back().current);
-  previous_steps_ = {Step{bus.voltage_step, current_step}, previous_steps_.front()};
-  if (get_max_magnitude(current_change) < kMinStepChangePu) {
-    return;
-  }
-  if (get_max_magnitude(voltage_change) < kMinReverseVoltagePu) {
-    last_distortion_ = bus.sample.tick;
-    is_overcurrent_distorted_ |= get_max_magnitude(current_change) > kMinFaultStepChangePu;
-  }
-  if (!has_voltage_fallen(bus.sample.voltage, voltage_change)) {
-    return;
-  }
-  if (is_reverse_change(voltage_change, current_change, kMinReverseVoltagePu)) {
-    last_reverse_inception_ = bus.sample.tick;
-    last_forward_inception_ = {};
-  } else if (bus.sample.tick > last_reverse_inception_ + kInceptionDuration &&
-             is_reverse_change(voltage_change, scale_phasors(current_change, -1), kMinReverseVoltageStepPu)) {
-    last_forward_inception_ = bus.sample.tick;
-    // Two CTs in series can reverse unnoticed, and no checkpoint may hold the current that they leave in the filter.
-    if (bus.sample.closed_breakers.count() == 2 && is_disturbed(previous_direction) &&
-        bus.sample.tick > direction_since_ + kInceptionDuration &&
-        get_max_magnitude(current_change) > kMinFaultStepChangePu) {
-      last_distortion_ = bus.sample.tick;
-    }
-  }
 }
 
 std::uint8_t TerminalMonitor::encode_phases(PhaseSet phases) const {

@@ -4,6 +4,7 @@
 #include "measurement/breaker_monitor.hpp"
 #include "measurement/bus_sample.hpp"
 #include "measurement/current_compensator.hpp"
+#include "measurement/inception_tracker.hpp"
 #include "measurement/masking_monitor.hpp"
 
 namespace wabp {
@@ -51,29 +52,19 @@ class TerminalMonitor {
   std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
 
  private:
-  /// The changes in one tick.
-  struct Step {
-    ThreePhase voltage{};
-    ThreePhase current{};
-  };
-
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
   PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
   PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
-  void track_inceptions(const ThreePhase& current_step, Direction previous_direction, const BusConditions& bus);
   std::uint8_t encode_phases(PhaseSet phases) const;
   PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu,
                               bool is_disturbed);
   void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
                        std::uint8_t overcurrent_phases, TerminalRecord& record);
-  bool may_have_external_fault(const TerminalMeasurement& measurement, Direction direction, PhaseSet reverse_fault,
-                               Tick tick) const;
-  double track_step_peak(const TerminalMeasurement& measurement, const ThreePhase& current_step, Tick tick);
-  void update_voltages(const BusConditions& bus, double step_pu, std::uint8_t ct_evidence,
-                       TerminalRecord& record) const;
+  void update_voltages(const BusConditions& bus, std::uint8_t ct_evidence, TerminalRecord& record) const;
 
   CurrentCompensator compensator_;
   BreakerMonitor breaker_;
+  InceptionTracker inceptions_;
   MaskingMonitor masking_monitor_;
   bool is_transformer_;
   std::uint8_t impedance_share_;
@@ -82,16 +73,6 @@ class TerminalMonitor {
   std::size_t checkpoint_capacity_ = 0;
   Tick direction_since_;
   ThreePhase previous_current_{};
-  /// Newest first.
-  std::array<Step, 2> previous_steps_{};
-  /// Half a cycle of steps, in pu, by tick.
-  std::array<double, 10> recent_steps_pu_{};
-  Tick last_forward_inception_;
-  Tick last_reverse_inception_;
-  /// The last change of the current's slope without one of the voltage's.
-  Tick last_distortion_;
-  /// Such a change was large, and the overcurrent in which it happened still flows.
-  bool is_overcurrent_distorted_ = false;
   std::optional<double> load_pu_;
   std::array<Tick, 3> overcurrent_until_{};
   std::array<Tick, 3> reverse_inception_until_{};

@@ -9,6 +9,8 @@ constexpr std::int64_t kPerMille = 1000;
 /// Errors of the VTs, and of the impedance settings together with the CTs.
 constexpr std::int64_t kVoltageErrorPerMille = 10;
 constexpr std::int64_t kImpedanceErrorPerMille = 50;
+/// That of the CTs alone, for a reading that only two simultaneous CT failures could make wrong.
+constexpr std::int64_t kCtErrorPerMille = 6;
 /// A clock error of 100 us is 38 milliradians at 60 Hz.
 constexpr std::int64_t kMaxRotationPerMille = 45;
 /// The same error as a share of a tick.
@@ -24,7 +26,6 @@ constexpr std::int64_t kCurrentNoise = kCurrentUnitsPerPu / 50;
 /// The charging bound is at least a tenth of the compensated charging current, and about all of it in an undervoltage.
 constexpr std::int64_t kChargingBoundMultiple = 10;
 constexpr std::int64_t kMinOperatingCurrent = kCurrentUnitsPerPu * 15 / 100;
-constexpr std::int64_t kMaxCheckpointSpread = kCurrentUnitsPerPu / 20;
 constexpr std::int64_t kSignatureTolerancePerMille = 15;
 /// The phasor filter's ramp changes a current by more than this share of its present value in each tick.
 constexpr std::int64_t kSettledStepPerMille = 40;
@@ -75,16 +76,6 @@ std::int64_t get_max_charging(const TerminalRecord& end) {
          std::abs(end.currents.charging_bound * get_scale(end.currents));
 }
 
-/// After another disturbance, the current before an inception may differ from every checkpoint's.
-std::int64_t compute_checkpoint_spread(const TerminalRecord& end, std::size_t phase) {
-  std::int64_t spread = 0;
-  for (const Checkpoint& checkpoint : end.checkpoints) {
-    spread = std::max(spread, compute_magnitude(decode_phase(checkpoint.currents, phase) -
-                                                decode_phase(end.checkpoints.front().currents, phase)));
-  }
-  return std::min(spread / 2, kMaxCheckpointSpread);
-}
-
 class BranchCheck {
  public:
   explicit BranchCheck(ZoneRecords records) : records_(records) {
@@ -124,7 +115,7 @@ class BranchCheck {
     }
     // A bus that carries fault current has a source, which would feed a fault of the branch too.
     return (end.has_voltages() && !end.has_ct_evidence(kSaturationVisibleBit) && resembles_open_ct(end, 0)) ||
-           may_be_masked;
+           (may_be_masked && !is_cleared_by_voltages(end, kCtErrorPerMille));
   }
 
   /// Returns whether the voltages show that no error of the end's CT explains the differential current.
@@ -191,7 +182,9 @@ class BranchCheck {
         std::max(compute_max_magnitude(through_current), compute_max_magnitude(decode_phases(other.currents)));
     const bool may_other_be_wrong = other.has_flag(TerminalFlag::bus_unbalanced) ||
                                     (other.is_ct_unverified() && !other.has_ct_evidence(kCtSteadyBit));
-    return kCurrentNoise + ripple_ +
+    // The residual does not depend on the end's current, but a doubtful end's bound covers its voltage too.
+    const std::int64_t ripple = ripple_ - (end.is_ct_doubtful() ? 0 : get_ripple_bound(end));
+    return kCurrentNoise + ripple +
            (may_other_be_wrong ? std::abs(other.currents.error_bound * get_scale(other.currents)) : 0) +
            (kVoltageErrorPerMille * compute_max_magnitude(decode_phases(end.voltages)) +
             impedance_error_per_mille * largest_current) /
@@ -242,8 +235,7 @@ class BranchCheck {
                            compute_dot_product(phasor, get_quadrature(differential)) / magnitude * along / across};
     };
     return is_filter_remainder(end, phase, decode_phase(end.currents, phase) - scale_phasor(differential, 1, 2),
-                               along * 4 / 3 + (has_settled() ? 0 : compute_checkpoint_spread(end, phase)),
-                               transform_phasor);
+                               along * 4 / 3, transform_phasor);
   }
 
   /// Saturation makes a reversed CT read less than the other ends' current, and lead it by under 45 degrees.

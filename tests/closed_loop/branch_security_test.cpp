@@ -47,5 +47,9 @@ TEST(BranchSecurityTest, IgnoresSaturationInTheTransientOfTheFourierFilter) {
   expect_no_healthy_branch_trip({23001890, 23002010, 23003514, 23009820, 23012949, 23013365, 23017747}, true);
 }
 
+TEST(BranchSecurityTest, IgnoresAVoltageThatRecoversBeforeTheEstimatedCurrentsFall) {
+  expect_no_healthy_branch_trip({24013900, 24113290, 24166520, 24320529}, true);
+}
+
 }  // namespace
 }  // namespace wabp

@@ -166,6 +166,16 @@ TEST_F(FaultRuleTest, TripsALineFaultThatItsVoltagesLocateWhileAnotherCtOfTheBus
   EXPECT_THAT(close_in.collect_trips(kLineZone, 40ms), IsEmpty());
 }
 
+TEST_F(FaultRuleTest, RefusesAFaultThatBothEndsFeedEquallyOnlyAtTheVeryEnd) {
+  for (const double position : {0.98, 1.0}) {
+    const Phasor far_impedance = Phasor{0.005, 0.05} + (2 * position - 1) * Phasor{0.01, 0.1};
+    model = LineModel(kDefaultLineSettings,
+                      {.fault_position = position, .load_angle_radians = 0, .far_source_impedance = far_impedance});
+    model.state.line_fault_pu = kBoltedThreePhaseFault;
+    EXPECT_EQ(model.collect_trips(kLineZone, 60ms).empty(), position == 1) << "position " << position;
+  }
+}
+
 TEST_F(FaultRuleTest, FailedVtRaisesAnAlarmAndLeavesTheLineProtected) {
   model.state.vt_gain = 0;
   EXPECT_FALSE(model.has_any_trip(200ms));
