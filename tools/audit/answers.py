@@ -19,7 +19,7 @@ RESTART_TIME = 100 * MILLISECOND
 STARTUP_TIME = 500 * MILLISECOND
 PICKUP_TIME = 3 * MILLISECOND
 BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
-# A running master has logged its report of a fault after this time.
+# A running node has logged its report of a fault after this time.
 REPORT_TIME = 1000 * MILLISECOND
 
 
@@ -111,11 +111,11 @@ def find_last_execution(history: History, fault: Any, period_index: int = 0) -> 
 
 
 def find_rows(history: History, zone: int, period: Any) -> Iterator[dict[str, Any]]:
-    """Yields the final rows of any zone that overlap `period`. An interval counts only if both masters failed."""
-    is_outage = all(history.is_down(master, period.start, period.start + REPORT_TIME)
-                    for master in history.get_masters(zone))
+    """Yields the final rows of any zone that overlap `period`. An interval counts only if its reporters failed."""
+    is_outage = all(history.is_down(item.substation, period.start, period.start + REPORT_TIME)
+                    for item in history.zones[zone].terminals)
     for row in history.final_rows:
-        if (is_outage or "refused_until" not in row) and any(
+        if (is_outage or not row["refused_until"]) and any(
                 is_window_of_period(period, window)
                 or row["outcome"] == "refused" and is_in_period(period, window.start + WINDOW_LENGTH)
                 for window in list_row_windows(row)):

@@ -53,8 +53,15 @@ def parse_time(text: str) -> int:
 def list_row_windows(row: dict[str, Any]) -> list[Window]:
     """Returns the window of `row` or, if it refuses an interval, consecutive windows that cover it."""
     window = parse_window(row)
-    last_start = parse_time(row["refused_until"]) - WINDOW_LENGTH if "refused_until" in row else window.start
+    last_start = parse_time(row["refused_until"]) - WINDOW_LENGTH if row["refused_until"] else window.start
     return [window._replace(start=start) for start in (*range(window.start, last_start, WINDOW_LENGTH), last_start)]
+
+
+def split_row(row: dict[str, Any]) -> list[dict[str, Any]]:
+    """Separates a decision from a refused interval that has the same window."""
+    if row["outcome"] == "refused" or not row["refused_until"]:
+        return [row]
+    return [row | {"outcome": "refused"}, row | {"refused_until": None}]
 
 
 def has_answer(query: dict[str, Any]) -> bool:
@@ -77,6 +84,8 @@ class History:
         self.unauthorized_orders = [order for order in orders if order["arguments"][-1].endswith(UNKNOWN_KEY_NAME)]
         self.orders = [order for order in orders if order not in self.unauthorized_orders]
         self.answers = parse_answers(queries, "decisions")
+        for answer in self.answers:
+            answer["decisions"] = [part for row in answer["decisions"] for part in split_row(row)]
         self.statuses = parse_answers(queries, "status")
         self.audit_trail = [row for answer in parse_answers(queries, "audit") for row in answer["orders"]]
         self.rejected_orders = [row for answer in parse_answers(queries, "audit") for row in answer["rejected_orders"]]

@@ -84,7 +84,7 @@ def check_conflicts(history: History) -> Iterator[str]:
 def find_refusal_times(history: History) -> dict[Window, int]:
     """A refusal is final from its logged time, or from the first answer that showed it to an operator."""
     refusals = [(entry.window, history.to_true_time(entry.reporter, entry.time)) for entry in history.refusals]
-    first_rows = {(row["id"], row.get("refused_until")): (row, answer["ended_at"])
+    first_rows = {(row["id"], row["refused_until"]): (row, answer["ended_at"])
                   for answer in sorted(history.answers, key=itemgetter("ended_at"), reverse=True)
                   for row in answer["decisions"] if row["outcome"] == "refused"}
     refusals += [(window, time) for row, time in first_rows.values() for window in list_row_windows(row)]
