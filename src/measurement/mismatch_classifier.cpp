@@ -16,6 +16,7 @@ constexpr Duration kMaxOnsetAge = 24ms;
 /// In each tick.
 constexpr double kSteepVoltageStepPu = 0.002;
 constexpr double kEnergizedVoltagePu = 0.8;
+constexpr double kMinPolarizingVoltagePu = 0.02;
 constexpr double kMinVoltageChangePu = 0.001;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
@@ -94,7 +95,7 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
                                                const LoadEstimator& loads) {
   const BusSample& sample = history.get_sample(0);
   if (has_settled(sample)) {
-    passive_loads_ &= find_passive_loads(sample, get_load_sample());
+    passive_loads_ &= find_passive_loads(sample, get_load_sample()) & ~find_unloaded_cts(sample, get_load_sample());
   }
   const MismatchExplanations candidates = find_candidates(sample);
   identify_failed_cts(sample, has_baseline, candidates);
@@ -126,8 +127,10 @@ bool MismatchClassifier::is_last_cycle_unexplained(const SampleHistory& history,
   if (!explanations.is_saturation && explanations.open_cts.any()) {
     return false;
   }
-  // Saturation would rotate the mismatch away from the voltage.
-  if (!explanations.is_saturation && is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
+  // Saturation would rotate the mismatch away from the voltage, unless the fault leaves no voltage to compare with.
+  const bool is_verifiable =
+      !onset_.follows_overcurrent() || project_on_mismatch(sample.voltage, sample).real() > kMinPolarizingVoltagePu;
+  if (!explanations.is_saturation && is_verifiable && is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
     explanations = explanations & onset_.get_tentative_explanations();
   }
   return (explanations & onset_.get_explanations()).is_empty();

@@ -76,7 +76,7 @@ void MismatchOnset::start_analysis(const SampleHistory& history) {
   voltage_step_pu_ = 0;
   earlier_step_pu_ = find_earlier_voltage_step(history);
   conclusive_ = tentative_ = {};
-  is_ct_failure_ = false;
+  is_ct_failure_ = follows_overcurrent_ = false;
   follows_external_fault_ = has_through_current_risen(history);
   for (std::size_t index = 0; index < baseline_.currents.size(); ++index) {
     synchronous_loads_[index] = is_dead(baseline_) || has_followed_voltage(history, cycle_ms_, index);
@@ -116,7 +116,8 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
   if (is_isolated) {
     tentative_.explanations = tentative_.explanations & without_saturation;
   }
-  if (!has_new_overcurrent(history, loads)) {
+  follows_overcurrent_ = follows_overcurrent_ || has_new_overcurrent(history, loads);
+  if (!follows_overcurrent_) {
     Evidence& evidence = is_isolated ? conclusive_ : tentative_;
     evidence.explanations = evidence.explanations & with_saturation;
   }

@@ -22,6 +22,8 @@ class MismatchOnset {
   const MismatchExplanations& get_tentative_explanations() const { return tentative_.explanations; }
   /// Returns whether a failed CT explained the first ticks, and no fault began in them.
   bool is_ct_failure() const { return is_ct_failure_; }
+  /// Returns whether a current had just risen enough to saturate its CT.
+  bool follows_overcurrent() const { return follows_overcurrent_; }
   /// Returns by how much, in pu a tick, the voltage left its trend as the mismatch appeared.
   double get_voltage_step() const { return voltage_step_pu_; }
   /// Returns the terminals whose current neither fell before the voltage did, nor rose.
@@ -43,6 +45,7 @@ class MismatchOnset {
   Evidence tentative_;
   TerminalSet synchronous_loads_;
   bool follows_external_fault_ = false;
+  bool follows_overcurrent_ = false;
   bool is_ct_failure_ = false;
 };
 

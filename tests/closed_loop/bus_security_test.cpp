@@ -17,12 +17,12 @@ void expect_no_bus_trip(std::initializer_list<std::uint64_t> seeds, SweepOptions
 }
 
 TEST(BusSecurityTest, SaturationDoesNotHideAFailedCt) {
-  expect_no_bus_trip({6002888, 6062842, 6132106, 6142759, 6161826, 6163060, 6159209, 6171738}, {});
+  expect_no_bus_trip({6002888, 6062842, 6132106, 6142759, 6161826, 6163060, 6159209, 6171738, 52015634}, {});
 }
 
 TEST(BusSecurityTest, CtFailureAmidOverlappingFaultsTripsNoBus) {
   expect_no_bus_trip({1502, 5920, 22860, 34211, 77442, 94272, 96344, 100537, 102889, 138104, 175248, 175364, 195041,
-                      244924, 43014719, 43016061, 43050866, 43098764},
+                      244924, 43014719, 43016061, 43050866, 43098764, 53097077},
                      {.has_coincident_cases = true});
 }
 
@@ -31,8 +31,9 @@ TEST(BusSecurityTest, OpenCtOfABranchWithASourceDoesNotPassForALoad) {
 }
 
 TEST(BusSecurityTest, FourierFilterTransientTripsNoBus) {
-  expect_no_bus_trip({1010782, 1013761, 1024348, 1025176, 1027229, 2003059, 2080577, 2238728, 41008840, 41051305},
-                     {.has_coincident_cases = true, .has_fourier_filter = true});
+  expect_no_bus_trip(
+      {1010782, 1013761, 1024348, 1025176, 1027229, 2003059, 2080577, 2238728, 41008840, 41051305, 51016957},
+      {.has_coincident_cases = true, .has_fourier_filter = true});
   expect_no_bus_trip({30050616, 30092219}, {.has_fourier_filter = true});
 }
 
