@@ -49,6 +49,8 @@ Wrong guesses:
 
 ## Buses
 
+[bus-leave-one-out.md](bus-leave-one-out.md) later replaced this classifier.
+
 Saturation destroys the exact signature of a failed CT, so the classifier now keeps what the first 4 ms showed.
 
 | Step | Result |
