@@ -71,6 +71,15 @@ bool has_overcurrent_terminal(const BusSample& sample, const LoadEstimator& load
   return false;
 }
 
+/// Returns whether the terminal reads no current in any unbalanced phase.
+bool has_open_phase(const BusSample& sample, std::size_t index) {
+  PhaseSet phases = find_unbalanced_phases(sample);
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = phases[phase] && is_noise_current(sample.currents[index][phase]);
+  }
+  return phases.any();
+}
+
 std::size_t find_largest_phase(const ThreePhase& phasors) {
   return std::ranges::max_element(phasors, {}, [](Phasor phasor) { return std::norm(phasor); }) - phasors.begin();
 }
@@ -154,10 +163,10 @@ CtStatus CtSupervisor::get_status(const BusSample& sample, std::size_t index) co
     return CtStatus::verified;
   }
   const ThreePhase& current = sample.currents[index];
-  const bool is_steady =
-      sample.tick >= last_mismatch_tick_ + kFilterSettlingTime
-          ? !has_read_zero
-          : fault_terminals_[index] && get_max_magnitude(current) > sample.mismatch_pu && !find_open_cts(sample)[index];
+  const bool is_steady = sample.tick >= last_mismatch_tick_ + kFilterSettlingTime
+                             ? !has_read_zero
+                             : fault_terminals_[index] && get_max_magnitude(current) > sample.mismatch_pu &&
+                                   !has_open_phase(sample, index);
   return is_steady ? CtStatus::steady : CtStatus::unknown;
 }
 
@@ -335,6 +344,14 @@ TerminalSet CtSupervisor::find_cancelling_pairs(const BusSample& sample) const {
       const Phasor load = loads_.get_load_current(sample, first, phase);
       suspects[first] =
           suspects[first] && (is_noise_current(current) || std::norm(current + load) < std::norm(current - load));
+      if (suspects[first] && is_noise_current(current)) {
+        // An outage can reverse a load, so a reversed CT is also known by the open one's load that it cancels.
+        const TerminalSet partners = find_matching_terminals(sample, 1U << phase, [&](std::size_t second, std::size_t) {
+          return get_magnitude(2.0 * sample.currents[second][phase] - load) + kNoiseCurrentPu <
+                 kLoadToleranceRatio * get_magnitude(load);
+        });
+        pairs |= partners.any() ? (partners & unverified_cts_).set(first) : TerminalSet{};
+      }
       for (std::size_t second = 0; suspects[first] && second < first; ++second) {
         const Phasor other = sample.currents[second][phase];
         if (suspects[second] && (is_noise_current(current) || is_noise_current(other) ||

@@ -39,6 +39,12 @@ TEST(BranchSecurityTest, IgnoresAReversedCtThatReadsItsLoadWhileAnOpenOneHidesAF
   expect_no_healthy_branch_trip({31052911}, true);
 }
 
+TEST(BranchSecurityTest, IgnoresAnOpenPhaseOfACtThatReadsAFaultInAnother) { expect_no_healthy_branch_trip({26545737}); }
+
+TEST(BranchSecurityTest, IgnoresAReversedCtThatCancelsAnOpenOneAfterAnOutage) {
+  expect_no_healthy_branch_trip({26845198});
+}
+
 TEST(BranchSecurityTest, IgnoresAFailedCtInTheTransientOfTheFourierFilter) {
   expect_no_healthy_branch_trip({23000106, 23000136, 23000279, 23000522, 23000714, 23000869, 23001209}, true);
 }
