@@ -74,3 +74,19 @@ A second socket for urgent traffic. Urgent datagrams carry their own DSCP, but s
 forms in the host's network path, before any socket: [the command trace](many-machines.md) found 0.18 ms at the median
 from the kernel's receipt of a frame to the command, while grants took 13 ms to reach the kernel around the missed
 faults. A second socket could shorten only the former. That is an inference; the socket itself was not measured.
+
+## Holding weakly urgent frames in an overload
+
+At 200 faults a second nearly every tick is urgent, and each datagram costs the sender, the link emulator and the master 24 us
+together. So a prototype let a substation whose recent share of urgent ticks exceeded a limit hold an urgent frame, unless it was
+a strong one. One simulated storm of 400 faults in 360 substations, compared fault by fault:
+
+| Share | Hold, ticks | Strong: voltage falls, or forward current rises, pu a tick | Datagrams, thousands | Faults delayed |
+|---|---|---|---|---|
+| **Never** | | | 1,394 | 0 |
+| 0.6 | 2 | 0.003, 0.03 | 1,295 | 4 |
+| 0.6 | 2 | None | 1,253 | 28 |
+| 0.3 | 2 | 0.01, 0.03 | 1,123 | 10 |
+| 0 | 6 | None | 957 | 70 |
+
+Every variant delays decisive frames for a small saving, so none was kept.

@@ -6,6 +6,8 @@ namespace wabp {
 namespace {
 
 constexpr Duration kPollInterval = 3ms;
+/// The distributor sends at most every 10 ms.
+constexpr Duration kPollIntervalAfterBatch = 8500us;
 
 SocketAddress select_local_address(const SocketAddress& distributor_address) {
   return {distributor_address.host == INADDR_LOOPBACK ? INADDR_LOOPBACK : INADDR_ANY, 0};
@@ -33,7 +35,7 @@ SimulatedEquipment::SimulatedEquipment(const SubstationConfig& substation, const
 
 const Measurement* SimulatedEquipment::read_measurement(Timestamp now) {
   const bool is_past_horizon = now >= source_.get_first_tick_past_horizon();
-  if (std::chrono::abs(now - last_poll_at_) >= (is_past_horizon ? 500us : kPollInterval)) {
+  if (std::chrono::abs(now - last_poll_at_) >= (is_past_horizon ? 500us : poll_interval_)) {
     process_events(now);
   }
   return source_.read_measurement(now);
@@ -51,8 +53,10 @@ void SimulatedEquipment::send_trip(TerminalId breaker, Timestamp tripped_at) {
 
 void SimulatedEquipment::process_events(Timestamp now) {
   last_poll_at_ = now;
+  const Tick previous_horizon = receiver_.get_horizon();
   receive_feed_datagrams(socket_,
                          [this](const FeedDatagram& datagram, const auto& /*received*/) { on_datagram(datagram); });
+  poll_interval_ = receiver_.get_horizon() > previous_horizon ? kPollIntervalAfterBatch : kPollInterval;
   if (const std::optional<FeedRequest> request = receiver_.take_request(now - source_.get_clock_offset())) {
     send_feed_datagram(socket_, distributor_address_, {*request});
   }

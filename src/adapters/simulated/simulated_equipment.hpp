@@ -37,6 +37,7 @@ class SimulatedEquipment final : public MeasurementSource, public BreakerDriver,
   /// At most one for each breaker.
   std::vector<FeedTrip> unacknowledged_trips_;
   Timestamp last_poll_at_;
+  Duration poll_interval_{};
 };
 
 }  // namespace wabp

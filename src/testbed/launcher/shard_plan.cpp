@@ -23,6 +23,8 @@ constexpr ShardClass kScarceSubstationShards{60, 1ms};
 constexpr std::size_t kMaxSourcesAtFullRate = 35;
 constexpr Duration kLoadedThreadWakeInterval = 200us;
 
+constexpr std::size_t kMinThreadsForTwoCommandThreads = 9;
+
 /// Spreads the shards of the witnesses over the threads.
 constexpr std::size_t kShardOverheadInSources = 10;
 
@@ -40,19 +42,25 @@ const ShardClass& select_shard_class(const Plan& plan, NodeId node, HostCapacity
   return handles_authority ? kWitnessShards : kSubstationShards;
 }
 
-/// The first thread delivers the commands, so it gets no shard with the frames of ordinary substations.
+/// The first threads deliver the commands, so they get no shard with the frames of ordinary substations.
 void assign_primary_threads(const Plan& plan, PoolPlan& pool) {
   std::vector<std::size_t> source_counts(pool.threads.size());
-  const auto frame_threads = std::span(source_counts).subspan(source_counts.size() > 1 ? 1 : 0);
+  const std::size_t command_thread_count = source_counts.size() >= kMinThreadsForTwoCommandThreads ? 2 : 1;
+  const std::size_t first_frame_thread = std::min(command_thread_count, source_counts.size() - 1);
+  const auto frame_threads = std::span(source_counts).subspan(first_frame_thread);
+  std::size_t master_count = 0;
   std::ranges::stable_sort(pool.shards, std::greater<>(), [](const auto& shard) { return shard.sources.size(); });
   for (ShardSettings& shard : pool.shards) {
-    if (!get_node(plan, shard.sources.front()).is_master) {
+    if (get_node(plan, shard.sources.front()).is_master) {
+      shard.thread_index = master_count++ % command_thread_count;
+    } else {
       std::size_t& source_count = *std::ranges::min_element(frame_threads);
       source_count += shard.sources.size() + kShardOverheadInSources;
       shard.thread_index = &source_count - source_counts.data();
       // Frames never come in broadcasts, and each backup thread costs the primary one cache misses.
       if (!find_authority_area(plan, shard.sources.front()) && frame_threads.size() > 1) {
-        shard.backup_thread_index = 1 + shard.thread_index % frame_threads.size();
+        shard.backup_thread_index =
+            first_frame_thread + (shard.thread_index + 1 - first_frame_thread) % frame_threads.size();
       }
     }
   }
