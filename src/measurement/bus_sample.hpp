@@ -11,6 +11,9 @@ namespace wabp {
 using TerminalSet = std::bitset<kMaxZoneTerminals>;
 using PhaseSet = std::bitset<3>;
 
+/// A current, or a CT's error, stays in the phasor filter for at most this long.
+inline constexpr std::chrono::milliseconds kFilterSettlingTime = 20ms;
+
 enum class CtStatus : std::uint8_t {
   verified,
   /// The CT is not open and has not failed within the last cycle, but it may be reversed.

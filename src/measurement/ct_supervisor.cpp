@@ -1,17 +1,13 @@
 #include "measurement/ct_supervisor.hpp"
 
 #include "core/phasor_math.hpp"
-#include "core/terminal_record.hpp"
 #include "measurement/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {
 
-constexpr std::chrono::milliseconds kFilterSettlingTime = 20ms;
 /// Local relays clear a bus fault within this time, even with a stuck breaker.
 constexpr Duration kMaxBusFaultDuration = 550ms;
-/// A differential current that begins with a closure has no healthy checkpoint after this time.
-constexpr Duration kUntestedHoldTime = 4 * kCheckpointInterval;
 constexpr std::size_t kMinVerifiedTickCount = 3;
 constexpr double kMinFaultStepPu = 0.02;
 constexpr double kMinFailureStepPu = 0.25;
@@ -23,7 +19,6 @@ constexpr double kMinRetainedRatio = 0.7;
 constexpr double kLoadToleranceRatio = 0.5;
 /// A smaller current can really reverse with no measurable change of the voltage.
 constexpr double kMinReversalPu = 0.1;
-constexpr double kReversalToleranceRatio = 0.03;
 /// A real change of current moves the voltage by more than this.
 constexpr double kVoltageChangeNoisePu = 0.0006;
 constexpr double kMinSourceImpedancePu = 0.001;
@@ -62,15 +57,6 @@ bool has_two_high_currents(const SampleHistory& history) {
   return false;
 }
 
-bool has_overcurrent_terminal(const BusSample& sample, const LoadEstimator& loads) {
-  for (std::size_t index = 0; index < sample.currents.size(); ++index) {
-    if (get_max_magnitude(sample.currents[index]) > loads.get_saturation_current(index)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 /// Returns whether the terminal reads no current in any unbalanced phase.
 bool has_open_phase(const BusSample& sample, std::size_t index) {
   PhaseSet phases = find_unbalanced_phases(sample);
@@ -80,25 +66,13 @@ bool has_open_phase(const BusSample& sample, std::size_t index) {
   return phases.any();
 }
 
-std::size_t find_largest_phase(const ThreePhase& phasors) {
-  return std::ranges::max_element(phasors, {}, [](Phasor phasor) { return std::norm(phasor); }) - phasors.begin();
-}
-
-/// Returns whether `current` may be the part of `before` that is still in the phasor filter.
-bool may_have_ended(Phasor current, Phasor before, double tolerance_pu) {
-  const double share = multiply_phasor(current, std::conj(before)).real() /
-                       std::max(std::norm(before), kNoiseCurrentPu * kNoiseCurrentPu);
-  return std::norm(current - std::clamp(share, 0.0, 1.0) * before) < tolerance_pu * tolerance_pu;
-}
-
 }  // namespace
 
-CtSupervisor::CtSupervisor(std::vector<TerminalSet> parallel_circuits, TerminalSet feeders)
-    : parallel_circuits_(std::move(parallel_circuits)),
-      feeders_(feeders),
-      loads_(parallel_circuits_.size()),
-      fault_currents_(parallel_circuits_.size()),
-      last_zero_ticks_(parallel_circuits_.size()) {}
+CtSupervisor::CtSupervisor(const std::vector<TerminalSet>& parallel_circuits, TerminalSet feeders)
+    : evidence_(parallel_circuits, feeders),
+      loads_(parallel_circuits.size()),
+      fault_currents_(parallel_circuits.size()),
+      last_zero_ticks_(parallel_circuits.size()) {}
 
 void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   const BusSample& sample = history.get_sample(0);
@@ -106,7 +80,7 @@ void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   if (has_two_high_currents(history)) {
     saturation_until_ = sample.tick + kFilterSettlingTime;
   }
-  track_closures(history);
+  evidence_.on_sample(history, loads_);
   const bool has_mismatch = exceeds_ct_accuracy(sample);
   track_fault_currents(history, has_mismatch && sample.tick >= last_mismatch_tick_ + kFilterSettlingTime);
   if (has_mismatch) {
@@ -171,65 +145,7 @@ CtStatus CtSupervisor::get_status(const BusSample& sample, std::size_t index) co
 }
 
 CtAssessment CtSupervisor::assess_ct(const SampleHistory& history, std::size_t index) const {
-  return {get_status(history.get_sample(0), index),
-          static_cast<std::uint8_t>((switched_terminals_[index] ? kExternalFaultBit : 0U) |
-                                    (switched_breakers_[index] ? kBreakerSwitchedBit : 0U) |
-                                    (may_mask_reversal(history, index) ? 0U : kReversalVisibleBit))};
-}
-
-void CtSupervisor::track_closures(const SampleHistory& history) {
-  const BusSample& sample = history.get_sample(0);
-  const BusSample& previous = history.get_sample(1);
-  const TerminalSet closures = sample.closed_breakers & ~previous.closed_breakers;
-  if (closures.any() && previous.tick != Tick{}) {
-    last_switching_tick_ = sample.tick;
-    switched_terminals_.set();
-    switched_breakers_ |= closures;
-    untested_cts_ |= closures;
-    for (std::size_t index = 0; index < sample.currents.size(); ++index) {
-      untested_cts_[index] = untested_cts_[index] || get_min_magnitude(previous.currents[index]) < kMinReversalPu / 2;
-    }
-  } else if (switched_terminals_.none()) {
-    return;
-  }
-  if (sample.tick < last_switching_tick_ + kFilterSettlingTime) {
-    if (get_min_magnitude(sample.voltage) < LoadEstimator::kMinVoltagePu || has_overcurrent_terminal(sample, loads_)) {
-      last_switching_tick_ = sample.tick;
-    }
-  } else if (sample.tick < last_switching_tick_ + kUntestedHoldTime) {
-    switched_terminals_ = untested_cts_;
-  } else {
-    switched_terminals_ = switched_breakers_ = untested_cts_ = {};
-  }
-}
-
-/// A second CT cancels a reversal if it is open, or if it is reversed and the two currents sum to zero. Two such
-/// readings are exempt because whole classes of faults at the end of a branch give them: a feeder's load that falls
-/// to zero, and the opposite current of a parallel circuit.
-bool CtSupervisor::may_mask_reversal(const SampleHistory& history, std::size_t index) const {
-  const BusSample& sample = history.get_sample(0);
-  const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
-  const std::size_t phase = find_largest_phase(sample.currents[index]);
-  const Phasor current = sample.currents[index][phase];
-  const double change_pu = get_magnitude(current - earlier.currents[index][phase]);
-  const bool is_changing = change_pu > kReversalToleranceRatio * get_magnitude(current) + kNoiseCurrentPu;
-  // Noise can still hide a mismatch that will exceed the CTs' accuracy at the end of the phasor filter's ramp.
-  if (is_changing && get_magnitude(sample.mismatch[phase] - earlier.mismatch[phase]) + kNoiseCurrentPu >
-                         kReversalToleranceRatio * change_pu) {
-    return true;
-  }
-  const double tolerance_pu = 2 * kNoiseCurrentPu + kReversalToleranceRatio * get_magnitude(current);
-  for (std::size_t other = 0; other < sample.currents.size(); ++other) {
-    const Phasor reading = sample.currents[other][phase];
-    const Phasor before = is_changing ? earlier.currents[other][phase] : 0;
-    const Phasor sum_before = is_changing ? before + earlier.currents[index][phase] : 0;
-    if (other != index && conducting_terminals_[other] &&
-        ((!feeders_[other] && may_have_ended(reading, before, 2 * kNoiseCurrentPu)) ||
-         (!parallel_circuits_[index][other] && may_have_ended(reading + current, sum_before, tolerance_pu)))) {
-      return true;
-    }
-  }
-  return false;
+  return {get_status(history.get_sample(0), index), evidence_.get_evidence(history, index)};
 }
 
 void CtSupervisor::on_mismatch(const BusSample& sample) {

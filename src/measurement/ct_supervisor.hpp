@@ -1,7 +1,6 @@
 #pragma once
 
-#include "measurement/load_estimator.hpp"
-#include "measurement/sample_history.hpp"
+#include "measurement/ct_evidence_tracker.hpp"
 
 namespace wabp {
 
@@ -10,7 +9,7 @@ namespace wabp {
 class CtSupervisor {
  public:
   /// `parallel_circuits` has one element for each terminal.
-  CtSupervisor(std::vector<TerminalSet> parallel_circuits, TerminalSet feeders);
+  CtSupervisor(const std::vector<TerminalSet>& parallel_circuits, TerminalSet feeders);
 
   void on_sample(const SampleHistory& history, bool has_failed_vt);
   /// The present mismatch is a bus fault, so it casts no doubt on the CTs once the bus is isolated.
@@ -35,16 +34,13 @@ class CtSupervisor {
   };
 
   void track_fault_currents(const SampleHistory& history, bool is_onset);
-  void track_closures(const SampleHistory& history);
-  bool may_mask_reversal(const SampleHistory& history, std::size_t index) const;
   void on_mismatch(const BusSample& sample);
   void detect_simultaneous_failures(const BusSample& sample, const BusSample& earlier);
   bool has_failure_in_through_fault(const SampleHistory& history, std::size_t tick_count) const;
   void verify_cts(const BusSample& sample);
   TerminalSet find_cancelling_pairs(const BusSample& sample) const;
 
-  std::vector<TerminalSet> parallel_circuits_;
-  TerminalSet feeders_;
+  CtEvidenceTracker evidence_;
   LoadEstimator loads_;
   /// Terminals whose fault current the sum verified before the mismatch, and that still read it.
   TerminalSet fault_terminals_;
@@ -58,12 +54,6 @@ class CtSupervisor {
   /// The phasor filter holds a current for one cycle after its breaker opens.
   TerminalSet conducting_terminals_;
   TerminalSet closed_breakers_at_onset_;
-  /// The terminals that a recent closure affects; those whose breaker closed; and those that had no current before.
-  TerminalSet switched_terminals_;
-  TerminalSet switched_breakers_;
-  TerminalSet untested_cts_;
-  /// The last closure of a breaker, or the last tick of a fault that began with it.
-  Tick last_switching_tick_;
   Tick last_mismatch_tick_;
   Tick saturation_until_;
   bool is_bus_fault_ = false;

@@ -76,7 +76,7 @@ bool InceptionTracker::is_forward_wavefront() const {
 }
 
 bool InceptionTracker::may_have_external_fault(bool has_fed_reverse_fault, bool is_reverse_plausible) const {
-  if (is_overcurrent_distorted_ || tick_ < last_distortion_ + kFilterHoldTime) {
+  if (is_overcurrent_distorted_ || tick_ < last_distortion_ + kFilterSettlingTime) {
     return true;
   }
   if (!has_ripple()) {
@@ -84,7 +84,7 @@ bool InceptionTracker::may_have_external_fault(bool has_fed_reverse_fault, bool 
   }
   // With a ripple, the slopes of every fault current point both ways in turn.
   return has_fed_reverse_fault && !is_forward_wavefront() &&
-         (is_reverse_plausible || tick_ < last_reverse_inception_ + kFilterHoldTime / 2);
+         (is_reverse_plausible || tick_ < last_reverse_inception_ + kFilterSettlingTime / 2);
 }
 
 /// A ripple takes the steps to zero twice a cycle, but not the second harmonic.

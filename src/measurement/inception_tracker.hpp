@@ -9,8 +9,6 @@ namespace wabp {
 inline constexpr double kMinReverseVoltagePu = 0.001;
 /// A change in one tick that adds up to about 0.05 pu over the phasor filter's ramp.
 inline constexpr double kMinReverseVoltageStepPu = 0.003;
-/// A current, or a CT's error, stays in the phasor filter for at most this long.
-inline constexpr std::chrono::milliseconds kFilterHoldTime = 20ms;
 inline constexpr std::chrono::milliseconds kMaxReferenceAge = 3 * kCheckpointInterval;
 
 /// Returns whether the changes locate a disturbance behind the terminal that moved the voltage by `min_voltage_pu`.
@@ -32,7 +30,7 @@ class InceptionTracker {
   void on_normal_current() { is_overcurrent_distorted_ = false; }
 
   /// Returns whether the latest inception is in front of the terminal and still in the phasor filter.
-  bool has_forward_inception() const { return tick_ < last_forward_inception_ + kFilterHoldTime; }
+  bool has_forward_inception() const { return tick_ < last_forward_inception_ + kFilterSettlingTime; }
   /// Returns kExternalFaultBit. `is_reverse_plausible`: the superimposed quantities do not show a forward fault.
   bool may_have_external_fault(bool has_fed_reverse_fault, bool is_reverse_plausible) const;
   /// Returns BranchVoltages::current_step, in pu.

@@ -247,7 +247,7 @@ PhaseSet TerminalMonitor::detect_overcurrent(const BusConditions& bus, const Ter
     const bool has_voltage = std::norm(bus.sample.voltage[phase]) > kLostVoltagePu * kLostVoltagePu;
     const double limit_pu = has_voltage ? load_limit_pu : std::min(load_limit_pu, undervoltage_limit_pu);
     if (std::norm(measurement.current[phase]) > limit_pu * limit_pu) {
-      overcurrent_until_[phase] = tick + kFilterHoldTime;
+      overcurrent_until_[phase] = tick + kFilterSettlingTime;
     }
     phases[phase] = tick < overcurrent_until_[phase];
   }

@@ -114,8 +114,8 @@ class BranchCheck {
       return resembles_open_ct(end, 0) || may_be_masked;
     }
     // A bus that carries fault current has a source, which would feed a fault of the branch too.
-    return (end.has_voltages() && !end.has_ct_evidence(kSaturationVisibleBit) && resembles_open_ct(end, 0)) ||
-           (may_be_masked && !is_cleared_by_voltages(end, kCtErrorPerMille));
+    return end.has_voltages() && ((!end.has_ct_evidence(kSaturationVisibleBit) && resembles_open_ct(end, 0)) ||
+                                  (may_be_masked && !is_cleared_by_voltages(end, kCtErrorPerMille)));
   }
 
   /// Returns whether the voltages show that no error of the end's CT explains the differential current.
