@@ -2,6 +2,7 @@
 // those of a storm. Sender threads keep a few ticks queued, so the master never waits and none is dropped.
 
 #include <fmt/core.h>
+#include <CLI/CLI.hpp>
 #include <atomic>
 #include <random>
 #include <thread>
@@ -12,6 +13,7 @@
 #include "replication/deterministic_log_service.hpp"
 #include "replication/memory_log_store.hpp"
 #include "runtime/clock.hpp"
+#include "runtime/receive_ring.hpp"
 #include "runtime/scheduling.hpp"
 #include "runtime/udp_socket.hpp"
 #include "testbed/power/virtual_equipment.hpp"
@@ -157,14 +159,14 @@ struct Timings {
 };
 
 /// The master's clock follows the send times of the datagrams.
-Timings receive_storm(StormSender& sender, UdpSocket& socket, Master& master) {
+Timings receive_storm(StormSender& sender, DatagramReceiver& receiver, Master& master) {
   Timings timings;
   const Duration start = read_monotonic_time();
   Timestamp now = kStart;
   for (bool is_drained = false; !is_drained;) {
     const bool has_sender_finished = sender.has_finished();
     const Duration receive_start = read_monotonic_time();
-    const std::span<const ReceivedDatagram> batch = socket.receive_batch();
+    const std::span<const ReceivedDatagram> batch = receiver.receive_batch();
     timings.receive += read_monotonic_time() - receive_start;
     for (const ReceivedDatagram& datagram : batch) {
       now = std::max(now, decode_header(datagram.bytes).value().sent_at);
@@ -178,12 +180,14 @@ Timings receive_storm(StormSender& sender, UdpSocket& socket, Master& master) {
   return timings;
 }
 
-bool run_benchmark(std::uint32_t seed) {
+bool run_benchmark(std::uint32_t seed, bool uses_receive_ring) {
   const Scenario scenario = parse_scenario(fmt::format(kScenario, seed, kFaultCount), "ingest.toml");
   const Plan plan = make_plan(scenario);
   const std::vector<KeyRing> keys = make_key_rings(plan);
   UdpSocket master_socket{SocketAddress{}};
-  const UdpSocket command_sink{SocketAddress{}};
+  std::optional<ReceiveRing> ring;
+ DatagramReceiver& receiver = uses_receive_ring ? static_cast<DatagramReceiver&>(ring.emplace(master_socket)) : master_socket;
+const UdpSocket command_sink{SocketAddress{}};
   SocketTransport command_transport(command_sink);
   const MasterConfig config = make_master_config(plan, plan.areas.front().masters.front());
   MemoryLogStore store;
@@ -192,14 +196,14 @@ bool run_benchmark(std::uint32_t seed) {
 
   StormSender sender(record_storm(scenario, plan, config, keys), master_socket);
   pin_to_core(::sched_getcpu());
-  const Timings timings = receive_storm(sender, master_socket, master);
+  const Timings timings = receive_storm(sender, receiver, master);
   const std::uint64_t sent_count = config.area.substations.size() * (kDuration / 1ms);
 
   MasterStatus status;
   master.fill_status(status);
   const auto frame_count = static_cast<std::int64_t>(status.frame_count);
   fmt::print(
-      "seed {}: {} of {} frames, {} of {} faults decided, {} refusals; {} ns a frame, {} of them in recvmmsg; {} "
+      "seed {}: {} of {} frames, {} of {} faults decided, {} refusals; {} ns a frame, {} of them to receive it; {} "
       "frames/s\n",
       seed, frame_count, sent_count, status.outcomes.decision_count, kFaultCount, status.refusal_count,
       (timings.total / frame_count).count(), (timings.receive / frame_count).count(), frame_count * 1s / timings.total);
@@ -210,5 +214,11 @@ bool run_benchmark(std::uint32_t seed) {
 }  // namespace wabp
 
 int main(int argc, char** argv) {
-  return wabp::run_benchmark(argc > 1 ? std::stoul(argv[1]) : std::random_device()()) ? EXIT_SUCCESS : EXIT_FAILURE;
+  std::uint32_t seed = std::random_device()();
+bool uses_receive_ring = false;
+CLI::App parser("Measures the frame rate of one master core");
+parser.add_option("seed", seed, "Seed of the grid and the storm");
+parser.add_flag("--receive-ring", uses_receive_ring, "As with runtime.receive_ring");
+CLI11_PARSE(parser, argc, argv);
+return wabp::run_benchmark(seed, uses_receive_ring) ? EXIT_SUCCESS : EXIT_FAILURE;
 }

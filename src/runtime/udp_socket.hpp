@@ -4,18 +4,10 @@
 #include <array>
 #include <vector>
 
-#include "core/node.hpp"
+#include "runtime/datagram_receiver.hpp"
 #include "runtime/file_descriptor.hpp"
-#include "runtime/socket_address.hpp"
 
 namespace wabp {
-
-struct ReceivedDatagram {
-  ByteSpan bytes;
-  SocketAddress source;
-  /// Kernel receive time.
-  Timestamp received_at;
-};
 
 struct UdpSocketOptions {
   /// Most datagrams that one receive_batch() returns.
@@ -27,21 +19,20 @@ struct UdpSocketOptions {
 };
 
 /// A bound, non-blocking UDP socket.
-class UdpSocket {
+class UdpSocket final : public DatagramReceiver {
  public:
   /// Port 0 selects a free port. Throws std::system_error.
   explicit UdpSocket(const SocketAddress& local_address, const UdpSocketOptions& options = {});
 
-  int get_descriptor() const { return descriptor_.get(); }
+  int get_descriptor() const override { return descriptor_.get(); }
   SocketAddress get_local_address() const;
-  std::size_t get_batch_size() const { return headers_.size(); }
+  std::size_t get_batch_size() const override { return headers_.size(); }
 
   /// Returns false if the kernel did not take the datagram. Urgent datagrams have the DSCP Expedited Forwarding.
   bool send_datagram(const SocketAddress& destination, ByteSpan datagram,
                      TrafficClass traffic_class = TrafficClass::bulk) const;
 
-  /// Returns the queued datagrams, oldest first. They are valid until the next call.
-  std::span<const ReceivedDatagram> receive_batch();
+  std::span<const ReceivedDatagram> receive_batch() override;
 
  private:
   struct ReceiveSlot {
