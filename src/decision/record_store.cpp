@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 
+#include "core/prefetch.hpp"
+
 namespace wabp {
 namespace {
 
@@ -56,7 +58,9 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
   slot.is_forwarded = is_forwarded;
   // Unlike an assignment, this does not read the slot's previous sizes.
   std::construct_at(&slot.record, record);
-  Terminal& terminal = terminals_[index];
+  // The store exceeds the cache, and the next record arrives a tick later.
+ prefetch_bytes(&slots_[get_slot_index(index, tick + 1ms)], sizeof(Slot) + kCacheLineSize - 1);
+Terminal& terminal = terminals_[index];
   terminal.newest_tick = std::max(terminal.newest_tick, tick);
   if (!is_forwarded) {
     terminal.last_received_at = received_at;
