@@ -133,7 +133,7 @@ Differential::Thresholds Differential::compute_thresholds(int level_percent, boo
   return thresholds;
 }
 
-bool Differential::exceeds_level(int level_percent, bool allows_for_errors) const {
+[[gnu::noinline]] bool Differential::exceeds_level(int level_percent, bool allows_for_errors) const {
   const Thresholds thresholds = compute_thresholds(level_percent, allows_for_errors);
   for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
     if (exceeds_magnitude(elements_[index].sum, thresholds[index])) {
@@ -160,7 +160,7 @@ std::array<DifferentialValues, kDifferentialElementCount> Differential::get_valu
   return values;
 }
 
-Differential make_differential(const ZoneSettings& settings, ZoneRecords records) {
+[[gnu::noinline]] Differential make_differential(const ZoneSettings& settings, ZoneRecords records) {
   Differential differential(settings);
   // The bounds and overcurrents of a faulted bus describe its lines, not the bus.
   const bool is_bus = std::all_of(records.begin(), records.end(), [](const TerminalRecord* record) {

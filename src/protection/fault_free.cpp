@@ -47,7 +47,7 @@ bool is_branch_fault_free(ZoneSettings settings, ZoneRecords records, std::size_
          !exceeds_dropout(make_reporting_settings(settings), records, index);
 }
 
-Tick find_fault_free_checkpoint(const ZoneConfig& zone, Tick tick, ZoneRecords records, Tick known_tick,
+[[gnu::noinline]] Tick find_fault_free_checkpoint(const ZoneConfig& zone, Tick tick, ZoneRecords records, Tick known_tick,
                                 bool allows_undervoltage) {
   Tick checkpoint_tick = get_checkpoint_tick(tick);
   for (std::size_t index = 0; index < get_checkpoint_count(zone.settings) && checkpoint_tick > known_tick; ++index) {
@@ -62,16 +62,11 @@ Tick find_fault_free_checkpoint(const ZoneConfig& zone, Tick tick, ZoneRecords r
 
 }  // namespace
 
-bool has_undervoltage(ZoneRecords records) {
-  return std::any_of(records.begin(), records.end(), [](const TerminalRecord* record) {
-    return record->has_flag(TerminalFlag::breaker_closed) && record->has_flag(TerminalFlag::undervoltage);
-  });
-}
-
-Tick find_fault_free_tick(const ZoneConfig& zone, Tick tick, ZoneRecords records, const RuleResult& result,
+Tick find_fault_free_tick(const ZoneConfig& zone, Tick tick, const RecordSummary& summary, const RuleResult& result,
                           Tick known_tick) {
-  const bool is_bus = zone.kind == ZoneKind::bus;
-  if (result.is_healthy && !has_undervoltage(records) && (is_bus || !exceeds_pickup(zone.settings, records, 100))) {
+  const ZoneRecords records = summary.get_records();
+const bool is_bus = zone.kind == ZoneKind::bus;
+  if (result.is_healthy && !summary.has_undervoltage() && (is_bus || !exceeds_pickup(zone.settings, records, 100))) {
     return std::max(tick, known_tick);
   }
   return find_fault_free_checkpoint(zone, tick, records, known_tick, false);

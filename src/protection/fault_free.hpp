@@ -4,13 +4,10 @@
 
 namespace wabp {
 
-/// Returns whether a closed terminal has so little voltage that a fault of the zone may carry no current.
-bool has_undervoltage(ZoneRecords records);
-
-/// Returns the latest tick at which `records` prove that the zone was isolated or had no fault, not even one that
-/// another fault masked; `known_tick` if they prove none after it. `records` are complete and usable, and `result` is
+/// Returns the latest tick at which the records of `summary` prove that the zone was isolated or had no fault, not even one that
+/// another fault masked; `known_tick` if they prove none after it. They are complete and usable, and `result` is
 /// their evaluation.
-Tick find_fault_free_tick(const ZoneConfig& zone, Tick tick, ZoneRecords records, const RuleResult& result,
+Tick find_fault_free_tick(const ZoneConfig& zone, Tick tick, const RecordSummary& summary, const RuleResult& result,
                           Tick known_tick);
 
 /// Like find_fault_free_tick(), but proves only that the fault that `records` show had not begun. That is possible

@@ -17,37 +17,33 @@ enum class CheckpointState : std::uint8_t { healthy, unknown, faulted };
 
 class ZoneEvaluation {
  public:
-  ZoneEvaluation(ZoneId zone, const ZoneSettings& settings, Tick tick, ZoneRecords records)
-      : zone_(zone), settings_(settings), tick_(tick), records_(records), is_complete_(!records.empty()) {
-    for (const TerminalRecord* record : records) {
-      is_complete_ &= record != nullptr;
-      if (record != nullptr) {
-        flags_ |= record->flags;
-        directions_ |= get_direction_bit(record->direction);
-      }
-    }
-  }
+  ZoneEvaluation(ZoneId zone, const ZoneSettings& settings, Tick tick, const RecordSummary& summary)
+      : zone_(zone), settings_(settings), tick_(tick), summary_(summary), records_(summary.get_records()) {}
 
   RuleResult evaluate_branch() const {
-    if (has_flag(TerminalFlag::breaker_failed) && has_flag(TerminalFlag::tripped)) {
+    if (summary_.has_flag(TerminalFlag::breaker_failed) && summary_.has_flag(TerminalFlag::tripped)) {
       return {};
     }
-    if (!has_usable_evidence()) {
+    if (!summary_.has_usable_evidence()) {
       // A reverse end alone proves nothing: an overlapping fault or a capacitive load reverses a faulted line's end
       // too.
-      return has_flag(TerminalFlag::tripped) ? RuleResult{.reason = get_evidence_defect()}
+      return summary_.has_flag(TerminalFlag::tripped) ? RuleResult{.reason = get_evidence_defect()}
                                              : make_candidate(find_pickup_start(), get_evidence_defect());
     }
     // A faulted bus cannot verify its CTs, so its branches wait until it has cleared.
-    if (has_flag(TerminalFlag::bus_faulted)) {
+    if (summary_.has_flag(TerminalFlag::bus_faulted)) {
       return make_differential(settings_, records_).exceeds_characteristic(kOperatePercent)
                  ? make_candidate(find_pickup_start().value_or(tick_), RefusalReason::contradictory_evidence)
                  : RuleResult{};
     }
     if (!exceeds_pickup(settings_, records_, kDropoutPercent)) {
-      return {.is_healthy = true};
-    }
-    const Differential differential = make_differential(settings_, records_);
+      return {.is_healthy = true}; }
+return evaluate_unbalanced_branch();
+}
+
+/// Not inlined, which keeps the code for the many healthy zones compact.
+[[gnu::noinline]] RuleResult evaluate_unbalanced_branch() const {
+const Differential differential = make_differential(settings_, records_);
     if (!differential.exceeds_characteristic(kOperatePercent)) {
       return make_differential(make_reporting_settings(settings_), records_).exceeds_characteristic(kDropoutPercent)
                  ? make_candidate(find_pickup_start(), get_contradiction_reason())
@@ -59,10 +55,10 @@ class ZoneEvaluation {
   RuleResult evaluate_bus() const {
     const TerminalRecord* record = find_record(TerminalFlag::bus_unbalanced);
     if (record == nullptr) {
-      return {.is_healthy = has_usable_evidence() && !has_flag(TerminalFlag::instrument_failed)};
+      return {.is_healthy = summary_.has_usable_evidence() && !summary_.has_flag(TerminalFlag::instrument_failed)};
     }
     const Tick start = tick_ - milliseconds{record->bus_age_ms};
-    if (!has_usable_evidence()) {
+    if (!summary_.has_usable_evidence()) {
       return make_candidate(start, get_evidence_defect());
     }
     if (is_every_bus_faulted() && make_differential(settings_, records_).exceeds_threshold(kOperatePercent)) {
@@ -74,18 +70,14 @@ class ZoneEvaluation {
   RuleResult evaluate_breaker_failure() const {
     const TerminalRecord* record = find_record(TerminalFlag::breaker_failed);
     if (record == nullptr) {
-      return {.is_healthy = has_usable_evidence()};
+      return {.is_healthy = summary_.has_usable_evidence()};
     }
-    return {.is_trip = has_usable_evidence(),
+    return {.is_trip = summary_.has_usable_evidence(),
             .window = Window{zone_, 2, get_since(*record)},
             .reason = get_evidence_defect()};
   }
 
  private:
-  static unsigned get_direction_bit(Direction direction) { return 1U << (to_underlying(direction) % 8U); }
-  bool has_direction(Direction direction) const { return (directions_ & get_direction_bit(direction)) != 0; }
-  bool has_flag(TerminalFlag flag) const { return (flags_ & to_underlying(flag)) != 0; }
-  bool has_usable_evidence() const { return is_complete_ && !has_flag(TerminalFlag::bad_quality); }
   Tick get_since(const TerminalRecord& record) const { return tick_ - milliseconds{record.since_age_ms}; }
 
   bool is_every_bus_faulted() const {
@@ -94,11 +86,11 @@ class ZoneEvaluation {
   }
 
   RefusalReason get_evidence_defect() const {
-    return is_complete_ ? RefusalReason::bad_quality : RefusalReason::missing_frames;
+    return summary_.is_complete() ? RefusalReason::bad_quality : RefusalReason::missing_frames;
   }
 
   RefusalReason get_contradiction_reason() const {
-    return has_flag(TerminalFlag::instrument_failed) ? RefusalReason::bad_quality
+    return summary_.has_flag(TerminalFlag::instrument_failed) ? RefusalReason::bad_quality
                                                      : RefusalReason::contradictory_evidence;
   }
 
@@ -119,8 +111,8 @@ class ZoneEvaluation {
   }
 
   RuleResult evaluate_operating_branch(const Differential& differential) const {
-    const bool is_faulted = (has_direction(Direction::forward) || has_direction(Direction::unpolarized) ||
-                             has_direction(Direction::open)) &&
+    const bool is_faulted = (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
+                             summary_.has_direction(Direction::open)) &&
                             differential.exceeds_threshold(kOperatePercent) && !may_be_ct_error(records_);
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_same_fault =
@@ -138,7 +130,7 @@ class ZoneEvaluation {
   }
 
   bool may_have_reclosed() const {
-    return has_flag(TerminalFlag::breaker_closed) &&
+    return summary_.has_flag(TerminalFlag::breaker_closed) &&
            std::none_of(records_.begin(), records_.end(), [](const TerminalRecord* record) {
              return record->has_flag(TerminalFlag::tripped) && record->has_flag(TerminalFlag::breaker_closed);
            });
@@ -203,17 +195,13 @@ class ZoneEvaluation {
   ZoneId zone_;
   const ZoneSettings& settings_;
   Tick tick_;
+  const RecordSummary& summary_;
   ZoneRecords records_;
-  bool is_complete_;
-  /// Unions over the records that are present.
-  unsigned flags_ = 0;
-  unsigned directions_ = 0;
 };
 
 }  // namespace
 
-RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, ZoneRecords records) {
-  const ZoneEvaluation evaluation(zone, settings, tick, records);
+RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, const RecordSummary& summary) { const ZoneEvaluation evaluation(zone, settings, tick, summary);
   switch (kind) {
     case ZoneKind::bus:
       return evaluation.evaluate_bus();

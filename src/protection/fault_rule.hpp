@@ -4,7 +4,7 @@
 
 #include "core/config.hpp"
 #include "core/refusal.hpp"
-#include "protection/differential.hpp"
+#include "protection/record_summary.hpp"
 
 namespace wabp {
 
@@ -24,7 +24,11 @@ struct RuleResult {
 };
 
 /// The fault rule; see docs/fault-rule.md. Pure, in integer arithmetic, and defined for any values in `records`.
-RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, ZoneRecords records);
+RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, const RecordSummary& summary);
+
+inline RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, ZoneRecords records) {
+return evaluate_zone(zone, kind, settings, tick, RecordSummary(records));
+}
 
 /// Returns the characteristic above which a differential current must be reported even if it cannot trip: the
 /// documented pickup, with little restraint.

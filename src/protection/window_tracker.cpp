@@ -25,26 +25,6 @@ bool is_branch_zone(const ZoneConfig& zone) {
   return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
 }
 
-bool has_open_breaker(ZoneRecords records) {
-  return std::any_of(records.begin(), records.end(),
-                     [](const TerminalRecord* record) { return !record->has_flag(TerminalFlag::breaker_closed); });
-}
-
-bool has_usable_evidence(ZoneRecords records) {
-  return std::all_of(records.begin(), records.end(),
-                     [](const TerminalRecord* record) { return record != nullptr && record->is_usable(); });
-}
-
-bool has_disturbed_terminal(ZoneRecords records) {
-  return std::any_of(records.begin(), records.end(),
-                     [](const TerminalRecord* record) { return record != nullptr && is_disturbed(record->direction); });
-}
-
-bool has_flagged_terminal(ZoneRecords records, TerminalFlag flag) {
-  return std::any_of(records.begin(), records.end(),
-                     [flag](const TerminalRecord* record) { return record != nullptr && record->has_flag(flag); });
-}
-
 /// Returns whether the checkpoints in `record` of `tick` allow a change of current between `from` and `until`.
 bool has_current_changed(const TerminalRecord& record, Tick tick, Tick from, Tick until) {
   Tick checkpoint_tick = get_checkpoint_tick(tick);
@@ -76,47 +56,47 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
       started_at_(started_at),
       is_recoverable_(zone.kind == ZoneKind::breaker_failure) {}
 
-std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at) {
-  const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, records);
-  const bool is_usable = has_usable_evidence(records);
+[[gnu::flatten]] std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at) {
+  const RecordSummary summary(records);
+const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, summary);
+  const bool is_usable = summary.has_usable_evidence();
   const bool is_branch = is_branch_zone(zone_);
-  const bool is_picked_up = is_branch && has_disturbed_terminal(records);
-  track_reclose(tick, records);
+  const bool is_picked_up = is_branch && summary.has_disturbed_terminal();
+  track_reclose(tick, summary);
   const bool had_candidate_ended = candidate_ && has_candidate_ended();
   if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
-    track_fault_state(result, tick, records);
+    track_fault_state(result, tick, summary);
   }
   std::optional<Window> decision;
   if (result.is_trip) {
-    decision = on_trip(*result.window, tick, records, received_at);
+    decision = on_trip(*result.window, tick, summary, received_at);
     last_fault_tick_ = std::max(last_fault_tick_, tick);
   } else if (result.window || (is_picked_up && !is_usable)) {
-    on_suspected_fault(result.window.value_or(Window{zone_.id, 1, tick}), result.reason, tick, records, received_at);
+    on_suspected_fault(result.window.value_or(Window{zone_.id, 1, tick}), result.reason, tick, summary, received_at);
   } else if (is_usable && !result.is_healthy && follows_reclose(tick) &&
-             has_flagged_terminal(records, TerminalFlag::tripped)) {
+             summary.has_flag(TerminalFlag::tripped)) {
     // A stuck breaker still reports the previous window.
-    on_suspected_fault({zone_.id, 1, tick}, RefusalReason::window_closed, tick, records, received_at);
+    on_suspected_fault({zone_.id, 1, tick}, RefusalReason::window_closed, tick, summary, received_at);
   } else if (result.is_healthy || is_picked_up) {
-    on_answer(tick, zone_.kind == ZoneKind::breaker_failure || has_open_breaker(records) || has_undervoltage(records),
+    on_answer(tick, zone_.kind == ZoneKind::breaker_failure || summary.get_closed_count() < records.size() || summary.has_undervoltage(),
               received_at);
   }
-  if (candidate_ && is_branch && !had_candidate_ended && is_candidate_tripped(tick, records)) {
+  if (candidate_ && is_branch && !had_candidate_ended && summary.has_flag(TerminalFlag::tripped) && is_candidate_tripped(tick, records)) {
     candidate_.reset();
   }
   return decision;
 }
 
-void WindowTracker::track_reclose(Tick tick, ZoneRecords records) {
+void WindowTracker::track_reclose(Tick tick, const RecordSummary& summary) {
   if (last_reclose_tick_ < last_isolated_tick_ && last_isolated_tick_ < tick &&
-      has_flagged_terminal(records, TerminalFlag::breaker_closed)) {
+      summary.has_flag(TerminalFlag::breaker_closed)) {
     last_reclose_tick_ = tick;
   }
-  if (tick <= closed_count_tick_ || std::ranges::count(records, nullptr) > 0) {
+  if (tick <= closed_count_tick_ || !summary.is_complete()) {
     return;
   }
   // A zone with a stuck breaker recloses without having been isolated.
-  const std::ptrdiff_t closed_count = std::ranges::count_if(
-      records, [](const TerminalRecord* record) { return record->has_flag(TerminalFlag::breaker_closed); });
+  const std::size_t closed_count = summary.get_closed_count();
   if (std::exchange(closed_count_, closed_count) < closed_count &&
       last_fault_tick_ > std::max(fault_free_tick_, last_reclose_tick_)) {
     last_reclose_tick_ = tick;
@@ -124,12 +104,13 @@ void WindowTracker::track_reclose(Tick tick, ZoneRecords records) {
   closed_count_tick_ = tick;
 }
 
-void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, ZoneRecords records,
+void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, const RecordSummary& summary,
                                        Timestamp received_at) {
-  add_candidate({window, reason, find_deficient_substations(records)}, tick, received_at);
+  const ZoneRecords records = summary.get_records();
+add_candidate({window, reason, find_deficient_substations(records)}, tick, received_at);
   // A bus fault can make one of its own CTs suspect.
-  const bool is_complete_bus = zone_.kind == ZoneKind::bus && std::ranges::count(records, nullptr) == 0;
-  if (!candidate_ || !(is_complete_bus || has_usable_evidence(records))) {
+  const bool is_complete_bus = zone_.kind == ZoneKind::bus && summary.is_complete();
+  if (!candidate_ || !(is_complete_bus || summary.has_usable_evidence())) {
     return;
   }
   if (exceeds_pickup(make_reporting_settings(zone_.settings), records, kDropoutPercent)) {
@@ -157,9 +138,9 @@ bool WindowTracker::has_candidate_ended() const {
          std::max(fault_free_tick_, last_isolated_tick_) > candidate_->first_tick + kMinClearingTime;
 }
 
-void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, ZoneRecords records) {
-  fault_free_tick_ = find_fault_free_tick(zone_, tick, records, result, fault_free_tick_);
-  if (!has_flagged_terminal(records, TerminalFlag::breaker_closed)) {
+void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, const RecordSummary& summary) {
+  fault_free_tick_ = find_fault_free_tick(zone_, tick, summary, result, fault_free_tick_);
+  if (!summary.has_flag(TerminalFlag::breaker_closed)) {
     last_isolated_tick_ = std::max(last_isolated_tick_, tick);
   }
   if (first_unhealthy_tick_ <= fault_free_tick_) {
@@ -173,7 +154,7 @@ void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, ZoneR
   }
   is_recoverable_ =
       fault_free_tick_ + kCheckpointInterval > tick &&
-      std::ranges::any_of(records, [](const TerminalRecord* record) { return !record->checkpoints.empty(); });
+      std::ranges::any_of(summary.get_records(), [](const TerminalRecord* record) { return !record->checkpoints.empty(); });
 }
 
 void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& record, Timestamp received_at) {
@@ -190,12 +171,12 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   }
 }
 
-std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, ZoneRecords records,
+[[gnu::noinline]] std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, const RecordSummary& summary,
                                              Timestamp received_at) {
   if (window.start <= last_trip_start_) {
     // After a very short dead time, the rule still gives the previous window.
     if (follows_reclose(tick)) {
-      on_suspected_fault({zone_.id, 1, last_reclose_tick_}, RefusalReason::window_closed, tick, records, received_at);
+      on_suspected_fault({zone_.id, 1, last_reclose_tick_}, RefusalReason::window_closed, tick, summary, received_at);
     }
     return std::nullopt;
   }
@@ -204,7 +185,8 @@ std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, Zo
   if (candidate_ && !has_candidate_ended()) {
     candidate_.reset();
   }
-  const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, tick, records, received_at);
+  const ZoneRecords records = summary.get_records();
+const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, tick, records, received_at);
   if (!obstacle) {
     return window;
   }

@@ -59,17 +59,17 @@ class WindowTracker {
     Timestamp opened_at;
   };
 
-  /// `records` are usable.
-  void track_fault_state(const RuleResult& result, Tick tick, ZoneRecords records);
-  std::optional<Window> on_trip(const Window& window, Tick tick, ZoneRecords records, Timestamp received_at);
-  /// Adds a candidate for `records` that give no decision although the zone may be faulted.
-  void on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, ZoneRecords records,
+  /// The records are usable.
+  void track_fault_state(const RuleResult& result, Tick tick, const RecordSummary& summary);
+  std::optional<Window> on_trip(const Window& window, Tick tick, const RecordSummary& summary, Timestamp received_at);
+  /// Adds a candidate for records that give no decision although the zone may be faulted.
+  void on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, const RecordSummary& summary,
                           Timestamp received_at);
   /// Returns whether a terminal reports that the candidate's fault was tripped.
   bool is_candidate_tripped(Tick tick, ZoneRecords records) const;
   /// Returns whether the candidate's fault is over, so that a later trip concerns another one.
   bool has_candidate_ended() const;
-  void track_reclose(Tick tick, ZoneRecords records);
+  void track_reclose(Tick tick, const RecordSummary& summary);
   /// Returns whether a breaker has reclosed between the latest trip and `tick`.
   bool follows_reclose(Tick tick) const { return first_trip_tick_ < last_reclose_tick_ && last_reclose_tick_ <= tick; }
   /// Notes that the complete records of `tick` call for neither a trip nor a refusal.
@@ -110,7 +110,7 @@ class WindowTracker {
   Tick last_isolated_tick_;
   Tick last_reclose_tick_;
   /// The number of closed breakers at the latest complete tick.
-  std::ptrdiff_t closed_count_ = 0;
+  std::size_t closed_count_ = 0;
   Tick closed_count_tick_;
   Tick last_final_refusal_start_;
   Tick last_deferred_refusal_start_;
