@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/prefetch.hpp"
+
 namespace wabp {
 namespace {
 
@@ -22,10 +24,11 @@ DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at,
       window_length_(config.area.timing.window_length),
       zone_configs_(config.zones),
       store_(config.zones),
-      terminal_zones_(store_.get_terminal_count()),
-      active_until_(config.zones.size(), to_tick(started_at + kMaxTickAge)) {
+      terminal_zones_(store_.get_terminal_count(), TerminalZones(config.zones.size())),
+activities_(config.zones.size(), {.active_until = to_tick(started_at + kMaxTickAge)}),
+selected_zones_(config.zones.size() + 1) {
+activities_.push_back({.is_selected = true});
   zones_.reserve(config.zones.size());
-  selected_zones_.reserve(config.zones.size());
   pending_zones_.reserve(config.zones.size());
   for (const ZoneConfig& zone : config.zones) {
     add_zone(zone, WindowTracker(zone, config.area.timing, started_at, horizon));
@@ -53,13 +56,13 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
   zones_.push_back({zone, terminal_indexes, false, tracker});
 }
 
-void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
+[[gnu::flatten]] void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
                                 Timestamp received_at) {
   if (!is_plausible_tick(tick, received_at)) {
     ++counters_.implausible_tick_count;
     return;
   }
-  selected_zones_.clear();
+  selected_count_ = 0;
   for (const TaggedRecord& tagged : records) {
     const std::optional<std::uint32_t> index = store_.find_index(tagged.record.terminal);
     if (!index || (source && *source != store_.get_substation(*index))) {
@@ -73,7 +76,14 @@ void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::sp
       select_zones(*index, tagged.record, tick);
     }
   }
-  for (const std::uint32_t zone_index : selected_zones_) {
+  const std::span<const std::uint32_t> selected_zones(selected_zones_.data(), selected_count_);
+for (const std::uint32_t zone_index : selected_zones) {
+activities_[zone_index].is_selected = false;
+prefetch_bytes(&zones_[zone_index], sizeof(Zone));
+__builtin_prefetch(&zone_configs_[zone_index].kind);
+__builtin_prefetch(&zone_configs_[zone_index].settings);
+}
+for (const std::uint32_t zone_index : selected_zones) {
     update_zone(zone_index, tick, received_at);
   }
 }
@@ -81,15 +91,14 @@ void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::sp
 void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick,
                                 const TerminalRecord& record, Timestamp received_at) {
   const TerminalZones& membership = terminal_zones_[terminal_index];
-  for (const std::optional<std::uint32_t>& zone_index : {membership.branch, membership.bus}) {
-    if (zone_index) {
-      zones_[*zone_index].tracker.on_gap(previous_tick, tick, record, received_at);
-      track_zone(*zone_index, tick);
+  for (const std::uint32_t zone_index : {membership.branch, membership.bus}) {
+    if (zone_index < zones_.size()) { zones_[zone_index].tracker.on_gap(previous_tick, tick, record, received_at);
+      track_zone(zone_index, tick);
     }
   }
 }
 
-inline void DecisionEngine::select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick) {
+void DecisionEngine::select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick) {
   const TerminalZones& membership = terminal_zones_[terminal_index];
   select_zone(membership.branch, is_disturbed(record.direction), tick);
   select_zone(membership.bus,
@@ -97,22 +106,14 @@ inline void DecisionEngine::select_zones(std::uint32_t terminal_index, const Ter
   select_zone(membership.breaker_failure, record.has_flag(TerminalFlag::breaker_failed), tick);
 }
 
-inline void DecisionEngine::select_zone(const std::optional<std::uint32_t>& zone_index, bool is_picked_up, Tick tick) {
-  if (!zone_index) {
-    return;
-  }
-  Tick& active_until = active_until_[*zone_index];
-  if (is_picked_up) {
-    active_until = std::max(active_until, tick);
-  }
-  if (tick <= active_until &&
-      std::find(selected_zones_.begin(), selected_zones_.end(), *zone_index) == selected_zones_.end()) {
-    selected_zones_.push_back(*zone_index);
-    __builtin_prefetch(&zones_[*zone_index]);
-    __builtin_prefetch(&zones_[*zone_index].tracker);
-    __builtin_prefetch(&zone_configs_[*zone_index].kind);
-    __builtin_prefetch(&zone_configs_[*zone_index].settings);
-  }
+/// Has no branches, because the processor cannot predict which records are picked up.
+void DecisionEngine::select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick) {
+  ZoneActivity& activity = activities_[zone_index];
+  activity.active_until = std::max(activity.active_until, Tick{tick.time_since_epoch() * static_cast<int>(is_picked_up)});
+  const bool is_active = tick <= activity.active_until;
+  selected_zones_[selected_count_] = zone_index;
+  selected_count_ += static_cast<unsigned>(is_active) & static_cast<unsigned>(!activity.is_selected);
+  activity.is_selected |= is_active;
 }
 
 void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at) {
@@ -137,7 +138,8 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
 
 void DecisionEngine::track_zone(std::uint32_t zone_index, Tick tick) {
   if (!zones_[zone_index].tracker.is_idle()) {
-    active_until_[zone_index] = std::max(active_until_[zone_index], to_tick(tick + kMaxTickAge));
+    Tick& active_until = activities_[zone_index].active_until;
+active_until = std::max(active_until, to_tick(tick + kMaxTickAge));
   }
   track_candidate(zone_index);
 }

@@ -90,18 +90,26 @@ class DecisionEngine {
     WindowTracker tracker;
   };
 
-  /// A terminal is in at most one zone of each kind.
+  /// A terminal is in at most one zone of each kind. The index of no zone is the zone count.
   struct TerminalZones {
-    std::optional<std::uint32_t> branch;
-    std::optional<std::uint32_t> bus;
-    std::optional<std::uint32_t> breaker_failure;
+    explicit TerminalZones(std::uint32_t zone_count) : branch(zone_count), bus(zone_count), breaker_failure(zone_count) {}
+
+    std::uint32_t branch;
+    std::uint32_t bus;
+    std::uint32_t breaker_failure;
+  };
+
+  struct ZoneActivity {
+    /// The last tick that must be evaluated even if the arriving record is not picked up.
+    Tick active_until;
+    bool is_selected = false;
   };
 
   void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);
   void report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick, const TerminalRecord& record,
                   Timestamp received_at);
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
-  void select_zone(const std::optional<std::uint32_t>& zone_index, bool is_picked_up, Tick tick);
+  void select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick);
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
   /// Keeps evaluating a zone that is not idle at `tick`, and supervises its candidate.
   void track_zone(std::uint32_t zone_index, Tick tick);
@@ -119,10 +127,11 @@ class DecisionEngine {
   std::vector<TerminalZones> terminal_zones_;
   /// The stage 1 zones of each substation, by NodeId.
   std::vector<std::vector<std::uint32_t>> substation_zones_;
-  /// For each zone, the last tick that must be evaluated even if the arriving record is not picked up.
-  std::vector<Tick> active_until_;
-  /// The zones that the present call of on_records() evaluates.
+  /// For each zone, and then one for no zone, which counts as selected already.
+  std::vector<ZoneActivity> activities_;
+  /// The present call of on_records() evaluates the first `selected_count_` of these zones.
   std::vector<std::uint32_t> selected_zones_;
+  std::size_t selected_count_ = 0;
   /// The zones that may have a candidate.
   std::vector<std::uint32_t> pending_zones_;
   Timestamp last_refusal_scan_at_;
