@@ -23,8 +23,8 @@ namespace wabp {
 namespace {
 
 constexpr std::size_t kFaultCount = 100;
-constexpr int kMaxSenderCount = 8;
-constexpr std::size_t kQueuedTicks = 4;
+constexpr int kMaxSenderCount = 12;
+constexpr std::size_t kQueuedTicks = 16;
 constexpr Duration kDuration = 5500ms;
 constexpr Timestamp kStart{1'800'000'000s};
 constexpr std::string_view kScenario = R"(
@@ -156,6 +156,8 @@ class StormSender {
 struct Timings {
   Duration total{};
   Duration receive{};
+/// Time in which the senders had left the queue empty. It is part of `total`.
+Duration idle{};
 };
 
 /// The master's clock follows the send times of the datagrams.
@@ -167,13 +169,14 @@ Timings receive_storm(StormSender& sender, DatagramReceiver& receiver, Master& m
     const bool has_sender_finished = sender.has_finished();
     const Duration receive_start = read_monotonic_time();
     const std::span<const ReceivedDatagram> batch = receiver.receive_batch();
-    timings.receive += read_monotonic_time() - receive_start;
+    timings.receive += batch.empty() ? Duration{} : read_monotonic_time() - receive_start;
     for (const ReceivedDatagram& datagram : batch) {
       now = std::max(now, decode_header(datagram.bytes).value().sent_at);
       master.on_datagram(datagram.bytes, now, {now, now - kStart});
     }
     master.on_timer({now, now - kStart}, now);
     sender.count_received(batch.size());
+timings.idle += batch.empty() ? read_monotonic_time() - receive_start : Duration{};
     is_drained = has_sender_finished && batch.empty();
   }
   timings.total = read_monotonic_time() - start;
@@ -203,10 +206,10 @@ const UdpSocket command_sink{SocketAddress{}};
   master.fill_status(status);
   const auto frame_count = static_cast<std::int64_t>(status.frame_count);
   fmt::print(
-      "seed {}: {} of {} frames, {} of {} faults decided, {} refusals; {} ns a frame, {} of them to receive it; {} "
+      "seed {}: {} of {} frames, {} of {} faults decided, {} refusals; {} ns a frame, {} of them to receive it, {} idle; {} "
       "frames/s\n",
       seed, frame_count, sent_count, status.outcomes.decision_count, kFaultCount, status.refusal_count,
-      (timings.total / frame_count).count(), (timings.receive / frame_count).count(), frame_count * 1s / timings.total);
+      (timings.total / frame_count).count(), (timings.receive / frame_count).count(), (timings.idle / frame_count).count(), frame_count * 1s / timings.total);
   return status.frame_count == sent_count && status.outcomes.decision_count == kFaultCount;
 }
 
