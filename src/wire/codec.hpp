@@ -24,6 +24,7 @@
 namespace wabp {
 
 static_assert(std::endian::native == std::endian::little, "the codec copies integers in native byte order");
+static_assert(std::has_unique_object_representations_v<Checkpoint>, "the codec copies a Checkpoint whole");
 
 inline constexpr std::size_t kTickSize = 6;
 /// Decoded times and durations are below this magnitude (the year 2116), so that no sum of two overflows.
@@ -106,7 +107,8 @@ class Encoder {
     for_each_encoded_field(record, [this](const auto& field) { this->write(field); });
   }
 
-  void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
+  void write(const Checkpoint& checkpoint) { write_bytes(&checkpoint, sizeof checkpoint); }
+void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
 
   template <class T>
   void write(const std::optional<T>& value) {
@@ -223,7 +225,8 @@ class Decoder {
     for_each_encoded_field(record, [this](auto& field) { this->read(field); });
   }
 
-  void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }
+  void read(Checkpoint& checkpoint) { read_bytes(&checkpoint, sizeof checkpoint); }
+void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }
 
   template <class T>
   void read(std::optional<T>& value) {

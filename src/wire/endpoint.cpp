@@ -57,7 +57,7 @@ Timestamp Endpoint::send_payload(NodeId destination, ByteSpan payload, TrafficCl
                        [&](Encoder& encoder) { encoder.write_bytes(payload.data(), payload.size()); });
 }
 
-std::optional<Envelope> Endpoint::accept_datagram(ByteSpan datagram, Timestamp received_at) {
+[[gnu::flatten]] std::optional<Envelope> Endpoint::accept_datagram(ByteSpan datagram, Timestamp received_at) {
   const std::optional<DatagramHeader> header = decode_header(datagram);
   const std::optional<DropCause> cause =
       header ? find_drop_cause(*header, datagram, received_at) : DropCause::malformed;
