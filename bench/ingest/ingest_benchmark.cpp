@@ -23,8 +23,8 @@ namespace wabp {
 namespace {
 
 constexpr std::size_t kFaultCount = 100;
-constexpr int kMaxSenderCount = 12;
-constexpr std::size_t kQueuedTicks = 16;
+constexpr int kMaxSenderCount = 6;
+constexpr std::size_t kQueuedTicks = 8;
 constexpr Duration kDuration = 5500ms;
 constexpr Timestamp kStart{1'800'000'000s};
 constexpr std::string_view kScenario = R"(
@@ -134,13 +134,15 @@ class StormSender {
 
  private:
   void send_recording(const RecordingTransport& recording, const UdpSocket& receiver) {
-    SocketTransport transport(receiver);
-    for (std::size_t tick = 0; tick < recording.ticks.size(); ++tick) {
+    const UdpSocket socket{SocketAddress{}};
+const sockaddr_in address = to_native_address(receiver.get_local_address());
+check_system_call(::connect(socket.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "connect");
+for (std::size_t tick = 0; tick < recording.ticks.size(); ++tick) {
       while (received_count_ < release_counts_[tick]) {
         std::this_thread::sleep_for(50us);
       }
       for (const Datagram& datagram : recording.ticks[tick]) {
-        transport.send_datagram({}, datagram, TrafficClass::bulk);
+        ::send(socket.get_descriptor(), datagram.data(), datagram.size(), 0);
       }
     }
     --running_count_;
