@@ -138,11 +138,16 @@ def compare_with_etcd(program: Path, runs: Runs, output_directory: Path) -> str:
 
 def measure_ingest(program: Path, run_count: int) -> str:
     """Raises CalledProcessError if the master drops a frame or misses a fault."""
-    output = "".join("- " + subprocess.check_output([program], text=True) for _ in range(run_count))
-    rates = [float(rate) for rate in re.findall(r"(\d+) frames/s", output)]
-    median = Metric("frames/s, median", compute_percentile(rates, 50), (">=", 1_000_000))
+    receivers = {"socket": [], "receive ring": ["--receive-ring"]} if os.geteuid() == 0 else {"socket": []}
+    output = "".join(f"- {name}, {subprocess.check_output([program, *options], text=True)}"
+                     for _ in range(run_count) for name, options in receivers.items())
+    rows = []
+    for name in receivers:
+        rates = [float(rate) for rate in re.findall(rf"- {name},.* (\d+) frames/s", output)]
+        rows.append(format_metric(Metric(f"frames/s, {name}, median", compute_percentile(rates, 50),
+                                         (">=", 1_000_000))))
     return (f"## ingest: One master core, one frame a datagram\n\n{output}\n"
-            + format_table(["Figure", "Value", "Target"], [format_metric(median)]))
+            + format_table(["Figure", "Value", "Target"], rows))
 
 
 def run_benchmark(name: str, arguments: argparse.Namespace) -> dict[str, list[RunResult]]:

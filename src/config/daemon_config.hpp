@@ -36,10 +36,13 @@ struct RuntimeConfig {
   std::optional<int> cpu_index;
   /// Limit on a master's log replication, if its links cannot spare kDefaultReplicationMbitS.
   std::optional<double> replication_mbit_s;
+  /// Reading through a ReceiveRing about doubles a master's frame rate. It is off because it needs CAP_NET_RAW and 22
+  /// MB and bypasses the firewall; turn it on above 300,000 datagrams a second. See journal/ingest-profile.md.
+  std::optional<bool> receive_ring;
 };
 BOOST_DESCRIBE_STRUCT(RuntimeConfig, (),
                       (listen_address, peers, data_directory, key_file, polling, realtime_priority, cpu_index,
-                       replication_mbit_s))
+                       replication_mbit_s, receive_ring))
 
 /// A node's HTTP API; see docs/monitoring.md.
 struct AdminConfig {

@@ -25,13 +25,14 @@ DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at,
       zone_configs_(config.zones),
       store_(config.zones),
       terminal_zones_(store_.get_terminal_count(), TerminalZones(config.zones.size())),
-activities_(config.zones.size(), {.active_until = to_tick(started_at + kMaxTickAge)}),
-selected_zones_(config.zones.size() + 1) {
-activities_.push_back({.is_selected = true});
+      activities_(config.zones.size()),
+      selected_zones_(config.zones.size() + 1) {
+  activities_.push_back({.is_selected = true});
   zones_.reserve(config.zones.size());
   pending_zones_.reserve(config.zones.size());
   for (const ZoneConfig& zone : config.zones) {
     add_zone(zone, WindowTracker(zone, config.area.timing, started_at, horizon));
+    track_zone(zones_.size() - 1, to_tick(started_at));
   }
 }
 
@@ -56,8 +57,8 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
   zones_.push_back({zone, terminal_indexes, false, tracker});
 }
 
-[[gnu::flatten]] void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
-                                Timestamp received_at) {
+[[gnu::flatten]] void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick,
+                                                 std::span<const TaggedRecord> records, Timestamp received_at) {
   if (!is_plausible_tick(tick, received_at)) {
     ++counters_.implausible_tick_count;
     return;
@@ -77,13 +78,13 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
     }
   }
   const std::span<const std::uint32_t> selected_zones(selected_zones_.data(), selected_count_);
-for (const std::uint32_t zone_index : selected_zones) {
-activities_[zone_index].is_selected = false;
-prefetch_bytes(&zones_[zone_index], sizeof(Zone));
-__builtin_prefetch(&zone_configs_[zone_index].kind);
-__builtin_prefetch(&zone_configs_[zone_index].settings);
-}
-for (const std::uint32_t zone_index : selected_zones) {
+  for (const std::uint32_t zone_index : selected_zones) {
+    activities_[zone_index].is_selected = false;
+    prefetch_bytes(&zones_[zone_index], sizeof(Zone));
+    __builtin_prefetch(&zone_configs_[zone_index].kind);
+    __builtin_prefetch(&zone_configs_[zone_index].settings);
+  }
+  for (const std::uint32_t zone_index : selected_zones) {
     update_zone(zone_index, tick, received_at);
   }
 }
@@ -92,7 +93,8 @@ void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick
                                 const TerminalRecord& record, Timestamp received_at) {
   const TerminalZones& membership = terminal_zones_[terminal_index];
   for (const std::uint32_t zone_index : {membership.branch, membership.bus}) {
-    if (zone_index < zones_.size()) { zones_[zone_index].tracker.on_gap(previous_tick, tick, record, received_at);
+    if (zone_index < zones_.size()) {
+      zones_[zone_index].tracker.on_gap(previous_tick, tick, record, received_at);
       track_zone(zone_index, tick);
     }
   }
@@ -109,7 +111,8 @@ void DecisionEngine::select_zones(std::uint32_t terminal_index, const TerminalRe
 /// Has no branches, because the processor cannot predict which records are picked up.
 void DecisionEngine::select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick) {
   ZoneActivity& activity = activities_[zone_index];
-  activity.active_until = std::max(activity.active_until, Tick{tick.time_since_epoch() * static_cast<int>(is_picked_up)});
+  activity.active_until =
+      std::max(activity.active_until, Tick{tick.time_since_epoch() * static_cast<int>(is_picked_up)});
   const bool is_active = tick <= activity.active_until;
   selected_zones_[selected_count_] = zone_index;
   selected_count_ += static_cast<unsigned>(is_active) & static_cast<unsigned>(!activity.is_selected);
@@ -139,7 +142,7 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
 void DecisionEngine::track_zone(std::uint32_t zone_index, Tick tick) {
   if (!zones_[zone_index].tracker.is_idle()) {
     Tick& active_until = activities_[zone_index].active_until;
-active_until = std::max(active_until, to_tick(tick + kMaxTickAge));
+    active_until = std::max(active_until, to_tick(tick + kMaxTickAge));
   }
   track_candidate(zone_index);
 }

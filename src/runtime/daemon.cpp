@@ -8,6 +8,7 @@
 #include "core/errors.hpp"
 #include "runtime/detached_process.hpp"
 #include "runtime/event_loop.hpp"
+#include "runtime/receive_ring.hpp"
 #include "runtime/scheduling.hpp"
 
 namespace wabp {
@@ -80,7 +81,10 @@ void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollabl
   const bool can_busy_poll = config.realtime_priority == 0 && count_available_cores() >= kMinBusyPollingCores;
   const bool is_busy_polling = config.polling == PollingMode::automatic ? prefers_busy_polling && can_busy_poll
                                                                         : config.polling == PollingMode::busy;
-  EventLoop loop(node, socket, std::move(pollables), is_busy_polling);
+  std::optional<ReceiveRing> ring;
+  EventLoop loop(node,
+                 config.receive_ring.value_or(false) ? static_cast<DatagramReceiver&>(ring.emplace(socket)) : socket,
+                 std::move(pollables), is_busy_polling);
   spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
                get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
   configure_decision_thread(config);

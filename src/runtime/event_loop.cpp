@@ -12,14 +12,14 @@ constexpr Duration kMaxWakeLateness = 1ms;
 
 }  // namespace
 
-EventLoop::EventLoop(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
+EventLoop::EventLoop(Node& node, DatagramReceiver& receiver, std::vector<std::shared_ptr<Pollable>> pollables,
                      bool is_busy_polling)
-    : node_(node), socket_(socket), pollables_(std::move(pollables)), is_busy_polling_(is_busy_polling) {
+    : node_(node), receiver_(receiver), pollables_(std::move(pollables)), is_busy_polling_(is_busy_polling) {
   for (const auto& pollable : pollables_) {
     descriptors_.push_back({.fd = pollable->get_descriptor(), .events = POLLIN});
     has_pollable_descriptor_ |= pollable->get_descriptor() >= 0;
   }
-  descriptors_.push_back({.fd = socket.get_descriptor(), .events = POLLIN});
+  descriptors_.push_back({.fd = receiver.get_descriptor(), .events = POLLIN});
   if (has_pollable_descriptor_ && !is_busy_polling) {
     descriptor_set_.emplace(descriptors_);
   }
@@ -58,8 +58,8 @@ std::optional<Timestamp> EventLoop::wait_for_work() {
 
 Timestamp EventLoop::deliver_datagrams() {
   const Timestamp before_receive = read_system_time();
-  const std::span<const ReceivedDatagram> batch = socket_.receive_batch();
-  has_backlog_ = batch.size() == socket_.get_batch_size();
+  const std::span<const ReceivedDatagram> batch = receiver_.receive_batch();
+  has_backlog_ = batch.size() == receiver_.get_batch_size();
   if (batch.empty()) {
     return before_receive;
   }

@@ -5,16 +5,17 @@
 #include <vector>
 
 #include "runtime/clock.hpp"
+#include "runtime/datagram_receiver.hpp"
 #include "runtime/descriptor_set.hpp"
 #include "runtime/pollable.hpp"
-#include "runtime/udp_socket.hpp"
 
 namespace wabp {
 
 /// Drives one Node from a socket and the system clock. The thread that runs it is the node's decision thread.
 class EventLoop {
  public:
-  EventLoop(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables, bool is_busy_polling);
+  EventLoop(Node& node, DatagramReceiver& receiver, std::vector<std::shared_ptr<Pollable>> pollables,
+            bool is_busy_polling);
 
   /// Waits for input or the next deadline, then processes one batch of datagrams and the timers.
   void run_iteration();
@@ -27,7 +28,7 @@ class EventLoop {
   void process_pollables();
 
   Node& node_;
-  UdpSocket& socket_;
+  DatagramReceiver& receiver_;
   std::vector<std::shared_ptr<Pollable>> pollables_;
   /// One for each pollable, then the socket.
   std::vector<pollfd> descriptors_;
