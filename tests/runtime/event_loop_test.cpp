@@ -5,6 +5,8 @@
 
 #include "core/errors.hpp"
 
+#include "runtime/udp_socket.hpp"
+
 namespace wabp {
 namespace {
 
