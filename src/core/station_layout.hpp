@@ -54,7 +54,8 @@ struct TerminalConfig {
   /// Without it, the terminal's records carry no voltages, and its branch cannot trip while a CT is unverified.
   std::optional<BranchImpedance> impedance;
   /// A source feeds a fault of the bus through this terminal, so a reading of 0 in such a fault means an open CT.
-  bool has_source = false;
+  /// Optional, so that a rewritten file of release 0.2.0 still opens there.
+  std::optional<bool> has_source;
 };
 BOOST_DESCRIBE_STRUCT(TerminalConfig, (),
                       (id, name, kind, bus, remote_substations, charging_susceptance_pu, zero_sequence_susceptance_pu,

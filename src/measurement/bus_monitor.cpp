@@ -103,7 +103,7 @@ std::vector<TerminalSet> BusMonitor::find_parallel_circuits(const SubstationConf
 TerminalSet BusMonitor::find_source_terminals(const SubstationConfig& config, const std::vector<Terminal>& terminals) {
   TerminalSet sources;
   for (std::size_t position = 0; position < terminals.size(); ++position) {
-    sources[position] = config.terminals[terminals[position].index].has_source;
+    sources[position] = config.terminals[terminals[position].index].has_source.value_or(false);
   }
   return sources;
 }

@@ -45,10 +45,7 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
   }
   last_unbalanced_tick_ = sample.tick;
   if (state_ == BusState::balanced) {
-    state_ = BusState::unbalanced;
-    onset_tick_ = sample.tick;
-    onset_.start_analysis(history);
-    passive_loads_ = onset_.get_synchronous_loads() & ~source_terminals_;
+    start_mismatch(history);
   } else if (state_ == BusState::faulted && !onset_.get_explanations().is_empty() &&
              sample.mismatch_pu > kMaxGrowthRatio * classified_mismatch_pu_) {
     // The evidence for a steady mismatch, which may be too small to trip, does not cover a much larger one.
@@ -62,6 +59,17 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
     classified_mismatch_pu_ = sample.mismatch_pu;
     had_failed_ct_ |= state_ == BusState::ct_failed;
   }
+}
+
+void MismatchClassifier::start_mismatch(const SampleHistory& history) {
+  state_ = BusState::unbalanced;
+  onset_tick_ = history.get_sample(0).tick;
+  onset_.start_analysis(history);
+  passive_loads_ = onset_.get_synchronous_loads() & ~source_terminals_;
+  // During another fault, a change of the voltage does not show that the mismatch began with an inception.
+  const BusSample& baseline = onset_.get_baseline();
+  const bool was_healthy = is_dead(baseline) || get_min_magnitude(baseline.voltage) > kEnergizedVoltagePu;
+  equal_sources_ = was_healthy ? ~TerminalSet{} : TerminalSet{};
 }
 
 void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor) {
@@ -94,6 +102,9 @@ const BusSample& MismatchClassifier::get_load_sample() const {
 BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, bool has_baseline,
                                                const LoadEstimator& loads) {
   const BusSample& sample = history.get_sample(0);
+  if (sample.tick >= onset_tick_ + 1ms * SampleHistory::kMaxAge / 2) {
+    equal_sources_ &= find_equal_circuits(sample, parallel_circuits_);
+  }
   if (has_settled(sample)) {
     passive_loads_ &= find_passive_loads(sample, get_load_sample()) & ~find_unloaded_cts(sample, get_load_sample());
   }
@@ -127,9 +138,13 @@ bool MismatchClassifier::is_last_cycle_unexplained(const SampleHistory& history,
   if (!explanations.is_saturation && explanations.open_cts.any()) {
     return false;
   }
-  // Saturation would rotate the mismatch away from the voltage, unless the fault leaves no voltage to compare with.
+  // Saturation would rotate the mismatch away from the voltage. If the fault leaves none, it must have caused the
+  // collapse.
+  const bool has_collapsed_at_onset =
+      !onset_.follows_overcurrent() &&
+      get_magnitude(project_on_mismatch(onset_.get_baseline().voltage, sample)) > kCollapsedVoltagePu / 2;
   const bool is_verifiable =
-      !onset_.follows_overcurrent() || project_on_mismatch(sample.voltage, sample).real() > kMinPolarizingVoltagePu;
+      has_collapsed_at_onset || project_on_mismatch(sample.voltage, sample).real() > kMinPolarizingVoltagePu;
   if (!explanations.is_saturation && is_verifiable && is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
     explanations = explanations & onset_.get_tentative_explanations();
   }
@@ -166,11 +181,7 @@ MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample
   }
   // At a reclose, the far end of a stuck breaker's branch is still open.
   loads |= is_dead(onset_.get_baseline()) ? stuck_breakers_ : TerminalSet{};
-  // During another fault, a change of the voltage does not show that the mismatch began with an inception.
-  const bool was_healthy =
-      is_dead(onset_.get_baseline()) || get_min_magnitude(onset_.get_baseline().voltage) > kEnergizedVoltagePu;
-  const TerminalSet equal_sources = was_healthy ? find_equal_circuits(sample, parallel_circuits_) : TerminalSet{};
-  return {.open_cts = ~loads, .reversed_cts = ~equal_sources};
+  return {.open_cts = ~loads, .reversed_cts = ~equal_sources_};
 }
 
 void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool may_be_fault) {

@@ -33,6 +33,7 @@ class MismatchClassifier {
   Tick get_onset() const { return onset_tick_; }
 
  private:
+  void start_mismatch(const SampleHistory& history);
   void on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor);
   const BusSample& get_load_sample() const;
   BusState classify_mismatch(const SampleHistory& history, bool has_baseline, const LoadEstimator& loads);
@@ -50,6 +51,8 @@ class MismatchClassifier {
   BusSample energized_sample_;
   /// Terminals whose current has followed the voltage throughout the present mismatch.
   TerminalSet passive_loads_;
+  /// Terminals whose current has equalled a parallel circuit's since half a cycle after the onset.
+  TerminalSet equal_sources_;
   /// The breakers that were still closed when a bus fault ended, until the bus is healthy again.
   TerminalSet stuck_breakers_;
   TerminalSet suspect_cts_;

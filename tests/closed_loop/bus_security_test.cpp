@@ -17,12 +17,12 @@ void expect_no_bus_trip(std::initializer_list<std::uint64_t> seeds, SweepOptions
 }
 
 TEST(BusSecurityTest, SaturationDoesNotHideAFailedCt) {
-  expect_no_bus_trip({6002888, 6062842, 6132106, 6142759, 6161826, 6163060, 6159209, 6171738, 52015634}, {});
+  expect_no_bus_trip({6002888, 6062842, 6132106, 6142759, 6161826, 6163060, 6159209, 6171738, 52015634, 62191230}, {});
 }
 
 TEST(BusSecurityTest, CtFailureAmidOverlappingFaultsTripsNoBus) {
-  expect_no_bus_trip({1502, 5920, 22860, 34211, 77442, 94272, 96344, 100537, 102889, 138104, 175248, 175364, 195041,
-                      244924, 43014719, 43016061, 43050866, 43098764, 53097077},
+  expect_no_bus_trip({1502,   5920,   22860,  34211,  77442,    94272,    96344,    100537,   102889,   138104,
+                      175248, 175364, 195041, 244924, 43014719, 43016061, 43050866, 43098764, 53097077, 63077379},
                      {.has_coincident_cases = true});
 }
 

@@ -92,7 +92,7 @@ TEST_F(PlanCommand, VerifyAcceptsAConfigurationWithoutSourceKeys) {
   const std::string file = "plan/nodes/Calder/config.toml";
   const std::string text = directory.read_file(file);
   ASSERT_THAT(text, HasSubstr("has_source = true"));
-  directory.write_file(file, boost::replace_all_copy(text, "has_source = true", ""));
+  directory.write_file(file, boost::replace_all_copy(text, "has_source =", "#"));
   verify_plan(0, "8 substations in 1 area");
 }
 

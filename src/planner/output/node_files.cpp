@@ -106,8 +106,9 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
   std::ranges::for_each(config.substation.areas, ignore_operators);
   SubstationConfig expected = make_substation_config(plan, node.id);
   // Files of release 0.2.0 lack this key.
-  if (std::ranges::none_of(config.substation.terminals, &TerminalConfig::has_source)) {
-    std::ranges::for_each(expected.terminals, [](TerminalConfig& terminal) { terminal.has_source = false; });
+  if (std::ranges::none_of(config.substation.terminals,
+                           [](const TerminalConfig& terminal) { return terminal.has_source.has_value(); })) {
+    std::ranges::for_each(expected.terminals, [](TerminalConfig& terminal) { terminal.has_source.reset(); });
   }
   check_equal(config.substation, expected);
   return read_peer_keys(config.runtime);
