@@ -37,6 +37,11 @@ Duration LapseMonitor::get_floor_extension(Timestamp now) const {
 void LapseMonitor::record_bid(const Envelope& envelope, const Bid& bid) {
   MasterState& master = masters_[get_master_index(bid.epoch)];
   const Timestamp now = envelope.received_at;
+  // After a holder's failure, a fast handover takes precedence until spikes delay decisions again.
+  if (MasterState& peer = masters_[1 - get_master_index(bid.epoch)];
+      envelope.sent_at > peer.sent_at + kMaxSpikeLength && std::exchange(peer.holds_authority, false)) {
+    floor_extension_ = {};
+  }
   if (envelope.sent_at - std::exchange(master.sent_at, envelope.sent_at) > max_bid_gap_ && master.holds_authority) {
     master.bid_gap_ended_at = now;
   }

@@ -19,8 +19,9 @@ enum class Urgency : std::uint8_t {
 
 /// Finds the ticks whose frames may complete a decision and so must not wait to be packed with later ones.
 ///
-/// A zone's evidence becomes sufficient while a fault's current builds up through the phasor filter, which each end
-/// sees as a changing current or a falling voltage, or when a flag or a timer changes.
+/// A zone's evidence becomes sufficient while a fault's current builds up through the phasor filter, or when a flag or
+/// a timer changes. A strong fault moves every phasor of an area for a cycle, but is decided in its first ticks. Later
+/// ticks are urgent only near a fault, or if the fault is resistive and so may build up slowly.
 class UrgencyDetector {
  public:
   explicit UrgencyDetector(const SubstationConfig& config);
@@ -29,19 +30,34 @@ class UrgencyDetector {
   Urgency detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records);
 
  private:
+  /// Three phasors, and their change in the latest tick.
+  struct Trend {
+    ThreePhase value{};
+    ThreePhase step{};
+    /// The largest increase and decrease of a phase's magnitude.
+    double rise_pu = 0;
+    double fall_pu = 0;
+    /// The largest difference between a phase's step and its previous one.
+    double slope_change_pu = 0;
+
+    void add_sample(const ThreePhase& sample);
+  };
+
   struct Terminal {
     bool is_branch = false;
     bool has_trip_delay = false;
+    Trend current;
     // The state at the previous tick.
-    ThreePhase current{};
     std::uint8_t flags = 0;
     Direction direction = Direction::none;
-
-    bool is_urgent(const ThreePhase& new_current, const TerminalRecord& record) const;
   };
 
+  Urgency update_bus(Trend& voltage, const ThreePhase& sample);
+  Urgency update_terminal(Terminal& terminal, const ThreePhase& sample, const TerminalRecord& record);
+
   std::vector<Terminal> terminals_;
-  std::vector<ThreePhase> voltages_;
+  std::vector<Trend> voltages_;
+  std::int64_t ticks_since_slope_change_ = 0;
   /// Consecutive ticks that changed as fast as near a fault.
   std::int64_t steep_tick_count_ = 0;
 };

@@ -31,5 +31,38 @@ TEST(FrameUrgency, LossOfTheFirstFaultFrameDoesNotDelayTheDecision) {
   EXPECT_GT(decide_with_loss(8).evidence_at, decide_with_loss(0).evidence_at);
 }
 
+/// Returns the urgency of each tick while the voltages of a substation with one bus move by `step` for a cycle.
+std::vector<Urgency> detect_ramp_urgencies(Phasor step) {
+  SubstationConfig config;
+  config.buses.resize(1);
+  UrgencyDetector detector(config);
+  Measurement measurement{.buses = {{.voltage = {1.0, 1.0, 1.0}}}};
+  for (int index = 0; index < 10; ++index) {
+    detector.detect_urgency(measurement, {});
+  }
+  std::vector<Urgency> urgencies;
+  for (int index = 0; index < 17; ++index) {
+    measurement.buses[0].voltage[0] += step;
+    urgencies.push_back(detector.detect_urgency(measurement, {}));
+  }
+  return urgencies;
+}
+
+TEST(FrameUrgency, DistantBoltedFaultIsUrgentOnlyAtItsOnset) {
+  std::vector expected(17, Urgency::none);
+  expected[0] = expected[1] = Urgency::urgent;
+  EXPECT_EQ(detect_ramp_urgencies({-0.008, 0}), expected);
+}
+
+TEST(FrameUrgency, ResistiveFaultIsUrgentWhileItBuildsUp) {
+  EXPECT_EQ(detect_ramp_urgencies({0, -0.002}), std::vector(17, Urgency::urgent));
+}
+
+TEST(FrameUrgency, NearbyFaultIsCriticalAndThenUrgent) {
+  std::vector expected(17, Urgency::urgent);
+  std::fill_n(expected.begin(), 4, Urgency::critical);
+  EXPECT_EQ(detect_ramp_urgencies({-0.05, 0}), expected);
+}
+
 }  // namespace
 }  // namespace wabp

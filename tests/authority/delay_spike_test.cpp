@@ -61,6 +61,15 @@ TEST_F(DelaySpike, CrashAfterTwoSpikesIsOnTime) {
   EXPECT_TRUE(run_crash());
 }
 
+TEST_F(DelaySpike, OnlyTheFirstCrashAfterManySpikesIsLate) {
+  run_spikes(5);
+  const std::size_t holder = area.find_holder().value();
+  EXPECT_FALSE(run_crash());
+  area.run_for(100ms);
+  area.restart_node(holder);
+  EXPECT_TRUE(run_crash());
+}
+
 TEST_F(DelaySpike, PlannedHandoverWithExtendedGrantsLeavesNoVacancy) {
   run_spikes(5);
   ASSERT_TRUE(area.get_master(area.find_holder().value()).request_handover(area.get_time()));
