@@ -1,0 +1,88 @@
+# Ruling out CT errors before a bus trip
+
+## Problem
+
+The classifier of [ct-supervision.md](ct-supervision.md) tripped unless a CT matched a failure's signature. Saturation or a
+second fault distorts the signature, so each fresh sweep found new healthy trips, and campaign seed 1110182 had one.
+`failure_sweep --coincident` was added to make them about 6 times denser.
+
+For iteration, a scratch tool replayed recorded bus samples of up to 480,000 drawn cases through the classifier in about 10 s.
+"Replay" counts below are on those tuning cases, and comparable only within a table. "Twins" are open CTs at the inception
+of a bolted three-phase fault next to them; they are left out of "healthy".
+
+## First design: undo the filter
+
+Each CT is tested as open and as reversed, on top of any saturation: the losses of saturated CTs form a convex polygon, and the
+residual must lie outside it. In a settled heavy fault that leaves every terminal that feeds a third to two thirds suspect, so the
+unsaturated first ticks must decide. They were obtained by undoing the simulator's linear ramp.
+
+| Replay | Healthy | Missed of 14,026 single faults | Missed of 9,909 overlapping |
+|---|---|---|---|
+| Signatures | 95 | 33 | 1,772 |
+| Evidence from the whole first cycle | 36 | 196 | 2,337 |
+| The same, and a straight ramp taken as proof of no saturation | 66 | 69 | 2,296 |
+| Evidence from the first ticks; a CT stays saturable for a cycle | 7 | 127 | 2,063 |
+| Narrower polygon, three older guards deleted | 3 | 56 | 1,732 |
+
+Switched off one at a time, the guards for outflow before the onset, outflow steps and load-sized mismatches changed no healthy
+count, so they were deleted. A straight ramp hides a loss of up to 0.35 pu in the noise.
+
+## It failed on waveforms
+
+Nothing had tested bus faults with the Fourier estimator of Sampled Values. Its transient is not a ramp.
+
+| `--fourier`, 48,000 cases, no DC offset | Healthy | Missed of 1,605 single faults |
+|---|---|---|
+| Signatures (release 0.2.0) | 285 | 1,406 |
+| Undoing the ramp | 200 | 862 |
+| Tick currents, first version (with DC offset) | 85, with twins | 128 |
+| Tick currents, with the preconditions below | 4 | 35 |
+
+Each source now also gives the current of the last tick alone. "Reads 0" and "reads half the mismatch" are linear relations, so
+they hold in any single tick, whatever the filter. This deleted the estimate of what leaves the filter and the ramp tests. In the
+simulator the tick current has 4 times the noise of a phasor. The polygon does not apply to one tick of a waveform, so that test
+allows an earlier overcurrent to lose 70% in any direction (30% gave 11 healthy trips against 2 on the ramp), and is void after a rise of current.
+Detecting that rise from peaks of four ticks mistook steady load for it, and missed 512 of the 1,605.
+
+## Storms
+
+Those preconditions refused bus faults during other faults. The sweep hid it; `protection_study bus_faults_in_storm
+--substations 50 --seeds 20 --seconds 10` showed it, in 680 bus faults:
+
+| Variant | Refused | New healthy trips |
+|---|---|---|
+| Signatures | 16 | |
+| Tick currents | 69 | |
+| Ignore the 70% if the settled mismatch is exactly resistive | 46 | none in replay |
+| Ignore the rise of current too | 22 | 37 with `--fourier`, where any ramp looks like a voltage step |
+| Only if no other voltage step came just before | 28 | none in replay |
+| Treat an onset just after such a step the same way | 30 | removes 2; fresh sweeps then found 2 others |
+| In a bolted fault the resistance test is vacuous, so heed the rise there (kept) | 43 | |
+
+Requiring the isolated step for all evidence refused 48 instead of 30.
+
+## Twins
+
+`has_source` tells the substation which terminals must feed a bus fault. Twins on lines and transformers fell from 10 to 1 in the
+same 204,000 cases. Those on feeders remain: refusing them would refuse every bolted three-phase fault of a bus with a load.
+Waiting 20 ms longer would only relabel the twins whose CT recovers just after the trip, so it was not done.
+
+## Result
+
+| `failure_sweep --bus-only`; the columns have different seeds | Signatures | Now |
+|---|---|---|
+| 204,000 default cases: healthy, and indistinguishable | 6 and 42 | 0 and 42 |
+| The same: with two failed instruments | 333 | 486 |
+| The same: missed bus faults | 558 | 573 |
+| 102,000 coincident cases: healthy, and indistinguishable | 18 and 25 | 1 and 9 |
+| The same: missed bus faults | 490 | 468 |
+
+Trips with two failed instruments rose, because ruling out single failures says nothing about two.
+
+It has not fully converged. Four fresh rounds of 400,000 to 500,000 cases, each after the previous round's fixes, found 9, 4, 6
+and 1 healthy trips. Not fixed are feeder twins in which a CT recovers or fails just after the trip (40051966, 42107418, 52071925,
+60018223, 63060062), mismatches that began with two failures of which one had ended (62055470, 62145884), and the coincident
+case 73062620.
+
+Campaign seed 3007011 showed another defect: two open CTs passed for a bus fault under the pickup, and that verdict tripped
+the bus on a later line fault. A steady verdict is now withdrawn when the mismatch grows.
