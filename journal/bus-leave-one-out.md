@@ -79,10 +79,11 @@ Waiting 20 ms longer would only relabel the twins whose CT recovers just after t
 
 Trips with two failed instruments rose, because ruling out single failures says nothing about two.
 
-It has not fully converged. Four fresh rounds of 400,000 to 500,000 cases, each after the previous round's fixes, found 9, 4, 6
-and 1 healthy trips. Not fixed are feeder twins in which a CT recovers or fails just after the trip (40051966, 42107418, 52071925,
-60018223, 63060062), mismatches that began with two failures of which one had ended (62055470, 62145884), and the coincident
-case 73062620.
+It has not fully converged. Four fresh rounds of 408,000 to 510,000 cases, each after the previous round's fixes, found 9, 4, 6
+and 1 healthy trips. Not fixed are feeder twins in which a CT recovers or fails just after the trip (40051966, 40193530, 42107418, 52071925,
+60018223, 63060062), mismatches that began with two failures of which one had ended (40169848, 62055470, 62145884), and the coincident
+case 73062620: a CT reverses 1 ms before a second fault on its line, while the first fault saturates CTs. The onset test wrongly
+rules out the reversal there; the exact cause was not traced.
 
 Campaign seed 3007011 showed another defect: two open CTs passed for a bus fault under the pickup, and that verdict tripped
 the bus on a later line fault. A steady verdict is now withdrawn when the mismatch grows.
