@@ -12,11 +12,11 @@ constexpr std::size_t kPreferredSharedCoreCount = 4;
 constexpr std::size_t kIdleNodesPerCore = 80;
 /// The substations of one core wake on the same tick, and each delays the next by 15 to 30 us.
 constexpr std::size_t kPreferredSubstationsPerCore = 10;
-constexpr std::size_t kMaxSubstationsPerCore = 22;
+constexpr std::size_t kMaxSubstationsPerCore = 23;
 constexpr std::size_t kWitnessLoadInSubstations = 4;
 /// The broadcasts of a handover occupy two threads.
 constexpr std::size_t kMinEmulatorCoreCount = 3;
-constexpr std::size_t kSubstationsPerEmulatorCore = 60;
+constexpr std::size_t kSubstationsPerEmulatorCore = 45;
 
 struct CoreDemand {
   /// Starts at the minimum.

@@ -19,6 +19,7 @@
 #include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/output_directory.hpp"
 #include "testbed/launcher/process_bus_setup.hpp"
+#include "testbed/launcher/receive_ring_selection.hpp"
 #include "testbed/process/worker_process.hpp"
 
 namespace wabp {
@@ -161,6 +162,7 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
     setup.placement = place_on_hosts(setup.plan, read_hosts_file(options.hosts_file));
     setup.host_index = find_host_index(setup.placement.hosts, options);
   }
+  setup.scheduling.uses_receive_ring = select_receive_ring(setup);
   const FileDescriptor directory_lock = claim_output_directory(setup.output_directory, setup.is_distributed());
   if (setup.has_process_bus) {
     create_process_bus(setup);
