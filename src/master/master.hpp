@@ -1,5 +1,6 @@
 #pragma once
 
+#include "master/cache_warmer.hpp"
 #include "master/command_dispatcher.hpp"
 #include "master/load_shedder.hpp"
 #include "master/order_dispatcher.hpp"
@@ -63,6 +64,7 @@ class Master final : public Node, private DecisionListener {
   TraceRecorder trace_recorder_;
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
+CacheWarmer cache_warmer_;
 
   Timestamp started_at_;
   Timestamp now_;

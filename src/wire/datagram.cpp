@@ -20,6 +20,8 @@ bool has_valid_size(ByteSpan datagram) {
   return header;
 }
 
+[[gnu::noinline]] void encode_message(Encoder& encoder, const Message& message) { encoder.write(message); }
+
 MessageReader::MessageReader(ByteSpan datagram)
     : decoder_(has_valid_size(datagram) ? datagram.subspan(kHeaderSize, datagram.size() - kHeaderSize - kMacSize)
                                         : ByteSpan{}) {}

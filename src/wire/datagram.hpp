@@ -26,6 +26,8 @@ struct DatagramHeader {
 /// Does not authenticate. Returns nullopt if the size, the magic byte or the send time is invalid.
 std::optional<DatagramHeader> decode_header(ByteSpan datagram);
 
+void encode_message(Encoder& encoder, const Message& message);
+
 /// Replaces `message.records` with as many of `records` as fit one datagram, and returns the others.
 template <class RecordMessage>
 std::span<const TaggedRecord> fill_records(RecordMessage& message, std::span<const TaggedRecord> records) {
