@@ -14,6 +14,8 @@ constexpr Duration kAcknowledgementTimeout = 20ms;
 constexpr Duration kMinRetransmitInterval = 100us;
 /// Copies that should be able to arrive before the deadline, so that a burst of loss cannot take them all.
 constexpr int kTimelyCopyCount = 10;
+/// Beyond this backlog, the copies of one command would delay the decisions on other faults.
+constexpr Duration kMaxBacklogForEarlyCopies = 500us;
 
 }  // namespace
 
@@ -102,7 +104,7 @@ Duration CommandDispatcher::get_retransmit_interval(const Target& target, Timest
   const Duration longest_interval = config_.area.timing.retransmit_interval;
   const std::optional<Duration> path_delay = links_.find_path_delay(target.substation, now);
   const Timestamp last_timely_send = deadline - path_delay.value_or(Duration{});
-  if (now > last_timely_send) {
+  if (has_backlog_ || now > last_timely_send) {
     return longest_interval;
   }
   // The copies for an unheard target take a detour, whose slack is unknown.
@@ -198,6 +200,7 @@ bool CommandDispatcher::on_acknowledgement(const Acknowledgement& acknowledgemen
 void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
   const Role role = get_role(now);
   next_deadline_ = kNever;
+has_backlog_ = now - drained_until > kMaxBacklogForEarlyCopies;
   for (std::size_t index = open_decisions_.size(); index-- > 0;) {
     OpenDecision& decision = open_decisions_[index];
     if (drained_until >= decision.close_at + kAcknowledgementTimeout ||
