@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "core/prefetch.hpp"
+
 
 namespace wabp {
 namespace {
@@ -59,7 +59,9 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
   // Unlike an assignment, this does not read the slot's previous sizes.
   std::construct_at(&slot.record, record);
   // The store exceeds the cache, and the next record arrives a tick later.
- prefetch_bytes(&slots_[get_slot_index(index, tick + 1ms)], sizeof(Slot) + kCacheLineSize - 1);
+ const Slot& next_slot = slots_[get_slot_index(index, tick + 1ms)];
+prefetch_bytes(&next_slot, 2 * kCacheLineSize);
+__builtin_prefetch(&next_slot.record.voltages);
 Terminal& terminal = terminals_[index];
   terminal.newest_tick = std::max(terminal.newest_tick, tick);
   if (!is_forwarded) {

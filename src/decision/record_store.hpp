@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/config.hpp"
+#include "core/prefetch.hpp"
 
 namespace wabp {
 
@@ -53,10 +54,11 @@ class RecordStore {
     NodeId substation{};
   };
 
-  struct Slot {
+  /// Aligned so that one of its cache lines holds only the checkpoints of a long trip delay.
+struct alignas(kCacheLineSize) Slot {
     Tick tick = Tick::min();
     bool is_forwarded = false;
-    TaggedRecord record;
+    alignas(kCacheLineSize / 2) TaggedRecord record;
   };
 
   std::size_t get_slot_index(std::uint32_t index, Tick tick) const {
