@@ -4,8 +4,6 @@
 #include <map>
 #include <memory>
 
-
-
 namespace wabp {
 namespace {
 
@@ -59,10 +57,10 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
   // Unlike an assignment, this does not read the slot's previous sizes.
   std::construct_at(&slot.record, record);
   // The store exceeds the cache, and the next record arrives a tick later.
- const Slot& next_slot = slots_[get_slot_index(index, tick + 1ms)];
-prefetch_bytes(&next_slot, 2 * kCacheLineSize);
-__builtin_prefetch(&next_slot.record.voltages);
-Terminal& terminal = terminals_[index];
+  const Slot& next_slot = slots_[get_slot_index(index, tick + 1ms)];
+  prefetch_bytes(&next_slot, 2 * kCacheLineSize);
+  __builtin_prefetch(&next_slot.record.record.voltages);
+  Terminal& terminal = terminals_[index];
   terminal.newest_tick = std::max(terminal.newest_tick, tick);
   if (!is_forwarded) {
     terminal.last_received_at = received_at;
