@@ -51,7 +51,8 @@ located faults on healthy lines. A source that reports a second harmonic is now 
 | Direction from the superimposed energy, and only the other end's ripple as tolerance | 7 in 400,000 filtered | 75% in storms |
 | The same, but a doubtful end keeps its ripple and adds its voltage's step (kept) | 0 in 600,000 filtered | 74% in storms, median 2 ms |
 
-The seven tripped as a fault was cleared: the voltage recovered a tick before any current fell. The storm figures are from 190 bolted
+The seven tripped as a fault was cleared: the voltage recovered a tick before any current fell. A fresh sweep then found 41084000 in 102,000 cases, where the ripple hid
+the inception behind the terminal; that doubt now lasts until the current has settled. The storm figures are from 190 bolted
 faults in a temporary copy of `protection_study` with the Fourier filter. About a sixth of them wait 9 to 18 ms. Compensating the derivative
 term instead of bounding it should recover that; it was not tried.
 

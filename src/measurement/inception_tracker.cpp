@@ -82,9 +82,9 @@ bool InceptionTracker::may_have_external_fault(bool has_fed_reverse_fault, bool 
   if (!has_ripple()) {
     return has_fed_reverse_fault && tick_ >= last_forward_inception_ + kMaxReferenceAge;
   }
-  // With a ripple, the slopes of every fault current point both ways in turn.
+  // With a ripple, the slopes of every fault current point both ways in turn until it has settled.
   return has_fed_reverse_fault && !is_forward_wavefront() &&
-         (is_reverse_plausible || tick_ < last_reverse_inception_ + kFilterSettlingTime / 2);
+         (is_reverse_plausible || std::ranges::max(recent_steps_pu_) > kMinStepChangePu);
 }
 
 /// A ripple takes the steps to zero twice a cycle, but not the second harmonic.

@@ -46,7 +46,7 @@ TEST(BranchSecurityTest, IgnoresAReversedCtThatCancelsAnOpenOneAfterAnOutage) {
 }
 
 TEST(BranchSecurityTest, IgnoresAFailedCtInTheTransientOfTheFourierFilter) {
-  expect_no_healthy_branch_trip({23000106, 23000136, 23000279, 23000522, 23000714, 23000869, 23001209}, true);
+  expect_no_healthy_branch_trip({23000106, 23000136, 23000279, 23000522, 23000714, 23000869, 23001209, 41084000}, true);
 }
 
 TEST(BranchSecurityTest, IgnoresSaturationInTheTransientOfTheFourierFilter) {
