@@ -135,9 +135,10 @@ class StormSender {
  private:
   void send_recording(const RecordingTransport& recording, const UdpSocket& receiver) {
     const UdpSocket socket{SocketAddress{}};
-const sockaddr_in address = to_native_address(receiver.get_local_address());
-check_system_call(::connect(socket.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "connect");
-for (std::size_t tick = 0; tick < recording.ticks.size(); ++tick) {
+    const sockaddr_in address = to_native_address(receiver.get_local_address());
+    check_system_call(::connect(socket.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                      "connect");
+    for (std::size_t tick = 0; tick < recording.ticks.size(); ++tick) {
       while (received_count_ < release_counts_[tick]) {
         std::this_thread::sleep_for(50us);
       }
@@ -158,8 +159,8 @@ for (std::size_t tick = 0; tick < recording.ticks.size(); ++tick) {
 struct Timings {
   Duration total{};
   Duration receive{};
-/// Time in which the senders had left the queue empty. It is part of `total`.
-Duration idle{};
+  /// Time in which the senders had left the queue empty. It is part of `total`.
+  Duration idle{};
 };
 
 /// The master's clock follows the send times of the datagrams.
@@ -178,7 +179,7 @@ Timings receive_storm(StormSender& sender, DatagramReceiver& receiver, Master& m
     }
     master.on_timer({now, now - kStart}, now);
     sender.count_received(batch.size());
-timings.idle += batch.empty() ? read_monotonic_time() - receive_start : Duration{};
+    timings.idle += batch.empty() ? read_monotonic_time() - receive_start : Duration{};
     is_drained = has_sender_finished && batch.empty();
   }
   timings.total = read_monotonic_time() - start;
@@ -191,8 +192,9 @@ bool run_benchmark(std::uint32_t seed, bool uses_receive_ring) {
   const std::vector<KeyRing> keys = make_key_rings(plan);
   UdpSocket master_socket{SocketAddress{}};
   std::optional<ReceiveRing> ring;
- DatagramReceiver& receiver = uses_receive_ring ? static_cast<DatagramReceiver&>(ring.emplace(master_socket)) : master_socket;
-const UdpSocket command_sink{SocketAddress{}};
+  DatagramReceiver& receiver =
+      uses_receive_ring ? static_cast<DatagramReceiver&>(ring.emplace(master_socket)) : master_socket;
+  const UdpSocket command_sink{SocketAddress{}};
   SocketTransport command_transport(command_sink);
   const MasterConfig config = make_master_config(plan, plan.areas.front().masters.front());
   MemoryLogStore store;
@@ -208,10 +210,12 @@ const UdpSocket command_sink{SocketAddress{}};
   master.fill_status(status);
   const auto frame_count = static_cast<std::int64_t>(status.frame_count);
   fmt::print(
-      "seed {}: {} of {} frames, {} of {} faults decided, {} refusals; {} ns a frame, {} of them to receive it, {} idle; {} "
+      "seed {}: {} of {} frames, {} of {} faults decided, {} refusals; {} ns a frame, {} of them to receive it, {} "
+      "idle; {} "
       "frames/s\n",
       seed, frame_count, sent_count, status.outcomes.decision_count, kFaultCount, status.refusal_count,
-      (timings.total / frame_count).count(), (timings.receive / frame_count).count(), (timings.idle / frame_count).count(), frame_count * 1s / timings.total);
+      (timings.total / frame_count).count(), (timings.receive / frame_count).count(),
+      (timings.idle / frame_count).count(), frame_count * 1s / timings.total);
   return status.frame_count == sent_count && status.outcomes.decision_count == kFaultCount;
 }
 
@@ -220,10 +224,10 @@ const UdpSocket command_sink{SocketAddress{}};
 
 int main(int argc, char** argv) {
   std::uint32_t seed = std::random_device()();
-bool uses_receive_ring = false;
-CLI::App parser("Measures the frame rate of one master core");
-parser.add_option("seed", seed, "Seed of the grid and the storm");
-parser.add_flag("--receive-ring", uses_receive_ring, "As with runtime.receive_ring");
-CLI11_PARSE(parser, argc, argv);
-return wabp::run_benchmark(seed, uses_receive_ring) ? EXIT_SUCCESS : EXIT_FAILURE;
+  bool uses_receive_ring = false;
+  CLI::App parser("Measures the frame rate of one master core");
+  parser.add_option("seed", seed, "Seed of the grid and the storm");
+  parser.add_flag("--receive-ring", uses_receive_ring, "As with runtime.receive_ring");
+  CLI11_PARSE(parser, argc, argv);
+  return wabp::run_benchmark(seed, uses_receive_ring) ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -92,7 +92,8 @@ class DecisionEngine {
 
   /// A terminal is in at most one zone of each kind. The index of no zone is the zone count.
   struct TerminalZones {
-    explicit TerminalZones(std::uint32_t zone_count) : branch(zone_count), bus(zone_count), breaker_failure(zone_count) {}
+    explicit TerminalZones(std::uint32_t zone_count)
+        : branch(zone_count), bus(zone_count), breaker_failure(zone_count) {}
 
     std::uint32_t branch;
     std::uint32_t bus;

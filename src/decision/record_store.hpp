@@ -55,7 +55,7 @@ class RecordStore {
   };
 
   /// Aligned so that one of its cache lines holds only the checkpoints of a long trip delay.
-struct alignas(kCacheLineSize) Slot {
+  struct alignas(kCacheLineSize) Slot {
     Tick tick = Tick::min();
     bool is_forwarded = false;
     alignas(kCacheLineSize / 2) TaggedRecord record;

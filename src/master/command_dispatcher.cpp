@@ -200,7 +200,7 @@ bool CommandDispatcher::on_acknowledgement(const Acknowledgement& acknowledgemen
 void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
   const Role role = get_role(now);
   next_deadline_ = kNever;
-has_backlog_ = now - drained_until > kMaxBacklogForEarlyCopies;
+  has_backlog_ = now - drained_until > kMaxBacklogForEarlyCopies;
   for (std::size_t index = open_decisions_.size(); index-- > 0;) {
     OpenDecision& decision = open_decisions_[index];
     if (drained_until >= decision.close_at + kAcknowledgementTimeout ||

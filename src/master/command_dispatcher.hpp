@@ -87,7 +87,7 @@ class CommandDispatcher {
   std::vector<ConfigHash> zone_hashes_;
   std::vector<OpenDecision> open_decisions_;
   Timestamp next_deadline_ = kNever;
-bool has_backlog_ = false;
+  bool has_backlog_ = false;
   OutcomeCounters counters_;
 };
 

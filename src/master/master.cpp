@@ -29,9 +29,9 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       dispatcher_(config, endpoint_, authority_, links_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       cache_warmer_(config.area.timing, refusals_, authority_),
-started_at_(start.time),
-      
-now_(start.time) {}
+      started_at_(start.time),
+
+      now_(start.time) {}
 
 void Master::update_clock(const ClockReading& clock) {
   now_ = clock.time;
@@ -156,7 +156,7 @@ void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evi
                          Timestamp evidence_at) {
   dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
   trace_recorder_.request_trace(zone, window, evidence.tick);
-cache_warmer_.on_decision(zone, evidence);
+  cache_warmer_.on_decision(zone, evidence);
 }
 
 void Master::on_refusal(const Refusal& refusal) {
@@ -175,7 +175,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   send_heartbeats();
   trace_recorder_.on_timer(drained_until);
   process_log();
-cache_warmer_.on_timer(clock, drained_until);
+  cache_warmer_.on_timer(clock, drained_until);
 }
 
 void Master::process_refusals(Timestamp drained_until) {

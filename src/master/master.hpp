@@ -64,7 +64,7 @@ class Master final : public Node, private DecisionListener {
   TraceRecorder trace_recorder_;
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
-CacheWarmer cache_warmer_;
+  CacheWarmer cache_warmer_;
 
   Timestamp started_at_;
   Timestamp now_;

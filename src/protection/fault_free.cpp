@@ -47,8 +47,8 @@ bool is_branch_fault_free(ZoneSettings settings, ZoneRecords records, std::size_
          !exceeds_dropout(make_reporting_settings(settings), records, index);
 }
 
-[[gnu::noinline]] Tick find_fault_free_checkpoint(const ZoneConfig& zone, Tick tick, ZoneRecords records, Tick known_tick,
-                                bool allows_undervoltage) {
+[[gnu::noinline]] Tick find_fault_free_checkpoint(const ZoneConfig& zone, Tick tick, ZoneRecords records,
+                                                  Tick known_tick, bool allows_undervoltage) {
   Tick checkpoint_tick = get_checkpoint_tick(tick);
   for (std::size_t index = 0; index < get_checkpoint_count(zone.settings) && checkpoint_tick > known_tick; ++index) {
     if (zone.kind == ZoneKind::bus ? is_bus_fault_free(records, index, allows_undervoltage)
@@ -65,7 +65,7 @@ bool is_branch_fault_free(ZoneSettings settings, ZoneRecords records, std::size_
 Tick find_fault_free_tick(const ZoneConfig& zone, Tick tick, const RecordSummary& summary, const RuleResult& result,
                           Tick known_tick) {
   const ZoneRecords records = summary.get_records();
-const bool is_bus = zone.kind == ZoneKind::bus;
+  const bool is_bus = zone.kind == ZoneKind::bus;
   if (result.is_healthy && !summary.has_undervoltage() && (is_bus || !exceeds_pickup(zone.settings, records, 100))) {
     return std::max(tick, known_tick);
   }

@@ -4,9 +4,9 @@
 
 namespace wabp {
 
-/// Returns the latest tick at which the records of `summary` prove that the zone was isolated or had no fault, not even one that
-/// another fault masked; `known_tick` if they prove none after it. They are complete and usable, and `result` is
-/// their evaluation.
+/// Returns the latest tick at which the records of `summary` prove that the zone was isolated or had no fault, not even
+/// one that another fault masked; `known_tick` if they prove none after it. They are complete and usable, and `result`
+/// is their evaluation.
 Tick find_fault_free_tick(const ZoneConfig& zone, Tick tick, const RecordSummary& summary, const RuleResult& result,
                           Tick known_tick);
 

@@ -28,7 +28,7 @@ class ZoneEvaluation {
       // A reverse end alone proves nothing: an overlapping fault or a capacitive load reverses a faulted line's end
       // too.
       return summary_.has_flag(TerminalFlag::tripped) ? RuleResult{.reason = get_evidence_defect()}
-                                             : make_candidate(find_pickup_start(), get_evidence_defect());
+                                                      : make_candidate(find_pickup_start(), get_evidence_defect());
     }
     // A faulted bus cannot verify its CTs, so its branches wait until it has cleared.
     if (summary_.has_flag(TerminalFlag::bus_faulted)) {
@@ -37,13 +37,14 @@ class ZoneEvaluation {
                  : RuleResult{};
     }
     if (!exceeds_pickup(settings_, records_, kDropoutPercent)) {
-      return {.is_healthy = true}; }
-return evaluate_unbalanced_branch();
-}
+      return {.is_healthy = true};
+    }
+    return evaluate_unbalanced_branch();
+  }
 
-/// Not inlined, which keeps the code for the many healthy zones compact.
-[[gnu::noinline]] RuleResult evaluate_unbalanced_branch() const {
-const Differential differential = make_differential(settings_, records_);
+  /// Not inlined, which keeps the code for the many healthy zones compact.
+  [[gnu::noinline]] RuleResult evaluate_unbalanced_branch() const {
+    const Differential differential = make_differential(settings_, records_);
     if (!differential.exceeds_characteristic(kOperatePercent)) {
       return make_differential(make_reporting_settings(settings_), records_).exceeds_characteristic(kDropoutPercent)
                  ? make_candidate(find_pickup_start(), get_contradiction_reason())
@@ -91,7 +92,7 @@ const Differential differential = make_differential(settings_, records_);
 
   RefusalReason get_contradiction_reason() const {
     return summary_.has_flag(TerminalFlag::instrument_failed) ? RefusalReason::bad_quality
-                                                     : RefusalReason::contradictory_evidence;
+                                                              : RefusalReason::contradictory_evidence;
   }
 
   const TerminalRecord* find_record(TerminalFlag flag) const {
@@ -111,9 +112,10 @@ const Differential differential = make_differential(settings_, records_);
   }
 
   RuleResult evaluate_operating_branch(const Differential& differential) const {
-    const bool is_faulted = (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
-                             summary_.has_direction(Direction::open)) &&
-                            differential.exceeds_threshold(kOperatePercent) && !may_be_ct_error(records_);
+    const bool is_faulted =
+        (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
+         summary_.has_direction(Direction::open)) &&
+        differential.exceeds_threshold(kOperatePercent) && !may_be_ct_error(records_);
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_same_fault =
           milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_) &&
@@ -201,7 +203,9 @@ const Differential differential = make_differential(settings_, records_);
 
 }  // namespace
 
-RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, const RecordSummary& summary) { const ZoneEvaluation evaluation(zone, settings, tick, summary);
+RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick,
+                         const RecordSummary& summary) {
+  const ZoneEvaluation evaluation(zone, settings, tick, summary);
   switch (kind) {
     case ZoneKind::bus:
       return evaluation.evaluate_bus();

@@ -24,10 +24,12 @@ struct RuleResult {
 };
 
 /// The fault rule; see docs/fault-rule.md. Pure, in integer arithmetic, and defined for any values in `records`.
-RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, const RecordSummary& summary);
+RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick,
+                         const RecordSummary& summary);
 
-inline RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, ZoneRecords records) {
-return evaluate_zone(zone, kind, settings, tick, RecordSummary(records));
+inline RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick,
+                                ZoneRecords records) {
+  return evaluate_zone(zone, kind, settings, tick, RecordSummary(records));
 }
 
 /// Returns the characteristic above which a differential current must be reported even if it cannot trip: the

@@ -56,9 +56,10 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
       started_at_(started_at),
       is_recoverable_(zone.kind == ZoneKind::breaker_failure) {}
 
-[[gnu::flatten]] std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at) {
+[[gnu::flatten]] std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records,
+                                                                 Timestamp received_at) {
   const RecordSummary summary(records);
-const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, summary);
+  const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, summary);
   const bool is_usable = summary.has_usable_evidence();
   const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && summary.has_disturbed_terminal();
@@ -73,15 +74,17 @@ const RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, ti
     last_fault_tick_ = std::max(last_fault_tick_, tick);
   } else if (result.window || (is_picked_up && !is_usable)) {
     on_suspected_fault(result.window.value_or(Window{zone_.id, 1, tick}), result.reason, tick, summary, received_at);
-  } else if (is_usable && !result.is_healthy && follows_reclose(tick) &&
-             summary.has_flag(TerminalFlag::tripped)) {
+  } else if (is_usable && !result.is_healthy && follows_reclose(tick) && summary.has_flag(TerminalFlag::tripped)) {
     // A stuck breaker still reports the previous window.
     on_suspected_fault({zone_.id, 1, tick}, RefusalReason::window_closed, tick, summary, received_at);
   } else if (result.is_healthy || is_picked_up) {
-    on_answer(tick, zone_.kind == ZoneKind::breaker_failure || summary.get_closed_count() < records.size() || summary.has_undervoltage(),
+    on_answer(tick,
+              zone_.kind == ZoneKind::breaker_failure || summary.get_closed_count() < records.size() ||
+                  summary.has_undervoltage(),
               received_at);
   }
-  if (candidate_ && is_branch && !had_candidate_ended && summary.has_flag(TerminalFlag::tripped) && is_candidate_tripped(tick, records)) {
+  if (candidate_ && is_branch && !had_candidate_ended && summary.has_flag(TerminalFlag::tripped) &&
+      is_candidate_tripped(tick, records)) {
     candidate_.reset();
   }
   return decision;
@@ -104,10 +107,10 @@ void WindowTracker::track_reclose(Tick tick, const RecordSummary& summary) {
   closed_count_tick_ = tick;
 }
 
-void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, const RecordSummary& summary,
-                                       Timestamp received_at) {
+void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reason, Tick tick,
+                                       const RecordSummary& summary, Timestamp received_at) {
   const ZoneRecords records = summary.get_records();
-add_candidate({window, reason, find_deficient_substations(records)}, tick, received_at);
+  add_candidate({window, reason, find_deficient_substations(records)}, tick, received_at);
   // A bus fault can make one of its own CTs suspect.
   const bool is_complete_bus = zone_.kind == ZoneKind::bus && summary.is_complete();
   if (!candidate_ || !(is_complete_bus || summary.has_usable_evidence())) {
@@ -152,9 +155,9 @@ void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, const
       last_uncleared_tick_ = std::max(last_uncleared_tick_, tick);
     }
   }
-  is_recoverable_ =
-      fault_free_tick_ + kCheckpointInterval > tick &&
-      std::ranges::any_of(summary.get_records(), [](const TerminalRecord* record) { return !record->checkpoints.empty(); });
+  is_recoverable_ = fault_free_tick_ + kCheckpointInterval > tick &&
+                    std::ranges::any_of(summary.get_records(),
+                                        [](const TerminalRecord* record) { return !record->checkpoints.empty(); });
 }
 
 void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& record, Timestamp received_at) {
@@ -171,8 +174,8 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   }
 }
 
-[[gnu::noinline]] std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick, const RecordSummary& summary,
-                                             Timestamp received_at) {
+[[gnu::noinline]] std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick,
+                                                               const RecordSummary& summary, Timestamp received_at) {
   if (window.start <= last_trip_start_) {
     // After a very short dead time, the rule still gives the previous window.
     if (follows_reclose(tick)) {
@@ -186,7 +189,7 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
     candidate_.reset();
   }
   const ZoneRecords records = summary.get_records();
-const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, tick, records, received_at);
+  const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, tick, records, received_at);
   if (!obstacle) {
     return window;
   }

@@ -40,7 +40,8 @@ constexpr sock_filter kDropPacket = BPF_STMT(BPF_RET, 0);
 /// Accepts the unfragmented UDP packets without IP options that are addressed to `address`.
 std::vector<sock_filter> make_address_filter(const SocketAddress& address) {
   std::vector<sock_filter> program;
-  const auto require_field = [&](std::uint16_t width, std::uint32_t offset, std::uint32_t value, std::uint32_t mask = UINT32_MAX) {
+  const auto require_field = [&](std::uint16_t width, std::uint32_t offset, std::uint32_t value,
+                                 std::uint32_t mask = UINT32_MAX) {
     program.insert(program.end(), {BPF_STMT(BPF_LD | BPF_ABS | width, offset), BPF_STMT(BPF_ALU | BPF_AND, mask),
                                    BPF_JUMP(BPF_JMP | BPF_JEQ, value, 1, 0), kDropPacket});
   };
@@ -75,9 +76,11 @@ ReceiveRing::ReceiveRing(const UdpSocket& socket)
                                     "open the receive ring, which needs CAP_NET_RAW")) {
   attach_filter(get_descriptor(), make_address_filter(socket.get_local_address()));
   set_ring_option(get_descriptor(), SOL_PACKET, PACKET_VERSION, int{TPACKET_V2});
-  set_ring_option(get_descriptor(), SOL_PACKET, PACKET_RX_RING, tpacket_req{kBlockSize, kBlockCount, kSlotSize, kSlotCount});
+  set_ring_option(get_descriptor(), SOL_PACKET, PACKET_RX_RING,
+                  tpacket_req{kBlockSize, kBlockCount, kSlotSize, kSlotCount});
   const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETHERTYPE_IP)};
-  check_system_call(::bind(get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind the receive ring");
+  check_system_call(::bind(get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                    "bind the receive ring");
   attach_filter(socket.get_descriptor(), {kDropPacket});
   void* mapping = ::mmap(nullptr, kBlockCount * kBlockSize, PROT_READ | PROT_WRITE, MAP_SHARED, get_descriptor(), 0);
   check_system_call(mapping == MAP_FAILED ? -1 : 0, "map the receive ring");

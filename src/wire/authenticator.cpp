@@ -14,8 +14,9 @@ Mac compute_mac(const Key& key, ByteSpan data) {
 bool verify_mac(const PeerKey& peer_key, ByteSpan data, ByteSpan mac) {
   const auto matches_key = [&](const Key& key) {
     const Mac expected = compute_mac(key, data);
-// Both take constant time; the first compares all bytes at once.
-return (mac.size() == crypto_verify_16_BYTES ? crypto_verify_16(expected.data(), mac.data()) : sodium_memcmp(expected.data(), mac.data(), mac.size())) == 0;
+    // Both take constant time; the first compares all bytes at once.
+    return (mac.size() == crypto_verify_16_BYTES ? crypto_verify_16(expected.data(), mac.data())
+                                                 : sodium_memcmp(expected.data(), mac.data(), mac.size())) == 0;
   };
   return matches_key(peer_key.key) || (peer_key.alternate_key && matches_key(*peer_key.alternate_key));
 }

@@ -108,7 +108,7 @@ class Encoder {
   }
 
   void write(const Checkpoint& checkpoint) { write_bytes(&checkpoint, sizeof checkpoint); }
-void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
+  void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
 
   template <class T>
   void write(const std::optional<T>& value) {
@@ -226,7 +226,7 @@ class Decoder {
   }
 
   void read(Checkpoint& checkpoint) { read_bytes(&checkpoint, sizeof checkpoint); }
-void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }
+  void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }
 
   template <class T>
   void read(std::optional<T>& value) {

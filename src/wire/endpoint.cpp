@@ -49,7 +49,8 @@ Timestamp Endpoint::seal_and_send(NodeId destination, TrafficClass traffic_class
 }
 
 Timestamp Endpoint::send_message(NodeId destination, const Message& message, Timestamp now) {
-  return seal_and_send(destination, get_traffic_class(message), now, [&](Encoder& encoder) { encode_message(encoder, message); });
+  return seal_and_send(destination, get_traffic_class(message), now,
+                       [&](Encoder& encoder) { encode_message(encoder, message); });
 }
 
 Timestamp Endpoint::send_payload(NodeId destination, ByteSpan payload, TrafficClass traffic_class, Timestamp now) {
