@@ -15,6 +15,19 @@ class EmulatorShardTest : public testing::TestWithParam<std::size_t> {
   EmulatorShardTest() {
     context.node_addresses[to_underlying(substation)] = substation_socket.get_local_address();
     shards.emplace_back(context, ShardSettings{{substation}}, std::move(shard_socket));
+    wait_for_receive_timestamps();
+  }
+
+  /// The kernel turns timestamping on asynchronously. Until then a datagram gets the time at which it is read, and the
+  /// network model would queue the next ones behind that time.
+  void wait_for_receive_timestamps() {
+    for (const Duration deadline = read_monotonic_time() + 5s; read_monotonic_time() < deadline;
+         std::this_thread::sleep_for(1ms)) {
+      master_socket.send_datagram(master_socket.get_local_address(), {});
+      if (const Timestamp before_read = read_system_time(); receive_datagram().received_at < before_read) {
+        return;
+      }
+    }
   }
 
   ~EmulatorShardTest() override { channels.second.send_message(EmulatorRequest{StopRun{}}); }
