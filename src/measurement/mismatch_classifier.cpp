@@ -145,10 +145,16 @@ bool MismatchClassifier::is_last_cycle_unexplained(const SampleHistory& history,
       get_magnitude(project_on_mismatch(onset_.get_baseline().voltage, sample)) > kCollapsedVoltagePu / 2;
   const bool is_verifiable =
       has_collapsed_at_onset || project_on_mismatch(sample.voltage, sample).real() > kMinPolarizingVoltagePu;
+  const auto apply_evidence = [&](const MismatchExplanations& evidence) {
+    if (!onset_.may_hide_second_failure(evidence & candidates, sample)) {
+      explanations = explanations & evidence;
+    }
+  };
   if (!explanations.is_saturation && is_verifiable && is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
-    explanations = explanations & onset_.get_tentative_explanations();
+    apply_evidence(onset_.get_tentative_explanations());
   }
-  return (explanations & onset_.get_explanations()).is_empty();
+  apply_evidence(onset_.get_explanations());
+  return explanations.is_empty();
 }
 
 /// Finds the CTs whose failure explains the mismatch exactly, without saturation.

@@ -156,6 +156,19 @@ double get_earlier_peak(const SampleHistory& history, std::size_t index, std::si
   return peak_pu;
 }
 
+/// Returns the terminals whose phasor in `phase` could saturate their CT a cycle or kMinTimeToSaturate ago.
+TerminalSet find_earlier_overcurrents(const SampleHistory& history, const LoadEstimator& loads, std::size_t phase) {
+  TerminalSet terminals;
+  for (std::size_t index = 0; index < history.get_sample(0).currents.size(); ++index) {
+    const auto get_current = [&](std::size_t age) {
+      return get_magnitude(history.get_sample(age).currents[index][phase]);
+    };
+    terminals[index] = std::max(get_current(SampleHistory::kMaxAge), get_current(kSaturationAge)) >
+                       loads.get_saturation_current(index);
+  }
+  return terminals;
+}
+
 BusEstimate make_estimate(const std::vector<ThreePhase>& currents, double noise_gain, const SampleHistory& history,
                           const LoadEstimator& loads) {
   BusEstimate estimate;
@@ -212,6 +225,21 @@ BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator
 
 BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads) {
   return make_estimate(history.get_sample(0).currents, 1, history, loads);
+}
+
+TerminalSet find_reversals_under_earlier_saturation(const SampleHistory& history, const LoadEstimator& loads,
+                                                    TerminalSet closed_breakers) {
+  BusEstimate estimate = estimate_last_tick(history, loads, false);
+  for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
+    const TerminalSet saturable_cts = find_earlier_overcurrents(history, loads, phase);
+    for (std::size_t index = 0; index < estimate[phase].terminals.size(); ++index) {
+      // One saturated CT alone would have unbalanced the bus.
+      estimate[phase].terminals[index].saturation_pu =
+          saturable_cts[index] && saturable_cts.count() > 1 ? 0 : std::numeric_limits<double>::infinity();
+    }
+  }
+  const MismatchExplanations explanations = explain_mismatch(estimate, closed_breakers, true);
+  return explanations.is_saturation ? TerminalSet{} : explanations.reversed_cts;
 }
 
 MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet closed_breakers, bool may_be_saturated) {

@@ -51,6 +51,11 @@ bool has_new_overcurrent(const SampleHistory& history, const LoadEstimator& load
 BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads, bool may_saturation_begin);
 BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads);
 
+/// Returns the CTs whose reversal explains the last tick if an earlier overcurrent has already saturated CTs. Their
+/// errors can cancel in a through current, so a balanced bus does not rule that out.
+TerminalSet find_reversals_under_earlier_saturation(const SampleHistory& history, const LoadEstimator& loads,
+                                                    TerminalSet closed_breakers);
+
 /// Finds a failure only if it lasted for the whole interval of `estimate`. Without `may_be_saturated`, a reversed CT
 /// must explain the mismatch alone.
 MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet closed_breakers, bool may_be_saturated);

@@ -17,6 +17,16 @@ constexpr double kMinLoadShare = 0.85;
 /// The ripple of a tick's current, and a DC offset.
 constexpr double kMaxLoadShare = 2.5;
 constexpr double kMinThroughRisePu = 0.3;
+/// Above the noise of a tick current, which can pass for an open CT.
+constexpr double kMinRecoveredCurrentPu = 0.1;
+
+/// Returns by how much, in pu a tick, the voltage's trend changed in the sample of `age`.
+double compute_voltage_step(const SampleHistory& history, std::size_t age) {
+  const auto get_trend = [&](std::size_t trend_age) {
+    return subtract_phasors(history.get_sample(trend_age).voltage, history.get_sample(trend_age + 1).voltage);
+  };
+  return get_max_magnitude(subtract_phasors(get_trend(age), get_trend(age + 1)));
+}
 
 /// Returns whether a terminal's current has behaved like a load's, up to the first unbalanced sample.
 bool has_followed_voltage(const SampleHistory& history, double cycle_ms, std::size_t index) {
@@ -29,8 +39,11 @@ bool has_followed_voltage(const SampleHistory& history, double cycle_ms, std::si
         cycle_ms * get_max_magnitude(subtract_phasors(sample.voltage, history.get_sample(age + 1).voltage)) /
         (get_max_magnitude(reference.voltage) + kVoltageErrorPu);
     const double current_pu = std::sqrt(sum_norms(sample.tick_currents[index]));
-    const bool has_early_mismatch = voltage_loss < cycle_ms * kMinVoltageStepPu &&
-                                    get_tick_mismatch(sample) > get_mismatch_pickup(sample) + noise_pu;
+    // An earlier fault's voltage ramp is no inception.
+    const bool has_inception =
+        std::min(voltage_loss / cycle_ms, compute_voltage_step(history, age)) >= kMinVoltageStepPu;
+    const bool has_early_mismatch =
+        !has_inception && get_tick_mismatch(sample) > get_mismatch_pickup(sample) + noise_pu;
     if (has_early_mismatch || current_pu + noise_pu / 2 < (kMinLoadShare - voltage_loss) * load_pu ||
         current_pu > kMaxLoadShare * load_pu + 2 * noise_pu) {
       return false;
@@ -55,12 +68,9 @@ bool has_through_current_risen(const SampleHistory& history) {
 
 /// Returns the largest change of the voltage's trend, in pu a tick, at the ages whose faults can now saturate a CT.
 double find_earlier_voltage_step(const SampleHistory& history) {
-  const auto get_trend = [&](std::size_t age) {
-    return subtract_phasors(history.get_sample(age).voltage, history.get_sample(age + 1).voltage);
-  };
   double step_pu = 0;
   for (std::size_t age = 2; age <= kMinTimeToSaturate / 1ms + 1; ++age) {
-    step_pu = std::max(step_pu, get_max_magnitude(subtract_phasors(get_trend(age), get_trend(age + 1))));
+    step_pu = std::max(step_pu, compute_voltage_step(history, age));
   }
   return step_pu;
 }
@@ -76,7 +86,8 @@ void MismatchOnset::start_analysis(const SampleHistory& history) {
   voltage_step_pu_ = 0;
   earlier_step_pu_ = find_earlier_voltage_step(history);
   conclusive_ = tentative_ = {};
-  is_ct_failure_ = follows_overcurrent_ = false;
+  early_reversals_.reset();
+  is_ct_failure_ = precedes_inception_ = follows_overcurrent_ = false;
   follows_external_fault_ = has_through_current_risen(history);
   for (std::size_t index = 0; index < baseline_.currents.size(); ++index) {
     synchronous_loads_[index] = is_dead(baseline_) || has_followed_voltage(history, cycle_ms_, index);
@@ -91,21 +102,36 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
   const bool is_disturbed =
       get_max_magnitude(voltage_trend_) > kMinVoltageStepPu ||
       (get_min_magnitude(baseline_.voltage) < LoadEstimator::kMinVoltagePu && !is_dead(baseline_));
-  if (elapsed <= 1ms || elapsed + (is_disturbed ? 1ms : 0ms) > kMinTimeToSaturate) {
+  if (elapsed + (is_disturbed ? 1ms : 0ms) > kMinTimeToSaturate) {
     return;
   }
   const ThreePhase slope =
       scale_phasors(subtract_phasors(sample.voltage, baseline_.voltage), 1 / to_milliseconds(elapsed));
-  voltage_step_pu_ = get_max_magnitude(subtract_phasors(slope, voltage_trend_));
-  const auto explain_two_ticks = [&](Evidence& evidence, bool may_saturation_begin) {
+  const double voltage_step_pu = get_max_magnitude(subtract_phasors(slope, voltage_trend_));
+  const bool has_inception = voltage_step_pu > kMinVoltageStepPu || is_dead(baseline_);
+  const TerminalSet closed_breakers = baseline_.closed_breakers | sample.closed_breakers;
+  precedes_inception_ = precedes_inception_ || !has_inception;
+  if (precedes_inception_) {
     const MismatchExplanations explanations =
-        explain_mismatch(estimate_last_tick(history, loads, may_saturation_begin),
-                         baseline_.closed_breakers | sample.closed_breakers, false);
+        explain_mismatch(estimate_last_tick(history, loads, false), closed_breakers, false);
+    early_reversals_ |= explanations.is_saturation ? TerminalSet{} : explanations.reversed_cts;
+  }
+  if (elapsed <= 1ms) {
+    return;
+  }
+  voltage_step_pu_ = voltage_step_pu;
+  const auto explain_two_ticks = [&](Evidence& evidence, bool may_saturation_begin) {
+    MismatchExplanations explanations =
+        explain_mismatch(estimate_last_tick(history, loads, may_saturation_begin), closed_breakers, false);
+    explanations.reversed_cts |= early_reversals_;
+    if (may_saturation_begin) {
+      explanations.reversed_cts |= find_reversals_under_earlier_saturation(history, loads, closed_breakers);
+    }
     return explanations | std::exchange(evidence.previous_tick, explanations);
   };
   const MismatchExplanations with_saturation = explain_two_ticks(conclusive_, true);
   const MismatchExplanations without_saturation = explain_two_ticks(tentative_, false);
-  if (voltage_step_pu_ <= kMinVoltageStepPu && !is_dead(baseline_)) {
+  if (!has_inception) {
     is_ct_failure_ = !with_saturation.is_saturation && !with_saturation.is_empty();
     return;
   }
@@ -121,6 +147,15 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
     Evidence& evidence = is_isolated ? conclusive_ : tentative_;
     evidence.explanations = evidence.explanations & with_saturation;
   }
+}
+
+bool MismatchOnset::may_hide_second_failure(const MismatchExplanations& explanations, const BusSample& sample) const {
+  const TerminalSet conducting_cts =
+      find_matching_terminals(sample, find_dominant_phases(sample), [&](std::size_t index, std::size_t phase) {
+        return std::min(get_magnitude(baseline_.currents[index][phase]), get_magnitude(sample.currents[index][phase])) >
+               kMinRecoveredCurrentPu;
+      });
+  return ((explanations.open_cts & conducting_cts) | explanations.reversed_cts).any();
 }
 
 }  // namespace wabp

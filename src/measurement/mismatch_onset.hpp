@@ -20,6 +20,9 @@ class MismatchOnset {
   const MismatchExplanations& get_explanations() const { return conclusive_.explanations; }
   /// The same, provided that no earlier disturbance began to saturate a CT in just those ticks.
   const MismatchExplanations& get_tentative_explanations() const { return tentative_.explanations; }
+  /// Returns whether a CT of `explanations` may have been failed in the first ticks, and have recovered by `sample`.
+  /// Those ticks were tested for single failures only, so they then rule out no other CT's.
+  bool may_hide_second_failure(const MismatchExplanations& explanations, const BusSample& sample) const;
   /// Returns whether a failed CT explained the first ticks, and no fault began in them.
   bool is_ct_failure() const { return is_ct_failure_; }
   /// Returns whether a current had just risen enough to saturate its CT.
@@ -44,6 +47,9 @@ class MismatchOnset {
   Evidence conclusive_;
   Evidence tentative_;
   TerminalSet synchronous_loads_;
+  /// CTs whose reversal explained any one tick of a mismatch that preceded the inception; they stay suspect.
+  TerminalSet early_reversals_;
+  bool precedes_inception_ = false;
   bool follows_external_fault_ = false;
   bool follows_overcurrent_ = false;
   bool is_ct_failure_ = false;

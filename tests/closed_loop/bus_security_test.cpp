@@ -26,6 +26,20 @@ TEST(BusSecurityTest, CtFailureAmidOverlappingFaultsTripsNoBus) {
                      {.has_coincident_cases = true});
 }
 
+TEST(BusSecurityTest, SaturationThatCancelsInAThroughFaultDoesNotHideAReversedCt) {
+  expect_no_bus_trip({73062620}, {.has_coincident_cases = true});
+}
+
+TEST(BusSecurityTest, CtFailureJustBeforeASecondFaultTripsNoBus) {
+  expect_no_bus_trip({83016474}, {.has_coincident_cases = true});
+  expect_no_bus_trip({82082138}, {});
+}
+
+TEST(BusSecurityTest, RecoveryOfOneOfTwoFailedCtsTripsNoBus) {
+  expect_no_bus_trip({40169848, 62055470, 62145884}, {});
+  expect_no_bus_trip({40169848, 62145884}, {.has_fourier_filter = true});
+}
+
 TEST(BusSecurityTest, OpenCtOfABranchWithASourceDoesNotPassForALoad) {
   expect_no_bus_trip({6020469, 6028028, 6113944, 6186617}, {});
 }
