@@ -26,6 +26,15 @@ constexpr double kResistanceTolerance = 0.12;
 /// The limit for any bus fault, and for one whose currents a failed CT explains as well.
 constexpr ReactanceLimit kReactanceLimit{kVoltageErrorPu, 0.25};
 constexpr ReactanceLimit kAmbiguousReactanceLimit{0.0005, 0.01};
+/// The decay of saturation changes a mismatch by more than this share in kConstantMismatchAge ticks.
+constexpr double kConstantMismatchTolerance = 0.01;
+constexpr std::size_t kConstantMismatchAge = 4;
+
+bool is_mismatch_constant(const SampleHistory& history) {
+  const double mismatch_pu = history.get_sample(0).mismatch_pu;
+  return std::abs(mismatch_pu - history.get_sample(kConstantMismatchAge).mismatch_pu) <
+         kConstantMismatchTolerance * mismatch_pu;
+}
 
 }  // namespace
 
@@ -141,7 +150,7 @@ bool MismatchClassifier::is_last_cycle_unexplained(const SampleHistory& history,
   // Saturation would rotate the mismatch away from the voltage. If the fault leaves none, it must have caused the
   // collapse.
   const bool has_collapsed_at_onset =
-      !onset_.follows_overcurrent() &&
+      !onset_.follows_overcurrent() && (!onset_.follows_voltage_step() || is_mismatch_constant(history)) &&
       get_magnitude(project_on_mismatch(onset_.get_baseline().voltage, sample)) > kCollapsedVoltagePu / 2;
   const bool is_verifiable =
       has_collapsed_at_onset || project_on_mismatch(sample.voltage, sample).real() > kMinPolarizingVoltagePu;

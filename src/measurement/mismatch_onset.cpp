@@ -87,7 +87,7 @@ void MismatchOnset::start_analysis(const SampleHistory& history) {
   earlier_step_pu_ = find_earlier_voltage_step(history);
   conclusive_ = tentative_ = {};
   early_reversals_.reset();
-  is_ct_failure_ = precedes_inception_ = follows_overcurrent_ = false;
+  is_ct_failure_ = precedes_inception_ = follows_overcurrent_ = follows_voltage_step_ = false;
   follows_external_fault_ = has_through_current_risen(history);
   for (std::size_t index = 0; index < baseline_.currents.size(); ++index) {
     synchronous_loads_[index] = is_dead(baseline_) || has_followed_voltage(history, cycle_ms_, index);
@@ -139,6 +139,7 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
     return;
   }
   const bool is_isolated = earlier_step_pu_ < 2 * kMinVoltageStepPu + kMaxEarlierStepRatio * voltage_step_pu_;
+  follows_voltage_step_ = follows_voltage_step_ || !is_isolated;
   if (is_isolated) {
     tentative_.explanations = tentative_.explanations & without_saturation;
   }

@@ -27,6 +27,8 @@ class MismatchOnset {
   bool is_ct_failure() const { return is_ct_failure_; }
   /// Returns whether a current had just risen enough to saturate its CT.
   bool follows_overcurrent() const { return follows_overcurrent_; }
+  /// Returns whether another disturbance changed the voltage just before the onset.
+  bool follows_voltage_step() const { return follows_voltage_step_; }
   /// Returns by how much, in pu a tick, the voltage left its trend as the mismatch appeared.
   double get_voltage_step() const { return voltage_step_pu_; }
   /// Returns the terminals whose current neither fell before the voltage did, nor rose.
@@ -52,6 +54,7 @@ class MismatchOnset {
   bool precedes_inception_ = false;
   bool follows_external_fault_ = false;
   bool follows_overcurrent_ = false;
+  bool follows_voltage_step_ = false;
   bool is_ct_failure_ = false;
 };
 

@@ -30,8 +30,8 @@ TEST(BusSecurityTest, SaturationThatCancelsInAThroughFaultDoesNotHideAReversedCt
   expect_no_bus_trip({73062620}, {.has_coincident_cases = true});
 }
 
-TEST(BusSecurityTest, CtFailureJustBeforeASecondFaultTripsNoBus) {
-  expect_no_bus_trip({83016474}, {.has_coincident_cases = true});
+TEST(BusSecurityTest, CtFailureNearASecondInceptionTripsNoBus) {
+  expect_no_bus_trip({83016474, 93028697}, {.has_coincident_cases = true});
   expect_no_bus_trip({82082138}, {});
 }
 
