@@ -33,3 +33,10 @@ then lost none, at a p99 of 0.77 ms. Each figure is one run. The cost is up to 0
 5,400.2 ms, and the master still sent at 5,403.7 ms, before its host killed it. A restart of a running node has no outage, so
 the checker attributed anything after the event to the new process. It also took the send time from whichever record
 came first, which can be a relayed copy. It now takes the earliest, and the time at which the host archived the log.
+
+## An old state passed as a valid measurement
+
+Polling the feed less often made two of its tests fail for a tenth of their start times. After a restart of the stream, a delayed
+batch from before it set the horizon while the replay was incomplete, so the source used an old state for up to 25 ticks. It needs
+reordering between a distributor and a substation. The first guess, two updates for one tick, was wrong. Such a horizon is now
+ignored, and both tests pass for 100 of 100 start times.

@@ -110,6 +110,16 @@ class FeedTest : public testing::Test {
   std::optional<SimulatedEquipment> equipment;
 };
 
+TEST(FeedReceiverTest, IgnoresTheHorizonOfABatchFromBeforeARestart) {
+  FeedReceiver receiver(0);
+  const auto ignore_update = [](const StationUpdate&) {};
+  receiver.on_batch({.first_sequence = 50, .is_restart = true}, {}, ignore_update);
+  receiver.on_batch({.first_sequence = 49, .horizon = Tick{1s}}, {}, ignore_update);
+  EXPECT_EQ(receiver.get_horizon(), Tick{});
+  receiver.on_batch({.first_sequence = 50, .horizon = Tick{1s}}, {}, ignore_update);
+  EXPECT_EQ(receiver.get_horizon(), Tick{1s});
+}
+
 TEST_F(FeedTest, DeliversEveryTickDespiteLossAndReordering) { EXPECT_GT(run_feed(3s), 2900); }
 
 TEST_F(FeedTest, RestartedSubstationReceivesTheCurrentState) {

@@ -14,8 +14,8 @@ bool FeedReceiver::accept_batch(const FeedBatch& batch) {
     return false;
   }
   highest_first_sequence_ = std::max(highest_first_sequence_, batch.first_sequence);
-  if (batch.is_restart) {
-    next_sequence_ = std::max(next_sequence_, batch.first_sequence);
+  if (batch.is_restart && batch.first_sequence > next_sequence_) {
+    restart_sequence_ = next_sequence_ = batch.first_sequence;
   }
   return batch.first_sequence <= next_sequence_;
 }

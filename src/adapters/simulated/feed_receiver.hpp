@@ -32,7 +32,10 @@ class FeedReceiver {
         handle_update(update_);
       }
     }
-    horizon_ = std::max(horizon_, batch.horizon);
+    // The updates before a restart were skipped, so the horizon of a delayed batch of that time does not hold.
+    if (batch.first_sequence >= restart_sequence_) {
+      horizon_ = std::max(horizon_, batch.horizon);
+    }
     return true;
   }
 
@@ -47,6 +50,7 @@ class FeedReceiver {
 
   std::uint16_t stream_;
   std::uint64_t next_sequence_ = 0;
+  std::uint64_t restart_sequence_ = 0;
   std::uint64_t highest_first_sequence_ = 0;
   Tick horizon_;
   Timestamp last_request_at_;

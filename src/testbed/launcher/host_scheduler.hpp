@@ -71,6 +71,9 @@ class HostScheduler {
   HostScheduler(const Plan& plan, const std::vector<NodeId>& host_nodes, const std::vector<int>& cpu_indices,
                 DedicatedCores dedicated = {});
 
+  /// All processes assigned from now on use the default scheduler, unpinned.
+  void disable_realtime() { is_realtime_permitted_ = false; }
+
   HostCapacity get_capacity() const { return capacity_; }
   bool is_dedicated(NodeId node) const { return dedicated_.nodes.contains(node); }
   std::vector<int> get_shared_cpu_indices() const;

@@ -110,8 +110,20 @@ HostScheduler make_scheduler(const RunSetup& setup) {
   return {setup.plan, setup.placement.get_host_nodes(setup.host_index), cpu_indices, std::move(dedicated)};
 }
 
+/// Between machines, a real-time master starves the kernel threads that carry its host's network traffic. With enough
+/// cores it does not need that priority; see journal/many-machines.md.
+bool is_large_master_host(const RunSetup& setup) {
+  constexpr std::size_t kMinCoreCount = 4;
+  return setup.is_distributed() && get_cpu_affinity().size() >= kMinCoreCount &&
+         std::ranges::any_of(setup.placement.get_host_nodes(setup.host_index),
+                             [&](NodeId node) { return get_node(setup.plan, node).is_master; });
+}
+
 void adapt_to_host(RunSetup& setup) {
   setup.scheduler = make_scheduler(setup);
+  if (is_large_master_host(setup)) {
+    setup.scheduler.disable_realtime();
+  }
   if (setup.scheduling.master_polling == PollingMode::automatic &&
       count_other_runnable_threads() > std::ssize(setup.scheduler.get_shared_cpu_indices()) / 2) {
     setup.scheduling.master_polling = PollingMode::sleep;
