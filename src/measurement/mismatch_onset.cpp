@@ -115,6 +115,8 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
     const MismatchExplanations explanations =
         explain_mismatch(estimate_last_tick(history, loads, false), closed_breakers, false);
     early_reversals_ |= explanations.is_saturation ? TerminalSet{} : explanations.reversed_cts;
+    // The phasors show the reversal of a load that is under the noise of a tick current.
+    early_reversals_ |= has_inception ? TerminalSet{} : find_reversed_cts(sample);
   }
   if (elapsed <= 1ms) {
     return;

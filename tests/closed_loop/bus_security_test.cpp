@@ -31,7 +31,7 @@ TEST(BusSecurityTest, SaturationThatCancelsInAThroughFaultDoesNotHideAReversedCt
 }
 
 TEST(BusSecurityTest, CtFailureNearASecondInceptionTripsNoBus) {
-  expect_no_bus_trip({83016474, 93028697}, {.has_coincident_cases = true});
+  expect_no_bus_trip({83016474, 93028697, 94028828}, {.has_coincident_cases = true});
   expect_no_bus_trip({82082138}, {});
 }
 
