@@ -105,7 +105,7 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
   const Tick start = fault.window.start;
   for (std::size_t index = 0; index < lookahead_.size() || merge_next_window();) {
     FaultHistory& other = lookahead_[index];
-    if (std::chrono::abs(other.window.start - start) >= fault.catalog->get_area().timing.window_length ||
+    if (std::chrono::abs(other.window.start - start) > fault.catalog->get_area().timing.window_length ||
         is_subsequent_fault(fault, other) || is_subsequent_fault(other, fault)) {
       break;
     }
