@@ -80,10 +80,58 @@ Waiting 20 ms longer would only relabel the twins whose CT recovers just after t
 Trips with two failed instruments rose, because ruling out single failures says nothing about two.
 
 It has not fully converged. Four fresh rounds of 408,000 to 510,000 cases, each after the previous round's fixes, found 9, 4, 6
-and 1 healthy trips. Not fixed are feeder twins in which a CT recovers or fails just after the trip (40051966, 40193530, 42107418, 52071925,
+and 1 healthy trips. Not fixed at that point were feeder twins in which a CT recovers or fails just after the trip (40051966, 40193530, 42107418, 52071925,
 60018223, 63060062), mismatches that began with two failures of which one had ended (40169848, 62055470, 62145884), and the coincident
 case 73062620: a CT reverses 1 ms before a second fault on its line, while the first fault saturates CTs. The onset test wrongly
-rules out the reversal there; the exact cause was not traced.
+rules out the reversal there; see [below](#second-round).
 
 Campaign seed 3007011 showed another defect: two open CTs passed for a bus fault under the pickup, and that verdict tripped
 the bus on a later line fault. A steady verdict is now withdrawn when the mismatch grows.
+
+## Second round
+
+Each case was traced by printing the onset's and the last cycle's explanations at each tick. "Storm" is the refused bus faults of
+the 680 above, 43 at the start. Every case also trips the rule that preceded this round.
+
+| Case | Cause | Change | Storm |
+|---|---|---|---|
+| 73062620 | Two CTs of a through fault were saturated alike, so the bus stayed balanced. The 70% allowance was taken of their reduced readings, and the second fault then reversed one of the currents. | Test the reversal against the polygon of all CTs with an earlier overcurrent | 55, with the next two changes in their first form |
+| | | Only if two CTs had one in the same phase (kept) | 43 |
+| 40169848, 62055470 | An open CT explained the first ticks, which ruled out the other CT's reversal; the open one then recovered. | Void the onset's result if a CT that read 0 now conducts | 51 |
+| | | Only if it also conducted before the onset (kept) | 43 |
+| 62145884 | Two reversed CTs of three read like a reversal of the third. | Void the onset's result if it leaves any reversal (kept) | 43 |
+| 83016474 | An earlier fault's saturation took effect 1 ms after the second inception, so only one tick fitted the reversal. | Keep a reversal that fits a tick before the voltage step: no effect on the case | |
+| | | Keep one that fits any tick: missed faults rose from 21 to 31 of 280 with `--fourier` | |
+| | | The same, only if the mismatch preceded the voltage step (kept): 21 of 280 | 43 |
+| 82082138 | An earlier fault's voltage ramp hid that a feeder's CT opened 2 ms before the inception. | Test the change of the voltage's trend too (kept) | not run alone |
+| 93028697 | Saturation at the second inception, in a bolted fault, where the resistance test is vacuous. | Wrong guess: the earlier step was divided between two ticks. No effect on the case. | |
+| | | Void the tentative result in a bolted fault after any earlier step | 54 |
+| | | Unless the mismatch is constant (kept) | 45 |
+| 94028828 | A reversed load of 0.09 pu is under the tick noise, and the fault saturated the CT at once. | Keep a reversal that the phasors fit before the voltage step (kept) | 45 |
+
+The constancy test relies on the decay of saturation. A CT whose loss the knee holds constant would pass it; no sweep has shown one.
+
+| `--bus-only`, the same cases before and after | Healthy trips | With two failures | Missed, no failure | Missed, with a failure |
+|---|---|---|---|---|
+| 104,000 from 82000000 | 1 and 0 | 222 and 203 | 293 and 299 | 10,518 and 10,732 |
+| 24,000 with `--fourier` from 84000000 | 0 and 0 | 69 and 64 | 150 and 162 | 2,521 and 2,588 |
+
+The 12 further misses with `--fourier` are single faults (45 before, 57 after); without it, single misses stayed at 53.
+
+The coincident sweep has not converged: four fresh rounds of 104,000 cases, each after the previous round's fixes, found 2, 2, 2
+and 1 healthy trips. These remain:
+
+- 94002663 and 95100885. The simulator renews an earlier fault's saturation once a cycle from the present current, so a new fault
+  current can be distorted in under the 4 ms that the onset test assumes. Remanence does that to real CTs. Three of the changes above
+  close only variants of this.
+- 93002461. A fault at 1.6% of a parallel circuit leaves 0.004 pu in quadrature, which is within the exemption's tolerance.
+- 83068205, another feeder twin whose CT recovers after the trip.
+
+With the sweep's comparison ended at the trip, 40193530 and 63060062 equal an ordinary fault. The comparison was left as it is.
+
+### Storm refusals were not reduced
+
+At 70 ms, most refused faults have a terminal that feeds a third to two thirds, and no usable onset. A third onset result, with
+the polygon for every earlier overcurrent and valid after a rise of current, gave 40 instead of 43, or 41 with the 70% allowance too,
+and one refused line fault. It was dropped. Tripping once the other fault has cleared was not built: the settled
+currents still fit a reversed CT with saturation, and only a time limit on saturation would separate them.
