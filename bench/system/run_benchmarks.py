@@ -138,7 +138,9 @@ def compare_with_etcd(program: Path, runs: Runs, output_directory: Path) -> str:
 
 def measure_ingest(program: Path, run_count: int) -> str:
     """Raises CalledProcessError if the master drops a frame or misses a fault."""
-    receivers = {"socket": [], "receive ring": ["--receive-ring"]} if os.geteuid() == 0 else {"socket": []}
+    receivers: dict[str, list[str]] = {"socket": []}
+    if os.geteuid() == 0:
+        receivers["receive ring"] = ["--receive-ring"]
     output = "".join(f"- {name}, {subprocess.check_output([program, *options], text=True)}"
                      for _ in range(run_count) for name, options in receivers.items())
     rows = []
