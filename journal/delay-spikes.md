@@ -54,6 +54,9 @@ was 8 to 11 ms with both builds.
 
 ## Side effects
 
+On real machines, long grants left only 3 of 24 faults on time through a kill, against 10 before. A holder's failure now
+clears the second tier; [many-machines.md](many-machines.md) has those runs and the storms.
+
 A planned handover assumed that grants end one margin after they arrive. It now starts from the end of the grants held.
 
 Planned handovers became more frequent in the overloaded simulations (94 against 26), because the holder's queue is the

@@ -40,7 +40,7 @@ round, on the running system, 480 faults compared one by one with the unpacked r
 | The same with a voltage threshold of 0.0006 | 67,000 | 3 |
 | Low-pass, coarse thresholds, sensitive rise on terminals that are not reverse | 51,400 | 17 |
 | The same, and any movement of 0.03 on those terminals | 55,200 | 3 |
-| **Per tick: voltage falls 0.001; current moves 0.012, or rises 0.012 if reverse** | **49,900** | **0** |
+| Per tick: voltage falls 0.001; current moves 0.012, or rises 0.012 if reverse (kept until 0.2.0) | 49,900 | 0 |
 
 More sensitivity did not help; looking at the right quantity did. The datagram rates of this table are derived from the runs'
 total datagram counts. Flag changes, bus faults, breaker failures and zones with a trip delay are always urgent, since timers
@@ -48,6 +48,46 @@ decide them.
 
 The rule is empirical. A fault that builds up by less than the thresholds, or is unmasked by another fault's clearing while
 its own currents fall, can wait up to `max_frame_hold_ms` (6 ms). That never changes the decision.
+
+## The burst at inception
+
+That rule looked only at the mean. Counted by kind in a simulated storm of 120 substations, the holder exchanged, a second:
+
+| Received | | Sent | |
+|---|---|---|---|
+| Frames | 52,400 | Bids | 9,800 |
+| Grants | 9,800 | Heartbeats | 2,400 |
+| Appointments | 1,200 | Nominations | 1,200 |
+| Acknowledgements | 700 | Commands with their copies; relay requests | 670; 670 |
+| All else | 900 | All else | 800 |
+
+Over 10 ms it received 127,000 a second at p99, because most of the area is urgent for the whole cycle in which a fault
+builds up. Only frames matter, then. But a strong fault is decided in its first ticks, and a slow one is resistive, which
+shows at any distance as a voltage that lags. I replayed rules on that storm's measurements and on 10,434 frames that
+decisions rested on, from storms with added faults of 50 to 200 ohm and saturated CTs. The replay ignores the size limit
+of a datagram, which adds about 10,000 a second.
+
+| A frame is urgent if | Datagrams/s, mean | p99 over 20 ms | Decisive frames held |
+|---|---|---|---|
+| The rule above | 42,000 | 96,000 | 63 |
+| It holds, and a slope changed in the last 5 ticks (same thresholds) | 40,500 | 90,000 | 82 |
+| A voltage lags, steps or is low, or a forward current rises | 32,200 | 63,000 | 55 |
+| Or a current's slope changed in the last 2 ticks | 33,500 | 65,000 | 19 |
+| **Or a voltage's slope did** | **34,200** | **66,000** | **10** |
+
+The second row failed because differencing twice doubles the noise. I had assumed that the old rule held no decisive frame;
+the larger sample shows that it did, mostly at an end that barely sees the fault. The thresholds that were built are a
+little higher than those of the last row, and follow a random search on the same data. On eight fresh seeds, each fault
+compared with the unpacked run:
+
+| Rule | Storm faults delayed, of 2,878 | Mean delay | Added faults delayed, of 600 | Mean delay |
+|---|---|---|---|---|
+| Old | 13 | 0.023 ms | 28 | 0.17 ms |
+| New | 1 | 0.006 ms | 14 | 0.07 ms |
+
+The longest delay in the storms was 16 ms with either rule, more than a frame is held; it was not traced. All of this uses the
+simulator's linear filter ramp. A Fourier estimator's slope changes throughout the ramp, so its burst will shrink less; that was
+not measured. What remains is mostly bytes: the largest substations fill a datagram every tick or two.
 
 ## Continuations
 
@@ -68,25 +108,12 @@ simulation, 60 substations, 200 faults for each of three seeds, all on time:
 
 It costs 47% more bytes and gains nothing: the next tick completes the same decision, and arrives no later than the repeat.
 
-## Not built
+## A second socket
 
-A second socket for urgent traffic. Urgent datagrams carry their own DSCP, but share the socket. Between VMs the queue
-forms in the host's network path, before any socket: [the command trace](many-machines.md) found 0.18 ms at the median
-from the kernel's receipt of a frame to the command, while grants took 13 ms to reach the kernel around the missed
-faults. A second socket could shorten only the former. That is an inference; the socket itself was not measured.
+`bench/hosts/urgent_socket.patch` opens a second socket on the master's port. A socket filter steers datagrams with the
+urgent DSCP to it, and the master reads it first. The patch also makes the emulator keep the DSCP, which it otherwise drops.
 
-## Holding weakly urgent frames in an overload
-
-At 200 faults a second nearly every tick is urgent, and each datagram costs the sender, the link emulator and the master 24 us
-together. So a prototype let a substation whose recent share of urgent ticks exceeded a limit hold an urgent frame, unless it was
-a strong one. One simulated storm of 400 faults in 360 substations, compared fault by fault:
-
-| Share | Hold, ticks | Strong: voltage falls, or forward current rises, pu a tick | Datagrams, thousands | Faults delayed |
-|---|---|---|---|---|
-| **Never** | | | 1,394 | 0 |
-| 0.6 | 2 | 0.003, 0.03 | 1,295 | 4 |
-| 0.6 | 2 | None | 1,253 | 28 |
-| 0.3 | 2 | 0.01, 0.03 | 1,123 | 10 |
-| 0 | 6 | None | 957 | 70 |
-
-Every variant delays decisive frames for a small saving, so none was kept.
+On 122 machines it had 1,945 of 2,000 faults on time against 1,901, and led in four of [five pairs](many-machines.md). It
+stays a patch because that gain is not attributable. In three pairs the bare probe, which uses neither the socket nor the
+DSCP, was also late less often (0.3 against 0.6%). In the other two, no miss without the patch was due to the master's backlog, which is
+all that a second socket can shorten. It is worth trying where a master is short of processor time.

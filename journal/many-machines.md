@@ -117,8 +117,8 @@ a master that hears no majority for 25 ms sends probes. `bench/hosts/longer_bidd
 worse in three of three alternated pairs, and was not kept. A trace of the masters' states showed why it could not help:
 of 119 misses without an immediate command, a master was bidding in 117, and in 76 a witness was granting it. The
 witnesses' answers took a median of 13 ms to arrive at those times. So the holder's grants end before it receives them,
-and releasing its staged decision takes two more hops, through a witness, for which this network leaves no time. Not
-tried: witnesses that send grants to the substations throughout a fault, and a smaller burst of frames at inception.
+and releasing its staged decision takes two more hops, through a witness, for which this network leaves no time. The
+remedies are [below](#longer-grants-a-smaller-burst-and-the-scheduler).
 
 **Core placement: no clear gain.** A master's tunnel used over two cores, and the master can be pinned under SCHED_FIFO
 to a core that takes the tunnel's interrupts. *Fixed cores* put it and its emulator on two that take none. The first
@@ -133,6 +133,69 @@ Each of the 34 violations of P6 is a breaker-failure stage that starts 120 ms af
 of 54 to 325 ms. The 5 of P1 are logged executions with delays of 364 to 424 ms. Why that host queued is unknown.
 
 The launcher now measures this delay; see [testbed-errors.md](testbed-errors.md).
+
+## Longer grants, a smaller burst and the scheduler
+
+Four builds from 4791c53 were run in turn, each adding one change: *old* lacks both [longer grants](delay-spikes.md) and
+repeated first frames, *grants* has them, *burst* adds the [narrower urgency rule](frame-packing.md), and *socket* a second
+socket. Each cell is one storm of 400 faults with settings 2 / 4 / 7: faults on time, and in brackets the share of late
+probes. Each column is one seed. The last three ran on a second set of machines, and one substation's record was not
+collected, so the checker calls them invalid. No run in this section had a violation.
+
+| Build | Masters under SCHED_FIFO | | Default scheduler on the masters' hosts | | |
+|---|---|---|---|---|---|
+| Old | 362 (0.7) | 369 (1.2) | 355 (0.6) | 371 (0.5) | 324 (0.8) |
+| Grants | 391 (1.3) | 372 (0.6) | 360 (0.7) | 381 (0.4) | 320 (1.2) |
+| Burst | 379 (1.1) | 373 (1.1) | 383 (0.6) | 389 (0.5) | 377 (0.7) |
+| Socket | 388 (2.3) | 388 (1.6) | 392 (0.3) | 388 (0.4) | 389 (0.3) |
+| Burst, under SCHED_FIFO | | | 377 (1.7) | 357 (4.6) | 343 (4.8) |
+
+Over the five seeds, misses for lack of authority fell from 163 to 59 with longer grants, but on the slower second set the
+master's backlog took their place. The smaller burst then cut those from 61 to 16. Under SCHED_FIFO it gained nothing, and
+did not improve the probe, which I had expected it to.
+
+**The scheduler.** A FIFO master uses 60% of a core, and the tunnel's threads were often seen on the same one. Leaving FIFO had
+earlier "helped the probe and not the faults", presumably because lapses hid the gain. It now won three of three pairs, and
+took 2 to 7 ms off the mean latency from inception, so the launcher now does it; the measured runs dropped the
+real-time privilege instead. Doing the same on the witnesses' hosts (387) or
+on all hosts (371) was no better than the 389 and 377 of those seeds; on the masters' alone that later build gave 385.
+
+Single runs on the first seed and set of machines:
+
+| Variant | Settings | On time | Probes late |
+|---|---|---|---|
+| Burst | 0.5 / 1.25 / 3 | 368 | 1.7% |
+| Burst | 1 / 2.5 / 5 | 389 | 0.8% |
+| Burst | 2 / 20 / 25 | 390 | 1.3% |
+| Burst, kept off the two cores with the tunnel's interrupts (two runs) | 2 / 4 / 7 | 363, 358 | 3.8%, 3.1% |
+| The same, and lapses without a decision also raise the smallest margin (not kept) | 2 / 4 / 7 | 363 | 3.8% |
+| The same | 1 / 2.5 / 5 | 360 | 3.1% |
+| The same with the default scheduler | 2 / 4 / 7 | 391 | 0.6% |
+| The same with the default scheduler | 2 / 20 / 25 | 397 | 0.2% |
+
+**Kills.** The failure scenario, with 800 faults and 24 kills; the first two rows have another seed and SCHED_FIFO:
+
+| Build | Settings | On time | Through a kill |
+|---|---|---|---|
+| Old | 2 / 4 / 7 | 676 | 10 |
+| Lapses without a decision count, and a failure clears nothing | 1 / 2.5 / 5 | 687 | 3 |
+| Old | 2 / 4 / 7 | 691 | 10 |
+| 656bbc3 | 2 / 4 / 7 | 749 | 10 |
+| 656bbc3 | 1 / 2.5 / 5 | 739 | 7 |
+| 656bbc3 | 0.5 / 1.25 / 3 | 725 | 6 |
+
+The second row is the price of long grants, and is why a holder's failure now clears the second tier. Shorter timers
+did not help, so nothing tried here improves a handover on this network.
+
+## 1,432 processes on 521 machines
+
+To afford more machines I gave the coordinator four cores instead of eight. That was probably the mistake: the grid simulator fell
+303 ms behind after 8 s, which ends a run, and there was no budget for another. Until then 94.6% were on time, and only 6 of
+128 missed decisions lacked authority, against 261 of 589 on 593 machines. The 26 that a substation received in time and
+did not execute were not traced.
+
+A rehearsal with 20 substations, witnesses included, on one four-core host had 5 to 25 of 100 faults on time with any build, and
+lost up to 24% of the probes.
 
 ## A lost control connection
 
