@@ -14,11 +14,11 @@ repeated the recordings after a fix in `src/measurement`, and a third extended t
 | P3: decisions survive, unchanged | A kept disk loses no entry. A decision that any answer showed as saved is in every later complete answer and in both final logs, unless both disks were replaced at once. |
 | A returning node catches up before it answers | A master that restarted while its peer was down never answers `complete: true`. |
 | P4: on time, or reported | No execution past its deadline. The deadline starts at most 50 us after the captured delivery of the evidence, also during pauses. `wabp decisions` lists every fault, reclose and due breaker-failure stage, as `on_time` only if every necessary breaker accepted. |
-| P5: one holder | Every command and release follows the delivery, to that node, of a quorum's grants for that instant. The masters' claims never overlap. |
+| P5: one holder | Every command and release follows the delivery, to that node, of a quorum's grants for that instant. The masters' claims never overlap, nor do one witness's grants to the two. |
 | P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. No failed instrument is an excuse. Drift is one for 0.65 s after it exceeds 0.5 ms, and those trips are counted. |
 | Blocks and shadow mode survive failover and lost disks | No trip of the area, zone or breaker between a confirmed order and its reversal, and no inhibited command at any other time or target. |
 | Orders need an operator's key and are audited | An order with an unknown key fails and has no effect. `wabp audit` lists it and each confirmed order, unless both disks were replaced at once. |
-| `wabp status` and `wabp decisions` are true | The named holder claimed that epoch within 0.5 s. The last status lists the orders in force. A clock step and a master's stalled disk raise their alarm within 1.2 s. Every listed execution took place. |
+| `wabp status` and `wabp decisions` are true | The named holder claimed that epoch within 0.5 s. The last status lists the orders in force. A clock step and a master's stalled disk raise their alarm within 1.2 s. Every listed execution took place. A dead substation's zones are listed as unprotected within 0.5 s. The CSV export, and `wabp explain` for up to 30 rows, agree with the JSON rows. |
 | `report.json` is true | Each fault's outcome, epoch, `saved` and two latencies (to 50 us) equal the script's own. |
 
 ## Method
@@ -37,9 +37,9 @@ rule.
 
 The scenarios in `tools/audit/scenarios/` cover kills mid-decision, a standby 6 ms slower, all five disk modes, both
 masters at once, pauses, cuts, 40% loss, three of five witnesses lost, clock steps, stalled and full disks, tie lines, a
-stuck breaker, orders across failover, failed CTs and VTs around line and bus faults, floods and clock drift. The host was overloaded throughout, so late faults were not counted as defects.
+stuck breaker, orders across failover, failed CTs and VTs around line and bus faults, floods, clock drift, outages of a whole area, delay spikes and the replacement of every substation's process. The host was overloaded throughout, so late faults were not counted as defects.
 
-To show that it can fail, every `check` also alters up to 30 recorded values one at a time, such as an epoch, a record
+To show that it can fail, every `check` also alters about 25 recorded values one at a time, such as an epoch, a record
 or a deadline, and demands a new violation from each. All were caught. The check of returning masters failed on
 defect 1 below.
 
@@ -244,7 +244,77 @@ breached P4 in two ways.
 | The product's checker found an unreported fault, which the script did not flag. Both ends stalled for about 1 s while both masters lost power. | The product, at one end: a substation dropped a second measurement gap while it was still logging the first. The other end's silence was not explained. |
 
 50 simulations missed the second finding. It appeared with both masters down throughout and two pauses of every substation 10 ms
-apart, and disappeared without the branch that dropped the gap. `7e00fb7` fixes it; that commit was read but not recorded.
+apart, and disappeared without the branch that dropped the gap. `7e00fb7` fixes it.
+
+The model that led the development, not an independent one, then ran the script on `7e00fb7`. None of the 12 scenarios had a violation,
+but `floods` and `full_area` were invalid runs, because the link emulator overflowed. `two_areas` was recorded again after a timeout.
+
+## Third review of the checker
+
+Every change since `231dbe8` (release 0.2.0) to the checker, the campaign, the failure sweep's labels, the audit and existing tests.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `404e3b1` | A trip signal that the testbed delayed makes the run invalid | Sound. It excuses only a breaker-failure stage of that breaker after its timer's expiry, and then gives exit status 3, never 0. |
+| `404e3b1` | An action between a restart event and its execution need not be logged | Sound. It ends at the recorded time of the kill, and after 1 s at most. |
+| `bb97ff0` | The audit collapses a flood's batched copies | Sound. It removes only exact repetitions. |
+| `f1872eb` | A breaker-failure stage is due only if the breaker carried current | Sound. It replaces a wider guess with the simulator's current. Records of 0.2.0 lack that current and get no exemption. |
+| `f1872eb` | A restarted substation's refusal of an interval reports every fault in it | Hid P4 violations. In a scripted record the holder and both ends ignored a fault, and a restart of the standby and one end 6 s later turned exit status 1 into 0. A campaign's healing restarts nodes in just that way. |
+| `566be54` | The interval counts only if both masters and every end failed | Too strict, although the review had proposed it: 7 of 300 simulated outages of every node had a false P4. In each, a master had restarted while all substations were down. |
+| `f1023e0` | It also counts if no substation could measure the fault, or the nodes had just restarted | Sound. None of the 300 has a violation; 3 are invalid runs. |
+| `e3cf1e2` | Restarted masters keep their 1 s allowance until the area has a holder | Sound: it gives a `miss_cause` only if neither master is able. It also affects `path_delay_ms` of those misses. |
+| `8839288`, `77b8cb5`, `603edd3` | The sweep's label `trip_with_two_failures`, and its new case families | Stricter: those buses were not judged before. `--fourier` adds a DC offset only to cases without a failed instrument. |
+| `5cb6072`, `ac69668` | The ingest benchmark queues 8 ticks, not 4, from connected sockets | Its pass condition is unchanged. Its rates are comparable only with a baseline that runs the same benchmark. |
+
+The other changes to tests add cases or follow a changed interface. The last commit reviewed is `8a6ed22`.
+
+### Compatibility with 0.2.0
+
+26 simulated run records of 0.2.0 gave the same exit status, and its logs and configurations opened. `wabp plan --verify` rejected an
+untouched plan of 0.2.0 for its missing `has_source`, and the upgrade test wrote that key for daemons that reject it. Both are fixed.
+
+Mixed releases broke no promise, but lost trips: each substation reruns its own fault rule on the one tick that the master chose.
+The table counts the line faults on time, in one run each on real processes and a loaded host, at about `a844e7a`.
+
+| Masters | Substations | Sampled Values, of 60 | Simulated source, of 140 |
+|---|---|---|---|
+| 0.2.0 | 0.2.0 | 60 | 140 |
+| New | New | 60 | 140 |
+| 0.2.0 | New | 5 | 135 |
+| New | 0.2.0 | 59 | An invalid run |
+| New (`78b2b23`) | 0.2.0 | 59 | 136 |
+
+The documented order is therefore masters first. Even so, the upgrade test from 0.2.0 missed a fault in 3 of 6 runs at `78b2b23`.
+
+## Sixth pass
+
+Three scenarios were added (`area_outages`, `delay_spikes`, `replacements`), and the checks of witnesses' grants, unprotected zones and
+exports. Trial recordings found two wrong answers, which `e413205` fixes:
+
+- `wabp explain` answered with another id, time or reason than `wabp decisions` in 9 of 14 recordings. One merged consecutive refusals
+  in ascending order and the other in descending order. Release 0.2.0 does so too.
+- A refused interval vanished from `wabp decisions` if a trip of its zone was within 90 ms of its start. A simulation showed it.
+
+`wabp decisions --from` still omits an interval that began earlier.
+
+The capture itself had made `full_area` overflow: on loopback the kernel copied each packet twice. It now takes only the inbound copy.
+
+All 15 scenarios were then recorded once at `8a6ed22`, in 5.4 minutes on a shared 32-core VM. Every run was valid and every capture
+complete. Neither the script nor the product's checker found a violation of P1 to P6.
+
+| Scenarios | Datagrams | Answers | Faults | On time | Late | Refused or inhibited | Mutations caught |
+|---|---|---|---|---|---|---|---|
+| The other 13 | 9,508,028 | 2,574 | 1,177 | 1,035 | 14 | 128 | all 333 |
+| `floods` | 534,912 | 160 | 81 | 81 | 0 | 0 | all 23 |
+| `full_area` | 1,054,504 | 94 | 120 | 83 | 29 | 8 | all 25 |
+
+`full_area` had host stalls of up to 475 ms, and its link emulator was 87 ms late at p99; 28 of its misses have no injected cause. A
+trial recording at `78b2b23` had 111 faults on time.
+
+The script's exit status was 1, for one wrong answer that is still open. In `operator_orders` a line tripped on time at both ends. The
+disks of one end and of both masters were then replaced, and `wabp decisions` called the trip `late`, `not_received` by that end. It should
+be `unconfirmed`: the history takes a substation's merged log as proof even if that log began after the fault. The check first demanded the
+lost execution itself. It now accepts `unconfirmed` there, and still fails on this recording.
 
 ## Promises that the audit does not check
 
@@ -252,11 +322,11 @@ apart, and disappeared without the branch that dropped the gap. `7e00fb7` fixes 
 |---|---|
 | P4's 15 ms whenever a master is reachable, and every other figure of speed or memory | The capture overloads the host. It checks only that lateness is reported. |
 | The deadline starts at the first sufficient frame; a substation reruns the rule and verifies each MAC; forged, replayed and stale datagrams are dropped | It neither evaluates the rule nor sends datagrams. It checks the deadline against the executed tick. |
-| A restarted witness waits out its grants; dead witnesses are replaced within 1 s; a planned handover has no gap | Only their effect on P5 is checked. |
+| Dead witnesses are replaced within 1 s; a planned handover has no gap | Only their effect on P5 is checked. |
 | A refusal names the right reason and substations | Only that a refusal exists. |
 | Frame rates, DSCP classes and the limit on held frames | Not decoded. |
-| Unprotected zones and the other alarms in `wabp status`; `wabp explain`, CSV and COMTRADE exports, metrics, the live page, HTTP tokens | Not queried or not compared. |
-| Trip delays; replacement of keys, settings and programs in a storm; Sampled Values, GOOSE and COMTRADE equipment; several machines | No scenario. |
+| The other alarms in `wabp status`; the frames and rule values of `wabp explain`; COMTRADE exports, metrics, the live page, HTTP tokens | Not queried or not compared. |
+| Trip delays; replacement of keys and settings in a storm; a saturated master; the receive ring; Sampled Values, GOOSE and COMTRADE equipment; several machines | No scenario. |
 
 ## Open after the third pass
 

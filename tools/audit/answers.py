@@ -176,8 +176,11 @@ def check_exports(history: History) -> Iterator[str]:
         expected_names = {history.description.node_names[entry.substation] for entry in history.executions
                           if entry.window == parse_window(row) and entry.verdict == EXECUTED}
         differences = {key: explanation.get(key) for key, value in row.items() if explanation.get(key) != value}
-        if differences or not executed_names >= expected_names:
-            yield f"the explanation of {row['id']} has {differences} and the executions {executed_names}"
+        if differences:
+            yield f"the explanation of {row['id']} differs from its row in {differences}"
+        may_be_lost = row["outcome"] == "unconfirmed" and were_both_disks_replaced(history, parse_window(row))
+        if (omitted_names := expected_names - executed_names) and not may_be_lost:
+            yield f"{row['id']} is explained as {row['outcome']}, without the executions at {omitted_names}"
 
 
 def check_report(history: History) -> Iterator[str]:
