@@ -87,11 +87,16 @@ std::set<NodeId> find_targets(const FaultHistory& fault, const FaultFacts& facts
   return targets;
 }
 
+/// Without a master's entry for the decision, the acknowledgements that the masters had logged are lost too.
+bool is_unreceived(const FaultHistory& fault, NodeId target) {
+  return fault.merged_substations.contains(target) && !fault.get_entries<DecisionEntry>().empty();
+}
+
 void add_missing_target(const FaultHistory& fault, NodeId target, const TargetResult* rejection, OrderedJson& summary) {
   summary["missing_substations"].push_back(fault.catalog->get_node_name(target));
   if (rejection != nullptr) {
     summary["reason"] = get_name(rejection->verdict);
-  } else if (fault.merged_substations.contains(target) && summary["reason"].is_null()) {
+  } else if (is_unreceived(fault, target) && summary["reason"].is_null()) {
     summary["reason"] = "not_received";
   }
 }

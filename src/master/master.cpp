@@ -30,7 +30,6 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       cache_warmer_(config.area.timing, refusals_, authority_),
       started_at_(start.time),
-
       now_(start.time) {}
 
 void Master::update_clock(const ClockReading& clock) {

@@ -52,6 +52,15 @@ TEST_F(History, MissingAcknowledgementIsUnconfirmedUntilTheBreakerLogIsMerged) {
   EXPECT_EQ(list_faults()[0]["reason"], "not_received");
 }
 
+TEST_F(History, MissingAnswerStaysUnconfirmedOnceBothMastersHaveLostTheirEntries) {
+  CommandEntry far_end = make_command_entry(100);
+  far_end.substation = NodeId{999};
+  LogContents log{.entries = {far_end}};
+  log.merged_ticks[kSubstation] = Tick{100ms};
+  write_logs(log, {});
+  EXPECT_EQ(list_faults()[0]["outcome"], "unconfirmed");
+}
+
 TEST_F(History, RefusalIsHiddenUntilItIsFinal) {
   RefusalEntry pending = make_refusal_entry(kSubstation, 100);
   RefusalEntry from_wrong_clock = make_refusal_entry(kSubstation, 900);
