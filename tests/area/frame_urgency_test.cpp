@@ -5,11 +5,11 @@
 namespace wabp {
 namespace {
 
-/// Returns the holder's decision when it loses the first `loss_count` datagrams of each substation after inception.
+/// Returns the holder's decision when it loses the first `loss_count` copies of each picked-up frame.
 DecisionEntry decide_with_loss(int loss_count) {
   AreaHarness harness("[[event]]\nat_ms = 400\naction = 'fault'\ntype = 'abc'\n");
   const NodeId holder = harness.get_holder();
-  std::map<NodeId, int> datagram_counts;
+  std::map<std::pair<NodeId, Timestamp>, int> copy_counts;
   harness.alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
     bool is_picked_up = false;
     Message message;
@@ -18,7 +18,7 @@ DecisionEntry decide_with_loss(int loss_count) {
                                           &TaggedRecord::record);
     }
     const DatagramHeader header = decode_header(datagram).value();
-    if (is_picked_up && header.receiver == holder && datagram_counts[header.sender]++ < loss_count) {
+    if (is_picked_up && header.receiver == holder && copy_counts[{header.sender, header.sent_at}]++ < loss_count) {
       datagram.clear();
     }
   };
@@ -26,9 +26,9 @@ DecisionEntry decide_with_loss(int loss_count) {
   return harness.read_entries<DecisionEntry>(holder).at(0);
 }
 
-TEST(FrameUrgency, LossOfTheFirstFaultFrameDoesNotDelayTheDecision) {
+TEST(FrameUrgency, LossOfOneCopyOfEachFaultFrameDoesNotDelayTheDecision) {
   EXPECT_EQ(decide_with_loss(1).evidence_at, decide_with_loss(0).evidence_at);
-  EXPECT_GT(decide_with_loss(8).evidence_at, decide_with_loss(0).evidence_at);
+  EXPECT_GT(decide_with_loss(2).evidence_at, decide_with_loss(0).evidence_at);
 }
 
 /// Returns the urgency of each tick while the voltages of a substation with one bus move by `step` for a cycle.
