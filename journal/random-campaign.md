@@ -128,3 +128,25 @@ showed the timer running, and under 0.01 pu through the stuck breaker from 60 ms
 had guessed such a loss of current from a bolted fault at the same substation, and this run had none. Widening the guess would have
 excused real misses. The grid simulator now records when the stuck breaker has no current, and the guess is gone. Of 200 aimed runs, 5
 had the false finding before and none after.
+
+## The first clean campaign
+
+| Commit | First seed | Faults | Failed runs | Findings |
+|---|---|---|---|---|
+| 2614d2b | 1,105,000 | 1,011,376 | 1 of 5,736 | P6: a reversed CT during four faults (1110182) |
+| 6cdf51a | 1,205,000 | 1,009,806 | 1 of 5,759 | The checker's error above |
+| 13e3429 | 3,000,000 | 1,004,908 | 2 of 5,621 | P6: a bus, when a CT had opened behind another open CT (3007011). Recovery: a bolted fault near a line's end was refused (3014058). This checker accepted every refusal of an interval (final-refusals.md), so it could miss unreported faults. |
+| 8a6ed22 | 4,000,000 | 1,016,841 | 0 of 5,862 | |
+
+The classes without a holder failure had no miss in small areas at 9e14047, apart from `storm`, and have 2 to 4 each at 8a6ed22. The three that
+were examined are single faults near a line's end that the rule refuses. The stricter CT check is the likely cause.
+
+Two more generators used only the basic scenario keys and repaired nothing. Neither found a wrong trip or an unreported fault.
+
+| Scenarios, with `--strict` | Runs | Misses without an injected cause |
+|---|---|---|
+| 34 written ones, 55 seeds each | 1,870 | 5: a holder crash in an area of 6 substations (3), and a storm with half of the substations dead (2) |
+| Both masters killed and restarted in a storm | 15 | 4. The checker took a master that decided before its first grant as recovered. After that fix 1 of 25: a restarted holder refused what its peer decided. |
+| A holder crash with every path at 9 ms | 15 | 15. The holder's grants outlast the deadline. The checker was left as it is. |
+| Random, at e3cf1e2 | 1,499 | 14, of which 8 on buses |
+| Random, after the changes to the bus rule | 1,000 | 8, of which 2 on buses |
