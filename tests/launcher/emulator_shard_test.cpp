@@ -120,7 +120,7 @@ TEST_P(EmulatorShardTest, DeliversToAMasterAheadOfABacklogToSubstations) {
   DeliveryLog log;
   shards.front().poll_socket(read_system_time(), {}, reports);
   shards.front().send_due_datagrams(read_system_time() + 1s, log);
-  for (std::size_t index = 0; index < BatchSender::kMaxBatchSize; ++index) {
+  for (std::size_t index = 0; index < DatagramSender::kMaxBatchSize; ++index) {
     receive_datagram();
   }
   EXPECT_TRUE(std::ranges::equal(receive_datagram().bytes, make_test_datagram(substation, masters[0], Frame{})));
@@ -128,7 +128,7 @@ TEST_P(EmulatorShardTest, DeliversToAMasterAheadOfABacklogToSubstations) {
 
 TEST_P(EmulatorShardTest, DeliversTheFirstDatagramAfterItsReceiverWasDown) {
   const SocketAddress address = UdpSocket(std::move(master_socket)).get_local_address();
-  DeliveryQueue queue(BatchSender(substation_socket, address), 1);
+  DeliveryQueue queue(DatagramSender(substation_socket, address), 1);
   DeliveryLog log;
   const std::vector<std::uint8_t> bytes{1, 2, 3};
   queue.push_datagram({}, {address}, bytes);

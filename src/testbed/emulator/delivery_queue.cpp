@@ -4,7 +4,7 @@
 
 namespace wabp {
 
-DeliveryQueue::DeliveryQueue(BatchSender sender, std::size_t initial_capacity)
+DeliveryQueue::DeliveryQueue(DatagramSender sender, std::size_t initial_capacity)
     : sender_(std::move(sender)), slots_(initial_capacity) {
   for (OutgoingDatagram& slot : slots_) {
     free_slots_.push_back(&slot);

@@ -7,7 +7,7 @@
 #include <tuple>
 
 #include "core/static_vector.hpp"
-#include "testbed/emulator/batch_sender.hpp"
+#include "testbed/emulator/datagram_sender.hpp"
 #include "testbed/emulator/emulator_messages.hpp"
 
 namespace wabp {
@@ -22,7 +22,7 @@ struct DeliveryLog {
 class alignas(64) DeliveryQueue {
  public:
   /// Allocates and touches the memory of `initial_capacity` datagrams. The queue grows past that on demand.
-  DeliveryQueue(BatchSender sender, std::size_t initial_capacity);
+  DeliveryQueue(DatagramSender sender, std::size_t initial_capacity);
 
   /// `bytes` must not exceed kMaxDatagramSize.
   void push_datagram(Timestamp due_at, const Delivery& delivery, ByteSpan bytes);
@@ -45,8 +45,8 @@ class alignas(64) DeliveryQueue {
   std::atomic<Timestamp> next_due_at_{kNever};
   /// Guards the next two members. Held during the system call, which keeps the datagrams' order.
   alignas(64) std::mutex send_mutex_;
-  BatchSender sender_;
-  StaticVector<OutgoingDatagram*, BatchSender::kMaxBatchSize> batch_;
+  DatagramSender sender_;
+  StaticVector<OutgoingDatagram*, DatagramSender::kMaxBatchSize> batch_;
   /// Guards the members below.
   std::mutex heap_mutex_;
   std::deque<OutgoingDatagram> slots_;

@@ -68,12 +68,12 @@ EmulatorShard::EmulatorShard(const ShardContext& context, ShardSettings settings
 void EmulatorShard::create_queues() {
   const auto append_shared_queues = [this](std::size_t count, std::size_t capacity) {
     std::generate_n(std::back_inserter(queues_), count,
-                    [&] { return std::make_unique<DeliveryQueue>(BatchSender(socket_, std::nullopt), capacity); });
+                    [&] { return std::make_unique<DeliveryQueue>(DatagramSender(socket_, std::nullopt), capacity); });
   };
   append_shared_queues(shared_queue_count_, area_.substations.size());
   for (auto& [destination, queue] : exclusive_queues_) {
     queues_.push_back(
-        std::make_unique<DeliveryQueue>(BatchSender(socket_, context_.node_addresses[to_underlying(destination)]),
+        std::make_unique<DeliveryQueue>(DatagramSender(socket_, context_.node_addresses[to_underlying(destination)]),
                                         kDatagramsInFlightPerPath * settings_.sources.size()));
     queue = queues_.back().get();
   }

@@ -1,4 +1,4 @@
-#include "testbed/emulator/batch_sender.hpp"
+#include "testbed/emulator/datagram_sender.hpp"
 
 #include <netinet/udp.h>
 #include <cstring>
@@ -36,7 +36,7 @@ msghdr make_header(OutgoingDatagram& datagram, bool is_connected, MessageStorage
 
 }  // namespace
 
-BatchSender::BatchSender(const UdpSocket& socket, const std::optional<SocketAddress>& sole_destination)
+DatagramSender::DatagramSender(const UdpSocket& socket, const std::optional<SocketAddress>& sole_destination)
     : socket_(socket) {
   if (sole_destination && sole_destination->host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
     const int descriptor =
@@ -47,7 +47,7 @@ BatchSender::BatchSender(const UdpSocket& socket, const std::optional<SocketAddr
   }
 }
 
-std::size_t BatchSender::send_datagrams(std::span<OutgoingDatagram* const> datagrams) const {
+std::size_t DatagramSender::send_datagrams(std::span<OutgoingDatagram* const> datagrams) const {
   std::array<MessageStorage, kMaxBatchSize> storage;
   std::array<mmsghdr, kMaxBatchSize> headers;
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
@@ -67,7 +67,7 @@ std::size_t BatchSender::send_datagrams(std::span<OutgoingDatagram* const> datag
 }
 
 /// Also serves a kernel or a route without UDP segmentation.
-std::size_t BatchSender::send_copies_separately(const OutgoingDatagram& datagram) const {
+std::size_t DatagramSender::send_copies_separately(const OutgoingDatagram& datagram) const {
   std::size_t overflow_count = 0;
   for (std::size_t index = 0; index < datagram.delivery.copy_count; ++index) {
     if (!socket_.send_datagram(datagram.delivery.destination, {datagram.bytes.data(), datagram.size}) &&

@@ -24,13 +24,13 @@ struct OutgoingDatagram {
 };
 
 /// Sends several datagrams with one system call.
-class BatchSender {
+class DatagramSender {
  public:
   static constexpr std::size_t kMaxBatchSize = 8;
 
   /// `socket` must outlive the sender. If all datagrams go to `sole_destination` and that is a loopback address, they
   /// leave from a connected socket instead, which needs no route lookup.
-  BatchSender(const UdpSocket& socket, const std::optional<SocketAddress>& sole_destination);
+  DatagramSender(const UdpSocket& socket, const std::optional<SocketAddress>& sole_destination);
 
   /// Returns the number of datagrams that did not fit into the socket's send buffer.
   std::size_t send_datagrams(std::span<OutgoingDatagram* const> datagrams) const;
