@@ -135,3 +135,10 @@ At 70 ms, most refused faults have a terminal that feeds a third to two thirds, 
 the polygon for every earlier overcurrent and valid after a rise of current, gave 40 instead of 43, or 41 with the 70% allowance too,
 and one refused line fault. It was dropped. Tripping once the other fault has cleared was not built: the settled
 currents still fit a reversed CT with saturation, and only a time limit on saturation would separate them.
+
+## The last sweep
+
+Three fresh sweeps of 102,000 cases on the rule of release 0.3.0 judged buses and branches together. They found five cases with
+a healthy trip that the sweep can tell from an ordinary fault. None has been traced. 110062411 and 112063472 are feeder faults whose
+open CT recovers after the trip. In 110064415 and 112015782 two CTs of a bus fail within 1 ms of a bus fault. In 110086723
+one phase of one CT reverses at the inception of a resistive bus fault.
