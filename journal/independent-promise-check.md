@@ -266,7 +266,7 @@ Every change since `231dbe8` (release 0.2.0) to the checker, the campaign, the f
 | `8839288`, `77b8cb5`, `603edd3` | The sweep's label `trip_with_two_failures`, and its new case families | Stricter: those buses were not judged before. `--fourier` adds a DC offset only to cases without a failed instrument. |
 | `5cb6072`, `ac69668` | The ingest benchmark queues 8 ticks, not 4, from connected sockets | Its pass condition is unchanged. Its rates are comparable only with a baseline that runs the same benchmark. |
 
-The other changes to tests add cases or follow a changed interface. The last commit reviewed is `8a6ed22`.
+The other changes to tests add cases, are stricter, or follow a changed interface. The last commit reviewed is `3bac7e3`.
 
 ### Compatibility with 0.2.0
 
@@ -311,10 +311,24 @@ complete. Neither the script nor the product's checker found a violation of P1 t
 `full_area` had host stalls of up to 475 ms, and its link emulator was 87 ms late at p99; 28 of its misses have no injected cause. A
 trial recording at `78b2b23` had 111 faults on time.
 
-The script's exit status was 1, for one wrong answer that is still open. In `operator_orders` a line tripped on time at both ends. The
+The script's exit status was 1, for one wrong answer. In `operator_orders` a line tripped on time at both ends. The
 disks of one end and of both masters were then replaced, and `wabp decisions` called the trip `late`, `not_received` by that end. It should
 be `unconfirmed`: the history takes a substation's merged log as proof even if that log began after the fault. The check first demanded the
 lost execution itself. It now accepts `unconfirmed` there, and still fails on this recording.
+
+`5d3fc66` fixes that answer. A trip can still read `not_received` if both its acknowledgement and the substation's log entry are lost.
+
+## Seventh pass
+
+All 15 scenarios were recorded once more at `3bac7e3`, partly beside a sanitizer run. Every run was valid, no check found a violation, and
+the script's exit status was 0.
+
+| Scenarios | Datagrams | Answers | Faults | On time | Late | Refused or inhibited | Mutations caught |
+|---|---|---|---|---|---|---|---|
+| All 15 | 11,146,944 | 2,832 | 1,378 | 1,228 | 21 | 129 | all 381 |
+| Of those, `full_area` | 1,085,914 | 104 | 120 | 111 | 8 | 1 | all 25 |
+
+In `full_area` the longest host stall was 4.5 ms, and each miss has an injected cause.
 
 ## Promises that the audit does not check
 
