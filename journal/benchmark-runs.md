@@ -1,6 +1,6 @@
 # Benchmark runs on one machine
 
-Eight series, each on a fresh 32-core AMD EPYC VM that ran nothing else. *Wait* is the time that the VM's cores together
+Nine series, each on a fresh 32-core AMD EPYC VM that ran nothing else. *Wait* is the time that the VM's cores together
 waited for the host's, measured outside the VM. No run had a violation unless it says so. Rows that
 [docs/benchmarks.md](../docs/benchmarks.md) reports in full appear here only with their seeds and waits.
 
@@ -180,3 +180,39 @@ Each run had 900 of 900 faults on time and no needless handover.
 | kill-slow | 917203 | 36 | 18.0 / 20.9 | 0 | 0.4 |
 | kill | 917204 | 35 | 11.2 / 13.2 | 2 / 1.3 | 0.3 |
 | kill-slow | 917205 | 34 | 18.3 / 20.5 | 0 | 0.4 |
+
+## Series 9: 8a6ed22, 30,000 faults
+
+| Seed | On time of 5,000 | Above path, mean / p99.9 / max, ms | Master p50 / p99.9, us | Bolted within 15 ms | Stalls, count / max ms | Steal, s |
+|---|---|---|---|---|---|---|
+| 973100 | 5,000 | 0.266 / 0.83 / 4.8 | 27.3 / 136 | 519 of 522 | 5 / 1.3 | 6.0 |
+| 973101 | 4,999 | 0.230 / 0.69 / 4.0 | 24.9 / 129 | 987 of 994 | 7 / 1.8 | 1.9 |
+| 973102 | 5,000 | 0.236 / 0.71 / 0.9 | 24.5 / 130 | 569 of 573 | 4 / 1.2 | 1.8 |
+| 973103 | 5,000 | 0.247 / 0.84 / 3.0 | 23.8 / 102 | 1,212 of 1,221 | 1 / 1.1 | 1.5 |
+| 973104 | 5,000 | 0.249 / 0.83 / 1.6 | 24.8 / 136 | 594 of 597 | 8 / 4.9 | 1.7 |
+| 973105 | 5,000 | 0.233 / 0.75 / 1.9 | 24.6 / 141 | 1,292 of 1,299 | 11 / 4.7 | 1.8 |
+
+- **Not explained:** two refusals as `contradictory_evidence` without a stall, at 100,939 ms of seed 973101 and at 6,758 ms of the
+  20 s storm 951202 at 2d96436. The latter recurred neither in the simulator nor in one repeat, both on later commits.
+- **A regression with Sampled Values.** 183 of 272 bolted faults met 15 ms from inception, against 217 of 222 in series 6. On one seed
+  it went from 27 of 29 to 13 of 30 with the CT checks up to 13e3429, and was no better without any DC offset. Later changes gave 23 of 29.
+
+## Results that series 9 replaced
+
+| Row, N x S, commit | Figure | Target | Measured | Verdict |
+|---|---|---|---|---|
+| `ingest`, 6 runs, 438e1da | Frames/s on one core, none dropped | 1,000,000 | Median 408,000, range 275,000 to 439,000; `recvmmsg` takes 34 to 44% of the time | Missed |
+| `overload`, 3 x 6, 975f6c1 | Faults on time | All | 7 / 3 / 2 of 1,200; 3,103 late, 484 refused, 1 undetectable; stalls to 9.6 ms | Missed |
+| `overload`'s scenario with 120 substations, 3 x 4, eb9450b | Faults on time | All | 800 / 796 / 798 of 800; 5 refused, 1 undetectable | Missed |
+
+The tag `baseline` and commit c9fdce4 ran alternately on the same three seeds (`--rows storm --seconds 20 --baseline FILE`).
+Both had 1,200 of 1,200 faults on time. The gain in the median comes from busy polling.
+
+| | `baseline` | c9fdce4 |
+|---|---|---|
+| Latency above path delay, mean, ms | 0.46 / 0.28 / 0.29 | 0.24 / 0.24 / 0.22 |
+| The same, maximum, ms | 6.2 / 0.79 / 0.74 | 0.63 / 1.85 / 0.54 |
+| Last required frame to command sent, p50, us | 59 / 55 / 54 | 33 / 35 / 29 |
+| The same, maximum, us | 2,068 / 433 / 229 | 215 / 110 / 218 |
+| Busiest second of the median substation, Mbit/s | 4.5 | 3.5 |
+| Longest stall, ms | 14.5 / 2.8 / 6.2 | 7.1 / 10.7 / 4.3 |

@@ -54,3 +54,17 @@ the `storm` row for 8 s on seeds 940100 to 940102. That commit has none of the c
 | 8 | 160, 156, 160 | 160, 160, 159 | 0.90, 0.90, 1.04 | 0.71, 0.79, 0.76 | 50, 42, 52 | 46, 6, 21 |
 | 11 | 159, 160, 158 | 160, 160, 160 | 0.49, 0.53, 0.51 | 0.43, 0.42, 0.45 | 68, 36, 75 | 19, 21, 15 |
 | 16 | 156, 159, 145 | 160, 160, 160 | 0.57, 0.45, 0.43 | 0.32, 0.28, 0.29 | 144, 177, 201 | None |
+
+## Cores for the overload
+
+Once the masters keep up, faults clear sooner, the grid simulator keeps its 1 ms step, and the load rises to 600,000 datagrams a
+second. At 733b12f on an idle VM, the substations then took 13 cores. Two seeds, 1,000 faults each:
+
+| Emulator / substation cores | On time with the socket | With the receive ring | The emulator's p99 lateness with the ring, ms |
+|---|---|---|---|
+| 7 / 20 | 6, 79 | 807, 602 | 52, 26 |
+| 8 / 19 | 10, 149 | 305, 752 | 2.0, 1.7 |
+| 9 / 18, a thread for each master's shard | 52, 84 | 974, 492 | 0.8, 0.9 |
+
+The default is now 10 / 18. The masters remain the limit: their backlog lengthens the faults, which keeps the backlog. An earlier
+attempt at this table was void, because its scenario had four areas and the host stole 40% of the time.
