@@ -216,3 +216,9 @@ Both had 1,200 of 1,200 faults on time. The gain in the median comes from busy p
 | The same, maximum, us | 2,068 / 433 / 229 | 215 / 110 / 218 |
 | Busiest second of the median substation, Mbit/s | 4.5 | 3.5 |
 | Longest stall, ms | 14.5 / 2.8 / 6.2 | 7.1 / 10.7 / 4.3 |
+
+## 300 kills at 9c05f6c
+
+`kill` with seeds 971001585, 607911801 and 716343481, and `kill-slow` with 777154673, 492128379 and 453867611, had all 349
+interrupted faults on time; f201c31 had 336 of 336. Four other faults missed, and none was traced: two were late (971001585 at 4,836 ms,
+777154673 at 11,119 ms), and two were refused with `contradictory_evidence` (971001585 at 21,768 ms, 492128379 at 37,795 ms).
