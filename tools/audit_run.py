@@ -15,7 +15,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from audit import answers, operation, safety
+from audit import answers, coverage, operation, safety
 from audit.history import History
 from audit.mutations import Check, check_mutations, generate_mutations
 from audit.recorder import record_run
@@ -36,6 +36,7 @@ CHECKS: dict[str, list[Check]] = {
                 operation.check_status_orders, operation.check_alarms, operation.check_unprotected_zones,
                 answers.check_exports],
     "report.json": [answers.check_report],
+    "coverage": [coverage.check_options, coverage.check_load_shedding],
     "mutations": [check_mutations],
 }
 

@@ -21,6 +21,7 @@ PICKUP_TIME = 3 * MILLISECOND
 BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
 # A running node has logged its report of a fault after this time.
 REPORT_TIME = 1000 * MILLISECOND
+UNREACHABLE_STATUS = 3
 
 
 def check_restarts(history: History) -> Iterator[str]:
@@ -79,9 +80,14 @@ def check_recovery_answers(history: History) -> Iterator[str]:
 
 
 def check_queries(history: History) -> Iterator[str]:
+    """Every query has an answer, except that of one master between the removal of its log and its start."""
     for query in history.failed_queries:
-        yield (f"{query['arguments'][0]} at {history.format_time(query['started_at'])} ended with status "
-               f"{query['exit_status']}: {query['stderr']}")
+        has_no_log = any(name == Path(query["arguments"][1]).parent.name
+                         and history.is_disk_replaced(node, query["started_at"] - STARTUP_TIME, query["ended_at"])
+                         for node, name in enumerate(history.description.node_names))
+        if not has_no_log or query["exit_status"] != UNREACHABLE_STATUS:
+            yield (f"{query['arguments'][0]} at {history.format_time(query['started_at'])} ended with status "
+                   f"{query['exit_status']}: {query['stderr']}")
 
 
 def check_deadlines(history: History) -> Iterator[str]:

@@ -78,6 +78,8 @@ class History:
         recording = json.loads((directory / "requests.json").read_text())
         self.exit_status: int = recording["exit_status"]
         self.replacement_count: int = recording["replacement_count"]
+        self.shed_counts: dict[str, int] = recording["shed_counts"]
+        self.options: list[str] = recording["options"]
         self.exports: dict[str, Any] = recording["exports"]
         queries = [request for request in recording["requests"] if request["arguments"][0] in QUERY_EXIT_STATUSES]
         orders = [request for request in recording["requests"] if request["arguments"][0] not in QUERY_EXIT_STATUSES]
@@ -106,8 +108,10 @@ class History:
         self.images = sorted((LogImage(archive.log.node, archive.time, decode_entries(bytes(archive.log.entries)))
                               for part in parts for archive in part.archives), key=lambda image: image.time)
         addresses = {}
+        self.configs: list[dict[str, Any]] = []
         for node, name in enumerate(self.description.node_names):
             config = tomllib.loads((directory / "run/nodes" / name / "config.toml").read_text())
+            self.configs.append(config)
             addresses[pack_address(config["runtime"]["listen_address"])] = node
             self.images.append(LogImage(node, NEVER, read_log(directory / "run/nodes" / name / "data/log.sqlite")))
         entries = {key: entry for image in self.images for key, entry in image.entries.items()}.values()

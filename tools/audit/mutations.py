@@ -4,7 +4,7 @@ from itertools import islice
 from types import SimpleNamespace
 from typing import Any, Callable, Iterator
 
-from . import answers, operation, safety
+from . import answers, coverage, operation, safety
 from .formats import MILLISECOND
 from .history import BLOCKED, NEVER, History
 
@@ -76,6 +76,14 @@ def generate_operation_mutations(history: History) -> Iterator[Mutation]:
             yield operation.check_inhibited_trips, inhibition.reversal, "started_at", NEVER
 
 
+def generate_coverage_mutations(history: History) -> Iterator[Mutation]:
+    for option in {"--receive-ring", "--process-bus"}.difference(history.options):
+        yield coverage.check_options, vars(history), "options", [option]
+    for name in islice(history.shed_counts, 1):
+        yield coverage.check_load_shedding, history.shed_counts, name, 0
+        yield coverage.check_load_shedding, vars(history), "statuses", []
+
+
 def generate_mutations(history: History) -> Iterator[Mutation]:
     """Yields the mutations of the items that `history` has."""
     executions = [execution for fault in history.faults if (execution := answers.find_last_execution(history, fault))]
@@ -89,6 +97,7 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
             grant, SimpleNamespace(**vars(grant) | {"epoch": grant.epoch + 1, "start": grant.end - 1})]
     yield from generate_answer_mutations(history)
     yield from generate_operation_mutations(history)
+    yield from generate_coverage_mutations(history)
 
 
 def check_mutations(history: History) -> Iterator[str]:

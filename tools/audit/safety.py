@@ -107,7 +107,7 @@ def check_refusals(history: History) -> Iterator[str]:
 def has_quorum(history: History, receiver: int, epoch: int, instant: int, received_by: int) -> bool:
     delivered = history.capture.delivered_grants[receiver, epoch]
     start, end = (bisect_right(delivered, time, key=attrgetter("captured_at"))
-                  for time in (received_by - MAX_GRANT_AGE, received_by))
+                  for time in (min(instant, received_by) - MAX_GRANT_AGE, received_by))
     grantors = set()
     witness_sets = set()
     for grant in reversed(delivered[start:end]):
