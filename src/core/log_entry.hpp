@@ -42,7 +42,8 @@ struct TargetResult {
   bool operator==(const TargetResult&) const = default;
 };
 
-/// What one master knew of a decision's execution when it stopped sending it.
+/// What one master knew of a decision's execution when it stopped sending it. OutcomeResolver adds a copy with
+/// Outcome::late once a substation's log proves that.
 struct OutcomeEntry {
   static constexpr std::uint8_t kTypeCode = 2;
   NodeId master{};
@@ -96,7 +97,7 @@ struct CommandEntry {
   bool operator==(const CommandEntry&) const = default;
 };
 
-/// A master began a tenure.
+/// A master began a tenure, or a substation was in service under `epoch`.
 struct EpochEntry {
   static constexpr std::uint8_t kTypeCode = 5;
   NodeId node{};

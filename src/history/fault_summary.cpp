@@ -27,6 +27,8 @@ struct FaultFacts {
   std::map<NodeId, TargetResult> results;
   /// When each master received the last required frame.
   std::map<NodeId, Timestamp> evidence_times;
+  /// A rejection is no proof, because the substation may have executed another command and lost that entry.
+  bool is_proven_late = false;
 };
 
 FaultFacts::FaultFacts(const FaultHistory& fault) {
@@ -40,6 +42,7 @@ FaultFacts::FaultFacts(const FaultHistory& fault) {
     evidence_times.try_emplace(entry.master, entry.deadline - fault.catalog->get_area().timing.command_deadline);
   }
   for (const OutcomeEntry& entry : fault.get_entries<OutcomeEntry>()) {
+    is_proven_late |= entry.outcome == Outcome::late;
     for (const TargetResult& result : entry.results) {
       add_result(result);
     }
@@ -87,17 +90,10 @@ std::set<NodeId> find_targets(const FaultHistory& fault, const FaultFacts& facts
   return targets;
 }
 
-/// Without a master's entry for the decision, the acknowledgements that the masters had logged are lost too.
-bool is_unreceived(const FaultHistory& fault, NodeId target) {
-  return fault.merged_substations.contains(target) && !fault.get_entries<DecisionEntry>().empty();
-}
-
 void add_missing_target(const FaultHistory& fault, NodeId target, const TargetResult* rejection, OrderedJson& summary) {
   summary["missing_substations"].push_back(fault.catalog->get_node_name(target));
   if (rejection != nullptr) {
     summary["reason"] = get_name(rejection->verdict);
-  } else if (is_unreceived(fault, target) && summary["reason"].is_null()) {
-    summary["reason"] = "not_received";
   }
 }
 
@@ -114,7 +110,7 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
     const TargetResult* result = found == facts.results.end() ? nullptr : &found->second;
     if (result == nullptr || get_rank(result->verdict) == 0) {
       add_missing_target(fault, target, result, summary);
-      outcome = summary["reason"].is_null() ? Outcome::unconfirmed : Outcome::late;
+      outcome = facts.is_proven_late ? Outcome::late : Outcome::unconfirmed;
       continue;
     }
     last_acceptance = std::ranges::max(last_acceptance.value_or(*result), *result, {}, &TargetResult::time);
@@ -126,6 +122,8 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
   summary["outcome"] = get_name(inhibition ? Outcome::inhibited : outcome);
   if (inhibition) {
     summary["reason"] = get_name(*inhibition);
+  } else if (outcome == Outcome::late && summary["reason"].is_null()) {
+    summary["reason"] = "not_received";
   }
   if (!last_acceptance) {
     return;

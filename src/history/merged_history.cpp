@@ -20,7 +20,6 @@ void merge_history(FaultHistory& target, FaultHistory& source) {
   target.entries.merge(source.entries);
   target.decision_copy_count += source.decision_copy_count;
   target.is_saved |= source.is_saved;
-  target.merged_substations.merge(source.merged_substations);
 }
 
 /// True if `refused` has sufficient evidence of a fault that began after `decided` was commanded, as after a reclose.
@@ -46,19 +45,6 @@ bool is_same_fault(const FaultHistory& fault, const FaultHistory& other) {
   }
   return fault.window.start.time_since_epoch() / kGroupingInterval ==
          other.window.start.time_since_epoch() / kGroupingInterval;
-}
-
-std::set<NodeId> find_merged_substations(const FaultHistory& fault, const LogState& state) {
-  std::set<NodeId> substations;
-  if (const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone)) {
-    for (const ZoneTerminal& breaker : zone->breakers) {
-      const auto merged = state.merged_ticks.find(breaker.substation);
-      if (merged != state.merged_ticks.end() && merged->second >= fault.window.start) {
-        substations.insert(breaker.substation);
-      }
-    }
-  }
-  return substations;
 }
 
 }  // namespace
@@ -143,7 +129,6 @@ void MergedHistory::load_page(Cursor& cursor, const LogPage& page) const {
       if (get_decision(entry) != nullptr) {
         fault.decision_copy_count = 1;
         fault.is_saved |= page_entry.is_saved;
-        fault.merged_substations = find_merged_substations(fault, page.state);
       }
     }
   }

@@ -25,8 +25,6 @@ struct FaultHistory {
   /// The number of logs that hold a decision.
   std::size_t decision_copy_count = 0;
   bool is_saved = false;
-  /// The zone's substations whose breaker logs have been merged since the decision.
-  std::set<NodeId> merged_substations;
 
   /// Returns the entries of type `Entry`.
   template <class Entry>

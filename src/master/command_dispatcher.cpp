@@ -78,7 +78,7 @@ CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConf
                                                                   const Evidence& evidence, Timestamp evidence_at) {
   if (open_decisions_.size() == kMaxOpenDecisions) {
     const auto oldest = std::ranges::min_element(open_decisions_, {}, &OpenDecision::close_at);
-    close_decision(oldest - open_decisions_.begin());
+    close_decision(oldest - open_decisions_.begin(), false);
   }
   OpenDecision& decision =
       open_decisions_.emplace_back(window, get_window_close_time(window, zone.settings, config_.area.timing));
@@ -203,9 +203,10 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
   has_backlog_ = now - drained_until > kMaxBacklogForEarlyCopies;
   for (std::size_t index = open_decisions_.size(); index-- > 0;) {
     OpenDecision& decision = open_decisions_[index];
-    if (drained_until >= decision.close_at + kAcknowledgementTimeout ||
+    const bool is_window_closed = drained_until >= decision.close_at + kAcknowledgementTimeout;
+    if (is_window_closed ||
         std::all_of(decision.targets.begin(), decision.targets.end(), std::mem_fn(&Target::has_accepted))) {
-      close_decision(index);
+      close_decision(index, is_window_closed);
       continue;
     }
     transmit_decision(decision, role, now);
@@ -215,11 +216,11 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
 
 void CommandDispatcher::on_clock_fault() {
   while (!open_decisions_.empty()) {
-    close_decision(0);
+    close_decision(0, false);
   }
 }
 
-void CommandDispatcher::close_decision(std::size_t index) {
+void CommandDispatcher::close_decision(std::size_t index, bool is_window_closed) {
   const OpenDecision& decision = open_decisions_[index];
   OutcomeEntry entry{
       .master = config_.id, .window = decision.content.decision.window, .outcome = decision.get_outcome()};
@@ -237,7 +238,11 @@ void CommandDispatcher::close_decision(std::size_t index) {
     ++counters_.latency_counts[std::ranges::lower_bound(kLatencyBucketBounds, latency) - kLatencyBucketBounds.begin()];
     counters_.latency_sum += latency;
   }
-  log_.append_entry(entry);
+  // A substation that rejected one command may have executed another, so only its log proves Outcome::late.
+  entry.outcome = entry.outcome == Outcome::late ? Outcome::unconfirmed : entry.outcome;
+  if (is_window_closed || entry.outcome != Outcome::unconfirmed) {
+    log_.append_entry(entry);
+  }
   std::swap(open_decisions_[index], open_decisions_.back());
   open_decisions_.pop_back();
 }

@@ -75,7 +75,8 @@ class CommandDispatcher {
   Timestamp transmit_decision(OpenDecision& decision, const Role& role, Timestamp now);
   void request_relay(const RelayRequest& request, Target& target, Timestamp now);
   void forward_evidence(OpenDecision& decision, Timestamp now);
-  void close_decision(std::size_t index);
+  /// Logs an unconfirmed outcome only if `is_window_closed`, because that entry starts the check of the targets' logs.
+  void close_decision(std::size_t index, bool is_window_closed);
 
   const MasterConfig& config_;
   NodeId peer_;

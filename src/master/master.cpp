@@ -30,12 +30,14 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       cache_warmer_(config.area.timing, refusals_, authority_),
       started_at_(start.time),
+      running_since_(start.time),
       now_(start.time) {}
 
 void Master::update_clock(const ClockReading& clock) {
   now_ = clock.time;
   refusals_.set_clock(clock);
   if (clock_monitor_.detect_fault(clock)) {
+    running_since_ = std::max(running_since_, now_);
     authority_.on_clock_fault(now_);
     dispatcher_.on_clock_fault();
     engine_.on_clock_fault(now_);
@@ -189,13 +191,15 @@ void Master::process_refusals(Timestamp drained_until) {
 }
 
 void Master::detect_restart() {
-  if (has_history_) {
+  if (has_announced_restart_) {
     return;
   }
   if (const Tick history_tick = log_.get_status().history_tick; history_tick != Tick{}) {
-    has_history_ = true;
-    links_.assume_outage(now_);
+    if (!std::exchange(has_history_, true)) {
+      links_.assume_outage(now_);
+    }
     if (history_tick < started_at_) {
+      has_announced_restart_ = true;
       links_.announce_restart(history_tick);
     }
   }
@@ -232,7 +236,7 @@ void Master::send_heartbeats() {
   links_.send_heartbeats({.holds_authority = authority_.get_held_epoch(now_).has_value(),
                           .is_clock_good = clock_monitor_.is_good(),
                           .stream_until = stream_until_},
-                         to_tick(durable_until_), now_);
+                         {to_tick(running_since_), to_tick(durable_until_)}, now_);
 }
 
 Timestamp Master::get_next_deadline() const {

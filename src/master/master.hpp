@@ -67,11 +67,14 @@ class Master final : public Node, private DecisionListener {
   CacheWarmer cache_warmer_;
 
   Timestamp started_at_;
+  /// The start or the latest clock fault.
+  Timestamp running_since_;
   Timestamp now_;
   Tick stream_until_;
   Epoch logged_epoch_{};
   /// The log shows that the area has been in service, so a silent substation is not one that has yet to start.
   bool has_history_ = false;
+  bool has_announced_restart_ = false;
   /// The log's entry count when every window before `checkpoint_time_` had been reported. Once that many are synced,
   /// that time becomes `durable_until_`.
   std::uint64_t checkpoint_entry_count_ = 0;

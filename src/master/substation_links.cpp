@@ -15,7 +15,7 @@ constexpr Duration kMaxFrameGap = 55ms;
 constexpr Duration kMaxOutageAge = 1s;
 constexpr Duration kReachabilityTimeout = 150ms;
 /// Covers lost datagrams, and a second restart of the substation within 1 s.
-constexpr int kRestartNoticeCount = 1s / kHeartbeatInterval;
+constexpr int kNoticeCount = 1s / kHeartbeatInterval;
 
 }  // namespace
 
@@ -87,7 +87,10 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
         std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime + timing_.command_deadline;
   }
   link.alarms = heartbeat.alarms;
-  link.has_reported_clock_fault |= link.alarms.contains(Alarm::clock_fault);
+  if (link.alarms.contains(Alarm::clock_fault)) {
+    link.has_reported_clock_fault = true;
+    link.pending_coverage_notice_count = kNoticeCount;
+  }
   link.has_config_mismatch = std::ranges::count(heartbeat.zone_digests, link.zone_digest) == 0;
 }
 
@@ -111,7 +114,7 @@ void SubstationLinks::announce_restart(Tick history_tick) {
   // A candidate may stay open for nearly as long as its refusal is then deferred.
   restart_notice_.unreported_from = to_tick(history_tick - 2 * get_deferral_time(timing_));
   for (Link& link : links_) {
-    link.pending_restart_notice_count = kRestartNoticeCount;
+    link.pending_restart_notice_count = kNoticeCount;
   }
 }
 
@@ -120,29 +123,41 @@ void SubstationLinks::expedite_heartbeats() {
   next_send_at_ = {};
 }
 
-void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, Tick durable_until, Timestamp now) {
+void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, const CoverageNotice& coverage, Timestamp now) {
   next_send_at_ = std::max(next_send_at_, expedited_count_ > 0 ? now : now - 1ms);
   for (int count = 0; count < kHeartbeatsPerCall; ++count) {
     Link& link = links_[next_index_];
     const bool is_reachable = now - link.last_tick < kReachabilityTimeout;
     // A substation must not wait for the report of a master that its frames do not reach.
     heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);
-    heartbeat.reported_until = std::min(link.last_tick, durable_until);
+    heartbeat.reported_until = std::min(link.last_tick, coverage.until);
     heartbeat.order_digest = orders_.get_digest(link.substation);
     heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);
     sender_.send_message(link.substation, heartbeat, now);
     if (heartbeat.is_clock_good && link.alarms.contains(Alarm::clock_fault)) {
       send_outage_notice(link, now);
     }
-    if (is_reachable && link.pending_restart_notice_count > 0) {
-      --link.pending_restart_notice_count;
-      if (link.has_reported_clock_fault) {
-        sender_.send_message(link.substation, restart_notice_, now);
-      }
-    }
+    send_restart_notices(link, coverage, is_reachable, now);
     next_index_ = (next_index_ + 1) % links_.size();
     next_send_at_ += expedited_count_ > 0 ? kExpeditedSpacing : kHeartbeatInterval / std::ssize(links_);
     expedited_count_ -= expedited_count_ > 0 ? 1 : 0;
+  }
+}
+
+void SubstationLinks::send_restart_notices(Link& link, const CoverageNotice& coverage, bool is_reachable,
+                                           Timestamp now) {
+  // A substation cannot act on a notice until its disk works.
+  const int delivered_count =
+      link.alarms.contains(Alarm::disk_stalled) || link.alarms.contains(Alarm::disk_failed) ? 0 : 1;
+  if (link.pending_coverage_notice_count > 0) {
+    link.pending_coverage_notice_count -= delivered_count;
+    sender_.send_message(link.substation, coverage, now);
+  }
+  if (is_reachable && link.pending_restart_notice_count > 0) {
+    link.pending_restart_notice_count -= delivered_count;
+    if (link.has_reported_clock_fault) {
+      sender_.send_message(link.substation, restart_notice_, now);
+    }
   }
 }
 

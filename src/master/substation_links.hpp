@@ -43,7 +43,7 @@ class SubstationLinks {
   void announce_restart(Tick history_tick);
 
   /// Sends the next few heartbeats; `heartbeat` has the fields that are the same for all substations.
-  void send_heartbeats(MasterHeartbeat heartbeat, Tick durable_until, Timestamp now);
+  void send_heartbeats(MasterHeartbeat heartbeat, const CoverageNotice& coverage, Timestamp now);
   /// Makes the next round of heartbeats start now and run at the highest rate.
   void expedite_heartbeats();
   Timestamp get_next_send_time() const { return next_send_at_; }
@@ -71,8 +71,11 @@ class SubstationLinks {
     /// A substation distrusts its clock from its start until it hears a master.
     bool has_reported_clock_fault = false;
     int pending_restart_notice_count = 0;
+    int pending_coverage_notice_count = 0;
   };
 
+  /// Tells a substation that may have restarted which part of the time before its start this master has reported.
+  void send_restart_notices(Link& link, const CoverageNotice& coverage, bool is_reachable, Timestamp now);
   /// Tells a substation that has restarted or has a wrong clock when neither it nor a neighbor could have seen a fault
   /// in its zones.
   void send_outage_notice(const Link& link, Timestamp now);

@@ -40,11 +40,10 @@ void BatchReceiver::on_solicitation(Timestamp now) {
 }
 
 void BatchReceiver::await_tick(Tick tick) {
-  if (tick > request_.awaited_tick) {
-    request_.awaited_tick = tick;
-    request_.is_long_poll = false;
-    timer_.set_deadline(Timestamp{});
-  }
+  // A changed request invalidates the answers that are in flight.
+  request_.awaited_tick = std::max(tick, request_.awaited_tick + 1ms);
+  request_.is_long_poll = false;
+  timer_.set_deadline(Timestamp{});
 }
 
 void BatchReceiver::send_due_request(Timestamp now, MessageQueue& outbound) {

@@ -15,9 +15,8 @@ class BatchReceiver {
   std::optional<LogBatch> on_fragment(const LogFragment& fragment, Timestamp now);
   void on_solicitation(Timestamp now);
 
-  /// Asks for the whole log as it is now, so that an absent command for a window up to `tick` was never received.
+  /// Asks for the whole log as it is now, after the window that starts at `tick` has closed.
   void await_tick(Tick tick);
-  Tick get_awaited_tick() const { return request_.awaited_tick; }
 
   void defer_request(Timestamp send_at) { timer_.set_deadline(send_at); }
   void send_due_request(Timestamp now, MessageQueue& outbound);

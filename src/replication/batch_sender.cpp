@@ -44,6 +44,10 @@ void BatchSender::send_due_messages(LogStore& store, LogPosition log_end, Timest
     if (is_first_response && !batch_->header.is_last) {
       prefetch_batch(store, log_end);
     }
+    // An answer that only names the incarnation leaves the next request unchanged, and must not be repeated for it.
+    if (request_->is_long_poll && batch_->header.end == request_->position) {
+      batch_.reset();
+    }
     request_.reset();
     solicitation_timer_.restart_timeout(now);
   }
@@ -59,7 +63,7 @@ bool BatchSender::prepare_batch(LogStore& store, LogPosition log_end) {
   read_position_ = batch.header.end;
   const bool has_update = !batch.entries.get_bytes().empty() || !batch.header.is_last ||
                           (sends_empty_batches_ && batch.header.end != request_->position);
-  if (request_->is_long_poll && !has_update) {
+  if (std::exchange(has_sent_incarnation_, true) && request_->is_long_poll && !has_update) {
     return false;
   }
   batch_.emplace(batch);

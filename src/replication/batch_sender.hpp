@@ -43,6 +43,7 @@ class BatchSender {
   LogSubscriber subscriber_;
   Incarnation incarnation_;
   bool sends_empty_batches_;
+  bool has_sent_incarnation_ = false;
   RetryTimer solicitation_timer_;
   /// The latest request, until it is answered.
   std::optional<LogRequest> request_;

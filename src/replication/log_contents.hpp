@@ -18,7 +18,6 @@ struct LogContents {
   bool is_corrupt = false;
   /// See LogState.
   bool is_history_complete = false;
-  boost::container::flat_map<NodeId, Tick> merged_ticks;
 };
 
 /// Visits the records that follow `start`, through sequence `last_sequence`, and returns the position reached.

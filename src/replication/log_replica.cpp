@@ -46,9 +46,6 @@ LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel
   }
   for (const LogSource& source : role.sources) {
     receivers_.try_emplace(source.node, source, incarnation, state_.merged_positions[source.node]);
-    if (source.node != role.peer_master) {
-      receivers_.at(source.node).await_tick(state_.latest_decision_tick);
-    }
   }
   for (const IndexRow& row : store_.find_rows(kReplayKey)) {
     replay_sequences_.push_back(row.sequence);
@@ -62,12 +59,17 @@ void LogReplica::exchange_messages(Timestamp now) {
     const auto inbound = channel_.inbound_messages.pop_message();
     std::visit([&](const auto& message) { on_message(inbound->node, message, now); }, inbound->message);
   }
+  outcome_resolver_.date_incarnations(channel_.inbound_time_bound);
   for (auto& [source, receiver] : receivers_) {
     receiver.send_due_request(now, channel_.outbound_messages);
   }
   // A confirmation also covers the records from before this incarnation, so it waits until they are verified.
   if (role_.peer_master && is_scrub_complete()) {
     send_due_confirmation(*role_.peer_master, now);
+  }
+  // The end of a substation's log proves that a command was not executed, so no entry may be waiting in the queue.
+  if (!role_.peer_master && !channel_.appended_entries.is_empty()) {
+    return;
   }
   for (auto& [subscriber, sender] : senders_) {
     sender.send_due_messages(store_, state_.end, now, channel_.outbound_messages);
@@ -81,11 +83,14 @@ void LogReplica::run_background_work() {
 
 void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
   store_.begin_transaction();
-  append_entries(local_entries);
+  append_entries(local_entries, false);
   for (const auto& [source, batch] : received_batches_) {
     merge_batch(source, batch);
   }
   received_batches_.clear();
+  for (const OutcomeEntry& outcome : outcome_resolver_.take_late_outcomes(store_)) {
+    LogAppender(store_, state_).append_entry(encode_entry(outcome));
+  }
   is_state_changed_ = false;
   store_.start_commit(state_, now);
 }
@@ -119,13 +124,14 @@ void LogReplica::on_message(NodeId sender, const LogFragment& fragment, Timestam
   if (!batch) {
     return;
   }
+  outcome_resolver_.record_incarnation(sender, batch->header.source_incarnation);
   if (!batch->header.is_last && sender == role_.peer_master) {
     backlog_request_at_ = std::max(backlog_request_at_, now + kBacklogDeferral);
   } else if (!batch->header.is_last) {
     backlog_request_at_ = std::max(backlog_request_at_ + kBacklogRequestInterval, now);
     receiver->second.defer_request(backlog_request_at_);
   } else {
-    state_.merged_ticks[sender] = receiver->second.get_awaited_tick();
+    outcome_resolver_.on_log_end(sender);
   }
   received_batches_.emplace_back(sender, std::move(*batch));
 }
@@ -158,11 +164,15 @@ void LogReplica::send_due_confirmation(NodeId peer, Timestamp now) {
   }
 }
 
-void LogReplica::append_entries(const EntryList& entries) {
+void LogReplica::append_entries(const EntryList& entries, bool is_merged) {
   LogAppender appender(store_, state_);
   entries.for_each_entry([&](ByteSpan entry_bytes) {
     if (const LogEntry* entry = appender.append_entry(entry_bytes)) {
       on_entry_appended(*entry);
+      const Tick tick = get_index_key(*entry).tick;
+      if (tick > kLastRejectedOrderTick && (is_merged || get_decision(*entry) != nullptr)) {
+        earliest_tick_ = std::min(earliest_tick_.value_or(tick), tick);
+      }
     }
   });
 }
@@ -177,7 +187,8 @@ void LogReplica::on_entry_appended(const LogEntry& entry) {
     return;
   }
   for (const NodeId target : role_.zone_targets.at(outcome->window.zone)) {
-    if (const auto receiver = receivers_.find(target); receiver != receivers_.end()) {
+    if (const auto receiver = receivers_.find(target);
+        receiver != receivers_.end() && outcome_resolver_.add_outcome(target, *outcome)) {
       receiver->second.await_tick(outcome->window.start);
     }
   }
@@ -185,7 +196,7 @@ void LogReplica::on_entry_appended(const LogEntry& entry) {
 
 void LogReplica::merge_batch(NodeId source, const LogBatch& batch) {
   const LogPosition start = state_.end;
-  append_entries(batch.entries);
+  append_entries(batch.entries, true);
   state_.merged_positions[source] = batch.header.end;
   if (source == role_.peer_master) {
     const Incarnation incarnation = batch.header.source_incarnation;

@@ -6,6 +6,7 @@
 #include "replication/batch_receiver.hpp"
 #include "replication/batch_sender.hpp"
 #include "replication/log_appender.hpp"
+#include "replication/outcome_resolver.hpp"
 
 namespace wabp {
 
@@ -31,7 +32,7 @@ class LogReplica {
 
   const LogState& get_state() const { return state_; }
   /// See LogStatus::history_tick.
-  Tick get_history_tick() const { return initial_tick_.value_or(state_.latest_decision_tick); }
+  Tick get_history_tick() const { return initial_tick_.value_or(earliest_tick_.value_or(Tick{})); }
   Timestamp get_next_deadline(Timestamp now) const;
 
  private:
@@ -40,7 +41,7 @@ class LogReplica {
   void on_message(NodeId sender, const LogSolicitation& solicitation, Timestamp now);
   void on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp now);
   void send_due_confirmation(NodeId peer, Timestamp now);
-  void append_entries(const EntryList& entries);
+  void append_entries(const EntryList& entries, bool is_merged);
   void on_entry_appended(const LogEntry& entry);
   void merge_batch(NodeId source, const LogBatch& batch);
   void scrub_records();
@@ -53,6 +54,8 @@ class LogReplica {
   Incarnation incarnation_;
   LogState state_;
   std::optional<Tick> initial_tick_;
+  std::optional<Tick> earliest_tick_;
+  OutcomeResolver outcome_resolver_;
   bool is_state_changed_ = true;
   std::map<NodeId, BatchSender> senders_;
   std::map<NodeId, BatchReceiver> receivers_;

@@ -24,7 +24,8 @@ struct LogStatus {
   bool is_history_complete = false;
   /// True once read_replayed_entry() has returned every replayed entry that the log held at start-up.
   bool is_replay_complete = false;
-  /// The tick of the last entry at start-up or, if the log was empty, of the latest decision. Tick{} if there is none.
+  /// The tick of the last entry at start-up or, if the log was empty, the earliest tick of a decision
+  /// or a merged entry. Tick{} if there is none.
   Tick history_tick;
 };
 

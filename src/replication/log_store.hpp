@@ -32,7 +32,7 @@ struct LogState {
   bool is_history_complete = false;
   /// How much of each other node's log has been merged into this one.
   boost::container::flat_map<NodeId, LogPosition> merged_positions;
-  /// For each substation, a window start up to which its breaker log holds no command that this log lacks.
+  /// Only releases up to 0.3.0 use these two fields of the stored format.
   boost::container::flat_map<NodeId, Tick> merged_ticks;
   Tick latest_decision_tick;
 };

@@ -52,6 +52,10 @@ Timestamp LogWorker::advance_replica(Timestamp now) {
     finish_commit();
   }
   channel_.operation_number = ++operation_count_;
+  // Within one incarnation, a substation's log lacks no entry.
+  if (!role_.peer_master && channel_.has_dropped_entry.exchange(false)) {
+    replica_.reset();
+  }
   if (replica_) {
     replica_->exchange_messages(now);
     replica_->run_background_work();

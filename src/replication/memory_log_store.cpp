@@ -20,8 +20,7 @@ void MemoryLogStore::corrupt_records(std::uint64_t seed) {
 }
 
 LogContents MemoryLogStore::get_contents() const {
-  LogContents contents{.is_history_complete = written_state_.is_history_complete,
-                       .merged_ticks = written_state_.merged_ticks};
+  LogContents contents{.is_history_complete = written_state_.is_history_complete};
   contents.entries.reserve(written_state_.end.entry_count);
   for (const StoredRecord& record : std::span(records_).first(written_state_.end.entry_count)) {
     if (compute_log_hash(record.entry_bytes) == record.header.entry_hash) {

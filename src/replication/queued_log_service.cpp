@@ -25,6 +25,7 @@ void QueuedLogService::append_entry(const LogEntry& entry) {
   }
   if (!channel_.appended_entries.push_encoded(entry)) {
     ++dropped_count_;
+    channel_.has_dropped_entry = true;
     return;
   }
   ++appended_count_;
@@ -33,6 +34,7 @@ void QueuedLogService::append_entry(const LogEntry& entry) {
 }
 
 void QueuedLogService::on_message(NodeId sender, const ReplicationMessage& message) {
+  channel_.inbound_time_bound = kNever;
   channel_.inbound_messages.push_message(sender, message);
   has_input_ = true;
 }
@@ -40,6 +42,7 @@ void QueuedLogService::on_message(NodeId sender, const ReplicationMessage& messa
 void QueuedLogService::on_timer(Timestamp now, MessageSender& sender) {
   monotonic_time_ += std::clamp(now - last_timer_at_.value_or(now), Duration{}, kMaxTimeStep);
   last_timer_at_ = now;
+  channel_.inbound_time_bound.store(now, std::memory_order_release);
   schedule_worker(std::exchange(has_input_, false));
   const std::uint64_t operation_number = channel_.operation_number;
   if (std::exchange(operation_number_, operation_number) != operation_number || operation_number == 0) {

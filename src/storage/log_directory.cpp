@@ -14,9 +14,7 @@ namespace {
 EncodedLog read_intact_log(const std::filesystem::path& data_directory) {
   SqliteLogStore store(data_directory, AccessMode::read_only);
   const LogState state = store.open_log();
-  EncodedLog log{{.saved_entry_count = state.saved_entry_count,
-                  .is_history_complete = state.is_history_complete,
-                  .merged_ticks = state.merged_ticks}};
+  EncodedLog log{{.saved_entry_count = state.saved_entry_count, .is_history_complete = state.is_history_complete}};
   read_verified_records(store, {}, state.end.entry_count, [&](const LogRecord& record) {
     log.entries.emplace_back(record.entry_bytes.begin(), record.entry_bytes.end());
     return true;
@@ -73,7 +71,6 @@ void write_log(const std::filesystem::path& data_directory, const LogContents& c
   SqliteLogStore store(data_directory, AccessMode::read_write);
   LogState state = store.open_log();
   state.is_history_complete = contents.is_history_complete;
-  state.merged_ticks = contents.merged_ticks;
   store.begin_transaction();
   LogAppender appender(store, state);
   for (std::size_t index = 0; index < contents.entries.size(); ++index) {

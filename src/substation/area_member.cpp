@@ -39,8 +39,12 @@ void AreaMember::on_master_message(const Envelope& envelope, const TripTest& tes
   order_receiver_.on_trip_test(envelope, test, epoch_error, now);
 }
 
-void AreaMember::on_master_message(const Envelope& /*envelope*/, const OutageNotice& outage, Timestamp /*now*/) {
-  refusal_reporter_.on_outage_notice(outage);
+void AreaMember::on_master_message(const Envelope& /*envelope*/, const OutageNotice& outage, Timestamp now) {
+  refusal_reporter_.on_outage_notice(outage, now);
+}
+
+void AreaMember::on_master_message(const Envelope& /*envelope*/, const CoverageNotice& notice, Timestamp now) {
+  refusal_reporter_.on_coverage_notice(notice, now);
 }
 
 void AreaMember::on_master_message(const Envelope& /*envelope*/, const RestartNotice& notice, Timestamp now) {
@@ -90,6 +94,7 @@ void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) const {
 
 void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now) {
   heartbeat_expected_by_ = now + 5 * kHeartbeatInterval;
+  refusal_reporter_.close_restart_gap();
   for (const SignedOrder& order : snapshot.orders) {
     replay_order(order);
   }

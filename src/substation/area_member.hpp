@@ -26,6 +26,7 @@ class AreaMember {
   void replay_order(const SignedOrder& signed_order) { order_receiver_.get_orders().replay_order(signed_order); }
   void on_master_message(const Envelope& envelope, const OutageNotice& outage, Timestamp now);
   void on_master_message(const Envelope& envelope, const RestartNotice& notice, Timestamp now);
+  void on_master_message(const Envelope& envelope, const CoverageNotice& notice, Timestamp now);
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now);
   void on_timer(Timestamp now, Timestamp drained_until);
@@ -38,6 +39,8 @@ class AreaMember {
 
   bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
   bool has_unconfirmed_suspect() const { return refusal_reporter_.has_unconfirmed_suspect(); }
+  bool has_restart_gap() const { return refusal_reporter_.has_restart_gap(); }
+  Epoch get_current_epoch() const { return executor_.get_current_epoch(); }
   void add_to_snapshot(SubstationSnapshot& snapshot) const;
   void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
 

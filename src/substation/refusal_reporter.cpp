@@ -69,7 +69,10 @@ void RefusalReporter::detect_measurement_gap(Tick tick) {
   }
 }
 
-void RefusalReporter::on_outage_notice(const OutageNotice& outage) {
+void RefusalReporter::on_outage_notice(const OutageNotice& outage, Timestamp now) {
+  if (outage.until > outage.from + kMaxRefusedOutage) {
+    refuse_before_start(outage.from + kMaxRefusedOutage, now);
+  }
   // The master repeats the notice of a later outage.
   if (outage_.from < outage_.until && outage.from > outage_.until) {
     return;
@@ -79,10 +82,17 @@ void RefusalReporter::on_outage_notice(const OutageNotice& outage) {
 }
 
 void RefusalReporter::on_restart_notice(const RestartNotice& notice, Timestamp now) {
-  const Timestamp started_at = now - (station_.clock_monitor.get_monotonic_time() - start_monotonic_);
-  if (notice.unreported_from < std::min(to_tick(started_at), refused_before_start_from_)) {
-    refused_before_start_from_ = notice.unreported_from;
-    refuse_all_zones(notice.unreported_from, to_tick(started_at), RefusalReason::before_start, now);
+  refuse_before_start(notice.unreported_from, now);
+}
+
+void RefusalReporter::on_coverage_notice(const CoverageNotice& notice, Timestamp now) {
+  restart_gap_.on_coverage_notice(notice, get_start_tick(now), get_uptime());
+}
+
+void RefusalReporter::refuse_before_start(Tick from, Timestamp now) {
+  if (from < std::min(get_start_tick(now), refused_before_start_from_)) {
+    refused_before_start_from_ = std::min(from, restart_gap_.take_start());
+    refuse_all_zones(refused_before_start_from_, get_start_tick(now), RefusalReason::before_start, now);
   }
 }
 
@@ -149,6 +159,10 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
 }
 
 void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
+  restart_gap_.read_start(station_.log, get_start_tick(now), get_uptime());
+  if (restart_gap_.is_refusal_due(get_uptime() - (now - drained_until))) {
+    refuse_before_start(restart_gap_.take_start(), now);
+  }
   detect_measurement_gap(to_tick(drained_until - kMaxBridgedGap));
   report_first_window(gap_, now);
   report_first_window(outage_, now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "substation/command_executor.hpp"
+#include "substation/restart_gap.hpp"
 
 namespace wabp {
 
@@ -13,9 +14,13 @@ class RefusalReporter {
   /// Call it for every tick that the substation measures.
   void on_records(Tick tick, std::span<const TerminalRecord> records);
   void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
-  void on_outage_notice(const OutageNotice& outage);
+  void on_outage_notice(const OutageNotice& outage, Timestamp now);
   /// Refuses every zone up to the start of this process, if its predecessor may have lost a report too.
   void on_restart_notice(const RestartNotice& notice, Timestamp now);
+  void on_coverage_notice(const CoverageNotice& notice, Timestamp now);
+  /// Notes that the predecessor of this process has lost no report.
+  void close_restart_gap() { restart_gap_.close_gap(); }
+  bool has_restart_gap() const { return restart_gap_.is_open(); }
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault(Timestamp now);
   bool is_holder_silent(Timestamp now) const;
@@ -47,6 +52,10 @@ class RefusalReporter {
   void report_first_window(UnreportedInterval& interval, Timestamp now);
   /// Returns when the masters' silence becomes too long to be explained by lost heartbeats.
   Timestamp get_silence_deadline() const;
+  Duration get_uptime() const { return station_.clock_monitor.get_monotonic_time() - start_monotonic_; }
+  Tick get_start_tick(Timestamp now) const { return to_tick(now - get_uptime()); }
+  /// Refuses every zone from `from`, or from the start of `restart_gap_`, until the start of this process.
+  void refuse_before_start(Tick from, Timestamp now);
   void refuse_all_zones(Tick first_start, Tick last_start, RefusalReason reason, Timestamp now);
   void refuse_suspect(const Suspect& suspect, Timestamp now);
   /// `last_start` is the start of the last window that `refusal` covers.
@@ -73,6 +82,7 @@ class RefusalReporter {
   /// On the masters' clock, so that a step of the local clock does not affect it.
   UnreportedInterval outage_;
   Duration start_monotonic_;
+  RestartGap restart_gap_;
   Tick refused_before_start_from_ = Tick::max();
 };
 

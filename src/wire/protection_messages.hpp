@@ -140,8 +140,16 @@ struct RestartNotice {
   Tick unreported_from;
 };
 
+/// From a master to a substation that may have restarted: the master has run with a continuous clock since `from`, and
+/// has durably reported every window that starts before `until`.
+struct CoverageNotice {
+  static constexpr std::uint8_t kTypeCode = 13;
+  Tick from;
+  Tick until;
+};
+
 using ProtectionMessage =
     std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest, MasterHeartbeat,
-                 SubstationHeartbeat, RefusalNotice, OutageNotice, RestartNotice>;
+                 SubstationHeartbeat, RefusalNotice, OutageNotice, RestartNotice, CoverageNotice>;
 
 }  // namespace wabp

@@ -32,7 +32,7 @@ class FaultyMasterTest : public testing::Test, protected AreaHarness {
   void expect_rejection(Verdict expected, const std::function<void(Command&)>& alter_command) {
     EXPECT_TRUE(collect_verdicts(alter_command).contains(expected));
     EXPECT_EQ(count_remote_trips(), 0);
-    EXPECT_EQ(read_entries<OutcomeEntry>(get_holder()).at(0).outcome, Outcome::late);
+    EXPECT_GT(std::ranges::count(read_entries<OutcomeEntry>(get_holder()), Outcome::late, &OutcomeEntry::outcome), 0);
   }
 
  private:

@@ -42,22 +42,27 @@ TEST_F(History, BreakerLogOverridesUnconfirmedOutcomeAndPeerRefusal) {
   }
 }
 
-TEST_F(History, MissingAcknowledgementIsUnconfirmedUntilTheBreakerLogIsMerged) {
-  LogContents log{.entries = {make_decision_entry(kPrimary, 100)}};
-  write_logs(log, {});
+TEST_F(History, MissingAcknowledgementIsUnconfirmedUntilAnOutcomeProvesItLate) {
+  OutcomeEntry outcome{.master = kPrimary, .window = make_numbered_decision(100).window};
+  write_logs({.entries = {make_decision_entry(kPrimary, 100), outcome}}, {});
   EXPECT_EQ(list_faults()[0]["outcome"], "unconfirmed");
-  log.merged_ticks[kSubstation] = Tick{100ms};
-  write_logs(log, {});
+  EXPECT_EQ(list_faults()[0]["reason"], nullptr);
+  outcome.outcome = Outcome::late;
+  write_logs({.entries = {make_decision_entry(kPrimary, 100), outcome}}, {});
   EXPECT_EQ(list_faults()[0]["outcome"], "late");
   EXPECT_EQ(list_faults()[0]["reason"], "not_received");
+}
+
+TEST_F(History, RejectionByARestartedSubstationDoesNotProveADecisionLate) {
+  write_logs({.entries = {make_decision_entry(kPrimary, 100), make_command_entry(100, Verdict::window_closed)}}, {});
+  EXPECT_EQ(list_faults()[0]["outcome"], "unconfirmed");
+  EXPECT_EQ(list_faults()[0]["reason"], "window_closed");
 }
 
 TEST_F(History, MissingAnswerStaysUnconfirmedOnceBothMastersHaveLostTheirEntries) {
   CommandEntry far_end = make_command_entry(100);
   far_end.substation = NodeId{999};
-  LogContents log{.entries = {far_end}};
-  log.merged_ticks[kSubstation] = Tick{100ms};
-  write_logs(log, {});
+  write_logs({.entries = {far_end}}, {});
   EXPECT_EQ(list_faults()[0]["outcome"], "unconfirmed");
 }
 

@@ -159,21 +159,6 @@ TEST_F(Replication, DecisionThatNoMasterLoggedIsRecoveredFromTheBreakerLog) {
   expect_converged(1);
 }
 
-TEST_F(Replication, UnconfirmedWindowIsMarkedMergedOnlyAfterItsSubstationAnswers) {
-  run_for(200ms);
-  kill_node(kSubstation);
-  const Window window = make_numbered_decision(50).window;
-  get_service(kPrimary).append_entry(
-      OutcomeEntry{.master = kPrimary, .window = window, .outcome = Outcome::unconfirmed});
-  run_for(1s);
-  EXPECT_LT(get_disk(kPrimary).get_synced_state().merged_ticks.at(kSubstation), window.start);
-  restart_node(kSubstation);
-  run_for(1s);
-  for (const NodeId master : {kPrimary, kStandby}) {
-    EXPECT_EQ(get_disk(master).get_synced_state().merged_ticks.at(kSubstation), window.start);
-  }
-}
-
 TEST_F(Replication, DifferingBreakerSetsAreBothKeptAndCounted) {
   DecisionEntry conflicting = make_decision_entry(kStandby, 0);
   conflicting.decision.breakers.pop_back();
