@@ -16,6 +16,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--coincident", options.has_coincident_cases,
                "Draw up to four faults, and one CT failure at an inception or a breaker's opening");
   app.add_flag("--fourier", options.has_fourier_filter, "Estimate the phasors from waveforms, as with Sampled Values");
+  app.add_flag("--dc-offset", options.has_dc_offset, "Add a DC offset to the cases with an instrument failure too")
+      ->needs("--fourier");
   app.add_flag("--bus-only", options.is_bus_only, "Judge no branch");
   app.add_flag("--trace", options.is_traced, "Print the measurements and the zones' records at each tick");
   CLI11_PARSE(app, argc, argv);

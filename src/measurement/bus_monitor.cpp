@@ -41,16 +41,9 @@ bool are_parallel(const TerminalConfig& first, const TerminalConfig& second) {
          first.remote_substations == second.remote_substations;
 }
 
-TerminalSet find_feeders(const SubstationConfig& config, const BusConfig& bus) {
-  TerminalSet feeders;
-  std::size_t position = 0;
-  for (const TerminalConfig& terminal : config.terminals) {
-    if (terminal.bus == bus.id) {
-      feeders[position++] = terminal.kind == TerminalKind::feeder;
-    }
-  }
-  return feeders;
-}
+bool is_feeder(const TerminalConfig& terminal) { return terminal.kind == TerminalKind::feeder; }
+
+bool has_source(const TerminalConfig& terminal) { return terminal.has_source.value_or(false); }
 
 }  // namespace
 
@@ -59,9 +52,8 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       terminals_(make_terminals(config, config.buses[bus_index])),
       references_(get_history_length(terminals_), terminals_.size()),
       history_(terminals_.size()),
-      ct_supervisor_(find_parallel_circuits(config, terminals_), find_feeders(config, config.buses[bus_index])),
-      classifier_(find_parallel_circuits(config, terminals_), find_source_terminals(config, terminals_),
-                  config.frequency_hz) {
+      ct_supervisor_(find_parallel_circuits(config), find_terminals(config, is_feeder)),
+      classifier_(find_parallel_circuits(config), find_terminals(config, has_source), config.frequency_hz) {
   sample_.currents.resize(terminals_.size());
   sample_.tick_currents.resize(terminals_.size());
 }
@@ -88,24 +80,21 @@ std::size_t BusMonitor::get_history_length(const std::vector<Terminal>& terminal
   return length;
 }
 
-std::vector<TerminalSet> BusMonitor::find_parallel_circuits(const SubstationConfig& config,
-                                                            const std::vector<Terminal>& terminals) {
-  std::vector<TerminalSet> circuits(terminals.size());
-  for (std::size_t first = 0; first < terminals.size(); ++first) {
-    for (std::size_t second = 0; second < terminals.size(); ++second) {
-      circuits[first][second] = first != second && are_parallel(config.terminals[terminals[first].index],
-                                                                config.terminals[terminals[second].index]);
-    }
+TerminalSet BusMonitor::find_terminals(const SubstationConfig& config, const TerminalPredicate& predicate) const {
+  TerminalSet matches;
+  for (std::size_t position = 0; position < terminals_.size(); ++position) {
+    matches[position] = predicate(config.terminals[terminals_[position].index]);
   }
-  return circuits;
+  return matches;
 }
 
-TerminalSet BusMonitor::find_source_terminals(const SubstationConfig& config, const std::vector<Terminal>& terminals) {
-  TerminalSet sources;
-  for (std::size_t position = 0; position < terminals.size(); ++position) {
-    sources[position] = config.terminals[terminals[position].index].has_source.value_or(false);
+std::vector<TerminalSet> BusMonitor::find_parallel_circuits(const SubstationConfig& config) const {
+  std::vector<TerminalSet> circuits(terminals_.size());
+  for (std::size_t position = 0; position < terminals_.size(); ++position) {
+    const TerminalConfig& terminal = config.terminals[terminals_[position].index];
+    circuits[position] = find_terminals(config, std::bind_front(are_parallel, std::cref(terminal))).reset(position);
   }
-  return sources;
+  return circuits;
 }
 
 void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -28,12 +29,13 @@ class BusMonitor {
     TerminalMonitor monitor;
   };
 
+  using TerminalPredicate = std::function<bool(const TerminalConfig&)>;
+
   static std::vector<Terminal> make_terminals(const SubstationConfig& config, const BusConfig& bus);
-  static std::vector<TerminalSet> find_parallel_circuits(const SubstationConfig& config,
-                                                         const std::vector<Terminal>& terminals);
-  static TerminalSet find_source_terminals(const SubstationConfig& config, const std::vector<Terminal>& terminals);
   static std::size_t get_history_length(const std::vector<Terminal>& terminals);
 
+  TerminalSet find_terminals(const SubstationConfig& config, const TerminalPredicate& predicate) const;
+  std::vector<TerminalSet> find_parallel_circuits(const SubstationConfig& config) const;
   bool read_sample(const Measurement& measurement);
   void advance_checkpoints(Tick tick, std::span<TerminalRecord> records);
   BusConditions assess_conditions(const Reference& reference);

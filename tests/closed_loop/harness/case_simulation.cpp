@@ -41,7 +41,8 @@ class CaseSimulation {
     }
     if (case_.has_fourier_filter) {
       for (auto& [substation, measurements] : result_.stations) {
-        apply_fourier_filter(measurements, plan_.grid.frequency_hz, case_.has_dc_offset);
+        apply_fourier_filter(measurements, plan_.grid.frequency_hz, case_.has_dc_offset,
+                             list_waveform_gains(substation));
       }
     }
     return std::move(result_);
@@ -56,9 +57,24 @@ class CaseSimulation {
                                        plan_.grid.frequency_hz,
                                        case_.seed,
                                        !case_.has_fourier_filter};
-    sources_.try_emplace(substation, config)
-        .first->second.set_clock_offset(inception_offset_ +
-                                        case_.clock_error / 2 * static_cast<int>(random.draw_index(3)));
+    const Duration clock_offset = inception_offset_ + case_.clock_error / 2 * static_cast<int>(random.draw_index(3));
+    if (!case_.is_bus_only || index == plan_.grid.buses[case_.bus].substation) {
+      sources_.try_emplace(substation, config).first->second.set_clock_offset(clock_offset);
+    }
+  }
+
+  std::vector<WaveformGain> list_waveform_gains(NodeId substation) const {
+    // A state that takes effect on a tick begins 1 ms before it.
+    const Timestamp origin = result_.inception - 1ms + sources_.at(substation).get_clock_offset();
+    std::vector<WaveformGain> gains;
+    for (const CaseFailure& failure : case_.failures) {
+      if (case_.has_abrupt_ct_failures && failure.kind != InstrumentFailureKind::vt_fuse &&
+          get_terminal(plan_, failure.terminal).substation == substation) {
+        gains.push_back({get_terminal_index(plan_, failure.terminal), failure.gain, origin + 1ms * failure.from_ms,
+                         origin + 1ms * failure.until_ms});
+      }
+    }
+    return gains;
   }
 
   void apply_faults(int time_ms) {
@@ -101,7 +117,7 @@ class CaseSimulation {
       const ThreePhase gain = time_ms == failure.from_ms ? failure.gain : StatePublisher::kUnitGain;
       if (failure.kind == InstrumentFailureKind::vt_fuse) {
         publisher_.set_voltage_gain(case_.bus, index, gain);
-      } else {
+      } else if (!case_.has_abrupt_ct_failures) {
         set_current_gain(failure.terminal, index, gain);
       }
     }

@@ -155,6 +155,14 @@ FailureCase draw_coincident_case(const Plan& plan, std::uint64_t seed) {
   return CaseBuilder(plan, seed).build_coincident_case();
 }
 
+FailureCase freeze_failures(FailureCase failure_case, int time_ms) {
+  std::erase_if(failure_case.failures, [&](const CaseFailure& failure) { return failure.from_ms > time_ms; });
+  for (CaseFailure& failure : failure_case.failures) {
+    failure.until_ms = failure.until_ms > time_ms ? failure.from_ms + kFailureDurationMs : failure.until_ms;
+  }
+  return failure_case;
+}
+
 std::optional<FailureCase> make_ordinary_case(const Plan& plan, const FailureCase& original, std::size_t fault_index,
                                               const ZoneConfig& zone) {
   const auto end = std::ranges::find_if(zone.terminals, [&](const ZoneTerminal& member) {
@@ -177,6 +185,9 @@ std::string format_failure_case(const Plan& plan, const FailureCase& failure_cas
       fmt::format("case {}, {} terminals{}{}", failure_case.seed, get_bus_zone(plan, failure_case.bus).terminals.size(),
                   failure_case.saturated_ct_count > 0 ? ", saturation" : "",
                   failure_case.unprotected_zone ? ", line as feeder" : "");
+  if (failure_case.has_abrupt_ct_failures) {
+    text += ", abrupt CT failures";
+  }
   if (failure_case.outage_from_ms) {
     text += fmt::format(", open from {} ms", *failure_case.outage_from_ms);
   }

@@ -37,6 +37,11 @@ struct FailureCase {
   /// Selects apply_fourier_filter() in place of the simulator's linear ramp.
   bool has_fourier_filter = false;
   bool has_dc_offset = false;
+  /// A CT failure multiplies the waveform with its DC offset. Otherwise it multiplies the phasor, so that with
+  /// `has_dc_offset` the reading is continuous and keeps a decaying offset, as in the testbed's process bus.
+  bool has_abrupt_ct_failures = false;
+  /// Measures only the bus's own substation.
+  bool is_bus_only = false;
   int first_event_ms = 0;
   std::vector<CaseFault> faults;
   std::vector<CaseFailure> failures;
@@ -56,6 +61,9 @@ FailureCase draw_failure_case(const Plan& plan, std::uint64_t seed);
 /// Returns a case with up to four overlapping faults, frequent saturation, and at most one CT failure, which begins
 /// near an inception or a breaker's opening.
 FailureCase draw_coincident_case(const Plan& plan, std::uint64_t seed);
+
+/// Returns `failure_case` with no instrument failing or recovering after `time_ms`.
+FailureCase freeze_failures(FailureCase failure_case, int time_ms);
 
 /// Returns `original` without its instrument failures, and with fault `fault_index` moved into `zone`, next to the CT.
 std::optional<FailureCase> make_ordinary_case(const Plan& plan, const FailureCase& original, std::size_t fault_index,

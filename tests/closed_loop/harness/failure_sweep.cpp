@@ -61,8 +61,9 @@ class GridSweep {
   void run_case(std::uint64_t seed) {
     case_ = options_.has_coincident_cases ? draw_coincident_case(plan_, seed) : draw_failure_case(plan_, seed);
     case_.has_fourier_filter = options_.has_fourier_filter;
-    // The reading of a CT that fails is not continuous.
-    case_.has_dc_offset = case_.failures.empty();
+    case_.has_dc_offset = options_.has_dc_offset || case_.failures.empty();
+    case_.has_abrupt_ct_failures = options_.has_dc_offset && seed % 2 == 1;
+    case_.is_bus_only = options_.is_bus_only;
     case_.clock_error = 1us * options_.clock_error_us;
     measurements_ = simulate_case(plan_, operating_point_, case_);
     std::map<ZoneId, std::optional<Tick>> trips = find_trips();
@@ -209,7 +210,8 @@ class GridSweep {
     add_finding(zone.kind == ZoneKind::bus ? healthy_bus_trip : healthy_branch_trip, zone, tick);
   }
 
-  /// Compares at least two cycles of the fault, so that a premature trip is not excused.
+  /// Compares at least two cycles of the fault, so that a premature trip is not excused. No rule can foresee that a CT
+  /// will fail or recover after a bus trip, so the instruments keep the state that they had at `trip_tick`.
   bool equals_ordinary_fault(std::size_t fault_index, const ZoneConfig& zone, Tick trip_tick) const {
     std::optional<FailureCase> ordinary = make_ordinary_case(plan_, case_, fault_index, zone);
     if (!ordinary) {
@@ -217,9 +219,13 @@ class GridSweep {
     }
     ordinary->saturated_cts = measurements_.saturated_cts;
     CaseMeasurements expected = simulate_case(plan_, operating_point_, *ordinary);
+    const auto trip_ms = static_cast<int>((trip_tick - measurements_.inception).count());
+    const CaseMeasurements actual = zone.kind == ZoneKind::bus
+                                        ? simulate_case(plan_, operating_point_, freeze_failures(case_, trip_ms))
+                                        : measurements_;
     const Tick end = std::max(trip_tick, get_tick(case_.faults[fault_index].inception_ms) + 33ms);
     const auto is_station_equal = [&](const ZoneTerminal& member) {
-      return std::ranges::equal(measurements_.stations.at(member.substation), expected.stations.at(member.substation),
+      return std::ranges::equal(actual.stations.at(member.substation), expected.stations.at(member.substation),
                                 [&](const Measurement& left, const Measurement& right) {
                                   return left.tick > end || are_measurements_equal(left, right);
                                 });

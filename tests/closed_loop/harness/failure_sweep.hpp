@@ -36,6 +36,9 @@ struct SweepOptions {
   /// Selects draw_coincident_case() in place of draw_failure_case().
   bool has_coincident_cases = false;
   bool has_fourier_filter = false;
+  /// With `has_fourier_filter`, adds a DC offset to the cases with an instrument failure too. Those with an odd number
+  /// have FailureCase::has_abrupt_ct_failures.
+  bool has_dc_offset = false;
   /// Judges no branch, which is several times faster.
   bool is_bus_only = false;
   /// Prints the bus's measurements and the state of the zones at each tick.

@@ -1,6 +1,8 @@
 #include "closed_loop/harness/workloads.hpp"
 
 #include <fmt/core.h>
+#include <functional>
+#include <set>
 
 #include "core/random.hpp"
 
@@ -18,7 +20,8 @@ class WorkloadBuilder {
 
   Workload build_workload(WorkloadKind kind) {
     using enum WorkloadKind;
-    if (kind != bus_faults && kind != transformer_faults && kind != adjacent_faults && kind != instrument_failures) {
+    if (kind != bus_faults && kind != complicated_bus_faults && kind != transformer_faults && kind != adjacent_faults &&
+        kind != instrument_failures) {
       const std::size_t rate = kind == dense_storm ? 10 * kStormRate : kStormRate;
       add_event(0ms, StormAction{rate * static_cast<std::size_t>(duration_ / 1s), duration_, 1.2});
     }
@@ -33,6 +36,9 @@ class WorkloadBuilder {
       case bus_faults:
       case bus_faults_in_storm:
         repeat_event(300ms, &WorkloadBuilder::add_bus_fault);
+        break;
+      case complicated_bus_faults:
+        repeat_event(600ms, &WorkloadBuilder::add_complicated_bus_fault);
         break;
       case transformer_faults:
         repeat_event(300ms, &WorkloadBuilder::add_transformer_fault);
@@ -100,10 +106,39 @@ class WorkloadBuilder {
     add_event(at, fault);
   }
 
+  void add_complicated_bus_fault(Duration at) {
+    constexpr Duration kLeadTime = 200ms;
+    FaultAction fault = draw_fault(FaultElement::bus);
+    fault.type = static_cast<FaultType>(random_.draw_index(4));
+    const std::vector<std::function<void()>> complications{
+        [] {},
+        [&] { fault.stuck_breaker = true; },
+        [&] { fault.ct_saturation = true; },
+        [&] { fault.local_clear = 20ms + draw_delay(80); },
+        [&] { fault.reclose_after = random_.draw_bernoulli(0.3) ? 20ms : 100ms + draw_delay(400); },
+        [&] { fault.evolve_to = random_.draw_bernoulli(0.5) ? FaultType::abc : FaultType::bcg; },
+        [&] {
+          add_event(at, OpenEndAction{"terminal:" + fault.name, 500ms});
+        },
+        [&] { add_adjacent_fault(at + kLeadTime, fault); },
+        [&] { add_event(at, PowerSwingAction{500ms}); }};
+    for (const std::size_t index :
+         std::set{random_.draw_index(complications.size()), random_.draw_index(complications.size())}) {
+      complications[index]();
+    }
+    fault.permanent = fault.reclose_after.has_value();
+    fault.evolve_after = 1ms + draw_delay(40);
+    add_event(at + kLeadTime, fault);
+  }
+
   void add_adjacent_faults(Duration at) {
     FaultAction first = draw_fault(FaultElement::line);
     first.ct_saturation = random_.draw_bernoulli(0.3);
     add_event(at, first);
+    add_adjacent_fault(at, first);
+  }
+
+  void add_adjacent_fault(Duration at, const FaultAction& first) {
     FaultAction second = draw_fault(FaultElement::line);
     second.relative_to = first.name;
     second.relation = FaultRelation::adjacent;

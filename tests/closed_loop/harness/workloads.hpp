@@ -17,6 +17,9 @@ enum class WorkloadKind : std::uint8_t {
   dead_substations,
   bus_faults,
   bus_faults_in_storm,
+  /// Bus faults with up to two of: a stuck breaker, CT saturation, local clearing, a reclose, evolution, an open end,
+  /// an adjacent fault, a power swing.
+  complicated_bus_faults,
   transformer_faults,
   /// Stuck breakers, CT saturation, reclosing and evolving faults, during a storm.
   complications,
@@ -31,8 +34,8 @@ enum class WorkloadKind : std::uint8_t {
   clock_steps,
 };
 BOOST_DESCRIBE_ENUM(WorkloadKind, storm, dense_storm, lossy_storm, unexecuted_storm, dead_substations, bus_faults,
-                    bus_faults_in_storm, transformer_faults, complications, adjacent_faults, instrument_failures,
-                    instrument_failures_in_storm, stressed_grid, clock_steps)
+                    bus_faults_in_storm, complicated_bus_faults, transformer_faults, complications, adjacent_faults,
+                    instrument_failures, instrument_failures_in_storm, stressed_grid, clock_steps)
 
 /// Returns random events in area 0 throughout `duration`, followed by enough time for the last fault to end.
 Workload make_workload(WorkloadKind kind, const Plan& plan, Duration duration, std::uint64_t seed);
