@@ -319,6 +319,11 @@ TEST_F(Handover, CutBetweenTheMastersChangesNothing) {
 
 TEST_F(Handover, RestartOfEveryNodeReusesNoEpoch) {
   for (const std::size_t node : area.get_nodes()) {
+    area.kill_node(node);
+  }
+  // A message in flight would tell a restarted node the previous epoch.
+  area.run_for(10ms);
+  for (const std::size_t node : area.get_nodes()) {
     area.restart_node(node);
   }
   EXPECT_LT(measure_vacancy(500ms), 100ms);

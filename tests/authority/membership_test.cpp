@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "authority/area_fixture.hpp"
+#include "authority/timing.hpp"
 #include "core/errors.hpp"
 
 namespace wabp {
@@ -86,6 +87,13 @@ TEST_F(WitnessReplacement, StandbyThatForgetsItsLeaseDoesNotBecomeASecondHolder)
   area.set_both_directions({kPrimary}, {kSecondary}, kCutPath);
   area.restart_node(kSecondary);
   area.run_for(1500ms);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+}
+
+TEST_F(WitnessReplacement, RestartedMasterWithoutItsPeerWaitsUntilItsForgottenLeaseHasEnded) {
+  area.kill_node(kPrimary);
+  area.restart_node(kSecondary);
+  EXPECT_GE(measure_vacancy(1s), kWitnessLeaseLength);
   EXPECT_EQ(area.find_holder(), kSecondary);
 }
 

@@ -264,6 +264,16 @@ TEST_F(FaultRuleTest, RecloseAfterAShortDeadTimeStartsOneNewWindowWithinACycle) 
   }
 }
 
+TEST_F(FaultRuleTest, EndsThatOpenOnDifferentTicksKeepTheWindow) {
+  const Window expected = make_next_window(kLineZone);
+  apply_and_trip_line_fault();
+  model.advance_time(33ms);
+  model.state.is_far_end_open = true;
+  EXPECT_THAT(model.collect_trips(kLineZone, 10ms), repeats_window(expected, 10));
+  model.state.is_closed = false;
+  EXPECT_THAT(model.collect_trips(kLineZone, 100ms), Each(expected));
+}
+
 TEST_F(FaultRuleTest, CurrentThatReturnsAsBothEndsOpenStartsNoWindow) {
   apply_and_trip_line_fault();
   model.state.line_fault_pu = {};

@@ -59,7 +59,8 @@ LineModel::Channels LineModel::solve_circuit() const {
         1.0 / (1.0 / kNearSourceImpedance + state.bus_fault_pu[phase] + state.external_fault_pu[phase]);
     const Phasor near_source = near_sources[phase] * near_impedance / kNearSourceImpedance;
     const Phasor near_path = 1.0 / (near_impedance + state.fault_position * kLineImpedance);
-    const Phasor far_path = 1.0 / (state.far_source_impedance + (1 - state.fault_position) * kLineImpedance);
+    const Phasor far_path = (state.is_far_end_open ? 0.0 : 1.0) /
+                            (state.far_source_impedance + (1 - state.fault_position) * kLineImpedance);
     const Phasor fault_voltage =
         (near_source * near_path + far_sources[phase] * far_path) / (near_path + far_path + state.line_fault_pu[phase]);
     const Phasor near_current = state.is_closed ? (near_source - fault_voltage) * near_path : 0;
@@ -98,9 +99,10 @@ std::vector<LineRecords> LineModel::advance_time(std::chrono::milliseconds durat
     const Channels channels = filter_channels();
     LineRecords& current = history.emplace_back(LineRecords{.tick = next_tick_});
     for (std::size_t end = 0; end < monitors_.size(); ++end) {
+      const bool is_closed = state.is_closed && !(end == 1 && state.is_far_end_open);
       const Measurement measurement{next_tick_,
                                     {{channels[3 * end], true}},
-                                    {{channels[3 * end + 1], state.is_closed, true, 0, filter_.front()[3 * end + 1]},
+                                    {{channels[3 * end + 1], is_closed, true, 0, filter_.front()[3 * end + 1]},
                                      {channels[3 * end + 2], true, true, 0, filter_.front()[3 * end + 2]}}};
       for (const TerminalRecord& record : monitors_[end].process_measurement(measurement, is_clock_good || end == 1)) {
         current.records[to_underlying(record.terminal)] = record;

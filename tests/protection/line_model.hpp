@@ -28,6 +28,7 @@ struct LineState {
   Phasor far_source_voltage = 1;
   Phasor far_source_impedance{0.005, 0.08};
   bool is_closed = true;
+  bool is_far_end_open = false;
   /// Gains of the instruments of end 0.
   Phasor line_ct_gain = 1;
   Phasor feeder_ct_gain = 1;

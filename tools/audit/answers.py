@@ -128,6 +128,15 @@ def find_rows(history: History, zone: int, period: Any) -> Iterator[dict[str, An
             yield row
 
 
+def may_stay_unconfirmed(history: History, zone: int, period: Any) -> bool:
+    """Returns whether a crash of a target, or of both masters, can have lost the proof that a trip was late."""
+    def is_down(node: int) -> bool:
+        return history.is_down(node, period.start - STARTUP_TIME, period.start + REPORT_TIME)
+
+    return (any(is_down(item.substation) for item in history.zones[zone].breakers)
+            or all(map(is_down, history.get_masters(zone))))
+
+
 def check_operator_outcomes(history: History) -> Iterator[str]:
     """`wabp decisions` lists each detectable fault and reclose, or a refusal that names one of its substations."""
     for fault in history.faults:
@@ -138,7 +147,8 @@ def check_operator_outcomes(history: History) -> Iterator[str]:
             is_executed = find_last_execution(history, fault, period_index) is not None
             is_detectable = period.is_detectable and (period.end or NEVER) - period.start >= PICKUP_TIME
             window = Window(fault.zone, 1, period.start)
-            is_wrong = ("on_time" in outcomes) != is_executed or is_detectable and outcomes <= {"unconfirmed"}
+            is_reported = outcomes - {"unconfirmed"} or outcomes and may_stay_unconfirmed(history, fault.zone, period)
+            is_wrong = ("on_time" in outcomes) != is_executed or is_detectable and not is_reported
             if is_wrong and not were_both_disks_replaced(history, window):
                 yield f"{history.format_window(window)}: is_executed is {is_executed}, and the outcomes are {outcomes}"
 
@@ -157,7 +167,8 @@ def check_breaker_failures(history: History) -> Iterator[str]:
 
 
 def check_listed_executions(history: History) -> Iterator[str]:
-    """No answer lists an execution that did not take place, a conflict, or `on_time` with a latency over 15 ms."""
+    """No answer lists an execution that did not take place, a conflict, `on_time` with a latency over 15 ms, or `late`
+    although every missing substation executed."""
     names = history.description.node_names
     executions = {(entry.window, names[entry.substation]) for entry in history.executions}
     executions |= {(message.window, names[message.result.substation])
@@ -165,7 +176,9 @@ def check_listed_executions(history: History) -> Iterator[str]:
     yield from sorted({
         f"an answer has the wrong row {row}" for answer in history.answers for row in answer["decisions"]
         if any((parse_window(row), name) not in executions for name in row["executed_substations"]) or row["conflict"]
-        or row["outcome"] == "on_time" and (row["latency_ms"] or 0) * MILLISECOND > DEADLINE})
+        or row["outcome"] == "on_time" and (row["latency_ms"] or 0) * MILLISECOND > DEADLINE
+        or row["outcome"] == "late" and (row["latency_ms"] or 0) * MILLISECOND <= DEADLINE
+        and all((parse_window(row), name) in executions for name in row["missing_substations"])})
 
 
 def check_exports(history: History) -> Iterator[str]:

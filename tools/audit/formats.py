@@ -28,6 +28,7 @@ SCHEMAS = {
     "RefusalNotice": "_:384s _:*Window _:B",
     "OutageNotice": "_:12s",
     "RestartNotice": "_:tick",
+    "CoverageNotice": "_:tick _:tick",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:28s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?26s",
     "Probe": "_:H",
@@ -72,7 +73,7 @@ SCHEMAS = {
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment"], 32))
-MESSAGE_TYPES.update(enumerate(["RefusalNotice", "OutageNotice", "RestartNotice"], 10))
+MESSAGE_TYPES.update(enumerate(["RefusalNotice", "OutageNotice", "RestartNotice", "CoverageNotice"], 10))
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",

@@ -32,6 +32,8 @@ def generate_execution_mutations(history: History, entry: Any) -> Iterator[Mutat
     yield answers.check_deadlines, fields, "time", entry.deadline + 1
     yield answers.check_deadlines, fields, "deadline", entry.deadline + 10 * MILLISECOND
     yield answers.check_listed_executions, history.final_rows[0], "executed_substations", ["unknown"]
+    for row in [row for row in history.final_rows if row["outcome"] == "on_time"][:1]:
+        yield answers.check_listed_executions, row, "outcome", "late"
     if not any(item.may_be_in_force(entry.time) for item in operation.find_inhibitions(history)):
         yield operation.check_inhibited_verdicts, fields, "verdict", BLOCKED
     for row in [row for row in history.report["faults"] if row["outcome"] == "on_time"][:1]:
