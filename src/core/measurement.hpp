@@ -32,7 +32,7 @@ struct TerminalMeasurement {
   /// Largest second-harmonic current of any phase. It restrains a transformer's differential during inrush.
   /// Exactly 0 only from a source whose phasors follow each step with a straight ramp.
   double second_harmonic_pu = 0;
-  /// The last tick's share of `current`, scaled to a whole cycle. It holds nothing from before that tick, but has more
+  /// The current of the last tick alone. It holds nothing from before that tick, not even a DC offset, but has more
   /// noise and, from waveforms, a ripple as large as itself. A source that leaves it 0 delays or loses bus trips.
   ThreePhase tick_current{};
 };

@@ -56,6 +56,7 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       classifier_(find_parallel_circuits(config), find_terminals(config, has_source), config.frequency_hz) {
   sample_.currents.resize(terminals_.size());
   sample_.tick_currents.resize(terminals_.size());
+  sample_.offset_bounds_pu.resize(terminals_.size());
 }
 
 std::vector<BusMonitor::Terminal> BusMonitor::make_terminals(const SubstationConfig& config, const BusConfig& bus) {
@@ -123,6 +124,11 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     return;
   }
 
+  if (std::ranges::any_of(terminals_, [&](const Terminal& terminal) {
+        return measurement.terminals[terminal.index].second_harmonic_pu > 0;
+      })) {
+    waveform_errors_.update_sample(sample_);
+  }
   references_.add_sample(sample_);
   history_.add_sample(sample_);
   ct_supervisor_.on_sample(history_, has_failed_vt_);

@@ -8,6 +8,7 @@
 #include "measurement/mismatch_classifier.hpp"
 #include "measurement/reference_history.hpp"
 #include "measurement/terminal_monitor.hpp"
+#include "measurement/waveform_errors.hpp"
 
 namespace wabp {
 
@@ -49,6 +50,7 @@ class BusMonitor {
   SampleHistory history_;
   CtSupervisor ct_supervisor_;
   MismatchClassifier classifier_;
+  WaveformErrorTracker waveform_errors_;
   BusSample sample_;
   ThreePhase previous_voltage_{};
   ThreePhase peak_mismatch_{};

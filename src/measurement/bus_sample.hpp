@@ -41,6 +41,11 @@ struct BusSample {
   double restraint_pu = 0;
   /// See TerminalMeasurement::tick_current.
   std::vector<ThreePhase> tick_currents = currents;
+  /// For each terminal and phase, the decaying peak of `currents`, which bounds the DC offset that a CT can keep
+  /// reading after it has failed. 0 unless the phasors are estimated from waveforms.
+  std::vector<std::array<double, 3>> offset_bounds_pu{currents.size()};
+  /// The noise of `tick_currents` over the nominal noise of `currents`.
+  double tick_noise_gain = kTickNoiseGain;
 };
 
 }  // namespace wabp

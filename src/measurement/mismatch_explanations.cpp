@@ -71,9 +71,10 @@ void reverse_current(PhaseEstimate& estimate, std::size_t index) {
 }
 
 TerminalSet find_reversal_explanations(PhaseEstimate estimate, TerminalSet candidates, bool may_be_saturated) {
-  const double tolerance_pu = compute_tolerance(estimate);
+  const double common_tolerance_pu = compute_tolerance(estimate);
   for (std::size_t index = 0; index < estimate.terminals.size(); ++index) {
     if (candidates[index]) {
+      const double tolerance_pu = common_tolerance_pu + estimate.terminals[index].reversed_offset_pu;
       reverse_current(estimate, index);
       candidates[index] = may_be_saturated ? is_within_saturation(estimate, tolerance_pu)
                                            : get_magnitude(estimate.mismatch) < tolerance_pu;
@@ -87,7 +88,8 @@ TerminalSet find_zero_currents(const PhaseEstimate& estimate) {
   TerminalSet terminals;
   for (std::size_t index = 0; index < estimate.terminals.size(); ++index) {
     const CurrentEstimate& terminal = estimate.terminals[index];
-    terminals[index] = get_magnitude(terminal.current) < estimate.noise_gain * kNoiseCurrentPu;
+    terminals[index] =
+        get_magnitude(terminal.current) < estimate.noise_gain * kNoiseCurrentPu + terminal.open_offset_pu;
   }
   return terminals;
 }
@@ -169,14 +171,20 @@ TerminalSet find_earlier_overcurrents(const SampleHistory& history, const LoadEs
   return terminals;
 }
 
-BusEstimate make_estimate(const std::vector<ThreePhase>& currents, double noise_gain, const SampleHistory& history,
-                          const LoadEstimator& loads) {
+BusEstimate make_estimate(const std::vector<ThreePhase>& currents, double noise_gain, double offset_leakage,
+                          const SampleHistory& history, const LoadEstimator& loads) {
   BusEstimate estimate;
   for (std::size_t index = 0; index < currents.size(); ++index) {
     // A saturated CT stays so for a while after its current has fallen.
     const double saturation_pu = has_had_overcurrent(history, loads, index) ? 0 : loads.get_saturation_current(index);
     for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
-      estimate[phase].terminals.push_back({currents[index][phase], saturation_pu});
+      // A reversal steps by twice the current before the mismatch. A phasor that is still rising understates the
+      // offset.
+      const auto get_offset = [&](std::size_t age) {
+        return 2 * offset_leakage * history.get_sample(age).offset_bounds_pu[index][phase];
+      };
+      estimate[phase].terminals.push_back(
+          {currents[index][phase], saturation_pu, get_offset(0), get_offset(kSaturationAge)});
       estimate[phase].mismatch -= currents[index][phase];
       estimate[phase].noise_gain = noise_gain;
     }
@@ -207,7 +215,9 @@ bool has_new_overcurrent(const SampleHistory& history, const LoadEstimator& load
 
 BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads, bool may_saturation_begin) {
   const std::vector<ThreePhase>& currents = history.get_sample(0).tick_currents;
-  BusEstimate estimate = make_estimate(currents, kConfirmedNoiseShare * kTickNoiseGain, history, loads);
+  BusEstimate estimate =
+      make_estimate(currents, kConfirmedNoiseShare * history.get_sample(kSaturationAge).tick_noise_gain,
+                    kTickOffsetLeakage, history, loads);
   for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
     estimate[phase].outflow_restraint = kMaxLossRatio;
     for (std::size_t index = 0; index < currents.size(); ++index) {
@@ -224,7 +234,7 @@ BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator
 }
 
 BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads) {
-  return make_estimate(history.get_sample(0).currents, 1, history, loads);
+  return make_estimate(history.get_sample(0).currents, 1, kOffsetLeakage / 2, history, loads);
 }
 
 TerminalSet find_reversals_under_earlier_saturation(const SampleHistory& history, const LoadEstimator& loads,

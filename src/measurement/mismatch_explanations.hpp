@@ -12,6 +12,9 @@ struct CurrentEstimate {
   Phasor current;
   /// A smaller current does not saturate the CT.
   double saturation_pu = 0;
+  /// The most that a DC offset adds to the reading of the CT if it is open, and if it is reversed.
+  double open_offset_pu = 0;
+  double reversed_offset_pu = 0;
 };
 
 /// What the CTs of one phase have read over some interval.

@@ -34,7 +34,7 @@ TerminalSet find_reversed_cts(const BusSample& sample) {
 
 TerminalSet find_open_cts(const BusSample& sample) {
   return find_matching_terminals(sample, find_unbalanced_phases(sample), [&](std::size_t index, std::size_t phase) {
-    return is_noise_current(sample.currents[index][phase]);
+    return reads_zero(sample, index, phase);
   });
 }
 
@@ -63,9 +63,15 @@ double get_mismatch_pickup(const BusSample& sample) {
   return kMismatchPickupPu + kMismatchPickupRatio * sample.restraint_pu;
 }
 
-double get_tick_mismatch(const BusSample& sample) {
-  return get_max_magnitude(
-      std::accumulate(sample.tick_currents.begin(), sample.tick_currents.end(), ThreePhase{}, subtract_phasors));
+ThreePhase compute_tick_mismatch(const BusSample& sample) {
+  return std::accumulate(sample.tick_currents.begin(), sample.tick_currents.end(), ThreePhase{}, subtract_phasors);
+}
+
+double get_tick_mismatch(const BusSample& sample) { return get_max_magnitude(compute_tick_mismatch(sample)); }
+
+bool reads_zero(const BusSample& sample, std::size_t index, std::size_t phase) {
+  const double limit_pu = kNoiseCurrentPu + kOffsetLeakage * sample.offset_bounds_pu[index][phase];
+  return std::norm(sample.currents[index][phase]) < limit_pu * limit_pu;
 }
 
 bool is_dead(const BusSample& sample) {

@@ -10,8 +10,13 @@ namespace wabp {
 
 /// An open CT reads less than this.
 inline constexpr double kNoiseCurrentPu = 0.012;
-/// 5 standard deviations.
+/// kCtNoiseDeviationCount standard deviations.
 inline constexpr double kCtNoisePu = 0.01;
+inline constexpr double kCtNoiseDeviationCount = 5;
+/// The shares of BusSample::offset_bounds_pu that remain in a phasor and in a tick current, if the offset's time
+/// constant is 20 to 65 ms.
+inline constexpr double kOffsetLeakage = 0.02;
+inline constexpr double kTickOffsetLeakage = 0.1;
 /// Of the largest mismatch. A smaller one may be the error of a CT in a healthy phase.
 inline constexpr double kMinFaultedPhaseRatio = 0.3;
 inline constexpr double kCtAccuracyRatio = 0.01;
@@ -26,10 +31,14 @@ struct ReactanceLimit {
 
 inline bool is_noise_current(Phasor current) { return std::norm(current) < kNoiseCurrentPu * kNoiseCurrentPu; }
 
+/// Returns whether a terminal's CT reads no more than an open one can.
+bool reads_zero(const BusSample& sample, std::size_t index, std::size_t phase);
+
 /// Returns whether the bus has neither voltage nor current.
 bool is_dead(const BusSample& sample);
 
 double get_mismatch_pickup(const BusSample& sample);
+ThreePhase compute_tick_mismatch(const BusSample& sample);
 /// Returns the largest mismatch, in pu, of the sample's tick currents.
 double get_tick_mismatch(const BusSample& sample);
 double get_mismatch_noise(const BusSample& sample);

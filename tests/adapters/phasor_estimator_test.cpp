@@ -53,6 +53,19 @@ TEST(PhasorEstimatorTest, RejectsAFullDcOffset) {
   }
 }
 
+TEST(PhasorEstimatorTest, TickEstimateRejectsADcOffsetAndAveragesToThePhasor) {
+  const PhasorEstimator plain = make_estimator(50, 4000, [](Timestamp) { return 0; });
+  const PhasorEstimator offset =
+      make_estimator(50, 4000, [](Timestamp time) { return std::exp(-to_milliseconds(time - kWaveformStart) / 40); });
+  Phasor mean;
+  for (Timestamp time = kWaveformStart + 30ms; time < kWaveformStart + 50ms; time += 1ms) {
+    const Phasor expected = plain.estimate_phasors(time).value().last_tick[0];
+    EXPECT_LT(std::abs(offset.estimate_phasors(time).value().last_tick[0] - expected), 0.02);
+    mean += expected / 20.0;
+  }
+  EXPECT_LT(std::abs(mean - kPhasor), 0.001);
+}
+
 TEST(PhasorEstimatorTest, SeparatesHarmonics) {
   const PhasorEstimator estimator = make_estimator(60, 4000, [](Timestamp time) {
     return sample_balanced_set(0.3, 120, time)[0] + sample_balanced_set(0.2, 300, time)[0];

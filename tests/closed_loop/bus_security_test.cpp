@@ -51,6 +51,12 @@ TEST(BusSecurityTest, FourierFilterTransientTripsNoBus) {
   expect_no_bus_trip({30050616, 30092219}, {.has_fourier_filter = true});
 }
 
+TEST(BusSecurityTest, DcOffsetDoesNotHideAFailedCt) {
+  expect_no_bus_trip(
+      {120000010, 120000066, 120000114, 120000206, 120000332, 120000480, 120002452, 120006938, 120009976},
+      {.has_fourier_filter = true, .has_dc_offset = true});
+}
+
 TEST(BusSecurityTest, BusFaultsTripOnPhasorsFromWaveforms) {
   using enum SweepFinding;
   SweepResult result = run_failure_sweep({.case_count = 500, .has_fourier_filter = true, .is_bus_only = true});

@@ -49,6 +49,7 @@ void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
   const bool is_continuous = !history_.empty() && interval <= settings_.max_sample_interval;
   Entry entry = is_continuous ? history_.back() : Entry{.continuous_since = time};
   entry.time = time;
+  entry.values = values;
   const double trapezoid_weight = is_continuous ? Seconds(interval) / cycle_ / 2 : 0;
   const std::array<Phasor, 3> rotations = compute_rotations(time);
   for (std::size_t harmonic = 0; harmonic < rotations.size(); ++harmonic) {
@@ -61,17 +62,37 @@ void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
   history_.push_back(entry);
 }
 
-PhasorEstimator::Spectrum PhasorEstimator::interpolate_integrals(Timestamp time) const {
+std::tuple<const PhasorEstimator::Entry&, const PhasorEstimator::Entry&, double> PhasorEstimator::find_interval(
+    Timestamp time) const {
   const auto after = std::ranges::lower_bound(std::next(history_.begin()), history_.end(), time, {}, &Entry::time);
   const Entry& before = *std::prev(after);
-  const double fraction = Seconds(time - before.time) / (after->time - before.time);
+  return {before, *after, Seconds(time - before.time) / (after->time - before.time)};
+}
+
+PhasorEstimator::Spectrum PhasorEstimator::interpolate_integrals(Timestamp time) const {
+  const auto [before, after, fraction] = find_interval(time);
   Spectrum integrals = before.integrals;
   for (std::size_t harmonic = 0; harmonic < integrals.size(); ++harmonic) {
     for (std::size_t phase = 0; phase < integrals[harmonic].size(); ++phase) {
-      integrals[harmonic][phase] += fraction * (after->integrals[harmonic][phase] - integrals[harmonic][phase]);
+      integrals[harmonic][phase] += fraction * (after.integrals[harmonic][phase] - integrals[harmonic][phase]);
     }
   }
   return integrals;
+}
+
+/// A mimic filter: the slope plus the value over kOffsetTimeConstant is 0 for the DC offset.
+ThreePhase PhasorEstimator::estimate_last_tick(Timestamp time) const {
+  constexpr double kDecay = kTickWindow / kOffsetTimeConstant;
+  const double half_angle = std::numbers::pi * settings_.frequency_hz * Seconds(kTickWindow).count();
+  const Phasor gain(kDecay * std::cos(half_angle), 2 * std::sin(half_angle));
+  ThreePhase filtered{};
+  for (const auto& [age, weight] : {std::pair(Duration{}, kDecay / 2 + 1), {kTickWindow, kDecay / 2 - 1}}) {
+    const auto [before, after, fraction] = find_interval(time - age);
+    for (std::size_t phase = 0; phase < filtered.size(); ++phase) {
+      filtered[phase] += weight * std::lerp(before.values[phase], after.values[phase], fraction);
+    }
+  }
+  return scale_phasors(filtered, std::numbers::sqrt2 * compute_rotations(time - kTickWindow / 2)[1] / gain);
 }
 
 std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) const {
@@ -95,9 +116,7 @@ std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) 
     }
     return phasors;
   };
-  return PhasorEstimate{compute_harmonic(1), compute_harmonic(2),
-                        scale_phasors(subtract_phasors(end[1], interpolate_integrals(time - kTickWindow)[1]),
-                                      std::numbers::sqrt2 * (Seconds(cycle_) / kTickWindow))};
+  return PhasorEstimate{compute_harmonic(1), compute_harmonic(2), estimate_last_tick(time)};
 }
 
 }  // namespace wabp

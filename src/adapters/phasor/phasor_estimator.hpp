@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 #include <optional>
+#include <tuple>
 
 #include "core/measurement.hpp"
 
@@ -20,7 +21,7 @@ struct EstimatorSettings {
 struct PhasorEstimate {
   ThreePhase fundamental{};
   ThreePhase second_harmonic{};
-  /// The Fourier integral of the fundamental over the last tick alone.
+  /// The fundamental according to the last tick alone, without the DC offset, plus a ripple of the same magnitude.
   ThreePhase last_tick{};
 };
 
@@ -46,13 +47,17 @@ class PhasorEstimator {
     Timestamp time;
     /// The first sample after the last gap.
     Timestamp continuous_since;
+    PhaseSamples values{};
     /// The running integral of the signal times exp(-j h w t), with time in cycles.
     Spectrum integrals{};
   };
 
   /// Returns exp(-j h w t) for each harmonic.
   std::array<Phasor, 3> compute_rotations(Timestamp time) const;
+  /// Returns the entries on both sides of `time`, and its relative position between them.
+  std::tuple<const Entry&, const Entry&, double> find_interval(Timestamp time) const;
   Spectrum interpolate_integrals(Timestamp time) const;
+  ThreePhase estimate_last_tick(Timestamp time) const;
 
   EstimatorSettings settings_;
   Duration cycle_;
