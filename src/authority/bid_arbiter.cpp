@@ -13,6 +13,8 @@ constexpr Duration kMaxJitterSample = 3ms;
 constexpr int kJitterSmoothingLength = 64;
 /// A bid that is slower than the reported return path by up to this value indicates jitter, not a longer route.
 constexpr Duration kJitterAllowance = 1ms;
+/// From a fault's inception until the notice of its staged decision arrives: the pickup and two paths.
+constexpr Duration kMaxNoticeDelay = 30ms;
 
 Duration get_extra_delay(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder) {
   return standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay;
@@ -41,7 +43,10 @@ void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
   }
 }
 
+void BidArbiter::record_disturbance(Timestamp now) { disturbed_at_ = now; }
+
 void BidArbiter::clear_bids() {
+  disturbed_at_ = {};
   bidders_ = {};
   lapse_monitor_ = LapseMonitor(area_.authority);
 }
@@ -126,9 +131,14 @@ Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
   if (standby.bid.staged_until > run.grant.until) {
     return holder.claimed_at + timeout + slack;
   }
-  const bool is_standby_slow = extra_delay >= kMinDelayAdvantage &&
-                               !is_detour_timely(area_, standby.bid.witness_delay, standby.bid.connectivity);
-  return is_standby_slow ? holder.claimed_at + timeout + std::max(slack, kMinDelayAdvantage) : kNever;
+  if (is_detour_timely(area_, standby.bid.witness_delay, standby.bid.connectivity)) {
+    return kNever;
+  }
+  // The standby's notice of a staged decision may come too late for its release.
+  if (holder.claimed_at < disturbed_at_ + kMaxNoticeDelay) {
+    return holder.claimed_at + timeout + slack;
+  }
+  return extra_delay >= kMinDelayAdvantage ? holder.claimed_at + timeout + std::max(slack, kMinDelayAdvantage) : kNever;
 }
 
 bool BidArbiter::has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const {

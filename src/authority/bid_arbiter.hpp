@@ -43,6 +43,8 @@ class BidArbiter {
   explicit BidArbiter(const AreaConfig& area) : area_(area), lapse_monitor_(area.authority) {}
 
   void record_bid(const Envelope& envelope, const Bid& bid);
+  /// Notes that the substation's own measurements suggest a new fault in the area.
+  void record_disturbance(Timestamp now);
   void clear_bids();
 
   const Bidder& get_bidder(std::size_t master_index) const { return bidders_[master_index]; }
@@ -65,6 +67,7 @@ class BidArbiter {
   const AreaConfig& area_;
   std::array<Bidder, 2> bidders_;
   LapseMonitor lapse_monitor_;
+  Timestamp disturbed_at_;
 };
 
 }  // namespace wabp

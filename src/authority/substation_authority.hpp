@@ -17,6 +17,8 @@ class SubstationAuthority {
   void on_timer(Timestamp now, Timestamp drained_until, bool is_clock_good);
   /// Drops every stored time.
   void on_clock_fault(Timestamp now);
+  /// See BidArbiter::record_disturbance().
+  void on_disturbance(Timestamp now) { witness_.on_disturbance(now); }
   /// Returns true if `epoch` is the current epoch, or a higher one that `proof` shows to have started, and adopts it.
   bool verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now);
   /// Adopts `epoch` and returns true if is_epoch_held().

@@ -18,6 +18,7 @@ class Witness {
   void resume_at(Timestamp now);
   void on_bid(const Envelope& envelope, const Bid& bid);
   void on_probe(NodeId master);
+  void on_disturbance(Timestamp now) { arbiter_.record_disturbance(now); }
   void on_epoch_adopted(Epoch epoch);
   void on_timer(Timestamp now, Timestamp drained_until);
 

@@ -59,4 +59,9 @@ double HandoverCost::compute_latency_norm(std::span<const WitnessDelays> witness
   return sum_costs(witnesses, [](double latency_ms) { return std::pow(latency_ms, kNormOrder); });
 }
 
+bool HandoverCost::has_latency_between(std::span<const WitnessDelays> witnesses, double min_ms, double max_ms) const {
+  return sum_costs(witnesses, [&](double latency_ms) { return min_ms < latency_ms && latency_ms < max_ms ? 1 : 0; }) >
+         0;
+}
+
 }  // namespace wabp

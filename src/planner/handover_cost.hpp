@@ -27,6 +27,8 @@ class HandoverCost {
   [[nodiscard]] double compute_excess_cost(std::span<const WitnessDelays> witnesses) const;
   /// Returns a smooth maximum of the latencies.
   [[nodiscard]] double compute_latency_norm(std::span<const WitnessDelays> witnesses) const;
+  /// Returns whether a latency lies between `min_ms` and `max_ms`.
+  [[nodiscard]] bool has_latency_between(std::span<const WitnessDelays> witnesses, double min_ms, double max_ms) const;
 
  private:
   template <class GetCost>

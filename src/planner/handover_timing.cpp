@@ -31,7 +31,6 @@ HandoverTiming::HandoverTiming(const AreaConfig& area, std::vector<double> holde
                               std::reduce(holder_delays_ms_.begin(), holder_delays_ms_.end());
   const double extra_delay_ms = total_lag_ms / static_cast<double>(holder_delays_ms_.size());
   const double slack_ms = extra_delay_ms - to_milliseconds(kSiteDelaySpread);
-  is_standby_slow_ = extra_delay_ms >= to_milliseconds(kMinDelayAdvantage);
   standby_connectivity_.max_delay =
       from_milliseconds(std::min(std::ranges::max(standby_delays_ms_), to_milliseconds(kMaxWitnessDelay)));
   failure_timeout_ms_ = to_milliseconds(area.authority.failure_timeout) + std::max(0.0, slack_ms);
@@ -44,10 +43,10 @@ double HandoverTiming::compute_grant_time_ms(double crash_ms, std::size_t witnes
   const double last_bid_ms = crash_ms - to_milliseconds(settings.bid_interval) / 2 + holder_delays_ms_[witness];
   const double timeout_ms = last_bid_ms + failure_timeout_ms_;
   // The standby's bid that announces the staged decision has the grant sent straight to its targets. A witness does not
-  // wait for that bid if the standby is too slow for it.
+  // wait for that bid if the standby is too far away.
   const double request_ms = std::min(standby_delays_ms_[witness], to_milliseconds(kMaxWitnessDelay));
   double sent_ms = std::max(timeout_ms, request_ms);
-  if (is_standby_slow_ && sent_ms > timeout_ms + queue_ms &&
+  if (sent_ms > timeout_ms + queue_ms &&
       !is_detour_timely(*area_, from_milliseconds(request_ms), standby_connectivity_)) {
     sent_ms = timeout_ms + queue_ms;
   }

@@ -39,7 +39,6 @@ class HandoverTiming {
   std::vector<double> holder_delays_ms_;
   std::vector<double> standby_delays_ms_;
   double failure_timeout_ms_;
-  bool is_standby_slow_;
 };
 
 }  // namespace wabp

@@ -9,6 +9,11 @@ namespace wabp {
 namespace {
 
 constexpr std::size_t kMaxWitnessCandidateCount = 20;
+// journal/handover-limit.md explains these values.
+constexpr Duration kShortBidInterval = 250us;
+constexpr Duration kShortFailureTimeout = 650us;
+/// The short timers decide whether a trip is on time only if its predicted latency is this close to the deadline.
+constexpr double kShortTimerRangeMs = 0.65;
 
 class WitnessSelector {
  public:
@@ -40,6 +45,12 @@ class WitnessSelector {
     std::ranges::transform(ranking_, area_.substations.begin(), [&](std::size_t index) { return served_[index]; });
     area_.witnesses = area_.substations;
     area_.witnesses.resize(witness_count_);
+    const double deadline_ms = to_milliseconds(area_.timing.command_deadline);
+    if (handover_cost_.has_latency_between(std::span(candidates_).first(witness_count_),
+                                           deadline_ms - kShortTimerRangeMs, deadline_ms + kShortTimerRangeMs)) {
+      area_.authority.bid_interval = kShortBidInterval;
+      area_.authority.failure_timeout = kShortFailureTimeout;
+    }
   }
 
  private:

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::int64_t kIdleFramesPerSecond = 60;
 constexpr std::int64_t kTicksPerSecond = 1000;
+/// Each further copy halves the loss of a frame to bursts of mean length 2; see journal/handover-limit.md.
+constexpr int kCriticalCopyCount = 4;
 
 /// Returns the first of the 60 idle ticks a second that is after `tick`.
 Tick get_next_idle_tick(Tick tick) {
@@ -94,7 +96,7 @@ void FrameSender::flush_frames(Timestamp now) {
     return;
   }
   send_frames(frames, urgency == Urgency::none ? TrafficClass::bulk : TrafficClass::urgent, now);
-  if (urgency == Urgency::critical) {
+  for (int count = 1; urgency == Urgency::critical && count < kCriticalCopyCount; ++count) {
     send_frames(frames, TrafficClass::urgent, now);
   }
 }

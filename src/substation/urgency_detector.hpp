@@ -12,7 +12,7 @@ enum class Urgency : std::uint8_t {
   /// The frame may wait to be packed.
   none,
   urgent,
-  /// One of the first frames of a nearby fault. It is sent twice, because a holder that loses several of them decides
+  /// One of the first frames of a nearby fault. It is repeated, because a holder that loses several of them decides
   /// so long after the standby that a handover misses the standby's deadline.
   critical,
 };

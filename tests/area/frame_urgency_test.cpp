@@ -26,9 +26,9 @@ DecisionEntry decide_with_loss(int loss_count) {
   return harness.read_entries<DecisionEntry>(holder).at(0);
 }
 
-TEST(FrameUrgency, LossOfOneCopyOfEachFaultFrameDoesNotDelayTheDecision) {
-  EXPECT_EQ(decide_with_loss(1).evidence_at, decide_with_loss(0).evidence_at);
-  EXPECT_GT(decide_with_loss(2).evidence_at, decide_with_loss(0).evidence_at);
+TEST(FrameUrgency, LossOfThreeCopiesOfEachFaultFrameDoesNotDelayTheDecision) {
+  EXPECT_EQ(decide_with_loss(3).evidence_at, decide_with_loss(0).evidence_at);
+  EXPECT_GT(decide_with_loss(4).evidence_at, decide_with_loss(0).evidence_at);
 }
 
 /// Returns the urgency of each tick while the voltages of a substation with one bus move by `step` for a cycle.

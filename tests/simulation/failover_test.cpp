@@ -18,7 +18,9 @@ TEST_P(Failover, IsOnTimeAndNoFasterThanTheReportedPath) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Scenarios, Failover, testing::Values("end_cut_without_standby", "holder_pauses_in_small_area"),
+INSTANTIATE_TEST_SUITE_P(Scenarios, Failover,
+                         testing::Values("end_cut_without_standby", "holder_pauses_in_small_area",
+                                         "holder_pauses_on_equal_long_paths", "standby_notice_is_too_slow"),
                          [](const auto& parameter) { return parameter.param; });
 
 }  // namespace
