@@ -135,9 +135,7 @@ class StormSender {
  private:
   void send_recording(const RecordingTransport& recording, const UdpSocket& receiver) {
     const UdpSocket socket{SocketAddress{}};
-    const sockaddr_in address = to_native_address(receiver.get_local_address());
-    check_system_call(::connect(socket.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-                      "connect");
+    socket.connect_to(receiver.get_local_address());
     for (std::size_t tick = 0; tick < recording.ticks.size(); ++tick) {
       while (received_count_ < release_counts_[tick]) {
         std::this_thread::sleep_for(50us);

@@ -64,6 +64,12 @@ SocketAddress UdpSocket::get_local_address() const {
   return from_native_address(native);
 }
 
+void UdpSocket::connect_to(const SocketAddress& destination) const {
+  const sockaddr_in native = to_native_address(destination);
+  check_system_call(::connect(get_descriptor(), reinterpret_cast<const sockaddr*>(&native), sizeof native),
+                    "connect to " + to_string(destination));
+}
+
 bool UdpSocket::send_datagram(const SocketAddress& destination, ByteSpan datagram, TrafficClass traffic_class) const {
   sockaddr_in native = to_native_address(destination);
   iovec buffer{const_cast<std::uint8_t*>(datagram.data()), datagram.size()};

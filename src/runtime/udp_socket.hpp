@@ -28,6 +28,9 @@ class UdpSocket final : public DatagramReceiver {
   SocketAddress get_local_address() const;
   std::size_t get_batch_size() const override { return headers_.size(); }
 
+  /// Sets the destination of datagrams that have no address. Throws std::system_error.
+  void connect_to(const SocketAddress& destination) const;
+
   /// Returns false if the kernel did not take the datagram. Urgent datagrams have the DSCP Expedited Forwarding.
   bool send_datagram(const SocketAddress& destination, ByteSpan datagram,
                      TrafficClass traffic_class = TrafficClass::bulk) const;

@@ -39,11 +39,7 @@ msghdr make_header(OutgoingDatagram& datagram, bool is_connected, MessageStorage
 DatagramSender::DatagramSender(const UdpSocket& socket, const std::optional<SocketAddress>& sole_destination)
     : socket_(socket) {
   if (sole_destination && sole_destination->host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
-    const int descriptor =
-        connected_socket_.emplace(SocketAddress{}, UdpSocketOptions{.batch_size = 0}).get_descriptor();
-    const sockaddr_in address = to_native_address(*sole_destination);
-    check_system_call(::connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address),
-                      "connect to " + to_string(*sole_destination));
+    connected_socket_.emplace(SocketAddress{}, UdpSocketOptions{.batch_size = 0}).connect_to(*sole_destination);
   }
 }
 
