@@ -15,6 +15,8 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(0, 2000));
   app.add_flag("--coincident", options.has_coincident_cases,
                "Draw up to four faults, and one CT failure at an inception or a breaker's opening");
+  app.add_flag("--paired", options.has_paired_cases, "Draw two CTs of one bus that fail together")
+      ->excludes("--coincident");
   app.add_flag("--fourier", options.has_fourier_filter, "Estimate the phasors from waveforms, as with Sampled Values");
   app.add_flag("--dc-offset", options.has_dc_offset, "Add a DC offset to the cases with an instrument failure too")
       ->needs("--fourier");

@@ -17,6 +17,11 @@ inline Phasor multiply_phasor(Phasor left, Phasor right) {
           left.real() * right.imag() + left.imag() * right.real()};
 }
 
+/// Returns the component of `phasor` along `direction`, times the magnitude of `direction`.
+inline double project_phasor(Phasor phasor, Phasor direction) {
+  return multiply_phasor(phasor, std::conj(direction)).real();
+}
+
 inline ThreePhase scale_phasors(const ThreePhase& phasors, Phasor factor) {
   return {multiply_phasor(phasors[0], factor), multiply_phasor(phasors[1], factor),
           multiply_phasor(phasors[2], factor)};

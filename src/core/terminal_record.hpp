@@ -66,7 +66,8 @@ enum class CheckpointCondition : std::uint8_t {
 inline constexpr std::uint8_t kCtUnverifiedBit = 1U << 6U;
 /// TerminalRecord::voltages is valid. Otherwise it is zero, and is not encoded.
 inline constexpr std::uint8_t kHasVoltagesBit = 1U << 7U;
-/// An unverified CT is either correct or has been reversed for a whole cycle.
+/// An unverified CT is either correct or has been reversed for a whole cycle. A verified one has carried a load
+/// since the last closure, and its reading has changed only together with the voltage.
 inline constexpr std::uint8_t kCtSteadyBit = 1U << 3U;
 /// At most one current of the bus section is high enough to saturate a CT, so its error would unbalance the bus.
 inline constexpr std::uint8_t kSaturationVisibleBit = 1U << 4U;

@@ -52,7 +52,8 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       terminals_(make_terminals(config, config.buses[bus_index])),
       references_(get_history_length(terminals_), terminals_.size()),
       history_(terminals_.size()),
-      ct_supervisor_(find_parallel_circuits(config), find_terminals(config, is_feeder)),
+      ct_supervisor_(find_parallel_circuits(config), find_terminals(config, is_feeder),
+                     find_terminals(config, has_source)),
       classifier_(find_parallel_circuits(config), find_terminals(config, has_source), config.frequency_hz) {
   sample_.currents.resize(terminals_.size());
   sample_.tick_currents.resize(terminals_.size());

@@ -10,36 +10,89 @@ namespace {
 /// A differential current that begins with a closure has no healthy checkpoint after this time.
 constexpr Duration kUntestedHoldTime = 4 * kCheckpointInterval;
 constexpr double kMinTestCurrentPu = 0.05;
+/// If two reversed currents differ by more, twice their difference exceeds the accuracy limit of the bus sum.
+constexpr double kPairToleranceRatio = 2 * kCtAccuracyRatio;
 
-bool has_overcurrent_terminal(const BusSample& sample, const LoadEstimator& loads) {
+bool has_fault(const BusSample& sample, const LoadEstimator& loads) {
   for (std::size_t index = 0; index < sample.currents.size(); ++index) {
     if (get_max_magnitude(sample.currents[index]) > loads.get_saturation_current(index)) {
       return true;
     }
   }
-  return false;
+  return get_min_magnitude(sample.voltage) < LoadEstimator::kMinVoltagePu;
 }
 
 std::size_t find_largest_phase(const ThreePhase& phasors) {
   return std::ranges::max_element(phasors, {}, [](Phasor phasor) { return std::norm(phasor); }) - phasors.begin();
 }
 
+bool has_changed(Phasor current, Phasor before) {
+  return get_magnitude(current - before) > kReversalToleranceRatio * get_magnitude(current) + kNoiseCurrentPu;
+}
+
 /// Returns whether `current` may be the part of `before` that is still in the phasor filter.
 bool may_have_ended(Phasor current, Phasor before, double tolerance_pu) {
-  const double share = multiply_phasor(current, std::conj(before)).real() /
-                       std::max(std::norm(before), kNoiseCurrentPu * kNoiseCurrentPu);
+  const double share = project_phasor(current, before) / std::max(std::norm(before), kNoiseCurrentPu * kNoiseCurrentPu);
   return std::norm(current - std::clamp(share, 0.0, 1.0) * before) < tolerance_pu * tolerance_pu;
+}
+
+/// Counts the sources of which a phase reads no current in an undervoltage.
+std::size_t count_idle_sources(const SampleHistory& history, TerminalSet sources) {
+  const BusSample& sample = history.get_sample(0);
+  sources &= sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers;
+  std::size_t max_count = 0;
+  for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
+    std::size_t count = 0;
+    const bool has_undervoltage = get_magnitude(sample.voltage[phase]) < LoadEstimator::kMinVoltagePu;
+    for (std::size_t index = 0; has_undervoltage && index < sample.currents.size(); ++index) {
+      count += static_cast<std::size_t>(sources[index] && is_noise_current(sample.currents[index][phase]));
+    }
+    max_count = std::max(max_count, count);
+  }
+  return max_count;
+}
+
+/// Returns whether a phase read no current in the last tick, although its phasor filter still holds one. A tick
+/// current of exactly 0 is one that the source does not measure.
+bool has_ending_phase(const BusSample& sample, std::size_t index) {
+  for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
+    const Phasor tick_current = sample.tick_currents[index][phase];
+    if (tick_current != Phasor{} && is_noise_current(tick_current / kTickNoiseGain) &&
+        !is_noise_current((sample.currents[index][phase] - tick_current) / kTickNoiseGain)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Returns whether noise can still hide a mismatch that will exceed the CTs' accuracy at the end of the filter's ramp.
+bool may_noise_hide_mismatch(const SampleHistory& history, std::size_t index) {
+  const BusSample& sample = history.get_sample(0);
+  const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
+  const ThreePhase change = subtract_phasors(sample.currents[index], earlier.currents[index]);
+  // A fault current that is still cancelling an opposite load is not yet the largest current.
+  const std::size_t phase = find_largest_phase(change);
+  return has_changed(sample.currents[index][phase], earlier.currents[index][phase]) &&
+         get_magnitude(sample.mismatch[phase] - earlier.mismatch[phase]) + kNoiseCurrentPu >
+             kReversalToleranceRatio * get_magnitude(change[phase]);
 }
 
 }  // namespace
 
 std::uint8_t CtEvidenceTracker::get_evidence(const SampleHistory& history, std::size_t index) const {
-  return (switched_terminals_[index] ? kExternalFaultBit : 0U) |
+  const bool may_be_opening = has_ending_phase(history.get_sample(0), index);
+  return (switched_terminals_[index] || has_idle_sources_ || may_be_opening ? kExternalFaultBit : 0U) |
          (switched_breakers_[index] ? kBreakerSwitchedBit : 0U) |
+         (untested_cts_[index] || may_be_opening ? 0U : kCtSteadyBit) |
          (may_mask_reversal(history, index) ? 0U : kReversalVisibleBit);
 }
 
 void CtEvidenceTracker::on_sample(const SampleHistory& history, const LoadEstimator& loads) {
+  has_idle_sources_ = count_idle_sources(history, sources_) > 1;
+  track_closures(history, loads);
+}
+
+void CtEvidenceTracker::track_closures(const SampleHistory& history, const LoadEstimator& loads) {
   const BusSample& sample = history.get_sample(0);
   const BusSample& previous = history.get_sample(1);
   const TerminalSet closures = sample.closed_breakers & ~previous.closed_breakers;
@@ -55,38 +108,54 @@ void CtEvidenceTracker::on_sample(const SampleHistory& history, const LoadEstima
     return;
   }
   if (sample.tick < last_switching_tick_ + kFilterSettlingTime) {
-    if (get_min_magnitude(sample.voltage) < LoadEstimator::kMinVoltagePu || has_overcurrent_terminal(sample, loads)) {
+    if (has_fault(sample, loads)) {
       last_switching_tick_ = sample.tick;
     }
   } else if (sample.tick < last_switching_tick_ + kUntestedHoldTime) {
+    for (std::size_t index = 0; index < sample.currents.size(); ++index) {
+      untested_cts_[index] = untested_cts_[index] && !is_tested_by_load(history, loads, index);
+    }
     switched_terminals_ = untested_cts_;
   } else {
     switched_terminals_ = switched_breakers_ = untested_cts_ = {};
   }
 }
 
+bool CtEvidenceTracker::is_tested_by_load(const SampleHistory& history, const LoadEstimator& loads,
+                                          std::size_t index) const {
+  const BusSample& sample = history.get_sample(0);
+  return get_min_magnitude(sample.currents[index]) > kMinTestCurrentPu && !has_fault(sample, loads) &&
+         !exceeds_ct_accuracy(sample) && !may_mask_reversal(history, index);
+}
+
+bool CtEvidenceTracker::may_mask_reversal(const SampleHistory& history, std::size_t index) const {
+  const ThreePhase& current = history.get_sample(0).currents[index];
+  const ThreePhase& before = history.get_sample(SampleHistory::kMaxAge).currents[index];
+  for (std::size_t phase = 0; phase < current.size(); ++phase) {
+    if (std::max(std::norm(current[phase]), std::norm(before[phase])) > kMinTestCurrentPu * kMinTestCurrentPu &&
+        may_second_ct_cancel(history, index, phase)) {
+      return true;
+    }
+  }
+  return may_noise_hide_mismatch(history, index);
+}
+
 /// A second CT cancels a reversal if it is open, or if it is reversed and the two currents sum to zero. Two such
 /// readings are exempt because whole classes of faults at the end of a branch give them: a feeder's load that falls
 /// to zero, and the opposite current of a parallel circuit.
-bool CtEvidenceTracker::may_mask_reversal(const SampleHistory& history, std::size_t index) const {
+bool CtEvidenceTracker::may_second_ct_cancel(const SampleHistory& history, std::size_t index, std::size_t phase) const {
   const BusSample& sample = history.get_sample(0);
   const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
-  const std::size_t phase = find_largest_phase(sample.currents[index]);
   const Phasor current = sample.currents[index][phase];
-  const double change_pu = get_magnitude(current - earlier.currents[index][phase]);
-  const bool is_changing = change_pu > kReversalToleranceRatio * get_magnitude(current) + kNoiseCurrentPu;
-  // Noise can still hide a mismatch that will exceed the CTs' accuracy at the end of the phasor filter's ramp.
-  if (is_changing && get_magnitude(sample.mismatch[phase] - earlier.mismatch[phase]) + kNoiseCurrentPu >
-                         kReversalToleranceRatio * change_pu) {
-    return true;
-  }
-  const double tolerance_pu = 2 * kNoiseCurrentPu + kReversalToleranceRatio * get_magnitude(current);
+  const bool is_changing = has_changed(current, earlier.currents[index][phase]);
+  const double tolerance_pu =
+      2 * kNoiseCurrentPu + (is_changing ? kReversalToleranceRatio : kPairToleranceRatio) * get_magnitude(current);
   for (std::size_t other = 0; other < sample.currents.size(); ++other) {
     const Phasor reading = sample.currents[other][phase];
     const Phasor before = is_changing ? earlier.currents[other][phase] : 0;
     const Phasor sum_before = is_changing ? before + earlier.currents[index][phase] : 0;
     if (other != index && (sample.closed_breakers | earlier.closed_breakers)[other] &&
-        ((!feeders_[other] && may_have_ended(reading, before, 2 * kNoiseCurrentPu)) ||
+        ((!passive_feeders_[other] && may_have_ended(reading, before, 2 * kNoiseCurrentPu)) ||
          (!parallel_circuits_[index][other] && may_have_ended(reading + current, sum_before, tolerance_pu)))) {
       return true;
     }

@@ -68,8 +68,8 @@ bool has_open_phase(const BusSample& sample, std::size_t index) {
 
 }  // namespace
 
-CtSupervisor::CtSupervisor(const std::vector<TerminalSet>& parallel_circuits, TerminalSet feeders)
-    : evidence_(parallel_circuits, feeders),
+CtSupervisor::CtSupervisor(const std::vector<TerminalSet>& parallel_circuits, TerminalSet feeders, TerminalSet sources)
+    : evidence_(parallel_circuits, feeders, sources),
       loads_(parallel_circuits.size()),
       fault_currents_(parallel_circuits.size()),
       last_zero_ticks_(parallel_circuits.size()) {}
@@ -208,7 +208,7 @@ bool CtSupervisor::has_failure_in_through_fault(const SampleHistory& history, st
       const Phasor step_change = sample.currents[index][phase] - 2.0 * current + oldest.currents[index][phase];
       count += static_cast<std::size_t>(
           std::norm(step_change) > kMinFailureStepPu * kMinFailureStepPu && sample.closed_breakers[index] &&
-          multiply_phasor(step_change, std::conj(current - loads_.get_load_current(previous, index, phase))).real() <
+          project_phasor(step_change, current - loads_.get_load_current(previous, index, phase)) <
               -std::norm(step_change) / 4);
     }
     if (count > 1 && get_magnitude(sample.voltage[phase] - 2.0 * previous.voltage[phase] + oldest.voltage[phase]) <

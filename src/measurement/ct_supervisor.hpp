@@ -9,7 +9,7 @@ namespace wabp {
 class CtSupervisor {
  public:
   /// `parallel_circuits` has one element for each terminal.
-  CtSupervisor(const std::vector<TerminalSet>& parallel_circuits, TerminalSet feeders);
+  CtSupervisor(const std::vector<TerminalSet>& parallel_circuits, TerminalSet feeders, TerminalSet sources);
 
   void on_sample(const SampleHistory& history, bool has_failed_vt);
   /// The present mismatch is a bus fault, so it casts no doubt on the CTs once the bus is isolated.

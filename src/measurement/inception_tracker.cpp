@@ -22,7 +22,7 @@ constexpr double kStepEnergyRetention = 0.9;
 bool is_reverse_change(const ThreePhase& voltage_change, const ThreePhase& current_change, double min_voltage_pu) {
   // The sum over the phases equals the sum over the positive, negative and zero sequences.
   const Phasor power = compute_complex_power(voltage_change, current_change);
-  return multiply_phasor(power, std::conj(kImpedanceAngle)).real() > min_voltage_pu * get_max_magnitude(current_change);
+  return project_phasor(power, kImpedanceAngle) > min_voltage_pu * get_max_magnitude(current_change);
 }
 
 bool has_voltage_fallen(const ThreePhase& voltage, const ThreePhase& voltage_change) {
@@ -76,7 +76,7 @@ bool InceptionTracker::is_forward_wavefront() const {
 }
 
 bool InceptionTracker::may_have_external_fault(bool has_fed_reverse_fault, bool is_reverse_plausible) const {
-  if (is_overcurrent_distorted_ || tick_ < last_distortion_ + kFilterSettlingTime) {
+  if (may_be_distorted()) {
     return true;
   }
   if (!has_ripple()) {

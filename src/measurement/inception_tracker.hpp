@@ -29,8 +29,11 @@ class InceptionTracker {
   void on_step(const BusSample& sample, const Step& step, double second_harmonic_pu, Tick disturbed_since);
   void on_normal_current() { is_overcurrent_distorted_ = false; }
 
-  /// Returns whether the latest inception is in front of the terminal and still in the phasor filter.
-  bool has_forward_inception() const { return tick_ < last_forward_inception_ + kFilterSettlingTime; }
+  /// Returns whether the latest inception is in front of the terminal and later than the reference of the superimposed
+  /// quantities.
+  bool has_forward_inception() const { return tick_ < last_forward_inception_ + kMaxReferenceAge; }
+  /// Returns whether the CT may have failed or saturated in the present current.
+  bool may_be_distorted() const { return is_overcurrent_distorted_ || tick_ < last_distortion_ + kFilterSettlingTime; }
   /// Returns kExternalFaultBit. `is_reverse_plausible`: the superimposed quantities do not show a forward fault.
   bool may_have_external_fault(bool has_fed_reverse_fault, bool is_reverse_plausible) const;
   /// Returns BranchVoltages::current_step, in pu.

@@ -23,8 +23,6 @@ constexpr double kMaxSteadyNormRatio = 2.2;
 /// A tick's result counts only if the next confirms it, so a lower noise limit suffices.
 constexpr double kConfirmedNoiseShare = 0.7;
 
-double project_phasor(Phasor phasor, Phasor direction) { return multiply_phasor(phasor, std::conj(direction)).real(); }
-
 /// Returns whether the saturable CTs can lose the mismatch, within `tolerance_pu`. Their losses add up to a convex
 /// polygon, so the mismatch is outside it if one direction separates the two.
 bool is_within_saturation(const PhaseEstimate& estimate, double tolerance_pu) {

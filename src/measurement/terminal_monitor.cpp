@@ -158,9 +158,11 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   const PhaseSet decaying_phases =
       encode_phases(~find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio));
   const bool is_steady =
-      ct.status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
+      ct.status == CtStatus::verified
+          ? (ct.evidence & kCtSteadyBit) != 0 && !inceptions_.may_be_distorted()
+          : ct.status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
   update_voltages(bus,
-                  (~decaying_phases).to_ulong() | ct.evidence | (is_steady ? kCtSteadyBit : 0U) |
+                  (~decaying_phases).to_ulong() | (ct.evidence & ~kCtSteadyBit) | (is_steady ? kCtSteadyBit : 0U) |
                       (bus.may_saturation_cancel ? 0U : kSaturationVisibleBit),
                   record);
 }

@@ -5,6 +5,7 @@ namespace {
 
 using IntegerPhases = std::array<IntegerPhasor, kPhaseCount>;
 
+constexpr unsigned kAllPhases = (1U << kPhaseCount) - 1;
 constexpr std::int64_t kPerMille = 1000;
 /// Errors of the VTs, and of the impedance settings together with the CTs.
 constexpr std::int64_t kVoltageErrorPerMille = 10;
@@ -29,6 +30,8 @@ constexpr std::int64_t kMinOperatingCurrent = kCurrentUnitsPerPu * 15 / 100;
 constexpr std::int64_t kSignatureTolerancePerMille = 15;
 /// The phasor filter's ramp changes a current by more than this share of its present value in each tick.
 constexpr std::int64_t kSettledStepPerMille = 40;
+/// The same if half of the differential current is an earlier error.
+constexpr std::int64_t kDistortedStepPerMille = kSettledStepPerMille / 2;
 
 template <class Function>
 IntegerPhases make_phases(Function compute_phase) {
@@ -76,9 +79,20 @@ std::int64_t get_max_charging(const TerminalRecord& end) {
          std::abs(end.currents.charging_bound * get_scale(end.currents));
 }
 
+/// Returns whether `current` minus `reading` lags `reading` by over 27 degrees, apart from a clock error, as the
+/// current that a saturated CT loses does.
+bool has_lagging_loss(IntegerPhasor reading, IntegerPhasor current) {
+  const std::int64_t rotation_error =
+      compute_magnitude(current) * (kCurrentNoise + compute_magnitude(reading) * kMaxRotationPerMille / kPerMille);
+  return compute_dot_product(reading, get_quadrature(current)) + rotation_error >
+         compute_dot_product(current - reading, reading) / 2;
+}
+
 class BranchCheck {
  public:
-  explicit BranchCheck(ZoneRecords records) : records_(records) {
+  /// Only `operating_phases` count as faulted, because a CT's error can operate one while saturation restrains a
+  /// larger.
+  BranchCheck(ZoneRecords records, unsigned operating_phases) : records_(records) {
     for (const TerminalRecord* end : records) {
       differential_ =
           make_phases([&](std::size_t phase) { return differential_[phase] + decode_phase(end->currents, phase); });
@@ -87,6 +101,9 @@ class BranchCheck {
       has_failed_vt_ |= end->has_flag(TerminalFlag::instrument_failed) && end->has_flag(TerminalFlag::breaker_closed) &&
                         !end->is_ct_unverified();
     }
+    operating_ = make_phases([&](std::size_t phase) {
+      return (operating_phases >> phase & 1U) != 0 ? differential_[phase] : IntegerPhasor{};
+    });
   }
 
   /// Returns whether the currents alone leave doubt about the end's CT.
@@ -98,24 +115,27 @@ class BranchCheck {
       return false;
     }
     if (end.is_ct_unverified()) {
-      return !has_settled() || may_be_reversed(end);
+      return !has_settled(kDistortedStepPerMille) || may_be_reversed(end);
     }
     if (has_failed_vt_) {
       return false;
     }
     // A zero bus sum is no proof, because a bus fault or a second failed CT can cancel the error. A reading that fits
     // a failed CT therefore counts only once it has settled, and if nothing points to a fault behind the end.
-    if (may_have_external_fault(end)) {
-      return (!has_settled() && !reads_most(end)) || resembles_open_ct(end, get_max_charging(end)) ||
-             may_be_reversed(end);
+    const bool is_external = may_have_external_fault(end);
+    if (is_external && !(has_settled() && end.has_ct_evidence(kCtSteadyBit))) {
+      return (!has_settled(kDistortedStepPerMille) && !reads_most(end)) ||
+             resembles_open_ct(end, get_max_charging(end)) || may_be_reversed(end);
     }
     const bool may_be_masked = !end.has_ct_evidence(kReversalVisibleBit) && equals_reversed_ct(end);
+    const bool may_be_open = resembles_open_ct(end, is_external ? get_max_charging(end) : 0);
     if (!has_settled()) {
-      return resembles_open_ct(end, 0) || may_be_masked;
+      return may_be_open || may_be_masked;
     }
     // A bus that carries fault current has a source, which would feed a fault of the branch too.
-    return end.has_voltages() && ((!end.has_ct_evidence(kSaturationVisibleBit) && resembles_open_ct(end, 0)) ||
-                                  (may_be_masked && !is_cleared_by_voltages(end, kCtErrorPerMille)));
+    return end.has_voltages() &&
+           ((may_be_open && !end.has_ct_evidence(kSaturationVisibleBit)) ||
+            ((may_be_masked || (may_be_open && is_external)) && !is_cleared_by_voltages(end, kCtErrorPerMille)));
   }
 
   /// Returns whether the voltages show that no error of the end's CT explains the differential current.
@@ -129,15 +149,15 @@ class BranchCheck {
   /// Returns whether saturation of the end's CT can explain the differential current of get_fault_phase().
   bool may_be_saturated(const TerminalRecord& end) const {
     return end.has_flag(TerminalFlag::bus_unbalanced) || end.is_ct_unverified() ||
-           !((has_settled() && reads_most(end)) || has_ramp_evidence(end, kSaturationVisibleBit) ||
-             is_cleared_by_voltages(end, kImpedanceErrorPerMille));
+           !((has_settled() && reads_most(end)) || excludes_saturation_by_angle(end) ||
+             has_ramp_evidence(end, kSaturationVisibleBit) || is_cleared_by_voltages(end, kImpedanceErrorPerMille));
   }
 
-  std::size_t get_fault_phase() const { return find_largest_phase(differential_); }
+  std::size_t get_fault_phase() const { return find_largest_phase(operating_); }
 
  private:
-  bool has_settled() const {
-    return current_step_ < kSettledStepPerMille * compute_max_magnitude(differential_) / kPerMille;
+  bool has_settled(std::int64_t max_step_per_mille = kSettledStepPerMille) const {
+    return current_step_ < max_step_per_mille * compute_max_magnitude(operating_) / kPerMille;
   }
 
   /// For evidence that the substation derives from a straight ramp.
@@ -194,10 +214,10 @@ class BranchCheck {
   bool resembles_open_ct(const TerminalRecord& end, std::int64_t tolerance) const {
     const std::size_t phase = get_fault_phase();
     // One failure opens one phase or all three.
-    const bool is_multiphase = std::ranges::count_if(differential_, [&](IntegerPhasor current) {
+    const bool is_multiphase = std::ranges::count_if(operating_, [&](IntegerPhasor current) {
                                  return 2 * compute_norm(current) > compute_norm(differential_[phase]);
                                }) > 1;
-    return !has_ramp_evidence(end, is_multiphase ? (1U << kPhaseCount) - 1 : 1U << phase) &&
+    return !has_ramp_evidence(end, is_multiphase ? kAllPhases : 1U << phase) &&
            is_filter_remainder(end, phase, decode_phase(end.currents, phase), kCurrentNoise + tolerance);
   }
 
@@ -226,10 +246,13 @@ class BranchCheck {
     const std::size_t phase = get_fault_phase();
     const IntegerPhasor differential = differential_[phase];
     const std::int64_t magnitude = compute_magnitude(differential) + 1;
+    // The loose bound of the charging current must not cover a branch that one end feeds alone.
+    const std::int64_t charging =
+        has_settled() && !end.has_flag(TerminalFlag::undervoltage) ? std::min(get_max_charging(end), magnitude / 8) : 0;
     const std::int64_t ramp_shift = current_step_ * kClockErrorPerMille / 4;
-    const std::int64_t along = kCurrentNoise / 2 + (kRatioErrorPerMille * magnitude + ramp_shift) / kPerMille;
-    const std::int64_t across =
-        std::max(along, kCurrentNoise / 2 + kSignatureTolerancePerMille * magnitude / kPerMille);
+    const std::int64_t margin = kCurrentNoise / 2 + charging;
+    const std::int64_t along = margin + (kRatioErrorPerMille * magnitude + ramp_shift) / kPerMille;
+    const std::int64_t across = std::max(along, margin + kSignatureTolerancePerMille * magnitude / kPerMille);
     const auto transform_phasor = [&](IntegerPhasor phasor) {
       return IntegerPhasor{compute_dot_product(phasor, differential) / magnitude,
                            compute_dot_product(phasor, get_quadrature(differential)) / magnitude * along / across};
@@ -245,7 +268,14 @@ class BranchCheck {
     const IntegerPhasor others = differential_[phase] - reading;
     const std::int64_t leading = compute_dot_product(reading, get_quadrature(others));
     return (end.currents.overcurrent_phases >> phase & 1U) != 0 && compute_norm(reading) < compute_norm(others) &&
-           leading > 0 && leading < compute_dot_product(reading, others);
+           leading > 0 && leading < compute_dot_product(reading, others) && has_lagging_loss(reading, others);
+  }
+
+  /// For a CT that has shown no distortion, and reads part of the other ends' current leaving the branch.
+  bool excludes_saturation_by_angle(const TerminalRecord& end) const {
+    const IntegerPhasor reading = decode_phase(end.currents, get_fault_phase());
+    return end.has_ct_evidence(kCtSteadyBit) && has_settled(kDistortedStepPerMille) &&
+           !has_lagging_loss(reading, reading - differential_[get_fault_phase()]);
   }
 
   /// Returns whether `current` may be the part of an earlier current that is still in the phasor filter.
@@ -263,6 +293,8 @@ class BranchCheck {
 
   ZoneRecords records_;
   IntegerPhases differential_{};
+  /// `differential_` in the operating phases, and 0 in the others.
+  IntegerPhases operating_{};
   /// Bounds the change of `differential_` in the last tick.
   std::int64_t current_step_ = 0;
   /// The sum of the ends' get_ripple_bound().
@@ -277,15 +309,15 @@ std::int64_t get_ripple_bound(const TerminalRecord& end) {
                             : 0;
 }
 
-bool may_be_ct_error(ZoneRecords records) {
-  const BranchCheck check(records);
+bool may_be_ct_error(ZoneRecords records, unsigned operating_phases) {
+  const BranchCheck check(records, operating_phases);
   return std::ranges::any_of(records, [&](const TerminalRecord* end) {
     return check.is_suspect(*end) && !check.is_cleared_by_voltages(*end, kImpedanceErrorPerMille);
   });
 }
 
 unsigned find_unsaturated_phases(ZoneRecords records) {
-  const BranchCheck check(records);
+  const BranchCheck check(records, kAllPhases);
   const bool may_be_saturated =
       std::ranges::any_of(records, [&](const TerminalRecord* end) { return check.may_be_saturated(*end); });
   return may_be_saturated ? 0U : 1U << check.get_fault_phase();

@@ -147,6 +147,17 @@ bool Differential::exceeds_characteristic(int level_percent) const { return exce
 
 bool Differential::exceeds_threshold(int level_percent) const { return exceeds_level(level_percent, true); }
 
+unsigned Differential::find_operating_phases() const {
+  const Thresholds thresholds = compute_thresholds(100, true);
+  unsigned operating = 0;
+  unsigned undistorted = 0;
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    operating |= exceeds_magnitude(elements_[phase].sum, thresholds[phase]) ? 1U << phase : 0;
+    undistorted |= may_be_distorted(phase) ? 0 : 1U << phase;
+  }
+  return operating != 0 ? operating : undistorted;
+}
+
 std::array<DifferentialValues, kDifferentialElementCount> Differential::get_values() const {
   std::array<DifferentialValues, kDifferentialElementCount> values;
   const Thresholds thresholds = compute_thresholds(100, true);

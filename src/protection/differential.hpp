@@ -41,6 +41,9 @@ class Differential {
   bool exceeds_characteristic(int level_percent) const;
   /// Returns whether any element exceeds `level_percent` of a threshold that allows for failed or saturated CTs.
   bool exceeds_threshold(int level_percent) const;
+  /// Returns the bit set of the phases that exceed that threshold or, if none does, that can operate a sequence
+  /// element.
+  unsigned find_operating_phases() const;
   std::array<DifferentialValues, kDifferentialElementCount> get_values() const;
 
  private:

@@ -115,7 +115,8 @@ class ZoneEvaluation {
     const bool is_faulted =
         (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
          summary_.has_direction(Direction::open)) &&
-        differential.exceeds_threshold(kOperatePercent) && !may_be_ct_error(records_);
+        differential.exceeds_threshold(kOperatePercent) &&
+        !may_be_ct_error(records_, differential.find_operating_phases());
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_same_fault =
           milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_) &&

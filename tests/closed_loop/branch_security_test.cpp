@@ -5,11 +5,12 @@
 namespace wabp {
 namespace {
 
-void expect_no_healthy_branch_trip(std::initializer_list<std::uint64_t> cases, bool has_fourier_filter = false) {
+void expect_no_healthy_branch_trip(std::initializer_list<std::uint64_t> cases, SweepOptions options = {}) {
   using enum SweepFinding;
+  options.case_count = 1;
   for (const std::uint64_t seed : cases) {
-    SweepResult result =
-        run_failure_sweep({.first_case = seed, .case_count = 1, .has_fourier_filter = has_fourier_filter});
+    options.first_case = seed;
+    SweepResult result = run_failure_sweep(options);
     EXPECT_EQ(result.counts[healthy_branch_trip] + result.counts[indistinguishable_trip], 0) << result.details;
   }
 }
@@ -36,7 +37,7 @@ TEST(BranchSecurityTest, IgnoresAnOpenCtThatRecovers) { expect_no_healthy_branch
 
 TEST(BranchSecurityTest, IgnoresAReversedCtThatReadsItsLoadWhileAnOpenOneHidesAFault) {
   expect_no_healthy_branch_trip({31052911});
-  expect_no_healthy_branch_trip({31052911}, true);
+  expect_no_healthy_branch_trip({31052911}, {.has_fourier_filter = true});
 }
 
 TEST(BranchSecurityTest, IgnoresAnOpenPhaseOfACtThatReadsAFaultInAnother) { expect_no_healthy_branch_trip({26545737}); }
@@ -46,15 +47,38 @@ TEST(BranchSecurityTest, IgnoresAReversedCtThatCancelsAnOpenOneAfterAnOutage) {
 }
 
 TEST(BranchSecurityTest, IgnoresAFailedCtInTheTransientOfTheFourierFilter) {
-  expect_no_healthy_branch_trip({23000106, 23000136, 23000279, 23000522, 23000714, 23000869, 23001209, 41084000}, true);
+  expect_no_healthy_branch_trip({23000106, 23000136, 23000279, 23000522, 23000714, 23000869, 23001209, 41084000},
+                                {.has_fourier_filter = true});
 }
 
 TEST(BranchSecurityTest, IgnoresSaturationInTheTransientOfTheFourierFilter) {
-  expect_no_healthy_branch_trip({23001890, 23002010, 23003514, 23009820, 23012949, 23013365, 23017747}, true);
+  expect_no_healthy_branch_trip({23001890, 23002010, 23003514, 23009820, 23012949, 23013365, 23017747},
+                                {.has_fourier_filter = true});
 }
 
 TEST(BranchSecurityTest, IgnoresAVoltageThatRecoversBeforeTheEstimatedCurrentsFall) {
-  expect_no_healthy_branch_trip({24013900, 24113290, 24166520, 24320529}, true);
+  expect_no_healthy_branch_trip({24013900, 24113290, 24166520, 24320529}, {.has_fourier_filter = true});
+}
+
+TEST(BranchSecurityTest, IgnoresAReversedCtWhoseFaultCurrentIsStillUnderTheOtherPhasesLoad) {
+  expect_no_healthy_branch_trip({110086723});
+}
+
+TEST(BranchSecurityTest, IgnoresABusFaultInWhichTwoSourcesReadNoCurrent) {
+  expect_no_healthy_branch_trip({110064415});
+  expect_no_healthy_branch_trip({2014323, 2015587, 2051439, 2063676}, {.has_paired_cases = true});
+}
+
+TEST(BranchSecurityTest, IgnoresReversedCtsOfOnePhaseWhileSaturationRestrainsALargerOne) {
+  expect_no_healthy_branch_trip({2014823, 2057353}, {.has_paired_cases = true});
+}
+
+TEST(BranchSecurityTest, IgnoresOpenCtsWhoseEarlierCurrentIsInNoCheckpoint) {
+  expect_no_healthy_branch_trip({2015636, 2033198, 2060495}, {.has_paired_cases = true});
+}
+
+TEST(BranchSecurityTest, IgnoresOpenCtsWhoseRampIsSlowBesideAnEarlierError) {
+  expect_no_healthy_branch_trip({2052924, 2059575}, {.has_paired_cases = true});
 }
 
 }  // namespace

@@ -64,6 +64,13 @@ TEST(BusRegression, RecloseTripsWhileTheStuckBreakersLineIsOpenEnded) {
               testing::IsEmpty());
 }
 
+TEST(CtEvidenceRegression, FaultNextToAnEndThatFeedsHalfOfItTrips) {
+  for (const char* name :
+       {"end_fault_after_closure", "end_fault_during_external_fault", "end_fault_with_unverified_ct"}) {
+    EXPECT_THAT(simulate_regression(name, {.is_strict = true}).violations, testing::IsEmpty()) << name;
+  }
+}
+
 TEST(DirectionRegression, FaultTripsWhileAnEarlierFaultIsInTheReference) {
   EXPECT_THAT(simulate_regression("earlier_fault_in_reference").faults,
               testing::Each(testing::Field(&FaultReport::outcome, FaultOutcome::on_time)));

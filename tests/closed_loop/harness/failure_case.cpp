@@ -33,8 +33,7 @@ class CaseBuilder {
       add_failures(random_.draw_bernoulli(0.7) ? terminal : draw_terminal(get_bus_zone(plan_, case_.bus)));
     }
     if (random_.draw_bernoulli(0.1)) {
-      case_.outage_from_ms = draw_integer(-200, -50);
-      case_.first_event_ms = std::min(case_.first_event_ms, *case_.outage_from_ms);
+      add_outage();
     }
     return case_;
   }
@@ -60,7 +59,47 @@ class CaseBuilder {
     return case_;
   }
 
+  FailureCase build_paired_case() {
+    const ZoneConfig& bus_zone = get_bus_zone(plan_, case_.bus);
+    const TerminalId terminal = draw_terminal(bus_zone);
+    const bool has_outage = random_.draw_bernoulli(0.4);
+    const int inception_ms = has_outage && random_.draw_bernoulli(0.6) ? draw_integer(0, 60) : 0;
+    add_fault(terminal, random_.draw_bernoulli(0.3), inception_ms);
+    if (random_.draw_bernoulli(0.3)) {
+      case_.saturated_ct_count = case_.faults[0].zone == bus_zone.id ? 1 : 2;
+    }
+    if (random_.draw_bernoulli(0.7)) {
+      add_nearby_fault({-100, 40});
+    }
+    const int event_ms = case_.faults[random_.draw_index(case_.faults.size())].inception_ms;
+    add_failure_pair(bus_zone, event_ms + (random_.draw_bernoulli(0.4) ? 0 : draw_offset_ms()));
+    if (has_outage) {
+      add_outage();
+    }
+    return case_;
+  }
+
  private:
+  void add_outage() {
+    case_.outage_from_ms = draw_integer(-200, -50);
+    case_.first_event_ms = std::min(case_.first_event_ms, *case_.outage_from_ms);
+  }
+
+  void add_failure_pair(const ZoneConfig& bus_zone, int from_ms) {
+    const TerminalId first = draw_terminal(bus_zone);
+    const TerminalId second = draw_terminal(bus_zone);
+    add_failure(first, draw_ct_failure_kind(), from_ms);
+    if (second == first) {
+      return;
+    }
+    const int delay_ms = random_.draw_bernoulli(0.7) ? 0 : std::abs(draw_offset_ms());
+    add_failure(second, draw_ct_failure_kind(), from_ms + delay_ms);
+    if (random_.draw_bernoulli(0.6)) {
+      case_.failures[1].kind = case_.failures[0].kind;
+      case_.failures[1].gain = case_.failures[0].gain;
+    }
+  }
+
   InstrumentFailureKind draw_ct_failure_kind() {
     return random_.draw_bernoulli(0.5) ? InstrumentFailureKind::ct_open : InstrumentFailureKind::ct_reversed;
   }
@@ -153,6 +192,10 @@ FailureCase draw_failure_case(const Plan& plan, std::uint64_t seed) { return Cas
 
 FailureCase draw_coincident_case(const Plan& plan, std::uint64_t seed) {
   return CaseBuilder(plan, seed).build_coincident_case();
+}
+
+FailureCase draw_paired_case(const Plan& plan, std::uint64_t seed) {
+  return CaseBuilder(plan, seed).build_paired_case();
 }
 
 FailureCase freeze_failures(FailureCase failure_case, int time_ms) {

@@ -62,6 +62,9 @@ FailureCase draw_failure_case(const Plan& plan, std::uint64_t seed);
 /// near an inception or a breaker's opening.
 FailureCase draw_coincident_case(const Plan& plan, std::uint64_t seed);
 
+/// Draws two CTs of the bus that mostly fail together, around overlapping faults and closures.
+FailureCase draw_paired_case(const Plan& plan, std::uint64_t seed);
+
 /// Returns `failure_case` with no instrument failing or recovering after `time_ms`.
 FailureCase freeze_failures(FailureCase failure_case, int time_ms);
 

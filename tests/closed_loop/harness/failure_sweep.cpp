@@ -59,7 +59,8 @@ class GridSweep {
         result_(result) {}
 
   void run_case(std::uint64_t seed) {
-    case_ = options_.has_coincident_cases ? draw_coincident_case(plan_, seed) : draw_failure_case(plan_, seed);
+    const auto draw_unpaired_case = options_.has_coincident_cases ? draw_coincident_case : draw_failure_case;
+    case_ = options_.has_paired_cases ? draw_paired_case(plan_, seed) : draw_unpaired_case(plan_, seed);
     case_.has_fourier_filter = options_.has_fourier_filter;
     case_.has_dc_offset = options_.has_dc_offset || case_.failures.empty();
     case_.has_abrupt_ct_failures = options_.has_dc_offset && seed % 2 == 1;

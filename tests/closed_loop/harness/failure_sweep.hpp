@@ -35,6 +35,8 @@ struct SweepOptions {
   int clock_error_us = 100;
   /// Selects draw_coincident_case() in place of draw_failure_case().
   bool has_coincident_cases = false;
+  /// Uses draw_paired_case().
+  bool has_paired_cases = false;
   bool has_fourier_filter = false;
   /// With `has_fourier_filter`, adds a DC offset to the cases with an instrument failure too. Those with an odd number
   /// have FailureCase::has_abrupt_ct_failures.
