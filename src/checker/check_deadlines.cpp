@@ -69,7 +69,13 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
 
 void check_reported_outcome(const RunAnalysis& analysis, const WindowHistory& history, const OutcomeEntry& outcome,
                             Report& report) {
-  for (const NodeId substation : get_substations(analysis.get_zone(outcome.window.zone).breakers)) {
+  const SubstationSet targets = get_substations(analysis.get_zone(outcome.window.zone).breakers);
+  const auto has_executed = [&](NodeId substation) { return history.find_execution(substation) != nullptr; };
+  if (outcome.outcome == Outcome::late && std::ranges::all_of(as_span(targets), has_executed)) {
+    add_violation(report, Promise::p4, "{} reported {} as late, although every target executed it",
+                  analysis.get_node_name(outcome.master), analysis.format_window(outcome.window));
+  }
+  for (const NodeId substation : targets) {
     const auto result =
         std::find_if(outcome.results.begin(), outcome.results.end(), [&](const TargetResult& candidate) {
           return candidate.substation == substation && candidate.verdict == Verdict::executed;

@@ -18,6 +18,26 @@ constexpr Duration kPickupTime = 3ms;
 /// From the first acceptance of an on-time command until the last breaker is open.
 constexpr Duration kMaxBreakerTime = 65ms;
 
+/// Takes the latency from the master's log or, if that lacks the decision, from the first send to each substation.
+std::optional<Duration> find_master_latency(const WindowHistory& history, NodeId master, Timestamp evidence_at) {
+  const auto decision = std::ranges::find(history.decisions, master, &LoggedDecision::master);
+  if (decision != history.decisions.end()) {
+    return decision->sent_at - decision->evidence_at;
+  }
+  std::map<NodeId, Timestamp> first_sends;
+  for (const CommandTraffic* command : history.commands) {
+    if (command->master == master) {
+      Timestamp& sent_at = first_sends.try_emplace(command->substation, kNever).first->second;
+      sent_at = std::min(sent_at, command->first_sent_at);
+    }
+  }
+  std::optional<Duration> latency;
+  for (const auto& [substation, sent_at] : first_sends) {
+    latency = std::max(latency.value_or(Duration{}), sent_at - evidence_at);
+  }
+  return latency;
+}
+
 class OutcomeCheck {
  public:
   OutcomeCheck(const RunAnalysis& analysis, Report& report)
@@ -221,10 +241,7 @@ class OutcomeCheck {
         result.outcome = FaultOutcome::on_time;
       }
     }
-    const auto decision = std::ranges::find(window.second.decisions, master, &LoggedDecision::master);
-    if (decision != window.second.decisions.end()) {
-      result.master_latency = decision->sent_at - decision->evidence_at;
-    }
+    result.master_latency = find_master_latency(window.second, master, evidence_at);
     for (const TerminalId breaker : demand.necessary_breakers) {
       const NodeId substation = analysis_.get_substation(breaker);
       const CommandResult* execution = window.second.find_execution(substation);

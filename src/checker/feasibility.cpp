@@ -50,6 +50,19 @@ bool has_sent_decision(NodeId master, const Demand& demand) {
   });
 }
 
+bool has_timely_command(NodeId master, NodeId substation, const WindowHistory& history) {
+  return std::ranges::any_of(history.commands, [&](const CommandTraffic* command) {
+    return command->master == master && command->substation == substation && !command->is_staged &&
+           command->first_delivered_at.value_or(kNever) < command->deadline - kProcessingAllowance;
+  });
+}
+
+/// Returns the longest of the shortest `durations` that make a majority of `witness_count`, or Duration::max().
+Duration select_majority_duration(std::vector<Duration> durations, std::size_t witness_count) {
+  std::ranges::sort(durations);
+  return witness_count / 2 < durations.size() ? durations[witness_count / 2] : Duration::max();
+}
+
 }  // namespace
 
 bool is_usable(const InjectedConditions& conditions) {
@@ -213,7 +226,60 @@ std::string FeasibilityJudge::find_master_obstacle(NodeId master, const Demand& 
       return fmt::format("{} had no timely path to {}", name, analysis_.get_node_name(substation));
     }
   }
-  return "";
+  return is_handover_too_slow(master, demand, span) ? name + " could not take over before the deadline on these paths"
+                                                    : "";
+}
+
+bool FeasibilityJudge::is_handover_too_slow(NodeId successor, const Demand& demand, TimeSpan span) const {
+  const AreaConfig& area = analysis_.get_area(demand.zone);
+  const NodeId holder = get_peer_master(area, successor);
+  Timestamp failed_at = kNever;
+  for (const InjectedEvent& event : analysis_.record.events) {
+    if (span.contains(event.at) && analysis_.is_holder(holder, {event.at, event.at}) &&
+        has_failed_at(holder, area, event.at)) {
+      failed_at = std::min(failed_at, event.at);
+    }
+  }
+  const Duration limit = compute_handover_limit(holder, area, span.from);
+  if (failed_at == kNever || limit == Duration::max()) {
+    return false;
+  }
+  const auto is_unreachable_in_time = [&](const IndexedWindow& window, NodeId substation) {
+    const std::optional<Timestamp> evidence_at = find_stated_evidence_time(analysis_, window, successor);
+    if (!evidence_at || window.second.find_execution(substation) != nullptr ||
+        has_timely_command(holder, substation, window.second)) {
+      return false;
+    }
+    const Timestamp holder_evidence_at = find_stated_evidence_time(analysis_, window, holder).value_or(failed_at);
+    const Timestamp silent_from = std::min(failed_at, holder_evidence_at + kProcessingAllowance);
+    const Timestamp last_timely_send =
+        holder_evidence_at + get_delay_limit(area) - analysis_.get_conditions(holder, substation, span.from).delay;
+    return has_failed_at(holder, area, std::max(failed_at, last_timely_send)) &&
+           silent_from + limit >= *evidence_at + get_delay_limit(area);
+  };
+  return std::ranges::any_of(demand.windows, [&](const IndexedWindow* window) {
+    return std::ranges::any_of(demand.necessary_breakers, [&](TerminalId breaker) {
+      return is_unreachable_in_time(*window, analysis_.get_substation(breaker));
+    });
+  });
+}
+
+bool FeasibilityJudge::has_failed_at(NodeId master, const AreaConfig& area, Timestamp time) const {
+  const TimeSpan span{time, time + 1us};
+  return analysis_.get_timeline(master).is_disrupted(span) ||
+         compute_majority_delay(master, area, span) > kMaxWitnessDelay;
+}
+
+Duration FeasibilityJudge::compute_handover_limit(NodeId holder, const AreaConfig& area, Timestamp time) const {
+  std::vector<Duration> round_trips;
+  for (const NodeId substation : area.substations) {
+    const InjectedConditions outbound = analysis_.get_conditions(holder, substation, time);
+    const InjectedConditions inbound = analysis_.get_conditions(substation, holder, time);
+    if (is_usable(outbound) && is_usable(inbound)) {
+      round_trips.push_back(outbound.delay + inbound.delay);
+    }
+  }
+  return select_majority_duration(std::move(round_trips), area.witnesses.size());
 }
 
 bool FeasibilityJudge::receives_all_frames(NodeId master, const ZoneConfig& zone, TimeSpan span) const {
@@ -277,8 +343,7 @@ Duration FeasibilityJudge::compute_majority_delay(NodeId master, const AreaConfi
                                     get_usable_delay(analysis_.get_worst_conditions(witness, master, span)))
                          : Duration::max());
   }
-  std::ranges::sort(delays);
-  return delays.empty() ? Duration::max() : delays[delays.size() / 2];
+  return select_majority_duration(std::move(delays), witnesses.size());
 }
 
 }  // namespace wabp

@@ -38,6 +38,13 @@ class FeasibilityJudge {
   /// Every CT of a bus section supervises the others. A line or transformer needs no VT.
   std::string find_instrument_failure(const ZoneConfig& zone, NodeId substation, TimeSpan span) const;
   std::string find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const;
+  /// Returns whether the holder failed so that no exclusive handover to `successor` could meet the deadline.
+  bool is_handover_too_slow(NodeId successor, const Demand& demand, TimeSpan span) const;
+  /// Returns whether `master` was down, paused or cut from a majority of the witnesses just after `time`.
+  bool has_failed_at(NodeId master, const AreaConfig& area, Timestamp time) const;
+  /// Returns the round trip at `time` from `holder` to a majority of the nearest possible witnesses, without jitter, or
+  /// Duration::max(). A holder that is cut off cannot tell for that long, so no successor may start earlier.
+  Duration compute_handover_limit(NodeId holder, const AreaConfig& area, Timestamp time) const;
   /// Returns whether the frames of every required substation of `zone` reach `master` without its peer.
   bool receives_all_frames(NodeId master, const ZoneConfig& zone, TimeSpan span) const;
   std::string find_command_obstacle(const Demand& demand) const;

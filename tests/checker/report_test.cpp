@@ -142,5 +142,12 @@ TEST_F(Reports, PageShowsUsersTextAsText) {
   EXPECT_THAT(document, testing::Not(HasSubstr("<img")));
 }
 
+TEST_F(Reports, MasterLatencyComesFromTheTrafficIfNoLogHasTheDecision) {
+  add_tenure();
+  add_trip();
+  logs[kPrimary] = logs[kStandby] = {};
+  EXPECT_EQ(check_record().faults[0].master_latency, 20us);
+}
+
 }  // namespace
 }  // namespace wabp

@@ -229,6 +229,13 @@ TEST_F(Violations, P4OnTimeReportedWithoutExecution) {
   expect_violation(Promise::p4, "execution by middle that did not take place");
 }
 
+TEST_F(Violations, P4LateReportedAlthoughAnUnloggedTargetExecuted) {
+  add_trip();
+  logs[kWest].entries.clear();
+  logs[kPrimary].entries = logs[kStandby].entries = {OutcomeEntry{kPrimary, kWindow, Outcome::late}};
+  expect_violation(Promise::p4, "although every target executed it");
+}
+
 TEST_F(Violations, P4DaemonExit) {
   add_trip();
   record.unexpected_exits = {"standby ended with signal 11"};
