@@ -128,15 +128,28 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   }
   const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
-  if (window) {
-    evidence_.tick = tick;
-    evidence_.records.clear();
-    for (const std::uint32_t index : zone.terminal_indexes) {
-      evidence_.records.push_back(*store_.find_record(index, tick));
-    }
+  if (window && collect_evidence(zone, tick, evidence_)) {
     listener_.on_decision(zone.config, *window, evidence_, received_at);
   }
   track_zone(zone_index, tick);
+}
+
+bool DecisionEngine::collect_evidence(const Zone& zone, Tick tick, Evidence& evidence) const {
+  evidence.tick = tick;
+  evidence.records.clear();
+  for (const std::uint32_t index : zone.terminal_indexes) {
+    if (const TaggedRecord* tagged = store_.find_record(index, tick)) {
+      evidence.records.push_back(*tagged);
+    }
+  }
+  return evidence.records.size() == zone.terminal_indexes.size();
+}
+
+bool DecisionEngine::find_newer_evidence(const ZoneConfig& zone, const Window& window, Tick tick,
+                                         Evidence& evidence) const {
+  const Zone& tracked_zone = zones_[&zone - zone_configs_.data()];
+  const Tick trip_tick = tracked_zone.tracker.find_last_trip_tick(window).value_or(tick);
+  return trip_tick > tick && collect_evidence(tracked_zone, trip_tick, evidence);
 }
 
 void DecisionEngine::track_zone(std::uint32_t zone_index, Tick tick) {

@@ -76,6 +76,10 @@ class DecisionEngine {
   /// Returns nullptr if the record never arrived or is older than the store keeps; see RecordStore.
   const TerminalRecord* find_record(TerminalId terminal, Tick tick) const;
 
+  /// Sets `evidence` to the latest records that trip `window` of `zone`, one of MasterConfig::zones. Returns false if
+  /// no such records are newer than `tick`.
+  bool find_newer_evidence(const ZoneConfig& zone, const Window& window, Tick tick, Evidence& evidence) const;
+
   const DecisionCounters& get_counters() const { return counters_; }
 
  private:
@@ -112,6 +116,8 @@ class DecisionEngine {
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick);
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
+  /// Returns false if a record of `tick` is missing.
+  bool collect_evidence(const Zone& zone, Tick tick, Evidence& evidence) const;
   /// Keeps evaluating a zone that is not idle at `tick`, and supervises its candidate.
   void track_zone(std::uint32_t zone_index, Tick tick);
   void track_candidate(std::uint32_t zone_index);

@@ -16,11 +16,28 @@ constexpr Duration kMinRetransmitInterval = 100us;
 constexpr int kTimelyCopyCount = 10;
 /// Beyond this backlog, the copies of one command would delay the decisions on other faults.
 constexpr Duration kMaxBacklogForEarlyCopies = 500us;
+/// How long a rolling upgrade is assumed to continue after a substation's fault rule has rejected a command.
+constexpr Duration kMixedRulesHoldTime = 24h;
+/// Covers jitter and processing.
+constexpr Duration kFollowUpMargin = 500us;
 
 }  // namespace
 
 bool CommandDispatcher::Target::has_final_result() const {
-  return result && result->verdict != Verdict::stale_epoch && result->verdict != Verdict::unproven_epoch;
+  return result && !is_follow_up_due && result->verdict != Verdict::stale_epoch &&
+         result->verdict != Verdict::unproven_epoch;
+}
+
+void CommandDispatcher::OpenDecision::set_command_evidence(const Evidence& command_evidence) {
+  content.evidence_tick = command_evidence.tick;
+  for (Target& target : targets) {
+    target.remote_records.clear();
+    for (std::size_t index = 0; index < zone->terminals.size(); ++index) {
+      if (zone->terminals[index].substation != target.substation) {
+        target.remote_records.push_back(command_evidence.records[index]);
+      }
+    }
+  }
 }
 
 Outcome CommandDispatcher::OpenDecision::get_outcome() const {
@@ -38,12 +55,13 @@ Outcome CommandDispatcher::OpenDecision::get_outcome() const {
 }
 
 CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
-                                     const SubstationLinks& links, LogService& log)
+                                     const SubstationLinks& links, const DecisionEngine& engine, LogService& log)
     : config_(config),
       peer_(get_peer_master(config.area, config.id)),
       endpoint_(endpoint),
       authority_(authority),
       links_(links),
+      engine_(engine),
       log_(log) {
   for (const ZoneConfig& zone : config.zones) {
     zone_hashes_.push_back(compute_config_hash(zone, zone.settings));
@@ -81,23 +99,34 @@ CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConf
     close_decision(oldest - open_decisions_.begin(), false);
   }
   OpenDecision& decision =
-      open_decisions_.emplace_back(window, get_window_close_time(window, zone.settings, config_.area.timing));
+      open_decisions_.emplace_back(zone, window, get_window_close_time(window, zone.settings, config_.area.timing));
   decision.content.config_hash = zone_hashes_[&zone - config_.zones.data()];
   decision.content.deadline = evidence_at + config_.area.timing.command_deadline;
-  decision.content.evidence_tick = evidence.tick;
   for (const ZoneTerminal& breaker : zone.breakers) {
     decision.content.decision.breakers.push_back(breaker.terminal);
   }
   for (const NodeId substation : get_substations(zone.breakers)) {
-    Target& target = decision.targets.emplace_back();
-    target.substation = substation;
-    for (std::size_t index = 0; index < zone.terminals.size(); ++index) {
-      if (zone.terminals[index].substation != substation) {
-        target.remote_records.push_back(evidence.records[index]);
-      }
+    decision.targets.emplace_back().substation = substation;
+  }
+  decision.set_command_evidence(evidence);
+  return decision;
+}
+
+void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) const {
+  const ProvenDecision& content = decision.content;
+  Evidence evidence;
+  if (!engine_.find_newer_evidence(*decision.zone, content.decision.window, content.evidence_tick, evidence)) {
+    return;
+  }
+  decision.set_command_evidence(evidence);
+  for (Target& target : decision.targets) {
+    // A follow-up that arrives too late would replace the reason of the miss with Verdict::past_deadline.
+    const Duration path_delay = links_.find_path_delay(target.substation, now).value_or(Duration{});
+    if (target.has_rejected_evidence() && now + path_delay + kFollowUpMargin < content.deadline) {
+      target.is_follow_up_due = true;
+      target.next_send_at = now;
     }
   }
-  return decision;
 }
 
 Duration CommandDispatcher::get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const {
@@ -141,6 +170,7 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
     if (!is_due) {
       continue;
     }
+    target.is_follow_up_due = false;
     content.remote_records = target.remote_records;
     if (role.is_holder) {
       const Command command{content, authority_.get_proof(target.substation, now)};
@@ -208,6 +238,12 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
         std::all_of(decision.targets.begin(), decision.targets.end(), std::mem_fn(&Target::has_accepted))) {
       close_decision(index, is_window_closed);
       continue;
+    }
+    if (std::any_of(decision.targets.begin(), decision.targets.end(), std::mem_fn(&Target::has_rejected_evidence))) {
+      mixed_rules_until_ = now + kMixedRulesHoldTime;
+    }
+    if (now < mixed_rules_until_) {
+      refresh_evidence(decision, now);
     }
     transmit_decision(decision, role, now);
     forward_evidence(decision, now);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "decision/decision_engine.hpp"
 #include "master/substation_links.hpp"
 #include "wire/endpoint.hpp"
 
@@ -11,7 +12,7 @@ namespace wabp {
 class CommandDispatcher {
  public:
   CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
-                    const SubstationLinks& links, LogService& log);
+                    const SubstationLinks& links, const DecisionEngine& engine, LogService& log);
 
   void dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp evidence_at,
                          Timestamp now);
@@ -42,20 +43,25 @@ class CommandDispatcher {
     Timestamp next_send_at;
     /// Successive copies take different witnesses.
     std::size_t witness_relay_count = 0;
+    /// The substation's fault rule rejected earlier evidence, and the present evidence has not been sent to it.
+    bool is_follow_up_due = false;
 
     /// The substation accepted the command, whether or not an operator inhibits it.
     bool has_accepted() const {
       return result && (result->verdict == Verdict::executed || is_inhibited(result->verdict));
     }
+    bool has_rejected_evidence() const { return result && result->verdict == Verdict::rule_not_satisfied; }
     bool has_final_result() const;
   };
 
   struct OpenDecision {
     /// A user-provided constructor avoids zeroing 10 KB of inline storage before the first send.
-    OpenDecision(const Window& window, Timestamp close_time) : close_at(close_time) {
+    OpenDecision(const ZoneConfig& zone_config, const Window& window, Timestamp close_time)
+        : zone(&zone_config), close_at(close_time) {
       content.decision.window = window;
     }
 
+    const ZoneConfig* zone;
     /// Its epoch and remote records are set for each transmission.
     ProvenDecision content;
     StaticVector<Target, kMaxZoneSubstations> targets;
@@ -64,12 +70,15 @@ class CommandDispatcher {
     Evidence evidence;
     Timestamp next_forward_at;
 
+    void set_command_evidence(const Evidence& command_evidence);
     Outcome get_outcome() const;
   };
 
   Role get_role(Timestamp now) const;
   OpenDecision& open_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                               Timestamp evidence_at);
+  /// Makes further commands rest on the latest tick that trips. The window and the deadline stay.
+  void refresh_evidence(OpenDecision& decision, Timestamp now) const;
   Duration get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const;
   /// Sends to the targets that are due. Returns the time after the last direct send.
   Timestamp transmit_decision(OpenDecision& decision, const Role& role, Timestamp now);
@@ -83,11 +92,14 @@ class CommandDispatcher {
   Endpoint& endpoint_;
   MasterAuthority& authority_;
   const SubstationLinks& links_;
+  const DecisionEngine& engine_;
   LogService& log_;
   /// In the order of MasterConfig::zones.
   std::vector<ConfigHash> zone_hashes_;
   std::vector<OpenDecision> open_decisions_;
   Timestamp next_deadline_ = kNever;
+  /// Until then, some substation may have another fault rule, and so retransmissions carry the latest evidence.
+  Timestamp mixed_rules_until_;
   bool has_backlog_ = false;
   OutcomeCounters counters_;
 };

@@ -26,7 +26,7 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       refusals_(config, links_, endpoint_, log, start),
       engine_(config, start.time, *this, refusals_),
       trace_recorder_(engine_, log),
-      dispatcher_(config, endpoint_, authority_, links_, log),
+      dispatcher_(config, endpoint_, authority_, links_, engine_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       cache_warmer_(config.area.timing, refusals_, authority_),
       started_at_(start.time),

@@ -50,6 +50,10 @@ class WindowTracker {
   bool is_idle() const { return !candidate_ && is_recoverable_; }
   /// Returns the latest tick at which the records showed a fault.
   Tick get_last_fault_tick() const { return std::max(last_fault_tick_, last_uncleared_tick_); }
+  /// Returns the latest tick that tripped `window`, or nullopt once another window has tripped.
+  std::optional<Tick> find_last_trip_tick(const Window& window) const {
+    return window.start == last_trip_start_ ? std::optional(last_fault_tick_) : std::nullopt;
+  }
 
  private:
   struct Candidate {

@@ -66,6 +66,23 @@ TEST_F(RollingChangeTest, MismatchRaisesAnAlarmAndNeverTrips) {
   EXPECT_EQ(count_remote_trips(), 0);
 }
 
+/// Returns how many of three faults trip if the substations' fault rule needs `extra_delay` longer than the masters'.
+std::size_t count_trips_with_slower_rule(std::chrono::milliseconds extra_delay) {
+  AreaHarness harness("[[event]]\nat_ms = 100\naction = 'fault'\ntype = 'abc'\nrepeat = 3\nevery_ms = 600\n");
+  for (const auto& host : harness.hosts) {
+    // The running process keeps the hash of the original settings.
+    for (ZoneConfig& zone : host->substation_config.zones) {
+      zone.settings.trip_delay += extra_delay;
+    }
+  }
+  harness.run_for(2s);
+  return harness.count_faults_cleared_by(TripOrigin::wabp);
+}
+
+TEST(MixedRulesTest, MasterFollowsARejectionWithNewerEvidence) { EXPECT_EQ(count_trips_with_slower_rule(4ms), 3); }
+
+TEST(MixedRulesTest, NewerEvidenceDoesNotRestartTheDeadline) { EXPECT_EQ(count_trips_with_slower_rule(20ms), 0); }
+
 TEST(SnapshotTest, CommandMayRestOnThePredecessorsRecords) {
   for (const bool passes_records : {true, false}) {
     AreaHarness harness("[[event]]\nat_ms = 500\naction = 'fault'\n");
