@@ -121,5 +121,12 @@ TEST_F(ProcessBusTest, StormIsClearedThroughTheProcessBus) {
   EXPECT_THAT(directory.read_file("run/report.json"), testing::HasSubstr(R"("cleared_by": "wabp")"));
 }
 
+TEST_F(ProcessBusTest, FastRecloseOntoAFaultStartsNoBreakerFailureStage) {
+  const auto scenario =
+      write_scenario(500, R"({at_ms = 100, action = "fault", reclose_after_ms = 50, permanent = true})");
+  run_program({"wabp", "run", scenario, "--output", get_path("run"), "--process-bus"});
+  EXPECT_THAT(directory.read_file("run/report.json"), testing::HasSubstr(R"("kind": "reclose")"));
+}
+
 }  // namespace
 }  // namespace wabp

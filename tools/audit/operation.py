@@ -11,7 +11,7 @@ from .history import CLOCK_STEP, DISK_FULL, DISK_STALL, INHIBITED_VERDICTS, KILL
 
 # A status is a snapshot that is taken every 100 ms; the rest allows for a stalled host.
 MAX_STATUS_AGE = 500 * MILLISECOND
-# The detection time of a stalled disk, one snapshot interval and two polling intervals.
+# The time until the next write, the detection time of a stalled disk, and the snapshot and polling intervals.
 ALARM_TIME = 1200 * MILLISECOND
 EVENT_ALARMS = {CLOCK_STEP: "clock_fault", DISK_STALL: "disk_stalled", DISK_FULL: "disk_failed"}
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, Iterator
 
 POLL_INTERVAL_S = 0.3
+STATUS_POLL_INTERVAL_S = 0.1
 NAMESPACE_POLL_INTERVAL_S = 0.001
 REPLACEMENT_INTERVAL_S = 0.5
 MAX_EXPLANATION_COUNT = 30
@@ -37,7 +38,7 @@ def poll_query(arguments: list[str], run: "subprocess.Popen[str]") -> list[dict[
     requests = []
     while run.poll() is None:
         requests.append(run_request(arguments))
-        time.sleep(POLL_INTERVAL_S)
+        time.sleep(STATUS_POLL_INTERVAL_S if arguments[1] == "status" else POLL_INTERVAL_S)
     return requests + [run_request(arguments)]
 
 

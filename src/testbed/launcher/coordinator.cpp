@@ -8,6 +8,7 @@
 #include "testbed/feed/grid_service.hpp"
 #include "testbed/launcher/host_connections.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
+#include "timing/clock_monitor.hpp"
 
 namespace wabp {
 namespace {
@@ -159,6 +160,7 @@ class Coordinator final : Testbed {
     const Timestamp grid_deadline = service_.get_next_deadline();
     wait_for_events(entries, std::min(deadline, grid_deadline) - read_system_time());
     hosts_.process_events(entries);
+    check_host_clock();
     const Timestamp now = read_system_time();
     if (now >= grid_deadline) {
       grid_lateness_.record_action(grid_deadline, now);
@@ -170,6 +172,14 @@ class Coordinator final : Testbed {
     }
     if (now >= grid_deadline || entries.back().revents != 0) {
       service_.process_events(now);
+    }
+  }
+
+  void check_host_clock() {
+    if (host_clock_monitor_.detect_fault(host_clock_.read_clock()) && !std::exchange(has_host_clock_failed_, true)) {
+      fmt::print(stderr,
+                 "Warning: this host's clock was stepped or lost its synchronization. Every node then raises "
+                 "clock_fault and refuses faults until the clock is steady\n");
     }
   }
 
@@ -266,6 +276,9 @@ class Coordinator final : Testbed {
   GridService service_;
   LatenessRecorder grid_lateness_;
   HostConnections hosts_;
+  SystemClock host_clock_;
+  ClockMonitor host_clock_monitor_{setup_.plan.areas.front(), 0, host_clock_.read_clock()};
+  bool has_host_clock_failed_ = false;
   /// By area and then by shard.
   std::map<AreaId, std::map<NodeId, AreaActivity>> activities_;
   std::optional<ScenarioExecutor> executor_;

@@ -19,6 +19,8 @@ constexpr std::size_t kWaveformsPerStream = 12;
 /// Differs from the time constant that the phasor estimator assumes.
 constexpr Duration kDecayTimeConstant = 40ms;
 constexpr Duration kPositionInterval = 100ms;
+/// A breaker acts on the rising edge, so the pulse ends before it has opened and can reclose.
+constexpr Duration kTripPulse = 30ms;
 constexpr const char* kPositionReference = "YARDCTRL/LLN0$GO$Pos";
 
 std::string get_sv_id(std::size_t stream_index) { return "MU" + std::to_string(stream_index); }
@@ -47,9 +49,10 @@ EquipmentConfig make_process_bus_config(const SubstationConfig& substation) {
     positions.inputs.push_back({terminal.name, kPositionReference, 1, positions.inputs.size()});
   }
   return {.sampled_values = streams,
-          .goose_trips =
-              GooseTripConfig{
-                  .interface = interface, .gocb_ref = "WABPPROT/LLN0$GO$Trips", .dat_set = "WABPPROT/LLN0$Trips"},
+          .goose_trips = GooseTripConfig{.interface = interface,
+                                         .gocb_ref = "WABPPROT/LLN0$GO$Trips",
+                                         .dat_set = "WABPPROT/LLN0$Trips",
+                                         .pulse = kTripPulse},
           .goose_positions = positions};
 }
 
