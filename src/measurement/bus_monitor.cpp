@@ -154,6 +154,10 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
                                    subtract_phasors(current, oldest.get_current(position)),
                                    history_.get_sample(kDecayTestAge).currents[position],
                                    ct_supervisor_.assess_ct(history_, position), conditions, record);
+    // This test compares each pair of terminals, so it runs only for a record that carries its result.
+    if (record.has_voltages() && ct_supervisor_.is_reversal_visible(history_, position)) {
+      record.voltages.ct_evidence |= kReversalVisibleBit;
+    }
   }
 }
 

@@ -23,7 +23,7 @@ enum class CtStatus : std::uint8_t {
 
 struct CtAssessment {
   CtStatus status = CtStatus::verified;
-  /// kExternalFaultBit, kBreakerSwitchedBit, kReversalVisibleBit, and kCtSteadyBit as for a verified CT.
+  /// kExternalFaultBit, kBreakerSwitchedBit, and kCtSteadyBit as for a verified CT.
   std::uint8_t evidence = 0;
 };
 

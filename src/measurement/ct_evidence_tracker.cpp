@@ -45,46 +45,39 @@ std::size_t count_idle_sources(const SampleHistory& history, TerminalSet sources
     std::size_t count = 0;
     const bool has_undervoltage = get_magnitude(sample.voltage[phase]) < LoadEstimator::kMinVoltagePu;
     for (std::size_t index = 0; has_undervoltage && index < sample.currents.size(); ++index) {
-      count += static_cast<std::size_t>(sources[index] && is_noise_current(sample.currents[index][phase]));
+      count += static_cast<std::size_t>(sources[index] && reads_zero(sample, index, phase));
     }
     max_count = std::max(max_count, count);
   }
   return max_count;
 }
 
-/// Returns whether a phase read no current in the last tick, although its phasor filter still holds one. A tick
-/// current of exactly 0 is one that the source does not measure.
-bool has_ending_phase(const BusSample& sample, std::size_t index) {
+/// Returns whether the phasor filter still holds a current that has ended.
+bool has_ending_phase(const SampleHistory& history, std::size_t index) {
+  const BusSample& sample = history.get_sample(0);
   for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
-    const Phasor tick_current = sample.tick_currents[index][phase];
-    if (tick_current != Phasor{} && is_noise_current(tick_current / kTickNoiseGain) &&
-        !is_noise_current((sample.currents[index][phase] - tick_current) / kTickNoiseGain)) {
+    if (has_current_ended(history, index, phase) &&
+        !is_noise_current((sample.currents[index][phase] - sample.tick_currents[index][phase]) / kTickNoiseGain)) {
       return true;
     }
   }
   return false;
 }
 
-/// Returns whether noise can still hide a mismatch that will exceed the CTs' accuracy at the end of the filter's ramp.
-bool may_noise_hide_mismatch(const SampleHistory& history, std::size_t index) {
-  const BusSample& sample = history.get_sample(0);
-  const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
-  const ThreePhase change = subtract_phasors(sample.currents[index], earlier.currents[index]);
-  // A fault current that is still cancelling an opposite load is not yet the largest current.
-  const std::size_t phase = find_largest_phase(change);
-  return has_changed(sample.currents[index][phase], earlier.currents[index][phase]) &&
-         get_magnitude(sample.mismatch[phase] - earlier.mismatch[phase]) + kNoiseCurrentPu >
-             kReversalToleranceRatio * get_magnitude(change[phase]);
-}
-
 }  // namespace
 
+bool has_current_ended(const SampleHistory& history, std::size_t index, std::size_t phase) {
+  return std::ranges::all_of(std::array<std::size_t, 2>{0, 1}, [&](std::size_t age) {
+    const Phasor current = history.get_sample(age).tick_currents[index][phase];
+    return current != Phasor{} && is_noise_current(current / kTickNoiseGain);
+  });
+}
+
 std::uint8_t CtEvidenceTracker::get_evidence(const SampleHistory& history, std::size_t index) const {
-  const bool may_be_opening = has_ending_phase(history.get_sample(0), index);
+  const bool may_be_opening = has_ending_phase(history, index);
   return (switched_terminals_[index] || has_idle_sources_ || may_be_opening ? kExternalFaultBit : 0U) |
          (switched_breakers_[index] ? kBreakerSwitchedBit : 0U) |
-         (untested_cts_[index] || may_be_opening ? 0U : kCtSteadyBit) |
-         (may_mask_reversal(history, index) ? 0U : kReversalVisibleBit);
+         (untested_cts_[index] || may_be_opening ? 0U : kCtSteadyBit);
 }
 
 void CtEvidenceTracker::on_sample(const SampleHistory& history, const LoadEstimator& loads) {
@@ -129,15 +122,28 @@ bool CtEvidenceTracker::is_tested_by_load(const SampleHistory& history, const Lo
 }
 
 bool CtEvidenceTracker::may_mask_reversal(const SampleHistory& history, std::size_t index) const {
-  const ThreePhase& current = history.get_sample(0).currents[index];
-  const ThreePhase& before = history.get_sample(SampleHistory::kMaxAge).currents[index];
+  const BusSample& sample = history.get_sample(0);
+  const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
+  const ThreePhase& current = sample.currents[index];
+  const ThreePhase change = subtract_phasors(current, earlier.currents[index]);
+  // A fault current that is still cancelling an opposite load is not yet the largest current.
+  const std::size_t fault_phase = find_largest_phase(change);
+  // Noise can still hide a mismatch that will exceed the CTs' accuracy at the end of the phasor filter's ramp.
+  if (has_changed(current[fault_phase], earlier.currents[index][fault_phase]) &&
+      get_magnitude(sample.mismatch[fault_phase] - earlier.mismatch[fault_phase]) + kNoiseCurrentPu >
+          kReversalToleranceRatio * get_magnitude(change[fault_phase])) {
+    return true;
+  }
+  // During that ramp, the other phases' changes are too small to operate the differential.
+  const bool is_ramping = has_changed(current[fault_phase], history.get_sample(1).currents[index][fault_phase]);
   for (std::size_t phase = 0; phase < current.size(); ++phase) {
-    if (std::max(std::norm(current[phase]), std::norm(before[phase])) > kMinTestCurrentPu * kMinTestCurrentPu &&
-        may_second_ct_cancel(history, index, phase)) {
+    const bool may_operate = is_ramping ? phase == fault_phase || phase == find_largest_phase(current)
+                                        : get_magnitude(current[phase]) > kMinTestCurrentPu;
+    if (may_operate && may_second_ct_cancel(history, index, phase)) {
       return true;
     }
   }
-  return may_noise_hide_mismatch(history, index);
+  return false;
 }
 
 /// A second CT cancels a reversal if it is open, or if it is reversed and the two currents sum to zero. Two such

@@ -7,6 +7,10 @@ namespace wabp {
 
 inline constexpr double kReversalToleranceRatio = 0.03;
 
+/// Returns whether the phase read no current in the last two ticks; one could be a waveform's zero crossing. Always
+/// false for a source that leaves its tick currents at exactly 0.
+bool has_current_ended(const SampleHistory& history, std::size_t index, std::size_t phase);
+
 /// Tracks the conditions under which a CT of a bus section can have failed although its current sum is zero.
 class CtEvidenceTracker {
  public:
@@ -17,11 +21,12 @@ class CtEvidenceTracker {
   void on_sample(const SampleHistory& history, const LoadEstimator& loads);
   /// Returns CtAssessment::evidence.
   std::uint8_t get_evidence(const SampleHistory& history, std::size_t index) const;
+  /// Returns the inverse of kReversalVisibleBit.
+  bool may_mask_reversal(const SampleHistory& history, std::size_t index) const;
 
  private:
   void track_closures(const SampleHistory& history, const LoadEstimator& loads);
   bool is_tested_by_load(const SampleHistory& history, const LoadEstimator& loads, std::size_t index) const;
-  bool may_mask_reversal(const SampleHistory& history, std::size_t index) const;
   bool may_second_ct_cancel(const SampleHistory& history, std::size_t index, std::size_t phase) const;
 
   std::vector<TerminalSet> parallel_circuits_;

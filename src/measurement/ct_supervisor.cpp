@@ -61,9 +61,37 @@ bool has_two_high_currents(const SampleHistory& history) {
 bool has_open_phase(const BusSample& sample, std::size_t index) {
   PhaseSet phases = find_unbalanced_phases(sample);
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] = phases[phase] && is_noise_current(sample.currents[index][phase]);
+    phases[phase] = phases[phase] && reads_zero(sample, index, phase);
   }
   return phases.any();
+}
+
+bool keeps_voltage_trend(const SampleHistory& history, std::size_t phase, std::size_t tick_count) {
+  const Phasor step_change = history.get_sample(0).voltage[phase] -
+                             2.0 * history.get_sample(tick_count).voltage[phase] +
+                             history.get_sample(2 * tick_count).voltage[phase];
+  return get_magnitude(step_change) < kVoltageChangeNoisePu + kMinSourceImpedancePu * kMinFailureStepPu;
+}
+
+/// Returns whether two currents have just ended or reversed, although a healthy voltage keeps its trend. Unlike the
+/// phasors, the tick currents show this within a cycle of an earlier change too.
+bool has_failure_under_load(const SampleHistory& history) {
+  constexpr std::size_t kTickCount = 3;
+  const BusSample& sample = history.get_sample(0);
+  const BusSample& earlier = history.get_sample(kTickCount);
+  for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
+    const TerminalSet failed_cts = find_matching_terminals(sample, 1U << phase, [&](std::size_t index, std::size_t) {
+      const Phasor before = earlier.tick_currents[index][phase];
+      return std::norm(before) > kMinReversalPu * kMinReversalPu &&
+             (is_noise_current((sample.tick_currents[index][phase] + before) / kTickNoiseGain) ||
+              has_current_ended(history, index, phase));
+    });
+    if (failed_cts.count() > 1 && get_magnitude(sample.voltage[phase]) > kCollapsedVoltagePu &&
+        keeps_voltage_trend(history, phase, kTickCount)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -91,7 +119,8 @@ void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   if (!has_failed_vt) {
     detect_simultaneous_failures(sample, history.get_sample(SampleHistory::kMaxAge));
   }
-  if (!has_failed_vt && (has_failure_in_through_fault(history, 1) || has_failure_in_through_fault(history, 2))) {
+  if (!has_failed_vt && (has_failure_in_through_fault(history, 1) || has_failure_in_through_fault(history, 2) ||
+                         has_failure_under_load(history))) {
     on_mismatch(sample);
   }
   if (sample.tick < last_mismatch_tick_ + kFilterSettlingTime ||
@@ -170,7 +199,7 @@ void CtSupervisor::detect_simultaneous_failures(const BusSample& sample, const B
     for (std::size_t index = 0; index < sample.currents.size(); ++index) {
       const Phasor current = sample.currents[index][phase];
       const Phasor before = earlier.currents[index][phase];
-      if (is_noise_current(current)) {
+      if (reads_zero(sample, index, phase)) {
         zero_readings.set(index);
         last_zero_ticks_[index] = sample.closed_breakers[index] ? sample.tick : last_zero_ticks_[index];
         open_cts[index] = !is_noise_current(before / 2.0) &&
@@ -211,8 +240,7 @@ bool CtSupervisor::has_failure_in_through_fault(const SampleHistory& history, st
           project_phasor(step_change, current - loads_.get_load_current(previous, index, phase)) <
               -std::norm(step_change) / 4);
     }
-    if (count > 1 && get_magnitude(sample.voltage[phase] - 2.0 * previous.voltage[phase] + oldest.voltage[phase]) <
-                         kVoltageChangeNoisePu + kMinSourceImpedancePu * kMinFailureStepPu) {
+    if (count > 1 && keeps_voltage_trend(history, phase, tick_count)) {
       return true;
     }
   }

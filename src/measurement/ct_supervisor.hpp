@@ -19,6 +19,9 @@ class CtSupervisor {
 
   CtStatus get_status(const BusSample& sample, std::size_t index) const;
   CtAssessment assess_ct(const SampleHistory& history, std::size_t index) const;
+  bool is_reversal_visible(const SampleHistory& history, std::size_t index) const {
+    return !evidence_.may_mask_reversal(history, index);
+  }
   /// Returns whether two currents of one phase have been high enough to saturate their CTs in the last cycle.
   bool may_saturation_cancel(Tick tick) const { return tick <= saturation_until_; }
   bool are_cts_verified() const { return unverified_cts_.none(); }

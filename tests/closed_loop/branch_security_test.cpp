@@ -81,5 +81,9 @@ TEST(BranchSecurityTest, IgnoresOpenCtsWhoseRampIsSlowBesideAnEarlierError) {
   expect_no_healthy_branch_trip({2052924, 2059575}, {.has_paired_cases = true});
 }
 
+TEST(BranchSecurityTest, IgnoresTwoCtsThatFailUnderLoadWithinACycleOfSwitching) {
+  expect_no_healthy_branch_trip({2033469, 2047013, 2052216, 123015776, 123037688}, {.has_paired_cases = true});
+}
+
 }  // namespace
 }  // namespace wabp
