@@ -125,9 +125,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     return;
   }
 
-  if (std::ranges::any_of(terminals_, [&](const Terminal& terminal) {
-        return measurement.terminals[terminal.index].second_harmonic_pu > 0;
-      })) {
+  if (sample_.is_from_waveforms) {
     waveform_errors_.update_sample(sample_);
   }
   references_.add_sample(sample_);
@@ -181,6 +179,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   sample_.voltage = measurement.buses[bus_index_].voltage;
   sample_.mismatch = {};
   sample_.restraint_pu = 0;
+  sample_.is_from_waveforms = false;
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     const std::size_t index = terminals_[position].index;
     if (index >= measurement.terminals.size() || !measurement.terminals[index].is_valid ||
@@ -191,6 +190,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
     const TerminalMeasurement& reading = measurement.terminals[index];
     sample_.currents[position] = reading.current;
     sample_.tick_currents[position] = reading.tick_current;
+    sample_.is_from_waveforms |= reading.second_harmonic_pu > 0;
     sample_.closed_breakers[position] = reading.is_breaker_closed;
     sample_.mismatch = subtract_phasors(sample_.mismatch, reading.current);
     sample_.restraint_pu = std::max(sample_.restraint_pu, get_max_magnitude(reading.current));

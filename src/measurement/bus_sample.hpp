@@ -41,6 +41,8 @@ struct BusSample {
   double restraint_pu = 0;
   /// See TerminalMeasurement::tick_current.
   std::vector<ThreePhase> tick_currents = currents;
+  /// Otherwise the phasors follow each step with a straight ramp, and the tick currents have no ripple.
+  bool is_from_waveforms = false;
   /// For each terminal and phase, the decaying peak of `currents`, which bounds the DC offset that a CT can keep
   /// reading after it has failed. 0 unless the phasors are estimated from waveforms.
   std::vector<std::array<double, 3>> offset_bounds_pu{currents.size()};

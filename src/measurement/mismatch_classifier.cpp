@@ -1,6 +1,7 @@
 #include "measurement/mismatch_classifier.hpp"
 
 #include "core/phasor_math.hpp"
+#include "measurement/mismatch_decay.hpp"
 #include "measurement/mismatch_signatures.hpp"
 
 namespace wabp {
@@ -16,7 +17,6 @@ constexpr Duration kMaxOnsetAge = 24ms;
 /// In each tick.
 constexpr double kSteepVoltageStepPu = 0.002;
 constexpr double kEnergizedVoltagePu = 0.8;
-constexpr double kMinPolarizingVoltagePu = 0.02;
 constexpr double kMinVoltageChangePu = 0.001;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
@@ -26,14 +26,14 @@ constexpr double kResistanceTolerance = 0.12;
 /// The limit for any bus fault, and for one whose currents a failed CT explains as well.
 constexpr ReactanceLimit kReactanceLimit{kVoltageErrorPu, 0.25};
 constexpr ReactanceLimit kAmbiguousReactanceLimit{0.0005, 0.01};
-/// The decay of saturation changes a mismatch by more than this share in kConstantMismatchAge ticks.
-constexpr double kConstantMismatchTolerance = 0.01;
-constexpr std::size_t kConstantMismatchAge = 4;
+/// A failure of all three phases of a CT unbalances those that the fault does not.
+bool has_mismatch_in_unfaulted_phase(const BusSample& sample) {
+  return (find_inaccurate_phases(sample) & ~find_dominant_phases(sample)).any();
+}
 
-bool is_mismatch_constant(const SampleHistory& history) {
-  const double mismatch_pu = history.get_sample(0).mismatch_pu;
-  return std::abs(mismatch_pu - history.get_sample(kConstantMismatchAge).mismatch_pu) <
-         kConstantMismatchTolerance * mismatch_pu;
+/// Saturation would rotate the mismatch away from the voltage, and change it as it decays.
+bool is_constant_fault(const SampleHistory& history) {
+  return is_resistive_mismatch(history.get_sample(0), kAmbiguousReactanceLimit) && is_mismatch_constant(history);
 }
 
 }  // namespace
@@ -47,6 +47,7 @@ MismatchClassifier::MismatchClassifier(std::vector<TerminalSet> parallel_circuit
 
 void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed_vt, const CtSupervisor& supervisor) {
   const BusSample& sample = history.get_sample(0);
+  onset_.track_disturbances(history);
   if (sample.mismatch_pu <= get_mismatch_pickup(sample) &&
       (state_ == BusState::balanced || !exceeds_ct_accuracy(sample))) {
     on_balanced_sample(sample, supervisor);
@@ -54,7 +55,7 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
   }
   last_unbalanced_tick_ = sample.tick;
   if (state_ == BusState::balanced) {
-    start_mismatch(history);
+    start_mismatch(history, supervisor.get_loads());
   } else if (state_ == BusState::faulted && !onset_.get_explanations().is_empty() &&
              sample.mismatch_pu > kMaxGrowthRatio * classified_mismatch_pu_) {
     // The evidence for a steady mismatch, which may be too small to trip, does not cover a much larger one.
@@ -70,10 +71,10 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
   }
 }
 
-void MismatchClassifier::start_mismatch(const SampleHistory& history) {
+void MismatchClassifier::start_mismatch(const SampleHistory& history, const LoadEstimator& loads) {
   state_ = BusState::unbalanced;
   onset_tick_ = history.get_sample(0).tick;
-  onset_.start_analysis(history);
+  onset_.start_analysis(history, loads);
   passive_loads_ = onset_.get_synchronous_loads() & ~source_terminals_;
   // During another fault, a change of the voltage does not show that the mismatch began with an inception.
   const BusSample& baseline = onset_.get_baseline();
@@ -85,6 +86,8 @@ void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSup
   steady_fault_count_ = ct_failure_count_ = 0;
   if (state_ == BusState::faulted) {
     stuck_breakers_ = sample.closed_breakers;
+    // The supervisor verifies the CTs of an isolated bus only after a cycle, which a short dead time does not last.
+    last_verified_tick_ = stuck_breakers_.none() ? sample.tick + kFilterSettlingTime : last_verified_tick_;
   }
   if (sample.tick >= last_unbalanced_tick_ + kResetTime || (state_ == BusState::faulted && is_dead(sample))) {
     state_ = BusState::balanced;
@@ -124,10 +127,12 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
       distrusted_cts_.any() || onset_.is_ct_failure() || (had_failed_ct_ && onset_.get_explanations().is_saturation);
   const bool may_be_fault = has_baseline && suspect_cts_.none() && !began_with_failure;
   const MismatchExplanations explanations = onset_.get_explanations() & candidates;
-  count_steady_fault_sample(sample, may_be_fault && is_last_cycle_unexplained(history, loads, candidates));
+  count_steady_fault_sample(sample,
+                            may_be_fault && is_last_cycle_unexplained(history, loads, candidates, Saturation::uniform));
   // The phasor filter holds the mismatch of a CT for a cycle after its recovery.
   const bool is_steady_fault =
-      steady_fault_count_ >= kSteadySampleCount && get_tick_mismatch(sample) > sample.mismatch_pu / 2;
+      steady_fault_count_ >= kSteadySampleCount && get_tick_mismatch(sample) > sample.mismatch_pu / 2 &&
+      (is_constant_fault(history) || is_last_cycle_unexplained(history, loads, candidates, Saturation::any));
   const bool is_recent_inception =
       onset_.get_voltage_step() > kSteepVoltageStepPu && sample.tick < onset_tick_ + kMaxOnsetAge;
   if ((may_be_fault && is_recent_inception && explanations.is_empty()) || is_steady_fault) {
@@ -137,30 +142,27 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
   return ct_failure_count_ >= kSteadySampleCount ? BusState::ct_failed : BusState::unbalanced;
 }
 
+/// With Saturation::uniform, the result rests on the onset's tentative explanations too, and holds only for a mismatch
+/// that is_constant_fault() accepts.
 bool MismatchClassifier::is_last_cycle_unexplained(const SampleHistory& history, const LoadEstimator& loads,
-                                                   const MismatchExplanations& candidates) const {
+                                                   const MismatchExplanations& candidates,
+                                                   Saturation saturation) const {
   const BusSample& sample = history.get_sample(0);
   const TerminalSet closed_breakers =
       sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers;
   MismatchExplanations explanations =
-      explain_mismatch(estimate_last_cycle(history, loads), closed_breakers, true) & candidates;
+      explain_mismatch(estimate_last_cycle(history, loads), closed_breakers, saturation) & candidates;
   if (!explanations.is_saturation && explanations.open_cts.any()) {
     return false;
   }
-  // Saturation would rotate the mismatch away from the voltage. If the fault leaves none, it must have caused the
-  // collapse.
-  const bool has_collapsed_at_onset =
-      !onset_.follows_overcurrent() && (!onset_.follows_voltage_step() || is_mismatch_constant(history)) &&
-      get_magnitude(project_on_mismatch(onset_.get_baseline().voltage, sample)) > kCollapsedVoltagePu / 2;
-  const bool is_verifiable =
-      has_collapsed_at_onset || project_on_mismatch(sample.voltage, sample).real() > kMinPolarizingVoltagePu;
   const auto apply_evidence = [&](const MismatchExplanations& evidence) {
     if (!onset_.may_hide_second_failure(evidence & candidates, sample)) {
       explanations = explanations & evidence;
     }
   };
-  if (!explanations.is_saturation && is_verifiable && is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
+  if (!explanations.is_saturation && saturation == Saturation::uniform) {
     apply_evidence(onset_.get_tentative_explanations());
+    explanations.reversed_cts |= find_reversals_with_small_loss(sample) & candidates.reversed_cts;
   }
   apply_evidence(onset_.get_explanations());
   return explanations.is_empty();
@@ -184,7 +186,9 @@ void MismatchClassifier::identify_failed_cts(const BusSample& sample, bool has_b
 /// between the bus and the fault.
 MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample) const {
   const BusSample& load_sample = get_load_sample();
-  if (!has_settled(sample) || onset_.get_explanations().is_saturation || onset_tick_ > last_verified_tick_ + 2ms ||
+  if (!has_settled(sample) ||
+      (onset_.get_explanations().is_saturation && onset_.get_tentative_explanations().is_saturation) ||
+      has_mismatch_in_unfaulted_phase(sample) || onset_tick_ > last_verified_tick_ + 2ms ||
       !is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
     return {};
   }

@@ -33,13 +33,13 @@ class MismatchClassifier {
   Tick get_onset() const { return onset_tick_; }
 
  private:
-  void start_mismatch(const SampleHistory& history);
+  void start_mismatch(const SampleHistory& history, const LoadEstimator& loads);
   void on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor);
   const BusSample& get_load_sample() const;
   BusState classify_mismatch(const SampleHistory& history, bool has_baseline, const LoadEstimator& loads);
   bool has_settled(const BusSample& sample) const { return sample.tick >= onset_tick_ + 1ms * SampleHistory::kMaxAge; }
   bool is_last_cycle_unexplained(const SampleHistory& history, const LoadEstimator& loads,
-                                 const MismatchExplanations& candidates) const;
+                                 const MismatchExplanations& candidates, Saturation saturation) const;
   void identify_failed_cts(const BusSample& sample, bool has_baseline, const MismatchExplanations& candidates);
   MismatchExplanations find_candidates(const BusSample& sample) const;
   void count_steady_fault_sample(const BusSample& sample, bool may_be_fault);

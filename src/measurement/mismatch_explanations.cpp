@@ -1,5 +1,6 @@
 #include "measurement/mismatch_explanations.hpp"
 
+#include <boost/math/constants/constants.hpp>
 #include <limits>
 
 #include "core/phasor_math.hpp"
@@ -8,11 +9,17 @@
 namespace wabp {
 namespace {
 
+using boost::math::double_constants::degree;
+
 /// The current that a saturated CT loses, over its reading, is in the triangle of 0 and these: it lags by 40 to 80
 /// degrees, and is up to 1.8 times as large.
 constexpr std::array<Phasor, 2> kSaturationLosses{Phasor{1.379, -1.157}, Phasor{0.313, -1.773}};
 /// The triangle's outward unit normals.
 constexpr std::array<Phasor, 3> kSaturationNormals{Phasor{0.643, 0.766}, Phasor{-0.985, -0.174}, Phasor{0.5, -0.866}};
+constexpr double kMeanLossLag = 60 * degree;
+constexpr double kLossLagTolerance = 20 * degree;
+/// What the uniform losses of two opposite currents can leave in any direction, over the smaller reading.
+constexpr double kOppositeLossRatio = 0.1;
 /// The most that a saturated CT loses, over its reading and over its true current.
 constexpr double kMaxLossRatio = 1.8;
 constexpr double kMaxLostShare = 0.7;
@@ -23,9 +30,36 @@ constexpr double kMaxSteadyNormRatio = 2.2;
 /// A tick's result counts only if the next confirms it, so a lower noise limit suffices.
 constexpr double kConfirmedNoiseShare = 0.7;
 
+/// Returns the distance of `loss` from the losses, of any size, of a saturated CT that reads `current`.
+double compute_loss_distance(Phasor loss, Phasor current) {
+  const double deviation =
+      std::abs(std::arg(loss * std::conj(current) * std::polar(1.0, kMeanLossLag))) - kLossLagTolerance;
+  return get_magnitude(loss) * std::sin(std::clamp(deviation, 0.0, 90 * degree));
+}
+
+/// Returns whether the mismatch has the direction of one CT's loss, apart from what the other losses add: little if
+/// their currents are parallel or opposite.
+bool has_uniform_direction(const PhaseEstimate& estimate, TerminalSet saturable_cts, double tolerance_pu) {
+  double distance_pu = get_magnitude(estimate.mismatch);
+  double allowance_pu = 0;
+  for (std::size_t first = 0; first < estimate.terminals.size(); ++first) {
+    if (!saturable_cts[first]) {
+      continue;
+    }
+    const Phasor current = estimate.terminals[first].current;
+    distance_pu = std::min(distance_pu, compute_loss_distance(estimate.mismatch, current));
+    for (std::size_t second = 0; second < first; ++second) {
+      const Phasor other = saturable_cts[second] ? estimate.terminals[second].current : 0;
+      const double ratio = std::max(kOppositeLossRatio, std::abs(std::sin(std::arg(current * std::conj(other)))));
+      allowance_pu = std::max(allowance_pu, ratio * std::min(get_magnitude(current), get_magnitude(other)));
+    }
+  }
+  return distance_pu <= tolerance_pu + allowance_pu;
+}
+
 /// Returns whether the saturable CTs can lose the mismatch, within `tolerance_pu`. Their losses add up to a convex
 /// polygon, so the mismatch is outside it if one direction separates the two.
-bool is_within_saturation(const PhaseEstimate& estimate, double tolerance_pu) {
+bool is_within_saturation(const PhaseEstimate& estimate, double tolerance_pu, Saturation saturation) {
   TerminalSet saturable_cts;
   for (std::size_t index = 0; index < estimate.terminals.size(); ++index) {
     const CurrentEstimate& terminal = estimate.terminals[index];
@@ -49,7 +83,7 @@ bool is_within_saturation(const PhaseEstimate& estimate, double tolerance_pu) {
                    return is_separating(multiply_phasor(normal, estimate.terminals[index].current));
                  });
   }
-  return !is_outside;
+  return !is_outside && (saturation == Saturation::any || has_uniform_direction(estimate, saturable_cts, tolerance_pu));
 }
 
 /// Returns the largest mismatch that unsaturated, healthy CTs can cause in `estimate`.
@@ -68,14 +102,15 @@ void reverse_current(PhaseEstimate& estimate, std::size_t index) {
   current = -current;
 }
 
-TerminalSet find_reversal_explanations(PhaseEstimate estimate, TerminalSet candidates, bool may_be_saturated) {
+TerminalSet find_reversal_explanations(PhaseEstimate estimate, TerminalSet candidates, Saturation saturation) {
   const double common_tolerance_pu = compute_tolerance(estimate);
   for (std::size_t index = 0; index < estimate.terminals.size(); ++index) {
     if (candidates[index]) {
       const double tolerance_pu = common_tolerance_pu + estimate.terminals[index].reversed_offset_pu;
       reverse_current(estimate, index);
-      candidates[index] = may_be_saturated ? is_within_saturation(estimate, tolerance_pu)
-                                           : get_magnitude(estimate.mismatch) < tolerance_pu;
+      candidates[index] = saturation != Saturation::without_reversal
+                              ? is_within_saturation(estimate, tolerance_pu, saturation)
+                              : get_magnitude(estimate.mismatch) < tolerance_pu;
       reverse_current(estimate, index);
     }
   }
@@ -115,7 +150,7 @@ PhaseSet find_unexplained_phases(const BusEstimate& estimate) {
   PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
     phases[phase] = get_magnitude(estimate[phase].mismatch) > limit_pu &&
-                    !is_within_saturation(estimate[phase], compute_tolerance(estimate[phase]));
+                    !is_within_saturation(estimate[phase], compute_tolerance(estimate[phase]), Saturation::any);
   }
   return phases;
 }
@@ -154,19 +189,6 @@ double get_earlier_peak(const SampleHistory& history, std::size_t index, std::si
     peak_pu = std::max(peak_pu, get_magnitude(history.get_sample(age).tick_currents[index][phase]));
   }
   return peak_pu;
-}
-
-/// Returns the terminals whose phasor in `phase` could saturate their CT a cycle or kMinTimeToSaturate ago.
-TerminalSet find_earlier_overcurrents(const SampleHistory& history, const LoadEstimator& loads, std::size_t phase) {
-  TerminalSet terminals;
-  for (std::size_t index = 0; index < history.get_sample(0).currents.size(); ++index) {
-    const auto get_current = [&](std::size_t age) {
-      return get_magnitude(history.get_sample(age).currents[index][phase]);
-    };
-    terminals[index] = std::max(get_current(SampleHistory::kMaxAge), get_current(kSaturationAge)) >
-                       loads.get_saturation_current(index);
-  }
-  return terminals;
 }
 
 BusEstimate make_estimate(const std::vector<ThreePhase>& currents, double noise_gain, double offset_leakage,
@@ -235,22 +257,7 @@ BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimato
   return make_estimate(history.get_sample(0).currents, 1, kOffsetLeakage / 2, history, loads);
 }
 
-TerminalSet find_reversals_under_earlier_saturation(const SampleHistory& history, const LoadEstimator& loads,
-                                                    TerminalSet closed_breakers) {
-  BusEstimate estimate = estimate_last_tick(history, loads, false);
-  for (std::size_t phase = 0; phase < estimate.size(); ++phase) {
-    const TerminalSet saturable_cts = find_earlier_overcurrents(history, loads, phase);
-    for (std::size_t index = 0; index < estimate[phase].terminals.size(); ++index) {
-      // One saturated CT alone would have unbalanced the bus.
-      estimate[phase].terminals[index].saturation_pu =
-          saturable_cts[index] && saturable_cts.count() > 1 ? 0 : std::numeric_limits<double>::infinity();
-    }
-  }
-  const MismatchExplanations explanations = explain_mismatch(estimate, closed_breakers, true);
-  return explanations.is_saturation ? TerminalSet{} : explanations.reversed_cts;
-}
-
-MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet closed_breakers, bool may_be_saturated) {
+MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet closed_breakers, Saturation saturation) {
   const PhaseSet phases = find_unexplained_phases(estimate);
   if (phases.none()) {
     return {};
@@ -261,8 +268,7 @@ MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet c
       explanations.open_cts &= find_zero_currents(estimate[phase]);
     }
     if (get_reversible_phases(phases)[phase]) {
-      explanations.reversed_cts =
-          find_reversal_explanations(estimate[phase], explanations.reversed_cts, may_be_saturated);
+      explanations.reversed_cts = find_reversal_explanations(estimate[phase], explanations.reversed_cts, saturation);
     }
   }
   return explanations;

@@ -31,6 +31,15 @@ struct PhaseEstimate {
 
 using BusEstimate = std::array<PhaseEstimate, 3>;
 
+/// The saturation that an explanation may include.
+enum class Saturation : std::uint8_t {
+  /// Any, but not together with a reversed CT.
+  without_reversal,
+  /// The losses of all saturated CTs lag by about the same angle, so their sum does too.
+  uniform,
+  any,
+};
+
 /// By default, nothing is ruled out.
 struct MismatchExplanations {
   /// No CT need have failed: saturation or the uncertainty covers the mismatch.
@@ -54,13 +63,7 @@ bool has_new_overcurrent(const SampleHistory& history, const LoadEstimator& load
 BusEstimate estimate_last_tick(const SampleHistory& history, const LoadEstimator& loads, bool may_saturation_begin);
 BusEstimate estimate_last_cycle(const SampleHistory& history, const LoadEstimator& loads);
 
-/// Returns the CTs whose reversal explains the last tick if an earlier overcurrent has already saturated CTs. Their
-/// errors can cancel in a through current, so a balanced bus does not rule that out.
-TerminalSet find_reversals_under_earlier_saturation(const SampleHistory& history, const LoadEstimator& loads,
-                                                    TerminalSet closed_breakers);
-
-/// Finds a failure only if it lasted for the whole interval of `estimate`. Without `may_be_saturated`, a reversed CT
-/// must explain the mismatch alone.
-MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet closed_breakers, bool may_be_saturated);
+/// Finds a failure only if it lasted for the whole interval of `estimate`.
+MismatchExplanations explain_mismatch(const BusEstimate& estimate, TerminalSet closed_breakers, Saturation saturation);
 
 }  // namespace wabp

@@ -17,6 +17,9 @@ constexpr double kMinLoadShare = 0.85;
 /// The ripple of a tick's current, and a DC offset.
 constexpr double kMaxLoadShare = 2.5;
 constexpr double kMinThroughRisePu = 0.3;
+constexpr double kMinDisturbanceCurrentPu = 0.1;
+/// For this long after a disturbance, a CT's remaining flux may let a new fault current saturate it at once.
+constexpr Duration kRemanenceDuration = 150ms;
 /// Above the noise of a tick current, which can pass for an open CT.
 constexpr double kMinRecoveredCurrentPu = 0.1;
 
@@ -75,22 +78,42 @@ double find_earlier_voltage_step(const SampleHistory& history) {
   return step_pu;
 }
 
+/// Returns whether a fault or an inrush may have begun since `earlier`.
+bool has_disturbance_begun(const BusSample& sample, const BusSample& earlier) {
+  return sample.restraint_pu - earlier.restraint_pu > kMinDisturbanceCurrentPu ||
+         get_min_magnitude(earlier.voltage) - get_min_magnitude(sample.voltage) > kVoltageErrorPu ||
+         (sample.closed_breakers & ~earlier.closed_breakers).any();
+}
+
 }  // namespace
 
 MismatchOnset::MismatchOnset(std::size_t terminal_count, double frequency_hz)
     : cycle_ms_(1000 / frequency_hz), baseline_{.currents = std::vector<ThreePhase>(terminal_count)} {}
 
-void MismatchOnset::start_analysis(const SampleHistory& history) {
+void MismatchOnset::track_disturbances(const SampleHistory& history) {
+  const BusSample& sample = history.get_sample(kMinTimeToSaturate / 1ms + 1);
+  const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
+  if (earlier.tick != Tick{} && has_disturbance_begun(sample, earlier)) {
+    last_disturbance_tick_ = sample.tick;
+  }
+}
+
+void MismatchOnset::start_analysis(const SampleHistory& history, const LoadEstimator& loads) {
   baseline_ = history.get_sample(1);
   voltage_trend_ = subtract_phasors(baseline_.voltage, history.get_sample(2).voltage);
   voltage_step_pu_ = 0;
   earlier_step_pu_ = find_earlier_voltage_step(history);
+  // From waveforms, a fault's own voltage step can precede its mismatch.
+  has_remanence_ = baseline_.tick < last_disturbance_tick_ + kRemanenceDuration ||
+                   (!baseline_.is_from_waveforms && earlier_step_pu_ > 2 * kMinVoltageStepPu);
   conclusive_ = tentative_ = {};
   early_reversals_.reset();
-  is_ct_failure_ = precedes_inception_ = follows_overcurrent_ = follows_voltage_step_ = false;
+  is_ct_failure_ = precedes_inception_ = follows_overcurrent_ = false;
   follows_external_fault_ = has_through_current_risen(history);
   for (std::size_t index = 0; index < baseline_.currents.size(); ++index) {
-    synchronous_loads_[index] = is_dead(baseline_) || has_followed_voltage(history, cycle_ms_, index);
+    synchronous_loads_[index] =
+        is_dead(baseline_) || (get_max_magnitude(baseline_.currents[index]) < loads.get_saturation_current(index) &&
+                               has_followed_voltage(history, cycle_ms_, index));
   }
 }
 
@@ -109,11 +132,9 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
       scale_phasors(subtract_phasors(sample.voltage, baseline_.voltage), 1 / to_milliseconds(elapsed));
   const double voltage_step_pu = get_max_magnitude(subtract_phasors(slope, voltage_trend_));
   const bool has_inception = voltage_step_pu > kMinVoltageStepPu || is_dead(baseline_);
-  const TerminalSet closed_breakers = baseline_.closed_breakers | sample.closed_breakers;
   precedes_inception_ = precedes_inception_ || !has_inception;
-  if (precedes_inception_) {
-    const MismatchExplanations explanations =
-        explain_mismatch(estimate_last_tick(history, loads, false), closed_breakers, false);
+  if (precedes_inception_ || has_remanence_) {
+    const MismatchExplanations explanations = explain_last_tick(history, loads, false);
     early_reversals_ |= explanations.is_saturation ? TerminalSet{} : explanations.reversed_cts;
     // The phasors show the reversal of a load that is under the noise of a tick current.
     early_reversals_ |= has_inception ? TerminalSet{} : find_reversed_cts(sample);
@@ -123,12 +144,7 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
   }
   voltage_step_pu_ = voltage_step_pu;
   const auto explain_two_ticks = [&](Evidence& evidence, bool may_saturation_begin) {
-    MismatchExplanations explanations =
-        explain_mismatch(estimate_last_tick(history, loads, may_saturation_begin), closed_breakers, false);
-    explanations.reversed_cts |= early_reversals_;
-    if (may_saturation_begin) {
-      explanations.reversed_cts |= find_reversals_under_earlier_saturation(history, loads, closed_breakers);
-    }
+    const MismatchExplanations explanations = explain_last_tick(history, loads, may_saturation_begin);
     return explanations | std::exchange(evidence.previous_tick, explanations);
   };
   const MismatchExplanations with_saturation = explain_two_ticks(conclusive_, true);
@@ -137,11 +153,11 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
     is_ct_failure_ = !with_saturation.is_saturation && !with_saturation.is_empty();
     return;
   }
-  if (follows_external_fault_) {
+  // A mismatch that precedes the inception may be saturation from an earlier fault.
+  if (follows_external_fault_ || (precedes_inception_ && has_remanence_)) {
     return;
   }
   const bool is_isolated = earlier_step_pu_ < 2 * kMinVoltageStepPu + kMaxEarlierStepRatio * voltage_step_pu_;
-  follows_voltage_step_ = follows_voltage_step_ || !is_isolated;
   if (is_isolated) {
     tentative_.explanations = tentative_.explanations & without_saturation;
   }
@@ -150,6 +166,23 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
     Evidence& evidence = is_isolated ? conclusive_ : tentative_;
     evidence.explanations = evidence.explanations & with_saturation;
   }
+}
+
+MismatchExplanations MismatchOnset::explain_last_tick(const SampleHistory& history, const LoadEstimator& loads,
+                                                      bool may_saturation_begin) const {
+  const BusSample& sample = history.get_sample(0);
+  const TerminalSet closed_breakers = baseline_.closed_breakers | sample.closed_breakers;
+  MismatchExplanations explanations = explain_mismatch(estimate_last_tick(history, loads, may_saturation_begin),
+                                                       closed_breakers, Saturation::without_reversal);
+  explanations.reversed_cts |= early_reversals_;
+  if (may_saturation_begin && has_remanence_ && !explanations.is_saturation) {
+    // In one tick of a waveform, a loss has no definite angle.
+    explanations.reversed_cts |= sample.is_from_waveforms ? closed_breakers
+                                                          : explain_mismatch(estimate_last_tick(history, loads, false),
+                                                                             closed_breakers, Saturation::uniform)
+                                                                .reversed_cts;
+  }
+  return explanations;
 }
 
 bool MismatchOnset::may_hide_second_failure(const MismatchExplanations& explanations, const BusSample& sample) const {

@@ -10,8 +10,10 @@ class MismatchOnset {
  public:
   MismatchOnset(std::size_t terminal_count, double frequency_hz);
 
+  /// Call with every sample.
+  void track_disturbances(const SampleHistory& history);
   /// Call with the first unbalanced sample as the newest one, then call on_sample() with it and each later one.
-  void start_analysis(const SampleHistory& history);
+  void start_analysis(const SampleHistory& history, const LoadEstimator& loads);
   void on_sample(const SampleHistory& history, const LoadEstimator& loads);
 
   /// Returns the last balanced sample.
@@ -25,10 +27,6 @@ class MismatchOnset {
   bool may_hide_second_failure(const MismatchExplanations& explanations, const BusSample& sample) const;
   /// Returns whether a failed CT explained the first ticks, and no fault began in them.
   bool is_ct_failure() const { return is_ct_failure_; }
-  /// Returns whether a current had just risen enough to saturate its CT.
-  bool follows_overcurrent() const { return follows_overcurrent_; }
-  /// Returns whether another disturbance changed the voltage just before the onset.
-  bool follows_voltage_step() const { return follows_voltage_step_; }
   /// Returns by how much, in pu a tick, the voltage left its trend as the mismatch appeared.
   double get_voltage_step() const { return voltage_step_pu_; }
   /// Returns the terminals whose current neither fell before the voltage did, nor rose.
@@ -40,6 +38,9 @@ class MismatchOnset {
     MismatchExplanations previous_tick;
   };
 
+  MismatchExplanations explain_last_tick(const SampleHistory& history, const LoadEstimator& loads,
+                                         bool may_saturation_begin) const;
+
   double cycle_ms_;
   BusSample baseline_;
   /// The voltage's change in the baseline's tick.
@@ -49,12 +50,14 @@ class MismatchOnset {
   Evidence conclusive_;
   Evidence tentative_;
   TerminalSet synchronous_loads_;
-  /// CTs whose reversal explained any one tick of a mismatch that preceded the inception; they stay suspect.
+  /// CTs whose reversal explained any one tick while a CT could saturate in the next; they stay suspect.
   TerminalSet early_reversals_;
+  Tick last_disturbance_tick_;
+  /// An earlier disturbance may have left enough flux for a CT to saturate at once.
+  bool has_remanence_ = false;
   bool precedes_inception_ = false;
   bool follows_external_fault_ = false;
   bool follows_overcurrent_ = false;
-  bool follows_voltage_step_ = false;
   bool is_ct_failure_ = false;
 };
 

@@ -24,11 +24,11 @@ PhaseSet find_phases_above(const BusSample& sample, double mismatch_pu) {
 
 }  // namespace
 
-TerminalSet find_reversed_cts(const BusSample& sample) {
+TerminalSet find_reversed_cts(const BusSample& sample, double tolerance_ratio) {
   return find_matching_terminals(sample, get_reversible_phases(find_unbalanced_phases(sample)),
                                  [&](std::size_t index, std::size_t phase) {
                                    return get_magnitude(sample.mismatch[phase] + 2.0 * sample.currents[index][phase]) <
-                                          compute_accuracy_limit(sample, phase);
+                                          compute_accuracy_limit(sample, phase) + tolerance_ratio * sample.mismatch_pu;
                                  });
 }
 
@@ -54,8 +54,9 @@ TerminalSet find_passive_loads(const BusSample& sample, const BusSample& baselin
     const Phasor deviation = multiply_phasor(sample.currents[index][phase], baseline.voltage[phase]) -
                              multiply_phasor(load, sample.voltage[phase]);
     return multiply_phasor(baseline.voltage[phase], std::conj(load)).real() > -kNoiseCurrentPu &&
-           get_magnitude(deviation) < 2 * kNoiseCurrentPu + kLoadAdmittanceTolerance * get_magnitude(load) *
-                                                                get_magnitude(sample.voltage[phase]);
+           get_magnitude(deviation) <
+               std::min(2 * kNoiseCurrentPu, get_magnitude(load) / 2) +
+                   kLoadAdmittanceTolerance * get_magnitude(load) * get_magnitude(sample.voltage[phase]);
   });
 }
 
@@ -96,11 +97,16 @@ double compute_accuracy_limit(const BusSample& sample, std::size_t phase) {
   return std::min(limit_pu, get_mismatch_pickup(sample));
 }
 
+PhaseSet find_inaccurate_phases(const BusSample& sample) {
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = get_magnitude(sample.mismatch[phase]) > compute_accuracy_limit(sample, phase);
+  }
+  return phases;
+}
+
 bool exceeds_ct_accuracy(const BusSample& sample) {
-  const auto exceeds_limit = [&](std::size_t phase) {
-    return get_magnitude(sample.mismatch[phase]) > compute_accuracy_limit(sample, phase);
-  };
-  return sample.mismatch_pu > kCtNoisePu && (exceeds_limit(0) || exceeds_limit(1) || exceeds_limit(2));
+  return sample.mismatch_pu > kCtNoisePu && find_inaccurate_phases(sample).any();
 }
 
 Phasor project_on_mismatch(const ThreePhase& phasors, const BusSample& sample) {

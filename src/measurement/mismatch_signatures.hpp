@@ -60,6 +60,8 @@ TerminalSet find_matching_terminals(const BusSample& sample, PhaseSet phases, Pr
 
 /// Returns the largest mismatch that healthy CTs can cause, which is at most the pickup.
 double compute_accuracy_limit(const BusSample& sample, std::size_t phase);
+/// Returns the phases whose mismatch exceeds that limit.
+PhaseSet find_inaccurate_phases(const BusSample& sample);
 bool exceeds_ct_accuracy(const BusSample& sample);
 
 /// Returns the component of `phasors` in the unbalanced phases, with the mismatch as the angle reference.
@@ -82,8 +84,9 @@ inline PhaseSet get_reversible_phases(PhaseSet unbalanced_phases) {
   return unbalanced_phases.count() > 1 ? ~PhaseSet{} : unbalanced_phases;
 }
 
-/// Returns the terminals whose CT, if reversed, would cause this mismatch in a steady state.
-TerminalSet find_reversed_cts(const BusSample& sample);
+/// Returns the terminals whose CT, if reversed, would cause this mismatch in a steady state, within the CTs' accuracy
+/// plus `tolerance_ratio` of the mismatch.
+TerminalSet find_reversed_cts(const BusSample& sample, double tolerance_ratio = 0);
 
 /// Returns the terminals that carry the same current as one of their `parallel_circuits`.
 TerminalSet find_equal_circuits(const BusSample& sample, std::span<const TerminalSet> parallel_circuits);

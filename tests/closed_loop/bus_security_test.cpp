@@ -35,6 +35,20 @@ TEST(BusSecurityTest, CtFailureNearASecondInceptionTripsNoBus) {
   expect_no_bus_trip({82082138}, {});
 }
 
+TEST(BusSecurityTest, ImmediateSaturationAfterAnEarlierFaultDoesNotHideAReversedCt) {
+  expect_no_bus_trip({94002663, 95100885}, {.has_coincident_cases = true});
+  expect_no_bus_trip({2010982, 2019459}, {.has_paired_cases = true});
+  expect_no_bus_trip({121022025}, {.has_coincident_cases = true, .has_fourier_filter = true, .has_dc_offset = true});
+}
+
+TEST(BusSecurityTest, MismatchInAnUnfaultedPhaseExemptsNoParallelCircuit) {
+  expect_no_bus_trip({93002461}, {.has_coincident_cases = true});
+}
+
+TEST(BusSecurityTest, FeederThatCarriedFaultCurrentDoesNotPassForALoad) {
+  expect_no_bus_trip({111014252}, {.has_coincident_cases = true});
+}
+
 TEST(BusSecurityTest, RecoveryOfOneOfTwoFailedCtsTripsNoBus) {
   expect_no_bus_trip({40169848, 62055470, 62145884}, {});
   expect_no_bus_trip({40169848, 62145884}, {.has_fourier_filter = true});

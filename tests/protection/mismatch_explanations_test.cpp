@@ -36,19 +36,19 @@ TEST(MismatchExplanationsTest, FindsAFailedCtWhateverTheSaturationOfAllCts) {
     for (Phasor& reading : readings) {
       reading *= draw_saturated_gain(random);
     }
-    ASSERT_TRUE(explain_mismatch(make_bus_estimate(readings), kThreeTerminals, true).is_saturation);
+    ASSERT_TRUE(explain_mismatch(make_bus_estimate(readings), kThreeTerminals, Saturation::any).is_saturation);
     readings[2] = -readings[2];
-    ASSERT_TRUE(explain_mismatch(make_bus_estimate(readings), kThreeTerminals, true).reversed_cts[2]);
+    ASSERT_TRUE(explain_mismatch(make_bus_estimate(readings), kThreeTerminals, Saturation::any).reversed_cts[2]);
     readings[2] = 0;
-    ASSERT_TRUE(explain_mismatch(make_bus_estimate(readings), kThreeTerminals, true).open_cts[2]);
+    ASSERT_TRUE(explain_mismatch(make_bus_estimate(readings), kThreeTerminals, Saturation::any).open_cts[2]);
   }
 }
 
 TEST(MismatchExplanationsTest, NearlyEqualInfeedsProveABusFaultOnlyWithoutSaturation) {
   const BusEstimate nearly_equal = make_bus_estimate({-10.5, -9.5, 0.2});
-  EXPECT_TRUE(explain_mismatch(nearly_equal, kThreeTerminals, false).is_empty());
-  EXPECT_EQ(explain_mismatch(nearly_equal, kThreeTerminals, true).reversed_cts, TerminalSet{0b011});
-  EXPECT_TRUE(explain_mismatch(make_bus_estimate({-16, -4, 0.2}), kThreeTerminals, true).is_empty());
+  EXPECT_TRUE(explain_mismatch(nearly_equal, kThreeTerminals, Saturation::without_reversal).is_empty());
+  EXPECT_EQ(explain_mismatch(nearly_equal, kThreeTerminals, Saturation::any).reversed_cts, TerminalSet{0b011});
+  EXPECT_TRUE(explain_mismatch(make_bus_estimate({-16, -4, 0.2}), kThreeTerminals, Saturation::any).is_empty());
 }
 
 }  // namespace

@@ -10,8 +10,6 @@ namespace {
 constexpr int kCaseWarmUpMs = 130;
 constexpr int kFilterFillMs = 21;
 constexpr int kCaseEndMs = 200;
-constexpr int kSaturationStartMs = 4;
-constexpr int kSaturationStepMs = 17;
 constexpr ChangeTolerance kCaseTolerance{.voltage_pu = 1e-6, .current_pu = 1e-6};
 
 class CaseSimulation {

@@ -79,6 +79,20 @@ class CaseBuilder {
     return case_;
   }
 
+  FailureCase build_remanence_case() {
+    const ZoneConfig& bus_zone = get_bus_zone(plan_, case_.bus);
+    add_fault(draw_terminal(bus_zone), false, 0);
+    case_.saturated_ct_count = 2;
+    const int renewal_ms = kSaturationStartMs + kSaturationStepMs * draw_integer(0, 5);
+    const int inception_ms = renewal_ms - draw_integer(0, kSaturationStartMs - 1);
+    const TerminalId terminal = draw_terminal(bus_zone);
+    if (terminal != case_.faults[0].terminal && get_terminal(plan_, terminal).branch) {
+      add_fault(terminal, false, inception_ms);
+      add_failure(terminal, InstrumentFailureKind::ct_reversed, inception_ms - draw_integer(0, 1));
+    }
+    return case_;
+  }
+
  private:
   void add_outage() {
     case_.outage_from_ms = draw_integer(-200, -50);
@@ -196,6 +210,10 @@ FailureCase draw_coincident_case(const Plan& plan, std::uint64_t seed) {
 
 FailureCase draw_paired_case(const Plan& plan, std::uint64_t seed) {
   return CaseBuilder(plan, seed).build_paired_case();
+}
+
+FailureCase draw_remanence_case(const Plan& plan, std::uint64_t seed) {
+  return CaseBuilder(plan, seed).build_remanence_case();
 }
 
 FailureCase freeze_failures(FailureCase failure_case, int time_ms) {

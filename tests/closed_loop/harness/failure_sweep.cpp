@@ -48,6 +48,16 @@ std::string format_phasors(const ThreePhase& phasors) {
   return text;
 }
 
+FailureCase draw_case(const Plan& plan, std::uint64_t seed, const SweepOptions& options) {
+  if (options.has_paired_cases) {
+    return draw_paired_case(plan, seed);
+  }
+  if (options.has_remanence_cases) {
+    return draw_remanence_case(plan, seed);
+  }
+  return options.has_coincident_cases ? draw_coincident_case(plan, seed) : draw_failure_case(plan, seed);
+}
+
 /// Runs and judges the cases of one grid.
 class GridSweep {
  public:
@@ -59,8 +69,7 @@ class GridSweep {
         result_(result) {}
 
   void run_case(std::uint64_t seed) {
-    const auto draw_unpaired_case = options_.has_coincident_cases ? draw_coincident_case : draw_failure_case;
-    case_ = options_.has_paired_cases ? draw_paired_case(plan_, seed) : draw_unpaired_case(plan_, seed);
+    case_ = draw_case(plan_, seed, options_);
     case_.has_fourier_filter = options_.has_fourier_filter;
     case_.has_dc_offset = options_.has_dc_offset || case_.failures.empty();
     case_.has_abrupt_ct_failures = options_.has_dc_offset && seed % 2 == 1;

@@ -37,6 +37,8 @@ struct SweepOptions {
   bool has_coincident_cases = false;
   /// Uses draw_paired_case().
   bool has_paired_cases = false;
+  /// Selects draw_remanence_case().
+  bool has_remanence_cases = false;
   bool has_fourier_filter = false;
   /// With `has_fourier_filter`, adds a DC offset to the cases with an instrument failure too. Those with an odd number
   /// have FailureCase::has_abrupt_ct_failures.

@@ -1,0 +1,33 @@
+#include <gtest/gtest.h>
+
+#include "closed_loop/harness/assessment.hpp"
+#include "closed_loop/harness/failure_sweep.hpp"
+
+namespace wabp {
+namespace {
+
+TEST(BusDependabilityTest, ConstantBusFaultTripsAlthoughAnotherFaultHidesItsOnset) {
+  for (const std::uint64_t seed : {111001289, 111002749, 111008328, 111016696}) {
+    SweepResult result =
+        run_failure_sweep({.first_case = seed, .case_count = 1, .has_coincident_cases = true, .is_bus_only = true});
+    EXPECT_EQ(result.counts[SweepFinding::tripped], 1) << result.details;
+  }
+}
+
+TEST(BusDependabilityTest, RecloseOntoABoltedFaultTripsAfterADeadTimeOfOneCycle) {
+  constexpr std::uint64_t kSeedCount = 5;
+  const FaultAction fault{
+      .element = FaultElement::bus, .type = FaultType::abc, .reclose_after = 20ms, .permanent = true};
+  Workload workload;
+  workload.duration = 1s;
+  workload.events.push_back({.at = 50ms, .action = fault});
+  Assessment assessment;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const Plan plan = make_scenario_plan({.substation_count = 16}, seed, std::nullopt);
+    assessment.add_history(plan, run_closed_loop(plan, workload, seed));
+  }
+  EXPECT_EQ(assessment.counts[Finding::tripped], 2 * kSeedCount) << assessment.details;
+}
+
+}  // namespace
+}  // namespace wabp
