@@ -9,6 +9,7 @@
 #include "admin/history_routes.hpp"
 #include "admin/order_gateway.hpp"
 #include "admin/status_json.hpp"
+#include "admin/status_sampler.hpp"
 #include "config/config_file.hpp"
 #include "core/errors.hpp"
 
@@ -27,6 +28,30 @@ SocketAddress find_http_address(const MasterDaemonConfig& config) {
     address.host = published ? INADDR_LOOPBACK : resolve_address(config.runtime.listen_address).host;
   }
   return address;
+}
+
+std::vector<OrderedJson> fetch_summaries(const MasterClients& masters, std::optional<AreaId> selected_area) {
+  struct AreaQuery {
+    const AreaCatalog* catalog = nullptr;
+    std::vector<std::future<OrderedJson>> statuses;
+  };
+  std::map<AreaId, AreaQuery> queries;
+  for (const MasterClient& master : masters) {
+    const AreaId area = master.get_catalog().get_area().id;
+    if (selected_area.value_or(area) != area) {
+      continue;
+    }
+    AreaQuery& query = queries[area];
+    query.catalog = &master.get_catalog();
+    query.statuses.push_back(std::async(std::launch::async, &MasterClient::fetch_status, &master));
+  }
+  std::vector<OrderedJson> summaries;
+  for (auto& [area, query] : queries) {
+    std::vector<OrderedJson> statuses;
+    std::ranges::transform(query.statuses, std::back_inserter(statuses), [](auto& status) { return status.get(); });
+    summaries.push_back(summarize_area(*query.catalog, statuses));
+  }
+  return summaries;
 }
 
 }  // namespace
@@ -90,25 +115,12 @@ std::string MasterClient::fetch_body(const std::string& target, const std::strin
 }
 
 OrderedJson fetch_areas(const MasterClients& masters, std::optional<AreaId> selected_area) {
-  struct AreaQuery {
-    const AreaCatalog* catalog = nullptr;
-    std::vector<std::future<OrderedJson>> statuses;
-  };
-  std::map<AreaId, AreaQuery> queries;
-  for (const MasterClient& master : masters) {
-    const AreaId area = master.get_catalog().get_area().id;
-    if (selected_area.value_or(area) != area) {
-      continue;
-    }
-    AreaQuery& query = queries[area];
-    query.catalog = &master.get_catalog();
-    query.statuses.push_back(std::async(std::launch::async, &MasterClient::fetch_status, &master));
-  }
-  std::vector<OrderedJson> summaries;
-  for (auto& [area, query] : queries) {
-    std::vector<OrderedJson> statuses;
-    std::ranges::transform(query.statuses, std::back_inserter(statuses), [](auto& status) { return status.get(); });
-    summaries.push_back(summarize_area(*query.catalog, statuses));
+  std::vector<OrderedJson> summaries = fetch_summaries(masters, selected_area);
+  // If a handover lies between the two masters' snapshots, neither may show a holder.
+  if (std::ranges::any_of(
+          summaries, [](const OrderedJson& area) { return area["holder"].is_null() && area["state"] != "unknown"; })) {
+    std::this_thread::sleep_for(2 * kStatusInterval);
+    summaries = fetch_summaries(masters, selected_area);
   }
   return make_areas_json(summaries);
 }

@@ -34,8 +34,9 @@ class AdminService : public LoggedArea {
   /// Serves `status` until the test ends, and returns the URL.
   std::string start_master(const MasterDaemonConfig& config, const MasterStatus& status) {
     std::filesystem::create_directories(config.runtime.data_directory);
-    const auto fill_status = [status](MasterStatus& snapshot) {
+    const auto fill_status = [this, status](MasterStatus& snapshot) {
       snapshot = status;
+      snapshot.authority.holds_authority |= has_taken_over;
       snapshot.time = std::chrono::system_clock::now();
     };
     const auto pollables = start_admin_service(config, log, fill_status, [this](const SignedOrder&) {
@@ -60,6 +61,7 @@ class AdminService : public LoggedArea {
 
   RecordingLogService log;
   std::atomic<bool> is_paused = false;
+  std::atomic<bool> has_taken_over = false;
   std::atomic<int> order_count = 0;
   std::vector<std::jthread> event_loops;
 };
@@ -89,6 +91,13 @@ TEST_F(AdminService, AreaWithoutHolderIsUnprotectedAndWithoutAnswerUnknown) {
   EXPECT_EQ(fetch_area()["unprotected_zones"][0]["reason"], "no_holder");
   event_loops.clear();
   EXPECT_EQ(fetch_area()["state"], "unknown");
+}
+
+TEST_F(AdminService, SnapshotFromBeforeAHandoverDoesNotHideTheHolder) {
+  const MasterClients clients = make_clients();
+  start_master(primary, make_status(false));
+  has_taken_over = true;
+  EXPECT_EQ(fetch_areas(clients)["areas"][0]["holder"], "primary");
 }
 
 TEST_F(AdminService, StoppedDecisionThreadIsAnErrorInsteadOfAnOldStatus) {
