@@ -13,12 +13,13 @@ repeated the recordings after a fix in `src/measurement`, and a third extended t
 | P2: no conflicting decisions | One window and breaker set for each fault among delivered commands and executions. No second execution. No execution after a refusal's logged time, or after an answer showed it. |
 | P3: decisions survive, unchanged | A kept disk loses no entry. A decision that any answer showed as saved is in every later complete answer and in both final logs, unless both disks were replaced at once. |
 | A returning node catches up before it answers | A master that restarted while its peer was down never answers `complete: true`. |
-| P4: on time, or reported | No execution past its deadline. The deadline starts at most 50 us after the captured delivery of the evidence, also during pauses. `wabp decisions` lists every fault, reclose and due breaker-failure stage, as `on_time` only if every necessary breaker accepted. |
+| P4: on time, or reported | No execution past its deadline. The deadline starts at most 50 us after the captured delivery of the evidence, also during pauses. `wabp decisions` lists every fault, reclose and due breaker-failure stage, as `on_time` only if every necessary breaker accepted, as `late` only if one did not, and finally as `unconfirmed` only after a crash of a target or of both masters. |
 | P5: one holder | Every command and release follows the delivery, to that node, of a quorum's grants for that instant. The masters' claims never overlap, nor do one witness's grants to the two. |
 | P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. No failed instrument is an excuse. Drift is one for 0.65 s after it exceeds 0.5 ms, and those trips are counted. |
 | Blocks and shadow mode survive failover and lost disks | No trip of the area, zone or breaker between a confirmed order and its reversal, and no inhibited command at any other time or target. |
 | Orders need an operator's key and are audited | An order with an unknown key fails and has no effect. `wabp audit` lists it and each confirmed order, unless both disks were replaced at once. |
 | `wabp status` and `wabp decisions` are true | The named holder claimed that epoch within 0.5 s. The last status lists the orders in force. A clock step and a master's stalled disk raise their alarm within 1.2 s. Every listed execution took place. A dead substation's zones are listed as unprotected within 0.5 s. The CSV export, and `wabp explain` for up to 30 rows, agree with the JSON rows. |
+| A saturated master sheds frames and says so | Its metrics count `overload` drops and a status shows `datagrams_rejected`. All other checks apply meanwhile. |
 | `report.json` is true | Each fault's outcome, epoch, `saved` and two latencies (to 50 us) equal the script's own. |
 
 ## Method
@@ -29,15 +30,15 @@ unshare -rn tools/audit_run.py record tools/audit/scenarios/crashes.toml DIR
 tools/audit_run.py check DIR
 ```
 
-`record` captures every UDP datagram with dumpcap, queries `wabp status`, and `wabp decisions` for each master and for the whole run,
-about three times a second, and sends the scenario's operator orders. `check` decodes the capture and the SQLite logs
+`record` captures every UDP datagram with dumpcap, queries `wabp status` up to ten times a second and `wabp decisions`, for each master and for the whole run,
+about three times, and sends the scenario's operator orders. `check` decodes the capture and the SQLite logs
 itself. From the testbed's record it takes only the topology, the injected faults and events, the trip signals,
 unexpected exits, and the copies of the logs from before each restart. It does not verify MACs or evaluate the fault
 rule.
 
 The scenarios in `tools/audit/scenarios/` cover kills mid-decision, a standby 6 ms slower, all five disk modes, both
 masters at once, pauses, cuts, 40% loss, three of five witnesses lost, clock steps, stalled and full disks, tie lines, a
-stuck breaker, orders across failover, failed CTs and VTs around line and bus faults, floods, clock drift, outages of a whole area, delay spikes and the replacement of every substation's process. The host was overloaded throughout, so late faults were not counted as defects.
+stuck breaker, orders across failover, failed CTs and VTs around line and bus faults, floods, clock drift, outages of a whole area, delay spikes, the replacement of every substation's process, a full receive ring, saturated masters, and Sampled Values with GOOSE. The host was overloaded throughout, so late faults were not counted as defects.
 
 To show that it can fail, every `check` also alters about 25 recorded values one at a time, such as an epoch, a record
 or a deadline, and demands a new violation from each. All were caught. The check of returning masters failed on
@@ -330,6 +331,53 @@ the script's exit status was 0.
 
 In `full_area` the longest host stall was 4.5 ms, and each miss has an injected cause.
 
+## Acceptance test of 0.3.0
+
+A model that had written none of the product wrote scenarios from the public specification, each with its expected outcome.
+
+| Scenarios | Runs | Unexpected results |
+|---|---|---|
+| 48 families of actions; 12 to 120 substations, up to three areas, four MATPOWER cases; `simulate --strict` | 1,056 | Two bus faults of 10 ohm were refused, and one line fault 0.64 s after a majority of the witnesses died. `master_latency_us` was null while the holder's disk was stalled. |
+| A fault with up to two complications and a failure, at `0291498`; `simulate --strict` | 700 | One bus fault of 20 ohm was refused. |
+| The 48 families on real processes, at `0291498` | 147 | None; lateness was ignored. |
+| Boundary values, odd combinations and bad input, simulated and real | 84 each | A kill mid-decision was late with paths of 5 to 9 ms and of 9 ms. With every path over 20 ms the run is invalid. |
+| Failed instruments, saturation, recloses and bus faults with `--process-bus`, at `b2f46e0` | 45 | False breaker-failure stages after a reclose within the GOOSE pulse: the testbed's breakers needed a rising edge. `f6d652e` shortens its pulse. |
+
+The known failure cases of the design's earlier drafts were then put back into a copy of the code, one mutant at a time. Three that
+change behavior passed the protection, area, replication, authority, monitoring and simulation suites, without their random campaigns.
+`0291498` makes each fail. The mutant of the first row was refined afterwards, and rerun only against the protection suite and the misoperation scenarios.
+
+| Mutant | Why it passed |
+|---|---|
+| A new window when one end opens before the other | The rule's line model opened both ends together, and the window tracker hides a second window. |
+| A restarted master does not wait for the lease that it forgot | Only the Spin model needed the wait. |
+| Epochs do not follow the clock | The test restarted every node at once, so messages in flight carried the previous epoch. |
+
+A fourth, a missing acknowledgement that a master logs as late, passed too; `b9a4da8` replaced that code and tests it.
+
+Three scenarios were added to the audit: `receive_ring`, `saturated_masters` and `process_bus`. Their trial recordings, and those of older
+scenarios, ran on a busy host:
+
+| Finding | In |
+|---|---|
+| P6: with Sampled Values, a CT that opened 2 ms before a line fault tripped the healthy bus | The product; `b2f46e0` fixes it |
+| When the masters' snapshots straddled a handover, `wabp status` showed no holder and `wabp handover` failed | The product |
+| A false P5: a pause of 2 s held a command in its system call, and the audit searched only 0.6 s back for its grants | The audit |
+| A query of a stopped master failed while the testbed replaced its log | The audit, which now accepts that for 0.5 s |
+| No status was requested between a disk alarm and the limit of 1.2 s | The audit, which now polls more often and keeps the limit |
+| Three runs never became protected: both masters saw a clock step at the same instants, every 101 ms for over 2 minutes | Apparently the host. The launcher now warns of it |
+
+## Fourth review of the checker
+
+Every change since `be70d78` (release 0.3.0) to the checker, the failure sweep's labels and existing tests.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `272a75d` | The sweep compares a bus trip with an ordinary fault as if no instrument failed or recovered after the trip | Sound, because no rule can foresee that. Not as strict: it relabels three trips, so only the sum of all healthy trips is comparable. |
+| `b9a4da8` | `late` needs a target's unbroken log | Its changed tests are as strict. The audit now accepts `unconfirmed` after a crash, and rejects a false `late`. |
+| `ee439e8` | A false `late` is a violation | Stricter. |
+| `ee439e8` | A new `miss_cause`: the holder's round trip leaves no time for an exclusive handover | Not as strict, but sound. The first version was rejected, because it used the witnesses that the product had chosen and the worst jitter. It now uses the nearest substations, without jitter. |
+
 ## Promises that the audit does not check
 
 | Promise | Why not |
@@ -339,8 +387,8 @@ In `full_area` the longest host stall was 4.5 ms, and each miss has an injected 
 | Dead witnesses are replaced within 1 s; a planned handover has no gap | Only their effect on P5 is checked. |
 | A refusal names the right reason and substations | Only that a refusal exists. |
 | Frame rates, DSCP classes and the limit on held frames | Not decoded. |
-| The other alarms in `wabp status`; the frames and rule values of `wabp explain`; COMTRADE exports, metrics, the live page, HTTP tokens | Not queried or not compared. |
-| Trip delays; replacement of keys and settings in a storm; a saturated master; the receive ring; Sampled Values, GOOSE and COMTRADE equipment; several machines | No scenario. |
+| The other alarms in `wabp status`; the frames and rule values of `wabp explain`; COMTRADE exports, other metrics, the live page, HTTP tokens | Not queried or not compared. |
+| Trip delays; replacement of keys and settings in a storm; COMTRADE equipment; several machines | No scenario. |
 
 ## Open after the third pass
 
