@@ -59,9 +59,6 @@ void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityM
 void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now) {
   frame_sender_.on_tick(tick, urgency, authority_.get_current_epoch(), now);
   refusal_reporter_.on_records(tick, records);
-  if (urgency != Urgency::none) {
-    authority_.on_disturbance(now);
-  }
 }
 
 void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {

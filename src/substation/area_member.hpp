@@ -29,6 +29,7 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const CoverageNotice& notice, Timestamp now);
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now);
+  void on_disturbance(Timestamp now) { authority_.on_disturbance(now); }
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault(Timestamp now);
   void send_heartbeats(AlarmSet alarms, Timestamp now);

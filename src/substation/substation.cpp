@@ -173,6 +173,9 @@ void Substation::process_measurement(const Measurement& measurement) {
   const Urgency urgency = urgency_detector_.detect_urgency(measurement, records);
   for (const auto& member : members_) {
     member->on_records(measurement.tick, records, urgency, now_);
+    if (urgency_detector_.is_onset()) {
+      member->on_disturbance(now_);
+    }
   }
 }
 

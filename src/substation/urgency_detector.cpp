@@ -83,6 +83,8 @@ Urgency UrgencyDetector::update_terminal(Terminal& terminal, const ThreePhase& s
   return is_urgent ? Urgency::urgent : Urgency::none;
 }
 
+bool UrgencyDetector::is_onset() const { return ticks_since_slope_change_ < kOnsetTickCount; }
+
 Urgency UrgencyDetector::detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records) {
   ++ticks_since_slope_change_;
   Urgency urgency = Urgency::none;
@@ -94,7 +96,7 @@ Urgency UrgencyDetector::detect_urgency(const Measurement& measurement, std::spa
         std::max(urgency, update_terminal(terminals_[index], measurement.terminals[index].current, records[index]));
   }
   steep_tick_count_ = urgency == Urgency::critical ? steep_tick_count_ + 1 : 0;
-  const Urgency lowest = ticks_since_slope_change_ < kOnsetTickCount ? Urgency::urgent : Urgency::none;
+  const Urgency lowest = is_onset() ? Urgency::urgent : Urgency::none;
   const Urgency highest = steep_tick_count_ <= kCriticalTickCount ? Urgency::critical : Urgency::urgent;
   return std::clamp(urgency, lowest, highest);
 }

@@ -28,6 +28,8 @@ class UrgencyDetector {
 
   /// Takes every tick in order.
   Urgency detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records);
+  /// Returns whether the latest measurement follows an abrupt change, such as a fault makes and a power swing does not.
+  bool is_onset() const;
 
  private:
   /// Three phasors, and their change in the latest tick.

@@ -23,5 +23,11 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, Failover,
                                          "holder_pauses_on_equal_long_paths", "standby_notice_is_too_slow"),
                          [](const auto& parameter) { return parameter.param; });
 
+TEST(NeedlessHandover, DoesNotFollowAStallDuringAPowerSwing) {
+  const Scenario scenario =
+      read_scenario(WABP_SOURCE_DIRECTORY "/tests/simulation/regressions/stalls_during_power_swing.toml");
+  EXPECT_THAT(check_run(simulate_scenario(scenario, make_plan(scenario)).record).handovers, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace wabp
