@@ -43,7 +43,8 @@ MismatchClassifier::MismatchClassifier(std::vector<TerminalSet> parallel_circuit
     : parallel_circuits_(std::move(parallel_circuits)),
       source_terminals_(source_terminals),
       onset_(parallel_circuits_.size(), frequency_hz),
-      energized_sample_(onset_.get_baseline()) {}
+      energized_sample_(onset_.get_baseline()),
+      settled_sample_(energized_sample_) {}
 
 void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed_vt, const CtSupervisor& supervisor) {
   const BusSample& sample = history.get_sample(0);
@@ -55,7 +56,7 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
   }
   last_unbalanced_tick_ = sample.tick;
   if (state_ == BusState::balanced) {
-    start_mismatch(history, supervisor.get_loads());
+    start_mismatch(history);
   } else if (state_ == BusState::faulted && !onset_.get_explanations().is_empty() &&
              sample.mismatch_pu > kMaxGrowthRatio * classified_mismatch_pu_) {
     // The evidence for a steady mismatch, which may be too small to trip, does not cover a much larger one.
@@ -71,15 +72,12 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
   }
 }
 
-void MismatchClassifier::start_mismatch(const SampleHistory& history, const LoadEstimator& loads) {
+void MismatchClassifier::start_mismatch(const SampleHistory& history) {
   state_ = BusState::unbalanced;
   onset_tick_ = history.get_sample(0).tick;
-  onset_.start_analysis(history, loads);
+  onset_.start_analysis(history);
   passive_loads_ = onset_.get_synchronous_loads() & ~source_terminals_;
-  // During another fault, a change of the voltage does not show that the mismatch began with an inception.
-  const BusSample& baseline = onset_.get_baseline();
-  const bool was_healthy = is_dead(baseline) || get_min_magnitude(baseline.voltage) > kEnergizedVoltagePu;
-  equal_sources_ = was_healthy ? ~TerminalSet{} : TerminalSet{};
+  equal_sources_.set();
 }
 
 void MismatchClassifier::on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor) {
@@ -117,6 +115,9 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
   if (sample.tick >= onset_tick_ + 1ms * SampleHistory::kMaxAge / 2) {
     equal_sources_ &= find_equal_circuits(sample, parallel_circuits_);
   }
+  if (sample.tick <= onset_tick_ + kFilterSettlingTime) {
+    settled_sample_ = sample;
+  }
   if (has_settled(sample)) {
     passive_loads_ &= find_passive_loads(sample, get_load_sample()) & ~find_unloaded_cts(sample, get_load_sample());
   }
@@ -148,10 +149,9 @@ bool MismatchClassifier::is_last_cycle_unexplained(const SampleHistory& history,
                                                    const MismatchExplanations& candidates,
                                                    Saturation saturation) const {
   const BusSample& sample = history.get_sample(0);
-  const TerminalSet closed_breakers =
-      sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers;
   MismatchExplanations explanations =
-      explain_mismatch(estimate_last_cycle(history, loads), closed_breakers, saturation) & candidates;
+      explain_mismatch(estimate_last_cycle(history, loads), history.get_conducting_terminals(), saturation) &
+      candidates;
   if (!explanations.is_saturation && explanations.open_cts.any()) {
     return false;
   }
@@ -161,8 +161,9 @@ bool MismatchClassifier::is_last_cycle_unexplained(const SampleHistory& history,
     }
   };
   if (!explanations.is_saturation && saturation == Saturation::uniform) {
+    const TerminalSet decaying = explanations.reversed_cts & find_reversals_with_decay(sample, settled_sample_);
     apply_evidence(onset_.get_tentative_explanations());
-    explanations.reversed_cts |= find_reversals_with_small_loss(sample) & candidates.reversed_cts;
+    explanations.reversed_cts |= decaying;
   }
   apply_evidence(onset_.get_explanations());
   return explanations.is_empty();
@@ -186,8 +187,10 @@ void MismatchClassifier::identify_failed_cts(const BusSample& sample, bool has_b
 /// between the bus and the fault.
 MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample) const {
   const BusSample& load_sample = get_load_sample();
-  if (!has_settled(sample) ||
-      (onset_.get_explanations().is_saturation && onset_.get_tentative_explanations().is_saturation) ||
+  // During another fault, a change of the voltage does not show that the mismatch began with an inception.
+  const BusSample& baseline = onset_.get_baseline();
+  const bool was_healthy = is_dead(baseline) || get_min_magnitude(baseline.voltage) > kEnergizedVoltagePu;
+  if (!has_settled(sample) || onset_.get_explanations().is_saturation || !was_healthy ||
       has_mismatch_in_unfaulted_phase(sample) || onset_tick_ > last_verified_tick_ + 2ms ||
       !is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
     return {};
@@ -199,7 +202,7 @@ MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample
     loads[index] = loads[index] && !(paired[index] && (parallel_circuits_[index] & paired & ~loads).any());
   }
   // At a reclose, the far end of a stuck breaker's branch is still open.
-  loads |= is_dead(onset_.get_baseline()) ? stuck_breakers_ : TerminalSet{};
+  loads |= is_dead(baseline) ? stuck_breakers_ : TerminalSet{};
   return {.open_cts = ~loads, .reversed_cts = ~equal_sources_};
 }
 

@@ -33,7 +33,7 @@ class MismatchClassifier {
   Tick get_onset() const { return onset_tick_; }
 
  private:
-  void start_mismatch(const SampleHistory& history, const LoadEstimator& loads);
+  void start_mismatch(const SampleHistory& history);
   void on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor);
   const BusSample& get_load_sample() const;
   BusState classify_mismatch(const SampleHistory& history, bool has_baseline, const LoadEstimator& loads);
@@ -49,6 +49,8 @@ class MismatchClassifier {
   BusState state_ = BusState::balanced;
   MismatchOnset onset_;
   BusSample energized_sample_;
+  /// The last sample of the mismatch's first cycle.
+  BusSample settled_sample_;
   /// Terminals whose current has followed the voltage throughout the present mismatch.
   TerminalSet passive_loads_;
   /// Terminals whose current has equalled a parallel circuit's since half a cycle after the onset.

@@ -9,7 +9,8 @@ namespace wabp {
 /// Returns whether the mismatch's apparent impedance, or each current's share of it, has been constant for 10 ms.
 bool is_mismatch_constant(const SampleHistory& history);
 
-/// Returns the CTs whose reversal explains the mismatch with a loss too small for is_mismatch_constant() to notice.
-TerminalSet find_reversals_with_small_loss(const BusSample& sample);
+/// Returns the CTs whose reversal may explain the mismatch with a loss too small for is_mismatch_constant() to notice.
+/// `settled_sample` is of a cycle after the onset.
+TerminalSet find_reversals_with_decay(const BusSample& sample, const BusSample& settled_sample);
 
 }  // namespace wabp

@@ -78,11 +78,14 @@ double find_earlier_voltage_step(const SampleHistory& history) {
   return step_pu;
 }
 
-/// Returns whether a fault or an inrush may have begun since `earlier`.
-bool has_disturbance_begun(const BusSample& sample, const BusSample& earlier) {
-  return sample.restraint_pu - earlier.restraint_pu > kMinDisturbanceCurrentPu ||
-         get_min_magnitude(earlier.voltage) - get_min_magnitude(sample.voltage) > kVoltageErrorPu ||
-         (sample.closed_breakers & ~earlier.closed_breakers).any();
+/// Returns whether a fault or an inrush began in the last cycle, too early to be the cause of a new mismatch.
+bool has_disturbance_begun(const SampleHistory& history) {
+  const BusSample& sample = history.get_sample(kMinTimeToSaturate / 1ms + 1);
+  const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
+  return earlier.tick != Tick{} &&
+         (sample.restraint_pu - earlier.restraint_pu > kMinDisturbanceCurrentPu ||
+          get_min_magnitude(earlier.voltage) - get_min_magnitude(sample.voltage) > kVoltageErrorPu ||
+          (history.get_sample(2).closed_breakers & ~earlier.closed_breakers).any());
 }
 
 }  // namespace
@@ -91,14 +94,12 @@ MismatchOnset::MismatchOnset(std::size_t terminal_count, double frequency_hz)
     : cycle_ms_(1000 / frequency_hz), baseline_{.currents = std::vector<ThreePhase>(terminal_count)} {}
 
 void MismatchOnset::track_disturbances(const SampleHistory& history) {
-  const BusSample& sample = history.get_sample(kMinTimeToSaturate / 1ms + 1);
-  const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
-  if (earlier.tick != Tick{} && has_disturbance_begun(sample, earlier)) {
-    last_disturbance_tick_ = sample.tick;
+  if (has_disturbance_begun(history)) {
+    last_disturbance_tick_ = history.get_sample(0).tick;
   }
 }
 
-void MismatchOnset::start_analysis(const SampleHistory& history, const LoadEstimator& loads) {
+void MismatchOnset::start_analysis(const SampleHistory& history) {
   baseline_ = history.get_sample(1);
   voltage_trend_ = subtract_phasors(baseline_.voltage, history.get_sample(2).voltage);
   voltage_step_pu_ = 0;
@@ -111,9 +112,7 @@ void MismatchOnset::start_analysis(const SampleHistory& history, const LoadEstim
   is_ct_failure_ = precedes_inception_ = follows_overcurrent_ = false;
   follows_external_fault_ = has_through_current_risen(history);
   for (std::size_t index = 0; index < baseline_.currents.size(); ++index) {
-    synchronous_loads_[index] =
-        is_dead(baseline_) || (get_max_magnitude(baseline_.currents[index]) < loads.get_saturation_current(index) &&
-                               has_followed_voltage(history, cycle_ms_, index));
+    synchronous_loads_[index] = is_dead(baseline_) || has_followed_voltage(history, cycle_ms_, index);
   }
 }
 
@@ -171,7 +170,7 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
 MismatchExplanations MismatchOnset::explain_last_tick(const SampleHistory& history, const LoadEstimator& loads,
                                                       bool may_saturation_begin) const {
   const BusSample& sample = history.get_sample(0);
-  const TerminalSet closed_breakers = baseline_.closed_breakers | sample.closed_breakers;
+  const TerminalSet closed_breakers = history.get_conducting_terminals();
   MismatchExplanations explanations = explain_mismatch(estimate_last_tick(history, loads, may_saturation_begin),
                                                        closed_breakers, Saturation::without_reversal);
   explanations.reversed_cts |= early_reversals_;

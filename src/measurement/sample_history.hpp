@@ -23,6 +23,11 @@ class SampleHistory {
   /// `age` is 0 for the newest sample, and at most kMaxAge.
   const BusSample& get_sample(std::size_t age) const { return samples_[(newest_index_ + age) % (kMaxAge + 1)]; }
 
+  /// Returns the terminals whose breaker is closed, or whose current is still in the phasor filter.
+  TerminalSet get_conducting_terminals() const {
+    return get_sample(0).closed_breakers | get_sample(kMaxAge).closed_breakers;
+  }
+
  private:
   std::vector<BusSample> samples_;
   std::size_t newest_index_ = 0;

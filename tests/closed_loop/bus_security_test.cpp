@@ -37,7 +37,8 @@ TEST(BusSecurityTest, CtFailureNearASecondInceptionTripsNoBus) {
 
 TEST(BusSecurityTest, ImmediateSaturationAfterAnEarlierFaultDoesNotHideAReversedCt) {
   expect_no_bus_trip({94002663, 95100885}, {.has_coincident_cases = true});
-  expect_no_bus_trip({2010982, 2019459}, {.has_paired_cases = true});
+  expect_no_bus_trip({2010982, 2019459, 2065725}, {.has_paired_cases = true});
+  expect_no_bus_trip({134002329, 134030166, 134045474, 134069309, 134081632, 134093766}, {.has_remanence_cases = true});
   expect_no_bus_trip({121022025}, {.has_coincident_cases = true, .has_fourier_filter = true, .has_dc_offset = true});
 }
 
@@ -45,7 +46,10 @@ TEST(BusSecurityTest, MismatchInAnUnfaultedPhaseExemptsNoParallelCircuit) {
   expect_no_bus_trip({93002461}, {.has_coincident_cases = true});
 }
 
-TEST(BusSecurityTest, FeederThatCarriedFaultCurrentDoesNotPassForALoad) {
+TEST(BusSecurityTest, OpenCtDoesNotPassForALoadDuringAnotherFault) {
+  expect_no_bus_trip({133053726}, {});
+  expect_no_bus_trip({2050471, 2075940}, {.has_paired_cases = true});
+  expect_no_bus_trip({131018423}, {.has_fourier_filter = true, .has_dc_offset = true});
   expect_no_bus_trip({111014252}, {.has_coincident_cases = true});
 }
 
@@ -69,6 +73,10 @@ TEST(BusSecurityTest, DcOffsetDoesNotHideAFailedCt) {
   expect_no_bus_trip(
       {120000010, 120000066, 120000114, 120000206, 120000332, 120000480, 120002452, 120006938, 120009976},
       {.has_fourier_filter = true, .has_dc_offset = true});
+}
+
+TEST(BusSecurityTest, CtThatOpensWithItsBreakerTripsNoBus) {
+  expect_no_bus_trip({131092805}, {.has_fourier_filter = true, .has_dc_offset = true});
 }
 
 TEST(BusSecurityTest, BusFaultsTripOnPhasorsFromWaveforms) {
