@@ -75,7 +75,7 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
 void MismatchClassifier::start_mismatch(const SampleHistory& history) {
   state_ = BusState::unbalanced;
   onset_tick_ = history.get_sample(0).tick;
-  onset_.start_analysis(history);
+  onset_.start_analysis(history, were_cts_verified());
   passive_loads_ = onset_.get_synchronous_loads() & ~source_terminals_;
   equal_sources_.set();
 }
@@ -187,15 +187,14 @@ void MismatchClassifier::identify_failed_cts(const BusSample& sample, bool has_b
 /// between the bus and the fault.
 MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample) const {
   const BusSample& load_sample = get_load_sample();
-  // During another fault, a change of the voltage does not show that the mismatch began with an inception.
-  const BusSample& baseline = onset_.get_baseline();
-  const bool was_healthy = is_dead(baseline) || get_min_magnitude(baseline.voltage) > kEnergizedVoltagePu;
-  if (!has_settled(sample) || onset_.get_explanations().is_saturation || !was_healthy ||
-      has_mismatch_in_unfaulted_phase(sample) || onset_tick_ > last_verified_tick_ + 2ms ||
-      !is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
+  if (!has_settled(sample) || onset_.get_explanations().is_saturation || has_mismatch_in_unfaulted_phase(sample) ||
+      !were_cts_verified() || !is_resistive_mismatch(sample, kAmbiguousReactanceLimit)) {
     return {};
   }
-  TerminalSet loads = passive_loads_;
+  // Another fault may have taken a load's voltage, and hides whether the mismatch began with an inception.
+  const BusSample& baseline = onset_.get_baseline();
+  const bool was_healthy = is_dead(baseline) || get_min_magnitude(baseline.voltage) > kEnergizedVoltagePu;
+  TerminalSet loads = was_healthy || find_dominant_phases(sample).all() ? passive_loads_ : TerminalSet{};
   // A circuit whose parallel one feeds the fault has a source too.
   const TerminalSet paired = find_equal_circuits(load_sample, parallel_circuits_);
   for (std::size_t index = 0; index < parallel_circuits_.size(); ++index) {
@@ -203,7 +202,7 @@ MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample
   }
   // At a reclose, the far end of a stuck breaker's branch is still open.
   loads |= is_dead(baseline) ? stuck_breakers_ : TerminalSet{};
-  return {.open_cts = ~loads, .reversed_cts = ~equal_sources_};
+  return {.open_cts = ~loads, .reversed_cts = ~(was_healthy ? equal_sources_ : TerminalSet{})};
 }
 
 void MismatchClassifier::count_steady_fault_sample(const BusSample& sample, bool may_be_fault) {

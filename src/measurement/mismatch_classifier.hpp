@@ -37,6 +37,7 @@ class MismatchClassifier {
   void on_balanced_sample(const BusSample& sample, const CtSupervisor& supervisor);
   const BusSample& get_load_sample() const;
   BusState classify_mismatch(const SampleHistory& history, bool has_baseline, const LoadEstimator& loads);
+  bool were_cts_verified() const { return onset_tick_ <= last_verified_tick_ + 2ms; }
   bool has_settled(const BusSample& sample) const { return sample.tick >= onset_tick_ + 1ms * SampleHistory::kMaxAge; }
   bool is_last_cycle_unexplained(const SampleHistory& history, const LoadEstimator& loads,
                                  const MismatchExplanations& candidates, Saturation saturation) const;

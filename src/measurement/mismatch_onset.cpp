@@ -78,13 +78,19 @@ double find_earlier_voltage_step(const SampleHistory& history) {
   return step_pu;
 }
 
+bool has_fault_voltage(const BusSample& sample) {
+  return get_min_magnitude(sample.voltage) < LoadEstimator::kMinVoltagePu && !is_dead(sample);
+}
+
 /// Returns whether a fault or an inrush began in the last cycle, too early to be the cause of a new mismatch.
 bool has_disturbance_begun(const SampleHistory& history) {
   const BusSample& sample = history.get_sample(kMinTimeToSaturate / 1ms + 1);
   const BusSample& earlier = history.get_sample(SampleHistory::kMaxAge);
+  const bool has_voltage_dip =
+      get_min_magnitude(earlier.voltage) - get_min_magnitude(sample.voltage) > kVoltageErrorPu &&
+      sample.closed_breakers.any();
   return earlier.tick != Tick{} &&
-         (sample.restraint_pu - earlier.restraint_pu > kMinDisturbanceCurrentPu ||
-          get_min_magnitude(earlier.voltage) - get_min_magnitude(sample.voltage) > kVoltageErrorPu ||
+         (has_voltage_dip || sample.restraint_pu - earlier.restraint_pu > kMinDisturbanceCurrentPu ||
           (history.get_sample(2).closed_breakers & ~earlier.closed_breakers).any());
 }
 
@@ -99,7 +105,7 @@ void MismatchOnset::track_disturbances(const SampleHistory& history) {
   }
 }
 
-void MismatchOnset::start_analysis(const SampleHistory& history) {
+void MismatchOnset::start_analysis(const SampleHistory& history, bool were_cts_verified) {
   baseline_ = history.get_sample(1);
   voltage_trend_ = subtract_phasors(baseline_.voltage, history.get_sample(2).voltage);
   voltage_step_pu_ = 0;
@@ -109,7 +115,9 @@ void MismatchOnset::start_analysis(const SampleHistory& history) {
                    (!baseline_.is_from_waveforms && earlier_step_pu_ > 2 * kMinVoltageStepPu);
   conclusive_ = tentative_ = {};
   early_reversals_.reset();
-  is_ct_failure_ = precedes_inception_ = follows_overcurrent_ = false;
+  is_ct_failure_ = follows_overcurrent_ = false;
+  // A CT that is unverified during an earlier fault may already be wrong.
+  precedes_inception_ = !were_cts_verified && has_fault_voltage(baseline_);
   follows_external_fault_ = has_through_current_risen(history);
   for (std::size_t index = 0; index < baseline_.currents.size(); ++index) {
     synchronous_loads_[index] = is_dead(baseline_) || has_followed_voltage(history, cycle_ms_, index);
@@ -121,9 +129,7 @@ void MismatchOnset::on_sample(const SampleHistory& history, const LoadEstimator&
   const BusSample& sample = history.get_sample(0);
   const Duration elapsed = sample.tick - baseline_.tick;
   // The baseline may hold the first fraction of a fault, or an earlier fault.
-  const bool is_disturbed =
-      get_max_magnitude(voltage_trend_) > kMinVoltageStepPu ||
-      (get_min_magnitude(baseline_.voltage) < LoadEstimator::kMinVoltagePu && !is_dead(baseline_));
+  const bool is_disturbed = get_max_magnitude(voltage_trend_) > kMinVoltageStepPu || has_fault_voltage(baseline_);
   if (elapsed + (is_disturbed ? 1ms : 0ms) > kMinTimeToSaturate) {
     return;
   }

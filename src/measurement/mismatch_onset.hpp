@@ -13,7 +13,7 @@ class MismatchOnset {
   /// Call with every sample.
   void track_disturbances(const SampleHistory& history);
   /// Call with the first unbalanced sample as the newest one, then call on_sample() with it and each later one.
-  void start_analysis(const SampleHistory& history);
+  void start_analysis(const SampleHistory& history, bool were_cts_verified);
   void on_sample(const SampleHistory& history, const LoadEstimator& loads);
 
   /// Returns the last balanced sample.

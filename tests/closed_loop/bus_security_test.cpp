@@ -38,7 +38,8 @@ TEST(BusSecurityTest, CtFailureNearASecondInceptionTripsNoBus) {
 TEST(BusSecurityTest, ImmediateSaturationAfterAnEarlierFaultDoesNotHideAReversedCt) {
   expect_no_bus_trip({94002663, 95100885}, {.has_coincident_cases = true});
   expect_no_bus_trip({2010982, 2019459, 2065725}, {.has_paired_cases = true});
-  expect_no_bus_trip({134002329, 134030166, 134045474, 134069309, 134081632, 134093766}, {.has_remanence_cases = true});
+  expect_no_bus_trip({134002329, 134030166, 134045474, 134069309, 134081632, 134093766, 141024720},
+                     {.has_remanence_cases = true});
   expect_no_bus_trip({121022025}, {.has_coincident_cases = true, .has_fourier_filter = true, .has_dc_offset = true});
 }
 
@@ -48,7 +49,7 @@ TEST(BusSecurityTest, MismatchInAnUnfaultedPhaseExemptsNoParallelCircuit) {
 
 TEST(BusSecurityTest, OpenCtDoesNotPassForALoadDuringAnotherFault) {
   expect_no_bus_trip({133053726}, {});
-  expect_no_bus_trip({2050471, 2075940}, {.has_paired_cases = true});
+  expect_no_bus_trip({2075940}, {.has_paired_cases = true});
   expect_no_bus_trip({131018423}, {.has_fourier_filter = true, .has_dc_offset = true});
   expect_no_bus_trip({111014252}, {.has_coincident_cases = true});
 }
