@@ -31,3 +31,17 @@ reported, and the substation logs what no heartbeat covers. Three faults of the 
 - It waited 250 ms. With both masters' disks slow, 40 faults that all tripped on time produced 1,985 refusals. It now waits up to
   2 s while a master shows that it has the frames.
 - A backward clock step flushed the suspects at once, and the other end then tripped 6 ms after the refusal.
+
+## Newer evidence after a rejection
+
+In a rolling upgrade from 0.2.0, about 2% of faults were lost because the substation's rule rejected the first tick that the master's rule accepted. A later
+tick under the same window and deadline is safe: the substation verifies it as it would from a master of its own release.
+
+| Option | Result |
+|---|---|
+| Follow up after each rejection | Takes three path delays, so it helps only under 5 ms. |
+| Always retransmit the latest evidence | Helps on any path, but changes every decision's work for a rare case. |
+| **Follow up, and then use the latest evidence for 24 hours** | At most the first such fault of each master's process needs the round trip. |
+
+With substations whose rule needs 4 ms longer, the area test trips three of three faults, and it fails without the change. It was not measured with two real
+releases. A fault that the other rule never accepts is still lost.

@@ -126,3 +126,30 @@ fault now count too.
 In 699 random runs that kill and restart both masters and most or all substations, with every kind of disk, 54 had an unreported fault
 before and 3 after. In those three the first master to return had an empty or old disk. Sending the notice to substations with a good clock
 too should fix at least one, but every `--replace` before a master's restart would then be refused as an outage.
+
+## When the masters lose their disks too
+
+That design rested on a master's disk, although the substation is the node that knows of its own restart. Its log was empty in a quiet area,
+so it could not tell a restart from its commissioning. It now logs an entry at each start and hourly, and refuses the time since its last entry
+unless a master confirms that it ran throughout.
+
+| Option, on paper | Why not |
+|---|---|
+| Refuse at every start | Every new area would begin with a refusal of each zone. |
+| Refuse at every restart | The same for each planned restart beside running masters. |
+| Let a master without history send a `RestartNotice` too | Silence would still mean "nothing was lost", so it fails if no master returns. |
+
+A scratch generator kills both masters and one, seven or all substations from 250 ms before a fault to 150 ms after it. It restarts each once or twice, in any
+order and with any kind of disk; some disks stall, and some masters never return. The cells count runs with an unreported fault, of 700.
+
+| | Substations kept their disks | Substations had an empty or old disk |
+|---|---|---|
+| 0.3.0 | 14 | 23 |
+| Entry with the first epoch; an empty master counts any merged entry as history | 1 | 18 |
+| Also an entry at the start (kept) | 0 | 9 |
+| Fresh seeds: 0.3.0 | 16 | 24 |
+| Fresh seeds: kept | 0 | 10 |
+
+In each remaining run, no master returned with its disk intact, and the substations had an empty disk or, once, an old one twice in a row. Such an area
+looks like a new one. An outage of over 10 s beside a running master now also ends in an interval entry. A pause of over 10 s is still cut
+off, because the interval entry means "before this process started".
