@@ -51,7 +51,7 @@ of faults on time. I did not separate the two changes' shares of that cost.
 
 ## The checker
 
-My first miss cause used both bounds, the actual witnesses and the largest jitter. It explained all but 5 of 473 late faults. The review rejected
+My first miss cause used both bounds, the actual witnesses and the largest jitter. It explained all but 5 of 648 late faults. The review rejected
 it, because a bad choice of witnesses would excuse itself. The cause now uses the nearest substations of the area, without jitter. The record has no
 paths between substations that are not witnesses, so only the round trip remains. Paths of 7 ms and more are excused. Most late faults at
 5 to 9 and 6 to 9 ms still fail `--strict`.
