@@ -194,7 +194,9 @@ MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample
   // Another fault may have taken a load's voltage, and hides whether the mismatch began with an inception.
   const BusSample& baseline = onset_.get_baseline();
   const bool was_healthy = is_dead(baseline) || get_min_magnitude(baseline.voltage) > kEnergizedVoltagePu;
-  TerminalSet loads = was_healthy || find_dominant_phases(sample).all() ? passive_loads_ : TerminalSet{};
+  const bool is_plain_three_phase_fault =
+      find_dominant_phases(sample).all() && (onset_.get_explanations().open_cts & ~passive_loads_).none();
+  TerminalSet loads = was_healthy || is_plain_three_phase_fault ? passive_loads_ : TerminalSet{};
   // A circuit whose parallel one feeds the fault has a source too.
   const TerminalSet paired = find_equal_circuits(load_sample, parallel_circuits_);
   for (std::size_t index = 0; index < parallel_circuits_.size(); ++index) {

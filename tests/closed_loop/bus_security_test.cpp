@@ -49,7 +49,7 @@ TEST(BusSecurityTest, MismatchInAnUnfaultedPhaseExemptsNoParallelCircuit) {
 
 TEST(BusSecurityTest, OpenCtDoesNotPassForALoadDuringAnotherFault) {
   expect_no_bus_trip({133053726}, {});
-  expect_no_bus_trip({2075940}, {.has_paired_cases = true});
+  expect_no_bus_trip({2050471, 2075940}, {.has_paired_cases = true});
   expect_no_bus_trip({131018423}, {.has_fourier_filter = true, .has_dc_offset = true});
   expect_no_bus_trip({111014252}, {.has_coincident_cases = true});
 }
