@@ -21,6 +21,9 @@ constexpr double kMinVoltageChangePu = 0.001;
 
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
 constexpr int kSteadySampleCount = 22;
+/// The difference of two parallel circuits' currents, in a bus fault and before it.
+constexpr double kEqualSourceTolerance = 0.04;
+constexpr double kEqualLoadTolerance = 0.1;
 constexpr double kMaxGrowthRatio = 1.5;
 constexpr double kResistanceTolerance = 0.12;
 /// The limit for any bus fault, and for one whose currents a failed CT explains as well.
@@ -113,7 +116,7 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
                                                const LoadEstimator& loads) {
   const BusSample& sample = history.get_sample(0);
   if (sample.tick >= onset_tick_ + 1ms * SampleHistory::kMaxAge / 2) {
-    equal_sources_ &= find_equal_circuits(sample, parallel_circuits_);
+    equal_sources_ &= find_equal_circuits(sample, parallel_circuits_, kEqualSourceTolerance);
   }
   if (sample.tick <= onset_tick_ + kFilterSettlingTime) {
     settled_sample_ = sample;
@@ -198,7 +201,7 @@ MismatchExplanations MismatchClassifier::find_candidates(const BusSample& sample
       find_dominant_phases(sample).all() && (onset_.get_explanations().open_cts & ~passive_loads_).none();
   TerminalSet loads = was_healthy || is_plain_three_phase_fault ? passive_loads_ : TerminalSet{};
   // A circuit whose parallel one feeds the fault has a source too.
-  const TerminalSet paired = find_equal_circuits(load_sample, parallel_circuits_);
+  const TerminalSet paired = find_equal_circuits(load_sample, parallel_circuits_, kEqualLoadTolerance);
   for (std::size_t index = 0; index < parallel_circuits_.size(); ++index) {
     loads[index] = loads[index] && !(paired[index] && (parallel_circuits_[index] & paired & ~loads).any());
   }

@@ -11,7 +11,6 @@ constexpr double kMismatchPickupPu = 0.04;
 constexpr double kMismatchPickupRatio = 0.03;
 constexpr double kDeadBusLimitPu = 0.1;
 constexpr double kLoadAdmittanceTolerance = 0.1;
-constexpr double kParallelCurrentTolerance = 0.1;
 constexpr double kMaxOutflowRatio = 0.12;
 
 PhaseSet find_phases_above(const BusSample& sample, double mismatch_pu) {
@@ -131,13 +130,14 @@ TerminalSet find_unloaded_cts(const BusSample& sample, const BusSample& baseline
          });
 }
 
-TerminalSet find_equal_circuits(const BusSample& sample, std::span<const TerminalSet> parallel_circuits) {
+TerminalSet find_equal_circuits(const BusSample& sample, std::span<const TerminalSet> parallel_circuits,
+                                double tolerance_ratio) {
   TerminalSet terminals;
   for (std::size_t first = 0; first < sample.currents.size(); ++first) {
     for (std::size_t second = 0; second < first; ++second) {
       if (parallel_circuits[first][second] &&
           get_max_magnitude(subtract_phasors(sample.currents[first], sample.currents[second])) <
-              kParallelCurrentTolerance * get_max_magnitude(sample.currents[first])) {
+              tolerance_ratio * get_max_magnitude(sample.currents[first])) {
         terminals.set(first).set(second);
       }
     }

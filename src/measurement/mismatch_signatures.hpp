@@ -89,7 +89,8 @@ inline PhaseSet get_reversible_phases(PhaseSet unbalanced_phases) {
 TerminalSet find_reversed_cts(const BusSample& sample, double tolerance_ratio = 0);
 
 /// Returns the terminals that carry the same current as one of their `parallel_circuits`.
-TerminalSet find_equal_circuits(const BusSample& sample, std::span<const TerminalSet> parallel_circuits);
+TerminalSet find_equal_circuits(const BusSample& sample, std::span<const TerminalSet> parallel_circuits,
+                                double tolerance_ratio);
 
 /// Returns whether a terminal carries fault current out of the bus, as a saturated CT still shows in an external fault.
 bool has_outflow(const BusSample& sample);

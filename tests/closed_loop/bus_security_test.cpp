@@ -54,6 +54,10 @@ TEST(BusSecurityTest, OpenCtDoesNotPassForALoadDuringAnotherFault) {
   expect_no_bus_trip({111014252}, {.has_coincident_cases = true});
 }
 
+TEST(BusSecurityTest, UnequalCurrentsExemptNoParallelCircuit) {
+  expect_no_bus_trip({154061334}, {.has_coincident_cases = true, .has_fourier_filter = true, .has_dc_offset = true});
+}
+
 TEST(BusSecurityTest, RecoveryOfOneOfTwoFailedCtsTripsNoBus) {
   expect_no_bus_trip({40169848, 62055470, 62145884}, {});
   expect_no_bus_trip({40169848, 62145884}, {.has_fourier_filter = true});
