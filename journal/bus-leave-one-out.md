@@ -142,3 +142,5 @@ Three fresh sweeps of 102,000 cases on the rule of release 0.3.0 judged buses an
 a healthy trip that the sweep can tell from an ordinary fault. None has been traced. 110062411 and 112063472 are feeder faults whose
 open CT recovers after the trip. In 110064415 and 112015782 two CTs of a bus fail within 1 ms of a bus fault. In 110086723
 one phase of one CT reverses at the inception of a resistive bus fault.
+
+[bus-offset-and-remanence.md](bus-offset-and-remanence.md) traces the bus cases.
