@@ -342,6 +342,12 @@ A model that had written none of the product wrote scenarios from the public spe
 | The 48 families on real processes, at `0291498` | 147 | None; lateness was ignored. |
 | Boundary values, odd combinations and bad input, simulated and real | 84 each | A kill mid-decision was late with paths of 5 to 9 ms and of 9 ms. With every path over 20 ms the run is invalid. |
 | Failed instruments, saturation, recloses and bus faults with `--process-bus`, at `b2f46e0` | 45 | False breaker-failure stages after a reclose within the GOOSE pulse: the testbed's breakers needed a rising edge. `f6d652e` shortens its pulse. |
+| The simulated families again, with new seeds, at `7313f1f` | 1,225 | One bolted bus fault was refused, as by 0.3.0. |
+| `--process-bus` again, at `7313f1f` | 45 | No violation; 8 ground faults on buses were refused in the 23 runs without a storm. In reruns of those 7 runs, 0.3.0 refused no bus fault but tripped 4 healthy buses; `c628b24` refused 4 and tripped none. |
+
+`master_latency_us` and the paths of 5 to 9 ms are fixed. The five simulated refusals remained at `bed05ef`. The property
+`FailedCtNeverTripsTheBusUnlessAFaultCoincidesInTimeAndPosition` failed about once in 6,000 cases, so in 1.5% of test runs; after a fix of the rule
+it passed 100,000. At `7313f1f` the mutation check caught all five mutants.
 
 The known failure cases of the design's earlier drafts were then put back into a copy of the code, one mutant at a time. Three that
 change behavior passed the protection, area, replication, authority, monitoring and simulation suites, without their random campaigns.
@@ -361,7 +367,7 @@ scenarios, ran on a busy host:
 | Finding | In |
 |---|---|
 | P6: with Sampled Values, a CT that opened 2 ms before a line fault tripped the healthy bus | The product; `b2f46e0` fixes it |
-| When the masters' snapshots straddled a handover, `wabp status` showed no holder and `wabp handover` failed | The product |
+| When the masters' snapshots straddled a handover, `wabp status` showed no holder and `wabp handover` failed | The product; `11b68b7` fetches them again |
 | A false P5: a pause of 2 s held a command in its system call, and the audit searched only 0.6 s back for its grants | The audit |
 | A query of a stopped master failed while the testbed replaced its log | The audit, which now accepts that for 0.5 s |
 | No status was requested between a disk alarm and the limit of 1.2 s | The audit, which now polls more often and keeps the limit |
@@ -377,6 +383,10 @@ Every change since `be70d78` (release 0.3.0) to the checker, the failure sweep's
 | `b9a4da8` | `late` needs a target's unbroken log | Its changed tests are as strict. The audit now accepts `unconfirmed` after a crash, and rejects a false `late`. |
 | `ee439e8` | A false `late` is a violation | Stricter. |
 | `ee439e8` | A new `miss_cause`: the holder's round trip leaves no time for an exclusive handover | Not as strict, but sound. The first version was rejected, because it used the witnesses that the product had chosen and the worst jitter. It now uses the nearest substations, without jitter. |
+| `bed05ef` | Two of a new dependability test's four cases are removed | Not as strict. Accepted as the cost of a fix for healthy trips. |
+| `e0818d1` | Case 2050471 is removed from a security test | Rejected: it tripped a healthy bus again. `a8ad54d` fixes the rule and restores the case. |
+
+The other changes to tests add cases or follow a changed interface.
 
 ## Promises that the audit does not check
 
