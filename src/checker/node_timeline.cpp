@@ -115,7 +115,12 @@ std::vector<Timestamp> NodeTimeline::find_true_times(Timestamp node_time) const 
     return std::max<Duration>(std::chrono::abs(candidate + get_clock_offset(candidate) - node_time), 1us);
   };
   const Duration least_residual = get_residual(std::ranges::min(candidates, {}, get_residual));
-  std::erase_if(candidates, [&](Timestamp candidate) { return get_residual(candidate) > least_residual; });
+  // A time that the correction of a slow clock skipped cannot mean a later one, at which the clock was right.
+  const bool was_skipped = least_residual > 1us && get_residual(node_time) == least_residual;
+  std::erase_if(candidates, [&](Timestamp candidate) {
+    return get_residual(candidate) > least_residual ||
+           (was_skipped && candidate > node_time && get_clock_offset(candidate) == Duration{});
+  });
   return candidates;
 }
 

@@ -25,6 +25,18 @@ TEST_F(ExemptionLimits, RefusalOfAWindowThatStartsBeforeInceptionIsFinal) {
   expect_violation(Promise::p2, "had been refused");
 }
 
+TEST_F(ExemptionLimits, RefusalOfATimeThatAClockCorrectionSkippedConcernsNoLaterFault) {
+  add_event(InjectedAction::clock_step, kWest, kInception - 600ms).clock_offset = -700ms;
+  add_event(InjectedAction::clock_step, kWest, kInception - 500ms).clock_offset = 700ms;
+  record.grid.faults[0].periods[0].from -= 100ms;
+  add_tenure();
+  add_trip();
+  add_refusal(kWest, {{kWestLine, 1, kInception - 790ms}}, kInception - 11ms);
+  expect_no_violation();
+  add_refusal(kWest, {{kWestLine, 1, kInception - 90ms}}, kInception - 11ms);
+  expect_violation(Promise::p2, "had been refused");
+}
+
 TEST_F(ExemptionLimits, PartlyBlockedTripOfAHealthyZoneIsAViolation) {
   record.grid.faults.clear();
   add_trip({.verdict = Verdict::partly_blocked});
