@@ -26,7 +26,7 @@ TEST_F(ExemptionLimits, RefusalOfAWindowThatStartsBeforeInceptionIsFinal) {
 }
 
 TEST_F(ExemptionLimits, RefusalOfATimeThatAClockCorrectionSkippedConcernsNoLaterFault) {
-  add_event(InjectedAction::clock_step, kWest, kInception - 600ms).clock_offset = -700ms;
+  add_event(InjectedAction::clock_step, kWest, kInception - 900ms).clock_offset = -700ms;
   add_event(InjectedAction::clock_step, kWest, kInception - 500ms).clock_offset = 700ms;
   record.grid.faults[0].periods[0].from -= 100ms;
   add_tenure();
