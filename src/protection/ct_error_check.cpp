@@ -5,7 +5,6 @@ namespace {
 
 using IntegerPhases = std::array<IntegerPhasor, kPhaseCount>;
 
-constexpr unsigned kAllPhases = (1U << kPhaseCount) - 1;
 constexpr std::int64_t kPerMille = 1000;
 /// Errors of the VTs, and of the impedance settings together with the CTs.
 constexpr std::int64_t kVoltageErrorPerMille = 10;
@@ -304,9 +303,12 @@ class BranchCheck {
 
 }  // namespace
 
+std::int64_t get_transient_bound(const TerminalRecord& end) {
+  return end.has_voltages() ? kRippleStepMultiple * std::abs(end.voltages.current_step) * get_scale(end.currents) : 0;
+}
+
 std::int64_t get_ripple_bound(const TerminalRecord& end) {
-  return end.has_voltages() ? kRippleStepMultiple * std::max(-end.voltages.current_step, 0) * get_scale(end.currents)
-                            : 0;
+  return end.voltages.current_step < 0 ? get_transient_bound(end) : 0;
 }
 
 bool may_be_ct_error(ZoneRecords records, unsigned operating_phases) {

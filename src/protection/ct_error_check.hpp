@@ -4,6 +4,11 @@
 
 namespace wabp {
 
+inline constexpr unsigned kAllPhases = (1U << kPhaseCount) - 1;
+
+/// Returns four times the last step of the end's currents, in current units.
+std::int64_t get_transient_bound(const TerminalRecord& end);
+
 /// Returns how far a transient may have taken the end's currents from a straight ramp, in current units.
 std::int64_t get_ripple_bound(const TerminalRecord& end);
 

@@ -73,7 +73,10 @@ void Differential::add_uncertainty(const BlockCurrents<Mantissa>& currents) {
 void Differential::add_record(const TerminalRecord& record) {
   add_currents(record.currents);
   add_uncertainty(record.currents);
-  ripple_bound_ = std::max(ripple_bound_, get_ripple_bound(record));
+  // While an external fault's current replaces the load in the phasor filter, the through current lacks its angle.
+  const bool has_external_fault =
+      record.direction == Direction::reverse && (record.currents.overcurrent_phases >> kPhaseCount & kAllPhases) != 0;
+  lead_margin_ = std::max(lead_margin_, has_external_fault ? get_transient_bound(record) : get_ripple_bound(record));
   if (record.has_flag(TerminalFlag::bus_unbalanced)) {
     saturated_phases_ |= record.currents.overcurrent_phases >> kPhaseCount;
   }
@@ -91,7 +94,7 @@ bool Differential::may_be_distorted(std::size_t phase) const {
   const std::int64_t in_phase = compute_dot_product(sum, largest);
   const std::int64_t leading = compute_dot_product(sum, get_quadrature(largest));
   const bool may_be_saturated = (through_fault_phases_ >> phase & 1U) != 0 &&
-                                leading < in_phase / kMinLeadCotangent + ripple_bound_ * compute_magnitude(largest);
+                                leading < in_phase / kMinLeadCotangent + lead_margin_ * compute_magnitude(largest);
   const std::int64_t ratio_percent = compute_magnitude(sum) * 100 / (compute_magnitude(largest) + 1);
   const bool is_near_slope = ratio_percent >= kMinRotationPercent && ratio_percent < kMaxRotationPercent;
   const bool may_be_rotated = std::abs(in_phase - compute_norm(sum) / 2) <

@@ -67,7 +67,8 @@ class Differential {
   std::array<Element, kDifferentialElementCount> elements_{};
   std::int64_t error_bound_ = 0;
   std::int64_t charging_bound_ = 0;
-  std::int64_t ripple_bound_ = 0;
+  /// How far the current that a saturated CT loses may appear to lead in a transient.
+  std::int64_t lead_margin_ = 0;
   /// Bit sets of the phases with overcurrent at one or more terminals, and at two or more.
   unsigned overcurrent_phases_ = 0;
   unsigned through_fault_phases_ = 0;

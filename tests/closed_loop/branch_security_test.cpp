@@ -85,5 +85,9 @@ TEST(BranchSecurityTest, IgnoresTwoCtsThatFailUnderLoadWithinACycleOfSwitching) 
   expect_no_healthy_branch_trip({2033469, 2047013, 2052216, 123015776, 123037688}, {.has_paired_cases = true});
 }
 
+TEST(BranchSecurityTest, IgnoresSaturationWhileTheThroughCurrentIsStillMostlyLoad) {
+  expect_no_healthy_branch_trip({171023578}, {.has_coincident_cases = true});
+}
+
 }  // namespace
 }  // namespace wabp
