@@ -385,8 +385,24 @@ Every change since `be70d78` (release 0.3.0) to the checker, the failure sweep's
 | `ee439e8` | A new `miss_cause`: the holder's round trip leaves no time for an exclusive handover | Not as strict, but sound. The first version was rejected, because it used the witnesses that the product had chosen and the worst jitter. It now uses the nearest substations, without jitter. |
 | `bed05ef` | Two of a new dependability test's four cases are removed | Not as strict. Accepted as the cost of a fix for healthy trips. |
 | `e0818d1` | Case 2050471 is removed from a security test | Rejected: it tripped a healthy bus again. `a8ad54d` fixes the rule and restores the case. |
+| `d382ae7` | A time that a clock's correction skipped no longer maps to a later true time | Sound. The P2 of campaign seed 9003070 was the checker's error: the refused interval ended 397 ms before the tripped window. |
 
-The other changes to tests add cases or follow a changed interface.
+The other changes to tests add cases or follow a changed interface. The last commit reviewed is `e5c54fe`.
+
+## Eighth pass
+
+All 18 scenarios were recorded once at `e5c54fe`, in 6.3 minutes on an otherwise idle 32-core VM. Every run was valid, no check found a
+violation, and the script's exit status was 0.
+
+| Scenarios | Datagrams | Answers | Faults | On time | Late | Refused or inhibited | Mutations caught |
+|---|---|---|---|---|---|---|---|
+| All 18 | 13,669,418 | 4,570 | 1,657 | 1,445 | 34 | 178 | all 506 |
+| Of those, `full_area` | 1,118,333 | 142 | 120 | 111 | 8 | 1 | all 28 |
+| Of those, `receive_ring` | 638,468 | 181 | 88 | 73 | 8 | 7 | all 25 |
+| Of those, `saturated_masters` | 709,173 | 158 | 104 | 64 | 4 | 36 | all 28 |
+| Of those, `process_bus` | 825,056 | 317 | 87 | 80 | 1 | 6 | all 27 |
+
+The saturated masters shed 129,870 datagrams. Dense pauses saturate them, not a larger area.
 
 ## Promises that the audit does not check
 
