@@ -402,7 +402,8 @@ violation, and the script's exit status was 0.
 | Of those, `saturated_masters` | 709,173 | 158 | 104 | 64 | 4 | 36 | all 28 |
 | Of those, `process_bus` | 825,056 | 317 | 87 | 80 | 1 | 6 | all 27 |
 
-The saturated masters shed 129,870 datagrams. Dense pauses saturate them, not a larger area.
+The saturated masters shed 129,870 datagrams. Dense pauses saturate them, not a larger area. Four refusals have no
+`miss_cause` and were not traced: a bus fault in `process_bus`, and three faults (`window_closed`) shortly after a long pause or saturation of every running master.
 
 ## Promises that the audit does not check
 
