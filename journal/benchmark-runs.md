@@ -222,3 +222,17 @@ Both had 1,200 of 1,200 faults on time. The gain in the median comes from busy p
 `kill` with seeds 971001585, 607911801 and 716343481, and `kill-slow` with 777154673, 492128379 and 453867611, had all 349
 interrupted faults on time; f201c31 had 336 of 336. Four other faults missed, and none was traced: two were late (971001585 at 4,836 ms,
 777154673 at 11,119 ms), and two were refused with `contradictory_evidence` (971001585 at 21,768 ms, 492128379 at 37,795 ms).
+
+## Version 0.4.0
+
+be70d78 (0.3.0) and c628b24 ran alternately, `storm`, 25 s, seeds 1080100 to 1080102. The host was too busy to compare them: each run had
+49 to 179 s of steal time. The first run of 0.3.0 had a stall of 5.8 s and many misses.
+
+| | 0.3.0 | c628b24 |
+|---|---|---|
+| On time, of 500 | not read / 500 / 500 | 500 / 495 / 500 |
+| Master, p50, us | not read / 32 / 37 | 35 / 40 / 37 |
+| Needless handovers | not read / 3 / 8 | 3 / 16 / 16 |
+
+On an idle host, e5c54fe had 2,000 of 2,000 on time in four such runs (seeds 1080402 to 1080405), with no handover, 0.22 to 0.25 ms above
+the path and at most 0.94. The master's p50 was 24.1, 24.3, 27.0 and 28.1 us, against 23.8 to 27.3 in the longer runs of 0.3.0.

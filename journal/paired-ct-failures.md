@@ -69,3 +69,10 @@ need a further coincidence, such as an inception in that same millisecond, and e
 - Checking all phases for a cancelling CT during the ramp. With `--fourier`, faults that trip within 3 ms fell from 3,135 to 2,943 of 5,000.
   With two phases it is 3,083.
 - Running that check for every terminal and tick, where it took a sixth of a simulation's time.
+
+## A healthy trip without a failed CT
+
+The final sweep found case 171023578, which 0.3.0 trips too. Two CTs saturated as a second, external fault began, and their errors cancelled in
+the bus sum. Slope 2 was lifted because the differential current led the through current. But that current was still mostly load, so its angle
+meant nothing. The margin that waveforms already had, four times the last step, now applies to every reverse end that feeds a fault.
+Bolted storm faults within 3 ms are 1,215 of 1,236, against 1,214 in 0.3.0 (`protection_study storm --first-seed 600 --seeds 12 --seconds 10`).

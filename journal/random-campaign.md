@@ -150,3 +150,12 @@ Two more generators used only the basic scenario keys and repaired nothing. Neit
 | A holder crash with every path at 9 ms | 15 | 15. The holder's grants outlast the deadline. The checker was left as it is. |
 | Random, at e3cf1e2 | 1,499 | 14, of which 8 on buses |
 | Random, after the changes to the bus rule | 1,000 | 8, of which 2 on buses |
+
+## A time that the clock never showed
+
+At b11b2f9, 1 of 5,722 runs failed P2 (9003070). A substation's clock had been 1.37 s slow and was then corrected, and its refusal of the
+interval before a restart covered the skipped time. For a skipped time the checker kept both nearest candidates, one of them 1.37 s after
+the correction, where a fault happened to begin. The refused interval had ended 0.4 s before that fault. The checker now drops such a candidate.
+
+That campaign excused 25 healthy trips, against 4 at 8a6ed22 and 2 in 500,000 faults at commits in between. They were not traced. In
+`failure_sweep`, trips with two failed instruments stayed level: 240 against 234 in 102,000 cases.
