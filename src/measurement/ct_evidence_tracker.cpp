@@ -39,7 +39,7 @@ bool may_have_ended(Phasor current, Phasor before, double tolerance_pu) {
 /// Counts the sources of which a phase reads no current in an undervoltage.
 std::size_t count_idle_sources(const SampleHistory& history, TerminalSet sources) {
   const BusSample& sample = history.get_sample(0);
-  sources &= sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers;
+  sources &= history.get_conducting_terminals();
   std::size_t max_count = 0;
   for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
     std::size_t count = 0;
@@ -160,7 +160,7 @@ bool CtEvidenceTracker::may_second_ct_cancel(const SampleHistory& history, std::
     const Phasor reading = sample.currents[other][phase];
     const Phasor before = is_changing ? earlier.currents[other][phase] : 0;
     const Phasor sum_before = is_changing ? before + earlier.currents[index][phase] : 0;
-    if (other != index && (sample.closed_breakers | earlier.closed_breakers)[other] &&
+    if (other != index && history.get_conducting_terminals()[other] &&
         ((!passive_feeders_[other] && may_have_ended(reading, before, 2 * kNoiseCurrentPu)) ||
          (!parallel_circuits_[index][other] && may_have_ended(reading + current, sum_before, tolerance_pu)))) {
       return true;

@@ -104,7 +104,7 @@ CtSupervisor::CtSupervisor(const std::vector<TerminalSet>& parallel_circuits, Te
 
 void CtSupervisor::on_sample(const SampleHistory& history, bool has_failed_vt) {
   const BusSample& sample = history.get_sample(0);
-  conducting_terminals_ = sample.closed_breakers | history.get_sample(SampleHistory::kMaxAge).closed_breakers;
+  conducting_terminals_ = history.get_conducting_terminals();
   if (has_two_high_currents(history)) {
     saturation_until_ = sample.tick + kFilterSettlingTime;
   }
