@@ -2,6 +2,7 @@
 
 #include <array>
 #include <complex>
+#include <optional>
 #include <vector>
 
 #include "core/time.hpp"
@@ -16,18 +17,23 @@ using Phasor = std::complex<double>;
 /// Phases A, B and C.
 using ThreePhase = std::array<Phasor, 3>;
 
+/// Instantaneous values of phases A, B and C. In per unit, a sinusoid of 1 pu has a peak of the root of 2.
+using PhaseSamples = std::array<double, 3>;
+
 struct BusMeasurement {
   ThreePhase voltage{};
   bool is_valid = false;
+  /// See CoreMeasurement::increment.
+  PhaseSamples increment{};
 };
 
-/// The noise of TerminalMeasurement::tick_current over that of `current`: about the root of the ticks in a cycle.
+/// The noise of CoreMeasurement::tick_current over that of `current`: about the root of the ticks in a cycle.
 inline constexpr double kTickNoiseGain = 4;
 
-struct TerminalMeasurement {
+/// The reading of one core of a CT.
+struct CoreMeasurement {
   /// Positive from the bus into the element.
   ThreePhase current{};
-  bool is_breaker_closed = true;
   bool is_valid = false;
   /// Largest second-harmonic current of any phase. It restrains a transformer's differential during inrush.
   /// Exactly 0 only from a source whose phasors follow each step with a straight ramp.
@@ -35,6 +41,20 @@ struct TerminalMeasurement {
   /// The current of the last tick alone. It holds nothing from before that tick, not even a DC offset, but has more
   /// noise and, from waveforms, a ripple as large as itself. A source that leaves it 0 delays or loses bus trips.
   ThreePhase tick_current{};
+  /// The waveform minus its value one nominal cycle earlier, averaged over the millisecond that ends at the tick.
+  PhaseSamples increment{};
+  /// Each phase's second and third harmonics together, as an RMS value over the window of `current`.
+  std::array<double, 3> distortion_pu{};
+};
+
+/// The base is the CT's first core.
+struct TerminalMeasurement : CoreMeasurement {
+  bool is_breaker_closed = true;
+  /// False for a feeder without a CT, whose current is the balance of its bus section.
+  bool is_metered = true;
+  /// Present in every tick if the equipment has an input for it. An unmetered feeder has it if all the other terminals
+  /// of its bus section do.
+  std::optional<CoreMeasurement> second_core;
 };
 
 /// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.

@@ -60,8 +60,9 @@ void RecordingSource::load_measurement(std::size_t number, Measurement& measurem
     ++reading;
   }
   for (TerminalMeasurement& terminal : measurement.terminals) {
-    terminal = {convert_precision<double>(reading->phasors), reading->is_breaker_closed, reading->is_valid,
-                reading->second_harmonic_pu, convert_precision<double>(reading->tick_current)};
+    terminal = {{convert_precision<double>(reading->phasors), reading->is_valid, reading->second_harmonic_pu,
+                 convert_precision<double>(reading->tick_current)},
+                reading->is_breaker_closed};
     ++reading;
   }
 }

@@ -100,7 +100,9 @@ Measurement& MeasurementAssembler::assemble_measurement(Tick tick) {
     terminal.second_harmonic_pu = get_max_magnitude(phasors.second_harmonic);
   }
   for (const UnmeteredFeeder& feeder : unmetered_feeders_) {
-    TerminalMeasurement balance{.is_valid = true};
+    TerminalMeasurement balance;
+    balance.is_valid = true;
+    balance.is_metered = false;
     for (const std::size_t index : feeder.other_terminal_indices) {
       balance.current = subtract_phasors(balance.current, measurement_.terminals[index].current);
       balance.tick_current = subtract_phasors(balance.tick_current, measurement_.terminals[index].tick_current);

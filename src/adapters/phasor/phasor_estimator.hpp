@@ -8,9 +8,6 @@
 
 namespace wabp {
 
-/// Instantaneous values of phases A, B and C.
-using PhaseSamples = std::array<double, 3>;
-
 struct EstimatorSettings {
   double frequency_hz = 60;
   /// A longer interval between two samples invalidates each window that contains it; a shorter one is interpolated.
