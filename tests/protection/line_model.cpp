@@ -102,8 +102,8 @@ std::vector<LineRecords> LineModel::advance_time(std::chrono::milliseconds durat
       const bool is_closed = state.is_closed && !(end == 1 && state.is_far_end_open);
       const Measurement measurement{next_tick_,
                                     {{channels[3 * end], true}},
-                                    {{channels[3 * end + 1], is_closed, true, 0, filter_.front()[3 * end + 1]},
-                                     {channels[3 * end + 2], true, true, 0, filter_.front()[3 * end + 2]}}};
+                                    {{{channels[3 * end + 1], true, 0, filter_.front()[3 * end + 1]}, is_closed},
+                                     {{channels[3 * end + 2], true, 0, filter_.front()[3 * end + 2]}}}};
       for (const TerminalRecord& record : monitors_[end].process_measurement(measurement, is_clock_good || end == 1)) {
         current.records[to_underlying(record.terminal)] = record;
       }

@@ -22,8 +22,8 @@ constexpr double kEqualVoltagePu = 0.001;
 constexpr double kEqualVoltageRatio = 0.01;
 
 template <class Reading>
-bool are_readings_equal(const std::vector<Reading>& left, const std::vector<Reading>& right,
-                        ThreePhase Reading::*phasors, double tolerance_pu, double tolerance_ratio) {
+bool are_readings_equal(const std::vector<Reading>& left, const std::vector<Reading>& right, auto phasors,
+                        double tolerance_pu, double tolerance_ratio) {
   double difference_pu = 0;
   double largest_pu = 0;
   for (std::size_t index = 0; index < left.size(); ++index) {
