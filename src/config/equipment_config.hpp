@@ -28,8 +28,10 @@ struct InstrumentInput {
   std::optional<std::string> terminal;
   /// Multiplies the primary values; -1 reverses the polarity.
   double scale = 1;
+  /// The same for the CT's second core. Default: `scale`.
+  std::optional<double> second_scale;
 };
-BOOST_DESCRIBE_STRUCT(InstrumentInput, (), (bus, terminal, scale))
+BOOST_DESCRIBE_STRUCT(InstrumentInput, (), (bus, terminal, scale, second_scale))
 
 struct SampledValuesInput : InstrumentInput {
   std::string sv_id;
@@ -37,8 +39,14 @@ struct SampledValuesInput : InstrumentInput {
   std::optional<std::uint32_t> conf_rev;
   /// Index of phase A in the data set. Default: 0 for a terminal and 4 for a bus, as in 9-2LE.
   std::optional<std::uint8_t> first_index;
+  /// Either one gives the CT a second core. The other defaults to the first core's value.
+  std::optional<std::string> second_sv_id;
+  std::optional<std::uint8_t> second_first_index;
+  /// Default: `conf_rev` if both cores are in one stream.
+  std::optional<std::uint32_t> second_conf_rev;
 };
-BOOST_DESCRIBE_STRUCT(SampledValuesInput, (InstrumentInput), (sv_id, conf_rev, first_index))
+BOOST_DESCRIBE_STRUCT(SampledValuesInput, (InstrumentInput),
+                      (sv_id, conf_rev, first_index, second_sv_id, second_first_index, second_conf_rev))
 
 struct SampledValuesConfig {
   std::string interface;
@@ -58,8 +66,10 @@ struct ComtradeInput : InstrumentInput {
   std::array<std::size_t, 3> channels{};
   /// The status channel that is 1 while the terminal's breaker is closed.
   std::optional<std::size_t> closed_channel;
+  /// The analog channels of the CT's second core.
+  std::optional<std::array<std::size_t, 3>> second_channels;
 };
-BOOST_DESCRIBE_STRUCT(ComtradeInput, (InstrumentInput), (channels, closed_channel))
+BOOST_DESCRIBE_STRUCT(ComtradeInput, (InstrumentInput), (channels, closed_channel, second_channels))
 
 struct ComtradeReplayConfig {
   std::filesystem::path file;

@@ -74,6 +74,44 @@ TEST(PhasorEstimatorTest, SeparatesHarmonics) {
   EXPECT_NEAR(std::abs(estimator.estimate_phasors(kWaveformStart + 50ms).value().second_harmonic[0]), 0.3, 0.002);
 }
 
+TEST(PhasorEstimatorTest, DistortionCombinesTheSecondAndThirdHarmonicsOfEachPhase) {
+  const PhasorEstimator estimator = make_estimator(60, 4000, [](Timestamp time) {
+    return sample_balanced_set(0.3, 120, time)[0] + sample_balanced_set(0.4, 180, time)[0];
+  });
+  const CoreMeasurement core = make_core_measurement(estimator.estimate_phasors(kWaveformStart + 50ms));
+  EXPECT_NEAR(core.distortion_pu[0], 0.5, 0.002);
+  EXPECT_NEAR(core.distortion_pu[1], 0, 0.002);
+}
+
+TEST(PhasorEstimatorTest, IncrementOfASteadyWaveformIsZeroAtAnySampleRate) {
+  for (const double frequency_hz : {50, 60}) {
+    for (const int sample_rate : {600, 1000, 2401, 4000, 4800, 30707}) {
+      const PhasorEstimator estimator = make_estimator(frequency_hz, sample_rate, [](Timestamp) { return 0; });
+      for (Timestamp time = kWaveformStart + 23ms; time < kWaveformStart + 99ms; time += 1ms) {
+        ASSERT_NEAR(estimator.estimate_phasors(time).value().increment[0], 0, 1e-6)
+            << frequency_hz << " Hz, " << sample_rate << " samples/s";
+      }
+    }
+  }
+}
+
+TEST(PhasorEstimatorTest, IncrementIsTheMeanOfAChangeForOneCycle) {
+  constexpr Timestamp kInception = kWaveformStart + 50ms;
+  constexpr double kRadiansPerMs = 2 * std::numbers::pi * 0.06;
+  const auto compute_angle = [&](Timestamp time) {
+    return kRadiansPerMs * std::max(to_milliseconds(time - kInception), 0.0);
+  };
+  const auto compute_mean = [&](Timestamp end) {
+    return 10 * (std::cos(compute_angle(end - 1ms)) - std::cos(compute_angle(end))) / kRadiansPerMs;
+  };
+  const PhasorEstimator estimator =
+      make_estimator(60, 4000, [&](Timestamp time) { return 10 * std::sin(compute_angle(time)); });
+  for (Timestamp time = kInception - 5ms; time < kInception + 40ms; time += 1ms) {
+    EXPECT_NEAR(estimator.estimate_phasors(time).value().increment[0],
+                compute_mean(time) - compute_mean(time - 16'666'667ns), 1e-5);
+  }
+}
+
 TEST(PhasorEstimatorTest, BridgesThreeLostSamplesButNotFour) {
   const auto make_gap = [](int lost_count) {
     return make_estimator(50, 4000, [=](Timestamp time) {

@@ -56,11 +56,12 @@ double get_aligned_value(const AnalogChannel& channel, const std::vector<Duratio
                    to_milliseconds(channel.skew) / to_milliseconds(offsets[sample] - offsets[neighbor]));
 }
 
-std::vector<PhaseSamples> extract_samples(const ComtradeRecord& record, const ComtradeInput& input) {
+std::vector<PhaseSamples> extract_samples(const ComtradeRecord& record, const std::array<std::size_t, 3>& numbers,
+                                          std::string_view key, bool is_voltage) {
   std::vector<PhaseSamples> samples(record.sample_offsets.size());
-  for (std::size_t phase = 0; phase < input.channels.size(); ++phase) {
-    const AnalogChannel& channel = get_channel(record.analog_channels, input.channels[phase], "channels");
-    const double scale = get_unit_scale(channel, input.channels[phase], input.bus.has_value());
+  for (std::size_t phase = 0; phase < numbers.size(); ++phase) {
+    const AnalogChannel& channel = get_channel(record.analog_channels, numbers[phase], key);
+    const double scale = get_unit_scale(channel, numbers[phase], is_voltage);
     for (std::size_t sample = 0; sample < samples.size(); ++sample) {
       samples[sample][phase] = scale * get_aligned_value(channel, record.sample_offsets, sample);
     }
@@ -68,11 +69,42 @@ std::vector<PhaseSamples> extract_samples(const ComtradeRecord& record, const Co
   return samples;
 }
 
+/// Returns each input's first core, followed by its second if it has one.
+std::vector<Waveform> list_waveforms(const std::vector<ComtradeInput>& inputs) {
+  std::vector<Waveform> waveforms;
+  for (const ComtradeInput& input : inputs) {
+    waveforms.push_back({input});
+    if (!input.second_channels) {
+      continue;
+    }
+    const auto shared = std::ranges::find_first_of(input.channels, *input.second_channels);
+    if (shared != input.channels.end()) {
+      throw InputError(fmt::format(
+          R"(equipment: terminal "{}" has channel {} in both channels and second_channels; expected two separate cores)",
+          input.terminal.value_or(""), *shared));
+    }
+    waveforms.push_back({input, true});
+  }
+  return waveforms;
+}
+
+void clear_increments(Measurement& measurement) {
+  for (BusMeasurement& bus : measurement.buses) {
+    bus.increment = {};
+  }
+  for (TerminalMeasurement& terminal : measurement.terminals) {
+    terminal.increment = {};
+    if (terminal.second_core) {
+      terminal.second_core->increment = {};
+    }
+  }
+}
+
 }  // namespace
 
 ReplaySource::ReplaySource(const SubstationConfig& substation, const ComtradeReplayConfig& config,
                            const std::vector<std::string>& unmetered_feeders, const ComtradeRecord& record)
-    : assembler_(substation, {config.inputs.begin(), config.inputs.end()}, unmetered_feeders,
+    : assembler_(substation, list_waveforms(config.inputs), unmetered_feeders,
                  make_estimator(substation.frequency_hz, record.sample_offsets)),
       start_time_(config.start_unix_s * 1s + config.start_offset),
       stops_after_trip_(config.stops_after_trip),
@@ -91,7 +123,10 @@ ReplaySource::ReplaySource(const SubstationConfig& substation, const ComtradeRep
   }
   first_window_end_ = to_tick(start_time_ + sample_offsets_.front() + min_length);
   for (const ComtradeInput& input : config.inputs) {
-    input_samples_.push_back(extract_samples(record, input));
+    input_samples_.push_back(extract_samples(record, input.channels, "channels", input.bus.has_value()));
+    if (input.second_channels) {
+      input_samples_.push_back(extract_samples(record, *input.second_channels, "second_channels", false));
+    }
     if (input.closed_channel) {
       positions_.push_back({find_name_index(substation.terminals, input.terminal.value_or(""), "terminal"),
                             get_channel(record.status_channels, *input.closed_channel, "closed_channel").values});
@@ -116,6 +151,9 @@ const Measurement* ReplaySource::read_measurement(Timestamp now) {
   }
   Measurement& measurement = assembler_.assemble_measurement(window_end);
   measurement.tick = tick;
+  if (tick < window_end) {
+    clear_increments(measurement);
+  }
   for (const PositionChannel& position : positions_) {
     measurement.terminals[position.terminal_index].is_breaker_closed = position.is_closed[next_sample_ - 1];
   }

@@ -29,7 +29,7 @@ class ReplaySource final : public MeasurementSource, public BreakerDriver {
   Timestamp stop_time_ = kNever;
   bool stops_after_trip_;
   std::vector<Duration> sample_offsets_;
-  /// For each input, its samples in volts or amperes.
+  /// For each waveform, its samples in volts or amperes.
   std::vector<std::vector<PhaseSamples>> input_samples_;
   std::vector<PositionChannel> positions_;
   Tick first_window_end_;

@@ -30,19 +30,48 @@ TickEstimator make_estimator(double frequency_hz, const SampledValuesConfig& con
           config.max_delay + kBacklogMargin};
 }
 
-std::optional<PhaseSamples> extract_samples(const SampledValuesAsdu& asdu, const SampledValuesInput& input) {
-  const std::size_t first_index = input.first_index.value_or(input.bus ? 4 : 0);
+std::vector<StreamChannel> list_channels(const std::vector<SampledValuesInput>& inputs) {
+  std::vector<StreamChannel> channels;
+  for (const SampledValuesInput& input : inputs) {
+    const int first_index = input.first_index.value_or(input.bus ? 4 : 0);
+    channels.push_back({{input}, input.sv_id, input.conf_rev, static_cast<std::size_t>(first_index)});
+    if (!input.second_sv_id && !input.second_first_index) {
+      continue;
+    }
+    const std::string sv_id = input.second_sv_id.value_or(input.sv_id);
+    const int second_index = input.second_first_index.value_or(first_index);
+    if (sv_id == input.sv_id && std::abs(second_index - first_index) < 3) {
+      throw InputError(fmt::format(R"(equipment: terminal "{}" has first_index = {} and second_first_index = {} in )"
+                                   R"(sv_id "{}", which overlap; expected two separate cores)",
+                                   input.terminal.value_or(""), first_index, second_index, sv_id));
+    }
+    const bool inherits_revision = sv_id == input.sv_id && !input.second_conf_rev;
+    channels.push_back({{input, true},
+                        sv_id,
+                        inherits_revision ? input.conf_rev : input.second_conf_rev,
+                        static_cast<std::size_t>(second_index)});
+  }
+  return channels;
+}
+
+std::vector<Waveform> list_waveforms(const std::vector<StreamChannel>& channels) {
+  std::vector<Waveform> waveforms(channels.size());
+  std::ranges::transform(channels, waveforms.begin(), &StreamChannel::waveform);
+  return waveforms;
+}
+
+std::optional<PhaseSamples> extract_samples(const SampledValuesAsdu& asdu, const StreamChannel& channel) {
   PhaseSamples samples;
-  if (asdu.sv_id != input.sv_id || asdu.conf_rev != input.conf_rev.value_or(asdu.conf_rev) ||
-      first_index + samples.size() > asdu.get_value_count()) {
+  if (asdu.sv_id != channel.sv_id || asdu.conf_rev != channel.conf_rev.value_or(asdu.conf_rev) ||
+      channel.first_index + samples.size() > asdu.get_value_count()) {
     return std::nullopt;
   }
   for (std::size_t phase = 0; phase < samples.size(); ++phase) {
-    const SampledValue sample = asdu.get_value(first_index + phase);
+    const SampledValue sample = asdu.get_value(channel.first_index + phase);
     if (!sample.is_good()) {
       return std::nullopt;
     }
-    samples[phase] = sample.value * (input.bus ? 1e-2 : 1e-3);
+    samples[phase] = sample.value * (channel.waveform.input.bus ? 1e-2 : 1e-3);
   }
   return samples;
 }
@@ -52,7 +81,8 @@ std::optional<PhaseSamples> extract_samples(const SampledValuesAsdu& asdu, const
 SampledValuesSource::SampledValuesSource(const SubstationConfig& substation, SampledValuesConfig config,
                                          const std::vector<std::string>& unmetered_feeders)
     : config_(std::move(config)),
-      assembler_(substation, {config_.inputs.begin(), config_.inputs.end()}, unmetered_feeders,
+      channels_(list_channels(config_.inputs)),
+      assembler_(substation, list_waveforms(channels_), unmetered_feeders,
                  make_estimator(substation.frequency_hz, config_)) {}
 
 void SampledValuesSource::on_frame(ByteSpan frame, Timestamp received_at) {
@@ -63,9 +93,10 @@ void SampledValuesSource::on_frame(ByteSpan frame, Timestamp received_at) {
   }
   for (const SampledValuesAsdu& asdu : decode_sampled_values(decoded->apdu)) {
     const std::optional<Timestamp> time = compute_sample_time(asdu, received_at);
-    for (std::size_t index = 0; time && index < config_.inputs.size(); ++index) {
-      if (const std::optional<PhaseSamples> samples = extract_samples(asdu, config_.inputs[index])) {
+    for (std::size_t index = 0; time && index < channels_.size(); ++index) {
+      if (const std::optional<PhaseSamples> samples = extract_samples(asdu, channels_[index])) {
         assembler_.add_sample(index, *time, *samples);
+        channels_[index].is_live |= received_at <= *time + config_.max_delay;
       }
     }
   }
@@ -84,17 +115,17 @@ std::optional<Timestamp> SampledValuesSource::compute_sample_time(const SampledV
   return time;
 }
 
+bool SampledValuesSource::has_reached(std::size_t channel_index, Tick tick) const {
+  return assembler_.get_estimator(channel_index).get_last_sample_time() >= tick;
+}
+
 bool SampledValuesSource::is_tick_complete(Tick tick) const {
-  bool has_live_input = false;
-  for (std::size_t index = 0; index < config_.inputs.size(); ++index) {
-    const Timestamp last_sample_time = assembler_.get_estimator(index).get_last_sample_time();
-    const bool is_live = last_sample_time + config_.max_delay >= tick;
-    if (is_live && last_sample_time < tick) {
+  for (std::size_t index = 0; index < channels_.size(); ++index) {
+    if (channels_[index].is_live && !has_reached(index, tick)) {
       return false;
     }
-    has_live_input |= is_live;
   }
-  return has_live_input;
+  return std::ranges::any_of(channels_, &StreamChannel::is_live);
 }
 
 const Measurement* SampledValuesSource::read_measurement(Timestamp now) {
@@ -108,6 +139,9 @@ const Measurement* SampledValuesSource::read_measurement(Timestamp now) {
   }
   if (next_tick_ > now || (drained_until_ < get_drain_deadline() && !is_tick_complete(next_tick_))) {
     return nullptr;
+  }
+  for (std::size_t index = 0; index < channels_.size(); ++index) {
+    channels_[index].is_live &= has_reached(index, next_tick_);
   }
   return &assembler_.assemble_measurement(std::exchange(next_tick_, next_tick_ + 1ms));
 }

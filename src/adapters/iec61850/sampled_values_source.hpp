@@ -7,6 +7,16 @@
 
 namespace wabp {
 
+/// The position of a waveform in a stream.
+struct StreamChannel {
+  Waveform waveform;
+  std::string sv_id;
+  std::optional<std::uint32_t> conf_rev;
+  std::size_t first_index = 0;
+  /// True from a sample that arrives within `max_delay` until a tick times out without the channel.
+  bool is_live = false;
+};
+
 /// Makes a substation's measurements from the streams of its merging units. Does no I/O.
 class SampledValuesSource final : public MeasurementSource, public FrameHandler {
  public:
@@ -24,9 +34,11 @@ class SampledValuesSource final : public MeasurementSource, public FrameHandler 
 
  private:
   std::optional<Timestamp> compute_sample_time(const SampledValuesAsdu& asdu, Timestamp received_at) const;
+  bool has_reached(std::size_t channel_index, Tick tick) const;
   bool is_tick_complete(Tick tick) const;
 
   SampledValuesConfig config_;
+  std::vector<StreamChannel> channels_;
   MeasurementAssembler assembler_;
   /// Every frame received before this has been handled.
   Timestamp drained_until_;

@@ -3,75 +3,92 @@
 #include <numbers>
 
 #include "adapters/phasor/station_names.hpp"
-#include "core/phasor_math.hpp"
 
 namespace wabp {
 
-MeasurementAssembler::MeasurementAssembler(const SubstationConfig& substation,
-                                           const std::vector<InstrumentInput>& inputs,
+MeasurementAssembler::MeasurementAssembler(const SubstationConfig& substation, const std::vector<Waveform>& waveforms,
                                            const std::vector<std::string>& unmetered_feeders,
                                            const TickEstimator& estimator) {
-  for (const InstrumentInput& input : inputs) {
-    inputs_.push_back(make_input(substation, input, estimator));
+  measurement_.buses.resize(substation.buses.size());
+  measurement_.terminals.resize(substation.terminals.size());
+  for (const Waveform& waveform : waveforms) {
+    inputs_.push_back(make_input(substation, waveform, estimator));
   }
   for (const std::string& name : unmetered_feeders) {
-    unmetered_feeders_.push_back(make_unmetered_feeder(substation, name));
+    add_unmetered_feeder(substation, name);
   }
-  for (const BusConfig& bus : substation.buses) {
-    check_input_count(true, measurement_.buses.size(), bus.name);
-    measurement_.buses.emplace_back();
+  for (std::size_t index = 0; index < substation.buses.size(); ++index) {
+    check_input_count(Target::bus, index, substation.buses[index].name);
   }
-  for (const TerminalConfig& terminal : substation.terminals) {
-    check_input_count(false, measurement_.terminals.size(), terminal.name);
-    measurement_.terminals.emplace_back();
+  for (std::size_t index = 0; index < substation.terminals.size(); ++index) {
+    check_input_count(Target::first_core, index, substation.terminals[index].name);
   }
 }
 
 MeasurementAssembler::Input MeasurementAssembler::make_input(const SubstationConfig& substation,
-                                                             const InstrumentInput& input,
-                                                             const TickEstimator& estimator) {
+                                                             const Waveform& waveform, const TickEstimator& estimator) {
+  const InstrumentInput& input = waveform.input;
   if (input.bus && !input.terminal) {
     const std::size_t index = find_name_index(substation.buses, *input.bus, "bus");
-    return {true, index, input.scale * std::numbers::sqrt3 / (1e3 * substation.buses[index].base_kv), estimator};
+    if (waveform.is_second_core) {
+      throw InputError(fmt::format(
+          R"(equipment: the input of bus "{}" has a second core; only a terminal can have one)", *input.bus));
+    }
+    return {Target::bus, index, input.scale * std::numbers::sqrt3 / (1e3 * substation.buses[index].base_kv), estimator};
   }
   if (input.terminal && !input.bus) {
     const std::size_t index = find_name_index(substation.terminals, *input.terminal, "terminal");
     const BusConfig& bus = *std::ranges::find(substation.buses, substation.terminals[index].bus, &BusConfig::id);
-    return {false, index, input.scale * std::numbers::sqrt3 * bus.base_kv / (1e3 * kBaseMva), estimator};
+    const double scale = waveform.is_second_core ? input.second_scale.value_or(input.scale) : input.scale;
+    return {waveform.is_second_core ? Target::second_core : Target::first_core, index,
+            scale * std::numbers::sqrt3 * bus.base_kv / (1e3 * kBaseMva), estimator};
   }
   throw InputError(
       fmt::format(R"(equipment: an input has bus = "{}" and terminal = "{}"; expected exactly one of them)",
                   input.bus.value_or(""), input.terminal.value_or("")));
 }
 
-MeasurementAssembler::UnmeteredFeeder MeasurementAssembler::make_unmetered_feeder(const SubstationConfig& substation,
-                                                                                  const std::string& name) {
-  UnmeteredFeeder feeder{find_name_index(substation.terminals, name, "unmetered_feeders")};
-  const TerminalConfig& terminal = substation.terminals[feeder.terminal_index];
-  if (terminal.kind != TerminalKind::feeder) {
+void MeasurementAssembler::add_unmetered_feeder(const SubstationConfig& substation, const std::string& name) {
+  const std::size_t feeder_index = find_name_index(substation.terminals, name, "unmetered_feeders");
+  const TerminalConfig& feeder = substation.terminals[feeder_index];
+  if (feeder.kind != TerminalKind::feeder) {
     throw InputError(fmt::format(R"(equipment: unmetered_feeders = "{}": this is a {} terminal, not a feeder)", name,
-                                 get_name(terminal.kind)));
+                                 get_name(feeder.kind)));
   }
-  for (std::size_t index = 0; index < substation.terminals.size(); ++index) {
-    if (index != feeder.terminal_index && substation.terminals[index].bus == terminal.bus) {
-      feeder.other_terminal_indices.push_back(index);
+  for (const Balance& other : balances_) {
+    if (substation.terminals[other.terminal_index].bus == feeder.bus) {
+      throw InputError(fmt::format(R"(equipment: unmetered_feeders has "{}" and "{}"; expected at most one on a bus)",
+                                   substation.terminals[other.terminal_index].name, name));
     }
   }
-  return feeder;
-}
-
-void MeasurementAssembler::check_input_count(bool is_voltage, std::size_t index, const std::string& name) const {
-  auto count = std::ranges::count_if(
-      inputs_, [&](const Input& input) { return input.is_voltage == is_voltage && input.index == index; });
-  count += is_voltage ? 0 : std::ranges::count(unmetered_feeders_, index, &UnmeteredFeeder::terminal_index);
-  if (count != 1) {
-    throw InputError(
-        fmt::format(R"(equipment: {} "{}" has {} inputs; expected 1)", is_voltage ? "bus" : "terminal", name, count));
+  measurement_.terminals[feeder_index].is_metered = false;
+  const auto other_count = std::ranges::count(substation.terminals, feeder.bus, &TerminalConfig::bus) - 1;
+  for (const Target core : {Target::first_core, Target::second_core}) {
+    Balance balance{core, feeder_index};
+    for (std::size_t index = 0; index < inputs_.size(); ++index) {
+      if (inputs_[index].target == core && substation.terminals[inputs_[index].index].bus == feeder.bus) {
+        balance.input_indices.push_back(index);
+      }
+    }
+    if (core == Target::first_core || std::ssize(balance.input_indices) == other_count) {
+      balances_.push_back(balance);
+    }
   }
 }
 
-void MeasurementAssembler::add_sample(std::size_t input_index, Timestamp time, PhaseSamples values) {
-  Input& input = inputs_[input_index];
+void MeasurementAssembler::check_input_count(Target target, std::size_t index, const std::string& name) const {
+  const bool is_bus = target == Target::bus;
+  auto count = std::ranges::count_if(
+      inputs_, [&](const Input& input) { return input.target == target && input.index == index; });
+  count += is_bus || measurement_.terminals[index].is_metered ? 0 : 1;
+  if (count != 1) {
+    throw InputError(
+        fmt::format(R"(equipment: {} "{}" has {} inputs; expected 1)", is_bus ? "bus" : "terminal", name, count));
+  }
+}
+
+void MeasurementAssembler::add_sample(std::size_t waveform_index, Timestamp time, PhaseSamples values) {
+  Input& input = inputs_[waveform_index];
   for (double& value : values) {
     value *= input.pu_scale;
   }
@@ -84,31 +101,41 @@ void MeasurementAssembler::clear_samples() {
   }
 }
 
+std::optional<PhasorEstimate> MeasurementAssembler::compute_balance(const Balance& balance, Tick tick) const {
+  PhasorEstimate remainder;
+  for (const std::size_t index : balance.input_indices) {
+    const std::optional<PhasorEstimate> estimate = inputs_[index].estimator.find_estimate(tick);
+    if (!estimate) {
+      return std::nullopt;
+    }
+    remainder = subtract_estimates(remainder, *estimate);
+  }
+  return remainder;
+}
+
+void MeasurementAssembler::store_estimate(Target target, std::size_t index,
+                                          const std::optional<PhasorEstimate>& estimate) {
+  switch (target) {
+    case Target::bus:
+      measurement_.buses[index] =
+          estimate ? BusMeasurement{estimate->fundamental, true, estimate->increment} : BusMeasurement{};
+      return;
+    case Target::first_core:
+      static_cast<CoreMeasurement&>(measurement_.terminals[index]) = make_core_measurement(estimate);
+      return;
+    case Target::second_core:
+      measurement_.terminals[index].second_core = make_core_measurement(estimate);
+      return;
+  }
+}
+
 Measurement& MeasurementAssembler::assemble_measurement(Tick tick) {
   measurement_.tick = tick;
   for (const Input& input : inputs_) {
-    const std::optional<PhasorEstimate> estimate = input.estimator.find_estimate(tick);
-    const PhasorEstimate phasors = estimate.value_or(PhasorEstimate{});
-    if (input.is_voltage) {
-      measurement_.buses[input.index] = {phasors.fundamental, estimate.has_value()};
-      continue;
-    }
-    TerminalMeasurement& terminal = measurement_.terminals[input.index];
-    terminal.current = phasors.fundamental;
-    terminal.tick_current = phasors.last_tick;
-    terminal.is_valid = estimate.has_value();
-    terminal.second_harmonic_pu = get_max_magnitude(phasors.second_harmonic);
+    store_estimate(input.target, input.index, input.estimator.find_estimate(tick));
   }
-  for (const UnmeteredFeeder& feeder : unmetered_feeders_) {
-    TerminalMeasurement balance;
-    balance.is_valid = true;
-    balance.is_metered = false;
-    for (const std::size_t index : feeder.other_terminal_indices) {
-      balance.current = subtract_phasors(balance.current, measurement_.terminals[index].current);
-      balance.tick_current = subtract_phasors(balance.tick_current, measurement_.terminals[index].tick_current);
-      balance.is_valid &= measurement_.terminals[index].is_valid;
-    }
-    measurement_.terminals[feeder.terminal_index] = balance;
+  for (const Balance& balance : balances_) {
+    store_estimate(balance.target, balance.terminal_index, compute_balance(balance, tick));
   }
   return measurement_;
 }

@@ -17,12 +17,39 @@ constexpr double kMaxSampleMagnitude = 1e6;
 /// Under a tick, so that at 4,000 samples a second or more it takes nothing from the previous tick's last sample.
 constexpr Duration kTickWindow = 750us;
 
+PhaseSamples subtract_samples(const PhaseSamples& left, const PhaseSamples& right) {
+  return {left[0] - right[0], left[1] - right[1], left[2] - right[2]};
+}
+
 }  // namespace
+
+PhasorEstimate subtract_estimates(const PhasorEstimate& left, const PhasorEstimate& right) {
+  return {
+      subtract_phasors(left.fundamental, right.fundamental),
+      subtract_phasors(left.second_harmonic, right.second_harmonic), subtract_phasors(left.last_tick, right.last_tick),
+      subtract_phasors(left.third_harmonic, right.third_harmonic), subtract_samples(left.increment, right.increment)};
+}
+
+CoreMeasurement make_core_measurement(const std::optional<PhasorEstimate>& estimate) {
+  if (!estimate) {
+    return {};
+  }
+  CoreMeasurement core{.current = estimate->fundamental,
+                       .is_valid = true,
+                       .second_harmonic_pu = get_max_magnitude(estimate->second_harmonic),
+                       .tick_current = estimate->last_tick,
+                       .increment = estimate->increment};
+  for (std::size_t phase = 0; phase < core.distortion_pu.size(); ++phase) {
+    core.distortion_pu[phase] =
+        std::sqrt(std::norm(estimate->second_harmonic[phase]) + std::norm(estimate->third_harmonic[phase]));
+  }
+  return core;
+}
 
 PhasorEstimator::PhasorEstimator(const EstimatorSettings& settings)
     : settings_(settings),
       cycle_(std::chrono::round<Duration>(Seconds(1 / settings.frequency_hz))),
-      slope_interval_(cycle_ / 8),
+      slope_interval_(std::max<Duration>(cycle_ / 8, 1ms)),
       history_(settings.history_sample_count) {
   // An offset that decays at the rate r a cycle, and has the mean m in the window, leaks m r / (r + j 2 pi h).
   const double decay_rate = cycle_ / kOffsetTimeConstant;
@@ -33,11 +60,11 @@ PhasorEstimator::PhasorEstimator(const EstimatorSettings& settings)
   }
 }
 
-std::array<Phasor, 3> PhasorEstimator::compute_rotations(Timestamp time) const {
+PhasorEstimator::HarmonicFactors PhasorEstimator::compute_rotations(Timestamp time) const {
   // Thirty seconds hold whole cycles of every nominal frequency, including 16.7 Hz.
   const Seconds phase_time = time.time_since_epoch() % 30s;
   const Phasor rotation = std::polar(1.0, -2 * std::numbers::pi * settings_.frequency_hz * phase_time.count());
-  return {1, rotation, rotation * rotation};
+  return {1, rotation, rotation * rotation, rotation * rotation * rotation};
 }
 
 void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
@@ -51,7 +78,7 @@ void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
   entry.time = time;
   entry.values = values;
   const double trapezoid_weight = is_continuous ? Seconds(interval) / cycle_ / 2 : 0;
-  const std::array<Phasor, 3> rotations = compute_rotations(time);
+  const HarmonicFactors rotations = compute_rotations(time);
   for (std::size_t harmonic = 0; harmonic < rotations.size(); ++harmonic) {
     for (std::size_t phase = 0; phase < values.size(); ++phase) {
       const Phasor product = values[phase] * rotations[harmonic];
@@ -95,6 +122,28 @@ ThreePhase PhasorEstimator::estimate_last_tick(Timestamp time) const {
   return scale_phasors(filtered, std::numbers::sqrt2 * compute_rotations(time - kTickWindow / 2)[1] / gain);
 }
 
+/// Integrates the nominal-frequency sinusoid through each two consecutive samples. Unlike a straight line, it gives a
+/// steady waveform the same mean in every cycle, wherever the samples lie.
+PhaseSamples PhasorEstimator::compute_tick_mean(Timestamp end) const {
+  const auto to_angle = [&](Seconds duration) { return 2 * std::numbers::pi * (duration / cycle_); };
+  const Timestamp start = end - 1ms;
+  PhaseSamples mean{};
+  for (auto after = std::ranges::upper_bound(history_, start, {}, &Entry::time); std::prev(after)->time < end;
+       ++after) {
+    const Entry& before = *std::prev(after);
+    const Timestamp from = std::max(start, before.time);
+    const Seconds half_length = Seconds(std::min(end, after->time) - from) / 2;
+    const double gain =
+        2 * std::sin(to_angle(half_length)) / (std::sin(to_angle(after->time - before.time)) * to_angle(1ms));
+    const double before_weight = gain * std::sin(to_angle(after->time - from - half_length));
+    const double after_weight = gain * std::sin(to_angle(from - before.time + half_length));
+    for (std::size_t phase = 0; phase < mean.size(); ++phase) {
+      mean[phase] += before_weight * before.values[phase] + after_weight * after->values[phase];
+    }
+  }
+  return mean;
+}
+
 std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) const {
   const auto last = std::ranges::lower_bound(history_, time, {}, &Entry::time);
   const Timestamp window_start = time - get_window_length();
@@ -105,7 +154,7 @@ std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) 
   const Spectrum start = interpolate_integrals(time - cycle_);
   const ThreePhase earlier_end = interpolate_integrals(time - slope_interval_)[0];
   const ThreePhase earlier_start = interpolate_integrals(window_start)[0];
-  const std::array<Phasor, 3> rotations = compute_rotations(time);
+  const HarmonicFactors rotations = compute_rotations(time);
 
   const auto compute_harmonic = [&](std::size_t harmonic) {
     ThreePhase phasors;
@@ -116,7 +165,8 @@ std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) 
     }
     return phasors;
   };
-  return PhasorEstimate{compute_harmonic(1), compute_harmonic(2), estimate_last_tick(time)};
+  return PhasorEstimate{compute_harmonic(1), compute_harmonic(2), estimate_last_tick(time), compute_harmonic(3),
+                        subtract_samples(compute_tick_mean(time), compute_tick_mean(time - cycle_))};
 }
 
 }  // namespace wabp

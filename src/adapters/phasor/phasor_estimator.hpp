@@ -20,7 +20,14 @@ struct PhasorEstimate {
   ThreePhase second_harmonic{};
   /// The fundamental according to the last tick alone, without the DC offset, plus a ripple of the same magnitude.
   ThreePhase last_tick{};
+  ThreePhase third_harmonic{};
+  /// See CoreMeasurement::increment.
+  PhaseSamples increment{};
 };
+
+PhasorEstimate subtract_estimates(const PhasorEstimate& left, const PhasorEstimate& right);
+/// Converts an estimate of currents in per unit. Without an estimate, the measurement is invalid.
+CoreMeasurement make_core_measurement(const std::optional<PhasorEstimate>& estimate);
 
 /// A one-cycle Fourier filter with rejection of a decaying DC offset, for samples at any rate. It is linear, so
 /// currents that sum to zero have phasors that do, even in a transient. Does not allocate after construction.
@@ -38,8 +45,9 @@ class PhasorEstimator {
   Timestamp get_last_sample_time() const { return history_.empty() ? Timestamp{} : history_.back().time; }
 
  private:
-  /// A value for the DC component, the fundamental and the second harmonic.
-  using Spectrum = std::array<ThreePhase, 3>;
+  /// A value for the DC component, the fundamental and the second and third harmonics.
+  using Spectrum = std::array<ThreePhase, 4>;
+  using HarmonicFactors = std::array<Phasor, std::tuple_size_v<Spectrum>>;
   struct Entry {
     Timestamp time;
     /// The first sample after the last gap.
@@ -50,17 +58,18 @@ class PhasorEstimator {
   };
 
   /// Returns exp(-j h w t) for each harmonic.
-  std::array<Phasor, 3> compute_rotations(Timestamp time) const;
+  HarmonicFactors compute_rotations(Timestamp time) const;
   /// Returns the entries on both sides of `time`, and its relative position between them.
   std::tuple<const Entry&, const Entry&, double> find_interval(Timestamp time) const;
   Spectrum interpolate_integrals(Timestamp time) const;
   ThreePhase estimate_last_tick(Timestamp time) const;
+  PhaseSamples compute_tick_mean(Timestamp end) const;
 
   EstimatorSettings settings_;
   Duration cycle_;
   Duration slope_interval_;
   /// For each harmonic, the leakage of the DC offset for a unit change of the window's mean in `slope_interval_`.
-  std::array<Phasor, 3> leakage_factors_;
+  HarmonicFactors leakage_factors_;
   Spectrum last_products_{};
   boost::circular_buffer<Entry> history_;
 };

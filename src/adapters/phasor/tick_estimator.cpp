@@ -12,9 +12,12 @@ void TickEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
   estimator_.add_sample(time, values);
   for (Tick tick = to_tick(previous_time) + 1ms; tick <= get_last_sample_time(); tick += 1ms) {
     if (const std::optional<PhasorEstimate> estimate = estimator_.estimate_phasors(tick)) {
-      entries_[get_slot(tick)] = {tick, convert_precision<float>(estimate->fundamental),
+      entries_[get_slot(tick)] = {tick,
+                                  convert_precision<float>(estimate->fundamental),
                                   convert_precision<float>(estimate->second_harmonic),
-                                  convert_precision<float>(estimate->last_tick)};
+                                  convert_precision<float>(estimate->last_tick),
+                                  convert_precision<float>(estimate->third_harmonic),
+                                  estimate->increment};
     }
   }
 }
@@ -30,7 +33,8 @@ std::optional<PhasorEstimate> TickEstimator::find_estimate(Tick tick) const {
     return std::nullopt;
   }
   return PhasorEstimate{convert_precision<double>(entry.fundamental), convert_precision<double>(entry.second_harmonic),
-                        convert_precision<double>(entry.last_tick)};
+                        convert_precision<double>(entry.last_tick), convert_precision<double>(entry.third_harmonic),
+                        entry.increment};
 }
 
 }  // namespace wabp

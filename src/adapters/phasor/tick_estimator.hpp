@@ -6,8 +6,8 @@
 
 namespace wabp {
 
-/// Estimates each tick as soon as its samples have arrived, and keeps the estimates until they are read. They take a
-/// tenth of the memory of their samples. Does not allocate after construction.
+/// Estimates each tick as soon as its samples have arrived, and keeps the estimates until they are read. They take an
+/// eighth of the memory of their samples. Does not allocate after construction.
 class TickEstimator {
  public:
   /// `settings.history_sample_count` need only cover one window.
@@ -28,6 +28,8 @@ class TickEstimator {
     CompactPhasors fundamental;
     CompactPhasors second_harmonic;
     CompactPhasors last_tick;
+    CompactPhasors third_harmonic;
+    PhaseSamples increment{};
   };
 
   std::size_t get_slot(Tick tick) const {
