@@ -9,8 +9,8 @@
 
 namespace wabp {
 
-enum class Promise : std::uint8_t { p1 = 1, p2, p3, p4, p5, p6 };
-BOOST_DESCRIBE_ENUM(Promise, p1, p2, p3, p4, p5, p6)
+enum class Promise : std::uint8_t { p1 = 1, p2, p3, p4, p5, p6, p7 };
+BOOST_DESCRIBE_ENUM(Promise, p1, p2, p3, p4, p5, p6, p7)
 
 struct Violation {
   Promise promise = Promise::p1;

@@ -11,12 +11,13 @@ namespace {
 
 constexpr int kReportVersion = 1;
 
-constexpr std::array<std::string_view, 6> kPromiseTitles{"a trip needs the current epoch and every required frame",
+constexpr std::array<std::string_view, 7> kPromiseTitles{"a trip needs the current epoch and every required frame",
                                                          "breakers never receive conflicting decisions",
                                                          "logged decisions survive, unchanged",
                                                          "each fault is decided on time, or reported late or refused",
                                                          "only one master holds authority, and only it commands",
-                                                         "no healthy element is tripped"};
+                                                         "no healthy element is tripped",
+                                                         "blocks hold, and identifiers keep their meaning"};
 
 std::string format_promise(Promise promise) { return fmt::format("P{}", to_underlying(promise)); }
 
