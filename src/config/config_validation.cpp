@@ -123,6 +123,11 @@ void validate_terminal(const TerminalConfig& terminal, NodeId substation, const 
                                                  "expected at most {} other substations in ascending order",
                                                  kMaxZoneSubstations - 1);
   location["ratio"].check_condition(terminal.ratio > 0, "must be positive");
+  location["ct_rating_a"].check_condition(terminal.ct_rating_a.value_or(1) > 0, "must be positive");
+  location["ct_noise_a"].check_condition(terminal.ct_noise_a.value_or(0) >= 0, "must not be negative");
+  location["unknown_charging_pu"].check_condition(terminal.unknown_charging_pu.value_or(0) >= 0,
+                                                  "must not be negative");
+  location["reactor_pu"].check_condition(terminal.reactor_pu.value_or(0) >= 0, "must not be negative");
   if (terminal.impedance) {
     location["impedance"]["share"].check_condition(terminal.impedance->share > 0 && terminal.impedance->share < 1,
                                                    "must be between 0 and 1");

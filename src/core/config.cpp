@@ -23,6 +23,10 @@ SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals) {
   return substations;
 }
 
+double get_base_kv(const SubstationConfig& config, const TerminalConfig& terminal) {
+  return std::ranges::find(config.buses, terminal.bus, &BusConfig::id)->base_kv;
+}
+
 bool is_master(const AreaConfig& area, NodeId node) { return area.masters[0] == node || area.masters[1] == node; }
 
 std::size_t get_master_index(const AreaConfig& area, NodeId master) { return area.masters[0] == master ? 0 : 1; }

@@ -112,6 +112,9 @@ using SubstationSet = StaticVector<NodeId, kMaxZoneSubstations>;
 /// Returns the distinct substations of `terminals` in ascending order. Throws InputError past kMaxZoneSubstations.
 SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals);
 
+/// Returns the nominal voltage of the terminal's bus, which `config` must have.
+double get_base_kv(const SubstationConfig& config, const TerminalConfig& terminal);
+
 bool is_master(const AreaConfig& area, NodeId node);
 
 /// Returns the index of `master` in AreaConfig::masters.

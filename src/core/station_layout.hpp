@@ -56,9 +56,18 @@ struct TerminalConfig {
   /// A source feeds a fault of the bus through this terminal, so a reading of 0 in such a fault means an open CT.
   /// Optional, so that a rewritten file of release 0.2.0 still opens there.
   std::optional<bool> has_source;
+  /// Primary amperes; see CurrentThresholds. The rating defaults by voltage level, and the noise by rating.
+  std::optional<double> ct_rating_a;
+  std::optional<double> ct_noise_a;
+  /// Upper bound on this terminal's share of a charging susceptance that `charging_susceptance_pu` does not include.
+  /// For a line where that is 0, the default is the bound for an overhead line of `impedance`.
+  std::optional<double> unknown_charging_pu;
+  /// Magnitude of the susceptance of the shunt reactors on the element's side of the CT. They may be in or out.
+  std::optional<double> reactor_pu;
 };
 BOOST_DESCRIBE_STRUCT(TerminalConfig, (),
                       (id, name, kind, bus, remote_substations, charging_susceptance_pu, zero_sequence_susceptance_pu,
-                       ratio, phase_shift_degrees, removes_zero_sequence, impedance, has_source))
+                       ratio, phase_shift_degrees, removes_zero_sequence, impedance, has_source, ct_rating_a,
+                       ct_noise_a, unknown_charging_pu, reactor_pu))
 
 }  // namespace wabp

@@ -1,10 +1,13 @@
 #include "measurement/breaker_monitor.hpp"
 
+#include "core/phasor_math.hpp"
+
 namespace wabp {
 namespace {
 
-constexpr double kCurrentDetectorPu = 0.05;
 constexpr std::chrono::milliseconds kSettlingTime = 30ms;
+/// Longer than a zero crossing of a tick current's ripple.
+constexpr std::chrono::milliseconds kInterruptionTime = 3ms;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
@@ -20,24 +23,58 @@ void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time) {
   }
 }
 
-void BreakerMonitor::on_sample(Tick tick, bool is_closed, double current_pu, bool has_undervoltage) {
-  const bool has_reclosed = is_closed && !is_closed_;
-  is_closed_ = is_closed;
+void BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement, bool has_undervoltage) {
+  const bool has_reclosed = measurement.is_breaker_closed && !is_closed_;
+  is_closed_ = measurement.is_breaker_closed;
   if (has_reclosed) {
     steady_from_ = tick + kSettlingTime;
   }
   if (has_reclosed || tick > tripped_at_ + failure_timeout_ + kTripRetention) {
     window_start_.reset();
     timer_expiry_.reset();
+    has_failed_ = false;
   }
-  // Another fault can take the current from a breaker that is still closed, which only postpones the expiry.
-  if (timer_expiry_ && current_pu < kCurrentDetectorPu) {
-    timer_expiry_ = is_closed && (tick < *timer_expiry_ || has_undervoltage)
-                        ? std::optional(std::max(*timer_expiry_, tick + 1ms))
-                        : std::nullopt;
+  update_poles(tick, measurement);
+  // The current of an unmetered feeder is that of the other terminals, whatever its own breaker does.
+  update_timer(tick, measurement.is_metered && get_max_magnitude(measurement.current) > thresholds_pu_.detector,
+               has_undervoltage);
+}
+
+void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement) {
+  const double detector_norm = thresholds_pu_.detector * thresholds_pu_.detector;
+  for (std::size_t pole = 0; pole < open_poles_.size(); ++pole) {
+    const double norm = std::norm(measurement.current[pole]);
+    open_poles_[pole] = !is_closed_ || norm < thresholds_pu_.pickup * thresholds_pu_.pickup;
+    if (std::norm(measurement.tick_current[pole]) > detector_norm || measurement.tick_current == ThreePhase{}) {
+      last_current_ticks_[pole] = tick;
+    }
+    // The phasor takes a cycle to show an interruption, and the charging current ends with it.
+    if (norm < detector_norm || tick >= last_current_ticks_[pole] + kInterruptionTime) {
+      conducting_from_ = tick + kSettlingTime;
+    }
   }
 }
 
-bool BreakerMonitor::is_steadily_closed(Tick tick) const { return is_closed_ && tick >= steady_from_; }
+void BreakerMonitor::update_timer(Tick tick, bool has_current, bool has_undervoltage) {
+  has_failure_current_ = has_current && timer_expiry_ && tick >= *timer_expiry_;
+  has_failed_ |= has_failure_current_;
+  if (!timer_expiry_ || has_current) {
+    return;
+  }
+  // Another fault can take the current from a breaker that is still closed, which only postpones the expiry.
+  if (!is_closed_ || (tick >= *timer_expiry_ && !has_undervoltage)) {
+    timer_expiry_.reset();
+    has_failed_ = false;
+  } else if (!has_failed_) {
+    timer_expiry_ = std::max(*timer_expiry_, tick + 1ms);
+  }
+}
+
+ThreePhase BreakerMonitor::mask_open_poles(ThreePhase bus_voltage) const {
+  for (std::size_t pole = 0; pole < open_poles_.size(); ++pole) {
+    bus_voltage[pole] = open_poles_[pole] ? Phasor{} : bus_voltage[pole];
+  }
+  return bus_voltage;
+}
 
 }  // namespace wabp

@@ -140,7 +140,8 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     TerminalRecord& record = records[terminal.index];
     const ThreePhase& current = sample_.currents[position];
     if (!record.checkpoints.empty() &&
-        is_current_disturbed(subtract_phasors(current, newest.get_current(position)), get_max_magnitude(current))) {
+        terminal.monitor.is_current_disturbed(subtract_phasors(current, newest.get_current(position)),
+                                              get_max_magnitude(current))) {
       TerminalMonitor::mark_current_change(tick, record);
     }
     record.flags = flags;

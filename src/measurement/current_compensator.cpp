@@ -3,29 +3,37 @@
 #include <numbers>
 
 #include "core/phasor_math.hpp"
+#include "core/terminal_ratings.hpp"
 
 namespace wabp {
 namespace {
 
 /// A voltage divided by less can exceed the range of a record.
 constexpr double kMinImpedancePu = 0.001;
+/// Keeps a shunt at the end of its range below the dropout of the differential, and covers a reactor's DC offset.
+constexpr double kShuntRangeMargin = 1.2;
 
 }  // namespace
 
-CurrentCompensator::CurrentCompensator(const TerminalConfig& config) {
+CurrentCompensator::CurrentCompensator(const TerminalConfig& config, double base_kv) {
   const double shift = config.phase_shift_degrees * std::numbers::pi / 180;
   const double own = config.ratio * std::cos(shift);
   const double zero_sequence_gain = config.removes_zero_sequence ? 0 : config.ratio;
   current_coefficients_ = {own, (zero_sequence_gain - own) / 3, config.ratio * std::sin(shift) / std::numbers::sqrt3};
 
-  const double susceptance = config.charging_susceptance_pu / config.ratio;
+  const double half_charging = get_unknown_charging_pu(config, base_kv) / 2;
+  const double half_reactor = config.reactor_pu.value_or(0) / 2;
+  const double midpoint = half_charging - half_reactor;
+  const double susceptance = (config.charging_susceptance_pu + midpoint) / config.ratio;
   const double own_susceptance = susceptance * std::cos(shift);
   const double zero_sequence_susceptance =
-      config.removes_zero_sequence ? 0 : config.zero_sequence_susceptance_pu / config.ratio;
+      config.removes_zero_sequence ? 0 : (config.zero_sequence_susceptance_pu + midpoint) / config.ratio;
   susceptances_ = {own_susceptance, (zero_sequence_susceptance - own_susceptance) / 3,
                    susceptance * std::sin(shift) / std::numbers::sqrt3};
   current_gain_ = compute_gain(current_coefficients_);
-  voltage_gain_ = compute_gain(susceptances_);
+  // A reactor cancels the charging current, but not its tolerance.
+  voltage_gain_ = std::max(compute_gain(susceptances_), std::abs(config.charging_susceptance_pu) / config.ratio);
+  shunt_uncertainty_ = kShuntRangeMargin * (half_charging + half_reactor) / config.ratio;
 
   voltage_coefficients_ = {std::cos(shift) / config.ratio, -std::cos(shift) / config.ratio / 3,
                            std::sin(shift) / config.ratio / std::numbers::sqrt3};
@@ -36,6 +44,10 @@ CurrentCompensator::CurrentCompensator(const TerminalConfig& config) {
     admittance_ = 1.0 / positive;
     zero_sequence_admittance_ = config.removes_zero_sequence ? 0 : 1 / config.ratio / zero;
   }
+}
+
+double CurrentCompensator::get_shunt_error_bound(double voltage_error_pu) const {
+  return voltage_gain_ * voltage_error_pu + shunt_uncertainty_ * kMaxVoltagePu;
 }
 
 double CurrentCompensator::compute_gain(const Coefficients& coefficients) {

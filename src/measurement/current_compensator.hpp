@@ -5,19 +5,29 @@
 
 namespace wabp {
 
+/// The highest voltage of an energized element, as at the open end of a long line.
+inline constexpr double kMaxVoltagePu = 1.15;
+
 /// Refers a terminal's current to its element's series branch, so that a healthy element's currents sum to zero.
 class CurrentCompensator {
  public:
-  explicit CurrentCompensator(const TerminalConfig& config);
+  /// `base_kv` is that of the terminal's bus.
+  CurrentCompensator(const TerminalConfig& config, double base_kv);
 
+  /// A shunt that is known only as a range, such as a reactor that may be in or out, is compensated at its midpoint.
   ThreePhase compensate_current(const ThreePhase& current, const ThreePhase& voltage) const;
 
   /// Returns the voltage on the series branch divided by its impedance; nothing if that is not configured or too small.
   std::optional<ThreePhase> divide_by_impedance(const ThreePhase& voltage) const;
 
-  /// Return the largest error of the result for an error of 1 pu in the current, and in the voltage.
+  /// Returns the largest error of the result for an error of 1 pu in the current.
   double get_current_gain() const { return current_gain_; }
-  double get_voltage_gain() const { return voltage_gain_; }
+  /// Returns the largest current that this terminal's share of the element's shunts draws for each pu of voltage:
+  /// charging, unknown charging and reactors.
+  double get_max_shunt_gain() const { return voltage_gain_ + shunt_uncertainty_; }
+  /// Returns the largest shunt current that remains in the result if each phase of the element is within
+  /// `voltage_error_pu` of the voltage that was compensated.
+  double get_shunt_error_bound(double voltage_error_pu) const;
 
  private:
   /// Each phase of the result is `own * x[phase] + common * sum(x) + cross * (x[phase + 1] - x[phase + 2])`.
@@ -38,6 +48,8 @@ class CurrentCompensator {
   Phasor zero_sequence_admittance_;
   double current_gain_;
   double voltage_gain_;
+  /// How far the true susceptance may be from the compensated one.
+  double shunt_uncertainty_;
 };
 
 }  // namespace wabp

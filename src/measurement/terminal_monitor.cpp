@@ -6,7 +6,6 @@
 namespace wabp {
 namespace {
 
-constexpr double kCurrentPickupPu = 0.05;
 constexpr double kCurrentPickupRatio = 0.03;
 
 /// A failed CT's error equals the bus mismatch, apart from the ratio errors of the healthy CTs.
@@ -14,7 +13,6 @@ constexpr double kMismatchMargin = 1.25;
 constexpr double kHealthyCtErrorRatio = 0.02;
 /// Inrush has a second harmonic of at least 15% of its fundamental.
 constexpr double kInrushToSecondHarmonicRatio = 1 / 0.15;
-constexpr double kMaxVoltagePu = 1.15;
 constexpr double kUnboundedCurrentPu = 2000;
 
 constexpr double kDecayNoisePu = 0.011;
@@ -30,25 +28,9 @@ constexpr double kLoadSlewRatio = 0.001;
 /// While the terminal is undisturbed and its voltage normal, as after the outage of a neighboring line.
 constexpr double kSteadyLoadSlewRatio = 0.02;
 
-bool is_forward_inception(const ThreePhase& current_step, const BusConditions& bus) {
-  return get_max_magnitude(current_step) > kCurrentPickupPu &&
-         has_voltage_fallen(bus.sample.voltage, bus.voltage_step) &&
+bool is_forward_inception(const ThreePhase& current_step, double pickup_pu, const BusConditions& bus) {
+  return get_max_magnitude(current_step) > pickup_pu && has_voltage_fallen(bus.sample.voltage, bus.voltage_step) &&
          is_reverse_change(bus.voltage_step, scale_phasors(current_step, -1), kMinReverseVoltageStepPu);
-}
-
-Direction compute_direction(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                            double current_pu, const BusConditions& bus) {
-  if (!measurement.is_breaker_closed && current_pu < kCurrentPickupPu) {
-    return Direction::open;
-  }
-  if (!is_current_disturbed(superimposed_current, current_pu)) {
-    return bus.is_voltage_disturbed ? Direction::weak_infeed : Direction::none;
-  }
-  if (bus.has_failed_vt || bus.has_failed_ct) {
-    return Direction::unpolarized;
-  }
-  return is_reverse_change(bus.superimposed_voltage, superimposed_current, kMinReverseVoltagePu) ? Direction::reverse
-                                                                                                 : Direction::forward;
 }
 
 /// An open CT's reading leaves the phasor filter at least as fast as a fault can lower the voltage.
@@ -62,10 +44,10 @@ PhaseSet find_conducting_phases(const ThreePhase& current, const ThreePhase& ear
 }
 
 /// A short dead time may hold no checkpoint, so those of the cleared fault must let the reclose start a window.
-void discard_cleared_fault(TerminalRecord& record) {
+void discard_cleared_fault(double pickup_pu, TerminalRecord& record) {
   for (Checkpoint& checkpoint : record.checkpoints) {
     if (std::ranges::any_of(checkpoint.currents.mantissas, [&](int mantissa) {
-          return std::ldexp(std::abs(mantissa), checkpoint.currents.exponent) > kCurrentPickupPu * kCurrentUnitsPerPu;
+          return std::ldexp(std::abs(mantissa), checkpoint.currents.exponent) > pickup_pu * kCurrentUnitsPerPu;
         })) {
       checkpoint.currents = encode_currents<std::int8_t>({}, {.charging_bound_pu = kUnboundedCurrentPu});
       checkpoint.set_condition(CheckpointCondition::inconclusive);
@@ -81,13 +63,10 @@ bool is_element_zone(const ZoneConfig& zone, TerminalId terminal) {
 
 }  // namespace
 
-bool is_current_disturbed(const ThreePhase& change, double current_pu) {
-  return get_max_magnitude(change) > kCurrentPickupPu + kCurrentPickupRatio * current_pu;
-}
-
 TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal)
-    : compensator_(terminal),
-      breaker_(config.measurement.breaker_failure_timeout),
+    : thresholds_pu_(derive_thresholds_pu(terminal, get_base_kv(config, terminal))),
+      compensator_(terminal, get_base_kv(config, terminal)),
+      breaker_(config.measurement.breaker_failure_timeout, thresholds_pu_),
       is_transformer_(terminal.kind == TerminalKind::transformer),
       impedance_share_(
           std::min(std::lround(terminal.impedance.value_or(BranchImpedance{}).share * kImpedanceShareUnits),
@@ -103,6 +82,26 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
 
 void TerminalMonitor::on_trip(const Window& window, Timestamp time) {
   breaker_.on_trip(window.zone == element_zone_ ? std::optional(window.start) : std::nullopt, time);
+}
+
+bool TerminalMonitor::is_current_disturbed(const ThreePhase& change, double current_pu) const {
+  return get_max_magnitude(change) > thresholds_pu_.pickup + kCurrentPickupRatio * current_pu;
+}
+
+Direction TerminalMonitor::compute_direction(const TerminalMeasurement& measurement,
+                                             const ThreePhase& superimposed_current, double current_pu,
+                                             const BusConditions& bus) const {
+  if (!measurement.is_breaker_closed && current_pu < thresholds_pu_.pickup) {
+    return Direction::open;
+  }
+  if (!is_current_disturbed(superimposed_current, current_pu)) {
+    return bus.is_voltage_disturbed ? Direction::weak_infeed : Direction::none;
+  }
+  if (bus.has_failed_vt || bus.has_failed_ct) {
+    return Direction::unpolarized;
+  }
+  return is_reverse_change(bus.superimposed_voltage, superimposed_current, kMinReverseVoltagePu) ? Direction::reverse
+                                                                                                 : Direction::forward;
 }
 
 void TerminalMonitor::mark_current_change(Tick tick, TerminalRecord& record) {
@@ -123,16 +122,16 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
                                     TerminalRecord& record) {
   const double current_pu = get_max_magnitude(measurement.current);
   if (breaker_.is_open_after_trip() && measurement.is_breaker_closed) {
-    discard_cleared_fault(record);
+    discard_cleared_fault(thresholds_pu_.pickup, record);
   }
-  breaker_.on_sample(bus.sample.tick, measurement.is_breaker_closed, current_pu,
-                     bus.lowest_voltage_pu < kMinLoadVoltagePu);
+  breaker_.on_sample(bus.sample.tick, measurement, bus.lowest_voltage_pu < kMinLoadVoltagePu);
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
   // The superimposed quantities are wrong while an earlier fault is in their reference. One tick's changes are not.
   const ThreePhase current_step = subtract_phasors(measurement.current, previous_current_);
   inceptions_.on_step(bus.sample, {bus.voltage_step, current_step}, measurement.second_harmonic_pu,
                       is_disturbed(record.direction) ? direction_since_ : bus.sample.tick);
-  const bool is_forward = inceptions_.has_forward_inception() || is_forward_inception(current_step, bus);
+  const bool is_forward =
+      inceptions_.has_forward_inception() || is_forward_inception(current_step, thresholds_pu_.pickup, bus);
   const Direction corrected_direction = direction == Direction::reverse && is_forward ? Direction::forward : direction;
   update_since(bus.sample.tick, corrected_direction, record);
   record.direction = corrected_direction;
@@ -263,7 +262,7 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
       tick >= direction_since_ + max_pickup_duration) {
     direction_since_ = tick;
   }
-  const std::optional<Tick> failure_start = breaker_.get_failure_start(tick);
+  const std::optional<Tick> failure_start = breaker_.get_failure_start();
   const std::optional<Tick> window_start = breaker_.get_window_start();
   record.set_flag(TerminalFlag::breaker_failed, failure_start.has_value());
   record.set_flag(TerminalFlag::tripped, window_start.has_value());
@@ -273,19 +272,19 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
 void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
                                       std::uint8_t overcurrent_phases, TerminalRecord& record) {
   const BusSample& sample = bus.sample;
-  const ThreePhase current = compensator_.compensate_current(
-      measurement.current, measurement.is_breaker_closed ? sample.voltage : ThreePhase{});
-  // The bus VT does not measure the element behind an open breaker, and a low reading may be a blown fuse.
+  const ThreePhase current =
+      compensator_.compensate_current(measurement.current, breaker_.mask_open_poles(sample.voltage));
+  // The bus VT does not measure the element behind an open pole, and a low reading may be a blown fuse.
   const double voltage_error_pu =
-      std::max(kMaxVoltagePu - (breaker_.is_steadily_closed(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
+      std::max(kMaxVoltagePu - (breaker_.is_steadily_conducting(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
   // A clock error of up to one tick shifts the current by at most its change in one tick.
   const double timing_error_pu = get_max_magnitude(subtract_phasors(measurement.current, previous_current_));
   previous_current_ = measurement.current;
   const double current_error_pu = timing_error_pu + kMismatchMargin * bus.ct_error_pu +
                                   kHealthyCtErrorRatio * sample.restraint_pu +
                                   (is_transformer_ ? kInrushToSecondHarmonicRatio * measurement.second_harmonic_pu : 0);
-  CurrentUncertainty uncertainty{compensator_.get_current_gain() * current_error_pu,
-                                 compensator_.get_voltage_gain() * voltage_error_pu, overcurrent_phases};
+  CurrentUncertainty uncertainty{compensator_.get_current_gain() * std::max(current_error_pu, thresholds_pu_.noise),
+                                 compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
   record.currents = encode_currents<std::int16_t>(bus.is_faulted ? measurement.current : current, uncertainty);
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
     // No branch trips while its bus is faulted, so this checkpoint must let a window start after the bus has cleared.

@@ -29,9 +29,6 @@ struct BusConditions {
   bool may_saturation_cancel = false;
 };
 
-/// Returns whether `change` exceeds the noise and the load variation of a current of `current_pu`.
-bool is_current_disturbed(const ThreePhase& change, double current_pu);
-
 /// Maintains the direction, currents, breaker state and checkpoints in one terminal's record.
 class TerminalMonitor {
  public:
@@ -39,6 +36,8 @@ class TerminalMonitor {
 
   void on_trip(const Window& window, Timestamp time);
 
+  /// Returns whether `change` exceeds the noise and the load variation of a current of `current_pu`.
+  bool is_current_disturbed(const ThreePhase& change, double current_pu) const;
   /// Notes the first change of the current after the newest checkpoint.
   static void mark_current_change(Tick tick, TerminalRecord& record);
   /// Appends `count` checkpoints of bad quality, discarding the oldest.
@@ -52,6 +51,8 @@ class TerminalMonitor {
   std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
 
  private:
+  Direction compute_direction(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
+                              double current_pu, const BusConditions& bus) const;
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
   PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
   PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
@@ -62,6 +63,7 @@ class TerminalMonitor {
                        std::uint8_t overcurrent_phases, TerminalRecord& record);
   void update_voltages(const BusConditions& bus, std::uint8_t ct_evidence, TerminalRecord& record) const;
 
+  CurrentThresholds thresholds_pu_;
   CurrentCompensator compensator_;
   BreakerMonitor breaker_;
   InceptionTracker inceptions_;

@@ -1,29 +1,84 @@
 #include "measurement/breaker_monitor.hpp"
 
 #include <gtest/gtest.h>
+#include <set>
+
+#include "protection/line_model.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr Tick kTripTick{1'000'000ms};
 
-TEST(BreakerMonitor, ReportsAFailureWhenCurrentReturnsAfterTheTimeout) {
-  BreakerMonitor monitor(120ms);
-  monitor.on_trip(kTripTick, kTripTick);
-  for (Tick tick = kTripTick; tick < kTripTick + 160ms; tick += 1ms) {
-    monitor.on_sample(tick, true, tick < kTripTick + 110ms ? 2.0 : 0.0, true);
-    ASSERT_FALSE(monitor.get_failure_start(tick));
+class BreakerMonitorTest : public testing::Test {
+ protected:
+  static TerminalMeasurement make_measurement(double current_pu) {
+    return {{.current = make_balanced(current_pu), .tick_current = make_balanced(current_pu)}};
   }
-  monitor.on_sample(kTripTick + 160ms, true, 2.0, true);
-  EXPECT_EQ(monitor.get_failure_start(kTripTick + 160ms), kTripTick + 160ms);
+
+  /// Returns the distinct failure starts of the next `duration`.
+  std::set<Tick> advance_time(std::chrono::milliseconds duration, const TerminalMeasurement& measurement,
+                              bool has_undervoltage = true) {
+    std::set<Tick> starts;
+    for (const Tick end_tick = tick + duration; tick < end_tick; tick += 1ms) {
+      monitor.on_sample(tick, measurement, has_undervoltage);
+      if (const std::optional<Tick> start = monitor.get_failure_start()) {
+        starts.insert(*start);
+      }
+    }
+    return starts;
+  }
+
+  BreakerMonitor monitor{120ms, {.pickup = 0.05, .detector = 0.1}};
+  Tick tick = kTripTick;
+};
+
+TEST_F(BreakerMonitorTest, ReportsAFailureWhenCurrentReturnsAfterTheTimeout) {
+  monitor.on_trip(kTripTick, kTripTick);
+  EXPECT_TRUE(advance_time(110ms, make_measurement(2)).empty());
+  EXPECT_TRUE(advance_time(50ms, make_measurement(0)).empty());
+  EXPECT_EQ(advance_time(1ms, make_measurement(2)), std::set{kTripTick + 160ms});
 }
 
-TEST(BreakerMonitor, IgnoresARecloseThatAWrongPositionInputHides) {
-  BreakerMonitor monitor(120ms);
+TEST_F(BreakerMonitorTest, IgnoresARecloseThatAWrongPositionInputHides) {
   monitor.on_trip(kTripTick, kTripTick);
-  monitor.on_sample(kTripTick + 120ms, true, 0, false);
-  monitor.on_sample(kTripTick + 350ms, true, 0.5, false);
-  EXPECT_FALSE(monitor.get_failure_start(kTripTick + 350ms));
+  advance_time(350ms, make_measurement(0), false);
+  EXPECT_TRUE(advance_time(1ms, make_measurement(0.5), false).empty());
+}
+
+TEST_F(BreakerMonitorTest, IntermittentCurrentGivesOneFailure) {
+  monitor.on_trip(kTripTick, kTripTick);
+  EXPECT_EQ(advance_time(125ms, make_measurement(0.11)), std::set{kTripTick + 120ms});
+  for (int repetition = 0; repetition < 20; ++repetition) {
+    EXPECT_TRUE(advance_time(3ms, make_measurement(0.09)).empty());
+    EXPECT_EQ(advance_time(3ms, make_measurement(0.11)), std::set{kTripTick + 120ms});
+  }
+}
+
+TEST_F(BreakerMonitorTest, BalanceOfAnUnmeteredFeederIsNoFailure) {
+  TerminalMeasurement measurement = make_measurement(20);
+  measurement.is_metered = false;
+  monitor.on_trip(std::nullopt, kTripTick);
+  EXPECT_TRUE(advance_time(300ms, measurement).empty());
+}
+
+TEST_F(BreakerMonitorTest, InfersAnOpenPoleFromItsCurrent) {
+  TerminalMeasurement measurement = make_measurement(1);
+  advance_time(50ms, measurement);
+  EXPECT_TRUE(monitor.is_steadily_conducting(tick));
+
+  measurement.tick_current[1] = 0.01;
+  advance_time(3ms, measurement);
+  EXPECT_FALSE(monitor.is_steadily_conducting(tick));
+  measurement.current[1] = 0.01;
+  advance_time(50ms, measurement);
+  EXPECT_EQ(monitor.mask_open_poles({1, 2, 3}), (ThreePhase{1, 0, 3}));
+
+  advance_time(20ms, make_measurement(1));
+  EXPECT_EQ(monitor.mask_open_poles({1, 2, 3}), (ThreePhase{1, 2, 3}));
+  EXPECT_FALSE(monitor.is_steadily_conducting(tick));
+  advance_time(20ms, make_measurement(1));
+  EXPECT_TRUE(monitor.is_steadily_conducting(tick));
 }
 
 }  // namespace

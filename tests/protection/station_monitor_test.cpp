@@ -13,7 +13,7 @@ constexpr Phasor kSourceImpedance{0, 0.005};
 Measurement make_load_measurement(Phasor current) {
   return {kStartTick,
           {{make_balanced(1.0 - kSourceImpedance * current), true}},
-          {{make_balanced(current), true, true}, {make_balanced(-current), true, true}}};
+          {{{make_balanced(current), true}}, {{make_balanced(-current), true}}}};
 }
 
 /// Returns the line terminal's last record.
@@ -121,7 +121,7 @@ TEST(StationMonitorTest, OpenEndedLongLineIsHealthyUntilAFaultTripsIt) {
 }
 
 TEST(CurrentCompensatorTest, ShiftsTheSequencesInOppositeDirectionsAndRemovesZeroSequence) {
-  const CurrentCompensator compensator({.ratio = 1.05, .phase_shift_degrees = 30, .removes_zero_sequence = true});
+  const CurrentCompensator compensator({.ratio = 1.05, .phase_shift_degrees = 30, .removes_zero_sequence = true}, 230);
   const Phasor factor = std::polar(1.05, -std::numbers::pi / 6);
   const ThreePhase positive = make_balanced({1, 2});
   const ThreePhase negative{positive[0], positive[2], positive[1]};
@@ -133,7 +133,7 @@ TEST(CurrentCompensatorTest, ShiftsTheSequencesInOppositeDirectionsAndRemovesZer
 }
 
 TEST(CurrentCompensatorTest, RemovesChargingCurrentOfEachSequence) {
-  const CurrentCompensator compensator({.charging_susceptance_pu = 0.5, .zero_sequence_susceptance_pu = 0.3});
+  const CurrentCompensator compensator({.charging_susceptance_pu = 0.5, .zero_sequence_susceptance_pu = 0.3}, 230);
   const Phasor zero_sequence_current{0, 0.3};
   EXPECT_LT(get_max_magnitude(compensator.compensate_current(make_balanced({0, 0.5}), make_balanced(1))), 1e-12);
   EXPECT_LT(
