@@ -1,5 +1,6 @@
 #include "admin/area_summary.hpp"
 
+#include "admin/core_status.hpp"
 #include "admin/status_json.hpp"
 #include "history/text_formats.hpp"
 
@@ -114,6 +115,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
   Statuses statuses;
   std::partition_copy(masters.begin(), masters.end(), std::back_inserter(summary["errors"]),
                       std::back_inserter(statuses), [](const OrderedJson& master) { return master.contains("error"); });
+  merge_core_status(statuses, summary);
   if (statuses.empty()) {
     return summary;
   }

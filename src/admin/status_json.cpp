@@ -1,5 +1,6 @@
 #include "admin/status_json.hpp"
 
+#include "admin/core_status.hpp"
 #include "control/order_table.hpp"
 #include "history/audit_trail.hpp"
 #include "history/text_formats.hpp"
@@ -116,6 +117,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
   for (const UnprotectedZone& unprotected : find_unprotected_zones(catalog.get_master(), status)) {
     json["unprotected_zones"].push_back(describe_unprotected_zone(catalog, unprotected));
   }
+  add_core_status(catalog, status, json);
   return json;
 }
 

@@ -4,6 +4,7 @@
 
 #include "authority/master_authority.hpp"
 #include "core/alarm.hpp"
+#include "core/core_report.hpp"
 #include "decision/decision_engine.hpp"
 #include "replication/log_service.hpp"
 #include "wire/traffic_counters.hpp"
@@ -17,6 +18,7 @@ struct SubstationLinkStatus {
   bool has_config_mismatch = false;
   /// The alarms that the substation last reported.
   AlarmSet alarms;
+  CoreReport cores;
   std::optional<Duration> path_delay;
   /// The substation has applied every block and shadow order that concerns it.
   bool has_current_orders = false;

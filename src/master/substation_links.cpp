@@ -87,6 +87,7 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
         std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime + timing_.command_deadline;
   }
   link.alarms = heartbeat.alarms;
+  link.cores = heartbeat.cores;
   if (link.alarms.contains(Alarm::clock_fault)) {
     link.has_reported_clock_fault = true;
     link.pending_coverage_notice_count = kNoticeCount;
@@ -182,6 +183,7 @@ void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, T
                        .is_reachable = std::chrono::abs(now - link.last_tick) < kReachabilityTimeout,
                        .has_config_mismatch = link.has_config_mismatch,
                        .alarms = link.alarms,
+                       .cores = link.cores,
                        .path_delay = clock_monitor_.get_inbound_delay(index)};
   }
 }

@@ -67,6 +67,7 @@ class SubstationLinks {
     Timestamp no_refusal_from;
     Timestamp no_refusal_until;
     AlarmSet alarms;
+    CoreReport cores;
     bool has_config_mismatch = false;
     /// A substation distrusts its clock from its start until it hears a master.
     bool has_reported_clock_fault = false;

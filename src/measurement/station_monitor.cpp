@@ -9,6 +9,13 @@ namespace {
 /// A bus fault that wabp refuses can look like a failed CT until local relays have cleared it.
 constexpr Duration kInstrumentAlarmDelay = 600ms;
 
+std::optional<std::size_t> find_invalid_core(const TerminalMeasurement& terminal) {
+  if (!terminal.is_valid) {
+    return 0;
+  }
+  return terminal.second_core && !terminal.second_core->is_valid ? std::optional<std::size_t>(1) : std::nullopt;
+}
+
 }  // namespace
 
 StationMonitor::StationMonitor(const SubstationConfig& config) {
@@ -18,6 +25,7 @@ StationMonitor::StationMonitor(const SubstationConfig& config) {
   for (const TerminalConfig& terminal : config.terminals) {
     records_.push_back({.terminal = terminal.id});
   }
+  failed_cores_.resize(records_.size());
   initial_buses_ = buses_;
   reset_state();
 }
@@ -35,6 +43,7 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
   for (BusMonitor& bus : buses_) {
     bus.update_records(measurement, is_clock_good, records_);
   }
+  std::ranges::transform(measurement.terminals, failed_cores_.begin(), find_invalid_core);
   last_tick_ = measurement.tick;
   if (!has_bad_quality()) {
     last_good_tick_ = last_tick_;

@@ -31,11 +31,16 @@ class StationMonitor {
   bool has_bad_quality() const;
   /// Like has_bad_quality(), but ignores a suspected instrument failure until it has outlasted any fault.
   bool has_measurement_alarm() const;
+  /// Returns 0 or 1 if that core of the terminal's CT has failed.
+  std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const {
+    return failed_cores_[terminal_index];
+  }
 
  private:
   std::vector<BusMonitor> buses_;
   std::vector<BusMonitor> initial_buses_;
   std::vector<TerminalRecord> records_;
+  std::vector<std::optional<std::size_t>> failed_cores_;
   Tick last_tick_;
   Tick last_good_tick_;
 };

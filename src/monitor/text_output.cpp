@@ -103,7 +103,8 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
       witnesses.push_back(format_cell(witness["name"]) + (witness["reachable"] ? "" : " (unreachable)"));
     }
     const std::size_t unprotected_count = area["unprotected_zones"].size();
-    has_omitted_rows |= std::max(unprotected_count, area["unreachable_substations"].size()) > row_limit;
+    has_omitted_rows |= std::max({unprotected_count, area["unreachable_substations"].size(),
+                                  area["failed_cores"].size(), area["single_core_terminals"].size()}) > row_limit;
     rows.push_back(
         {{"area", area["area"]},
          {"state", area["state"]},
@@ -119,6 +120,8 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
          format_section("Orders in force", collect_rows(areas, "active_orders")) +
          format_section("Unreachable substations", collect_rows(areas, "unreachable_substations", row_limit)) +
          format_section("Unprotected zones", collect_rows(areas, "unprotected_zones", row_limit)) +
+         format_section("Failed CT cores", collect_rows(areas, "failed_cores", row_limit)) +
+         format_section("Terminals with one CT core", collect_rows(areas, "single_core_terminals", row_limit)) +
          (has_omitted_rows ? fmt::format("Lists show {} rows for each area; --all shows every row.\n", row_limit) : "");
 }
 

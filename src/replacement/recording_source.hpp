@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/config.hpp"
 #include "core/equipment_ports.hpp"
+#include "substation/packed_measurement.hpp"
 
 namespace wabp {
 
@@ -9,7 +9,8 @@ namespace wabp {
 /// them.
 class RecordingSource final : public MeasurementSource {
  public:
-  static constexpr std::size_t kTickCount = 400;
+  /// The longest latch of the fault rule, 400 ms, and the reference cycles before it.
+  static constexpr std::size_t kTickCount = 450;
 
   RecordingSource(MeasurementSource& source, const SubstationConfig& config);
 
@@ -21,27 +22,15 @@ class RecordingSource final : public MeasurementSource {
   void rewind_to(Tick tick);
 
   /// Oldest first.
-  std::vector<Measurement> copy_measurements() const;
+  std::vector<PackedMeasurement> copy_measurements() const;
 
  private:
-  /// One bus or terminal at one tick.
-  struct Reading {
-    std::array<std::complex<float>, 3> phasors;
-    float second_harmonic_pu = 0;
-    bool is_breaker_closed = true;
-    bool is_valid = false;
-    std::array<std::complex<float>, 3> tick_current{};
-  };
-
-  std::size_t get_channel_count() const { return repeated_.buses.size() + repeated_.terminals.size(); }
-  void store_measurement(const Measurement& measurement);
-  /// `number` counts the recorded measurements from 0. `measurement` must have the substation's layout.
-  void load_measurement(std::size_t number, Measurement& measurement) const;
+  /// `age` is 1 for the latest.
+  const PackedMeasurement& get_recorded(std::size_t age) const { return recorded_[(count_ - age) % kTickCount]; }
 
   MeasurementSource& source_;
   Measurement repeated_;
-  std::array<Tick, kTickCount> ticks_;
-  std::vector<Reading> readings_;
+  std::array<PackedMeasurement, kTickCount> recorded_;
   std::size_t count_ = 0;
   std::size_t repeat_count_ = 0;
 };

@@ -5,9 +5,7 @@
 namespace wabp {
 namespace {
 
-constexpr std::uint8_t kSnapshotVersion = 1;
-/// The fields that release 0.1.0 sends.
-constexpr std::size_t kRequiredFieldCount = 6;
+constexpr std::uint8_t kSnapshotVersion = 2;
 
 }  // namespace
 
@@ -24,13 +22,8 @@ std::optional<SubstationSnapshot> decode_snapshot(ByteSpan bytes) {
   if (decoder.read_value<std::uint8_t>() != kSnapshotVersion) {
     return std::nullopt;
   }
-  SubstationSnapshot snapshot;
-  boost::pfr::for_each_field(snapshot, [&](auto& field, std::size_t index) {
-    if (index < kRequiredFieldCount || !decoder.is_at_end()) {
-      decoder.read(field);
-    }
-  });
-  return decoder.is_valid() ? std::optional(std::move(snapshot)) : std::nullopt;
+  auto snapshot = decoder.read_value<SubstationSnapshot>();
+  return decoder.is_valid() && decoder.is_at_end() ? std::optional(std::move(snapshot)) : std::nullopt;
 }
 
 }  // namespace wabp

@@ -9,7 +9,6 @@ namespace wabp {
 
 std::vector<std::uint8_t> encode_snapshot(const SubstationSnapshot& snapshot);
 
-/// Fields that an older program did not send keep their defaults, and those that a newer one appended are ignored.
 /// Returns nullopt for another format version and for malformed bytes.
 std::optional<SubstationSnapshot> decode_snapshot(ByteSpan bytes);
 

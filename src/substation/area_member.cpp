@@ -78,7 +78,8 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal(now));
   const SubstationHeartbeat heartbeat{.alarms = alarms,
                                       .zone_digests = compute_zone_digests(zones_),
-                                      .order_digest = order_receiver_.get_orders().get_digest(station_.config.id)};
+                                      .order_digest = order_receiver_.get_orders().get_digest(station_.config.id),
+                                      .cores = station_.core_reporter.make_report(area_index_, station_.monitor)};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     heartbeats[get_master_index(area_, master)].inbound_delay =

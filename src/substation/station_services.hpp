@@ -3,6 +3,7 @@
 #include "core/equipment_ports.hpp"
 #include "measurement/station_monitor.hpp"
 #include "replication/log_service.hpp"
+#include "substation/core_reporter.hpp"
 #include "substation/record_history.hpp"
 #include "timing/clock_monitor.hpp"
 #include "wire/authenticator.hpp"
@@ -19,6 +20,7 @@ struct StationServices {
   TagAuthenticator authenticator;
   ClockMonitor clock_monitor;
   StationMonitor monitor;
+  CoreReporter core_reporter;
   RecordHistory history;
 };
 

@@ -1,6 +1,5 @@
 #include "substation/substation.hpp"
 
-#include "core/phasor_math.hpp"
 #include "replication/log_alarms.hpp"
 
 namespace wabp {
@@ -18,25 +17,6 @@ auto collect_ids(const std::vector<Config>& configs) {
   return ids;
 }
 
-/// Skips a fault at the start of `measurements`, because a monitor takes its first measurement for the load.
-std::span<const Measurement> skip_initial_fault(std::span<const Measurement> measurements) {
-  constexpr double kMinVoltageRatio = 0.99;
-  const auto sum_voltages = [](const Measurement& measurement) {
-    double sum_pu = 0;
-    for (const BusMeasurement& bus : measurement.buses) {
-      sum_pu += get_min_magnitude(bus.voltage);
-    }
-    return sum_pu;
-  };
-  double highest_pu = 0;
-  for (const Measurement& measurement : measurements.first(measurements.size() / 2)) {
-    highest_pu = std::max(highest_pu, sum_voltages(measurement));
-  }
-  return {std::ranges::find_if(
-              measurements, [&](double sum_pu) { return sum_pu >= kMinVoltageRatio * highest_pu; }, sum_voltages),
-          measurements.end()};
-}
-
 }  // namespace
 
 Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
@@ -48,6 +28,7 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
                .authenticator = TagAuthenticator(config.id, keys),
                .clock_monitor = ClockMonitor(config.areas.front(), 2 * config.areas.size(), start),
                .monitor = StationMonitor(config),
+               .core_reporter = CoreReporter(config),
                .history = RecordHistory(config.terminals.size())},
       transport_(transport),
       measurement_source_(measurement_source),
@@ -157,6 +138,14 @@ void Substation::log_epoch(const ClockReading& clock) {
   station_.log.append_entry(EpochEntry{station_.config.id, member.get_area().id, member.get_current_epoch(), now_});
 }
 
+std::span<const TerminalRecord> Substation::monitor_measurement(const Measurement& measurement, bool is_clock_good) {
+  if (station_.core_reporter.update_core_counts(measurement)) {
+    station_.monitor.reset_state();
+  }
+  last_recorded_tick_ = measurement.tick;
+  return station_.monitor.process_measurement(measurement, is_clock_good);
+}
+
 void Substation::process_measurement(const Measurement& measurement) {
   last_read_tick_ = measurement.tick;
   // A tick never repeats, except after a clock so far ahead that every master dropped its frames as stale.
@@ -167,8 +156,7 @@ void Substation::process_measurement(const Measurement& measurement) {
   } else if (regression >= Duration{}) {
     return;
   }
-  last_recorded_tick_ = measurement.tick;
-  const auto records = station_.monitor.process_measurement(measurement, station_.clock_monitor.is_good());
+  const auto records = monitor_measurement(measurement, station_.clock_monitor.is_good());
   station_.history.store_records(measurement.tick, records);
   const Urgency urgency = urgency_detector_.detect_urgency(measurement, records);
   for (const auto& member : members_) {
@@ -205,7 +193,7 @@ bool Substation::is_replaceable() const {
   });
 }
 
-SubstationSnapshot Substation::make_snapshot(std::vector<Measurement> measurements) const {
+SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> measurements) const {
   SubstationSnapshot snapshot{.is_clock_good = station_.clock_monitor.is_good(),
                               .buses = collect_ids(station_.config.buses),
                               .terminals = collect_ids(station_.config.terminals),
@@ -233,10 +221,12 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
       snapshot.terminals != collect_ids(station_.config.terminals)) {
     return;
   }
-  for (const Measurement& measurement : skip_initial_fault(snapshot.measurements)) {
+  Measurement measurement = make_empty_measurement(station_.config);
+  for (const PackedMeasurement& packed : skip_initial_fault(snapshot.measurements, station_.config)) {
     // These records may differ from those that the predecessor sent, so they are not kept as evidence.
-    station_.monitor.process_measurement(measurement, snapshot.is_clock_good);
-    last_recorded_tick_ = measurement.tick;
+    if (unpack_measurement(packed, measurement)) {
+      monitor_measurement(measurement, snapshot.is_clock_good);
+    }
   }
   for (const auto& [tick, records] : snapshot.records) {
     if (records.size() == snapshot.terminals.size()) {
@@ -250,6 +240,7 @@ void Substation::fill_status(SubstationStatus& status) const {
   status.alarms = get_log_alarms(status.log);
   status.alarms.raise_if(Alarm::clock_fault, !station_.clock_monitor.is_good());
   status.alarms.raise_if(Alarm::bad_measurement, station_.monitor.has_measurement_alarm() ||
+                                                     station_.core_reporter.has_failed_core(station_.monitor) ||
                                                      measurement_source_.has_failed_input(now_) ||
                                                      now_ - last_recorded_tick_ > kHeartbeatInterval);
   status.alarms.raise_if(Alarm::datagrams_rejected,

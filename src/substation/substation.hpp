@@ -26,7 +26,7 @@ class Substation final : public Node {
   /// False while a window may be open or a breaker-failure timer may run; a snapshot holds neither.
   bool is_replaceable() const;
   /// `measurements` are the latest that the substation has read.
-  SubstationSnapshot make_snapshot(std::vector<Measurement> measurements) const;
+  SubstationSnapshot make_snapshot(std::vector<PackedMeasurement> measurements) const;
   /// Call before the first event.
   void restore_snapshot(const SubstationSnapshot& snapshot);
 
@@ -39,6 +39,7 @@ class Substation final : public Node {
   bool relay_datagram(NodeId master, const AreaConfig& area, ByteSpan datagram);
   /// Logs an EpochEntry at the start, with the first epoch and then hourly. It bounds the RestartGap of a successor.
   void log_epoch(const ClockReading& clock);
+  std::span<const TerminalRecord> monitor_measurement(const Measurement& measurement, bool is_clock_good);
   void process_measurement(const Measurement& measurement);
 
   StationServices station_;

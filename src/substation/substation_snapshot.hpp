@@ -2,13 +2,13 @@
 
 #include <vector>
 
-#include "core/measurement.hpp"
 #include "core/operator_order.hpp"
 #include "core/terminal_record.hpp"
+#include "substation/packed_measurement.hpp"
 
 namespace wabp {
 
-/// What a substation process passes to its replacement, so that protection does not pause. New fields go last.
+/// What a substation process passes to its replacement, so that protection does not pause.
 struct SubstationSnapshot {
   struct AreaState {
     AreaId area{};
@@ -28,7 +28,7 @@ struct SubstationSnapshot {
   std::vector<BusId> buses;
   std::vector<TerminalId> terminals;
   /// Oldest first.
-  std::vector<Measurement> measurements;
+  std::vector<PackedMeasurement> measurements;
   /// The latest records as they were sent, on which a command in flight may rest.
   std::vector<TickRecords> records;
   /// The last stNum of the GOOSE trip data set, or 0.

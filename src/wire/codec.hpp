@@ -43,11 +43,6 @@ void for_each_encoded_field(Record& record, Visitor visit_field) {
   });
 }
 
-/// Returns the fields of a TerminalMeasurement that a snapshot holds: all but `tick_current`.
-auto tie_encoded_readings(auto& terminal) {
-  return std::tie(terminal.current, terminal.is_breaker_closed, terminal.is_valid, terminal.second_harmonic_pu);
-}
-
 /// Writes values into a fixed buffer. After an overflow, is_valid() is false and get_size() still counts.
 class Encoder {
  public:
@@ -97,10 +92,6 @@ class Encoder {
   void write(const std::vector<T>& items) {
     write(static_cast<std::uint32_t>(items.size()));
     write_items(items.data(), items.size());
-  }
-
-  void write(const TerminalMeasurement& terminal) {
-    std::apply([this](const auto&... fields) { (this->write(fields), ...); }, tie_encoded_readings(terminal));
   }
 
   void write(const TerminalRecord& record) {
@@ -214,10 +205,6 @@ class Decoder {
     const std::size_t count = read_value<std::uint32_t>();
     items.resize(check_condition(count <= bytes_.size()) ? count : 0);
     read_items(items.data(), items.size());
-  }
-
-  void read(TerminalMeasurement& terminal) {
-    std::apply([this](auto&... fields) { (this->read(fields), ...); }, tie_encoded_readings(terminal));
   }
 
   void read(TerminalRecord& record) {

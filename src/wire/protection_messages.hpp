@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "core/alarm.hpp"
+#include "core/core_report.hpp"
 #include "core/decision.hpp"
 #include "core/log_entry.hpp"
 #include "core/node.hpp"
@@ -103,6 +104,7 @@ struct SubstationHeartbeat {
   std::uint64_t order_digest = 0;
   /// Recent minimum of receive time minus send time of the master's datagrams.
   std::optional<Duration> inbound_delay;
+  CoreReport cores;
 };
 
 /// Periodic, from each master to its peer.

@@ -129,11 +129,14 @@ TEST(SnapshotTest, ReplacementWaitsForTheRefusalOfAFaultThatNoMasterReceived) {
             0);
 }
 
-TEST(SnapshotTest, SnapshotOfTheFirstReleaseIsAccepted) {
+TEST(SnapshotTest, SnapshotOfAnotherLengthOrVersionIsRejected) {
   std::vector<std::uint8_t> bytes = encode_snapshot({.measurements = {{.tick = Tick{5ms}}}});
-  bytes.resize(bytes.size() - 2 * sizeof(std::uint32_t));
   EXPECT_EQ(decode_snapshot(bytes).value().measurements.at(0).tick, Tick{5ms});
+  EXPECT_FALSE(decode_snapshot(ByteSpan(bytes).first(bytes.size() - 1)));
+  bytes.push_back(0);
+  EXPECT_FALSE(decode_snapshot(bytes));
   bytes.pop_back();
+  bytes.front() = 1;
   EXPECT_FALSE(decode_snapshot(bytes));
 }
 

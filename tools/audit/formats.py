@@ -24,7 +24,7 @@ SCHEMAS = {
     "ForwardedEvidence": "tick:tick records:*Tagged",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:28s _:?q",
-    "SubstationHeartbeat": "_:28s _:?q",
+    "SubstationHeartbeat": "_:28s _:?q _:*B",
     "RefusalNotice": "_:384s _:*Window _:B",
     "OutageNotice": "_:12s",
     "RestartNotice": "_:tick",

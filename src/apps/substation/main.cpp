@@ -28,7 +28,9 @@ bool record_measurements(const Equipment& equipment, RecordingSource& source) {
   }
   bool has_valid_measurement = false;
   while (const Measurement* measurement = source.read_measurement(read_system_time())) {
-    has_valid_measurement |= std::ranges::any_of(measurement->terminals, &TerminalMeasurement::is_valid);
+    has_valid_measurement |= std::ranges::any_of(measurement->terminals, [](const TerminalMeasurement& terminal) {
+      return terminal.is_valid || (terminal.second_core && terminal.second_core->is_valid);
+    });
   }
   return has_valid_measurement;
 }

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "core/core_report.hpp"
+#include "measurement/station_monitor.hpp"
+
+namespace wabp {
+
+/// Tells the masters which terminals have one CT core, and which cores have failed. The number of cores follows from
+/// the measurements, so it is not part of a plan.
+class CoreReporter {
+ public:
+  /// No other member function allocates.
+  explicit CoreReporter(const SubstationConfig& config);
+
+  /// Returns whether a terminal's number of cores has changed, as after a replacement with other equipment.
+  bool update_core_counts(const Measurement& measurement);
+
+  bool has_failed_core(const StationMonitor& monitor) const;
+  /// `area_index` is in SubstationConfig::areas.
+  CoreReport make_report(std::size_t area_index, const StationMonitor& monitor) const;
+
+ private:
+  /// For each of SubstationConfig::terminals; 0 for an unmetered feeder. Empty until the first measurement.
+  std::vector<int> core_counts_;
+  /// For each area, the index in SubstationConfig::terminals of each terminal of its report.
+  std::vector<std::vector<std::size_t>> reported_indices_;
+};
+
+}  // namespace wabp
