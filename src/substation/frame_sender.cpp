@@ -44,18 +44,17 @@ Tick FrameSender::get_next_send_tick(Tick tick) const {
 
 void FrameSender::on_tick(Tick tick, Urgency urgency, Epoch epoch, Timestamp now) {
   if (is_streaming(tick)) {
-    queue_frame(tick, epoch, now);
-    urgency_ = std::max(urgency_, urgency);
+    queue_frame(tick, urgency, epoch, now);
     is_send_due_ |= urgency != Urgency::none || tick >= oldest_queued_tick_ + area_.timing.max_frame_hold;
     return;
   }
   if (get_next_send_tick(tick - 1ms) == tick) {
-    queue_frame(tick - idle_delay_, epoch, now);
+    queue_frame(tick - idle_delay_, Urgency::none, epoch, now);
   }
   is_send_due_ = true;
 }
 
-void FrameSender::queue_frame(Tick tick, Epoch epoch, Timestamp now) {
+void FrameSender::queue_frame(Tick tick, Urgency urgency, Epoch epoch, Timestamp now) {
   const std::span<const TerminalRecord> records = station_.history.find_records(tick);
   if (records.empty()) {
     return;
@@ -79,6 +78,8 @@ void FrameSender::queue_frame(Tick tick, Epoch epoch, Timestamp now) {
       packer_.append_frame(frame_);
       oldest_queued_tick_ = tick;
     }
+    // The next part may flush this one.
+    urgency_ = std::max(urgency_, urgency);
   }
 }
 

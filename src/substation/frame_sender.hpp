@@ -27,7 +27,7 @@ class FrameSender {
   bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
   void flush_frames(Timestamp now);
   void send_frames(ByteSpan frames, TrafficClass traffic_class, Timestamp now);
-  void queue_frame(Tick tick, Epoch epoch, Timestamp now);
+  void queue_frame(Tick tick, Urgency urgency, Epoch epoch, Timestamp now);
 
   StationServices& station_;
   const AreaConfig& area_;

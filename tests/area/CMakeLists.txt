@@ -1,1 +1,1 @@
-wabp_add_tests(area wabp_area_harness)
+wabp_add_tests(area wabp_area_harness wabp_monitor)

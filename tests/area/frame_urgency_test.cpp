@@ -31,6 +31,48 @@ TEST(FrameUrgency, LossOfThreeCopiesOfEachFaultFrameDoesNotDelayTheDecision) {
   EXPECT_GT(decide_with_loss(4).evidence_at, decide_with_loss(0).evidence_at);
 }
 
+/// Gives the substation's first bus so many idle feeders that a tick takes several datagrams.
+void add_idle_feeders(AreaHarness::Host& host) {
+  SubstationConfig& config = host.substation_config;
+  ZoneConfig& zone = *std::ranges::find(config.zones, ZoneKind::bus, &ZoneConfig::kind);
+  const BusId bus = std::ranges::find(config.terminals, zone.terminals.front().terminal, &TerminalConfig::id)->bus;
+  for (std::uint32_t id = 10'000; zone.terminals.size() < kMaxZoneTerminals; ++id) {
+    config.terminals.push_back({.id = TerminalId{id}, .kind = TerminalKind::feeder, .bus = bus});
+    zone.terminals.push_back({TerminalId{id}, config.id});
+  }
+  host.alter_measurement = [&config](Measurement& measurement) {
+    TerminalMeasurement idle{{.is_valid = true}};
+    if (measurement.terminals.front().second_core) {
+      idle.second_core = {.is_valid = true};
+    }
+    measurement.terminals.resize(config.terminals.size(), idle);
+  };
+}
+
+TEST(FrameUrgency, EveryPartOfACriticalTickIsRepeated) {
+  AreaHarness harness("[[event]]\nat_ms = 900\naction = 'fault'\ntype = 'abc'\nresistance_ohm = 0\n");
+  for (const NodeId substation : harness.area.substations) {
+    harness.kill_node(substation);
+    add_idle_feeders(harness.get_host(substation));
+    harness.start_node(substation);
+  }
+  std::map<std::pair<NodeId, Tick>, std::map<int, int>> copy_counts;
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    const DatagramHeader header = decode_header(datagram).value();
+    Message message;
+    for (MessageReader reader(datagram); header.receiver == harness.area.masters[0] && reader.read_message(message);) {
+      if (const auto* frame = std::get_if<Frame>(&message)) {
+        ++copy_counts[{header.sender, frame->tick}][frame->part_index];
+      }
+    }
+  };
+  harness.run_for(950ms);
+  const auto is_repeated = [](const auto& part) { return part.second == 4; };
+  EXPECT_TRUE(std::ranges::any_of(copy_counts, [&](const auto& frame) {
+    return frame.second.size() > 1 && std::ranges::all_of(frame.second, is_repeated);
+  }));
+}
+
 /// Returns the urgency of each tick while the voltages of a substation with one bus move by `step` for a cycle.
 std::vector<Urgency> detect_ramp_urgencies(Phasor step) {
   SubstationConfig config;

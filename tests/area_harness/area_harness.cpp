@@ -23,6 +23,16 @@ Timestamp AreaHarness::Host::send_datagram(NodeId destination, ByteSpan datagram
   return harness.now;
 }
 
+const Measurement* AreaHarness::Host::read_measurement(Timestamp time) {
+  const Measurement* measurement = harness.equipment.get_source(id).read_measurement(time);
+  if (measurement == nullptr || !alter_measurement) {
+    return measurement;
+  }
+  altered_measurement = *measurement;
+  alter_measurement(altered_measurement);
+  return &altered_measurement;
+}
+
 AreaHarness::AreaHarness(const std::string& events)
     : scenario(
           parse_scenario("seed = 5\nduration_ms = 600000\n[grid]\nsubstations = 8\nareas = 1\n" + events, "area.toml")),
@@ -79,7 +89,7 @@ void AreaHarness::start_node(NodeId node, const std::optional<SubstationSnapshot
     host.log = make_deterministic_log_service(host.master_config, host.disk, incarnation);
     host.process = std::make_unique<Master>(host.master_config, host.keys, host, *host.log, read_clock());
   } else {
-    host.source.emplace(equipment.get_source(node), host.substation_config);
+    host.source.emplace(host, host.substation_config);
     host.log = make_deterministic_log_service(host.substation_config, host.disk, incarnation);
     auto substation = std::make_unique<Substation>(host.substation_config, host.keys, host, *host.log, *host.source,
                                                    host, read_clock());

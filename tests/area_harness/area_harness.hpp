@@ -17,11 +17,15 @@ namespace wabp {
 /// One small area in virtual time, with access to each node's configuration, keys, state machine and datagrams.
 class AreaHarness {
  public:
-  struct Host final : Transport, BreakerDriver {
+  struct Host final : Transport, BreakerDriver, MeasurementSource {
     Host(AreaHarness& owner, NodeId node) : harness(owner), id(node) {}
     Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
     void trip_breaker(TerminalId breaker, Timestamp time) override { harness.grid.trip_breaker(breaker, time); }
     void test_breaker(TerminalId breaker, Timestamp /*time*/) override { harness.tested_breakers.push_back(breaker); }
+    const Measurement* read_measurement(Timestamp time) override;
+    Timestamp get_wakeup_time(Tick tick) const override {
+      return harness.equipment.get_source(id).get_wakeup_time(tick);
+    }
 
     AreaHarness& harness;
     NodeId id;
@@ -30,6 +34,9 @@ class AreaHarness {
     KeyRing keys;
     MemoryLogStore disk;
     std::unique_ptr<DeterministicLogService> log;
+    /// May change each measurement before the substation reads it.
+    std::function<void(Measurement&)> alter_measurement;
+    Measurement altered_measurement;
     std::optional<RecordingSource> source;
     std::unique_ptr<Node> process;
   };
