@@ -98,6 +98,7 @@ template <class Config>
 void copy_host_settings(Config source, Config& target) {
   source.runtime.listen_address = target.runtime.listen_address;
   source.runtime.peers = target.runtime.peers;
+  source.runtime.plan_id = target.runtime.plan_id;
   source.runtime.key_file = target.runtime.key_file;
   target.runtime = std::move(source.runtime);
   target.admin = std::move(source.admin);

@@ -39,10 +39,12 @@ struct RuntimeConfig {
   /// Reading through a ReceiveRing about doubles a master's frame rate. It is off because it needs CAP_NET_RAW and 22
   /// MB and bypasses the firewall; turn it on above 300,000 datagrams a second. See journal/ingest-profile.md.
   std::optional<bool> receive_ring;
+  /// Names the plan that assigned the ids, through all its revisions. Plans of releases up to 0.4.0 have none.
+  std::optional<std::string> plan_id;
 };
 BOOST_DESCRIBE_STRUCT(RuntimeConfig, (),
                       (listen_address, peers, data_directory, key_file, polling, realtime_priority, cpu_index,
-                       replication_mbit_s, receive_ring))
+                       replication_mbit_s, receive_ring, plan_id))
 
 /// A node's HTTP API; see docs/monitoring.md.
 struct AdminConfig {

@@ -170,7 +170,34 @@ struct TraceEntry {
   bool operator==(const TraceEntry&) const = default;
 };
 
+/// Identifies the content of a catalog: the names and settings that the other entries refer to.
+enum class CatalogHash : std::uint64_t {};
+
+/// An entry of this size stays within one page of the log's file, so that it can be salvaged.
+inline constexpr std::size_t kCatalogPartSize = 3000;
+
+/// One part of the catalog that a node has run with; see catalog/catalog.hpp.
+struct CatalogEntry {
+  static constexpr std::uint8_t kTypeCode = 16;
+  CatalogHash hash{};
+  std::uint16_t part_index = 0;
+  std::uint16_t part_count = 0;
+  StaticVector<std::uint8_t, kCatalogPartSize> bytes;
+
+  bool operator==(const CatalogEntry&) const = default;
+};
+
+/// `master` started with the catalog `hash`, and first trusted its clock at `time`.
+struct CatalogUseEntry {
+  static constexpr std::uint8_t kTypeCode = 17;
+  NodeId master{};
+  CatalogHash hash{};
+  Timestamp time;
+
+  bool operator==(const CatalogUseEntry&) const = default;
+};
+
 using LogEntry = std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry, OrderEntry,
-                              TripTestEntry, TraceEntry, RejectedOrderEntry>;
+                              TripTestEntry, TraceEntry, RejectedOrderEntry, CatalogEntry, CatalogUseEntry>;
 
 }  // namespace wabp

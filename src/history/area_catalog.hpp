@@ -14,8 +14,10 @@ class AreaCatalog {
 
   const MasterConfig& get_master() const { return config_.master; }
   const AreaConfig& get_area() const { return config_.master.area; }
+  const std::optional<std::string>& get_plan_id() const { return config_.runtime.plan_id; }
   /// Returns nullptr for an unknown zone.
   const ZoneConfig* find_zone(ZoneId zone) const;
+  bool has_terminal(TerminalId terminal) const { return terminal_substations_.contains(terminal); }
   std::string get_node_name(NodeId node) const;
   /// Returns "<substation>/<terminal id>".
   std::string get_terminal_name(TerminalId terminal) const;

@@ -18,6 +18,16 @@ std::string get_target_name(const AreaCatalog& catalog, const OperatorOrder& ord
   return order.scope == OrderScope::breaker ? catalog.get_terminal_name(TerminalId{order.target}) : "";
 }
 
+/// Returns the catalog in which the order's target had its name at `time`.
+const AreaCatalog& find_order_catalog(const MergedHistory& history, const HistorySource& source,
+                                      const OperatorOrder& order, Timestamp time) {
+  return history.get_catalogs(source.catalog->get_area().id).find_catalog(time, [&](const AreaCatalog& catalog) {
+    return order.scope == OrderScope::zone
+               ? catalog.find_zone(ZoneId{order.target}) != nullptr
+               : order.scope != OrderScope::breaker || catalog.has_terminal(TerminalId{order.target});
+  });
+}
+
 template <class Entry>
 std::vector<Entry> read_entries(const HistorySource& source, Tick first, Tick last) {
   FaultHistory history;
@@ -77,12 +87,13 @@ OrderedJson read_audit_trail(const MergedHistory& history) {
     for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {
       const OperatorOrder& order = entry.signed_order.order;
       AuditedOrder& audited = orders[{order.issued_at, entry.signed_order.signature}];
-      audited.description = describe_order(*source.catalog, order);
+      const AreaCatalog& catalog = find_order_catalog(history, source, order, order.issued_at);
+      audited.description = describe_order(catalog, order);
       if (order.action != OrderAction::trip_test) {
         continue;
       }
       for (const TripTestEntry& test : read_entries_at<TripTestEntry>(source, to_tick(order.issued_at))) {
-        audited.path_tests[{test.master, test.substation}] = describe_trip_test(*source.catalog, test);
+        audited.path_tests[{test.master, test.substation}] = describe_trip_test(catalog, test);
       }
     }
   }
@@ -100,7 +111,8 @@ OrderedJson read_rejected_orders(const MergedHistory& history) {
   std::multimap<Timestamp, OrderedJson, std::greater<>> rejections;
   for (const HistorySource& source : history.get_readable_sources()) {
     for (const auto& entry : read_entries<RejectedOrderEntry>(source, Tick{}, kLastRejectedOrderTick)) {
-      rejections.emplace(entry.time, describe_rejection(*source.catalog, entry));
+      const AreaCatalog& catalog = find_order_catalog(history, source, entry.signed_order.order, entry.time);
+      rejections.emplace(entry.time, describe_rejection(catalog, entry));
     }
   }
   OrderedJson descriptions = OrderedJson::array();

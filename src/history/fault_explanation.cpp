@@ -4,7 +4,6 @@
 #include "history/frame_traces.hpp"
 #include "history/record_values.hpp"
 #include "history/text_formats.hpp"
-#include "protection/config_hash.hpp"
 #include "protection/differential.hpp"
 
 namespace wabp {
@@ -29,17 +28,6 @@ OrderedJson describe_record(const AreaCatalog& catalog, const TerminalRecord& re
     description["flags"].push_back("ct_unverified");
   }
   return description;
-}
-
-/// Returns the configured settings under which a decision with `hash` was made, or nullptr.
-const ZoneSettings* find_settings(const ZoneConfig* zone, ConfigHash hash) {
-  if (zone == nullptr) {
-    return nullptr;
-  }
-  if (zone->alternate_settings && compute_config_hash(*zone, *zone->alternate_settings) == hash) {
-    return &*zone->alternate_settings;
-  }
-  return compute_config_hash(*zone, zone->settings) == hash ? &zone->settings : nullptr;
 }
 
 OrderedJson describe_rule(const ZoneSettings& settings, const Evidence& evidence) {

@@ -56,6 +56,8 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Pa
       // Asked first, because a merge that ends after the page is read says nothing about the page.
       const std::optional<bool> is_complete = source.query_completeness();
       const LogPage page = source.read_page(query);
+      catalogs_.try_emplace(source.catalog->get_area().id, *source.catalog)
+          .first->second.read_catalogs(source.read_page);
       Cursor cursor{source};
       load_page(cursor, page);
       cursors_.push_back(std::move(cursor));
@@ -106,6 +108,7 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
   if (areas_.at(fault.catalog->get_area().id).log_count > 1) {
     fault.is_saved = fault.decision_copy_count > 1;
   }
+  fault.catalog = &get_catalogs(fault.catalog->get_area().id).find_fault_catalog(fault.window, fault.entries);
   return fault;
 }
 

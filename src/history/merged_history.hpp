@@ -3,8 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "history/area_catalog.hpp"
-#include "history/log_page.hpp"
+#include "history/catalog_history.hpp"
 
 namespace wabp {
 
@@ -18,6 +17,7 @@ struct HistorySource {
 
 /// What the masters of an area logged about one fault in one zone.
 struct FaultHistory {
+  /// The names and settings at the time of the fault.
   const AreaCatalog* catalog = nullptr;
   /// The decision's window, or without a decision the earliest candidate window of a refusal.
   Window window;
@@ -51,6 +51,8 @@ class MergedHistory {
   /// its master does not answer, it counts only together with the peer's log.
   bool is_complete() const;
   std::vector<HistorySource> get_readable_sources() const;
+  /// `area` must have a readable source.
+  const CatalogHistory& get_catalogs(AreaId area) const { return catalogs_.at(area); }
   /// One message for each source that could not be read.
   const std::vector<std::string>& get_errors() const { return errors_; }
 
@@ -76,6 +78,7 @@ class MergedHistory {
   std::vector<Cursor> cursors_;
   std::deque<FaultHistory> lookahead_;
   std::map<AreaId, AreaCoverage> areas_;
+  std::map<AreaId, CatalogHistory> catalogs_;
   std::vector<std::string> errors_;
 };
 

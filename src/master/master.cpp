@@ -214,6 +214,9 @@ void Master::update_durable_time(Timestamp drained_until) {
 }
 
 void Master::process_log() {
+  if (clock_monitor_.is_good()) {
+    log_.record_catalog_use(config_.id, now_);
+  }
   if (const std::optional<Epoch> epoch = authority_.get_held_epoch(now_); epoch && *epoch != logged_epoch_) {
     logged_epoch_ = *epoch;
     log_.append_entry(EpochEntry{.node = config_.id, .area = config_.area.id, .epoch = *epoch, .time = now_});

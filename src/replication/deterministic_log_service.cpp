@@ -30,13 +30,13 @@ class InlineLogService final : public DeterministicLogService, public QueuedLogS
 }  // namespace
 
 std::unique_ptr<DeterministicLogService> make_deterministic_log_service(const MasterConfig& config, LogStore& store,
-                                                                        Incarnation incarnation) {
-  return std::make_unique<InlineLogService>(make_log_role(config), store, incarnation);
+                                                                        Incarnation incarnation, LogCatalog catalog) {
+  return std::make_unique<InlineLogService>(make_log_role(config, std::move(catalog)), store, incarnation);
 }
 
 std::unique_ptr<DeterministicLogService> make_deterministic_log_service(const SubstationConfig& config, LogStore& store,
-                                                                        Incarnation incarnation) {
-  return std::make_unique<InlineLogService>(make_log_role(config), store, incarnation);
+                                                                        Incarnation incarnation, LogCatalog catalog) {
+  return std::make_unique<InlineLogService>(make_log_role(config, std::move(catalog)), store, incarnation);
 }
 
 }  // namespace wabp

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "core/config.hpp"
+#include "replication/log_catalog.hpp"
 #include "replication/log_service.hpp"
-#include "replication/log_store.hpp"
 
 namespace wabp {
 
@@ -17,8 +17,10 @@ class DeterministicLogService : public virtual LogService {
 
 /// `store` must outlive the service. `incarnation` must be a new random number at each start of the node.
 std::unique_ptr<DeterministicLogService> make_deterministic_log_service(const MasterConfig& config, LogStore& store,
-                                                                        Incarnation incarnation);
+                                                                        Incarnation incarnation,
+                                                                        LogCatalog catalog = {});
 std::unique_ptr<DeterministicLogService> make_deterministic_log_service(const SubstationConfig& config, LogStore& store,
-                                                                        Incarnation incarnation);
+                                                                        Incarnation incarnation,
+                                                                        LogCatalog catalog = {});
 
 }  // namespace wabp

@@ -57,6 +57,9 @@ struct LogChannel {
   std::atomic<std::uint64_t> operation_number = 0;
   std::atomic<bool> is_disk_failed = false;
   std::atomic<bool> is_history_complete = false;
+  /// The text of a ForeignLogError, which is written once, before `is_log_foreign` is set.
+  std::string foreign_log_message;
+  std::atomic<bool> is_log_foreign = false;
 };
 
 }  // namespace wabp

@@ -51,6 +51,9 @@ IndexKey get_index_key(const LogEntry& entry) {
   if (is_replayed(entry)) {
     return kReplayKey;
   }
+  if (std::holds_alternative<CatalogEntry>(entry) || std::holds_alternative<CatalogUseEntry>(entry)) {
+    return kCatalogKey;
+  }
   if (const auto* rejection = std::get_if<RejectedOrderEntry>(&entry)) {
     return {Tick{rejection->time.time_since_epoch() / 1s * 1ms}};
   }

@@ -25,6 +25,9 @@ struct IndexKey {
 /// The key of every replayed entry.
 inline constexpr IndexKey kReplayKey{Tick{-1ms}};
 
+/// The key of every CatalogEntry and CatalogUseEntry.
+inline constexpr IndexKey kCatalogKey{Tick{-16ms}};
+
 /// A rejected order's key has its Unix time in seconds as the tick, so that these entries form one range of the index.
 inline constexpr Tick kLastRejectedOrderTick{kMaxEncodedTime / 1s * 1ms};
 

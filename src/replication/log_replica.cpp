@@ -32,12 +32,14 @@ std::optional<Tick> find_last_tick(LogStore& store, std::uint64_t sequence) {
 
 }  // namespace
 
-LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation)
+LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation,
+                       bool was_salvaged)
     : role_(role),
       store_(store),
       channel_(channel),
       incarnation_(incarnation),
       state_(store.open_log()),
+      is_catalog_stored_(check_stored_catalogs(store, state_, role.catalog, was_salvaged)),
       initial_tick_(find_last_tick(store, state_.end.entry_count)),
       initial_entry_count_(state_.end.entry_count) {
   state_.is_history_complete = false;
@@ -83,6 +85,11 @@ void LogReplica::run_background_work() {
 
 void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
   store_.begin_transaction();
+  if (!std::exchange(is_catalog_stored_, true)) {
+    for (const CatalogEntry& part : role_.catalog.parts) {
+      LogAppender(store_, state_).append_entry(encode_entry(part));
+    }
+  }
   append_entries(local_entries, false);
   for (const auto& [source, batch] : received_batches_) {
     merge_batch(source, batch);

@@ -14,9 +14,9 @@ namespace wabp {
 /// object must be discarded.
 class LogReplica {
  public:
-  /// Opens `store`. The first call must be start_commit(): after a crash, the log may end in unsynced records.
-  /// `role`, `store` and `channel` must outlive the replica.
-  LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation);
+  /// Opens `store`, and throws ForeignLogError if it belongs to another plan. The first call must be start_commit():
+  /// after a crash, the log may end in unsynced records. `role`, `store` and `channel` must outlive the replica.
+  LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation, bool was_salvaged);
 
   /// Handles the inbound messages and sends what is due. Requires that the last commit is durable, so that no message
   /// carries or confirms an unsynced entry.
@@ -53,6 +53,7 @@ class LogReplica {
   LogChannel& channel_;
   Incarnation incarnation_;
   LogState state_;
+  bool is_catalog_stored_;
   std::optional<Tick> initial_tick_;
   std::optional<Tick> earliest_tick_;
   OutcomeResolver outcome_resolver_;

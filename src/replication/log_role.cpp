@@ -32,13 +32,14 @@ std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationCon
 
 }  // namespace
 
-LogRole make_log_role(const MasterConfig& config) {
+LogRole make_log_role(const MasterConfig& config, LogCatalog catalog) {
   const NodeId peer = get_peer_master(config.area, config.id);
   LogRole role{.peer_master = peer,
                .sources = {{peer, kMasterLimits}},
                .subscribers = {{peer, kMasterLimits, is_replicated}},
                .entry_queue_capacity = 8 * kMebibyte,
-               .message_queue_capacity = 2 * kMebibyte};
+               .message_queue_capacity = 2 * kMebibyte,
+               .catalog = std::move(catalog)};
   for (const ZoneConfig& zone : config.zones) {
     role.zone_targets[zone.id] = get_substations(zone.breakers);
   }
@@ -50,8 +51,9 @@ LogRole make_log_role(const MasterConfig& config) {
   return role;
 }
 
-LogRole make_log_role(const SubstationConfig& config) {
-  LogRole role{.entry_queue_capacity = 512 * kKibibyte, .message_queue_capacity = 32 * kKibibyte};
+LogRole make_log_role(const SubstationConfig& config, LogCatalog catalog) {
+  LogRole role{
+      .entry_queue_capacity = 512 * kKibibyte, .message_queue_capacity = 32 * kKibibyte, .catalog = std::move(catalog)};
   for (const AreaConfig& area : config.areas) {
     for (const NodeId master : area.masters) {
       role.subscribers.push_back({master, kSubstationLimits, make_breaker_log_filter(config, area.id)});

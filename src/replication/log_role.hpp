@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/config.hpp"
-#include "core/log_entry.hpp"
+#include "replication/log_catalog.hpp"
 
 namespace wabp {
 
@@ -43,9 +43,10 @@ struct LogRole {
   std::size_t entry_queue_capacity = 0;
   std::size_t message_queue_capacity = 0;
   double replication_mbit_s = kDefaultReplicationMbitS;
+  LogCatalog catalog;
 };
 
-LogRole make_log_role(const MasterConfig& config);
-LogRole make_log_role(const SubstationConfig& config);
+LogRole make_log_role(const MasterConfig& config, LogCatalog catalog = {});
+LogRole make_log_role(const SubstationConfig& config, LogCatalog catalog = {});
 
 }  // namespace wabp

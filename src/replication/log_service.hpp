@@ -34,9 +34,11 @@ class LogService {
  public:
   virtual ~LogService() = default;
   virtual void append_entry(const LogEntry& entry) = 0;
+  /// The first call appends a CatalogUseEntry, if the node has a catalog. `now` must be from a trusted clock.
+  virtual void record_catalog_use(NodeId /*master*/, Timestamp /*now*/) {}
   virtual void on_message(NodeId sender, const ReplicationMessage& message) = 0;
   /// Sends a bounded number of pending replication messages. Called from every Node::on_timer(): at least once a
-  /// millisecond in a master, and every 17 ms in a substation.
+  /// millisecond in a master, and every 17 ms in a substation. Throws InputError if the log belongs to another plan.
   virtual void on_timer(Timestamp now, MessageSender& sender) = 0;
   virtual LogStatus get_status() const = 0;
   /// Returns the next durable entry whose type declares `kIsReplayed`, or nullptr: first those found in the log at

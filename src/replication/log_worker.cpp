@@ -73,7 +73,7 @@ void LogWorker::start_commit(Timestamp now) {
     ByteVector previous_incarnation;
     append_encoded(previous_incarnation, incarnation_);
     incarnation_ = Incarnation{compute_log_hash(previous_incarnation)};
-    replica_.emplace(role_, store_, channel_, incarnation_);
+    replica_.emplace(role_, store_, channel_, incarnation_, was_salvaged_);
   }
   while (pending_entries_.get_bytes().size() < kMaxLocalBytesPerCommit && !channel_.appended_entries.is_empty()) {
     pending_entries_.append_entry(*channel_.appended_entries.pop_item());
@@ -103,11 +103,20 @@ bool LogWorker::has_local_entries() const {
 }
 
 void LogWorker::on_store_error(const StoreError& error, Timestamp now) {
+  if (dynamic_cast<const ForeignLogError*>(&error) != nullptr) {
+    if (!channel_.is_log_foreign) {
+      channel_.foreign_log_message = error.what();
+      channel_.is_log_foreign = true;
+    }
+    reopen_at_ = kNever;
+    return;
+  }
   if (std::exchange(last_error_, error.what()) != error.what()) {
     error_handler_(error);
   }
   if (dynamic_cast<const CorruptionError*>(&error) != nullptr) {
     store_.mark_corrupt();
+    was_salvaged_ = true;
   }
   replica_.reset();
   is_committing_ = false;

@@ -36,6 +36,7 @@ class LogWorker {
   /// Entries taken from the queue that are not durable yet. They are written again after a failure.
   EntryList pending_entries_;
   bool is_committing_ = false;
+  bool was_salvaged_ = false;
   std::uint64_t operation_count_ = 0;
 };
 

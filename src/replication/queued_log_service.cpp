@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/errors.hpp"
+
 namespace wabp {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr Duration kMaxTimeStep = 100ms;
 QueuedLogService::QueuedLogService(const LogRole& role)
     : channel_(role),
       is_master_(role.peer_master.has_value()),
+      catalog_hash_(role.catalog.parts.empty() ? std::nullopt : std::optional(role.catalog.parts[0].hash)),
       send_interval_(std::chrono::round<Duration>(8.0us * kMaxDatagramSize / role.replication_mbit_s)) {}
 
 void QueuedLogService::append_entry(const LogEntry& entry) {
@@ -33,6 +36,12 @@ void QueuedLogService::append_entry(const LogEntry& entry) {
   has_input_ = true;
 }
 
+void QueuedLogService::record_catalog_use(NodeId master, Timestamp now) {
+  if (catalog_hash_) {
+    append_entry(CatalogUseEntry{master, *std::exchange(catalog_hash_, std::nullopt), now});
+  }
+}
+
 void QueuedLogService::on_message(NodeId sender, const ReplicationMessage& message) {
   channel_.inbound_time_bound = kNever;
   channel_.inbound_messages.push_message(sender, message);
@@ -44,6 +53,9 @@ void QueuedLogService::on_timer(Timestamp now, MessageSender& sender) {
   last_timer_at_ = now;
   channel_.inbound_time_bound.store(now, std::memory_order_release);
   schedule_worker(std::exchange(has_input_, false));
+  if (channel_.is_log_foreign) {
+    throw InputError(channel_.foreign_log_message);
+  }
   const std::uint64_t operation_number = channel_.operation_number;
   if (std::exchange(operation_number_, operation_number) != operation_number || operation_number == 0) {
     operation_seen_at_ = monotonic_time_;

@@ -9,6 +9,7 @@ namespace wabp {
 class QueuedLogService : public virtual LogService {
  public:
   void append_entry(const LogEntry& entry) final;
+  void record_catalog_use(NodeId master, Timestamp now) override;
   void on_message(NodeId sender, const ReplicationMessage& message) final;
   void on_timer(Timestamp now, MessageSender& sender) final;
   LogStatus get_status() const final;
@@ -29,6 +30,8 @@ class QueuedLogService : public virtual LogService {
 
   LogChannel channel_;
   bool is_master_;
+  /// Set until the catalog's use is recorded.
+  std::optional<CatalogHash> catalog_hash_;
   Duration send_interval_;
   bool has_input_ = false;
   bool is_replay_complete_ = false;

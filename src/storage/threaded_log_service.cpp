@@ -171,15 +171,17 @@ class ThreadedLogService final : public QueuedLogService {
 }  // namespace
 
 std::unique_ptr<LogService> open_log_service(const MasterConfig& config, const std::filesystem::path& data_directory,
-                                             std::optional<double> replication_mbit_s) {
-  LogRole role = make_log_role(config);
+                                             std::optional<double> replication_mbit_s, LogCatalog catalog) {
+  LogRole role = make_log_role(config, std::move(catalog));
   role.replication_mbit_s = replication_mbit_s.value_or(role.replication_mbit_s);
   return std::make_unique<ThreadedLogService>(role, data_directory);
 }
 
 std::unique_ptr<LogService> open_log_service(const SubstationConfig& config,
-                                             const std::filesystem::path& data_directory, bool waits_for_lock) {
-  return std::make_unique<ThreadedLogService>(make_log_role(config), data_directory, waits_for_lock);
+                                             const std::filesystem::path& data_directory, bool waits_for_lock,
+                                             LogCatalog catalog) {
+  return std::make_unique<ThreadedLogService>(make_log_role(config, std::move(catalog)), data_directory,
+                                              waits_for_lock);
 }
 
 }  // namespace wabp

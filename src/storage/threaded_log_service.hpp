@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/config.hpp"
+#include "replication/log_catalog.hpp"
 #include "replication/log_service.hpp"
 
 namespace wabp {
@@ -12,9 +13,11 @@ namespace wabp {
 /// queued entries. Throws InputError if another process uses the directory; disk errors appear in LogStatus instead.
 /// The thread inherits the caller's scheduling policy and CPU affinity, and blocks all signals.
 std::unique_ptr<LogService> open_log_service(const MasterConfig& config, const std::filesystem::path& data_directory,
-                                             std::optional<double> replication_mbit_s = std::nullopt);
+                                             std::optional<double> replication_mbit_s = std::nullopt,
+                                             LogCatalog catalog = {});
 /// With `waits_for_lock`, entries are queued until the other process has released the directory.
 std::unique_ptr<LogService> open_log_service(const SubstationConfig& config,
-                                             const std::filesystem::path& data_directory, bool waits_for_lock = false);
+                                             const std::filesystem::path& data_directory, bool waits_for_lock = false,
+                                             LogCatalog catalog = {});
 
 }  // namespace wabp

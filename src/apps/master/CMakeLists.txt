@@ -1,1 +1,1 @@
-wabp_add_program(wabp-master wabp_admin wabp_config wabp_master wabp_runtime wabp_storage)
+wabp_add_program(wabp-master wabp_admin wabp_catalog wabp_master wabp_runtime wabp_storage)

@@ -1,4 +1,5 @@
 #include "admin/admin_service.hpp"
+#include "catalog/catalog.hpp"
 #include "config/config_file.hpp"
 #include "master/master.hpp"
 #include "runtime/clock.hpp"
@@ -16,7 +17,8 @@ void serve_master(const DaemonOptions& options) {
   const MasterDaemonConfig config = read_master_config(options.config_file);
   const KeyRing keys = read_peer_keys(config.runtime);
   const std::unique_ptr<LogService> log =
-      open_log_service(config.master, config.runtime.data_directory, config.runtime.replication_mbit_s);
+      open_log_service(config.master, config.runtime.data_directory, config.runtime.replication_mbit_s,
+                       make_log_catalog(make_catalog(config), config.runtime.data_directory));
   UdpTransport transport(config.runtime, kSocketOptions);
   Master master(config.master, keys, transport, *log, SystemClock().read_clock());
   const auto admin = start_admin_service(

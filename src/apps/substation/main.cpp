@@ -1,6 +1,7 @@
 #include "adapters/equipment.hpp"
 #include "admin/admin_service.hpp"
 #include "admin/http_server.hpp"
+#include "catalog/catalog.hpp"
 #include "config/config_file.hpp"
 #include "core/errors.hpp"
 #include "replacement/recording_source.hpp"
@@ -73,7 +74,8 @@ void serve_substation(const DaemonOptions& options) {
   const SubstationDaemonConfig config = read_substation_config(options.config_file);
   const KeyRing keys = read_peer_keys(config.runtime);
   const std::unique_ptr<LogService> log =
-      open_log_service(config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement);
+      open_log_service(config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement,
+                       make_log_catalog(make_catalog(config), config.runtime.data_directory));
   const Equipment equipment = open_equipment(config);
   const std::shared_ptr<GooseTripDriver>& publisher = equipment.goose_publisher;
   RecordingSource source(*equipment.measurement_source, config.substation);

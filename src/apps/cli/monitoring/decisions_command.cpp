@@ -1,6 +1,7 @@
 #include "apps/cli/monitoring/common_options.hpp"
 #include "core/errors.hpp"
 #include "history/text_formats.hpp"
+#include "history/zone_selection.hpp"
 #include "monitor/text_output.hpp"
 
 namespace wabp {
@@ -14,6 +15,7 @@ struct DecisionsOptions {
   std::optional<std::size_t> limit;
   std::optional<std::uint16_t> area;
   std::string zone;
+  std::set<ZoneId> zone_ids;
   std::string outcome;
   std::string from;
   std::string until;
@@ -21,17 +23,12 @@ struct DecisionsOptions {
 
 using SummaryVisitor = std::function<void(const OrderedJson&)>;
 
-bool is_zone_selected(const DecisionsOptions& options, ZoneId id, const OrderedJson& name) {
-  return options.zone.empty() || name == options.zone || std::to_string(to_underlying(id)) == options.zone;
-}
-
-std::vector<HistorySource> select_sources(const MasterClients& masters, const DecisionsOptions& options) {
+/// Sets `options.zone_ids`, and keeps only the sources that have or had such a zone.
+std::vector<HistorySource> select_sources(const MasterClients& masters, DecisionsOptions& options) {
   std::vector<HistorySource> sources = get_area_sources(masters, options.area);
-  std::erase_if(sources, [&](const HistorySource& source) {
-    return !options.zone.empty() &&
-           std::ranges::none_of(source.catalog->get_master().zones,
-                                [&](const ZoneConfig& zone) { return is_zone_selected(options, zone.id, zone.name); });
-  });
+  if (!options.zone.empty()) {
+    options.zone_ids = select_zone_sources(options.zone, sources);
+  }
   if (sources.empty()) {
     throw InputError(fmt::format("--zone \"{}\": no zone of the selected areas has that name or id", options.zone));
   }
@@ -42,7 +39,7 @@ void for_each_summary(MergedHistory& history, const DecisionsOptions& options, c
   std::size_t remaining_count = options.limit.value_or(options.format == "table" ? kDefaultTableLimit : SIZE_MAX);
   for (std::optional<FaultHistory> fault; remaining_count > 0 && (fault = history.read_fault());) {
     const OrderedJson summary = summarize_fault(*fault);
-    if (is_zone_selected(options, fault->window.zone, summary["zone"]) &&
+    if ((options.zone.empty() || options.zone_ids.contains(fault->window.zone)) &&
         (options.outcome.empty() || summary["outcome"] == options.outcome)) {
       visitor(summary);
       --remaining_count;
@@ -84,7 +81,7 @@ void print_csv(MergedHistory& history, const DecisionsOptions& options, const Ar
                    [&](const OrderedJson& summary) { fmt::print("{}", format_csv_row(make_row(summary))); });
 }
 
-ExitStatus print_decisions(const DecisionsOptions& options) {
+ExitStatus print_decisions(DecisionsOptions options) {
   PageQuery query{.order = SortOrder::descending};
   query.first = options.from.empty() ? query.first : parse_time(options.from);
   query.last = options.until.empty() ? query.last : parse_time(options.until) - 1ms;

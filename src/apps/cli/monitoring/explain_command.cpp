@@ -37,8 +37,13 @@ ExitStatus print_explanation(const ExplainOptions& options) {
   const Window window = parse_decision_id(options.id);
   const MasterClients masters = find_masters(options.path, window.zone);
   MergedHistory history(get_history_sources(masters, window.zone), make_fault_query(window));
+  std::optional<FaultHistory> fault = find_fault(history, window);
+  if (!fault) {
+    // Another area may have owned the zone at the time.
+    history = MergedHistory(get_history_sources(masters), make_fault_query(window));
+    fault = find_fault(history, window);
+  }
   print_history_warnings(history);
-  const std::optional<FaultHistory> fault = find_fault(history, window);
   if (!fault) {
     throw InputError(describe_missing_fault(history, window));
   }

@@ -1,0 +1,2 @@
+wabp_add_library(catalog wabp_config wabp_replication)
+wabp_optimize_for_size(wabp_catalog)

@@ -1,0 +1,118 @@
+#include "catalog/catalog.hpp"
+
+#include <zstd.h>
+#include <algorithm>
+
+#include "catalog/identity_check.hpp"
+#include "config/toml_reader.hpp"
+#include "config/toml_writer.hpp"
+#include "core/errors.hpp"
+
+namespace wabp {
+namespace {
+
+/// Above the size of most substations' catalogs, so that they need no memory for the compressor.
+constexpr std::size_t kMinCompressedTextSize = std::size_t{16} * 1024;
+constexpr std::size_t kMaxTextSize = std::size_t{64} << 20U;
+constexpr int kTextCompressionLevel = 1;
+
+/// Returns TOML text, or a zstd frame of it.
+ByteVector encode_catalog(const Catalog& catalog) {
+  const std::string text = format_toml_table(catalog);
+  ByteVector bytes(text.begin(), text.end());
+  if (text.size() >= kMinCompressedTextSize) {
+    bytes.resize(ZSTD_compressBound(text.size()));
+    bytes.resize(ZSTD_compress(bytes.data(), bytes.size(), text.data(), text.size(), kTextCompressionLevel));
+  }
+  return bytes;
+}
+
+std::string decompress_text(const ByteVector& bytes) {
+  const auto size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  if (size == ZSTD_CONTENTSIZE_ERROR) {
+    return {bytes.begin(), bytes.end()};
+  }
+  std::string text(std::min<std::size_t>(size, kMaxTextSize), '\0');
+  if (ZSTD_decompress(text.data(), text.size(), bytes.data(), bytes.size()) != size) {
+    throw StoreError("the log has a catalog that cannot be decompressed");
+  }
+  return text;
+}
+
+std::optional<std::string> find_log_conflict(const Catalog& current, const std::vector<CatalogEntry>& stored_parts) {
+  if (stored_parts.empty()) {
+    return find_uncataloged_log_conflict(current.plan_id);
+  }
+  for (const auto& [hash, bytes] : join_catalog_parts(stored_parts)) {
+    if (std::optional<std::string> conflict = find_identity_conflict(decode_catalog(bytes), current)) {
+      return conflict;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Catalog make_catalog(const MasterDaemonConfig& config) {
+  Catalog catalog{.plan_id = config.runtime.plan_id,
+                  .area = config.master.area,
+                  .nodes = {{config.master.id, config.master.name}},
+                  .zones = config.master.zones};
+  for (const PeerAddress& peer : config.runtime.peers) {
+    catalog.nodes.push_back({peer.id, peer.name});
+  }
+  std::ranges::sort(catalog.nodes, {}, &PeerAddress::id);
+  return catalog;
+}
+
+Catalog make_catalog(const SubstationDaemonConfig& config) {
+  return {
+      .plan_id = config.runtime.plan_id, .terminals = config.substation.terminals, .zones = config.substation.zones};
+}
+
+LogCatalog make_log_catalog(Catalog catalog, const std::string& log_name) {
+  const ByteVector bytes = encode_catalog(catalog);
+  CatalogEntry part{.hash = CatalogHash{compute_log_hash(bytes)},
+                    .part_count = static_cast<std::uint16_t>((bytes.size() - 1) / kCatalogPartSize + 1)};
+  LogCatalog log_catalog;
+  for (ByteSpan rest = bytes; !rest.empty(); rest = rest.subspan(part.bytes.size()), ++part.part_index) {
+    part.bytes.assign(rest.data(), rest.data() + std::min(rest.size(), kCatalogPartSize));
+    log_catalog.parts.push_back(part);
+  }
+  log_catalog.check_log = [log_name, current = std::move(catalog)](const std::vector<CatalogEntry>& stored_parts) {
+    if (const std::optional<std::string> conflict = find_log_conflict(current, stored_parts)) {
+      throw ForeignLogError(fmt::format(
+          "{}: {}, so its blocks and records could come to mean other plant. Plan the change into the directory of the "
+          "plan that this log was written under; or move the log away, and give the blocks and shadow orders again",
+          log_name, *conflict));
+    }
+  };
+  return log_catalog;
+}
+
+std::map<CatalogHash, ByteVector> join_catalog_parts(const std::vector<CatalogEntry>& parts) {
+  std::map<std::pair<CatalogHash, std::uint16_t>, const CatalogEntry*> ordered_parts;
+  for (const CatalogEntry& part : parts) {
+    ordered_parts[{part.hash, part.part_index}] = &part;
+  }
+  std::map<CatalogHash, ByteVector> catalogs;
+  for (const auto& [key, part] : ordered_parts) {
+    ByteVector& bytes = catalogs[part->hash];
+    bytes.insert(bytes.end(), part->bytes.begin(), part->bytes.end());
+  }
+  std::erase_if(catalogs, [](const auto& item) { return item.first != CatalogHash{compute_log_hash(item.second)}; });
+  return catalogs;
+}
+
+Catalog decode_catalog(const ByteVector& bytes) {
+  try {
+    const toml::table document = parse_toml_text(decompress_text(bytes), "catalog");
+    Catalog catalog;
+    TomlTableReader(document).read_members(catalog);
+    return catalog;
+  } catch (const InputError& error) {
+    throw StoreError(fmt::format("the log has a catalog that this version cannot read: {}", error.what()));
+  }
+}
+
+}  // namespace wabp

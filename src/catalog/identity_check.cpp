@@ -1,0 +1,49 @@
+#include "catalog/identity_check.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+/// True for a zone that was renamed, or that gained or lost terminals.
+bool is_revision(const ZoneConfig& stored, const ZoneConfig& current) {
+  if (stored.kind != current.kind) {
+    return false;
+  }
+  if (stored.kind == ZoneKind::bus) {
+    return get_substations(stored.terminals) == get_substations(current.terminals);
+  }
+  return std::ranges::find_first_of(stored.terminals, current.terminals) != stored.terminals.end();
+}
+
+}  // namespace
+
+std::optional<std::string> find_identity_conflict(const Catalog& stored, const Catalog& current) {
+  const bool is_same_plan = stored.plan_id == current.plan_id;
+  for (const ZoneConfig& zone : stored.zones) {
+    const auto match = std::ranges::find(current.zones, zone.id, &ZoneConfig::id);
+    const bool is_present = match != current.zones.end();
+    if (is_same_plan ? is_present && !is_revision(zone, *match)
+                     : !is_present || match->name != zone.name || match->area != zone.area ||
+                           match->terminals != zone.terminals) {
+      return fmt::format(R"(zone {} is "{}" in this log (plan_id {}), but {} in the configuration (plan_id {}))",
+                         to_underlying(zone.id), zone.name, stored.plan_id.value_or("absent"),
+                         !is_present                ? "missing"
+                         : match->name == zone.name ? "of another area or other terminals"
+                                                    : fmt::format(R"("{}")", match->name),
+                         current.plan_id.value_or("absent"));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_uncataloged_log_conflict(const std::optional<std::string>& plan_id) {
+  if (!plan_id) {
+    return std::nullopt;
+  }
+  return fmt::format("this log is from release 0.4.0 or earlier, but the configuration is from a new plan (plan_id {})",
+                     *plan_id);
+}
+
+}  // namespace wabp

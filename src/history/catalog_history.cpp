@@ -1,0 +1,121 @@
+#include "history/catalog_history.hpp"
+
+#include <mutex>
+
+#include "catalog/identity_check.hpp"
+#include "protection/config_hash.hpp"
+
+namespace wabp {
+namespace {
+
+struct DecodedCatalog {
+  explicit DecodedCatalog(Catalog stored)
+      : config{{.area = stored.area.value_or(AreaConfig{}), .zones = std::move(stored.zones)},
+               {.peers = std::move(stored.nodes)}} {}
+
+  MasterDaemonConfig config;
+  AreaCatalog catalog{config};
+};
+
+/// A hash identifies a catalog's content, so each is parsed once, however many queries a server answers.
+const AreaCatalog& decode_cached_catalog(CatalogHash hash, const ByteVector& bytes) {
+  static std::mutex mutex;
+  static std::map<CatalogHash, DecodedCatalog> cache;
+  const std::scoped_lock lock(mutex);
+  const auto cached = cache.find(hash);
+  return (cached != cache.end() ? cached : cache.try_emplace(hash, decode_catalog(bytes)).first)->second.catalog;
+}
+
+/// Returns the hash under which the fault was decided. That of an executed command takes precedence.
+std::optional<ConfigHash> find_config_hash(const std::set<ByteVector>& entries) {
+  std::optional<ConfigHash> hash;
+  LogEntry entry;
+  for (const ByteVector& bytes : entries) {
+    if (!decode_entry(bytes, entry) || get_decision(entry) == nullptr) {
+      continue;
+    }
+    if (const auto* command = std::get_if<CommandEntry>(&entry)) {
+      return command->config_hash;
+    }
+    hash = std::get<DecisionEntry>(entry).config_hash;
+  }
+  return hash;
+}
+
+}  // namespace
+
+void CatalogHistory::read_catalogs(const std::function<LogPage(const PageQuery&)>& read_page) {
+  const LogPage page = read_page({.first = kCatalogKey.tick, .last = kCatalogKey.tick});
+  std::vector<CatalogEntry> parts;
+  std::vector<CatalogUseEntry> uses;
+  LogEntry entry;
+  for (const PageEntry& page_entry : page.entries) {
+    if (!decode_entry(page_entry.bytes, entry)) {
+      continue;
+    }
+    if (const auto* part = std::get_if<CatalogEntry>(&entry)) {
+      parts.push_back(*part);
+    } else if (const auto* use = std::get_if<CatalogUseEntry>(&entry)) {
+      uses.push_back(*use);
+    }
+  }
+  if (const auto conflict = find_uncataloged_log_conflict(configured_->get_plan_id());
+      conflict && parts.empty() && page.state.end.entry_count > 0) {
+    throw ForeignLogError(*conflict);
+  }
+  catalogs_.merge(join_catalog_parts(parts));
+  for (const CatalogUseEntry& use : uses) {
+    if (catalogs_.contains(use.hash)) {
+      uses_[use.time] = use.hash;
+    }
+  }
+}
+
+const AreaCatalog& CatalogHistory::find_catalog(Timestamp time,
+                                                const std::function<bool(const AreaCatalog&)>& is_match) const {
+  const auto next_use = uses_.upper_bound(time);
+  std::vector<std::pair<Timestamp, CatalogHash>> candidates(std::make_reverse_iterator(next_use), uses_.rend());
+  candidates.insert(candidates.end(), next_use, uses_.end());
+  const AreaCatalog* nearest = nullptr;
+  for (const auto& [used_from, hash] : candidates) {
+    const AreaCatalog& catalog = decode_cached_catalog(hash, catalogs_.at(hash));
+    if (is_match(catalog)) {
+      return catalog;
+    }
+    nearest = nearest != nullptr ? nearest : &catalog;
+  }
+  return nearest != nullptr ? *nearest : *configured_;
+}
+
+const AreaCatalog& CatalogHistory::find_fault_catalog(const Window& window, const std::set<ByteVector>& entries) const {
+  if (const std::optional<ConfigHash> hash = catalogs_.size() > 1 ? find_config_hash(entries) : std::nullopt) {
+    const auto has_settings = [&](const AreaCatalog& catalog) {
+      return find_settings(catalog.find_zone(window.zone), *hash) != nullptr;
+    };
+    if (const AreaCatalog& catalog = find_catalog(window.start, has_settings); has_settings(catalog)) {
+      return catalog;
+    }
+  }
+  return find_catalog(window.start,
+                      [&](const AreaCatalog& catalog) { return catalog.find_zone(window.zone) != nullptr; });
+}
+
+std::set<const AreaCatalog*> CatalogHistory::list_catalogs() const {
+  std::set<const AreaCatalog*> catalogs{configured_};
+  for (const auto& [hash, bytes] : catalogs_) {
+    catalogs.insert(&decode_cached_catalog(hash, bytes));
+  }
+  return catalogs;
+}
+
+const ZoneSettings* find_settings(const ZoneConfig* zone, ConfigHash hash) {
+  if (zone == nullptr) {
+    return nullptr;
+  }
+  if (zone->alternate_settings && compute_config_hash(*zone, *zone->alternate_settings) == hash) {
+    return &*zone->alternate_settings;
+  }
+  return compute_config_hash(*zone, zone->settings) == hash ? &zone->settings : nullptr;
+}
+
+}  // namespace wabp
