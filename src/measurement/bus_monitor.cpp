@@ -154,7 +154,8 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
                                    history_.get_sample(kDecayTestAge).currents[position],
                                    ct_supervisor_.assess_ct(history_, position), conditions, record);
     // This test compares each pair of terminals, so it runs only for a record that carries its result.
-    if (record.has_voltages() && ct_supervisor_.is_reversal_visible(history_, position)) {
+    if (record.has_voltages() && !sample_.has_unmetered_feeder &&
+        ct_supervisor_.is_reversal_visible(history_, position)) {
       record.voltages.ct_evidence |= kReversalVisibleBit;
     }
   }
@@ -181,6 +182,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   sample_.mismatch = {};
   sample_.restraint_pu = 0;
   sample_.is_from_waveforms = false;
+  sample_.has_unmetered_feeder = false;
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     const std::size_t index = terminals_[position].index;
     if (index >= measurement.terminals.size() || !measurement.terminals[index].is_valid ||
@@ -192,6 +194,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
     sample_.currents[position] = reading.current;
     sample_.tick_currents[position] = reading.tick_current;
     sample_.is_from_waveforms |= reading.second_harmonic_pu > 0;
+    sample_.has_unmetered_feeder |= !reading.is_metered;
     sample_.closed_breakers[position] = reading.is_breaker_closed;
     sample_.mismatch = subtract_phasors(sample_.mismatch, reading.current);
     sample_.restraint_pu = std::max(sample_.restraint_pu, get_max_magnitude(reading.current));
@@ -224,7 +227,7 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
           .has_failed_vt = has_failed_vt_,
           .has_failed_ct = classifier_.get_state() == BusState::ct_failed,
           .is_faulted = classifier_.get_state() == BusState::faulted,
-          .may_saturation_cancel = ct_supervisor_.may_saturation_cancel(sample_.tick)};
+          .may_saturation_cancel = ct_supervisor_.may_saturation_cancel(sample_.tick) || sample_.has_unmetered_feeder};
 }
 
 /// A mismatch that has rotated away from its peak may be the sum of two errors: that of a saturated CT, then a failed

@@ -143,6 +143,10 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
                   record);
   masking_monitor_.update_record(bus.sample, bus.has_failed_vt, record);
+  // A fault behind the terminal can saturate its CT, which only the bus sum would show.
+  if (bus.sample.has_unmetered_feeder && reverse_fault.any() && ct.status == CtStatus::verified) {
+    ct.status = CtStatus::steady;
+  }
   if (ct.status != CtStatus::verified) {
     record.currents.overcurrent_phases |= kCtUnverifiedBit;
   }
