@@ -14,6 +14,7 @@ namespace {
 struct StudyOptions {
   std::string workload_name;
   GridSpecification grid;
+  CtCores cores = CtCores::two;
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   int duration_s = 20;
@@ -29,6 +30,7 @@ void run_study(const StudyOptions& options) {
   for (std::uint64_t seed = options.first_seed; seed < options.first_seed + options.seed_count; ++seed) {
     const Plan plan = make_scenario_plan(options.grid, seed, std::nullopt);
     Workload workload = make_workload(*kind, plan, 1s * options.duration_s, seed);
+    workload.cores = options.cores;
     workload.traced_zone = options.traced_zone;
     assessment.add_history(plan, run_closed_loop(plan, workload, seed));
     if (!assessment.details.empty()) {
@@ -55,6 +57,8 @@ int main(int argc, char** argv) try {
   app.add_option("workload", options.workload_name, "A WorkloadKind, such as storm")->required();
   app.add_option("--substations", options.grid.substation_count, "Size of the generated grid");
   app.add_option("--case", options.grid.case_path, "Grid file or directory, in place of a generated grid");
+  app.add_option("--cores", options.cores, "Cores of each CT: 1, 2 (default) or mixed")
+      ->transform(CLI::CheckedTransformer(wabp::get_cores_option_values()));
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--seeds", options.seed_count, "Number of runs");
   app.add_option("--seconds", options.duration_s, "Simulated length of each run");

@@ -19,8 +19,10 @@ struct SimulatedEquipmentConfig {
   std::string distributor_address;
   /// Seeds the noise and the instrument errors.
   std::int64_t seed = 0;
+  /// The share of the CTs that have one core instead of two, drawn from `seed`.
+  double one_core_percent = 0;
 };
-BOOST_DESCRIBE_STRUCT(SimulatedEquipmentConfig, (), (distributor_address, seed))
+BOOST_DESCRIBE_STRUCT(SimulatedEquipmentConfig, (), (distributor_address, seed, one_core_percent))
 
 /// Three sampled phases: the voltages of `bus`, or the currents of `terminal`.
 struct InstrumentInput {

@@ -86,7 +86,8 @@ TEST(BusSecurityTest, CtThatOpensWithItsBreakerTripsNoBus) {
 
 TEST(BusSecurityTest, BusFaultsTripOnPhasorsFromWaveforms) {
   using enum SweepFinding;
-  SweepResult result = run_failure_sweep({.case_count = 500, .has_fourier_filter = true, .is_bus_only = true});
+  SweepResult result = run_failure_sweep(
+      {.case_count = 500, .has_fourier_filter = true, .has_sample_noise = false, .is_bus_only = true});
   EXPECT_EQ(result.counts[healthy_bus_trip], 0) << result.details;
   EXPECT_GT(result.counts[tripped], 5 * result.counts[missed_bus_fault]) << result.details;
 }

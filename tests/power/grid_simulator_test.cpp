@@ -27,8 +27,8 @@ const Plan& get_test_plan() {
 /// A grid simulator and its sources, without protection.
 class GridRun {
  public:
-  explicit GridRun(const std::vector<GridEvent>& events, std::uint64_t seed = 1)
-      : simulator(plan, events, seed), equipment_(plan, simulator, seed) {
+  explicit GridRun(const std::vector<GridEvent>& events, std::uint64_t seed = 1, double one_core_percent = 100)
+      : simulator(plan, events, seed), equipment_(plan, simulator, seed, one_core_percent) {
     simulator.start_scenario(kTimeZero);
   }
 
@@ -192,6 +192,55 @@ TEST(GridSimulatorTest, FailedOrSaturatedCtUnbalancesItsBusUntilItRecovers) {
     run.advance_to(250ms);
     EXPECT_GT(imbalance, 5 * run.read_differential(run.get_named_bus_zone()));
   }
+}
+
+TEST(GridSimulatorTest, InstrumentFailureFailsOneCoreThatTheSeedSelects) {
+  std::set<bool> has_first_core_failed;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    GridRun run({make_event(0s, FaultAction{.type = FaultType::abc, .name = "first"}),
+                 make_event(0s, InstrumentFailureAction{"terminal:first", InstrumentFailureKind::ct_open})},
+                seed, 0);
+    run.advance_to(25ms);
+    const TerminalMeasurement reading = run.read_terminal(run.get_named_terminal());
+    const double first_pu = get_min_magnitude(reading.current);
+    const double second_pu = get_min_magnitude(reading.second_core.value().current);
+    EXPECT_LT(std::min(first_pu, second_pu), 0.01);
+    EXPECT_GT(std::max(first_pu, second_pu), 0.5);
+    has_first_core_failed.insert(first_pu < second_pu);
+  }
+  EXPECT_EQ(has_first_core_failed.size(), 2);
+}
+
+TEST(GridSimulatorTest, OneCorePercentSelectsTheShareOfCtsWithoutASecondCore) {
+  for (const double percent : {0, 30, 100}) {
+    GridRun run({}, 1, percent);
+    run.advance_to(1ms);
+    const auto count = std::ranges::count_if(run.plan.terminals, [&](const PlanTerminal& terminal) {
+      return !run.read_terminal(terminal.config.id).second_core;
+    });
+    EXPECT_NEAR(100.0 * static_cast<double>(count) / static_cast<double>(run.plan.terminals.size()), percent,
+                percent == 30 ? 6 : 0);
+  }
+}
+
+TEST(GridSimulatorTest, IncrementsOfAFaultRiseFromZeroAndBalanceAtEachBus) {
+  GridRun run({make_event(10ms, FaultAction{.type = FaultType::abc, .position = 0.1, .name = "first"})}, 1, 0);
+  std::vector<double> peaks_pu;
+  for (auto time = 9ms; time < 60ms; ++time) {
+    run.advance_to(time);
+    PhaseSamples sum{};
+    double peak_pu = 0;
+    for (const ZoneTerminal& end : run.get_named_bus_zone().terminals) {
+      const PhaseSamples increment = run.read_terminal(end.terminal).second_core.value().increment;
+      std::ranges::transform(sum, increment, sum.begin(), std::plus<>());
+      peak_pu = std::max({peak_pu, std::ranges::max(increment), -std::ranges::min(increment)});
+    }
+    EXPECT_THAT(sum, testing::Each(testing::DoubleNear(0, 0.05 + 0.05 * peak_pu))) << time.count();
+    peaks_pu.push_back(peak_pu);
+  }
+  const double fault_pu = std::ranges::max(peaks_pu);
+  EXPECT_LT(peaks_pu[0], 0.03);
+  EXPECT_THAT(peaks_pu[1] / fault_pu, testing::AllOf(testing::Gt(0.05), Le(0.15)));
 }
 
 TEST(GridSimulatorTest, BlownFuseRemovesAPhaseVoltage) {

@@ -1,1 +1,1 @@
-wabp_add_library(simulated_equipment wabp_core wabp_runtime)
+wabp_add_library(simulated_equipment wabp_core wabp_phasor wabp_runtime)

@@ -9,9 +9,9 @@
 
 namespace wabp {
 
-inline constexpr std::uint8_t kFeedVersion = 1;
+inline constexpr std::uint8_t kFeedVersion = 2;
 /// Holds a FeedBatch with one update of kMaxChannelCount channels.
-inline constexpr std::size_t kMaxFeedDatagramSize = 6500;
+inline constexpr std::size_t kMaxFeedDatagramSize = 12'400;
 
 /// Followed, to the end of the datagram, by the StationUpdates from `first_sequence` on.
 struct FeedBatch {

@@ -20,16 +20,26 @@ Timestamp read_unshifted_time() {
   return Timestamp{std::chrono::seconds{time.tv_sec} + std::chrono::microseconds{time.tv_usec}};
 }
 
+SimulatedSourceConfig make_source_config(const SubstationConfig& substation, const SimulatedEquipmentConfig& equipment,
+                                         bool is_sampled) {
+  std::vector<TerminalId> terminals(substation.terminals.size());
+  std::ranges::transform(substation.terminals, terminals.begin(), &TerminalConfig::id);
+  SimulatedSourceConfig config =
+      make_source_config(substation.id, substation.buses.size(), terminals, substation.frequency_hz,
+                         equipment.one_core_percent, static_cast<std::uint64_t>(equipment.seed));
+  config.is_sampled = is_sampled;
+  return config;
+}
+
 }  // namespace
 
 SimulatedEquipment::SimulatedEquipment(const SubstationConfig& substation, const SimulatedEquipmentConfig& config,
-                                       bool is_filtered)
+                                       bool is_sampled)
     : substation_(substation.id),
       distributor_address_(resolve_address(config.distributor_address)),
       socket_(select_local_address(distributor_address_), kFeedSocketOptions),
       receiver_(to_underlying(substation.id)),
-      source_({substation.id, substation.buses.size(), substation.terminals.size(), substation.frequency_hz,
-               static_cast<std::uint64_t>(config.seed), is_filtered}) {
+      source_(make_source_config(substation, config, is_sampled)) {
   unacknowledged_trips_.reserve(substation.terminals.size());
 }
 

@@ -13,11 +13,12 @@ namespace wabp {
 class SimulatedEquipment final : public MeasurementSource, public BreakerDriver, public Pollable {
  public:
   SimulatedEquipment(const SubstationConfig& substation, const SimulatedEquipmentConfig& config,
-                     bool is_filtered = true);
+                     bool is_sampled = false);
 
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_.get_wakeup_time(required_tick); }
   void trip_breaker(TerminalId breaker, Timestamp now) override;
+  const SimulatedSource& get_source() const { return source_; }
   /// `tripped_at` is the true time at which the signal left the substation.
   void send_trip(TerminalId breaker, Timestamp tripped_at);
 

@@ -8,23 +8,20 @@
 namespace wabp {
 namespace {
 
-using boost::math::double_constants::degree;
 using boost::math::double_constants::two_pi;
 
-struct InstrumentModel {
-  double max_ratio_error = 0;
-  double max_angle_error = 0;
-  double noise_deviation_pu = 0;
-  /// A larger step wakes an idle substation.
-  double disturbance_pu = 0;
-};
+constexpr Instrument::AccuracyClass kVtAccuracy{0.002, 6};
+constexpr Instrument::AccuracyClass kCtAccuracy{0.005, 18};
 
-constexpr InstrumentModel kVoltageTransformer{0.002, 0.1 * degree, 0.0001, 0.01};
-constexpr InstrumentModel kCurrentTransformer{0.005, 0.3 * degree, 0.002, 0.05};
+// Standard deviations.
+constexpr double kVoltagePhasorNoisePu = 0.0001;
+constexpr double kCurrentPhasorNoisePu = 0.002;
+/// 40 V and 1.5 A at 230 kV.
+constexpr double kVoltageSampleNoisePu = 0.0003;
+constexpr double kCurrentSampleNoisePu = 0.006;
+/// An increment is the difference of two means of four samples.
+constexpr double kIncrementNoiseGain = 1 / std::numbers::sqrt2;
 
-/// One update for each tick of the lookahead, the filter and a reader's delay. Older updates are dropped, and the ticks
-/// that need them are skipped.
-constexpr std::size_t kSegmentCapacity = 192;
 constexpr std::size_t kNoiseOffsetCount = 1024;
 constexpr std::chrono::milliseconds kStallPollInterval = 4ms;
 
@@ -39,83 +36,55 @@ const std::vector<Phasor>& get_noise_table() {
   return table;
 }
 
-ThreePhase draw_gains(const InstrumentModel& model, Random& random) {
-  ThreePhase gains;
-  for (Phasor& gain : gains) {
-    const double ratio = 1 + model.max_ratio_error * random.draw_uniform(-1, 1);
-    gain = std::polar(ratio / kChannelUnitsPerPu, model.max_angle_error * random.draw_uniform(-1, 1));
-  }
-  return gains;
-}
-
-bool is_step(const ChannelState& before, const ChannelState& after, const InstrumentModel& model) {
-  const double threshold = model.disturbance_pu * kChannelUnitsPerPu;
-  for (std::size_t part = 0; part < before.parts.size(); part += 2) {
-    const Phasor change{static_cast<double>(after.parts[part]) - before.parts[part],
-                        static_cast<double>(after.parts[part + 1]) - before.parts[part + 1]};
-    if (std::norm(change) > threshold * threshold) {
-      return true;
-    }
-  }
-  return before.is_breaker_closed != after.is_breaker_closed;
-}
-
-const InstrumentModel& get_instrument_model(const Measurement& measurement, std::size_t channel_index) {
-  return channel_index < measurement.buses.size() ? kVoltageTransformer : kCurrentTransformer;
+PhaseSamples add_noise(const PhaseSamples& values, double deviation, const Phasor* noise) {
+  return {values[0] + deviation * noise[0].real(), values[1] + deviation * noise[1].real(),
+          values[2] + deviation * noise[2].real()};
 }
 
 }  // namespace
 
-SimulatedSource::SimulatedSource(const SimulatedSourceConfig& config)
-    : frequency_hz_(config.frequency_hz),
-      filter_length_(config.is_filtered ? get_filter_length(config.frequency_hz) : 1ms),
-      random_(~config.seed, to_underlying(config.substation)),
-      noise_table_(get_noise_table()),
-      segments_(kSegmentCapacity),
-      channel_states_(kSegmentCapacity * (config.bus_count + config.terminal_count)) {
-  measurement_.buses.resize(config.bus_count);
-  measurement_.terminals.resize(config.terminal_count);
-  for (std::size_t index = 0; index < config.bus_count + config.terminal_count; ++index) {
-    instrument_gains_.push_back(draw_gains(get_instrument_model(measurement_, index), random_));
+SimulatedSourceConfig make_source_config(NodeId substation, std::size_t bus_count,
+                                         std::span<const TerminalId> terminals, double frequency_hz,
+                                         double one_core_percent, std::uint64_t seed) {
+  SimulatedSourceConfig config{substation, bus_count, terminals.size(), frequency_hz, seed};
+  for (const TerminalId terminal : terminals) {
+    config.has_second_core.push_back(has_second_core(terminal, one_core_percent, seed));
   }
-  gains_ = instrument_gains_;
-  taps_.reserve(filter_length_ / 1ms + 1);
-  tick_taps_.reserve(2);
+  return config;
 }
 
-bool SimulatedSource::add_update(const StationUpdate& update) {
-  if (update.channels.empty() || update.channels.size() != gains_.size()) {
-    return false;
+SimulatedSource::SimulatedSource(const SimulatedSourceConfig& config)
+    : frequency_hz_(config.frequency_hz),
+      filter_length_(get_filter_length(config.frequency_hz)),
+      has_sample_noise_(config.has_sample_noise),
+      random_(~config.seed, to_underlying(config.substation)),
+      noise_table_(get_noise_table()),
+      history_(config.bus_count, config.terminal_count, config.frequency_hz),
+      second_cores_(config.terminal_count),
+      samples_(config.is_sampled ? config.bus_count + config.terminal_count : 0) {
+  measurement_.buses.resize(config.bus_count);
+  measurement_.terminals.resize(config.terminal_count);
+  for (std::size_t index = 0; index < config.bus_count; ++index) {
+    instruments_.emplace_back(index, 0, kVtAccuracy, random_);
   }
-  // The tick's own measurement already holds one tick of the new state.
-  Segment segment{.start = update.effective_tick - 1ms};
-  if (!segments_.empty() && segments_.back().start > segment.start) {
-    return false;
-  }
-  if (!segments_.empty() && segments_.back().start == segment.start) {
-    segments_.pop_back();
-  }
-  if (!segments_.empty()) {
-    const std::size_t previous_offset = segments_.back().channel_offset;
-    segment.channel_offset = (previous_offset + gains_.size()) % channel_states_.size();
-    for (std::size_t index = 0; index < gains_.size() && !segment.is_disturbance; ++index) {
-      segment.is_disturbance = is_step(channel_states_[previous_offset + index], update.channels[index],
-                                       get_instrument_model(measurement_, index));
+  // With a generator of their own, the second cores leave the first cores' errors and noise as they are with one core.
+  Random second_core_random(config.seed + 1, ~std::uint64_t{to_underlying(config.substation)});
+  for (std::size_t index = 0; index < config.terminal_count; ++index) {
+    const bool has_two_cores = index < config.has_second_core.size() && config.has_second_core[index];
+    instruments_.emplace_back(config.bus_count + index, has_two_cores ? 0b01 : 0b11, kCtAccuracy, random_);
+    if (has_two_cores) {
+      second_cores_[index].emplace(config.bus_count + index, 0b10, kCtAccuracy, second_core_random);
+      measurement_.terminals[index].second_core.emplace();
     }
   }
-  std::copy(update.channels.begin(), update.channels.end(), &channel_states_[segment.channel_offset]);
-  segments_.push_back(segment);
-  return true;
+  taps_.reserve(filter_length_ / 1ms + 1);
+  tick_taps_.reserve(2);
+  increment_taps_.reserve(4);
 }
 
 void SimulatedSource::set_clock_offset(Duration offset) {
-  if (std::exchange(clock_offset_, offset) == offset) {
-    return;
-  }
-  const Phasor rotation = std::polar(1.0, -two_pi * frequency_hz_ * std::chrono::duration<double>(offset).count());
-  for (std::size_t index = 0; index < gains_.size(); ++index) {
-    std::ranges::transform(instrument_gains_[index], gains_[index].begin(),
-                           [&](Phasor gain) { return gain * rotation; });
+  if (std::exchange(clock_offset_, offset) != offset) {
+    clock_rotation_ = std::polar(1.0, -two_pi * frequency_hz_ * std::chrono::duration<double>(offset).count());
   }
 }
 
@@ -130,68 +99,97 @@ const Measurement* SimulatedSource::read_measurement(Timestamp now) {
   if (tick > last_read_at_) {
     return nullptr;
   }
-  if (segments_.full()) {
-    tick = std::max(tick, to_tick(segments_.front().start + filter_length_ + clock_offset_) + 1ms);
+  if (const std::optional<Timestamp> start = history_.get_retention_start()) {
+    tick = std::max(tick, to_tick(*start + filter_length_ + clock_offset_) + 2ms);
   }
   next_tick_ = tick;
-  const bool is_valid = !segments_.empty() && tick < get_first_tick_past_horizon();
+  const bool is_valid = !history_.is_empty() && tick < get_first_tick_past_horizon();
   if (tick > last_read_at_ || (!is_valid && last_read_at_ < get_first_tick_past_horizon() + kFeedTimeout)) {
     return nullptr;
   }
   next_tick_ = tick + 1ms;
   measurement_.tick = tick;
-  select_taps(tick - clock_offset_, filter_length_, taps_);
-  select_taps(tick - clock_offset_, 1ms, tick_taps_);
+  history_.select_phasor_taps(tick - clock_offset_, filter_length_, taps_);
+  history_.select_phasor_taps(tick - clock_offset_, 1ms, tick_taps_);
+  history_.select_increment_taps(tick - clock_offset_, increment_taps_);
   fill_measurement(is_valid && !taps_.empty());
+  if (!samples_.empty() && !history_.is_empty()) {
+    fill_samples();
+  }
   return &measurement_;
 }
 
-void SimulatedSource::select_taps(Timestamp true_time, Duration length, std::vector<FilterTap>& taps) const {
-  taps.clear();
-  const Timestamp window_start = true_time - length;
-  const double scale = 1 / static_cast<double>(length.count());
-  Timestamp end = true_time;
-  for (auto segment = segments_.rbegin(); segment != segments_.rend() && end > window_start; ++segment) {
-    if (segment->start < end) {
-      const Timestamp start = std::max(segment->start, window_start);
-      taps.push_back({&channel_states_[segment->channel_offset], static_cast<double>((end - start).count()) * scale});
-      end = start;
-    }
-  }
+SimulatedSource::NoiseSlices SimulatedSource::select_noise(std::uint64_t random_bits) const {
+  const auto take_slice = [&] {
+    return &noise_table_[std::exchange(random_bits, random_bits / kNoiseOffsetCount) % kNoiseOffsetCount];
+  };
+  return {take_slice(), take_slice(), take_slice()};
 }
 
-ThreePhase SimulatedSource::compute_phasors(std::span<const FilterTap> taps, std::size_t channel_index,
-                                            double noise_deviation, const Phasor* noise) const {
-  std::array<double, 6> parts{};
-  for (const FilterTap& tap : taps) {
-#pragma GCC unroll 6
-    for (std::size_t index = 0; index < parts.size(); ++index) {
-      parts[index] += tap.weight * tap.channels[channel_index].parts[index];
-    }
-  }
-  ThreePhase phasors;
-  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
-    phasors[phase] = multiply_phasor({parts[2 * phase], parts[2 * phase + 1]}, gains_[channel_index][phase]) +
-                     noise_deviation * noise[3 * channel_index + phase];
-  }
-  return phasors;
+ThreePhase SimulatedSource::read_phasors(const Instrument& instrument, std::span<const StateTap> taps,
+                                         double noise_deviation, const Phasor* noise) const {
+  const ThreePhase phasors = scale_phasors(instrument.compute_phasors(taps), clock_rotation_);
+  return {phasors[0] + noise_deviation * noise[0], phasors[1] + noise_deviation * noise[1],
+          phasors[2] + noise_deviation * noise[2]};
+}
+
+PhaseSamples SimulatedSource::read_increment(const Instrument& instrument, double sample_noise_deviation,
+                                             const Phasor* noise) const {
+  return add_noise(instrument.compute_values(increment_taps_), kIncrementNoiseGain * sample_noise_deviation, noise);
+}
+
+void SimulatedSource::read_core(const Instrument& core, const NoiseSlices& noise, std::size_t channel_index,
+                                CoreMeasurement& reading) const {
+  const std::size_t noise_index = 3 * channel_index;
+  reading.current = read_phasors(core, taps_, kCurrentPhasorNoisePu, noise.phasor + noise_index);
+  reading.tick_current =
+      read_phasors(core, tick_taps_, kTickNoiseGain * kCurrentPhasorNoisePu, noise.tick_phasor + noise_index);
+  reading.increment = read_increment(core, kCurrentSampleNoisePu, noise.increment + noise_index);
 }
 
 void SimulatedSource::fill_measurement(bool is_valid) {
   const std::uint64_t bits = random_.draw_bits();
-  const Phasor* noise = &noise_table_[bits % kNoiseOffsetCount];
-  const Phasor* tick_noise = &noise_table_[bits / kNoiseOffsetCount % kNoiseOffsetCount];
+  const NoiseSlices noise = select_noise(bits);
+  const NoiseSlices second_core_noise = select_noise(bits >> 32U);
   std::size_t channel_index = 0;
   for (BusMeasurement& bus : measurement_.buses) {
-    bus.voltage = compute_phasors(taps_, channel_index++, kVoltageTransformer.noise_deviation_pu, noise);
+    const Instrument& vt = instruments_[channel_index];
+    bus.voltage = read_phasors(vt, taps_, kVoltagePhasorNoisePu, noise.phasor + 3 * channel_index);
+    bus.increment = read_increment(vt, kVoltageSampleNoisePu, noise.increment + 3 * channel_index);
     bus.is_valid = is_valid;
+    ++channel_index;
   }
-  for (TerminalMeasurement& terminal : measurement_.terminals) {
+  for (std::size_t index = 0; index < second_cores_.size(); ++index, ++channel_index) {
+    TerminalMeasurement& terminal = measurement_.terminals[index];
     terminal.is_breaker_closed = taps_.empty() || taps_.front().channels[channel_index].is_breaker_closed;
-    terminal.tick_current =
-        compute_phasors(tick_taps_, channel_index, kTickNoiseGain * kCurrentTransformer.noise_deviation_pu, tick_noise);
-    terminal.current = compute_phasors(taps_, channel_index++, kCurrentTransformer.noise_deviation_pu, noise);
+    read_core(instruments_[channel_index], noise, channel_index, terminal);
     terminal.is_valid = is_valid;
+    if (const std::optional<Instrument>& core = second_cores_[index]; core && terminal.second_core) {
+      read_core(*core, second_core_noise, channel_index, *terminal.second_core);
+      terminal.second_core->is_valid = is_valid;
+    }
+  }
+}
+
+void SimulatedSource::fill_samples() {
+  const std::size_t bus_count = measurement_.buses.size();
+  for (std::size_t sample_index = 0; sample_index < TickSamples{}.size(); ++sample_index) {
+    const StateTap tap = history_.make_sample_tap(get_sample_time(measurement_.tick - clock_offset_, sample_index));
+    const std::uint64_t bits = random_.draw_bits();
+    const auto read_sample = [&](const Instrument& instrument, std::size_t channel_index, std::size_t core_index) {
+      const double deviation = channel_index < bus_count ? kVoltageSampleNoisePu : kCurrentSampleNoisePu;
+      samples_[channel_index][core_index][sample_index] =
+          add_noise(instrument.compute_values({&tap, 1}), has_sample_noise_ ? deviation : 0,
+                    select_noise(bits >> (32 * core_index)).increment + 3 * channel_index);
+    };
+    for (std::size_t index = 0; index < instruments_.size(); ++index) {
+      read_sample(instruments_[index], index, 0);
+    }
+    for (std::size_t index = 0; index < second_cores_.size(); ++index) {
+      if (const std::optional<Instrument>& core = second_cores_[index]) {
+        read_sample(*core, bus_count + index, 1);
+      }
+    }
   }
 }
 
@@ -201,11 +199,8 @@ Timestamp SimulatedSource::get_wakeup_time(Tick required_tick) const {
     return required_tick;
   }
   Tick wakeup = std::min(required_tick, past_horizon);
-  const Timestamp window_start = *next_tick_ - clock_offset_ - filter_length_;
-  for (auto segment = segments_.rbegin(); segment != segments_.rend() && segment->start >= window_start; ++segment) {
-    if (segment->is_disturbance) {
-      wakeup = std::min(wakeup, to_tick(segment->start + clock_offset_) + 1ms);
-    }
+  if (const Timestamp start = history_.find_disturbance_start(*next_tick_ - clock_offset_); start != kNever) {
+    wakeup = std::min(wakeup, to_tick(start + clock_offset_) + 1ms);
   }
   const bool is_stalled = last_read_at_ >= past_horizon;
   return std::max({wakeup, *next_tick_, last_read_at_ + (is_stalled ? kStallPollInterval : 1ms)});

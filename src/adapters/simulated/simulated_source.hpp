@@ -1,10 +1,10 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
 #include <optional>
 #include <vector>
 
-#include "adapters/simulated/station_update.hpp"
+#include "adapters/simulated/instrument.hpp"
+#include "adapters/simulated/tick_samples.hpp"
 #include "core/equipment_ports.hpp"
 #include "core/random.hpp"
 
@@ -16,9 +16,17 @@ struct SimulatedSourceConfig {
   std::size_t terminal_count = 0;
   double frequency_hz = 60;
   std::uint64_t seed = 0;
-  /// Without the filter, a measurement is the state during the millisecond before its tick.
-  bool is_filtered = true;
+  /// Also samples the waveforms, for SimulatedSource::get_samples().
+  bool is_sampled = false;
+  bool has_sample_noise = true;
+  /// One element for each terminal. Empty if no CT has a second core.
+  std::vector<bool> has_second_core;
 };
+
+/// Gives `one_core_percent` of the CTs one core, as has_second_core() draws them.
+SimulatedSourceConfig make_source_config(NodeId substation, std::size_t bus_count,
+                                         std::span<const TerminalId> terminals, double frequency_hz,
+                                         double one_core_percent, std::uint64_t seed);
 
 /// Makes one substation's measurement for each tick from the grid simulator's updates, with a one-cycle filter ramp,
 /// instrument errors and noise. Does no I/O and does not allocate after construction.
@@ -32,8 +40,8 @@ class SimulatedSource final : public MeasurementSource {
 
   explicit SimulatedSource(const SimulatedSourceConfig& config);
 
-  /// Ignores, and returns false for, an update that is older than the last one or has another number of channels.
-  bool add_update(const StationUpdate& update);
+  /// See StateHistory::add_update().
+  bool add_update(const StationUpdate& update) { return history_.add_update(update); }
   /// Declares that every update with an effective tick up to `horizon` has been added.
   void set_horizon(Tick horizon) { horizon_ = horizon; }
   /// `offset` is the substation's clock minus the true time.
@@ -46,42 +54,51 @@ class SimulatedSource final : public MeasurementSource {
 
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override;
+  /// Returns the samples of the last measurement's tick. Needs SimulatedSourceConfig::is_sampled. `channel_index`
+  /// counts the buses, then the terminals, and `core_index` is 1 for a second core.
+  const TickSamples& get_samples(std::size_t channel_index, std::size_t core_index) const {
+    return samples_[channel_index][core_index];
+  }
 
  private:
-  /// The interval from one update to the next.
-  struct Segment {
-    Timestamp start;
-    /// Index of the first channel in `channel_states_`.
-    std::size_t channel_offset = 0;
-    bool is_disturbance = false;
-  };
-  struct FilterTap {
-    const ChannelState* channels = nullptr;
-    double weight = 0;
+  /// One tick's noise for one core of each channel: three standard normal values for each channel.
+  struct NoiseSlices {
+    const Phasor* phasor = nullptr;
+    const Phasor* tick_phasor = nullptr;
+    const Phasor* increment = nullptr;
   };
 
-  void select_taps(Timestamp true_time, Duration length, std::vector<FilterTap>& taps) const;
-  ThreePhase compute_phasors(std::span<const FilterTap> taps, std::size_t channel_index, double noise_deviation,
-                             const Phasor* noise) const;
+  NoiseSlices select_noise(std::uint64_t random_bits) const;
+  ThreePhase read_phasors(const Instrument& instrument, std::span<const StateTap> taps, double noise_deviation,
+                          const Phasor* noise) const;
+  PhaseSamples read_increment(const Instrument& instrument, double sample_noise_deviation, const Phasor* noise) const;
+  void read_core(const Instrument& core, const NoiseSlices& noise, std::size_t channel_index,
+                 CoreMeasurement& reading) const;
   void fill_measurement(bool is_valid);
+  void fill_samples();
 
   double frequency_hz_;
   Duration filter_length_;
+  bool has_sample_noise_;
   Random random_;
   std::span<const Phasor> noise_table_;
-  /// Ratio and angle error of each channel and phase.
-  std::vector<ThreePhase> instrument_gains_;
-  /// `instrument_gains_`, rotated by the clock offset.
-  std::vector<ThreePhase> gains_;
-  boost::circular_buffer<Segment> segments_;
-  std::vector<ChannelState> channel_states_;
-  std::vector<FilterTap> taps_;
-  std::vector<FilterTap> tick_taps_;
+  StateHistory history_;
+  /// By channel: the VTs, then the CTs' first cores.
+  std::vector<Instrument> instruments_;
+  /// By terminal.
+  std::vector<std::optional<Instrument>> second_cores_;
+  std::vector<StateTap> taps_;
+  std::vector<StateTap> tick_taps_;
+  std::vector<StateTap> increment_taps_;
+  /// The effect of `clock_offset_` on every phasor.
+  Phasor clock_rotation_ = 1;
   Duration clock_offset_{};
   Tick horizon_;
   std::optional<Tick> next_tick_;
   Tick last_read_at_;
   Measurement measurement_;
+  /// By channel. Empty unless the source is sampled.
+  std::vector<std::array<TickSamples, kMaxCoreCount>> samples_;
 };
 
 }  // namespace wabp

@@ -44,8 +44,9 @@ void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& sh
   options.customize_substation = [&](SubstationDaemonConfig& config) {
     const AreaConfig& area = config.substation.areas.front();
     set_scheduling(config.runtime, config.substation.id);
-    config.equipment = setup.has_process_bus ? make_process_bus_config(config.substation)
-                                             : EquipmentConfig{.simulated = make_feed_config(setup, area.id)};
+    const SimulatedEquipmentConfig feed = make_feed_config(setup, area.id);
+    config.equipment =
+        setup.has_process_bus ? make_process_bus_config(config.substation, feed) : EquipmentConfig{.simulated = feed};
   };
   write_deployment(setup.plan, make_key_rings(setup.plan, key_seed), setup.output_directory, options);
 }

@@ -17,7 +17,8 @@ constexpr std::size_t kSwitchyardsPerProcess = 12;
 
 SimulatedEquipmentConfig make_feed_config(const RunSetup& setup, AreaId area) {
   return {.distributor_address = to_string(setup.placement.distributors[to_underlying(area)].address),
-          .seed = static_cast<std::int64_t>(setup.scenario.seed)};
+          .seed = static_cast<std::int64_t>(setup.scenario.seed),
+          .one_core_percent = setup.scenario.one_core_percent};
 }
 
 void create_process_bus(const RunSetup& setup) {

@@ -103,12 +103,13 @@ void start_overload(PowerSystem& system, AreaId area, Duration duration) {
 
 void start_instrument_failure(PowerSystem& system, TerminalId terminal, const InstrumentFailureAction& action) {
   const auto set_gain = [&system, terminal, kind = action.kind,
+                         core_index = system.core_random.draw_index(kMaxCoreCount),
                          distortion = system.next_distortion++](const ThreePhase& gain) {
     if (kind == InstrumentFailureKind::vt_fuse) {
       system.publisher.set_voltage_gain(to_underlying(get_terminal(system.plan, terminal).config.bus), distortion,
                                         gain);
     } else {
-      system.publisher.set_current_gain(terminal, distortion, gain);
+      system.publisher.set_core_gain(terminal, core_index, distortion, gain);
     }
   };
   set_gain(draw_failure_gain(action.kind, system.random));

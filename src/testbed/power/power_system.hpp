@@ -10,6 +10,7 @@ struct PowerSystem {
   PowerSystem(const Plan& grid_plan, std::uint64_t seed)
       : plan(grid_plan),
         random(seed, kRandomStream),
+        core_random(seed, kRandomStream + 1),
         solver(plan, compute_operating_point(plan.grid)),
         switchgear(plan, timeline, solver, record.breaker_operations, random),
         publisher(plan, solver) {
@@ -23,6 +24,8 @@ struct PowerSystem {
 
   const Plan& plan;
   Random random;
+  /// Draws the core of a CT that fails.
+  Random core_random;
   Timeline timeline;
   GridRecord record;
   NetworkSolver solver;

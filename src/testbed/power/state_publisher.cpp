@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "core/errors.hpp"
+#include "core/phasor_math.hpp"
 
 namespace wabp {
 namespace {
@@ -24,26 +25,52 @@ std::int32_t to_channel_units(double value_pu) {
   return static_cast<std::int32_t>(std::clamp(value_pu * kChannelUnitsPerPu, -kLimit, kLimit));
 }
 
+ChannelState encode_phasors(const ThreePhase& phasors) {
+  ChannelState state;
+  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+    state.parts[2 * phase] = to_channel_units(phasors[phase].real());
+    state.parts[2 * phase + 1] = to_channel_units(phasors[phase].imag());
+  }
+  return state;
+}
+
 }  // namespace
 
-void StatePublisher::Channel::set_gain(DistortionId distortion, const ThreePhase& gain) {
+void StatePublisher::GainSet::set_gain(DistortionId distortion, const ThreePhase& gain) {
   std::erase_if(gains, [&](const auto& entry) { return entry.first == distortion; });
   if (gain != kUnitGain) {
     gains.emplace_back(distortion, gain);
   }
 }
 
-ChannelState StatePublisher::Channel::encode_state() const {
-  ChannelState state{.is_breaker_closed = is_breaker_closed};
-  ThreePhase phases = to_phase_values(published);
-  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    for (const auto& [distortion, gain] : gains) {
-      phases[phase] *= gain[phase];
-    }
-    state.parts[2 * phase] = to_channel_units(phases[phase].real());
-    state.parts[2 * phase + 1] = to_channel_units(phases[phase].imag());
+ThreePhase StatePublisher::GainSet::apply_gains(ThreePhase phasors) const {
+  for (const auto& [distortion, gain] : gains) {
+    std::ranges::transform(phasors, gain, phasors.begin(), multiply_phasor);
   }
+  return phasors;
+}
+
+ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phasor carrier) {
+  const ThreePhase previous = phasors;
+  std::ranges::transform(to_phase_values(published), feeder_fault_current, phasors.begin(), std::plus{});
+  phasors = gains.apply_gains(phasors);
+  ChannelState state = encode_phasors(phasors);
+  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+    dc_offsets[phase] = dc_decay * dc_offsets[phase] + ((previous[phase] - phasors[phase]) * carrier).real();
+    state.dc_offsets[phase] = to_channel_units(dc_offsets[phase]);
+  }
+  state.is_breaker_closed = is_breaker_closed;
+  state.ct_condition = encode_condition();
   return state;
+}
+
+std::optional<CtCondition> StatePublisher::CurrentChannel::encode_condition() const {
+  CtCondition condition;
+  for (std::size_t core = 0; core < kMaxCoreCount; ++core) {
+    std::ranges::transform(core_gains[core].apply_gains(kUnitGain), condition.core_gains[core].begin(),
+                           [](Phasor gain) { return static_cast<std::int8_t>(gain.real()); });
+  }
+  return condition == CtCondition{} ? std::nullopt : std::optional(condition);
 }
 
 StatePublisher::StatePublisher(const Plan& plan, const NetworkSolver& solver)
@@ -62,17 +89,34 @@ StatePublisher::StatePublisher(const Plan& plan, const NetworkSolver& solver)
 }
 
 void StatePublisher::set_voltage_gain(BusIndex bus, DistortionId distortion, const ThreePhase& gain) {
-  voltages_[bus].set_gain(distortion, gain);
+  voltages_[bus].gains.set_gain(distortion, gain);
   stations_[plan_.grid.buses[bus].substation].is_update_forced = true;
 }
 
-void StatePublisher::set_current_gain(TerminalId terminal, DistortionId distortion, const ThreePhase& gain) {
-  currents_[to_underlying(terminal)].set_gain(distortion, gain);
+StatePublisher::CurrentChannel& StatePublisher::modify_channel(TerminalId terminal) {
   stations_[to_underlying(get_terminal(plan_, terminal).substation)].is_update_forced = true;
+  return currents_[to_underlying(terminal)];
+}
+
+void StatePublisher::set_current_gain(TerminalId terminal, DistortionId distortion, const ThreePhase& gain) {
+  modify_channel(terminal).gains.set_gain(distortion, gain);
+}
+
+void StatePublisher::set_core_gain(TerminalId terminal, std::size_t core_index, DistortionId distortion,
+                                   const ThreePhase& gain) {
+  modify_channel(terminal).core_gains.at(core_index).set_gain(distortion, gain);
+}
+
+void StatePublisher::set_feeder_fault_current(TerminalId terminal, const ThreePhase& current) {
+  if (currents_[to_underlying(terminal)].feeder_fault_current != current) {
+    modify_channel(terminal).feeder_fault_current = current;
+  }
 }
 
 void StatePublisher::set_clock_offset(NodeId substation, Duration offset) {
-  stations_.at(to_underlying(substation)) = {.clock_offset = offset, .is_update_forced = true};
+  Station& station = stations_.at(to_underlying(substation));
+  station.clock_offset = offset;
+  station.is_update_forced = true;
 }
 
 void StatePublisher::publish_changes(Tick effective_tick, const ChangeTolerance& tolerance,
@@ -94,7 +138,7 @@ bool StatePublisher::has_changed(std::size_t station_index, const ChangeToleranc
                              tolerance.voltage_pu, 0);
   };
   const auto has_terminal_changed = [&](TerminalId terminal) {
-    const Channel& channel = currents_[to_underlying(terminal)];
+    const CurrentChannel& channel = currents_[to_underlying(terminal)];
     return channel.is_breaker_closed != solver_.is_breaker_closed(terminal) ||
            exceeds_tolerance(solver_.get_current(terminal), channel.published, tolerance.current_pu,
                              tolerance.current_fraction);
@@ -106,15 +150,20 @@ bool StatePublisher::has_changed(std::size_t station_index, const ChangeToleranc
 void StatePublisher::fill_channels(std::size_t station_index) {
   update_.channels.clear();
   for (const BusId bus : plan_.substation_buses[station_index]) {
-    Channel& channel = voltages_[to_underlying(bus)];
+    VoltageChannel& channel = voltages_[to_underlying(bus)];
     channel.published = solver_.get_voltage(to_underlying(bus));
-    update_.channels.push_back(channel.encode_state());
+    update_.channels.push_back(encode_phasors(channel.gains.apply_gains(to_phase_values(channel.published))));
   }
+  const Tick tick = update_.effective_tick;
+  const std::optional<Tick> last_tick = std::exchange(stations_[station_index].last_effective_tick, tick);
+  const double dc_decay = compute_dc_decay(tick - last_tick.value_or(tick));
+  const Phasor carrier =
+      last_tick && has_dc_offsets_ ? compute_carrier(get_state_start(tick), plan_.grid.frequency_hz) : 0;
   for (const TerminalId terminal : plan_.substation_terminals[station_index]) {
-    Channel& channel = currents_[to_underlying(terminal)];
+    CurrentChannel& channel = currents_[to_underlying(terminal)];
     channel.published = solver_.get_current(terminal);
     channel.is_breaker_closed = solver_.is_breaker_closed(terminal);
-    update_.channels.push_back(channel.encode_state());
+    update_.channels.push_back(channel.advance_state(dc_decay, carrier));
   }
 }
 

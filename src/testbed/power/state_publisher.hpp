@@ -28,6 +28,12 @@ class StatePublisher {
 
   void set_voltage_gain(BusIndex bus, DistortionId distortion, const ThreePhase& gain);
   void set_current_gain(TerminalId terminal, DistortionId distortion, const ThreePhase& gain);
+  /// Each element of `gain` is 1, 0 or -1.
+  void set_core_gain(TerminalId terminal, std::size_t core_index, DistortionId distortion, const ThreePhase& gain);
+  /// Adds the current of a fault behind the terminal's CT, which the solver has on the bus.
+  void set_feeder_fault_current(TerminalId terminal, const ThreePhase& current);
+  /// Makes currents jump at each step.
+  void disable_dc_offsets() { has_dc_offsets_ = false; }
   void set_clock_offset(NodeId substation, Duration offset);
 
   /// Returns whether a gain or a clock offset has changed since publish_changes().
@@ -35,28 +41,49 @@ class StatePublisher {
   void publish_changes(Tick effective_tick, const ChangeTolerance& tolerance, const UpdateHandler& handle_update);
 
  private:
-  struct Channel {
-    SequenceValues published{};
-    bool is_breaker_closed = true;
+  /// The gains of one instrument, by cause.
+  struct GainSet {
     std::vector<std::pair<DistortionId, ThreePhase>> gains;
 
     void set_gain(DistortionId distortion, const ThreePhase& gain);
-    ChannelState encode_state() const;
+    ThreePhase apply_gains(ThreePhase phasors) const;
+  };
+  struct VoltageChannel {
+    SequenceValues published{};
+    GainSet gains;
+  };
+  struct CurrentChannel {
+    SequenceValues published{};
+    bool is_breaker_closed = true;
+    GainSet gains;
+    std::array<GainSet, kMaxCoreCount> core_gains;
+    ThreePhase feeder_fault_current{};
+    /// Of the last update.
+    ThreePhase phasors{};
+    PhaseSamples dc_offsets{};
+
+    /// `dc_decay` applies to the last update's offsets. A `carrier` of 0 adds none.
+    ChannelState advance_state(double dc_decay, Phasor carrier);
+    std::optional<CtCondition> encode_condition() const;
   };
   struct Station {
     Duration clock_offset{};
     bool is_update_forced = true;
+    std::optional<Tick> last_effective_tick;
   };
 
+  /// Also forces an update of the terminal's substation.
+  CurrentChannel& modify_channel(TerminalId terminal);
   bool has_changed(std::size_t station_index, const ChangeTolerance& tolerance) const;
   void fill_channels(std::size_t station_index);
 
   const Plan& plan_;
   const NetworkSolver& solver_;
-  std::vector<Channel> voltages_;
-  std::vector<Channel> currents_;
+  std::vector<VoltageChannel> voltages_;
+  std::vector<CurrentChannel> currents_;
   std::vector<Station> stations_;
   StationUpdate update_;
+  bool has_dc_offsets_ = true;
 };
 
 }  // namespace wabp

@@ -2,12 +2,19 @@
 
 namespace wabp {
 
-VirtualEquipment::VirtualEquipment(const Plan& plan, GridSimulator& simulator, std::uint64_t seed)
+SimulatedSourceConfig make_source_config(const Plan& plan, NodeId substation, double one_core_percent,
+                                         std::uint64_t seed) {
+  const std::size_t index = to_underlying(substation);
+  return make_source_config(substation, plan.substation_buses[index].size(), plan.substation_terminals[index],
+                            plan.grid.frequency_hz, one_core_percent, seed);
+}
+
+VirtualEquipment::VirtualEquipment(const Plan& plan, GridSimulator& simulator, std::uint64_t seed,
+                                   double one_core_percent)
     : simulator_(simulator) {
   sources_.reserve(plan.grid.substations.size());
   for (std::size_t index = 0; index < plan.grid.substations.size(); ++index) {
-    sources_.emplace_back(SimulatedSourceConfig{static_cast<NodeId>(index), plan.substation_buses[index].size(),
-                                                plan.substation_terminals[index].size(), plan.grid.frequency_hz, seed});
+    sources_.emplace_back(make_source_config(plan, static_cast<NodeId>(index), one_core_percent, seed));
   }
 }
 

@@ -11,13 +11,9 @@
 namespace wabp {
 namespace {
 
-constexpr std::uint16_t kSampleRate = 4000;
-constexpr Duration kSampleInterval = Duration(1s) / kSampleRate;
-constexpr int kSamplesPerTick = 1ms / kSampleInterval;
+constexpr std::uint16_t kSampleRate = 1s / kSimulatedSampleInterval;
 /// With this many, the samples of one tick fit an Ethernet frame.
 constexpr std::size_t kWaveformsPerStream = 12;
-/// Differs from the time constant that the phasor estimator assumes.
-constexpr Duration kDecayTimeConstant = 40ms;
 constexpr Duration kPositionInterval = 100ms;
 /// A breaker acts on the rising edge, so the pulse ends before it has opened and can reclose.
 constexpr Duration kTripPulse = 30ms;
@@ -25,20 +21,43 @@ constexpr const char* kPositionReference = "YARDCTRL/LLN0$GO$Pos";
 
 std::string get_sv_id(std::size_t stream_index) { return "MU" + std::to_string(stream_index); }
 
+std::uint8_t get_first_index(std::size_t waveform_index) {
+  return static_cast<std::uint8_t>(3 * (waveform_index % kWaveformsPerStream));
+}
+
+/// Returns the channel of each second core.
+std::vector<std::size_t> list_second_cores(const SubstationConfig& substation, const SimulatedEquipmentConfig& feed) {
+  std::vector<std::size_t> channel_indexes;
+  for (std::size_t index = 0; index < substation.terminals.size(); ++index) {
+    if (has_second_core(substation.terminals[index].id, feed.one_core_percent, static_cast<std::uint64_t>(feed.seed))) {
+      channel_indexes.push_back(substation.buses.size() + index);
+    }
+  }
+  return channel_indexes;
+}
+
+void append_samples(FrameBuffer& data, const PhaseSamples& samples, double units_per_pu, bool is_valid) {
+  constexpr double kMaxValue = std::numeric_limits<std::int32_t>::max();
+  for (const double sample : samples) {
+    const auto value = static_cast<std::int32_t>(std::clamp(units_per_pu * sample, -kMaxValue, kMaxValue));
+    append_sampled_value(data, {value, is_valid ? 0U : 1U});
+  }
+}
+
 }  // namespace
 
 VirtualLink get_process_bus_link(NodeId substation) {
   return {fmt::format("station{}", to_underlying(substation)), fmt::format("yard{}", to_underlying(substation))};
 }
 
-EquipmentConfig make_process_bus_config(const SubstationConfig& substation) {
+EquipmentConfig make_process_bus_config(const SubstationConfig& substation, const SimulatedEquipmentConfig& feed) {
   const std::string interface = get_process_bus_link(substation.id).station_interface;
   // As with simulated equipment, a stall of the testbed delays measurements and does not invalidate them.
   SampledValuesConfig streams{
       .interface = interface, .sample_rate = kSampleRate, .max_delay = SimulatedSource::kFeedTimeout};
   const auto add_input = [&](const InstrumentInput& input) {
     const std::size_t index = streams.inputs.size();
-    streams.inputs.push_back({input, get_sv_id(index / kWaveformsPerStream), 1, 3 * (index % kWaveformsPerStream)});
+    streams.inputs.push_back({input, get_sv_id(index / kWaveformsPerStream), 1, get_first_index(index)});
   };
   for (const BusConfig& bus : substation.buses) {
     add_input({.bus = bus.name});
@@ -48,6 +67,11 @@ EquipmentConfig make_process_bus_config(const SubstationConfig& substation) {
     add_input({.terminal = terminal.name});
     positions.inputs.push_back({terminal.name, kPositionReference, 1, positions.inputs.size()});
   }
+  std::size_t waveform_index = streams.inputs.size();
+  for (const std::size_t channel_index : list_second_cores(substation, feed)) {
+    streams.inputs[channel_index].second_sv_id = get_sv_id(waveform_index / kWaveformsPerStream);
+    streams.inputs[channel_index].second_first_index = get_first_index(waveform_index++);
+  }
   return {.sampled_values = streams,
           .goose_trips = GooseTripConfig{.interface = interface,
                                          .gocb_ref = "WABPPROT/LLN0$GO$Trips",
@@ -56,26 +80,8 @@ EquipmentConfig make_process_bus_config(const SubstationConfig& substation) {
           .goose_positions = positions};
 }
 
-void Switchyard::Waveform::set_phasors(const ThreePhase& new_phasors, Phasor rotation) {
-  for (std::size_t phase = 0; is_current && phase < phasors.size(); ++phase) {
-    offsets[phase] += ((phasors[phase] - new_phasors[phase]) * rotation).real();
-  }
-  phasors = new_phasors;
-}
-
-void Switchyard::Waveform::append_sample(FrameBuffer& data, Phasor rotation, bool is_valid) {
-  constexpr double kMaxValue = std::numeric_limits<std::int32_t>::max();
-  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
-    offsets[phase] *= 1 - 1.0 * kSampleInterval / kDecayTimeConstant;
-    const double value = units_per_pu * ((phasors[phase] * rotation).real() + offsets[phase]);
-    append_sampled_value(data,
-                         {static_cast<std::int32_t>(std::clamp(value, -kMaxValue, kMaxValue)), is_valid ? 0U : 1U});
-  }
-}
-
 Switchyard::Switchyard(const SubstationConfig& substation, const SimulatedEquipmentConfig& feed)
-    : frequency_hz_(substation.frequency_hz),
-      equipment_(substation, feed, /*is_filtered=*/false),
+    : equipment_(substation, feed, /*is_sampled=*/true),
       socket_(get_process_bus_link(substation.id).yard_interface, EtherType::goose),
       trip_signals_(substation.terminals.size()),
       position_pdu_{.gocb_ref = kPositionReference,
@@ -86,12 +92,15 @@ Switchyard::Switchyard(const SubstationConfig& substation, const SimulatedEquipm
                     .conf_rev = 1,
                     .num_dat_set_entries = static_cast<std::uint32_t>(substation.terminals.size())} {
   for (const BusConfig& bus : substation.buses) {
-    waveforms_.push_back({false, 1e5 * bus.base_kv / std::numbers::sqrt3});
+    waveforms_.push_back({waveforms_.size(), 0, 1e5 * bus.base_kv / std::numbers::sqrt3});
   }
   for (const TerminalConfig& terminal : substation.terminals) {
     const double base_kv = std::ranges::find(substation.buses, terminal.bus, &BusConfig::id)->base_kv;
-    waveforms_.push_back({true, 1e6 * kBaseMva / (std::numbers::sqrt3 * base_kv)});
+    waveforms_.push_back({waveforms_.size(), 0, 1e6 * kBaseMva / (std::numbers::sqrt3 * base_kv)});
     breakers_.push_back(terminal.id);
+  }
+  for (const std::size_t channel_index : list_second_cores(substation, feed)) {
+    waveforms_.push_back({channel_index, 1, waveforms_[channel_index].units_per_pu});
   }
 }
 
@@ -101,43 +110,26 @@ void Switchyard::process_events(Timestamp now) {
   }
   while (const Measurement* measurement = equipment_.read_measurement(now)) {
     publish_positions(*measurement);
-    publish_samples(*measurement);
+    for (std::size_t stream_index = 0; stream_index * kWaveformsPerStream < waveforms_.size(); ++stream_index) {
+      publish_stream(stream_index, measurement->tick, measurement->buses.front().is_valid);
+    }
   }
   receive_trips();
-}
-
-Phasor Switchyard::compute_rotation(Timestamp time) const {
-  const double cycle_count = frequency_hz_ * to_milliseconds(time.time_since_epoch() % 30s) / 1e3;
-  return std::polar(std::numbers::sqrt2, 2 * std::numbers::pi * cycle_count);
-}
-
-void Switchyard::publish_samples(const Measurement& measurement) {
-  const Phasor rotation = compute_rotation(measurement.tick - 1ms);
-  auto waveform = waveforms_.begin();
-  for (const BusMeasurement& bus : measurement.buses) {
-    (waveform++)->set_phasors(bus.voltage, rotation);
-  }
-  for (const TerminalMeasurement& terminal : measurement.terminals) {
-    (waveform++)->set_phasors(terminal.current, rotation);
-  }
-  for (std::size_t stream_index = 0; stream_index * kWaveformsPerStream < waveforms_.size(); ++stream_index) {
-    publish_stream(stream_index, measurement.tick, measurement.buses.front().is_valid);
-  }
 }
 
 void Switchyard::publish_stream(std::size_t stream_index, Tick tick, bool is_valid) {
   const std::span<Waveform> remaining = std::span(waveforms_).subspan(stream_index * kWaveformsPerStream);
   const std::string sv_id = get_sv_id(stream_index);
-  std::array<FrameBuffer, kSamplesPerTick> data_sets;
+  std::array<FrameBuffer, std::tuple_size_v<TickSamples>> data_sets;
   AsduList asdus;
-  Timestamp time = tick - 1ms;
-  for (FrameBuffer& data : data_sets) {
-    time += kSampleInterval;
-    const Phasor rotation = compute_rotation(time);
-    for (Waveform& waveform : remaining.first(std::min(remaining.size(), kWaveformsPerStream))) {
-      waveform.append_sample(data, rotation, is_valid);
+  for (std::size_t sample_index = 0; sample_index < data_sets.size(); ++sample_index) {
+    FrameBuffer& data = data_sets[sample_index];
+    for (const Waveform& waveform : remaining.first(std::min(remaining.size(), kWaveformsPerStream))) {
+      const TickSamples& samples = equipment_.get_source().get_samples(waveform.channel_index, waveform.core_index);
+      append_samples(data, samples[sample_index], waveform.units_per_pu, is_valid);
     }
-    asdus.push_back({sv_id, static_cast<std::uint16_t>(time.time_since_epoch() % 1s / kSampleInterval), 1,
+    const Duration time_in_second = get_sample_time(tick, sample_index).time_since_epoch() % 1s;
+    asdus.push_back({sv_id, static_cast<std::uint16_t>(time_in_second / kSimulatedSampleInterval), 1,
                      SampledValuesAsdu::kGlobalSynchronization, as_span(data)});
   }
   send_apdu(EtherType::sampled_values, encode_sampled_values(asdus));

@@ -92,6 +92,8 @@ struct Scenario {
   std::uint64_t seed = 0;
   Duration duration{};
   GridSpecification grid;
+  /// The share of the CTs that have one core instead of two.
+  double one_core_percent = 0;
   std::optional<DelayRange> delay_range;
   NetworkSettings network;
   /// Replace the settings of every area.

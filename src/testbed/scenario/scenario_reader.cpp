@@ -21,9 +21,20 @@ void read_input_path(TomlTableReader& reader, std::string_view key, const std::f
   }
 }
 
-GridSpecification read_grid(const toml::table& table, const std::filesystem::path& base_directory) {
+double read_one_core_percent(TomlTableReader& reader) {
+  std::size_t core_count = 2;
+  double percent = 0;
+  read_bounded(reader, "ct_cores", core_count, {1, 2});
+  if (read_bounded(reader, "one_core_percent", percent, kPercentBounds) && core_count == 1) {
+    reader.throw_error("one_core_percent", "this key excludes ct_cores = 1");
+  }
+  return core_count == 1 ? 100 : percent;
+}
+
+void read_grid(const toml::table& table, const std::filesystem::path& base_directory, Scenario& scenario) {
   TomlTableReader reader(table);
-  GridSpecification grid;
+  GridSpecification& grid = scenario.grid;
+  scenario.one_core_percent = read_one_core_percent(reader);
   const bool is_generated = read_bounded(reader, "substations", grid.substation_count, kSubstationCountBounds);
   read_bounded(reader, "areas", grid.area_count, kAreaCountBounds);
   read_input_path(reader, "case", base_directory, grid.case_path);
@@ -38,7 +49,6 @@ GridSpecification read_grid(const toml::table& table, const std::filesystem::pat
   if (!grid.case_path && grid.area_count > grid.substation_count) {
     reader.throw_error("areas", fmt::format("exceeds the {} substations", grid.substation_count));
   }
-  return grid;
 }
 
 void read_network(const toml::table& table, Scenario& scenario) {
@@ -87,7 +97,7 @@ Scenario convert_document(const toml::table& document, const std::filesystem::pa
   reader.reject_unknown_keys();
   read_required_bounded(reader, "duration_ms", scenario.duration, kTimeBounds);
   if (grid != nullptr) {
-    scenario.grid = read_grid(TomlValue{*grid, "grid"}.get_table(), file.parent_path());
+    read_grid(TomlValue{*grid, "grid"}.get_table(), file.parent_path(), scenario);
   }
   if (network != nullptr) {
     read_network(TomlValue{*network, "network"}.get_table(), scenario);

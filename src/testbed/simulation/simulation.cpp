@@ -31,7 +31,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
         recorder_(topology_),
         network_(plan, scenario.network, scenario.seed),
         grid_(plan, make_grid_events(scenario), scenario.seed),
-        equipment_(plan, grid_, scenario.seed),
+        equipment_(plan, grid_, scenario.seed, scenario.one_core_percent),
         schedule_(plan.nodes.size()),
         min_path_delay_(from_milliseconds(plan.delay_range.value_or(DelayRange{}).min_ms)),
         needs_disk_snapshots_(uses_old_disk(scenario)) {

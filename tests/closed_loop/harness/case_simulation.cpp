@@ -3,12 +3,13 @@
 #include "adapters/simulated/simulated_source.hpp"
 #include "closed_loop/harness/fourier_filter.hpp"
 #include "testbed/power/state_publisher.hpp"
+#include "testbed/power/virtual_equipment.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr int kCaseWarmUpMs = 130;
-constexpr int kFilterFillMs = 21;
+constexpr int kFilterFillMs = 24;
 constexpr int kCaseEndMs = 200;
 constexpr ChangeTolerance kCaseTolerance{.voltage_pu = 1e-6, .current_pu = 1e-6};
 
@@ -16,6 +17,9 @@ class CaseSimulation {
  public:
   CaseSimulation(const Plan& plan, const OperatingPoint& operating_point, const FailureCase& failure_case)
       : plan_(plan), case_(failure_case), solver_(plan, operating_point), publisher_(plan, solver_) {
+    if (case_.has_fourier_filter && !case_.has_dc_offset) {
+      publisher_.disable_dc_offsets();
+    }
     Random random(case_.seed, 3);
     result_.inception = Tick{1'000'000ms} + 1ms * static_cast<int>(random.draw_index(kCheckpointInterval.count()));
     inception_offset_ = random.draw_bernoulli(0.5) ? 0us : 1us * static_cast<int>(random.draw_index(1000));
@@ -37,42 +41,22 @@ class CaseSimulation {
       }
       read_sources(time_ms);
     }
-    if (case_.has_fourier_filter) {
-      for (auto& [substation, measurements] : result_.stations) {
-        apply_fourier_filter(measurements, plan_.grid.frequency_hz, case_.has_dc_offset,
-                             list_waveform_gains(substation));
-      }
-    }
     return std::move(result_);
   }
 
  private:
   void add_source(NodeId substation, Random& random) {
     const std::size_t index = to_underlying(substation);
-    const SimulatedSourceConfig config{substation,
-                                       plan_.substation_buses[index].size(),
-                                       plan_.substation_terminals[index].size(),
-                                       plan_.grid.frequency_hz,
-                                       case_.seed,
-                                       !case_.has_fourier_filter};
+    SimulatedSourceConfig config = make_source_config(plan_, substation, get_one_core_percent(case_.cores), case_.seed);
+    config.is_sampled = case_.has_fourier_filter;
+    config.has_sample_noise = case_.has_sample_noise;
     const Duration clock_offset = inception_offset_ + case_.clock_error / 2 * static_cast<int>(random.draw_index(3));
     if (!case_.is_bus_only || index == plan_.grid.buses[case_.bus].substation) {
       sources_.try_emplace(substation, config).first->second.set_clock_offset(clock_offset);
-    }
-  }
-
-  std::vector<WaveformGain> list_waveform_gains(NodeId substation) const {
-    // A state that takes effect on a tick begins 1 ms before it.
-    const Timestamp origin = result_.inception - 1ms + sources_.at(substation).get_clock_offset();
-    std::vector<WaveformGain> gains;
-    for (const CaseFailure& failure : case_.failures) {
-      if (case_.has_abrupt_ct_failures && failure.kind != InstrumentFailureKind::vt_fuse &&
-          get_terminal(plan_, failure.terminal).substation == substation) {
-        gains.push_back({get_terminal_index(plan_, failure.terminal), failure.gain, origin + 1ms * failure.from_ms,
-                         origin + 1ms * failure.until_ms});
+      if (case_.has_fourier_filter) {
+        filters_.try_emplace(substation, config);
       }
     }
-    return gains;
   }
 
   void apply_faults(int time_ms) {
@@ -104,6 +88,7 @@ class CaseSimulation {
         feeder_fault_current_ = results[index].current;
       }
     }
+    publisher_.set_feeder_fault_current(case_.faults[0].terminal, feeder_fault_current_);
   }
 
   void apply_failures(int time_ms) {
@@ -115,16 +100,9 @@ class CaseSimulation {
       const ThreePhase gain = time_ms == failure.from_ms ? failure.gain : StatePublisher::kUnitGain;
       if (failure.kind == InstrumentFailureKind::vt_fuse) {
         publisher_.set_voltage_gain(case_.bus, index, gain);
-      } else if (!case_.has_abrupt_ct_failures) {
-        set_current_gain(failure.terminal, index, gain);
+      } else {
+        publisher_.set_core_gain(failure.terminal, failure.core_index, index, gain);
       }
-    }
-  }
-
-  void set_current_gain(TerminalId terminal, StatePublisher::DistortionId distortion, const ThreePhase& gain) {
-    publisher_.set_current_gain(terminal, distortion, gain);
-    if (terminal == case_.faults[0].terminal) {
-      fault_terminal_gains_[distortion] = gain;
     }
   }
 
@@ -159,38 +137,25 @@ class CaseSimulation {
             std::min(0.55 * std::exp(-elapsed_ms / 50.0), 1 - knee_pu / std::max(std::abs(value), knee_pu));
         value = std::polar(1 - loss, 1.11 * loss);
       }
-      set_current_gain(terminal, case_.failures.size(), gain);
-    }
-  }
-
-  void add_feeder_fault_current(StationUpdate& update) const {
-    const std::size_t bus_count = plan_.substation_buses[to_underlying(update.substation)].size();
-    auto& parts = update.channels[bus_count + get_terminal_index(plan_, case_.faults[0].terminal)].parts;
-    for (std::size_t phase = 0; phase < feeder_fault_current_.size(); ++phase) {
-      Phasor current = feeder_fault_current_[phase] * kChannelUnitsPerPu;
-      for (const auto& [distortion, gain] : fault_terminal_gains_) {
-        current *= gain[phase];
-      }
-      parts[2 * phase] += static_cast<std::int32_t>(current.real());
-      parts[2 * phase + 1] += static_cast<std::int32_t>(current.imag());
+      publisher_.set_current_gain(terminal, case_.failures.size(), gain);
     }
   }
 
   void read_sources(int time_ms) {
     const Tick tick = result_.inception + 1ms * time_ms;
-    publisher_.publish_changes(tick, kCaseTolerance, [&](StationUpdate update) {
-      if (update.substation == get_terminal(plan_, case_.faults[0].terminal).substation) {
-        add_feeder_fault_current(update);
-      }
+    publisher_.publish_changes(tick, kCaseTolerance, [&](const StationUpdate& update) {
       if (const auto source = sources_.find(update.substation); source != sources_.end()) {
         source->second.add_update(update);
       }
     });
     for (auto& [substation, source] : sources_) {
       source.set_horizon(tick);
-      const Measurement& measurement = *source.read_measurement(tick);
+      Measurement measurement = *source.read_measurement(tick);
+      if (case_.has_fourier_filter) {
+        measurement = filters_.at(substation).filter_measurement(source, std::move(measurement));
+      }
       if (time_ms >= case_.first_event_ms - kCaseWarmUpMs) {
-        result_.stations[substation].push_back(measurement);
+        result_.stations[substation].push_back(std::move(measurement));
       }
     }
   }
@@ -200,8 +165,8 @@ class CaseSimulation {
   NetworkSolver solver_;
   StatePublisher publisher_;
   std::map<NodeId, SimulatedSource> sources_;
+  std::map<NodeId, FourierFilter> filters_;
   std::map<TerminalId, double> knees_pu_;
-  std::map<StatePublisher::DistortionId, ThreePhase> fault_terminal_gains_;
   /// Common to all clocks, so that events fall between two ticks.
   Duration inception_offset_{};
   ThreePhase feeder_fault_current_{};

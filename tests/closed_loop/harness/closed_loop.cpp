@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <deque>
 #include <map>
-#include <numbers>
 #include <set>
 
 #include "decision/decision_engine.hpp"
@@ -32,8 +31,6 @@ struct Station {
   std::chrono::milliseconds path_delay{};
   bool is_dead = false;
   bool is_clock_good = true;
-  /// The effect of the clock offset on every phasor.
-  Phasor clock_rotation = 1;
   std::vector<AreaId> areas;
   std::array<StationFrame, kFrameHistoryLength> frames;
 
@@ -47,7 +44,7 @@ class ClosedLoop final : public DecisionListener {
         workload_(workload),
         random_(seed),
         simulator_(plan, workload.events, seed),
-        equipment_(plan, simulator_, seed),
+        equipment_(plan, simulator_, seed, get_one_core_percent(workload.cores)),
         current_records_(plan.terminals.size()) {
     for (const PlanNode& node : plan.nodes) {
       if (node.is_master) {
@@ -105,10 +102,8 @@ class ClosedLoop final : public DecisionListener {
   void apply_clock_steps() {
     for (const ClockStep& step : workload_.clock_steps) {
       if (kTimeZero + step.at == now_) {
-        Station& station = stations_[to_underlying(step.substation)];
-        station.clock_rotation =
-            std::polar(1.0, -2 * std::numbers::pi * plan_.grid.frequency_hz * to_milliseconds(step.offset) / 1000);
-        station.is_clock_good = !step.is_detected;
+        equipment_.get_source(step.substation).set_clock_offset(step.offset);
+        stations_[to_underlying(step.substation)].is_clock_good = !step.is_detected;
       }
     }
   }
@@ -125,17 +120,9 @@ class ClosedLoop final : public DecisionListener {
 
   void measure_station(Station& station) {
     while (const Measurement* measurement = equipment_.get_source(station.id).read_measurement(now_)) {
-      measurement_ = *measurement;
-      for (BusMeasurement& bus : measurement_.buses) {
-        bus.voltage = scale_phasors(bus.voltage, station.clock_rotation);
-      }
-      for (TerminalMeasurement& terminal : measurement_.terminals) {
-        terminal.current = scale_phasors(terminal.current, station.clock_rotation);
-        terminal.tick_current = scale_phasors(terminal.tick_current, station.clock_rotation);
-      }
-      StationFrame& frame = station.get_frame(measurement_.tick);
+      StationFrame& frame = station.get_frame(measurement->tick);
       frame.records.clear();
-      for (const TerminalRecord& record : station.monitor.process_measurement(measurement_, station.is_clock_good)) {
+      for (const TerminalRecord& record : station.monitor.process_measurement(*measurement, station.is_clock_good)) {
         frame.records.push_back({record});
         current_records_[to_underlying(record.terminal)] = &record;
       }
@@ -187,7 +174,6 @@ class ClosedLoop final : public DecisionListener {
   GridSimulator simulator_;
   VirtualEquipment equipment_;
   Tick now_ = kTimeZero - kWarmUpTime;
-  Measurement measurement_;
   std::deque<Station> stations_;
   std::deque<MasterConfig> master_configs_;
   std::deque<DecisionEngine> engines_;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "closed_loop/harness/ct_cores.hpp"
 #include "core/refusal.hpp"
 #include "planner/plan.hpp"
 #include "protection/fault_rule.hpp"
@@ -21,6 +22,7 @@ struct ClockStep {
 struct Workload {
   std::vector<GridEvent> events;
   Duration duration = 1s;
+  CtCores cores = CtCores::two;
   /// Of each frame, independently for each master.
   double loss_probability = 0;
   /// Substations that neither send nor trip.

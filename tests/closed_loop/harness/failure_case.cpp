@@ -13,7 +13,7 @@ constexpr std::pair kNearbyInceptionRangeMs{-140, 60};
 
 class CaseBuilder {
  public:
-  CaseBuilder(const Plan& plan, std::uint64_t seed) : plan_(plan), random_(seed, 2) {
+  CaseBuilder(const Plan& plan, std::uint64_t seed) : plan_(plan), random_(seed, 2), core_random_(seed, 4) {
     case_.seed = seed;
     case_.bus = static_cast<BusIndex>(random_.draw_index(plan.grid.buses.size()));
   }
@@ -191,12 +191,13 @@ class CaseBuilder {
     gain.fill(random_.draw_bernoulli(0.5) ? failed_gain : 1);
     gain[random_.draw_index(gain.size())] = failed_gain;
     const int duration_ms = random_.draw_bernoulli(0.8) ? kFailureDurationMs : draw_integer(5, 200);
-    case_.failures.push_back({terminal, kind, gain, from_ms, from_ms + duration_ms});
+    case_.failures.push_back({terminal, kind, gain, from_ms, from_ms + duration_ms, core_random_.draw_index(2)});
     case_.first_event_ms = std::min(case_.first_event_ms, from_ms);
   }
 
   const Plan& plan_;
   Random random_;
+  Random core_random_;
   FailureCase case_;
 };
 
@@ -246,9 +247,6 @@ std::string format_failure_case(const Plan& plan, const FailureCase& failure_cas
       fmt::format("case {}, {} terminals{}{}", failure_case.seed, get_bus_zone(plan, failure_case.bus).terminals.size(),
                   failure_case.saturated_ct_count > 0 ? ", saturation" : "",
                   failure_case.unprotected_zone ? ", line as feeder" : "");
-  if (failure_case.has_abrupt_ct_failures) {
-    text += ", abrupt CT failures";
-  }
   if (failure_case.outage_from_ms) {
     text += fmt::format(", open from {} ms", *failure_case.outage_from_ms);
   }
@@ -261,9 +259,9 @@ std::string format_failure_case(const Plan& plan, const FailureCase& failure_cas
                         fault.inception_ms, fault.openings[0].second);
   }
   for (const CaseFailure& failure : failure_case.failures) {
-    text += fmt::format("; {} t{} ({} {} {}), {}..{} ms", get_name(failure.kind), to_underlying(failure.terminal),
-                        failure.gain[0].real(), failure.gain[1].real(), failure.gain[2].real(), failure.from_ms,
-                        failure.until_ms);
+    text += fmt::format("; {} t{} core {} ({} {} {}), {}..{} ms", get_name(failure.kind),
+                        to_underlying(failure.terminal), failure.core_index, failure.gain[0].real(),
+                        failure.gain[1].real(), failure.gain[2].real(), failure.from_ms, failure.until_ms);
   }
   return text;
 }

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "closed_loop/harness/ct_cores.hpp"
 #include "testbed/power/network_solver.hpp"
 
 namespace wabp {
@@ -30,20 +31,22 @@ struct CaseFailure {
   ThreePhase gain{};
   int from_ms = 0;
   int until_ms = 0;
+  /// The core that fails, if the CT has two.
+  std::size_t core_index = 0;
 };
 
 /// Faults and instrument failures around one bus section.
 struct FailureCase {
   std::uint64_t seed = 0;
   BusIndex bus = 0;
+  CtCores cores = CtCores::two;
   /// The largest difference between two substations' clocks.
   Duration clock_error{};
-  /// Selects apply_fourier_filter() in place of the simulator's linear ramp.
+  /// Selects FourierFilter in place of the simulator's linear ramp.
   bool has_fourier_filter = false;
+  /// Without it, the currents that FourierFilter samples jump at each step.
   bool has_dc_offset = false;
-  /// A CT failure multiplies the waveform with its DC offset. Otherwise it multiplies the phasor, so that with
-  /// `has_dc_offset` the reading is continuous and keeps a decaying offset, as in the testbed's process bus.
-  bool has_abrupt_ct_failures = false;
+  bool has_sample_noise = true;
   /// Measures only the bus's own substation.
   bool is_bus_only = false;
   int first_event_ms = 0;

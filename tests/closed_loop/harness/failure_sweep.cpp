@@ -70,9 +70,10 @@ class GridSweep {
 
   void run_case(std::uint64_t seed) {
     case_ = draw_case(plan_, seed, options_);
+    case_.cores = options_.cores;
     case_.has_fourier_filter = options_.has_fourier_filter;
     case_.has_dc_offset = options_.has_dc_offset || case_.failures.empty();
-    case_.has_abrupt_ct_failures = options_.has_dc_offset && seed % 2 == 1;
+    case_.has_sample_noise = options_.has_sample_noise;
     case_.is_bus_only = options_.is_bus_only;
     case_.clock_error = 1us * options_.clock_error_us;
     measurements_ = simulate_case(plan_, operating_point_, case_);

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "closed_loop/harness/ct_cores.hpp"
 #include "core/enum_names.hpp"
 #include "planner/scenario_plan.hpp"
 
@@ -32,6 +33,7 @@ struct SweepOptions {
   GridSpecification grid{.substation_count = 30};
   std::uint64_t first_case = 0;
   std::uint64_t case_count = 10'000;
+  CtCores cores = CtCores::two;
   int clock_error_us = 100;
   /// Selects draw_coincident_case() in place of draw_failure_case().
   bool has_coincident_cases = false;
@@ -40,9 +42,10 @@ struct SweepOptions {
   /// Selects draw_remanence_case().
   bool has_remanence_cases = false;
   bool has_fourier_filter = false;
-  /// With `has_fourier_filter`, adds a DC offset to the cases with an instrument failure too. Those with an odd number
-  /// have FailureCase::has_abrupt_ct_failures.
+  /// With `has_fourier_filter`, adds a DC offset to the cases with an instrument failure too.
   bool has_dc_offset = false;
+  /// With `has_fourier_filter`.
+  bool has_sample_noise = true;
   /// Judges no branch, which is several times faster.
   bool is_bus_only = false;
   /// Prints the bus's measurements and the state of the zones at each tick.

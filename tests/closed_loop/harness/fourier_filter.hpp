@@ -2,22 +2,25 @@
 
 #include <vector>
 
-#include "core/measurement.hpp"
+#include "adapters/phasor/phasor_estimator.hpp"
+#include "adapters/simulated/simulated_source.hpp"
 
 namespace wabp {
 
-/// Multiplies one terminal's samples, with their DC offset, by the real parts of `gain` after `from` and up to `until`.
-struct WaveformGain {
-  /// In Measurement::terminals.
-  std::size_t terminal_index = 0;
-  ThreePhase gain{};
-  Timestamp from;
-  Timestamp until;
-};
+/// Estimates one substation's measurements from the samples of its source, as on a process bus.
+class FourierFilter {
+ public:
+  explicit FourierFilter(const SimulatedSourceConfig& config);
 
-/// Replaces unfiltered `measurements` with what PhasorEstimator makes of their waveforms, as on a process bus. Those of
-/// its first window stay unchanged. `has_dc_offset` keeps each current continuous at a step.
-void apply_fourier_filter(std::vector<Measurement>& measurements, double frequency_hz, bool has_dc_offset,
-                          const std::vector<WaveformGain>& gains);
+  /// Takes the measurement that `source` has just returned. Those of the first window stay unchanged.
+  Measurement filter_measurement(const SimulatedSource& source, Measurement measurement);
+
+ private:
+  std::optional<PhasorEstimate> estimate_tick(const SimulatedSource& source, Tick tick, std::size_t channel_index,
+                                              std::size_t core_index);
+
+  /// By channel, then by core.
+  std::vector<PhasorEstimator> estimators_;
+};
 
 }  // namespace wabp

@@ -1,0 +1,57 @@
+#include "adapters/simulated/instrument.hpp"
+
+#include <boost/math/constants/constants.hpp>
+
+#include "core/phasor_math.hpp"
+
+namespace wabp {
+
+bool has_second_core(TerminalId terminal, double one_core_percent, std::uint64_t seed) {
+  constexpr std::uint64_t kFirstRandomStream = 0x636f7265'00000000;
+  return !Random(seed, kFirstRandomStream + to_underlying(terminal)).draw_bernoulli(one_core_percent / 100);
+}
+
+Instrument::Instrument(std::size_t channel_index, unsigned core_mask, const AccuracyClass& accuracy, Random& random)
+    : channel_index_(channel_index), core_mask_(core_mask) {
+  const double max_angle_error = accuracy.max_angle_error_minutes / 60 * boost::math::double_constants::degree;
+  for (Phasor& gain : gains_) {
+    const double ratio = 1 + accuracy.max_ratio_error * random.draw_uniform(-1, 1);
+    gain = std::polar(ratio, max_angle_error * random.draw_uniform(-1, 1));
+  }
+}
+
+double Instrument::get_failure_gain(const ChannelState& state, std::size_t phase) const {
+  double gain = 1;
+  for (std::size_t core = 0; state.ct_condition && core < kMaxCoreCount; ++core) {
+    gain *= (core_mask_ >> core & 1U) != 0 ? state.ct_condition->core_gains[core][phase] : 1;
+  }
+  return gain;
+}
+
+ThreePhase Instrument::compute_phasors(std::span<const StateTap> taps) const {
+  ThreePhase phasors{};
+  for (const StateTap& tap : taps) {
+    const ChannelState& state = tap.channels[channel_index_];
+#pragma GCC unroll 3
+    for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+      phasors[phase] += tap.phasor_weight.real() * get_failure_gain(state, phase) * state.get_phasor(phase);
+    }
+  }
+  return {multiply_phasor(phasors[0], gains_[0]), multiply_phasor(phasors[1], gains_[1]),
+          multiply_phasor(phasors[2], gains_[2])};
+}
+
+PhaseSamples Instrument::compute_values(std::span<const StateTap> taps) const {
+  PhaseSamples values{};
+  for (const StateTap& tap : taps) {
+    const ChannelState& state = tap.channels[channel_index_];
+    for (std::size_t phase = 0; phase < values.size(); ++phase) {
+      const Phasor value = multiply_phasor(state.get_phasor(phase), tap.phasor_weight) +
+                           tap.offset_weight * state.dc_offsets[phase] / kChannelUnitsPerPu;
+      values[phase] += get_failure_gain(state, phase) * multiply_phasor(value, gains_[phase]).real();
+    }
+  }
+  return values;
+}
+
+}  // namespace wabp
