@@ -51,6 +51,7 @@ if(BUILD_TESTING)
   include(GoogleTest)
   wabp_add_subdirectories(tests)
   wabp_add_subdirectories(bench)
+  add_subdirectory(tools/emt/replay)
 endif()
 
 include(cmake/packaging.cmake)

@@ -1,0 +1,91 @@
+"""Judges the product and the textbook relay on stored cases, and tabulates the results."""
+
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from .case_store import read_case
+from .product import Product, run_daemons, run_driver
+from .verdicts import Verdict, format_errors, judge_events
+
+MAX_TIMED_RESISTANCE_OHM = 30
+
+
+class CaseResult(NamedTuple):
+    name: str
+    network: str
+    case_class: str
+    is_single_fault: bool
+    # A clock or a VT has failed, so that a refusal is a correct answer.
+    has_failure: bool
+    wabp: Verdict
+    textbook: Verdict
+    errors: list[str]
+
+
+def judge_case(product: Product, uses_daemons: bool, path: Path) -> CaseResult:
+    case = read_case(path)
+    verdict = judge_events(case, run_daemons(product, path, case) if uses_daemons
+                           else run_driver(product, path, case, [])[-1])
+    has_failure = case["failure"] is not None
+    return CaseResult(case["name"], case["network"], case["case_class"], case["is_single_fault"], has_failure, verdict,
+                      judge_events(case, case["textbook_events"]),
+                      format_errors(case, verdict, ("missed",) if has_failure else ("missed", "refused")))
+
+
+def count_outcomes(verdicts: list[Verdict]) -> Counter[str]:
+    """Also counts the detectable "faults", and as "healthy" the verdicts with a healthy trip."""
+    counts = Counter(outcome.outcome for verdict in verdicts for outcome in verdict.outcomes)
+    counts["faults"] = counts["tripped"] + counts["refused"] + counts["missed"]
+    counts["healthy"] = sum(bool(verdict.healthy_trips) for verdict in verdicts)
+    return counts
+
+
+def format_columns(verdicts: list[Verdict]) -> str:
+    counts = count_outcomes(verdicts)
+    delays_ms = [trip_ms for verdict in verdicts for fault, _, trip_ms in verdict.outcomes
+                 if trip_ms is not None and fault["resistance_ohm"] <= MAX_TIMED_RESISTANCE_OHM]
+    percentiles = "{:6.1f}{:6.1f}".format(*np.percentile(delays_ms, [50, 99])) if delays_ms else " " * 12
+    return f"{counts['healthy']:8}{counts['refused']:8}{counts['missed']:7}{percentiles}"
+
+
+def format_row(label: str, results: list[CaseResult]) -> str:
+    verdicts = [result.wabp for result in results]
+    return (f"{label:30}{len(results):6}{count_outcomes(verdicts)['faults']:7} |{format_columns(verdicts)} |"
+            f"{format_columns([result.textbook for result in results])}")
+
+
+def print_table(title: str, results: list[CaseResult], lists_classes: bool) -> None:
+    groups: dict[str, list[CaseResult]] = defaultdict(list)
+    for result in results if lists_classes else []:
+        groups[result.case_class].append(result)
+    intact = [result for result in results if not result.has_failure]
+    groups |= {"= single faults": [result for result in intact if result.is_single_fault],
+               "= no clock or VT failure": intact, "= all": results}
+    print(f"{title:30} cases faults" + " | healthy refused missed   p50   p99" * 2)
+    for label, group in groups.items():
+        print(format_row(label, group))
+
+
+def print_report(results: list[CaseResult], max_refused_percent: float, lists_cases: bool) -> bool:
+    """Returns whether the product has passed."""
+    for result in results if lists_cases else []:
+        for error in result.errors:
+            print(f"{result.name}: {error}")
+    print(f"Left: wabp. Right: the textbook relay. healthy: cases with a healthy trip. p50, p99: ms from the inception "
+          f"to the deciding frame, of the tripped faults up to {MAX_TIMED_RESISTANCE_OHM} ohm.")
+    networks = sorted({result.network for result in results})
+    for network in networks:
+        print_table(network, [result for result in results if result.network == network], lists_cases)
+    if len(networks) > 1:
+        print_table("all networks", results, False)
+    counts = count_outcomes([result.wabp for result in results])
+    intact_counts = count_outcomes([result.wabp for result in results if not result.has_failure])
+    refused_percent = 100 * intact_counts["refused"] / max(intact_counts["faults"], 1)
+    is_passed = not counts["healthy"] and not counts["missed"] and refused_percent <= max_refused_percent
+    print(f"{'PASS' if is_passed else 'FAIL'}: {counts['healthy']} of {len(results)} cases with a healthy trip; "
+          f"{counts['missed']} of {counts['faults']} faults missed ({counts['undetectable']} more are undetectable); "
+          f"{refused_percent:.2f}% refused without a clock or VT failure")
+    return is_passed

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "decision/decision_engine.hpp"
+#include "measurement/station_monitor.hpp"
+#include "recorded_station.hpp"
+
+namespace wabp {
+
+/// The substations' monitors and one master's decision engine, in virtual time and without a network.
+class AreaReplay final : private DecisionListener, private ConflictHorizon {
+ public:
+  /// `master` and `stations` must outlive the replay.
+  AreaReplay(const MasterConfig& master, const std::vector<RecordedStation>& stations, Tick first_tick);
+
+  /// Processes the ticks before `end_tick`.
+  void run_until(Tick end_tick);
+  /// Prints the records of each further tick of the zone `zone_name` to standard error; none if it is empty.
+  void start_trace(const std::string& zone_name);
+  /// Times are in milliseconds from the start of the records.
+  const nlohmann::json& get_events() const { return events_; }
+
+ private:
+  void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
+                   Timestamp evidence_at) override;
+  void on_refusal(const Refusal& refusal) override;
+  // There is no other master.
+  Timestamp get_refusal_bound(const ZoneConfig& /*zone*/, Timestamp /*time*/) const override { return {}; }
+  Timestamp get_tenure_start() const override { return {}; }
+  bool may_refuse(const Window& /*window*/) const override { return true; }
+
+  void print_trace() const;
+
+  const MasterConfig& master_;
+  const std::vector<RecordedStation>& stations_;
+  Tick record_start_;
+  Tick now_;
+  /// In the order of `stations_`.
+  std::vector<StationMonitor> monitors_;
+  DecisionEngine engine_;
+  std::vector<TaggedRecord> records_;
+  const ZoneConfig* traced_zone_ = nullptr;
+  nlohmann::json events_ = nlohmann::json::array();
+};
+
+}  // namespace wabp

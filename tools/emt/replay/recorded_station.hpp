@@ -1,0 +1,49 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "adapters/comtrade/comtrade_record.hpp"
+#include "config/daemon_config.hpp"
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+/// From `start_ms` of the record on, `channels` (counted from 1) of `substation` read `gain` times their values.
+struct InstrumentFailure {
+  std::string substation;
+  std::vector<std::size_t> channels;
+  double gain = 1;
+  /// Standard deviation of the recorder's noise, which a gain below 1 does not reduce.
+  double noise = 0;
+  double start_ms = 0;
+  /// The run ends at this time.
+  double end_ms = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InstrumentFailure, substation, channels, gain, noise, start_ms, end_ms)
+
+/// A substation's configuration, and the measurements that the product estimates from its COMTRADE record.
+class RecordedStation {
+ public:
+  /// Measures the ticks from `first_offset` to before `end_offset`, relative to the start of the record.
+  RecordedStation(const std::string& config_path, std::chrono::milliseconds first_offset,
+                  std::chrono::milliseconds end_offset);
+
+  const SubstationConfig& get_config() const { return config_.substation; }
+  Tick get_record_start() const { return Tick{config_.equipment.comtrade.value().start_unix_s * 1s}; }
+  const Measurement& get_measurement(Tick tick) const { return measurements_.at((tick - first_tick_).count()); }
+
+  /// Replaces the measurements from `first_tick` to before `end_tick`. May be called once.
+  void apply_failure(const InstrumentFailure& failure, Tick first_tick, Tick end_tick);
+
+ private:
+  void measure_ticks(const ComtradeRecord& record, Tick first_tick, Tick end_tick);
+
+  SubstationDaemonConfig config_;
+  ComtradeRecord record_;
+  Tick first_tick_;
+  std::vector<Measurement> measurements_;
+};
+
+}  // namespace wabp

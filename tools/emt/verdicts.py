@@ -1,0 +1,73 @@
+"""Compares a relay's events with the faults of a case."""
+
+from typing import NamedTuple
+
+from .case_store import Case, Event, ZoneFault
+
+# Local relays have cleared every fault by then.
+MAX_TRIP_MS = 100
+WINDOW_LENGTH_MS = 90
+PHASOR_FILTER_MS = 21
+# The product's documented pickup. Only another fault or a swing makes a fault's current smaller.
+MIN_FAULT_CURRENT_PU = 0.4
+
+
+class FaultOutcome(NamedTuple):
+    fault: ZoneFault
+    # "tripped", "refused", "missed" or "undetectable".
+    outcome: str
+    trip_ms: float | None = None
+
+
+class Verdict(NamedTuple):
+    outcomes: list[FaultOutcome]
+    healthy_trips: list[Event]
+
+
+def is_due_breaker_failure(case: Case, trip: Event) -> bool:
+    """A record cannot respond to a trip, so a breaker that still carries primary current has failed for the product."""
+    intervals = case["conduction_intervals_ms"].get(trip["zone"].removeprefix("breaker of "), [])
+    return any(start_ms <= trip["time_ms"] <= end_ms + PHASOR_FILTER_MS + case["max_clock_error_ms"]
+               for start_ms, end_ms in intervals)
+
+
+def is_in_interval(case: Case, event: Event, zone: str, start_ms: float, end_ms: float) -> bool:
+    tolerance_ms = case["max_clock_error_ms"]
+    return event["zone"] == zone and start_ms - tolerance_ms <= event["time_ms"] <= end_ms + tolerance_ms
+
+
+def judge_fault(case: Case, fault: ZoneFault, events: list[Event]) -> FaultOutcome:
+    zone, start_ms = fault["zone"], fault["inception_ms"]
+    if fault["current_pu"] < MIN_FAULT_CURRENT_PU:
+        return FaultOutcome(fault, "undetectable")
+    delays_ms = [event["time_ms"] - start_ms for event in events
+                 if event["type"] == "trip" and is_in_interval(case, event, zone, start_ms, start_ms + MAX_TRIP_MS)]
+    if delays_ms:
+        return FaultOutcome(fault, "tripped", min(delays_ms))
+    is_refused = any(event["type"] == "refusal"
+                     and is_in_interval(case, event, zone, start_ms - WINDOW_LENGTH_MS, start_ms + MAX_TRIP_MS)
+                     for event in events)
+    return FaultOutcome(fault, "refused" if is_refused else "missed")
+
+
+def is_healthy_trip(case: Case, event: Event) -> bool:
+    """A trip of a faulted zone counts as healthy once local relays have cleared the fault."""
+    return event["type"] == "trip" and not is_due_breaker_failure(case, event) and not any(
+        is_in_interval(case, event, fault["zone"], fault["inception_ms"],
+                       max(fault["inception_ms"] + MAX_TRIP_MS, fault["faulted_until_ms"])) for fault in case["faults"])
+
+
+def judge_events(case: Case, events: list[Event], end_ms: float = float("inf")) -> Verdict:
+    """Ignores the faults that begin after `end_ms`."""
+    return Verdict([judge_fault(case, fault, events) for fault in case["faults"] if fault["inception_ms"] < end_ms],
+                   [event for event in events if is_healthy_trip(case, event)])
+
+
+def format_errors(case: Case, verdict: Verdict, reported_outcomes: tuple[str, ...]) -> list[str]:
+    """Times are in milliseconds of the record, followed by the delay after the case's event."""
+    def format_time(time_ms: float) -> str:
+        return f"at {time_ms:.0f} ms ({time_ms - case['event_ms']:+.1f})"
+
+    return [f"HEALTHY TRIP {trip['zone']} {format_time(trip['time_ms'])}" for trip in verdict.healthy_trips] + [
+        f"{outcome.upper()} {fault['zone']} {format_time(fault['inception_ms'])}, {fault['resistance_ohm']:.1f} ohm, "
+        f"{fault['current_pu']:.1f} pu" for fault, outcome, _ in verdict.outcomes if outcome in reported_outcomes]
