@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <tuple>
+#include <utility>
+
 #include "core/errors.hpp"
 #include "protection/differential.hpp"
 
@@ -12,7 +15,8 @@ AreaReplay::AreaReplay(const MasterConfig& master, const std::vector<RecordedSta
       stations_(stations),
       record_start_(stations.front().get_record_start()),
       now_(first_tick),
-      engine_(master, first_tick, *this, *this) {
+      engine_(std::make_unique<DecisionEngine>(master, first_tick, static_cast<DecisionListener&>(*this),
+                                               static_cast<ConflictHorizon&>(*this))) {
   monitors_.reserve(stations.size());
   for (const RecordedStation& station : stations) {
     monitors_.emplace_back(station.get_config());
@@ -27,22 +31,29 @@ void AreaReplay::run_until(Tick end_tick) {
       for (const TerminalRecord& record : monitors_[index].process_measurement(station.get_measurement(now_), true)) {
         records_.push_back({record});
       }
-      engine_.on_records(station.get_config().id, now_, records_, now_);
+      engine_->on_records(station.get_config().id, now_, records_, now_);
     }
-    engine_.on_timer(now_);
+    engine_->on_timer(now_);
     if (traced_zone_ != nullptr && now_ >= record_start_) {
       print_trace();
     }
   }
 }
 
+nlohmann::json AreaReplay::run_branch(Tick end_tick) {
+  auto state = std::tuple(now_, monitors_, std::make_unique<DecisionEngine>(*engine_));
+  nlohmann::json events = events_;
+  run_until(end_tick);
+  std::tie(now_, monitors_, engine_) = std::move(state);
+  return std::exchange(events_, std::move(events));
+}
+
 void AreaReplay::start_trace(const std::string& zone_name) {
   const auto zone = std::ranges::find(master_.zones, zone_name, &ZoneConfig::name);
-  if (zone != master_.zones.end()) {
-    traced_zone_ = &*zone;
-  } else if (!zone_name.empty()) {
+  if (zone == master_.zones.end() && !zone_name.empty()) {
     throw InputError(fmt::format(R"(traced_zone = "{}": the plan has no such zone)", zone_name));
   }
+  traced_zone_ = zone_name.empty() ? nullptr : &*zone;
 }
 
 void AreaReplay::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
@@ -67,7 +78,7 @@ void AreaReplay::print_trace() const {
   std::vector<const TerminalRecord*> records;
   std::string line = std::to_string((now_ - record_start_).count());
   for (const ZoneTerminal& member : traced_zone_->terminals) {
-    const TerminalRecord* record = records.emplace_back(engine_.find_record(member.terminal, now_));
+    const TerminalRecord* record = records.emplace_back(engine_->find_record(member.terminal, now_));
     line += fmt::format(" {}/{:02x}/{:02x}", get_name(record->direction), record->flags,
                         record->currents.overcurrent_phases);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ class AreaReplay final : private DecisionListener, private ConflictHorizon {
 
   /// Processes the ticks before `end_tick`.
   void run_until(Tick end_tick);
+  /// Returns the events at `end_tick`, and then restores the present state.
+  nlohmann::json run_branch(Tick end_tick);
   /// Prints the records of each further tick of the zone `zone_name` to standard error; none if it is empty.
   void start_trace(const std::string& zone_name);
   /// Times are in milliseconds from the start of the records.
@@ -40,7 +43,7 @@ class AreaReplay final : private DecisionListener, private ConflictHorizon {
   Tick now_;
   /// In the order of `stations_`.
   std::vector<StationMonitor> monitors_;
-  DecisionEngine engine_;
+  std::unique_ptr<DecisionEngine> engine_;
   std::vector<TaggedRecord> records_;
   const ZoneConfig* traced_zone_ = nullptr;
   nlohmann::json events_ = nlohmann::json::array();

@@ -1,9 +1,7 @@
 // Replays one deployment's COMTRADE records through the product's libraries. Reads a Job as JSON from standard input,
 // and prints a JSON line with the events of each failure, and one with those of the unchanged records.
 
-#include <fmt/core.h>
-#include <sys/wait.h>
-#include <unistd.h>
+#include <malloc.h>
 
 #include <iostream>
 #include <numeric>
@@ -28,22 +26,8 @@ struct Job {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, master, substations, duration_ms, traced_zone, failures)
 
-void print_events(std::size_t index, const AreaReplay& replay) {
-  std::cout << nlohmann::json{{"index", index}, {"events", replay.get_events()}} << '\n' << std::flush;
-}
-
-/// Runs `function` on a copy of this process's state. The product's state is not copyable otherwise.
-template <class Function>
-void run_in_child_process(Function function) {
-  const pid_t pid = fork();
-  if (pid == 0) {
-    function();
-    _exit(0);
-  }
-  int status = 0;
-  if (pid < 0 || waitpid(pid, &status, 0) != pid || status != 0) {
-    throw std::runtime_error(fmt::format("the run of a failure did not complete: pid = {}, status = {}", pid, status));
-  }
+void print_events(std::size_t index, const nlohmann::json& events) {
+  std::cout << nlohmann::json{{"index", index}, {"events", events}} << '\n';
 }
 
 void run_job(const Job& job) {
@@ -65,26 +49,26 @@ void run_job(const Job& job) {
     const Tick first_tick = to_tick(start + from_milliseconds(failure.start_ms)) - 2ms;
     const Tick end_tick = to_tick(start + from_milliseconds(failure.end_ms));
     replay.run_until(first_tick);
-    run_in_child_process([&] {
-      for (RecordedStation& station : stations) {
-        if (station.get_config().name == failure.substation) {
-          station.apply_failure(failure, first_tick, end_tick);
-        }
-      }
-      replay.start_trace(job.traced_zone);
-      replay.run_until(end_tick);
-      print_events(index, replay);
-    });
+    RecordedStation& station = *std::ranges::find(
+        stations, failure.substation, [](const RecordedStation& candidate) { return candidate.get_config().name; });
+    station.apply_failure(failure, first_tick, end_tick);
+    replay.start_trace(job.traced_zone);
+    print_events(index, replay.run_branch(end_tick));
+    replay.start_trace("");
+    station.clear_failure();
   }
   replay.start_trace(job.failures.empty() ? job.traced_zone : "");
   replay.run_until(start + end_offset);
-  print_events(job.failures.size(), replay);
+  print_events(job.failures.size(), replay.get_events());
 }
 
 }  // namespace
 }  // namespace wabp
 
 int main() {
+  // Keeps freed memory, because page faults would otherwise take longer than the run of a failure.
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_MMAP_MAX, 0);
   try {
     wabp::run_job(nlohmann::json::parse(std::cin).get<wabp::Job>());
   } catch (const std::exception& error) {

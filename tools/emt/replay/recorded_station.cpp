@@ -41,7 +41,7 @@ RecordedStation::RecordedStation(const std::string& config_path, std::chrono::mi
       record_(read_comtrade(config_.equipment.comtrade.value().file)),
       first_tick_(get_record_start() + first_offset),
       measurements_((end_offset - first_offset).count()) {
-  measure_ticks(record_, first_tick_, get_record_start() + end_offset);
+  measure_ticks(record_, first_tick_, get_record_start() + end_offset, measurements_);
 }
 
 void RecordedStation::apply_failure(const InstrumentFailure& failure, Tick first_tick, Tick end_tick) {
@@ -56,14 +56,17 @@ void RecordedStation::apply_failure(const InstrumentFailure& failure, Tick first
     std::for_each(values.begin() + first_sample, values.end(),
                   [&](double& value) { value = failure.gain * value + lost_noise * normal(generator); });
   }
-  measure_ticks(record, first_tick, end_tick);
+  failed_measurements_.resize(measurements_.size());
+  measure_ticks(record, first_tick, end_tick, failed_measurements_);
+  has_failure_ = true;
 }
 
-void RecordedStation::measure_ticks(const ComtradeRecord& record, Tick first_tick, Tick end_tick) {
+void RecordedStation::measure_ticks(const ComtradeRecord& record, Tick first_tick, Tick end_tick,
+                                    std::vector<Measurement>& measurements) const {
   ReplaySource source(config_.substation, config_.equipment.comtrade.value(), config_.equipment.unmetered_feeders,
                       record);
   for (Tick tick = first_tick; tick < end_tick; tick += 1ms) {
-    measurements_.at((tick - first_tick_).count()) = *source.read_measurement(tick);
+    measurements.at((tick - first_tick_).count()) = *source.read_measurement(tick);
   }
 }
 

@@ -32,18 +32,24 @@ class RecordedStation {
 
   const SubstationConfig& get_config() const { return config_.substation; }
   Tick get_record_start() const { return Tick{config_.equipment.comtrade.value().start_unix_s * 1s}; }
-  const Measurement& get_measurement(Tick tick) const { return measurements_.at((tick - first_tick_).count()); }
+  const Measurement& get_measurement(Tick tick) const {
+    return (has_failure_ ? failed_measurements_ : measurements_).at((tick - first_tick_).count());
+  }
 
-  /// Replaces the measurements from `first_tick` to before `end_tick`. May be called once.
+  /// Until clear_failure(), only the ticks from `first_tick` to before `end_tick` may be read.
   void apply_failure(const InstrumentFailure& failure, Tick first_tick, Tick end_tick);
+  void clear_failure() { has_failure_ = false; }
 
  private:
-  void measure_ticks(const ComtradeRecord& record, Tick first_tick, Tick end_tick);
+  void measure_ticks(const ComtradeRecord& record, Tick first_tick, Tick end_tick,
+                     std::vector<Measurement>& measurements) const;
 
   SubstationDaemonConfig config_;
   ComtradeRecord record_;
   Tick first_tick_;
   std::vector<Measurement> measurements_;
+  std::vector<Measurement> failed_measurements_;
+  bool has_failure_ = false;
 };
 
 }  // namespace wabp
