@@ -1,6 +1,7 @@
 #include "adapters/equipment.hpp"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "adapters/comtrade/comtrade_reader.hpp"
 #include "adapters/comtrade/replay_source.hpp"
@@ -34,8 +35,11 @@ Equipment open_source(const SubstationConfig& substation, const EquipmentConfig&
     return {equipment, equipment, {equipment}};
   }
   if (config.comtrade) {
-    const auto replay = std::make_shared<ReplaySource>(substation, *config.comtrade, config.unmetered_feeders,
-                                                       read_comtrade(config.comtrade->file));
+    const ComtradeRecord record = read_comtrade(config.comtrade->file);
+    for (const std::string& note : record.notes) {
+      spdlog::warn("{}", note);
+    }
+    const auto replay = std::make_shared<ReplaySource>(substation, *config.comtrade, config.unmetered_feeders, record);
     return {replay, replay};
   }
   const SampledValuesConfig& streams = config.sampled_values.value();

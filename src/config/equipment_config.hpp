@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "core/enum_names.hpp"
 #include "core/time.hpp"
 
 // See docs/equipment.md. Fields of IEC 61850 keep the standard's names.
@@ -23,6 +24,10 @@ struct SimulatedEquipmentConfig {
   double one_core_percent = 0;
 };
 BOOST_DESCRIBE_STRUCT(SimulatedEquipmentConfig, (), (distributor_address, seed, one_core_percent))
+
+/// The order in which the phases reach their peaks. With `acb`, phases B and C of every input are exchanged.
+enum class PhaseRotation : std::uint8_t { abc, acb };
+BOOST_DESCRIBE_ENUM(PhaseRotation, abc, acb)
 
 /// Three sampled phases: the voltages of `bus`, or the currents of `terminal`.
 struct InstrumentInput {
@@ -60,8 +65,10 @@ struct SampledValuesConfig {
   /// because a local clock does not align the two ends of a line (journal/phasor-estimator.md).
   bool accepts_local_clock = false;
   std::vector<SampledValuesInput> inputs;
+  PhaseRotation phase_rotation = PhaseRotation::abc;
 };
-BOOST_DESCRIBE_STRUCT(SampledValuesConfig, (), (interface, sample_rate, max_delay, accepts_local_clock, inputs))
+BOOST_DESCRIBE_STRUCT(SampledValuesConfig, (),
+                      (interface, sample_rate, max_delay, accepts_local_clock, inputs, phase_rotation))
 
 struct ComtradeInput : InstrumentInput {
   /// The analog channels of phases A, B and C, counted from 1.
@@ -82,8 +89,10 @@ struct ComtradeReplayConfig {
   /// A record cannot respond to a trip, so what follows one may look like a breaker failure. Has no effect with
   /// `goose_trips`.
   bool stops_after_trip = true;
+  PhaseRotation phase_rotation = PhaseRotation::abc;
 };
-BOOST_DESCRIBE_STRUCT(ComtradeReplayConfig, (), (file, start_unix_s, start_offset, inputs, stops_after_trip))
+BOOST_DESCRIBE_STRUCT(ComtradeReplayConfig, (),
+                      (file, start_unix_s, start_offset, inputs, stops_after_trip, phase_rotation))
 
 struct GooseTripConfig {
   std::string interface;
@@ -101,21 +110,26 @@ struct GooseTripConfig {
   Duration pulse = 150ms;
   Duration min_interval = 2ms;
   Duration max_interval = 1s;
-  /// Extends a trip-path test to the subscriber, with frames that have the simulation flag. It is off because a device
-  /// that ignores the flag, or is in simulation mode, would trip (journal/goose-trips.md).
+  /// Extends a trip-path test to the subscribers of a second control block. It is off because someone must first check
+  /// that no breaker acts on that block (journal/goose-trips.md).
   bool sends_test_frames = false;
+  /// Default: `gocb_ref` with the suffix "Test", and `appid`.
+  std::optional<std::string> test_gocb_ref;
+  std::optional<std::uint16_t> test_appid;
 };
 BOOST_DESCRIBE_STRUCT(GooseTripConfig, (),
                       (interface, destination, appid, vlan_id, vlan_priority, gocb_ref, dat_set, go_id, conf_rev,
-                       terminals, pulse, min_interval, max_interval, sends_test_frames))
+                       terminals, pulse, min_interval, max_interval, sends_test_frames, test_gocb_ref, test_appid))
 
 struct GoosePositionInput {
   std::string terminal;
   std::string gocb_ref;
+  /// Default: that of the first usable message.
   std::optional<std::uint32_t> conf_rev;
   /// Index in the data set of a double-point position, or of a boolean that is true while the breaker is closed.
   /// Each member of a structure counts.
   std::size_t entry_index = 0;
+  /// Default: the next entry, if it is a quality.
   std::optional<std::size_t> quality_index;
 };
 BOOST_DESCRIBE_STRUCT(GoosePositionInput, (), (terminal, gocb_ref, conf_rev, entry_index, quality_index))

@@ -63,7 +63,7 @@ ComtradeRecord make_trace_record(const FaultHistory& fault, double frequency_hz)
                         .start_time = *ticks.begin(),
                         .trigger_time = std::max(*ticks.begin(), fault.window.start)};
   for (const Tick tick : ticks) {
-    record.sample_offsets.push_back(tick - record.start_time);
+    record.sample_offsets.push_back(tick - *ticks.begin());
   }
   for (const auto& [terminal, trace] : traces) {
     add_terminal_channels(fault.catalog->get_terminal_name(terminal), trace, ticks, record);

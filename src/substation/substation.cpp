@@ -103,6 +103,7 @@ void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const Clo
 
 void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
+  station_.breaker_driver.set_clock_state(station_.clock_monitor.is_good());
   while (const Measurement* measurement = measurement_source_.read_measurement(now_)) {
     process_measurement(*measurement);
   }

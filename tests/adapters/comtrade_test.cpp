@@ -15,6 +15,7 @@ namespace {
 using boost::replace_all_copy;
 using testing::DoubleNear;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsNan;
 
 const std::string configuration_1999 =
@@ -35,14 +36,15 @@ class ComtradeTest : public testing::Test {
     EXPECT_THAT(record.sample_offsets, ElementsAre(0ms, 1ms, 2ms));
     EXPECT_THAT(record.analog_channels.at(0).values, ElementsAre(480, -80, IsNan()));
     EXPECT_THAT(record.status_channels.at(0).values, ElementsAre(true, false, true));
+    EXPECT_THAT(record.notes, testing::IsEmpty());
   }
 
   template <class Value>
-  static std::string make_binary_data(Value missing_value) {
+  static std::string make_binary_data(Value missing_value, std::int32_t first_timestamp = 0) {
     std::string data;
     const auto append_value = [&](auto value) { data.append(reinterpret_cast<const char*>(&value), sizeof value); };
-    for (std::uint32_t sample = 0; sample < 3; ++sample) {
-      append_value(std::array{sample + 1, 1000 * sample});
+    for (std::int32_t sample = 0; sample < 3; ++sample) {
+      append_value(std::array{sample + 1, first_timestamp + 1000 * sample});
       append_value(std::array<Value, 3>{10, -4, missing_value}[sample]);
       append_value(static_cast<std::uint16_t>(sample != 1));
     }
@@ -90,8 +92,70 @@ TEST_F(ComtradeTest, ReadsEachEncodingFromAPairAndFromACombinedFile) {
 }
 
 TEST_F(ComtradeTest, EachSampleFollowsItsOwnRate) {
-  EXPECT_THAT(read_pair(replace_all_copy(configuration_1999, "1\n1000,3", "2\n1000,2\n50,3")).sample_offsets,
-              ElementsAre(0ms, 1ms, 21ms));
+  EXPECT_THAT(
+      read_pair(replace_all_copy(configuration_1999, "1\n1000,3", "2\n1000,2\n50,3"), "1,,10,1\n2,,-4,0\n3,,,1\n")
+          .sample_offsets,
+      ElementsAre(0ms, 1ms, 21ms));
+}
+
+TEST_F(ComtradeTest, GapInTheTimestampsOverridesTheRateWithANote) {
+  const ComtradeRecord record = read_pair(configuration_1999, replace_all_copy(ascii_data, "2000", "3002000"));
+  EXPECT_THAT(record.sample_offsets, ElementsAre(0ms, 1ms, 3002ms));
+  EXPECT_THAT(record.notes, ElementsAre(HasSubstr("sample 3 (3001 ms after the previous one instead of 1 ms)")));
+}
+
+TEST_F(ComtradeTest, RoundedOrUnrelatedTimestampsLeaveTheRateInForce) {
+  expect_reference_content(read_pair(configuration_1999, "1,0,10,1\n2,999,-4,0\n3,1998,,1\n"));
+  expect_reference_content(read_pair(configuration_1999, "1,0,10,1\n2,0,-4,0\n3,0,,1\n"));
+  const ComtradeRecord record = read_pair(configuration_1999, "1,0,10,1\n2,1,-4,0\n3,2,,1\n");
+  EXPECT_THAT(record.sample_offsets, ElementsAre(0ms, 1ms, 2ms));
+  EXPECT_THAT(record.notes, ElementsAre(HasSubstr("the rate applies")));
+}
+
+TEST_F(ComtradeTest, ExtraRowsAreIgnoredWithANote) {
+  const std::string configuration = replace_all_copy(configuration_1999, "1000,3", "1000,1");
+  for (const ComtradeRecord& record :
+       {read_pair(configuration), read_pair(replace_all_copy(configuration, "ASCII", "BINARY"),
+                                            make_binary_data<std::int16_t>(0) + std::string(100, '\x1A'))}) {
+    EXPECT_EQ(record.sample_offsets.size(), 1);
+    EXPECT_THAT(record.notes, ElementsAre(HasSubstr("record.DAT: 2 extra row(s) after the 1 samples")));
+  }
+}
+
+TEST_F(ComtradeTest, ReadsTheMarkersOfMissingValuesOf2013) {
+  const std::string configuration = replace_all_copy(configuration_1999, "1999", "2013");
+  expect_reference_content(read_pair(configuration, replace_all_copy(ascii_data, ",,", ",99999,")));
+  expect_reference_content(read_pair(configuration, replace_all_copy(ascii_data, ",,", ",-3.4028235E38,")));
+  expect_reference_content(read_pair(replace_all_copy(configuration, "ASCII", "FLOAT32"),
+                                     make_binary_data(std::numeric_limits<float>::lowest())));
+}
+
+TEST_F(ComtradeTest, NegativeTimestampsCountFromTheFirstSample) {
+  const std::string configuration = replace_all_copy(configuration_1999, "1\n1000,3", "0\n0,3");
+  expect_reference_content(read_pair(configuration, "1,-1000,10,1\n2,0,-4,0\n3,1000,,1\n"));
+  expect_reference_content(read_pair(replace_all_copy(configuration, "ASCII", "BINARY"),
+                                     make_binary_data<std::int16_t>(INT16_MIN, /*first_timestamp=*/-1000)));
+}
+
+TEST_F(ComtradeTest, OptionalLinesMayBeEmpty) {
+  const ComtradeRecord without_frequency = read_pair(replace_all_copy(configuration_1999, "\n50\n", "\n\n"));
+  expect_reference_content(without_frequency);
+  EXPECT_EQ(without_frequency.frequency_hz, 0);
+  expect_reference_content(read_pair(replace_all_copy(replace_all_copy(configuration_1999, "1\n1000,3", "0\n0,3"),
+                                                      "ASCII\n1\n", "ASCII\n\n0,0\n0,0\n")));
+
+  const std::string start = "02/01/2020,00:00:01.500000";
+  const std::string trigger = "02/01/2020,00:00:01.501000";
+  for (const std::string unset : {"", ",", "00/00/0000,00:00:00.000000", ",00:00:00"}) {
+    for (const auto& [has_start, has_trigger] : {std::pair(false, false), {true, false}, {false, true}}) {
+      const ComtradeRecord record =
+          read_pair(replace_all_copy(replace_all_copy(configuration_1999, start, has_start ? start : unset), trigger,
+                                     has_trigger ? trigger : unset));
+      EXPECT_EQ(record.start_time.has_value(), has_start) << unset;
+      EXPECT_EQ(record.trigger_time.has_value(), has_trigger) << unset;
+      EXPECT_THAT(record.sample_offsets, ElementsAre(0ms, 1ms, 2ms));
+    }
+  }
 }
 
 TEST_F(ComtradeTest, ErrorsNameTheFileLineAndValue) {
@@ -175,6 +239,36 @@ TEST(ReplaySourceTest, HoldsTheFirstPhasorsThenFollowsTheRecordToItsEnd) {
   EXPECT_THAT(
       [&] { ReplaySource(make_test_station(), config, {"feeder"}, record); },
       testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(channel 2 has the unit "A"; expected V or kV)")));
+}
+
+TEST(ReplaySourceTest, ReadsASecondCoreFromOtherChannels) {
+  constexpr Timestamp kStart{1'700'000'000s};
+  ComtradeRecord record{.analog_channels = {{.unit = "kV"}, {.unit = "A"}, {.unit = "kA"}}};
+  for (Duration offset{}; offset <= 50ms; offset += 250us) {
+    record.sample_offsets.push_back(offset);
+    // The frequency is off nominal, so the increments are not 0.
+    for (AnalogChannel& channel : record.analog_channels) {
+      channel.values.push_back(sample_balanced_set(kAmperesPerPu, 50.5, kStart + offset)[0]);
+    }
+  }
+  ComtradeReplayConfig config{.start_unix_s = 1'700'000'000,
+                              .inputs = {{{.bus = "bus"}, {1, 1, 1}}, {{.terminal = "line"}, {2, 2, 2}}}};
+  config.inputs[1].second_channels = {3, 3, 3};
+  config.inputs[1].second_scale = -2e-3;
+  ReplaySource source(make_test_station(), config, {"feeder"}, record);
+  EXPECT_EQ(source.read_measurement(kStart)->terminals[0].second_core.value().increment, PhaseSamples{});
+  TerminalMeasurement line;
+  while (const Measurement* measurement = source.read_measurement(kStart + 45ms)) {
+    line = measurement->terminals[0];
+  }
+  EXPECT_NEAR(std::abs(line.current[0]), 1, 0.02);
+  EXPECT_LT(std::abs(line.second_core.value().current[0] + 2.0 * line.current[0]), 1e-5);
+  EXPECT_GT(std::abs(line.increment[0]), 0.05);
+  EXPECT_NEAR(line.second_core.value().increment[0], -2 * line.increment[0], 1e-9);
+
+  config.inputs[1].second_channels = {3, 3, 2};
+  EXPECT_THAT([&] { ReplaySource(make_test_station(), config, {"feeder"}, record); },
+              testing::ThrowsMessage<InputError>(HasSubstr("channel 2 in both channels and second_channels")));
 }
 
 }  // namespace

@@ -87,6 +87,37 @@ TEST_F(GooseTripTest, TestAssertsTheTripOnlyInSimulatedFrames) {
   EXPECT_EQ(std::ranges::count(lines, "1|1|0,0"), 8);
 }
 
+TEST_F(GooseTripTest, TestFramesHaveAControlBlockOfTheirOwn) {
+  config.gocb_ref = "WABP/LLN0$GO$Trips";
+  config.test_appid = 9;
+  GooseTripDriver driver = make_driver();
+  driver.test_breaker(TerminalId{7}, now);
+  advance_to(driver, 1s);
+  const auto lines = decode_fields("goose", {"goose.simulation", "goose.gocbRef", "goose.goID", "goose.appid"});
+  EXPECT_THAT(std::set(lines.begin(), lines.end()),
+              ElementsAre("0|WABP/LLN0$GO$Trips|WABP/LLN0$GO$Trips|0x0001",
+                          "1|WABP/LLN0$GO$TripsTest|WABP/LLN0$GO$TripsTest|0x0009"));
+  config.test_gocb_ref = config.gocb_ref;
+  EXPECT_THAT([&] { make_driver(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr("equals gocb_ref")));
+}
+
+TEST_F(GooseTripTest, TimeQualityFollowsTheClock) {
+  GooseTripDriver driver = make_driver();
+  advance_to(driver, 1ms);
+  driver.set_clock_state(true);
+  advance_to(driver, 3ms);
+  driver.set_clock_state(false);
+  advance_to(driver, 7ms);
+  std::vector<std::pair<int, bool>> qualities;
+  for (const FrameBuffer& frame : frames) {
+    // The quality is the last byte of t, which stNum = 1 follows.
+    const auto st_num = std::ranges::search(frame, std::array<std::uint8_t, 3>{0x85, 1, 1}).begin();
+    const ByteSpan apdu = decode_ethernet_frame(as_span(frame), EtherType::goose).value().apdu;
+    qualities.emplace_back(*std::prev(st_num), decode_goose(apdu).value().is_clock_synchronized);
+  }
+  EXPECT_THAT(qualities, ElementsAre(std::pair(0x3F, false), std::pair(0x0A, true), std::pair(0x3F, false)));
+}
+
 TEST_F(GooseTripTest, RejectsADataSetThatLacksABreaker) {
   config.terminals = {"line"};
   EXPECT_THAT([&] { make_driver(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(lacks "feeder")")));
@@ -137,8 +168,13 @@ class GoosePositionTest : public testing::Test {
   };
 
   /// Returns whether the breaker is open after the message.
-  bool receive_position(GoosePdu pdu, std::uint8_t position, std::uint8_t quality = 0) {
-    const std::array<std::uint8_t, 9> all_data{kBitStringDataTag, 2, 6, position, kBitStringDataTag, 3, 3, quality, 0};
+  bool receive_position(GoosePdu pdu, std::uint8_t position, std::uint16_t quality = 0) {
+    const auto [high, low] = to_big_endian(quality);
+    return receive_data(pdu, {kBitStringDataTag, 2, 6, position, kBitStringDataTag, 3, 3, high, low});
+  }
+
+  /// `all_data` has two entries.
+  bool receive_data(GoosePdu pdu, const std::vector<std::uint8_t>& all_data) {
     pdu.gocb_ref = "bay";
     pdu.time_allowed_to_live_ms = 100;
     pdu.num_dat_set_entries = 2;
@@ -148,6 +184,10 @@ class GoosePositionTest : public testing::Test {
   }
 
   bool is_open() { return !source.read_measurement(now)->terminals[0].is_breaker_closed; }
+
+  void subscribe_with_defaults() {
+    source = {make_test_station(), {{.terminal = "line", .gocb_ref = "bay"}}, std::make_shared<ConstantSource>()};
+  }
 
   Timestamp now = kStart;
   GoosePositionSource source{make_test_station(),
@@ -183,11 +223,42 @@ TEST_F(GoosePositionTest, IgnoresOldMessagesButFollowsRolloverAndRestart) {
   EXPECT_TRUE(receive_position({.t = now, .st_num = 1}, kOff));
 }
 
+TEST_F(GoosePositionTest, SubstitutedTestOrBlockedPositionIsClosedWithAnAlarm) {
+  for (const bool has_quality_index : {true, false}) {
+    if (!has_quality_index) {
+      subscribe_with_defaults();
+    }
+    for (std::uint32_t st_num = 0; const std::uint16_t quality : {0x0020, 0x0010, 0x0008}) {
+      EXPECT_TRUE(receive_position({.st_num = ++st_num}, kOff));
+      EXPECT_FALSE(receive_position({.st_num = ++st_num}, kOff, quality));
+      EXPECT_TRUE(source.has_failed_input(now));
+    }
+  }
+}
+
+TEST_F(GoosePositionTest, ChangedDataSetIsClosedWithAnAlarm) {
+  subscribe_with_defaults();
+  EXPECT_FALSE(receive_position({.st_num = 1, .conf_rev = 4}, kOn));
+  EXPECT_FALSE(source.has_failed_input(now));
+  EXPECT_FALSE(receive_position({.st_num = 2, .conf_rev = 5}, kOff));
+  EXPECT_TRUE(source.has_failed_input(now));
+  EXPECT_FALSE(receive_position({.dat_set = "other", .st_num = 3, .conf_rev = 4}, kOff));
+  EXPECT_FALSE(receive_data({.st_num = 4, .conf_rev = 4}, {kBooleanDataTag, 1, 0, kBitStringDataTag, 2, 6, kOn}));
+  EXPECT_TRUE(source.has_failed_input(now));
+  EXPECT_TRUE(receive_position({.st_num = 5, .conf_rev = 4}, kOff));
+}
+
+TEST_F(GoosePositionTest, QualityIsNotReadAsAPosition) {
+  subscribe_with_defaults();
+  EXPECT_FALSE(receive_data({}, {kBitStringDataTag, 3, 3, kOff, 0, kBitStringDataTag, 2, 6, kOn}));
+  EXPECT_TRUE(source.has_failed_input(now));
+}
+
 TEST_F(GoosePositionTest, DoubtfulPositionIsNeverOpen) {
   EXPECT_FALSE(receive_position({.st_num = 1, .simulation = true}, kOff));
   EXPECT_FALSE(receive_position({.st_num = 2, .conf_rev = 1}, kOff));
   EXPECT_FALSE(receive_position({.st_num = 3, .nds_com = true}, kOff));
-  EXPECT_FALSE(receive_position({.st_num = 4}, kOff, /*quality=*/0x40));
+  EXPECT_FALSE(receive_position({.st_num = 4}, kOff, /*quality=*/0x4000));
   EXPECT_FALSE(receive_position({.st_num = 5}, kIntermediate));
   EXPECT_TRUE(receive_position({.st_num = 6}, kOff));
 }

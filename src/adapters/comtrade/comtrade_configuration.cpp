@@ -56,6 +56,15 @@ void read_channels(FieldReader& reader, ComtradeConfiguration& configuration) {
   }
 }
 
+/// Returns 0 if the line is empty, so that the next two are the number of rates and a rate.
+double read_line_frequency(FieldReader& reader) {
+  if (const FieldReader next = reader.peek_line(); next.follows_empty_line() && !next.peek_line().get_text(1).empty()) {
+    return 0;
+  }
+  reader.require_line("the line frequency", 1);
+  return reader.get_number(0, "lf", 0, 1e6);
+}
+
 std::vector<RateSegment> read_rate_segments(FieldReader& reader) {
   reader.require_line("the number of sample rates", 1);
   const std::size_t rate_count = reader.get_count(0, "nrates", kMaxRateCount);
@@ -91,8 +100,11 @@ std::chrono::sys_days parse_date(const FieldReader& reader, int revision) {
   return date;
 }
 
-Timestamp read_time(FieldReader& reader, int revision) {
+std::optional<Timestamp> read_time(FieldReader& reader, int revision) {
   reader.require_line("a date and time", 2);
+  if (reader.get_text(0).find_first_not_of("0/ ") == std::string_view::npos) {
+    return std::nullopt;
+  }
   unsigned hour = 0;
   unsigned minute = 0;
   double second = 0;
@@ -112,6 +124,24 @@ double get_timestamp_resolution_s(const FieldReader& reader, int revision) {
   return revision == 2013 && point != std::string_view::npos && time.size() - point > 7 ? 1e-9 : 1e-6;
 }
 
+std::optional<ComtradeEncoding> parse_encoding(const FieldReader& reader) {
+  return parse_enum<ComtradeEncoding>(get_lower_case(reader, 0));
+}
+
+/// Either line may be empty. The data file type follows them.
+void read_times(FieldReader& reader, ComtradeConfiguration& configuration) {
+  const FieldReader first = reader.peek_line();
+  const bool is_start_empty =
+      first.follows_empty_line() && (parse_encoding(first) || parse_encoding(first.peek_line()));
+  if (!is_start_empty) {
+    configuration.record.start_time = read_time(reader, configuration.revision);
+    configuration.timestamp_unit_s = get_timestamp_resolution_s(reader, configuration.revision);
+  }
+  if (const FieldReader next = reader.peek_line(); !next.follows_empty_line() || !parse_encoding(next)) {
+    configuration.record.trigger_time = read_time(reader, configuration.revision);
+  }
+}
+
 }  // namespace
 
 ComtradeConfiguration parse_comtrade_configuration(const FileSection& section) {
@@ -120,20 +150,18 @@ ComtradeConfiguration parse_comtrade_configuration(const FileSection& section) {
   ComtradeConfiguration configuration{{std::string(reader.get_text(0)), std::string(reader.get_text(1))},
                                       parse_revision(reader)};
   read_channels(reader, configuration);
-  reader.require_line("the line frequency", 1);
-  configuration.record.frequency_hz = reader.get_number(0, "lf", 0, 1e6);
+  configuration.record.frequency_hz = read_line_frequency(reader);
   configuration.segments = read_rate_segments(reader);
-  configuration.record.start_time = read_time(reader, configuration.revision);
-  configuration.timestamp_unit_s = get_timestamp_resolution_s(reader, configuration.revision);
-  configuration.record.trigger_time = read_time(reader, configuration.revision);
+  read_times(reader, configuration);
 
   reader.require_line("the data file type", 1);
-  const std::optional<ComtradeEncoding> encoding = parse_enum<ComtradeEncoding>(get_lower_case(reader, 0));
+  const std::optional<ComtradeEncoding> encoding = parse_encoding(reader);
   if (!encoding) {
     reader.throw_error(0, "ft", "ASCII, BINARY, BINARY32 or FLOAT32");
   }
   configuration.encoding = *encoding;
-  if (reader.read_line()) {
+  // A line with two fields is the time code that follows an empty timemult.
+  if (reader.read_line() && (!reader.follows_empty_line() || reader.get_text(1).empty())) {
     configuration.timestamp_unit_s *= reader.get_number(0, "timemult", 0, 1e9);
   }
   return configuration;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <cmath>
 
+#include "adapters/comtrade/sample_times.hpp"
 #include "core/errors.hpp"
 #include "wire/codec.hpp"
 
@@ -10,8 +11,8 @@ namespace wabp {
 namespace {
 
 constexpr double kMissing = std::numeric_limits<double>::quiet_NaN();
-/// About three years.
-constexpr double kMaxRecordLengthS = 1e8;
+/// The marker of a missing real value is the most negative float.
+constexpr double kMinRealMarkerMagnitude = 3.4e38;
 constexpr std::size_t kStatusBitsPerWord = 16;
 
 double parse_ascii_value(const FieldReader& reader, std::size_t index, int revision) {
@@ -19,7 +20,15 @@ double parse_ascii_value(const FieldReader& reader, std::size_t index, int revis
     return kMissing;
   }
   const double value = reader.get_number(index, "an analog value");
-  return (revision == 1991 && value == 999999) || (revision == 1999 && value == 99999) ? kMissing : value;
+  return value == (revision == 1991 ? 999999 : 99999) ? kMissing : value;
+}
+
+void note_extra_samples(std::size_t extra_count, std::size_t declared_count, const FileSection& section,
+                        ComtradeRecord& record) {
+  if (extra_count > 0) {
+    record.notes.push_back(fmt::format("{}: {} extra row(s) after the {} samples that endsamp declares are ignored",
+                                       section.file_name, extra_count, declared_count));
+  }
 }
 
 /// Both readers append the stored values to `record`, and return the stored timestamps.
@@ -43,6 +52,11 @@ std::vector<double> read_ascii_samples(const ComtradeConfiguration& configuratio
       reader.throw_error(index, "a value after the last channel", "the end of the line");
     }
   }
+  std::size_t extra_count = 0;
+  while (reader.read_line()) {
+    ++extra_count;
+  }
+  note_extra_samples(extra_count, sample_count, section, record);
   return timestamps;
 }
 
@@ -60,6 +74,20 @@ double read_binary_value(Decoder& decoder, ComtradeEncoding encoding) {
                                               : read_integer_value<std::int32_t>(decoder);
 }
 
+/// Counts the whole rows after the declared ones, except those that are padding.
+std::size_t count_extra_binary_rows(const ComtradeConfiguration& configuration, std::string_view content) {
+  using namespace std::string_view_literals;
+  const std::size_t value_size = configuration.encoding == ComtradeEncoding::binary ? 2 : 4;
+  const std::size_t word_count =
+      (configuration.record.status_channels.size() + kStatusBitsPerWord - 1) / kStatusBitsPerWord;
+  const std::size_t row_size = 8 + value_size * configuration.scales.size() + 2 * word_count;
+  std::size_t count = 0;
+  for (std::size_t row = configuration.segments.back().end_sample; row < content.size() / row_size; ++row) {
+    count += content.substr(row * row_size, row_size).find_first_not_of("\x1A\0"sv) == std::string_view::npos ? 0 : 1;
+  }
+  return count;
+}
+
 std::vector<double> read_binary_samples(const ComtradeConfiguration& configuration, const FileSection& section,
                                         ComtradeRecord& record) {
   const std::size_t sample_count = configuration.segments.back().end_sample;
@@ -67,7 +95,11 @@ std::vector<double> read_binary_samples(const ComtradeConfiguration& configurati
   std::vector<double> timestamps;
   while (timestamps.size() < sample_count) {
     const auto [sample_number, timestamp] = decoder.read_value<std::array<std::uint32_t, 2>>();
-    timestamps.push_back(timestamp == std::numeric_limits<std::uint32_t>::max() ? kMissing : timestamp);
+    // Some recorders count from the trigger, in signed numbers.
+    const auto signed_timestamp = static_cast<std::int32_t>(timestamp);
+    const bool is_signed = timestamps.empty() || timestamps.front() < 0;
+    const double value = is_signed ? static_cast<double>(signed_timestamp) : timestamp;
+    timestamps.push_back(timestamp == std::numeric_limits<std::uint32_t>::max() ? kMissing : value);
     for (AnalogChannel& channel : record.analog_channels) {
       channel.values.push_back(read_binary_value(decoder, configuration.encoding));
     }
@@ -81,28 +113,8 @@ std::vector<double> read_binary_samples(const ComtradeConfiguration& configurati
                                    section.content.size(), timestamps.size(), sample_count));
     }
   }
+  note_extra_samples(count_extra_binary_rows(configuration, section.content), sample_count, section, record);
   return timestamps;
-}
-
-std::vector<Duration> compute_sample_offsets(const ComtradeConfiguration& configuration,
-                                             const std::vector<double>& timestamps, const std::string& file_name) {
-  std::vector<Duration> offsets;
-  double previous_s = 0;
-  for (const RateSegment& segment : configuration.segments) {
-    while (offsets.size() < segment.end_sample) {
-      double offset_s = timestamps[offsets.size()] * configuration.timestamp_unit_s;
-      if (segment.rate > 0) {
-        offset_s = offsets.empty() ? 0 : previous_s + 1 / segment.rate;
-      }
-      if (std::isnan(offset_s) || offset_s < previous_s || offset_s > kMaxRecordLengthS) {
-        throw InputError(fmt::format("{}: sample {} has the time {} s; expected {} to {} s", file_name,
-                                     offsets.size() + 1, offset_s, previous_s, kMaxRecordLengthS));
-      }
-      offsets.push_back(from_milliseconds(1e3 * offset_s));
-      previous_s = offset_s;
-    }
-  }
-  return offsets;
 }
 
 }  // namespace
@@ -112,10 +124,11 @@ ComtradeRecord parse_comtrade_data(const ComtradeConfiguration& configuration, c
   const std::vector<double> timestamps = configuration.encoding == ComtradeEncoding::ascii
                                              ? read_ascii_samples(configuration, section, record)
                                              : read_binary_samples(configuration, section, record);
-  record.sample_offsets = compute_sample_offsets(configuration, timestamps, section.file_name);
+  record.sample_offsets = compute_sample_offsets(configuration, timestamps, section.file_name, record.notes);
   for (std::size_t index = 0; index < configuration.scales.size(); ++index) {
     for (double& value : record.analog_channels[index].values) {
-      value = configuration.scales[index].multiplier * value + configuration.scales[index].offset;
+      const ChannelScale& scale = configuration.scales[index];
+      value = std::abs(value) < kMinRealMarkerMagnitude ? scale.multiplier * value + scale.offset : kMissing;
     }
   }
   return record;

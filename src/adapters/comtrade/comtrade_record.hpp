@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,14 +27,17 @@ struct StatusChannel {
 struct ComtradeRecord {
   std::string station_name;
   std::string device_name;
+  /// 0 if the record does not state it.
   double frequency_hz = 0;
-  /// Both on the recorder's clock, whose time zone is not applied.
-  Timestamp start_time;
-  Timestamp trigger_time;
+  /// Both on the recorder's clock, whose time zone is not applied. Empty if the recorder had no date.
+  std::optional<Timestamp> start_time;
+  std::optional<Timestamp> trigger_time;
   /// From `start_time`.
   std::vector<Duration> sample_offsets;
   std::vector<AnalogChannel> analog_channels;
   std::vector<StatusChannel> status_channels;
+  /// What the reader left out or had to choose, for the user.
+  std::vector<std::string> notes;
 };
 
 }  // namespace wabp

@@ -39,6 +39,8 @@ std::string format_rates(const std::vector<Duration>& offsets) {
   return fmt::format("1\r\n{},{}", 1e3 / to_milliseconds(interval), offsets.size());
 }
 
+std::string format_time_line(std::optional<Timestamp> time) { return time ? format_comtrade_time(*time) : ","; }
+
 std::string format_configuration(const ComtradeRecord& record, const std::vector<double>& multipliers) {
   const std::size_t analog_count = record.analog_channels.size();
   const std::size_t status_count = record.status_channels.size();
@@ -53,8 +55,8 @@ std::string format_configuration(const ComtradeRecord& record, const std::vector
     text += fmt::format("{},{},,,0\r\n", index + 1, to_field(record.status_channels[index].name));
   }
   return text + fmt::format("{}\r\n{}\r\n{}\r\n{}\r\nASCII\r\n1\r\n", record.frequency_hz,
-                            format_rates(record.sample_offsets), format_comtrade_time(record.start_time),
-                            format_comtrade_time(record.trigger_time));
+                            format_rates(record.sample_offsets), format_time_line(record.start_time),
+                            format_time_line(record.trigger_time));
 }
 
 std::string format_samples(const ComtradeRecord& record, const std::vector<double>& multipliers) {

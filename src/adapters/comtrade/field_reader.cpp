@@ -32,6 +32,7 @@ FieldReader::FieldReader(FileSection section) : rest_(std::move(section)) {
 
 bool FieldReader::read_line() {
   fields_.clear();
+  const std::size_t next_line_offset = rest_.line_offset + 1;
   do {
     if (rest_.content.empty()) {
       return false;
@@ -41,6 +42,7 @@ bool FieldReader::read_line() {
     rest_.content.remove_prefix(rest_.content.starts_with("\r\n") ? 2 : std::min(rest_.content.size(), std::size_t{1}));
     ++rest_.line_offset;
   } while (trim_characters(line_, " \t,\x1A\0"sv).empty());
+  follows_empty_line_ = rest_.line_offset > next_line_offset;
 
   for (std::size_t start = 0; start <= line_.size();) {
     const std::string_view field = line_.substr(start, line_.find(',', start) - start);
@@ -48,6 +50,12 @@ bool FieldReader::read_line() {
     start += field.size() + 1;
   }
   return true;
+}
+
+FieldReader FieldReader::peek_line() const {
+  FieldReader copy = *this;
+  copy.read_line();
+  return copy;
 }
 
 void FieldReader::require_line(std::string_view description, std::size_t field_count) {

@@ -25,6 +25,11 @@ class FieldReader {
   /// Reads a line of at least `field_count` fields, which `description` names.
   void require_line(std::string_view description, std::size_t field_count);
 
+  /// Returns a copy that has read the next line. At the end of the text, its fields are empty.
+  FieldReader peek_line() const;
+  /// Returns whether read_line() skipped a line without values, which may be that of an optional field.
+  bool follows_empty_line() const { return follows_empty_line_; }
+
   const FileSection& get_rest() const { return rest_; }
   /// Returns the field without surrounding spaces, or "" if the line has fewer fields.
   std::string_view get_text(std::size_t index) const { return index < fields_.size() ? fields_[index] : ""; }
@@ -42,6 +47,7 @@ class FieldReader {
   FileSection rest_;
   std::string_view line_;
   std::vector<std::string_view> fields_;
+  bool follows_empty_line_ = false;
 };
 
 }  // namespace wabp

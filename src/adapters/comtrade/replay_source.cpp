@@ -104,7 +104,7 @@ void clear_increments(Measurement& measurement) {
 
 ReplaySource::ReplaySource(const SubstationConfig& substation, const ComtradeReplayConfig& config,
                            const std::vector<std::string>& unmetered_feeders, const ComtradeRecord& record)
-    : assembler_(substation, list_waveforms(config.inputs), unmetered_feeders,
+    : assembler_(substation, list_waveforms(config.inputs), unmetered_feeders, config.phase_rotation,
                  make_estimator(substation.frequency_hz, record.sample_offsets)),
       start_time_(config.start_unix_s * 1s + config.start_offset),
       stops_after_trip_(config.stops_after_trip),

@@ -25,18 +25,21 @@ constexpr std::uint8_t kConstructedBit = 0x20;
 
 /// A UtcTime is 32 bits of seconds, 24 bits of fraction and a quality byte.
 using UtcFraction = std::chrono::duration<std::int64_t, std::ratio<1, 1 << 24>>;
-/// The clock is synchronized, and accurate to 10 bits of the fraction (1 ms).
-constexpr std::uint64_t kTimeQuality = 10;
+constexpr std::uint64_t kClockFailureBit = 0x40;
+constexpr std::uint64_t kClockNotSynchronizedBit = 0x20;
+/// The accuracy is the number of significant bits of the fraction: 10 for 1 ms, and 31 if it is unspecified.
+constexpr std::uint64_t kSynchronizedQuality = 10;
+constexpr std::uint64_t kUnsynchronizedQuality = kClockNotSynchronizedBit | 31U;
 
 Timestamp from_utc_time(std::uint64_t bits) {
   return Timestamp{std::chrono::seconds(bits >> 32U) +
                    std::chrono::ceil<Duration>(UtcFraction(bits >> 8U & 0xFFFFFFU))};
 }
 
-std::uint64_t to_utc_time(Timestamp time) {
+std::uint64_t to_utc_time(Timestamp time, bool is_synchronized) {
   const std::uint64_t seconds = time.time_since_epoch() / 1s;
   const std::uint64_t fraction = std::chrono::floor<UtcFraction>(time.time_since_epoch() % 1s).count();
-  return seconds << 32U | fraction << 8U | kTimeQuality;
+  return seconds << 32U | fraction << 8U | (is_synchronized ? kSynchronizedQuality : kUnsynchronizedQuality);
 }
 
 bool read_optional_flag(BerReader& reader, std::uint8_t flag_tag) {
@@ -56,18 +59,20 @@ bool has_element_count(ByteSpan bytes, std::size_t expected_count) {
 
 std::optional<GoosePdu> decode_goose(ByteSpan apdu) {
   BerReader reader(BerReader(apdu).read_content(tag::goose_pdu));
+  std::uint64_t utc_time = 0;
   const GoosePdu pdu{.gocb_ref = reader.read_string(tag::gocb_ref),
                      .time_allowed_to_live_ms = reader.read_unsigned<std::uint32_t>(tag::time_allowed_to_live),
                      .dat_set = reader.read_string(tag::dat_set),
                      .go_id = reader.has_next(tag::go_id) ? reader.read_string(tag::go_id) : "",
-                     .t = from_utc_time(reader.read_unsigned<std::uint64_t>(tag::t)),
+                     .t = from_utc_time(utc_time = reader.read_unsigned<std::uint64_t>(tag::t)),
                      .st_num = reader.read_unsigned<std::uint32_t>(tag::st_num),
                      .sq_num = reader.read_unsigned<std::uint32_t>(tag::sq_num),
                      .simulation = read_optional_flag(reader, tag::simulation),
                      .conf_rev = reader.read_unsigned<std::uint32_t>(tag::conf_rev),
                      .nds_com = read_optional_flag(reader, tag::nds_com),
                      .num_dat_set_entries = reader.read_unsigned<std::uint32_t>(tag::num_dat_set_entries),
-                     .all_data = reader.read_content(tag::all_data)};
+                     .all_data = reader.read_content(tag::all_data),
+                     .is_clock_synchronized = (utc_time & (kClockFailureBit | kClockNotSynchronizedBit)) == 0};
   if (!reader.is_valid() || !has_element_count(pdu.all_data, pdu.num_dat_set_entries)) {
     return std::nullopt;
   }
@@ -82,7 +87,7 @@ FrameBuffer encode_goose(const GoosePdu& pdu) {
   if (!pdu.go_id.empty()) {
     append_string(content, tag::go_id, pdu.go_id);
   }
-  append_element(content, tag::t, to_big_endian(to_utc_time(pdu.t)));
+  append_element(content, tag::t, to_big_endian(to_utc_time(pdu.t, pdu.is_clock_synchronized)));
   append_unsigned(content, tag::st_num, pdu.st_num);
   append_unsigned(content, tag::sq_num, pdu.sq_num);
   append_unsigned(content, tag::simulation, pdu.simulation);

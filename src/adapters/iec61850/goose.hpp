@@ -24,6 +24,8 @@ struct GoosePdu {
   std::uint32_t num_dat_set_entries = 0;
   /// One element for each entry.
   ByteSpan all_data;
+  /// From the quality of `t`: the publisher's clock had neither failed nor lost its synchronization.
+  bool is_clock_synchronized = true;
 };
 
 std::optional<GoosePdu> decode_goose(ByteSpan apdu);

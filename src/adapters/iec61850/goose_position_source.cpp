@@ -1,34 +1,47 @@
 #include "adapters/iec61850/goose_position_source.hpp"
 
+#include <boost/container_hash/hash.hpp>
+
 #include "adapters/iec61850/ethernet_frame.hpp"
 #include "adapters/phasor/station_names.hpp"
 
 namespace wabp {
 namespace {
 
-constexpr unsigned kGoodValidity = 0b00;
 constexpr unsigned kPositionOff = 0b01;
 constexpr unsigned kPositionBad = 0b11;
+/// Validity, the eight details, source (substituted), test and operatorBlocked. All are 0 in a good quality.
+constexpr std::uint16_t kQualityMask = 0xFFF8;
 
-/// Returns the first two bits of a bit string: a double-point position, or the validity of a quality.
-std::optional<unsigned> get_leading_bits(const BerElement& entry) {
-  if (entry.tag != kBitStringDataTag || entry.content.size() < 2) {
-    return std::nullopt;
-  }
-  return entry.content[1] >> 6U;
+// A bit string's content starts with the number of its unused bits.
+bool is_double_point(const BerElement& entry) { return entry.tag == kBitStringDataTag && entry.content.size() == 2; }
+bool is_quality(const BerElement& entry) { return entry.tag == kBitStringDataTag && entry.content.size() == 3; }
+
+bool has_good_quality(const GoosePdu& pdu, const GoosePositionInput& input) {
+  const BerElement entry = get_goose_entry(pdu, input.quality_index.value_or(input.entry_index + 1));
+  return is_quality(entry) ? (load_big_endian<std::uint16_t>(entry.content, 1) & kQualityMask) == 0
+                           : !input.quality_index;
 }
 
 std::optional<bool> decode_is_open(const GoosePdu& pdu, const GoosePositionInput& input) {
-  if (pdu.nds_com || pdu.conf_rev != input.conf_rev.value_or(pdu.conf_rev) ||
-      (input.quality_index && get_leading_bits(get_goose_entry(pdu, *input.quality_index)) != kGoodValidity)) {
+  if (pdu.nds_com || pdu.conf_rev != input.conf_rev.value_or(pdu.conf_rev) || !has_good_quality(pdu, input)) {
     return std::nullopt;
   }
   const BerElement entry = get_goose_entry(pdu, input.entry_index);
   if (entry.tag == kBooleanDataTag && entry.content.size() == 1) {
     return entry.content[0] == 0;
   }
-  const unsigned position = get_leading_bits(entry).value_or(kPositionBad);
+  const unsigned position = is_double_point(entry) ? entry.content[1] >> 6U : kPositionBad;
   return position == kPositionBad ? std::nullopt : std::optional(position == kPositionOff);
+}
+
+/// Changes with the data set's revision, its name and the types of its entries.
+std::size_t compute_layout_digest(const GoosePdu& pdu) {
+  std::size_t digest = boost::hash_value(std::pair(pdu.conf_rev, pdu.dat_set));
+  for (BerReader reader(pdu.all_data); !reader.is_at_end();) {
+    boost::hash_combine(digest, reader.read_element().tag);
+  }
+  return digest;
 }
 
 bool is_later_counter(std::uint32_t counter, std::uint32_t previous) {
@@ -45,6 +58,14 @@ bool GoosePositionSource::Subscription::is_newer(const GoosePdu& pdu) const {
   // A later change time with a lower stNum is a restart of the publisher.
   return pdu.t > changed_at ||
          (pdu.st_num == st_num ? is_later_counter(pdu.sq_num, sq_num) : is_later_counter(pdu.st_num, st_num));
+}
+
+void GoosePositionSource::Subscription::update_position(const GoosePdu& pdu) {
+  const std::size_t digest = compute_layout_digest(pdu);
+  is_open = layout_digest.value_or(digest) == digest ? decode_is_open(pdu, input) : std::nullopt;
+  if (is_open.has_value()) {
+    layout_digest = digest;
+  }
 }
 
 GoosePositionSource::GoosePositionSource(const SubstationConfig& substation,
@@ -72,7 +93,7 @@ void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
       subscription.changed_at = pdu->t;
       subscription.st_num = pdu->st_num;
       subscription.sq_num = pdu->sq_num;
-      subscription.is_open = decode_is_open(*pdu, subscription.input);
+      subscription.update_position(*pdu);
     }
   }
 }

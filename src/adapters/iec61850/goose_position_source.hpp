@@ -36,10 +36,13 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     std::uint32_t sq_num = 0;
     /// Empty if the last message had no usable position.
     std::optional<bool> is_open;
+    /// Of the first usable message. In another layout, the indices of `input` may select another signal.
+    std::optional<std::size_t> layout_digest;
 
     /// Also true after a backward clock step, which leaves the age of the last message unknown.
     bool is_expired(Timestamp now) const;
     bool is_newer(const GoosePdu& pdu) const;
+    void update_position(const GoosePdu& pdu);
   };
 
   std::shared_ptr<MeasurementSource> source_;

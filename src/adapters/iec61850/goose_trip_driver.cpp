@@ -40,6 +40,19 @@ EthernetHeader make_header(const GooseTripConfig& config, const MacAddress& sour
   return header;
 }
 
+std::string get_test_gocb_ref(const GooseTripConfig& config) {
+  constexpr std::string_view kSuffix = "Test";
+  std::string reference =
+      config.test_gocb_ref.value_or(config.gocb_ref.substr(0, kMaxReferenceLength - kSuffix.size()).append(kSuffix));
+  check_range("the length of test_gocb_ref", reference.size(), 1, kMaxReferenceLength);
+  if (reference == config.gocb_ref) {
+    throw InputError(fmt::format(R"(equipment: goose_trips: test_gocb_ref = "{}" equals gocb_ref; expected another )"
+                                 "control block",
+                                 reference));
+  }
+  return reference;
+}
+
 /// A breaker that is missing from the data set could never be tripped.
 std::vector<TerminalId> list_breakers(const SubstationConfig& substation, const std::vector<std::string>& names) {
   std::vector<TerminalId> breakers(names.size());
@@ -62,12 +75,18 @@ std::vector<TerminalId> list_breakers(const SubstationConfig& substation, const 
 GooseTripDriver::GooseTripDriver(const SubstationConfig& substation, GooseTripConfig config, const MacAddress& source,
                                  FrameSender send_frame, ClockReader read_clock)
     : config_(std::move(config)),
-      header_(make_header(config_, source)),
       send_frame_(std::move(send_frame)),
       read_clock_(std::move(read_clock)),
       breakers_(list_breakers(substation, config_.terminals)),
-      trips_{.pulse_ends = std::vector(breakers_.size(), kNoDeadline)},
-      tests_{.is_simulated = true, .pulse_ends = trips_.pulse_ends, .next_send_at = kNoDeadline} {
+      trips_{.header = make_header(config_, source),
+             .gocb_ref = config_.gocb_ref,
+             .go_id = config_.go_id.empty() ? config_.gocb_ref : config_.go_id,
+             .pulse_ends = std::vector(breakers_.size(), kNoDeadline)},
+      tests_(trips_) {
+  tests_.header.is_simulated = true;
+  tests_.header.appid = config_.test_appid.value_or(config_.appid);
+  tests_.gocb_ref = tests_.go_id = get_test_gocb_ref(config_);
+  tests_.next_send_at = kNoDeadline;
   check_range("the length of gocb_ref", config_.gocb_ref.size(), 1, kMaxReferenceLength);
   check_range("the length of dat_set", config_.dat_set.size(), 1, kMaxReferenceLength);
   check_range("the length of go_id", config_.go_id.size(), 0, kMaxReferenceLength);
@@ -140,22 +159,22 @@ void GooseTripDriver::publish_state(Stream& stream, const ClockReading& clock) {
   }
   const Duration time_allowed_to_live = std::max(2 * stream.interval, kMinTimeAllowedToLive);
   const FrameBuffer apdu =
-      encode_goose({.gocb_ref = config_.gocb_ref,
+      encode_goose({.gocb_ref = stream.gocb_ref,
                     .time_allowed_to_live_ms = static_cast<std::uint32_t>(time_allowed_to_live / 1ms),
                     .dat_set = config_.dat_set,
-                    .go_id = config_.go_id.empty() ? config_.gocb_ref : config_.go_id,
+                    .go_id = stream.go_id,
                     .t = stream.changed_at,
                     .st_num = stream.st_num,
                     .sq_num = stream.sq_num,
-                    .simulation = stream.is_simulated,
+                    .simulation = stream.header.is_simulated,
                     .conf_rev = config_.conf_rev,
                     .num_dat_set_entries = static_cast<std::uint32_t>(breakers_.size()),
-                    .all_data = as_span(all_data)});
-  header_.is_simulated = stream.is_simulated;
-  send_frame_(as_span(encode_ethernet_frame({header_, as_span(apdu)})));
+                    .all_data = as_span(all_data),
+                    .is_clock_synchronized = is_clock_good_});
+  send_frame_(as_span(encode_ethernet_frame({stream.header, as_span(apdu)})));
 
-  const bool has_test_ended =
-      stream.is_simulated && stream.interval == config_.max_interval && stream.get_first_pulse_end() == kNoDeadline;
+  const bool has_test_ended = stream.header.is_simulated && stream.interval == config_.max_interval &&
+                              stream.get_first_pulse_end() == kNoDeadline;
   stream.next_send_at = has_test_ended ? kNoDeadline : clock.monotonic + stream.interval;
   stream.sq_num = increment_goose_counter(stream.sq_num);
   stream.interval = std::min(2 * stream.interval, config_.max_interval);

@@ -23,6 +23,7 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
 
   void trip_breaker(TerminalId breaker, Timestamp now) override;
   void test_breaker(TerminalId breaker, Timestamp now) override;
+  void set_clock_state(bool is_good) override { is_clock_good_ = is_good; }
 
   std::uint32_t get_st_num() const { return trips_.st_num; }
   /// Continues after another process's last `st_num`, because a subscriber may discard messages with a lower one.
@@ -35,9 +36,11 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
  private:
   static constexpr Duration kNoDeadline = Duration::max();
 
-  /// The state of the control block. Test frames have their own, so that they leave no gap in the real counters.
+  /// A control block. Test frames have their own, because a subscriber tracks one pair of counters for each.
   struct Stream {
-    bool is_simulated = false;
+    EthernetHeader header;
+    std::string gocb_ref;
+    std::string go_id;
     /// For each entry of the data set, the end of its pulse, or kNoDeadline while it is false.
     std::vector<Duration> pulse_ends;
     Duration next_send_at{};
@@ -54,12 +57,12 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
   void publish_state(Stream& stream, const ClockReading& clock);
 
   GooseTripConfig config_;
-  EthernetHeader header_;
   FrameSender send_frame_;
   ClockReader read_clock_;
   std::vector<TerminalId> breakers_;
   Stream trips_;
   Stream tests_;
+  bool is_clock_good_ = false;
 };
 
 }  // namespace wabp

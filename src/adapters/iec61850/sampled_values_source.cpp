@@ -82,7 +82,8 @@ SampledValuesSource::SampledValuesSource(const SubstationConfig& substation, Sam
                                          const std::vector<std::string>& unmetered_feeders)
     : config_(std::move(config)),
       channels_(list_channels(config_.inputs)),
-      assembler_(substation, list_waveforms(channels_), unmetered_feeders,
+      supervisors_(channels_.size(), StreamSupervisor(config_.max_delay)),
+      assembler_(substation, list_waveforms(channels_), unmetered_feeders, config_.phase_rotation,
                  make_estimator(substation.frequency_hz, config_)) {}
 
 void SampledValuesSource::on_frame(ByteSpan frame, Timestamp received_at) {
@@ -94,7 +95,8 @@ void SampledValuesSource::on_frame(ByteSpan frame, Timestamp received_at) {
   for (const SampledValuesAsdu& asdu : decode_sampled_values(decoded->apdu)) {
     const std::optional<Timestamp> time = compute_sample_time(asdu, received_at);
     for (std::size_t index = 0; time && index < channels_.size(); ++index) {
-      if (const std::optional<PhaseSamples> samples = extract_samples(asdu, channels_[index])) {
+      const std::optional<PhaseSamples> samples = extract_samples(asdu, channels_[index]);
+      if (samples && supervisors_[index].accept_sample(decoded->header.source, asdu.smp_cnt, *time, *samples)) {
         assembler_.add_sample(index, *time, *samples);
         channels_[index].is_live |= received_at <= *time + config_.max_delay;
       }

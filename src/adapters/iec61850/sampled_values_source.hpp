@@ -2,6 +2,7 @@
 
 #include "adapters/iec61850/frame_handler.hpp"
 #include "adapters/iec61850/sampled_values.hpp"
+#include "adapters/iec61850/stream_supervisor.hpp"
 #include "adapters/phasor/measurement_assembler.hpp"
 #include "core/equipment_ports.hpp"
 
@@ -39,6 +40,8 @@ class SampledValuesSource final : public MeasurementSource, public FrameHandler 
 
   SampledValuesConfig config_;
   std::vector<StreamChannel> channels_;
+  /// For each of `channels_`.
+  std::vector<StreamSupervisor> supervisors_;
   MeasurementAssembler assembler_;
   /// Every frame received before this has been handled.
   Timestamp drained_until_;

@@ -3,12 +3,28 @@
 #include <numbers>
 
 #include "adapters/phasor/station_names.hpp"
+#include "core/phasor_math.hpp"
 
 namespace wabp {
+namespace {
+
+/// No fault makes the negative-sequence voltage exceed the positive one, so this shows a wrong `phase_rotation` or two
+/// exchanged phases. A transformer's phase shift would then be compensated in the wrong direction.
+bool has_reverse_rotation(const ThreePhase& voltage) {
+  constexpr double kMinExcessPu = 0.5;
+  constexpr Phasor kLead(-0.5, std::numbers::sqrt3 / 2);
+  const auto compute_sequence = [&](Phasor rotation) {
+    return get_magnitude(voltage[0] + rotation * voltage[1] + std::conj(rotation) * voltage[2]) / 3;
+  };
+  return compute_sequence(std::conj(kLead)) > compute_sequence(kLead) + kMinExcessPu;
+}
+
+}  // namespace
 
 MeasurementAssembler::MeasurementAssembler(const SubstationConfig& substation, const std::vector<Waveform>& waveforms,
-                                           const std::vector<std::string>& unmetered_feeders,
-                                           const TickEstimator& estimator) {
+                                           const std::vector<std::string>& unmetered_feeders, PhaseRotation rotation,
+                                           const TickEstimator& estimator)
+    : rotation_(rotation) {
   measurement_.buses.resize(substation.buses.size());
   measurement_.terminals.resize(substation.terminals.size());
   for (const Waveform& waveform : waveforms) {
@@ -92,6 +108,9 @@ void MeasurementAssembler::add_sample(std::size_t waveform_index, Timestamp time
   for (double& value : values) {
     value *= input.pu_scale;
   }
+  if (rotation_ == PhaseRotation::acb) {
+    std::swap(values[1], values[2]);
+  }
   input.estimator.add_sample(time, values);
 }
 
@@ -118,7 +137,9 @@ void MeasurementAssembler::store_estimate(Target target, std::size_t index,
   switch (target) {
     case Target::bus:
       measurement_.buses[index] =
-          estimate ? BusMeasurement{estimate->fundamental, true, estimate->increment} : BusMeasurement{};
+          estimate
+              ? BusMeasurement{estimate->fundamental, !has_reverse_rotation(estimate->fundamental), estimate->increment}
+              : BusMeasurement{};
       return;
     case Target::first_core:
       static_cast<CoreMeasurement&>(measurement_.terminals[index]) = make_core_measurement(estimate);

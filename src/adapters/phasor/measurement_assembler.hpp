@@ -20,7 +20,8 @@ class MeasurementAssembler {
   /// Each waveform gets a copy of `estimator`.
   /// Throws InputError unless each bus and terminal has exactly one input or is an unmetered feeder.
   MeasurementAssembler(const SubstationConfig& substation, const std::vector<Waveform>& waveforms,
-                       const std::vector<std::string>& unmetered_feeders, const TickEstimator& estimator);
+                       const std::vector<std::string>& unmetered_feeders, PhaseRotation rotation,
+                       const TickEstimator& estimator);
 
   /// `values` are in primary volts or amperes.
   void add_sample(std::size_t waveform_index, Timestamp time, PhaseSamples values);
@@ -53,6 +54,7 @@ class MeasurementAssembler {
   std::optional<PhasorEstimate> compute_balance(const Balance& balance, Tick tick) const;
   void store_estimate(Target target, std::size_t index, const std::optional<PhasorEstimate>& estimate);
 
+  PhaseRotation rotation_;
   std::vector<Input> inputs_;
   std::vector<Balance> balances_;
   Measurement measurement_;

@@ -17,12 +17,21 @@ std::string to_printable(const std::string& name) {
   return text;
 }
 
+std::string format_trigger(const ComtradeRecord& record) {
+  return record.start_time && record.trigger_time
+             ? fmt::format("{:.3f} ms", to_milliseconds(*record.trigger_time - *record.start_time))
+             : "an unknown time";
+}
+
 void print_record(const ComtradeRecord& record) {
-  fmt::print("Station {}, device {}, {} Hz\n", to_printable(record.station_name), to_printable(record.device_name),
-             record.frequency_hz);
-  fmt::print("{} samples over {:.3f} ms from {}; trigger at {:.3f} ms\n", record.sample_offsets.size(),
+  fmt::print("Station {}, device {}, {}\n", to_printable(record.station_name), to_printable(record.device_name),
+             record.frequency_hz > 0 ? fmt::format("{} Hz", record.frequency_hz) : "no line frequency");
+  fmt::print("{} samples over {:.3f} ms from {}; trigger at {}\n", record.sample_offsets.size(),
              record.sample_offsets.empty() ? 0 : to_milliseconds(record.sample_offsets.back()),
-             format_comtrade_time(record.start_time), to_milliseconds(record.trigger_time - record.start_time));
+             record.start_time ? format_comtrade_time(*record.start_time) : "an unknown date", format_trigger(record));
+  for (const std::string& note : record.notes) {
+    fmt::print("Note: {}\n", note);
+  }
   fmt::print("\nAnalog  Primary peak  Unit    Missing  Name\n");
   for (std::size_t number = 1; const AnalogChannel& channel : record.analog_channels) {
     double peak = 0;
