@@ -112,6 +112,16 @@ TEST_F(ComtradeTest, RoundedOrUnrelatedTimestampsLeaveTheRateInForce) {
   EXPECT_THAT(record.notes, ElementsAre(HasSubstr("the rate applies")));
 }
 
+TEST_F(ComtradeTest, NeitherCoarseNorSingleCorruptTimestampsAreGaps) {
+  std::string data;
+  for (int index = 0; index <= 96; ++index) {
+    const long timestamp = index == 30 ? 9'000'000 : 1000 * std::lround(index / 0.96 - 1e-6);
+    data += fmt::format("{},{},0,0\n", index + 1, index == 70 ? 0 : timestamp);
+  }
+  const ComtradeRecord record = read_pair(replace_all_copy(configuration_1999, "1000,3", "960,97"), data);
+  EXPECT_NEAR(to_milliseconds(record.sample_offsets.back()), 100, 1e-5);
+}
+
 TEST_F(ComtradeTest, ExtraRowsAreIgnoredWithANote) {
   const std::string configuration = replace_all_copy(configuration_1999, "1000,3", "1000,1");
   for (const ComtradeRecord& record :

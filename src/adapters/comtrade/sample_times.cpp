@@ -21,7 +21,6 @@ struct SampleInterval {
 
   /// Recorders round their timestamps, and the rounding errors may accumulate.
   bool is_consistent() const { return std::abs(stamped_s - nominal_s) <= nominal_s / 2; }
-  bool is_inconsistent() const { return nominal_s > 0 && stamped_s > 0 && !is_consistent(); }
 };
 
 /// Returns the interval before each sample but the first.
@@ -37,24 +36,45 @@ std::vector<SampleInterval> list_intervals(const ComtradeConfiguration& configur
   return intervals;
 }
 
-/// Replaces the nominal interval at each gap. Timestamps that mostly contradict the rates are too coarse or have
-/// another unit, so they show no gaps.
+/// Returns the index of each interval at which the timestamps leave the sample rate and do not return. Rounding and a
+/// single corrupt timestamp also give inconsistent intervals, but their errors cancel.
+std::vector<std::size_t> find_discontinuities(const std::vector<SampleInterval>& intervals) {
+  std::vector<std::size_t> indices;
+  double residual_s = 0;
+  for (std::size_t index = 0; index < intervals.size(); ++index) {
+    const SampleInterval& interval = intervals[index];
+    if (interval.nominal_s == 0 || std::isnan(interval.stamped_s)) {
+      continue;
+    }
+    residual_s += interval.stamped_s - interval.nominal_s;
+    const bool steps_back_next = index + 1 < intervals.size() && intervals[index + 1].stamped_s < 0;
+    if (interval.stamped_s > 0 && !interval.is_consistent() && std::abs(residual_s) > interval.nominal_s / 2 &&
+        !steps_back_next) {
+      indices.push_back(index);
+      residual_s = 0;
+    }
+  }
+  return indices;
+}
+
+/// Replaces the nominal interval at each discontinuity, unless most timestamps contradict the rates, as they do with a
+/// wrong unit.
 void apply_gaps(std::vector<SampleInterval>& intervals, const std::string& file_name, std::vector<std::string>& notes) {
-  const auto first = std::ranges::find_if(intervals, &SampleInterval::is_inconsistent);
-  if (first == intervals.end()) {
+  const std::vector<std::size_t> indices = find_discontinuities(intervals);
+  if (indices.empty()) {
     return;
   }
-  const auto inconsistent_count = std::ranges::count_if(intervals, &SampleInterval::is_inconsistent);
-  const bool has_gaps = std::ranges::count_if(intervals, &SampleInterval::is_consistent) >= inconsistent_count;
-  notes.push_back(
-      fmt::format("{}: the timestamps disagree with the sample rate at {} sample(s), first at sample {} ({:g} ms after "
-                  "the previous "
-                  "one instead of {:g} ms); the {}",
-                  file_name, inconsistent_count, first - intervals.begin() + 2, 1e3 * first->stamped_s,
-                  1e3 * first->nominal_s, has_gaps ? "timestamps apply there" : "rate applies"));
-  for (SampleInterval& interval : intervals) {
-    if (has_gaps && interval.is_inconsistent()) {
-      interval.nominal_s = interval.stamped_s;
+  const bool trusts_timestamps =
+      2 * std::ranges::count_if(intervals, &SampleInterval::is_consistent) >= std::ssize(intervals);
+  const SampleInterval& first = intervals[indices.front()];
+  notes.push_back(fmt::format(
+      "{}: the timestamps disagree with the sample rate at {} sample(s), first at sample {} ({:g} ms after the "
+      "previous one instead of {:g} ms); the {}",
+      file_name, indices.size(), indices.front() + 2, 1e3 * first.stamped_s, 1e3 * first.nominal_s,
+      trusts_timestamps ? "timestamps apply there" : "rate applies"));
+  if (trusts_timestamps) {
+    for (const std::size_t index : indices) {
+      intervals[index].nominal_s = intervals[index].stamped_s;
     }
   }
 }
