@@ -13,10 +13,20 @@ enum class RefusalReason : std::uint8_t {
   before_start,
   no_holder,
   /// The evidence became sufficient only after the fault's window had closed or had been refused.
-  window_closed
+  window_closed,
+  /// The clocks of the branch's ends disagree.
+  misaligned,
+  /// A clock error that the branch's measurements do not rule out would cause the same currents.
+  alignment_unverified
 };
 BOOST_DESCRIBE_ENUM(RefusalReason, missing_frames, bad_quality, contradictory_evidence, before_start, no_holder,
-                    window_closed)
+                    window_closed, misaligned, alignment_unverified)
+
+/// Returns whether `reason` arises from complete, usable records whose currents do not sum to zero.
+constexpr bool has_differential_current(RefusalReason reason) {
+  return reason == RefusalReason::contradictory_evidence || reason == RefusalReason::misaligned ||
+         reason == RefusalReason::alignment_unverified;
+}
 
 /// Refusals cover this much of a time in which nothing was measured. Only alarms report the rest.
 inline constexpr std::chrono::milliseconds kMaxRefusedOutage = 10s;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
+#include "core/alignment_fields.hpp"
 #include "core/enum_names.hpp"
 #include "core/identifiers.hpp"
 #include "core/protection_settings.hpp"
@@ -105,6 +107,8 @@ struct Checkpoint {
   /// Ticks until the current first changed, at most kCheckpointInterval. 0 if the terminal had bad quality.
   std::uint8_t change_offset_ms = 0;
   BlockCurrents<std::int8_t> currents;
+  /// Encoded only if present.
+  VoltageAngle voltage_angle;
 
   bool is_usable() const { return change_offset_ms != 0; }
   bool has_overcurrent() const { return currents.overcurrent_phases % kConditionUnit != 0; }
@@ -151,7 +155,14 @@ struct TerminalRecord {
   /// The latest checkpoints at or before the record's tick, newest first. A feeder terminal has none.
   StaticVector<Checkpoint, kMaxCheckpoints> checkpoints;
   BranchVoltages voltages;
+  /// Zero and not encoded unless has_voltage_angles().
+  CurrentStep current_step;
 
+  /// Returns whether the terminal's branch ends at another substation, which has another clock.
+  bool has_voltage_angles() const {
+    return std::any_of(checkpoints.begin(), checkpoints.end(),
+                       [](const Checkpoint& checkpoint) { return checkpoint.voltage_angle.is_present(); });
+  }
   bool has_voltages() const { return (currents.overcurrent_phases & kHasVoltagesBit) != 0; }
   bool has_ct_evidence(unsigned bit) const { return has_voltages() && (voltages.ct_evidence & bit) != 0; }
   bool is_ct_unverified() const { return (currents.overcurrent_phases & kCtUnverifiedBit) != 0; }

@@ -18,7 +18,7 @@ std::optional<std::size_t> find_invalid_core(const TerminalMeasurement& terminal
 
 }  // namespace
 
-StationMonitor::StationMonitor(const SubstationConfig& config) {
+StationMonitor::StationMonitor(const SubstationConfig& config) : alignment_monitor_(config) {
   for (std::size_t index = 0; index < config.buses.size(); ++index) {
     buses_.emplace_back(config, index);
   }
@@ -33,6 +33,7 @@ StationMonitor::StationMonitor(const SubstationConfig& config) {
 void StationMonitor::reset_state() {
   // Every vector keeps its size, so the assignment does not allocate.
   buses_ = initial_buses_;
+  alignment_monitor_.reset_state();
   for (TerminalRecord& record : records_) {
     record = {.terminal = record.terminal, .flags = to_underlying(TerminalFlag::bad_quality)};
   }
@@ -44,6 +45,7 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
     bus.update_records(measurement, is_clock_good, records_);
   }
   std::ranges::transform(measurement.terminals, failed_cores_.begin(), find_invalid_core);
+  alignment_monitor_.update_records(measurement, records_);
   last_tick_ = measurement.tick;
   if (!has_bad_quality()) {
     last_good_tick_ = last_tick_;

@@ -5,6 +5,7 @@
 
 #include "core/config.hpp"
 #include "core/measurement.hpp"
+#include "measurement/alignment_monitor.hpp"
 #include "measurement/bus_monitor.hpp"
 
 namespace wabp {
@@ -39,6 +40,7 @@ class StationMonitor {
  private:
   std::vector<BusMonitor> buses_;
   std::vector<BusMonitor> initial_buses_;
+  AlignmentMonitor alignment_monitor_;
   std::vector<TerminalRecord> records_;
   std::vector<std::optional<std::size_t>> failed_cores_;
   Tick last_tick_;

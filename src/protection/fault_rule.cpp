@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protection/alignment.hpp"
 #include "protection/ct_error_check.hpp"
 
 namespace wabp {
@@ -91,6 +92,9 @@ class ZoneEvaluation {
   }
 
   RefusalReason get_contradiction_reason() const {
+    if (is_misaligned(records_)) {
+      return RefusalReason::misaligned;
+    }
     return summary_.has_flag(TerminalFlag::instrument_failed) ? RefusalReason::bad_quality
                                                               : RefusalReason::contradictory_evidence;
   }
@@ -112,11 +116,14 @@ class ZoneEvaluation {
   }
 
   RuleResult evaluate_operating_branch(const Differential& differential) const {
-    const bool is_faulted =
+    const bool is_operating =
         (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
          summary_.has_direction(Direction::open)) &&
         differential.exceeds_threshold(kOperatePercent) &&
         !may_be_ct_error(records_, differential.find_operating_phases());
+    const std::optional<RefusalReason> alignment_defect =
+        is_operating ? find_alignment_defect(tick_, records_) : std::nullopt;
+    const bool is_faulted = is_operating && !alignment_defect;
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_same_fault =
           milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_) &&
@@ -126,7 +133,7 @@ class ZoneEvaluation {
       return is_faulted && is_same_fault ? make_trip(get_since(*tripped)) : evaluate_reclosed_branch(is_faulted);
     }
     if (!is_faulted) {
-      return make_candidate(find_pickup_start(), get_contradiction_reason());
+      return make_candidate(find_pickup_start(), alignment_defect ? *alignment_defect : get_contradiction_reason());
     }
     const std::optional<Tick> start = find_fault_start();
     return start ? make_trip(*start) : make_candidate(find_pickup_start(), RefusalReason::window_closed);

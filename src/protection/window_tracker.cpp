@@ -254,8 +254,8 @@ void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received
   last_answered_tick_ = std::max(last_answered_tick_, tick);
   // An isolated or de-energized zone is healthy whether or not it was faulted before.
   if (!candidate_ || tick < candidate_->first_tick || last_confirmed_tick_ >= get_candidate_window().start ||
-      (may_be_cleared && (tick > candidate_->first_tick + kMinClearingTime ||
-                          candidate_->refusal.reason == RefusalReason::contradictory_evidence))) {
+      (may_be_cleared &&
+       (tick > candidate_->first_tick + kMinClearingTime || has_differential_current(candidate_->refusal.reason)))) {
     return;
   }
   if (tick >= candidate_->last_tick) {

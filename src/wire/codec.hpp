@@ -24,20 +24,23 @@
 namespace wabp {
 
 static_assert(std::endian::native == std::endian::little, "the codec copies integers in native byte order");
-static_assert(std::has_unique_object_representations_v<Checkpoint>, "the codec copies a Checkpoint whole");
+static_assert(std::has_unique_object_representations_v<Checkpoint>, "the codec copies a Checkpoint's currents whole");
 
 inline constexpr std::size_t kTickSize = 6;
+/// In the encoding of Checkpoint::change_offset_ms: Checkpoint::voltage_angle follows the currents.
+inline constexpr std::uint8_t kHasVoltageAngleBit = 1U << 7U;
 /// Decoded times and durations are below this magnitude (the year 2116), so that no sum of two overflows.
 inline constexpr Duration kMaxEncodedTime{std::int64_t{1} << 62};
 
 template <std::size_t Capacity>
 using LengthPrefix = std::conditional_t<(Capacity < 256), std::uint8_t, std::uint16_t>;
 
-/// Visits the fields of a TerminalRecord in order; `voltages` only if the earlier fields announce it.
+/// Visits the fields of a TerminalRecord in order; `voltages` and `current_step` only if earlier fields announce them.
 template <class Record, class Visitor>
 void for_each_encoded_field(Record& record, Visitor visit_field) {
   boost::pfr::for_each_field(record, [&]<class Field>(Field& field) {
-    if (!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) {
+    if ((!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
+        (!std::is_same_v<const Field, const CurrentStep> || record.has_voltage_angles())) {
       visit_field(field);
     }
   });
@@ -98,7 +101,16 @@ class Encoder {
     for_each_encoded_field(record, [this](const auto& field) { this->write(field); });
   }
 
-  void write(const Checkpoint& checkpoint) { write_bytes(&checkpoint, sizeof checkpoint); }
+  void write(const Checkpoint& checkpoint) {
+    const bool has_angle = checkpoint.voltage_angle.is_present();
+    write(static_cast<std::uint8_t>(checkpoint.change_offset_ms % kHasVoltageAngleBit +
+                                    (has_angle ? kHasVoltageAngleBit : 0)));
+    write_bytes(&checkpoint.currents, sizeof checkpoint.currents);
+    if (has_angle) {
+      write(checkpoint.voltage_angle);
+    }
+  }
+
   void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
 
   template <class T>
@@ -209,10 +221,21 @@ class Decoder {
 
   void read(TerminalRecord& record) {
     record.voltages = {};
+    record.current_step = {};
     for_each_encoded_field(record, [this](auto& field) { this->read(field); });
   }
 
-  void read(Checkpoint& checkpoint) { read_bytes(&checkpoint, sizeof checkpoint); }
+  void read(Checkpoint& checkpoint) {
+    const auto first_byte = read_value<std::uint8_t>();
+    checkpoint.change_offset_ms = first_byte % kHasVoltageAngleBit;
+    read_bytes(&checkpoint.currents, sizeof checkpoint.currents);
+    checkpoint.voltage_angle = {};
+    if (first_byte >= kHasVoltageAngleBit) {
+      read(checkpoint.voltage_angle);
+      check_condition(checkpoint.voltage_angle.is_present());
+    }
+  }
+
   void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }
 
   template <class T>

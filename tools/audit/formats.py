@@ -80,6 +80,8 @@ ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "
                               "OrderEntry", "TripTestEntry", "TraceEntry", "RejectedOrderEntry"], 1))
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
+VOLTAGE_ANGLE_SIZE = 2
+HAS_VOLTAGE_ANGLE_BIT = 0x80
 VOLTAGES_SIZE = 17
 HAS_VOLTAGES_BIT = 0x80
 
@@ -121,6 +123,16 @@ class Decoder:
             raise ValueError(f"a value ends at offset {self.offset}, past the data size {len(self.data)}")
         return self.data[self.offset - size:self.offset]
 
+    def read_checkpoints(self) -> tuple[bytes, int]:
+        """Returns the encoded list, and the size of the record's current step, which a voltage angle announces."""
+        start = self.offset
+        step_size = 0
+        for _ in range(self.read_value("B")):
+            if self.read_bytes(CHECKPOINT_SIZE)[0] & HAS_VOLTAGE_ANGLE_BIT:
+                self.read_bytes(VOLTAGE_ANGLE_SIZE)
+                step_size = 1
+        return self.data[start:self.offset], step_size
+
     def read_value(self, kind: str) -> Any:
         if layout := get_struct(kind):
             self.offset += layout.size
@@ -136,8 +148,9 @@ class Decoder:
         if kind == "tick":
             return int.from_bytes(self.read_bytes(6), "little") * MILLISECOND
         if kind == "record":
-            header = self.read_bytes(RECORD_PREFIX_SIZE + 1)
-            return header + self.read_bytes(CHECKPOINT_SIZE * header[-1] + get_voltages_size(header))
+            prefix = self.read_bytes(RECORD_PREFIX_SIZE)
+            checkpoints, step_size = self.read_checkpoints()
+            return prefix + checkpoints + self.read_bytes(get_voltages_size(prefix) + step_size)
         return self.read_bytes(self.read_value("I")).decode()
 
 
@@ -145,9 +158,9 @@ def read_continuation(decoder: Decoder, previous: Any) -> Any:
     """Returns the frame of the tick after `previous`, which has the same terminals and checkpoints."""
     records = []
     for tagged in previous.records:
-        checkpoints = tagged.record[RECORD_PREFIX_SIZE:len(tagged.record) - get_voltages_size(tagged.record)]
+        checkpoints, step_size = Decoder(tagged.record[RECORD_PREFIX_SIZE:]).read_checkpoints()
         prefix = tagged.record[:4] + decoder.read_bytes(RECORD_PREFIX_SIZE - 4)
-        record = prefix + checkpoints + decoder.read_bytes(get_voltages_size(prefix))
+        record = prefix + checkpoints + decoder.read_bytes(get_voltages_size(prefix) + step_size)
         records.append(SimpleNamespace(record=record, tags=decoder.read_value("*Q")))
     return SimpleNamespace(schema="Frame", tick=previous.tick + MILLISECOND, epoch=previous.epoch, records=records)
 

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace wabp {
+
+inline constexpr int kAngleUnitsPerTurn = 1024;
+
+/// The positive-sequence angle of the voltage at a branch's midpoint or junction, as one end computes it. On a healthy
+/// branch the ends differ only by their clock errors; see docs/clocks.md. Angles are in 1 / kAngleUnitsPerTurn turns.
+struct VoltageAngle {
+  /// From the lowest bit: the angle (10 bits), the tolerance code (5 bits), and whether the grid runs at 60 Hz. All
+  /// are 0 if the branch's ends share one clock.
+  std::array<std::uint8_t, 2> bytes{};
+
+  /// The result is unknown if `tolerance` exceeds the largest that can be encoded, about 40 degrees.
+  static constexpr VoltageAngle encode(int angle, int tolerance, bool is_60_hz) {
+    int code = 1;
+    while (code < kUnknownCode && decode_tolerance(code) < tolerance) {
+      ++code;
+    }
+    const unsigned bits = (code == kUnknownCode ? 0U : static_cast<unsigned>(angle) % kAngleUnitsPerTurn) |
+                          static_cast<unsigned>(code) << 10U | static_cast<unsigned>(is_60_hz) << 15U;
+    return {{static_cast<std::uint8_t>(bits), static_cast<std::uint8_t>(bits >> 8U)}};
+  }
+
+  constexpr bool is_present() const { return bytes[0] != 0 || bytes[1] != 0; }
+  constexpr bool is_known() const { return get_code() != 0 && get_code() != kUnknownCode; }
+  constexpr int get_angle() const { return bytes[0] + bytes[1] % 4 * 256; }
+  /// Bound on the error of the angle from instruments and from the branch's model.
+  constexpr int get_tolerance() const { return decode_tolerance(get_code()); }
+  constexpr int get_frequency_hz() const { return bytes[1] >= 128 ? 60 : 50; }
+  bool operator==(const VoltageAngle&) const = default;
+
+ private:
+  static constexpr int kUnknownCode = 31;
+
+  static constexpr int decode_tolerance(int code) { return code * code / 8; }
+  constexpr int get_code() const { return bytes[1] / 4 % 32; }
+};
+
+/// The recent peak of a terminal current's change in one tick, as a float with 5 exponent and 3 mantissa bits.
+struct CurrentStep {
+  std::uint8_t code = 0;
+
+  /// Rounds `step`, in current units, up. Saturates.
+  static constexpr CurrentStep encode(std::int64_t step) {
+    CurrentStep result;
+    while (result.code < kMaxCode && result.get_value() < step) {
+      result.code += CurrentStep{static_cast<std::uint8_t>(result.code + 8)}.get_value() < step ? 8 : 1;
+    }
+    return result;
+  }
+
+  constexpr std::int64_t get_value() const {
+    const unsigned limited = code < kMaxCode ? code : kMaxCode;
+    return limited == 0 ? 0 : std::int64_t{8 + limited % 8} << limited / 8;
+  }
+  bool operator==(const CurrentStep&) const = default;
+
+ private:
+  static constexpr unsigned kMaxCode = 160;
+};
+
+}  // namespace wabp

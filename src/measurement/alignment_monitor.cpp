@@ -1,0 +1,135 @@
+#include "measurement/alignment_monitor.hpp"
+
+#include <boost/math/constants/constants.hpp>
+
+#include "core/phasor_math.hpp"
+
+namespace wabp {
+namespace {
+
+using boost::math::double_constants::degree;
+using boost::math::double_constants::root_three;
+using boost::math::double_constants::two_pi;
+
+/// The phase displacement of a class 3P VT, and the rounding of the angle.
+constexpr double kVtTolerance = 2.1 * degree;
+/// The error of the configured impedance and of the CT, as a share of the voltage drop.
+constexpr double kDropToleranceRatio = 0.1;
+/// Bounds an impedance that is not configured.
+constexpr double kMaxImpedancePu = 0.5;
+/// Bounds the angle between a bus and its branch's midpoint: a synchronism check closes no breaker across more.
+constexpr double kBusAngleTolerance = 39 * degree;
+constexpr double kMinVoltagePu = 0.25;
+/// A phase that reads less may have a blown fuse.
+constexpr double kMinPhaseVoltagePu = 0.1;
+constexpr std::chrono::milliseconds kFilterLength = 21ms;
+/// Bridges the minima of a waveform's steps, which ripple at twice the nominal frequency.
+constexpr double kStepDecay = 0.92;
+/// Smaller steps are noise. They are sent as 0, so that the field is constant in idle frames.
+constexpr double kMinStepPu = 0.015;
+
+Phasor compute_positive_sequence(const ThreePhase& phasors) {
+  const Phasor rotation{-0.5, root_three / 2};
+  return (phasors[0] + rotation * phasors[1] + std::conj(rotation) * phasors[2]) / 3.0;
+}
+
+double to_per_unit(int mantissa, const PhaseCurrents& currents) {
+  return static_cast<double>(mantissa) * static_cast<double>(1U << currents.exponent) / kCurrentUnitsPerPu;
+}
+
+ThreePhase decode_currents(const PhaseCurrents& currents) {
+  ThreePhase phasors;
+  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+    phasors[phase] = {to_per_unit(currents.mantissas[2 * phase], currents),
+                      to_per_unit(currents.mantissas[2 * phase + 1], currents)};
+  }
+  return phasors;
+}
+
+bool has_remote_end(const SubstationConfig& config, TerminalId terminal) {
+  return std::ranges::any_of(config.zones, [&](const ZoneConfig& zone) {
+    return std::ranges::count(zone.terminals, terminal, &ZoneTerminal::terminal) > 0 &&
+           get_substations(zone.terminals).size() > 1;
+  });
+}
+
+}  // namespace
+
+AlignmentMonitor::AlignmentMonitor(const SubstationConfig& config) : is_60_hz_(config.frequency_hz > 55) {
+  for (std::size_t index = 0; index < config.terminals.size(); ++index) {
+    const TerminalConfig& terminal = config.terminals[index];
+    if (!has_remote_end(config, terminal.id)) {
+      continue;
+    }
+    const auto bus = std::ranges::find(config.buses, terminal.bus, &BusConfig::id);
+    terminals_.push_back({index, static_cast<std::size_t>(bus - config.buses.begin()),
+                          std::polar(1 / terminal.ratio, -terminal.phase_shift_degrees * degree), std::nullopt});
+    if (const std::optional<BranchImpedance>& impedance = terminal.impedance) {
+      terminals_.back().impedance_pu = impedance->share * Phasor{impedance->resistance_pu, impedance->reactance_pu};
+    }
+  }
+}
+
+void AlignmentMonitor::reset_state() {
+  for (Terminal& terminal : terminals_) {
+    terminal.history = {};
+  }
+}
+
+void AlignmentMonitor::update_records(const Measurement& measurement, std::span<TerminalRecord> records) {
+  const Tick tick = measurement.tick;
+  for (Terminal& terminal : terminals_) {
+    TerminalRecord& record = records[terminal.index];
+    History& history = terminal.history;
+    if (!record.has_flag(TerminalFlag::breaker_closed)) {
+      history.closed_from = tick + kFilterLength;
+    }
+    if (record.checkpoints.empty()) {
+      continue;
+    }
+    if (tick == get_checkpoint_tick(tick)) {
+      record.checkpoints.front().voltage_angle = measure_angle(terminal, measurement, record);
+    }
+    const ThreePhase current = decode_currents(record.currents);
+    const double step_pu = history.tick == Tick{} ? 0 : get_max_magnitude(subtract_phasors(current, history.current));
+    history.peak_step_pu = std::max(step_pu, kStepDecay * history.peak_step_pu);
+    history.current = current;
+    history.tick = tick;
+    record.current_step = record.has_voltage_angles() && history.peak_step_pu > kMinStepPu
+                              ? CurrentStep::encode(std::llround(history.peak_step_pu * kCurrentUnitsPerPu))
+                              : CurrentStep{};
+  }
+}
+
+VoltageAngle AlignmentMonitor::measure_angle(const Terminal& terminal, const Measurement& measurement,
+                                             const TerminalRecord& record) const {
+  const VoltageAngle unknown = VoltageAngle::encode(0, kAngleUnitsPerTurn, is_60_hz_);
+  if (!record.is_usable() || terminal.bus_index >= measurement.buses.size()) {
+    return unknown;
+  }
+  const ThreePhase& bus_voltage = measurement.buses[terminal.bus_index].voltage;
+  Phasor voltage = compute_positive_sequence(bus_voltage) * terminal.voltage_gain;
+  const Phasor current = compute_positive_sequence(decode_currents(record.currents));
+  const double current_error_pu = to_per_unit(record.currents.error_bound, record.currents);
+  const Phasor drop = terminal.impedance_pu.value_or(0) * current;
+  const double voltage_error_pu = terminal.impedance_pu ? kDropToleranceRatio * get_magnitude(drop) +
+                                                              get_magnitude(*terminal.impedance_pu) * current_error_pu
+                                                        : kMaxImpedancePu * (get_magnitude(current) + current_error_pu);
+  const bool has_failed_vt =
+      get_min_magnitude(bus_voltage) < kMinPhaseVoltagePu ||
+      (record.has_flag(TerminalFlag::instrument_failed) && record.has_flag(TerminalFlag::undervoltage));
+  double tolerance = kBusAngleTolerance;
+  if (measurement.tick >= terminal.history.closed_from && !has_failed_vt &&
+      !record.has_flag(TerminalFlag::bus_faulted) && voltage_error_pu < get_magnitude(voltage - drop) / 2) {
+    voltage -= drop;
+    tolerance = kVtTolerance + std::asin(voltage_error_pu / get_magnitude(voltage));
+  }
+  if (!(get_magnitude(voltage) >= kMinVoltagePu)) {
+    return unknown;
+  }
+  constexpr double kUnitsPerRadian = kAngleUnitsPerTurn / two_pi;
+  return VoltageAngle::encode(static_cast<int>(std::lround(std::arg(voltage) * kUnitsPerRadian)),
+                              static_cast<int>(std::lround(tolerance * kUnitsPerRadian)), is_60_hz_);
+}
+
+}  // namespace wabp

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/config.hpp"
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+/// Adds to the records of branches between substations what the fault rule needs to bound their clock errors.
+class AlignmentMonitor {
+ public:
+  /// No other member function allocates.
+  explicit AlignmentMonitor(const SubstationConfig& config);
+
+  /// Sets TerminalRecord::current_step and Checkpoint::voltage_angle. All other fields of `records` must be final.
+  void update_records(const Measurement& measurement, std::span<TerminalRecord> records);
+  void reset_state();
+
+ private:
+  struct History {
+    Tick tick;
+    ThreePhase current{};
+    double peak_step_pu = 0;
+    /// Until this tick, the phasor filter holds a time in which the breaker was open.
+    Tick closed_from;
+  };
+
+  struct Terminal {
+    /// In SubstationConfig::terminals and ::buses.
+    std::size_t index = 0;
+    std::size_t bus_index = 0;
+    /// Refers the bus voltage to the series branch.
+    Phasor voltage_gain;
+    /// Between the terminal and the midpoint or junction.
+    std::optional<Phasor> impedance_pu;
+    History history{};
+  };
+
+  VoltageAngle measure_angle(const Terminal& terminal, const Measurement& measurement,
+                             const TerminalRecord& record) const;
+
+  std::vector<Terminal> terminals_;
+  bool is_60_hz_;
+};
+
+}  // namespace wabp

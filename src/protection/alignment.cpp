@@ -1,0 +1,187 @@
+#include "protection/alignment.hpp"
+
+#include "protection/rotation_fit.hpp"
+
+namespace wabp {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+/// Two clocks that drift apart by 5,000 ppm each.
+constexpr microseconds kMaxDriftPerTick = 10us;
+/// Clock supervision distrusts a clock before two ends are a cycle apart.
+constexpr microseconds kUnverifiedMisalignment = 16ms;
+/// Covers a rotation since the newest checkpoint by ten times kMaxDriftPerTick.
+constexpr int kMaxSuddenRotation = kAngleUnitsPerTurn / 5;
+/// The ratio and angle errors of class 5P CTs at two ends, as a share of the through current.
+constexpr std::int64_t kThroughErrorPercent = 4;
+constexpr std::int64_t kMismatchNoise = kCurrentUnitsPerPu / 50;
+/// Just over the units in a radian, which covers the arcsine of a ratio up to one half.
+constexpr std::int64_t kUnitsPerCurrentRatio = 171;
+
+/// The largest angle between two ends, in angle units, is within these limits.
+struct AngleRange {
+  int lower = 0;
+  int upper = 0;
+};
+
+std::size_t count_checkpoints(ZoneRecords records) {
+  std::size_t count = kMaxCheckpoints;
+  for (const TerminalRecord* record : records) {
+    count = std::min(count, record->checkpoints.size());
+  }
+  return count;
+}
+
+/// Returns nothing if the ends share one clock.
+std::optional<int> find_frequency_hz(ZoneRecords records) {
+  if (records.size() <= kMaxZoneTerminals) {
+    for (const TerminalRecord* record : records) {
+      for (const Checkpoint& checkpoint : record->checkpoints) {
+        if (checkpoint.voltage_angle.is_present()) {
+          return checkpoint.voltage_angle.get_frequency_hz();
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+microseconds to_time(int angle, int frequency_hz) {
+  return microseconds{1s} * angle / (kAngleUnitsPerTurn * frequency_hz);
+}
+
+int to_angle(microseconds time, int frequency_hz) {
+  return static_cast<int>(time * frequency_hz * kAngleUnitsPerTurn / 1s);
+}
+
+std::optional<AngleRange> compare_voltages(ZoneRecords records, std::size_t index) {
+  AngleRange range;
+  for (std::size_t first = 0; first < records.size(); ++first) {
+    const VoltageAngle left = records[first]->checkpoints[index].voltage_angle;
+    if (!left.is_known()) {
+      return std::nullopt;
+    }
+    for (const TerminalRecord* other : records.first(first)) {
+      const VoltageAngle right = other->checkpoints[index].voltage_angle;
+      const int difference = std::abs(left.get_angle() - right.get_angle());
+      const int distance = std::min(difference, kAngleUnitsPerTurn - difference);
+      const int tolerance = left.get_tolerance() + right.get_tolerance();
+      range = {std::max(range.lower, distance - tolerance), std::max(range.upper, distance + tolerance)};
+    }
+  }
+  return range;
+}
+
+BranchCurrents collect_checkpoint_currents(ZoneRecords records, std::size_t index) {
+  BranchCurrents currents;
+  for (const TerminalRecord* record : records) {
+    currents.add_end(record->checkpoints[index].currents);
+  }
+  return currents;
+}
+
+std::int64_t compute_tolerance(const BranchCurrents& currents) {
+  return currents.get_error_bound() + currents.get_largest_current() * kThroughErrorPercent / 100 + kMismatchNoise;
+}
+
+/// A changing current is shifted in time as well as rotated, so the ends can agree by coincidence.
+bool is_steady(ZoneRecords records, std::size_t index) {
+  const auto is_unchanged_after = [records](std::size_t start_index) {
+    return std::ranges::all_of(records, [start_index](const TerminalRecord* record) {
+      return start_index < record->checkpoints.size() &&
+             record->checkpoints[start_index].change_offset_ms == kCheckpointInterval.count();
+    });
+  };
+  return std::ranges::all_of(
+             records, [index](const TerminalRecord* record) { return record->checkpoints[index].is_usable(); }) &&
+         (is_unchanged_after(index + 1) || (index > 0 && is_unchanged_after(index)));
+}
+
+/// Returns the largest rotation of one end that the through current allows, if it is large enough to show one.
+std::optional<int> compare_currents(ZoneRecords records, std::size_t index) {
+  if (!is_steady(records, index)) {
+    return std::nullopt;
+  }
+  const BranchCurrents currents = collect_checkpoint_currents(records, index);
+  const std::int64_t mismatch = currents.compute_mismatch() + compute_tolerance(currents);
+  const std::int64_t through_current = currents.get_smallest_current();
+  return 2 * mismatch < through_current
+             ? std::optional(static_cast<int>(mismatch * kUnitsPerCurrentRatio / through_current))
+             : std::nullopt;
+}
+
+/// A fault moves the ends' voltage angles apart too, but its currents do not sum to zero under the same rotations.
+bool is_checkpoint_misaligned(ZoneRecords records, std::size_t index, int frequency_hz) {
+  const std::optional<AngleRange> range = compare_voltages(records, index);
+  if (!range || to_time(range->lower, frequency_hz) <= kMaxMisalignment) {
+    return false;
+  }
+  BranchCurrents currents = collect_checkpoint_currents(records, index);
+  for (std::size_t end = 0; end < records.size(); ++end) {
+    currents.rotate_end(end, -records[end]->checkpoints[index].voltage_angle.get_angle());
+  }
+  const std::int64_t uncertainty =
+      currents.get_largest_current() * (range->upper - range->lower) / 2 / kUnitsPerCurrentRatio;
+  return compare_currents(records, index).value_or(range->lower) >= range->lower &&
+         currents.compute_mismatch() <= compute_tolerance(currents) + uncertainty;
+}
+
+/// Returns a bound on the time between the ends' records at `tick` that holds if the branch is healthy.
+microseconds bound_misalignment(Tick tick, ZoneRecords records, int frequency_hz) {
+  microseconds bound = kUnverifiedMisalignment;
+  microseconds drift = kMaxDriftPerTick * (tick - get_checkpoint_tick(tick)).count();
+  for (std::size_t index = 0; index < count_checkpoints(records) && drift < bound; ++index) {
+    const std::optional<AngleRange> range = compare_voltages(records, index);
+    for (const std::optional<int> angle :
+         {range ? std::optional(range->upper) : std::nullopt, compare_currents(records, index)}) {
+      // An angle near half a turn may be a longer time in the other direction.
+      if (angle && *angle < kAngleUnitsPerTurn * 3 / 8) {
+        bound = std::min(bound, to_time(*angle, frequency_hz) + drift);
+      }
+    }
+    drift += kMaxDriftPerTick * kCheckpointInterval.count();
+  }
+  return bound;
+}
+
+}  // namespace
+
+bool is_misaligned(ZoneRecords records) {
+  const std::optional<int> frequency_hz = find_frequency_hz(records);
+  for (std::size_t index = 0; frequency_hz && index < count_checkpoints(records); ++index) {
+    if (is_checkpoint_misaligned(records, index, *frequency_hz)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<RefusalReason> find_alignment_defect(Tick tick, ZoneRecords records) {
+  const std::optional<int> frequency_hz = find_frequency_hz(records);
+  if (!frequency_hz) {
+    return std::nullopt;
+  }
+  if (is_misaligned(records)) {
+    return RefusalReason::misaligned;
+  }
+  BranchCurrents currents;
+  std::int64_t step = 0;
+  for (const TerminalRecord* record : records) {
+    currents.add_end(record->currents);
+    step = std::max(step, record->current_step.get_value());
+  }
+  const std::int64_t ct_error = currents.get_largest_current() * kThroughErrorPercent / 100 + kMismatchNoise;
+  if (currents.compute_mismatch() > 3 * ct_error && currents.compute_least_mismatch(kMaxSuddenRotation) <= ct_error) {
+    return RefusalReason::alignment_unverified;
+  }
+  const microseconds bound = bound_misalignment(tick, records, *frequency_hz);
+  if (bound > kMaxMisalignment && currents.compute_least_mismatch(to_angle(bound, *frequency_hz)) <=
+                                      compute_tolerance(currents) + step * bound / milliseconds{1}) {
+    return RefusalReason::alignment_unverified;
+  }
+  return std::nullopt;
+}
+
+}  // namespace wabp

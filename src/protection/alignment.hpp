@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+
+#include "core/refusal.hpp"
+#include "protection/differential.hpp"
+
+// Whether the clocks of a branch's ends agree, from its own voltages and currents; see docs/clocks.md. The functions
+// are pure, in integer arithmetic, and defined for any values in `records`. No record may be missing.
+
+namespace wabp {
+
+/// The differential elements must be secure for this time difference between the ends' records.
+inline constexpr std::chrono::microseconds kMaxMisalignment = 600us;
+
+/// Returns whether a checkpoint shows a healthy branch whose ends are more than kMaxMisalignment apart.
+bool is_misaligned(ZoneRecords records);
+
+/// Returns why the branch must not trip, if clock errors may be the cause of its differential current.
+std::optional<RefusalReason> find_alignment_defect(Tick tick, ZoneRecords records);
+
+}  // namespace wabp
