@@ -15,6 +15,8 @@ CLASS_5P = Instruments(has_errors=True)
 SUBSTATION = replace(CLASS_5P, core="C800", has_cvt=True)
 FIELD = replace(SUBSTATION, setting_error=(0, 0.05))
 CLOCK_ERRORS = ["clock_offset", "clock_cycles", "clock_drift", "clock_step"]
+# An armed wabp would open all three poles, and so prevent the reclosure that the records contain.
+SHADOW_MODE_CLASSES = ["single_pole_reclosing"]
 
 
 class ScenarioClass(NamedTuple):

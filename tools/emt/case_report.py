@@ -18,6 +18,8 @@ class CaseResult(NamedTuple):
     network: str
     case_class: str
     is_single_fault: bool
+    # The first fault begins in the steady state, not during a swing or a frequency ramp.
+    is_steady: bool
     # A clock or a VT has failed, so that a refusal is a correct answer.
     has_failure: bool
     wabp: Verdict
@@ -30,8 +32,9 @@ def judge_case(product: Product, uses_daemons: bool, path: Path) -> CaseResult:
     verdict = judge_events(case, run_daemons(product, path, case) if uses_daemons
                            else run_driver(product, path, case, [])[-1])
     has_failure = case["failure"] is not None
-    return CaseResult(case["name"], case["network"], case["case_class"], case["is_single_fault"], has_failure, verdict,
-                      judge_events(case, case["textbook_events"]),
+    is_steady = all(fault["inception_ms"] == case["event_ms"] for fault in case["faults"][:1])
+    return CaseResult(case["name"], case["network"], case["case_class"], case["is_single_fault"], is_steady,
+                      has_failure, verdict, judge_events(case, case["textbook_events"]),
                       format_errors(case, verdict, ("missed",) if has_failure else ("missed", "refused")))
 
 
@@ -62,7 +65,9 @@ def print_table(title: str, results: list[CaseResult], lists_classes: bool) -> N
     for result in results if lists_classes else []:
         groups[result.case_class].append(result)
     intact = [result for result in results if not result.has_failure]
-    groups |= {"= single faults": [result for result in intact if result.is_single_fault],
+    single_faults = [result for result in intact if result.is_single_fault]
+    groups |= {"= single faults, steady state": [result for result in single_faults if result.is_steady],
+               "= single faults": single_faults,
                "= no clock or VT failure": intact, "= all": results}
     print(f"{title:30} cases faults" + " | healthy refused missed   p50   p99" * 2)
     for label, group in groups.items():

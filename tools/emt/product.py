@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import comtrade
+from .case_classes import SHADOW_MODE_CLASSES
 from .case_store import Case, Event, read_samples
 from .failures import Failure
 from .networks import NETWORKS, get_substation
@@ -50,6 +51,8 @@ def write_deployment(product: Product, case_path: Path, case: Case, directory: P
     for node, path in paths.items():
         text = re.sub(r"realtime_priority = \d+", "realtime_priority = 0", path.read_text())
         text = text.replace('polling = "automatic"', 'polling = "sleep"')
+        if case["case_class"] in SHADOW_MODE_CLASSES:
+            text = text.replace("starts_in_shadow_mode = false", "starts_in_shadow_mode = true")
         if node not in MASTERS:
             groups = comtrade.list_channel_groups(network, node, product.core_count)
             comtrade.write_record(directory / f"{node}.cfg", case, samples, groups)
@@ -68,6 +71,13 @@ def encode_failure(case: Case, failure: Failure, core_count: int) -> dict[str, A
             "end_ms": failure.end_ms}
 
 
+def encode_clock_errors(case: Case) -> list[dict[str, Any]]:
+    if not (error := case["failure"]) or not case["max_clock_error_ms"]:
+        return []
+    return [{"substation": error["substation"], "start_ms": 1e3 * (error["start_s"] - error["origin_s"]),
+             "step_ms": 1e3 * error["step_s"], "drift_ppm": error["drift_ppm"]}]
+
+
 def run_driver(product: Product, case_path: Path, case: Case, failures: list[Failure], traced_zone: str = "",
                output_directory: Path | None = None) -> list[list[Event]]:
     """Returns the events of each of `failures`, and last those without a failure.
@@ -79,6 +89,7 @@ def run_driver(product: Product, case_path: Path, case: Case, failures: list[Fai
                                  VIRTUAL_START_UNIX_S)
         job = {"master": str(paths[MASTERS[0]]), "duration_ms": int(case["duration_ms"]), "traced_zone": traced_zone,
                "substations": [str(path) for node, path in paths.items() if node not in MASTERS],
+               "clock_errors": encode_clock_errors(case),
                "failures": [encode_failure(case, failure, product.core_count) for failure in failures]}
         if output_directory:
             (output_directory / "job.json").write_text(json.dumps(job))

@@ -28,7 +28,8 @@ void AreaReplay::run_until(Tick end_tick) {
     for (std::size_t index = 0; index < stations_.size(); ++index) {
       const RecordedStation& station = stations_[index];
       records_.clear();
-      for (const TerminalRecord& record : monitors_[index].process_measurement(station.get_measurement(now_), true)) {
+      for (const TerminalRecord& record :
+           monitors_[index].process_measurement(station.get_measurement(now_), station.is_clock_good(now_))) {
         records_.push_back({record});
       }
       engine_->on_records(station.get_config().id, now_, records_, now_);
@@ -59,6 +60,9 @@ void AreaReplay::start_trace(const std::string& zone_name) {
 void AreaReplay::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                              Timestamp /*evidence_at*/) {
   events_.push_back({{"type", "trip"}, {"zone", zone.name}, {"time_ms", (evidence.tick - record_start_).count()}});
+  if (master_.area.starts_in_shadow_mode) {
+    return;
+  }
   for (const ZoneTerminal& breaker : zone.breakers) {
     const auto station = std::ranges::find(stations_, breaker.substation,
                                            [](const RecordedStation& candidate) { return candidate.get_config().id; });

@@ -22,9 +22,11 @@ struct Job {
   std::vector<std::string> substations;
   std::int64_t duration_ms = 0;
   std::string traced_zone;
+  std::vector<ClockError> clock_errors;
+  /// Each has a run of its own.
   std::vector<InstrumentFailure> failures;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, master, substations, duration_ms, traced_zone, failures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, master, substations, duration_ms, traced_zone, clock_errors, failures)
 
 void print_events(std::size_t index, const nlohmann::json& events) {
   std::cout << nlohmann::json{{"index", index}, {"events", events}} << '\n';
@@ -38,6 +40,13 @@ void run_job(const Job& job) {
   for (const std::string& path : job.substations) {
     stations.emplace_back(path, -kLeadTime, end_offset);
   }
+  const auto find_station = [&](const std::string& name) -> RecordedStation& {
+    const auto has_name = [&](const RecordedStation& station) { return station.get_config().name == name; };
+    return stations.at(std::ranges::find_if(stations, has_name) - stations.begin());
+  };
+  for (const ClockError& error : job.clock_errors) {
+    find_station(error.substation).set_clock_error(error);
+  }
   const Tick start = stations.at(0).get_record_start();
   AreaReplay replay(master, stations, start - kLeadTime);
   // Each failure continues the plain run from just before its start.
@@ -49,8 +58,7 @@ void run_job(const Job& job) {
     const Tick first_tick = to_tick(start + from_milliseconds(failure.start_ms)) - 2ms;
     const Tick end_tick = to_tick(start + from_milliseconds(failure.end_ms));
     replay.run_until(first_tick);
-    RecordedStation& station = *std::ranges::find(
-        stations, failure.substation, [](const RecordedStation& candidate) { return candidate.get_config().name; });
+    RecordedStation& station = find_station(failure.substation);
     station.apply_failure(failure, first_tick, end_tick);
     replay.start_trace(job.traced_zone);
     print_events(index, replay.run_branch(end_tick));

@@ -40,8 +40,14 @@ RecordedStation::RecordedStation(const std::string& config_path, std::chrono::mi
     : config_(read_substation_config(config_path)),
       record_(read_comtrade(config_.equipment.comtrade.value().file)),
       first_tick_(get_record_start() + first_offset),
-      measurements_((end_offset - first_offset).count()) {
+      measurements_((end_offset - first_offset).count()),
+      clock_verdicts_(measurements_.size(), true) {
   measure_ticks(record_, first_tick_, get_record_start() + end_offset, measurements_);
+}
+
+void RecordedStation::set_clock_error(const ClockError& error) {
+  clock_verdicts_ =
+      supervise_clock(config_.substation.areas.front(), error, first_tick_ - get_record_start(), measurements_.size());
 }
 
 void RecordedStation::apply_failure(const InstrumentFailure& failure, Tick first_tick, Tick end_tick) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "adapters/comtrade/comtrade_record.hpp"
+#include "clock_supervision.hpp"
 #include "config/daemon_config.hpp"
 #include "core/measurement.hpp"
 
@@ -36,6 +37,10 @@ class RecordedStation {
     return (has_failure_ ? failed_measurements_ : measurements_).at((tick - first_tick_).count());
   }
 
+  bool is_clock_good(Tick tick) const { return clock_verdicts_.at((tick - first_tick_).count()); }
+
+  /// The record already contains the error.
+  void set_clock_error(const ClockError& error);
   /// Until clear_failure(), only the ticks from `first_tick` to before `end_tick` may be read.
   void apply_failure(const InstrumentFailure& failure, Tick first_tick, Tick end_tick);
   void clear_failure() { has_failure_ = false; }
@@ -49,6 +54,7 @@ class RecordedStation {
   Tick first_tick_;
   std::vector<Measurement> measurements_;
   std::vector<Measurement> failed_measurements_;
+  std::vector<bool> clock_verdicts_;
   bool has_failure_ = false;
 };
 
