@@ -56,6 +56,8 @@ HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
     response = make_error_response(
         submission.result == OrderResult::unknown_operator ? HttpStatus::forbidden : HttpStatus::conflict,
         fmt::format("{}: {}", get_name(submission.result), describe_cause(submission.result)));
+  } else if (is_inhibiting(signed_order.order.action)) {
+    std::this_thread::sleep_for(acceptance_delay_);
   }
   return response;
 }

@@ -3,8 +3,8 @@
 #include <boost/lockfree/spsc_queue.hpp>
 
 #include "admin/http_message.hpp"
+#include "control/order_quorum.hpp"
 #include "control/rejection_limiter.hpp"
-#include "core/config.hpp"
 #include "runtime/pollable.hpp"
 
 namespace wabp {
@@ -18,7 +18,11 @@ class OrderGateway final : public Pollable {
 
   /// `log` must outlive the gateway.
   OrderGateway(const MasterConfig& config, LogService& log, SubmitFunction submit_order)
-      : master_(config.id), operators_(config.area.operators), submit_order_(std::move(submit_order)), limiter_(log) {}
+      : master_(config.id),
+        operators_(config.area.operators),
+        acceptance_delay_(get_acceptance_delay(config.area.timing)),
+        submit_order_(std::move(submit_order)),
+        limiter_(log) {}
   ~OrderGateway() override { limiter_.log_deferred_rejections(kNever); }
 
   /// HTTP thread: takes an encoded SignedOrder. Only a correctly signed one reaches `submit_order`.
@@ -45,6 +49,7 @@ class OrderGateway final : public Pollable {
 
   NodeId master_;
   std::vector<OperatorConfig> operators_;
+  Duration acceptance_delay_;
   SubmitFunction submit_order_;
   RejectionLimiter limiter_;
   Timestamp limiter_deadline_ = kNever;

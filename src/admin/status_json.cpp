@@ -39,6 +39,20 @@ bool is_blocked(const ZoneConfig& zone, const std::vector<OperatorOrder>& orders
   });
 }
 
+OrderedJson describe_recent_orders(const AreaCatalog& catalog, const std::vector<OrderProgress>& orders) {
+  OrderedJson descriptions = OrderedJson::array();
+  for (const OrderProgress& order : orders) {
+    if (order.order_id != 0) {
+      descriptions.push_back({{"id", std::to_string(order.order_id)},
+                              {"superseded", order.is_superseded},
+                              {"copy_count", order.copy_count},
+                              {"required_copy_count", order.required_copy_count},
+                              {"unconfirmed_substations", catalog.get_node_names(order.unconfirmed_substations)}});
+    }
+  }
+  return descriptions;
+}
+
 OrderedJson describe_latest_trip_test(const AreaCatalog& catalog, const SubstationLinkStatus& link) {
   if (!link.trip_test) {
     return nullptr;
@@ -51,9 +65,13 @@ OrderedJson describe_latest_trip_test(const AreaCatalog& catalog, const Substati
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
   std::set<NodeId> mismatched_substations;
+  std::set<NodeId> recovering_substations;
   for (const SubstationLinkStatus& link : status.substations) {
     if (link.has_config_mismatch) {
       mismatched_substations.insert(link.substation);
+    }
+    if (link.are_orders_unknown) {
+      recovering_substations.insert(link.substation);
     }
   }
   std::vector<UnprotectedZone> zones;
@@ -69,6 +87,10 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
       zones.push_back({&zone, get_name(impairment->reason), impairment->substations});
     } else if (mismatched != zone.breakers.end()) {
       zones.push_back({&zone, get_name(Alarm::config_mismatch), {mismatched->substation}});
+    } else if (const auto recovering =
+                   std::ranges::find_first_of(zone.breakers, recovering_substations, {}, &ZoneTerminal::substation);
+               recovering != zone.breakers.end()) {
+      zones.push_back({&zone, get_name(Alarm::orders_unknown), {recovering->substation}});
     }
   }
   return zones;
@@ -97,6 +119,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"zone_count", status.zones.size()},
                {"witnesses", OrderedJson::array()},
                {"active_orders", OrderedJson::array()},
+               {"recent_orders", describe_recent_orders(catalog, status.recent_orders)},
                {"substations", OrderedJson::array()},
                {"unprotected_zones", OrderedJson::array()}});
   for (const OperatorOrder& order : status.active_orders) {

@@ -1,7 +1,6 @@
 #include "control/order_table.hpp"
 
 #include <algorithm>
-#include <tuple>
 
 #include "control/order_signature.hpp"
 #include "wire/codec.hpp"
@@ -9,19 +8,24 @@
 namespace wabp {
 namespace {
 
-constexpr int kMaxOrdersPerSend = 8;
+/// A substation does not know how many zones and breakers its area has. The reserve is three times the mean of
+/// generated grids, plus one large bus. A table that outgrows it allocates instead of losing an order.
+constexpr std::size_t kReservedSettingsPerSubstation = 32;
+constexpr std::size_t kReservedExtraSettings = 256;
+/// A synced entry is read back long before this.
+constexpr Duration kReadBackTimeout = 1s;
+constexpr std::uint64_t kShadowModeKey = UINT64_MAX;
 
 bool sets_block(const OperatorOrder& order) {
   return order.action == OrderAction::block || order.action == OrderAction::unblock;
 }
 
-bool sets_shadow_mode(const OperatorOrder& order) {
-  return (order.action == OrderAction::shadow_on || order.action == OrderAction::shadow_off) &&
-         order.scope == OrderScope::area;
+std::uint64_t get_block_key(OrderScope scope, std::uint32_t target) {
+  return std::uint64_t{to_underlying(scope)} << 32U | (scope == OrderScope::area ? 0 : target);
 }
 
-auto get_setting_key(const OperatorOrder& order) {
-  return std::tuple(sets_block(order), order.scope, order.scope == OrderScope::area ? 0 : order.target);
+std::uint64_t get_setting_key(const OperatorOrder& order) {
+  return sets_block(order) ? get_block_key(order.scope, order.target) : kShadowModeKey;
 }
 
 }  // namespace
@@ -31,140 +35,160 @@ bool covers_breaker(const OperatorOrder& order, ZoneId zone, TerminalId breaker)
          order.target == (order.scope == OrderScope::zone ? to_underlying(zone) : to_underlying(breaker));
 }
 
-bool OrderTable::Setting::concerns_substation(NodeId substation) const {
-  return signed_order.order.scope == OrderScope::area || std::ranges::count(as_span(substations), substation) > 0;
-}
-
-OrderTable::OrderTable(const AreaConfig& area, const std::vector<ZoneConfig>& zones, LogService& log)
-    : area_(area), zones_(zones), log_(log) {
-  std::size_t setting_count = 2;
-  for (const ZoneConfig& zone : zones) {
-    setting_count += 1 + zone.breakers.size();
-  }
-  settings_.reserve(setting_count);
-}
-
-SubstationSet OrderTable::find_substations(const OperatorOrder& order) const {
-  SubstationSet substations;
-  for (const ZoneConfig& zone : zones_) {
-    for (const ZoneTerminal& breaker : zone.breakers) {
-      if (zone.area == area_.id && order.scope != OrderScope::area &&
-          covers_breaker(order, zone.id, breaker.terminal)) {
-        add_substation(substations, breaker.substation);
-      }
-    }
-  }
-  return substations;
-}
-
-bool OrderTable::concerns_substation(const OperatorOrder& order, std::optional<NodeId> substation) const {
-  if (order.area != area_.id) {
-    return false;
-  }
-  const Setting setting{{order}, find_substations(order)};
-  return substation ? setting.concerns_substation(*substation)
-                    : order.scope == OrderScope::area || !setting.substations.empty();
-}
-
-std::size_t OrderTable::find_setting_index(const OperatorOrder& order) const {
-  const auto get_key = [](const Setting& setting) { return get_setting_key(setting.signed_order.order); };
-  return std::ranges::find(settings_, get_setting_key(order), get_key) - settings_.begin();
-}
-
-bool OrderTable::is_applicable(const SignedOrder& signed_order) const {
-  const OperatorOrder& order = signed_order.order;
-  if (order.area != area_.id || (!sets_block(order) && !sets_shadow_mode(order))) {
-    return false;
-  }
-  const std::size_t index = find_setting_index(order);
-  if (index == settings_.size()) {
-    return concerns_substation(order, std::nullopt);
-  }
-  const SignedOrder& current = settings_[index].signed_order;
-  return order.issued_at == current.order.issued_at
-             ? std::ranges::lexicographical_compare(current.signature, signed_order.signature)
-             : order.issued_at > current.order.issued_at;
-}
-
-void OrderTable::store_order(const SignedOrder& signed_order) {
-  const std::size_t index = find_setting_index(signed_order.order);
-  if (index == settings_.size()) {
-    settings_.push_back({signed_order, find_substations(signed_order.order)});
-  } else {
-    settings_[index].signed_order = signed_order;
-  }
-}
-
-bool OrderTable::submit_order(const SignedOrder& signed_order) {
-  if (std::ranges::count(settings_, signed_order, &Setting::signed_order) > 0) {
-    return true;
-  }
-  if (!is_applicable(signed_order) || !verify_order(signed_order, area_.operators)) {
-    return false;
-  }
-  store_order(signed_order);
-  log_.append_entry(OrderEntry{signed_order});
-  return true;
-}
-
-void OrderTable::replay_order(const SignedOrder& signed_order) {
-  if (is_applicable(signed_order)) {
-    store_order(signed_order);
-  }
-}
-
-bool OrderTable::is_shadow_mode() const {
-  const std::size_t index = find_setting_index({.action = OrderAction::shadow_on});
-  return index == settings_.size() ? area_.starts_in_shadow_mode
-                                   : settings_[index].signed_order.order.action == OrderAction::shadow_on;
-}
-
-bool OrderTable::is_blocked(ZoneId zone, TerminalId breaker) const {
-  return std::ranges::any_of(settings_, [&](const Setting& setting) {
-    const OperatorOrder& order = setting.signed_order.order;
-    return order.action == OrderAction::block && covers_breaker(order, zone, breaker);
+bool concerns_substation(const OperatorOrder& order, const std::vector<ZoneConfig>& zones,
+                         std::optional<NodeId> substation) {
+  return std::ranges::any_of(zones, [&](const ZoneConfig& zone) {
+    return zone.area == order.area && std::ranges::any_of(zone.breakers, [&](const ZoneTerminal& breaker) {
+             return breaker.substation == substation.value_or(breaker.substation) &&
+                    covers_breaker(order, zone.id, breaker.terminal);
+           });
   });
 }
 
-std::uint64_t OrderTable::get_digest(NodeId substation) const {
-  std::uint64_t digest = 0;
-  for (const Setting& setting : settings_) {
-    if (setting.concerns_substation(substation)) {
-      digest ^= Decoder(setting.signed_order.signature).read_value<std::uint64_t>();
-    }
-  }
-  return digest;
+std::uint64_t get_order_id(const SignedOrder& signed_order) {
+  return Decoder(signed_order.signature).read_value<std::uint64_t>();
 }
 
-void OrderTable::send_orders(NodeId substation, NodeId destination, std::size_t& cursor, MessageSender& sender,
-                             Timestamp now) const {
-  int sent_count = 0;
-  for (std::size_t step = 0; step < settings_.size() && sent_count < kMaxOrdersPerSend; ++step) {
-    cursor = (cursor + 1) % settings_.size();
-    if (settings_[cursor].concerns_substation(substation)) {
-      sender.send_message(destination, OrderUpdate{settings_[cursor].signed_order}, now);
-      ++sent_count;
+OrderTable::OrderTable(const AreaConfig& area, LogService& log)
+    : area_(area), log_(log), is_shadow_mode_(area.starts_in_shadow_mode) {
+  const std::size_t setting_count = kReservedExtraSettings + kReservedSettingsPerSubstation * area.substations.size();
+  settings_.reserve(setting_count);
+  change_order_.reserve(setting_count);
+  block_keys_.reserve(setting_count);
+}
+
+std::size_t OrderTable::find_setting_index(const OperatorOrder& order) const {
+  return std::ranges::find(settings_, get_setting_key(order), &Setting::key) - settings_.begin();
+}
+
+bool OrderTable::is_area_setting(const OperatorOrder& order) const {
+  const bool sets_shadow_mode = (order.action == OrderAction::shadow_on || order.action == OrderAction::shadow_off) &&
+                                order.scope == OrderScope::area;
+  return order.area == area_.id && (sets_block(order) || sets_shadow_mode);
+}
+
+bool OrderTable::is_newer(const SignedOrder& signed_order) const {
+  const std::size_t index = find_setting_index(signed_order.order);
+  if (index == settings_.size()) {
+    return true;
+  }
+  const SignedOrder& current = settings_[index].latest.signed_order;
+  return std::tie(signed_order.order.issued_at, signed_order.signature) >
+         std::tie(current.order.issued_at, current.signature);
+}
+
+void OrderTable::store_order(const SignedOrder& signed_order) {
+  const OperatorOrder& order = signed_order.order;
+  const auto index = static_cast<std::uint32_t>(find_setting_index(order));
+  if (index == settings_.size()) {
+    settings_.push_back({.key = get_setting_key(order), .is_durable = true});
+  }
+  Setting& setting = settings_[index];
+  digest_ ^= get_order_id(setting.latest.signed_order) ^ get_order_id(signed_order);
+  volatile_count_ += std::exchange(setting.is_durable, false) ? 1 : 0;
+  log_idle_since_.reset();
+  setting.latest = {++version_, signed_order};
+  std::erase(change_order_, index);
+  change_order_.push_back(index);
+  std::erase(block_keys_, setting.key);
+  if (order.action == OrderAction::block) {
+    block_keys_.push_back(setting.key);
+  } else if (!sets_block(order)) {
+    is_shadow_mode_ = order.action == OrderAction::shadow_on;
+  }
+}
+
+bool OrderTable::merge_order(const SignedOrder& signed_order) {
+  if (!is_area_setting(signed_order.order)) {
+    return false;
+  }
+  if (is_newer(signed_order)) {
+    if (!verify_order(signed_order, area_.operators)) {
+      return false;
+    }
+    store_order(signed_order);
+    log_.append_entry(OrderEntry{signed_order});
+  }
+  return true;
+}
+
+void OrderTable::restore_order(const SignedOrder& signed_order, bool is_durable) {
+  if (!is_area_setting(signed_order.order)) {
+    return;
+  }
+  if (is_newer(signed_order)) {
+    store_order(signed_order);
+  }
+  Setting& setting = settings_[find_setting_index(signed_order.order)];
+  if (is_durable && setting.latest.signed_order == signed_order && !std::exchange(setting.is_durable, true)) {
+    --volatile_count_;
+  }
+}
+
+void OrderTable::on_timer(Timestamp now) {
+  if (is_durable()) {
+    return;
+  }
+  if (const LogStatus log = log_.get_status(); !log.is_replay_complete || log.synced_count < log.appended_count) {
+    log_idle_since_.reset();
+    return;
+  }
+  log_idle_since_ = log_idle_since_.value_or(now);
+  if (std::chrono::abs(now - *log_idle_since_) >= kReadBackTimeout) {
+    log_idle_since_.reset();
+    for (const Setting& setting : settings_) {
+      if (!setting.is_durable) {
+        log_.append_entry(OrderEntry{setting.latest.signed_order});
+      }
     }
   }
+}
+
+bool OrderTable::is_blocked(ZoneId zone, TerminalId breaker) const {
+  return std::ranges::any_of(block_keys_, [&](std::uint64_t key) {
+    return key == get_block_key(OrderScope::area, 0) || key == get_block_key(OrderScope::zone, to_underlying(zone)) ||
+           key == get_block_key(OrderScope::breaker, to_underlying(breaker));
+  });
+}
+
+std::optional<std::uint32_t> OrderTable::find_version(const SignedOrder& signed_order) const {
+  const std::size_t index = find_setting_index(signed_order.order);
+  return index < settings_.size() && settings_[index].latest.signed_order == signed_order
+             ? std::optional(settings_[index].latest.version)
+             : std::nullopt;
+}
+
+void OrderTable::fill_page(std::uint32_t version, OrderPage& page) const {
+  page.previous_version = version;
+  page.orders.clear();
+  auto index = std::ranges::upper_bound(change_order_, version, {},
+                                        [&](std::uint32_t other) { return settings_[other].latest.version; });
+  for (; index != change_order_.end() && page.orders.size() < kMaxPageOrders; ++index) {
+    page.orders.push_back(settings_[*index].latest);
+  }
+}
+
+std::uint32_t OrderTable::get_last_page_start() const {
+  return change_order_.size() <= kMaxPageOrders ? 0 : settings_[change_order_.rbegin()[kMaxPageOrders]].latest.version;
 }
 
 void OrderTable::append_orders(std::vector<SignedOrder>& orders) const {
-  std::ranges::transform(settings_, std::back_inserter(orders), &Setting::signed_order);
+  for (const Setting& setting : settings_) {
+    orders.push_back(setting.latest.signed_order);
+  }
 }
 
 void OrderTable::raise_alarms(AlarmSet& alarms) const {
-  alarms.raise_if(Alarm::shadow_mode, is_shadow_mode());
-  for (const Setting& setting : settings_) {
-    alarms.raise_if(Alarm::operator_block, setting.signed_order.order.action == OrderAction::block);
-  }
+  alarms.raise_if(Alarm::shadow_mode, is_shadow_mode_);
+  alarms.raise_if(Alarm::operator_block, !block_keys_.empty());
 }
 
 void OrderTable::fill_active_orders(std::vector<OperatorOrder>& orders) const {
   orders.clear();
   orders.reserve(settings_.capacity());
   for (const Setting& setting : settings_) {
-    const OperatorOrder& order = setting.signed_order.order;
-    if (order.action == OrderAction::block || order.action == OrderAction::shadow_on) {
+    const OperatorOrder& order = setting.latest.signed_order.order;
+    if (is_inhibiting(order.action)) {
       orders.push_back(order);
     }
   }

@@ -10,29 +10,44 @@ namespace wabp {
 /// Returns whether the scope of `order` includes `breaker` as a breaker of `zone`.
 bool covers_breaker(const OperatorOrder& order, ZoneId zone, TerminalId breaker);
 
+/// Returns whether the scope of `order` includes a breaker of `zones` at `substation`, or at any one for nullopt.
+bool concerns_substation(const OperatorOrder& order, const std::vector<ZoneConfig>& zones,
+                         std::optional<NodeId> substation);
+
+/// Returns the first 8 bytes of the signature.
+std::uint64_t get_order_id(const SignedOrder& signed_order);
+
 /// The blocks and the shadow mode of one area, as one node knows them: the latest order on each setting.
 ///
-/// Tables merge in any order to the same result. A master and a substation compare a digest of the orders that concern
-/// the substation, and exchange those orders while the digests differ.
+/// Every node of the area holds all settings, also those of zones that it does not know. Tables merge in any order to
+/// the same result. Each change raises the table's version, which is local to the process.
 class OrderTable {
  public:
-  /// `zones` are the node's zones; those of other areas are ignored. All arguments must outlive the table.
-  OrderTable(const AreaConfig& area, const std::vector<ZoneConfig>& zones, LogService& log);
+  /// Both arguments must outlive the table.
+  OrderTable(const AreaConfig& area, LogService& log);
 
-  /// Verifies, applies and logs an order. Returns whether the order is in force afterwards.
-  bool submit_order(const SignedOrder& signed_order);
-  /// Applies an order from the node's own log.
-  void replay_order(const SignedOrder& signed_order);
+  /// Verifies, applies and logs an order, unless the table holds it or a later one on its setting. Returns false if the
+  /// order is invalid.
+  bool merge_order(const SignedOrder& signed_order);
+  /// Applies an order without verifying or logging it. `is_durable` is true for one that was read from the log.
+  void restore_order(const SignedOrder& signed_order, bool is_durable);
+  /// Appends again the orders that the log has dropped.
+  void on_timer(Timestamp now);
 
-  bool is_shadow_mode() const;
+  bool is_shadow_mode() const { return is_shadow_mode_; }
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
-  /// Returns whether the scope of `order` includes a breaker of `substation`, or of any substation for nullopt.
-  bool concerns_substation(const OperatorOrder& order, std::optional<NodeId> substation) const;
+  bool has_inhibition() const { return is_shadow_mode_ || !block_keys_.empty(); }
 
-  std::uint64_t get_digest(NodeId substation) const;
-  /// Sends a few of the orders that concern `substation`. `cursor` carries the position from call to call.
-  void send_orders(NodeId substation, NodeId destination, std::size_t& cursor, MessageSender& sender,
-                   Timestamp now) const;
+  std::uint32_t get_version() const { return version_; }
+  /// Equal in tables that hold the same orders.
+  std::uint64_t get_digest() const { return digest_; }
+  bool is_durable() const { return volatile_count_ == 0; }
+  /// Returns the version that added `signed_order`, or nullopt if the table does not hold it.
+  std::optional<std::uint32_t> find_version(const SignedOrder& signed_order) const;
+  /// Fills `page` with the orders that were added next after `version`.
+  void fill_page(std::uint32_t version, OrderPage& page) const;
+  /// Returns the version after which one page holds all remaining orders.
+  std::uint32_t get_last_page_start() const;
 
   void append_orders(std::vector<SignedOrder>& orders) const;
   void raise_alarms(AlarmSet& alarms) const;
@@ -41,24 +56,30 @@ class OrderTable {
 
  private:
   struct Setting {
-    SignedOrder signed_order;
-    /// Empty for the scope `area`.
-    SubstationSet substations;
-
-    bool concerns_substation(NodeId substation) const;
+    std::uint64_t key = 0;
+    bool is_durable = false;
+    VersionedOrder latest;
   };
 
-  bool is_applicable(const SignedOrder& signed_order) const;
-  void store_order(const SignedOrder& signed_order);
-  /// Returns the substations with a breaker in the zone or breaker scope of `order`.
-  SubstationSet find_substations(const OperatorOrder& order) const;
   /// Returns the number of settings if there is none for `order`.
   std::size_t find_setting_index(const OperatorOrder& order) const;
+  bool is_area_setting(const OperatorOrder& order) const;
+  bool is_newer(const SignedOrder& signed_order) const;
+  void store_order(const SignedOrder& signed_order);
 
   const AreaConfig& area_;
-  const std::vector<ZoneConfig>& zones_;
   LogService& log_;
   std::vector<Setting> settings_;
+  /// Indexes into `settings_`, in order of version.
+  std::vector<std::uint32_t> change_order_;
+  /// The keys of the blocks in force, so that a command does not search the lifted ones.
+  std::vector<std::uint64_t> block_keys_;
+  bool is_shadow_mode_;
+  std::uint32_t version_ = 0;
+  std::uint64_t digest_ = 0;
+  /// Settings whose order has not been read back from the log.
+  std::size_t volatile_count_ = 0;
+  std::optional<Timestamp> log_idle_since_;
 };
 
 }  // namespace wabp

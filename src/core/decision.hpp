@@ -68,10 +68,12 @@ enum class Verdict : std::uint8_t {
   partly_blocked,
   /// The command was valid, but the area is in shadow mode.
   shadow,
+  /// The command was valid, but the substation has not recovered the operators' orders since its start.
+  orders_unknown,
 };
 BOOST_DESCRIBE_ENUM(Verdict, executed, duplicate, past_deadline, window_closed, stale_epoch, unproven_epoch,
                     config_mismatch, incomplete_evidence, forged_evidence, rule_not_satisfied, bad_clock, blocked,
-                    partly_blocked, shadow)
+                    partly_blocked, shadow, orders_unknown)
 
 constexpr bool is_inhibited(Verdict verdict) {
   return verdict == Verdict::blocked || verdict == Verdict::partly_blocked || verdict == Verdict::shadow;

@@ -28,7 +28,7 @@ struct DecisionEntry {
   bool operator==(const DecisionEntry&) const = default;
 };
 
-/// `inhibited`: a block or shadow mode kept at least one breaker closed.
+/// `inhibited`: every target accepted in time, and a block or shadow mode kept at least one breaker closed.
 enum class Outcome : std::uint8_t { on_time, late, unconfirmed, inhibited };
 BOOST_DESCRIBE_ENUM(Outcome, on_time, late, unconfirmed, inhibited)
 

@@ -42,6 +42,16 @@ struct OperatorOrder {
   bool operator==(const OperatorOrder&) const = default;
 };
 
+/// Returns whether `action` keeps breakers from tripping.
+constexpr bool is_inhibiting(OrderAction action) {
+  return action == OrderAction::block || action == OrderAction::shadow_on;
+}
+
+/// Returns the action that lifts one for which is_inhibiting() holds.
+constexpr OrderAction get_reversal(OrderAction action) {
+  return action == OrderAction::block ? OrderAction::unblock : OrderAction::shadow_off;
+}
+
 struct SignedOrder {
   OperatorOrder order;
   /// Ed25519 signature of the encoded order.

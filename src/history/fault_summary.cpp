@@ -119,8 +119,10 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
       summary["executed_substations"].push_back(catalog.get_node_name(target));
     }
   }
-  summary["outcome"] = get_name(inhibition ? Outcome::inhibited : outcome);
-  if (inhibition) {
+  // A miss at one end outranks an inhibition at another, since it shows what would have happened without the order.
+  const bool is_only_inhibited = inhibition && outcome == Outcome::on_time;
+  summary["outcome"] = get_name(is_only_inhibited ? Outcome::inhibited : outcome);
+  if (is_only_inhibited) {
     summary["reason"] = get_name(*inhibition);
   } else if (outcome == Outcome::late && summary["reason"].is_null()) {
     summary["reason"] = "not_received";

@@ -45,23 +45,26 @@ Outcome CommandDispatcher::OpenDecision::get_outcome() const {
   for (const Target& target : targets) {
     if (!target.result) {
       outcome = outcome == Outcome::late ? outcome : Outcome::unconfirmed;
-    } else if (is_inhibited(target.result->verdict)) {
-      return Outcome::inhibited;
     } else if (!target.has_accepted()) {
       outcome = Outcome::late;
+    } else if (is_inhibited(target.result->verdict) && outcome == Outcome::on_time) {
+      outcome = Outcome::inhibited;
     }
   }
   return outcome;
 }
 
 CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
-                                     const SubstationLinks& links, const DecisionEngine& engine, LogService& log)
+                                     const SubstationLinks& links, const DecisionEngine& engine,
+                                     const OrderReplicator& orders, DetourSender& detours, LogService& log)
     : config_(config),
       peer_(get_peer_master(config.area, config.id)),
       endpoint_(endpoint),
       authority_(authority),
       links_(links),
       engine_(engine),
+      orders_(orders),
+      detours_(detours),
       log_(log) {
   for (const ZoneConfig& zone : config.zones) {
     zone_hashes_.push_back(compute_config_hash(zone, zone.settings));
@@ -155,11 +158,12 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
   StaticVector<Target*, kMaxZoneSubstations> relay_targets;
   ProvenDecision& content = decision.content;
   content.epoch = role.epoch;
+  apply_orders(*decision.zone, content);
   for (Target& target : decision.targets) {
     if (has_role_changed) {
       target.first_sent_at = target.next_send_at = now;
     }
-    if (target.has_final_result()) {
+    if (target.has_final_result() || !orders_.knows_orders_of(target.substation)) {
       continue;
     }
     const bool is_due = now >= target.next_send_at;
@@ -176,8 +180,7 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
       const Command command{content, authority_.get_proof(target.substation, now)};
       sent_at = endpoint_.send_message(target.substation, command, now);
       authority_.on_command_sent(content.deadline);
-      const ByteSpan datagram = endpoint_.get_last_datagram();
-      relay_requests.emplace_back().datagram.assign(datagram.data(), datagram.data() + datagram.size());
+      relay_requests.push_back(detours_.make_request());
       relay_targets.push_back(&target);
     } else {
       sent_at = endpoint_.send_message(target.substation, StagedDecision{content}, now);
@@ -185,16 +188,44 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
     }
   }
   for (std::size_t index = 0; index < relay_requests.size(); ++index) {
-    request_relay(relay_requests[index], *relay_targets[index], now);
+    Target& target = *relay_targets[index];
+    detours_.send_request(relay_requests[index], target.substation, target.witness_relay_count, now);
   }
   return sent_at;
 }
 
-void CommandDispatcher::request_relay(const RelayRequest& request, Target& target, Timestamp now) {
-  endpoint_.send_message(peer_, request, now);
-  if (const WitnessList witnesses = authority_.list_relay_witnesses(target.substation, now); !witnesses.empty()) {
-    endpoint_.send_message(witnesses[target.witness_relay_count++ % witnesses.size()], request, now);
+void CommandDispatcher::apply_orders(const ZoneConfig& zone, ProvenDecision& content) const {
+  const OrderTable& table = orders_.get_table();
+  content.is_shadow = table.is_shadow_mode();
+  content.blocked_mask.reset();
+  for (std::size_t index = 0; index < zone.breakers.size(); ++index) {
+    if (table.is_blocked(zone.id, zone.breakers[index].terminal)) {
+      content.mark_blocked(index);
+    }
   }
+}
+
+bool CommandDispatcher::may_relay(ByteSpan datagram, NodeId substation) {
+  const OrderTable& table = orders_.get_table();
+  const bool knows_orders = orders_.knows_orders_of(substation);
+  if (knows_orders && !table.has_inhibition()) {
+    return true;
+  }
+  for (MessageReader reader(datagram); reader.read_message(relayed_message_);) {
+    const ProvenDecision* content = find_decision(relayed_message_);
+    if (content == nullptr) {
+      continue;
+    }
+    const auto zone = std::ranges::find(config_.zones, content->decision.window.zone, &ZoneConfig::id);
+    const auto is_forbidden = [&](const ZoneTerminal& breaker) {
+      return breaker.substation == substation && content->commands_breaker(breaker.terminal) &&
+             (table.is_shadow_mode() || table.is_blocked(zone->id, breaker.terminal));
+    };
+    if (!knows_orders || zone == config_.zones.end() || std::ranges::any_of(zone->breakers, is_forbidden)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void CommandDispatcher::forward_evidence(OpenDecision& decision, Timestamp now) {

@@ -3,8 +3,7 @@
 #include <vector>
 
 #include "decision/decision_engine.hpp"
-#include "master/substation_links.hpp"
-#include "wire/endpoint.hpp"
+#include "master/order_replicator.hpp"
 
 namespace wabp {
 
@@ -12,12 +11,15 @@ namespace wabp {
 class CommandDispatcher {
  public:
   CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
-                    const SubstationLinks& links, const DecisionEngine& engine, LogService& log);
+                    const SubstationLinks& links, const DecisionEngine& engine, const OrderReplicator& orders,
+                    DetourSender& detours, LogService& log);
 
   void dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp evidence_at,
                          Timestamp now);
   /// Returns true if the acknowledgement told something new about an open decision.
   bool on_acknowledgement(const Acknowledgement& acknowledgement);
+  /// Returns false if the peer's `datagram` commands a breaker that this master would not command.
+  bool may_relay(ByteSpan datagram, NodeId substation);
   void on_timer(Timestamp now, Timestamp drained_until);
   /// Closes every open decision, because its times are no longer valid.
   void on_clock_fault();
@@ -62,7 +64,7 @@ class CommandDispatcher {
     }
 
     const ZoneConfig* zone;
-    /// Its epoch and remote records are set for each transmission.
+    /// Its epoch, remote records and orders are set for each transmission.
     ProvenDecision content;
     StaticVector<Target, kMaxZoneSubstations> targets;
     Timestamp close_at;
@@ -82,7 +84,8 @@ class CommandDispatcher {
   Duration get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const;
   /// Sends to the targets that are due. Returns the time after the last direct send.
   Timestamp transmit_decision(OpenDecision& decision, const Role& role, Timestamp now);
-  void request_relay(const RelayRequest& request, Target& target, Timestamp now);
+  /// Marks in `content` the breakers that the orders in force keep from tripping.
+  void apply_orders(const ZoneConfig& zone, ProvenDecision& content) const;
   void forward_evidence(OpenDecision& decision, Timestamp now);
   /// Logs an unconfirmed outcome only if `is_window_closed`, because that entry starts the check of the targets' logs.
   void close_decision(std::size_t index, bool is_window_closed);
@@ -93,6 +96,8 @@ class CommandDispatcher {
   MasterAuthority& authority_;
   const SubstationLinks& links_;
   const DecisionEngine& engine_;
+  const OrderReplicator& orders_;
+  DetourSender& detours_;
   LogService& log_;
   /// In the order of MasterConfig::zones.
   std::vector<ConfigHash> zone_hashes_;
@@ -102,6 +107,7 @@ class CommandDispatcher {
   Timestamp mixed_rules_until_;
   bool has_backlog_ = false;
   OutcomeCounters counters_;
+  Message relayed_message_;
 };
 
 }  // namespace wabp

@@ -21,12 +21,13 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       load_shedder_(config.area.timing),
       clock_monitor_(config.area, config.area.substations.size() + config.area.tie_substations.size(), start),
       authority_(config.area, config.id, endpoint_, start.time),
-      orders_(config.area, config.zones, log),
-      links_(config, endpoint_, clock_monitor_, orders_),
+      detours_(peer_, endpoint_, authority_),
+      links_(config, endpoint_, clock_monitor_),
+      orders_(config, links_, endpoint_, detours_, log, start.time),
       refusals_(config, links_, endpoint_, log, start),
       engine_(config, start.time, *this, refusals_),
       trace_recorder_(engine_, log),
-      dispatcher_(config, endpoint_, authority_, links_, engine_, log),
+      dispatcher_(config, endpoint_, authority_, links_, engine_, orders_, detours_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       cache_warmer_(config.area.timing, refusals_, authority_),
       started_at_(start.time),
@@ -77,6 +78,9 @@ bool Master::on_common_message(const Envelope& envelope, const T& message) {
   } else if constexpr (AlternativeOf<T, ReplicationMessage>) {
     log_.on_message(envelope.sender, message);
     return true;
+  } else if constexpr (std::is_same_v<T, OrderSync>) {
+    orders_.on_message(envelope.sender, message, now_);
+    return true;
   }
   return false;
 }
@@ -95,11 +99,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
     links_.on_heartbeat(link_index, heartbeat, envelope);
     clock_monitor_.on_peer_report(link_index, heartbeat.inbound_delay);
-    order_dispatcher_.on_heartbeat(envelope.sender, link_index, heartbeat, now_);
-    return true;
-  };
-  const auto on_order_update = [&](const OrderUpdate& update) {
-    orders_.submit_order(update.signed_order);
+    order_dispatcher_.on_heartbeat(envelope.sender, link_index, now_);
     return true;
   };
   const auto on_test_result = [&](const TripTestResult& result) {
@@ -107,7 +107,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
     return true;
   };
   endpoint_.dispatch_messages(
-      datagram, Overloaded{on_frame, on_heartbeat, on_order_update, on_test_result,
+      datagram, Overloaded{on_frame, on_heartbeat, on_test_result,
                            [&](const Acknowledgement& message) { return on_acknowledgement(envelope, message); },
                            [&](const auto& message) { return on_common_message(envelope, message); }});
   if (reported_epoch) {
@@ -149,7 +149,9 @@ bool Master::on_relay_request(const RelayRequest& request) {
   if (!header || header->sender != peer_ || !links_.find_index(header->receiver)) {
     return false;
   }
-  transport_.send_datagram(header->receiver, as_span(request.datagram), TrafficClass::urgent);
+  if (dispatcher_.may_relay(as_span(request.datagram), header->receiver)) {
+    transport_.send_datagram(header->receiver, as_span(request.datagram), TrafficClass::urgent);
+  }
   return true;
 }
 
@@ -170,12 +172,14 @@ void Master::on_refusal(const Refusal& refusal) {
 void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
   load_shedder_.on_timer(clock, drained_until);
-  authority_.on_timer(now_, clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog);
+  authority_.on_timer(now_,
+                      clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
   dispatcher_.on_timer(now_, drained_until);
   process_refusals(drained_until);
   send_heartbeats();
   trace_recorder_.on_timer(drained_until);
   process_log();
+  orders_.on_timer(now_);
   cache_warmer_.on_timer(clock, drained_until);
 }
 

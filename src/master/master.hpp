@@ -57,8 +57,9 @@ class Master final : public Node, private DecisionListener {
   LoadShedder load_shedder_;
   ClockMonitor clock_monitor_;
   MasterAuthority authority_;
-  OrderTable orders_;
+  DetourSender detours_;
   SubstationLinks links_;
+  OrderReplicator orders_;
   RefusalCoordinator refusals_;
   DecisionEngine engine_;
   TraceRecorder trace_recorder_;

@@ -20,8 +20,10 @@ struct SubstationLinkStatus {
   AlarmSet alarms;
   CoreReport cores;
   std::optional<Duration> path_delay;
-  /// The substation has applied every block and shadow order that concerns it.
+  /// The substation holds the same blocks and shadow orders as the master.
   bool has_current_orders = false;
+  /// It or the master has yet to recover them, so the master cannot have its breakers tripped.
+  bool are_orders_unknown = false;
   /// Its answer to the latest trip test.
   std::optional<TripTestResult> trip_test;
 };
@@ -36,6 +38,19 @@ struct OutcomeCounters {
   /// From this master's last required frame to the last execution, for each decision that was on time.
   std::array<std::uint64_t, kLatencyBucketBounds.size() + 1> latency_counts{};
   Duration latency_sum{};
+};
+
+/// The confirmation of a block or shadow order that an operator gave to this master.
+struct OrderProgress {
+  /// See get_order_id(). 0 in an unused element.
+  std::uint64_t order_id = 0;
+  /// A later order on its setting replaced it before it was confirmed.
+  bool is_superseded = false;
+  /// The area's substations that have the order on disk, counted until there are enough.
+  std::size_t copy_count = 0;
+  std::size_t required_copy_count = 0;
+  /// The concerned substations that have not been seen to hold it since there were enough copies.
+  std::vector<NodeId> unconfirmed_substations;
 };
 
 struct MasterStatus {
@@ -54,6 +69,7 @@ struct MasterStatus {
   std::vector<std::optional<ZoneImpairment>> zones;
   /// The `block` and `shadow_on` orders in force.
   std::vector<OperatorOrder> active_orders;
+  std::vector<OrderProgress> recent_orders;
 };
 
 }  // namespace wabp

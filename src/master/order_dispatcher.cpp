@@ -4,7 +4,7 @@
 
 namespace wabp {
 
-OrderDispatcher::OrderDispatcher(const MasterConfig& config, OrderTable& orders, const SubstationLinks& links,
+OrderDispatcher::OrderDispatcher(const MasterConfig& config, OrderReplicator& orders, const SubstationLinks& links,
                                  MasterAuthority& authority, MessageSender& sender, LogService& log,
                                  Timestamp started_at)
     : config_(config),
@@ -13,7 +13,7 @@ OrderDispatcher::OrderDispatcher(const MasterConfig& config, OrderTable& orders,
       authority_(authority),
       sender_(sender),
       log_(log),
-      link_states_(links.get_link_count()),
+      test_results_(links.get_link_count()),
       last_action_issued_at_(started_at) {}
 
 OrderResult OrderDispatcher::submit_order(const SignedOrder& signed_order, Timestamp now) {
@@ -24,7 +24,7 @@ OrderResult OrderDispatcher::submit_order(const SignedOrder& signed_order, Times
   if (std::chrono::abs(now - order.issued_at) > kOrderLifetime) {
     return OrderResult::expired;
   }
-  if (!orders_.concerns_substation(order, std::nullopt)) {
+  if (!concerns_substation(order, config_.zones, std::nullopt)) {
     return OrderResult::unknown_target;
   }
   if (order.action == OrderAction::handover || order.action == OrderAction::trip_test) {
@@ -41,9 +41,7 @@ OrderResult OrderDispatcher::run_action(const SignedOrder& signed_order, Timesta
   last_action_issued_at_ = order.issued_at;
   if (order.action == OrderAction::trip_test) {
     trip_test_ = signed_order;
-    for (LinkState& state : link_states_) {
-      state.test_result.reset();
-    }
+    std::ranges::fill(test_results_, std::nullopt);
   } else if (order.target != to_underlying(config_.id) || !authority_.get_held_epoch(now)) {
     return OrderResult::not_holder;
   } else if (!authority_.request_handover(now)) {
@@ -53,17 +51,11 @@ OrderResult OrderDispatcher::run_action(const SignedOrder& signed_order, Timesta
   return OrderResult::accepted;
 }
 
-void OrderDispatcher::on_heartbeat(NodeId substation, std::size_t link_index, const SubstationHeartbeat& heartbeat,
-                                   Timestamp now) {
-  LinkState& state = link_states_[link_index];
-  state.order_digest = heartbeat.order_digest;
-  if (state.order_digest != orders_.get_digest(substation)) {
-    orders_.send_orders(substation, substation, state.order_cursor, sender_, now);
-  }
+void OrderDispatcher::on_heartbeat(NodeId substation, std::size_t link_index, Timestamp now) {
   if (trip_test_ && now > trip_test_->order.issued_at + kOrderLifetime) {
     trip_test_.reset();
   }
-  if (trip_test_ && !state.test_result && orders_.concerns_substation(trip_test_->order, substation)) {
+  if (trip_test_ && !test_results_[link_index] && concerns_substation(trip_test_->order, config_.zones, substation)) {
     const TripTest test{.signed_order = *trip_test_,
                         .zone_digest = links_.get_zone_digest(link_index),
                         .epoch = authority_.get_held_epoch(now).value_or(Epoch{}),
@@ -73,7 +65,7 @@ void OrderDispatcher::on_heartbeat(NodeId substation, std::size_t link_index, co
 }
 
 void OrderDispatcher::on_test_result(NodeId substation, std::size_t link_index, const TripTestResult& result) {
-  std::optional<TripTestResult>& stored_result = link_states_[link_index].test_result;
+  std::optional<TripTestResult>& stored_result = test_results_[link_index];
   if (trip_test_ && result.order_issued_at == trip_test_->order.issued_at && !stored_result) {
     stored_result = result;
     log_.append_entry(TripTestEntry{config_.id, substation, result.order_issued_at, result.verdict, result.latency});
@@ -81,12 +73,9 @@ void OrderDispatcher::on_test_result(NodeId substation, std::size_t link_index, 
 }
 
 void OrderDispatcher::add_status(MasterStatus& status) const {
-  orders_.raise_alarms(status.alarms);
-  orders_.fill_active_orders(status.active_orders);
-  for (std::size_t index = 0; index < link_states_.size(); ++index) {
-    SubstationLinkStatus& link = status.substations[index];
-    link.has_current_orders = link_states_[index].order_digest == orders_.get_digest(link.substation);
-    link.trip_test = link_states_[index].test_result;
+  orders_.add_status(status);
+  for (std::size_t index = 0; index < test_results_.size(); ++index) {
+    status.substations[index].trip_test = test_results_[index];
   }
 }
 

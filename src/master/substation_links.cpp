@@ -19,9 +19,8 @@ constexpr int kNoticeCount = 1s / kHeartbeatInterval;
 
 }  // namespace
 
-SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor,
-                                 const OrderTable& orders)
-    : timing_(config.area.timing), sender_(sender), clock_monitor_(clock_monitor), orders_(orders) {
+SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor)
+    : timing_(config.area.timing), sender_(sender), clock_monitor_(clock_monitor) {
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
     for (const NodeId substation : *substations) {
       indices_.emplace(substation, links_.size());
@@ -132,7 +131,6 @@ void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, const CoverageN
     // A substation must not wait for the report of a master that its frames do not reach.
     heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);
     heartbeat.reported_until = std::min(link.last_tick, coverage.until);
-    heartbeat.order_digest = orders_.get_digest(link.substation);
     heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);
     sender_.send_message(link.substation, heartbeat, now);
     if (heartbeat.is_clock_good && link.alarms.contains(Alarm::clock_fault)) {

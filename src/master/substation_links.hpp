@@ -4,7 +4,6 @@
 #include <set>
 #include <vector>
 
-#include "control/order_table.hpp"
 #include "master/master_status.hpp"
 #include "timing/clock_monitor.hpp"
 
@@ -13,8 +12,7 @@ namespace wabp {
 /// Tracks what a master hears from each substation, and sends each its heartbeat.
 class SubstationLinks {
  public:
-  SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor,
-                  const OrderTable& orders);
+  SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor);
 
   std::size_t get_link_count() const { return links_.size(); }
   std::uint64_t get_zone_digest(std::size_t index) const { return links_[index].zone_digest; }
@@ -84,7 +82,6 @@ class SubstationLinks {
   const TimingSettings& timing_;
   MessageSender& sender_;
   const ClockMonitor& clock_monitor_;
-  const OrderTable& orders_;
   boost::unordered_flat_map<NodeId, std::size_t> indices_;
   std::vector<Link> links_;
   std::size_t next_index_ = 0;

@@ -31,6 +31,18 @@ struct Acceptance {
 
   bool is_audited() const { return entry_count && status.at("synced_entries") >= *entry_count; }
 
+  /// Returns null if the status does not list the order, as after a restart of the master.
+  OrderedJson find_progress(const SignedOrder& signed_order) const {
+    if (!status.is_null()) {
+      for (const OrderedJson& progress : status.value("recent_orders", OrderedJson::array())) {
+        if (progress.at("id") == std::to_string(get_order_id(signed_order))) {
+          return progress;
+        }
+      }
+    }
+    return nullptr;
+  }
+
   /// Returns null if the status does not list the substation.
   OrderedJson get_substation_value(const std::string& substation, const char* key) const {
     if (!status.is_null()) {
@@ -58,18 +70,36 @@ std::set<std::string> find_concerned_substations(const AreaCatalog& catalog, con
   return substations;
 }
 
-OrderReport check_setting(const Acceptances& acceptances, std::set<std::string> substations) {
+/// Each master confirms the substations that it has seen to hold the order after a write quorum had stored it.
+OrderReport check_setting(const Acceptances& acceptances, std::set<std::string> substations,
+                          const SignedOrder& signed_order) {
   const std::size_t concerned_count = substations.size();
+  OrderedJson best = {{"superseded", false}, {"copy_count", 0}, {"required_copy_count", 0}};
   for (const Acceptance& acceptance : acceptances) {
-    std::erase_if(substations, [&](const std::string& name) {
-      return acceptance.get_substation_value(name, "has_current_orders") == OrderedJson(true);
-    });
+    const OrderedJson progress = acceptance.find_progress(signed_order);
+    if (progress.is_null()) {
+      continue;
+    }
+    const std::set<std::string> unconfirmed = progress.at("unconfirmed_substations");
+    std::erase_if(substations, [&](const std::string& name) { return !unconfirmed.contains(name); });
+    for (const auto& [key, value] : best.items()) {
+      value = std::max(value, progress.at(key));
+    }
   }
   if (substations.empty()) {
-    return {true, fmt::format("Applied at every concerned substation ({}).\n", concerned_count)};
+    return {true, fmt::format("Stored at {} substations, and applied at every concerned substation ({}).\n",
+                              best["copy_count"].dump(), concerned_count)};
   }
+  if (best["superseded"]) {
+    return {false, "NOT confirmed: a later order on the same setting has replaced it.\n"};
+  }
+  const std::string cause = best["copy_count"] < best["required_copy_count"]
+                                ? fmt::format(": {} of the required {} substations have stored it",
+                                              best["copy_count"].dump(), best["required_copy_count"].dump())
+                                : "";
   return {false,
-          fmt::format("NOT confirmed by {}. The masters keep sending the order.\n", fmt::join(substations, ", "))};
+          fmt::format("NOT confirmed by {}{}. The masters that accepted the order obey it and keep sending it.\n",
+                      fmt::join(substations, ", "), cause)};
 }
 
 /// Another order may keep inhibiting the target of one that was lifted.
@@ -110,24 +140,40 @@ OrderReport check_handover(const OrderedJson& area, const std::string& former_ho
               : fmt::format("{} holds epoch {}.\n", area["holder"].get<std::string>(), area["epoch"].dump())};
 }
 
-OrderReport check_effect(const MasterClients& masters, const Acceptances& acceptances, const OperatorOrder& order) {
+OrderReport check_effect(const MasterClients& masters, const Acceptances& acceptances,
+                         const SignedOrder& signed_order) {
+  const OperatorOrder& order = signed_order.order;
   const MasterClient& master = *acceptances.front().master;
   if (order.action == OrderAction::handover) {
     return check_handover(fetch_area(masters, order.area), master.get_name());
   }
   const auto substations = find_concerned_substations(master.get_catalog(), order);
   return order.action == OrderAction::trip_test ? check_trip_test(acceptances, substations, order)
-                                                : check_setting(acceptances, substations);
+                                                : check_setting(acceptances, substations, signed_order);
 }
 
-OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptances, const OperatorOrder& order,
-                            Duration timeout) {
+OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptances, const SignedOrder& signed_order,
+                            Duration timeout, const OrderObserver& observer) {
+  const OperatorOrder& order = signed_order.order;
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   OrderReport report;
   do {
     std::this_thread::sleep_for(kStatusPollInterval);
-    std::ranges::for_each(acceptances, &Acceptance::refresh_status);
-    report = check_effect(masters, acceptances, order);
+    for (Acceptance& acceptance : acceptances) {
+      const bool was_audited = acceptance.is_audited();
+      acceptance.refresh_status();
+      // A master that has restarted counts its entries anew, and no longer lists the order.
+      if (!was_audited && acceptance.is_audited() && !acceptance.find_progress(signed_order).is_null()) {
+        observer.on_logged(acceptance.master->get_catalog().get_master().id);
+      }
+    }
+    // The confirmation of a setting is final, whatever a master forgets afterwards.
+    if (!report.is_confirmed || order.action == OrderAction::handover) {
+      report = check_effect(masters, acceptances, signed_order);
+      if (report.is_confirmed) {
+        observer.on_confirmed();
+      }
+    }
   } while (!(report.is_confirmed && std::ranges::all_of(acceptances, &Acceptance::is_audited)) &&
            std::chrono::steady_clock::now() < deadline);
   for (const Acceptance& acceptance : acceptances) {
@@ -157,15 +203,19 @@ std::vector<const MasterClient*> select_recipients(const MasterClients& masters,
 
 }  // namespace
 
-OrderReport execute_order(const MasterClients& masters, OperatorOrder order, const OperatorKey& key, Duration timeout) {
+OrderReport execute_order(const MasterClients& masters, OperatorOrder order, const OperatorKey& key, Duration timeout,
+                          const OrderObserver& observer) {
   const std::vector<const MasterClient*> recipients = select_recipients(masters, order);
-  order.issued_at = std::chrono::system_clock::now();
+  if (order.issued_at == Timestamp{}) {
+    order.issued_at = std::chrono::system_clock::now();
+  }
   const SignedOrder signed_order = sign_order(order, key);
   std::string text = recipients.empty() ? "None of the given masters is known to hold authority.\n" : "";
   Acceptances acceptances;
   for (const MasterClient* master : recipients) {
     try {
       acceptances.push_back({master, master->post_order(signed_order).at("time")});
+      observer.on_accepted(master->get_catalog().get_master().id);
       text += fmt::format("{}: accepted\n", master->get_name());
     } catch (const std::runtime_error& error) {
       text += fmt::format("{}: {}\n", master->get_name(), error.what());
@@ -174,7 +224,7 @@ OrderReport execute_order(const MasterClients& masters, OperatorOrder order, con
   if (acceptances.empty()) {
     return {false, text};
   }
-  const OrderReport effect = wait_for_effect(masters, acceptances, order, timeout);
+  const OrderReport effect = wait_for_effect(masters, acceptances, signed_order, timeout, observer);
   const bool has_untested_master = order.action == OrderAction::trip_test && acceptances.size() < recipients.size();
   return {effect.is_confirmed && !has_untested_master, text + effect.text};
 }

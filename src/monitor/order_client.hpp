@@ -11,8 +11,18 @@ struct OrderReport {
   std::string text;
 };
 
-/// Dates and signs `order`, submits it to the masters of its area, and waits up to `timeout` for its effect: every
-/// concerned substation has applied it or passed the trip test, or the other master holds authority.
-OrderReport execute_order(const MasterClients& masters, OperatorOrder order, const OperatorKey& key, Duration timeout);
+/// Learns each step of an order as soon as the client sees it.
+struct OrderObserver {
+  std::function<void(NodeId master)> on_accepted = [](NodeId) {};
+  /// The master has synced the order to its log.
+  std::function<void(NodeId master)> on_logged = [](NodeId) {};
+  std::function<void()> on_confirmed = [] {};
+};
+
+/// Signs `order`, submits it to the masters of its area, and waits up to `timeout` for its effect: a write quorum has
+/// stored it and every concerned substation has applied it, every path has passed the trip test, or the other master
+/// holds authority. An order without `issued_at` gets the present time.
+OrderReport execute_order(const MasterClients& masters, OperatorOrder order, const OperatorKey& key, Duration timeout,
+                          const OrderObserver& observer = {});
 
 }  // namespace wabp

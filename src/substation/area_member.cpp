@@ -8,7 +8,7 @@ AreaMember::AreaMember(StationServices& station, std::size_t area_index, Timesta
       area_(station.config.areas[area_index]),
       zones_(make_local_zones(station.config, area_.id)),
       authority_(area_, station.config.id, station.authenticator, station.endpoint, started_at),
-      order_receiver_(station, area_, zones_),
+      order_receiver_(station, area_, zones_, started_at),
       executor_(station, area_, zones_, authority_, order_receiver_, started_at),
       refusal_reporter_(station, area_, zones_, executor_, started_at),
       frame_sender_(station, area_, zones_) {}
@@ -26,11 +26,10 @@ void AreaMember::on_master_message(const Envelope& envelope, const MasterHeartbe
                                         heartbeat.is_clock_good ? heartbeat.inbound_delay : std::nullopt);
   frame_sender_.extend_streaming(std::min(heartbeat.stream_until, to_tick(now + area_.timing.stream_hold)));
   refusal_reporter_.on_heartbeat(envelope, heartbeat);
-  order_receiver_.on_heartbeat(envelope.sender, heartbeat, now);
 }
 
-void AreaMember::on_master_message(const Envelope& /*envelope*/, const OrderUpdate& update, Timestamp /*now*/) {
-  order_receiver_.get_orders().submit_order(update.signed_order);
+void AreaMember::on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now) {
+  order_receiver_.on_message(envelope.sender, message, now);
 }
 
 void AreaMember::on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now) {
@@ -66,6 +65,7 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
   authority_.on_timer(now, drained_until, station_.clock_monitor.is_good());
   executor_.process_staged_decisions(now);
   refusal_reporter_.on_timer(now, drained_until);
+  order_receiver_.on_timer(now);
 }
 
 void AreaMember::on_clock_fault(Timestamp now) {
@@ -78,7 +78,6 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal(now));
   const SubstationHeartbeat heartbeat{.alarms = alarms,
                                       .zone_digests = compute_zone_digests(zones_),
-                                      .order_digest = order_receiver_.get_orders().get_digest(station_.config.id),
                                       .cores = station_.core_reporter.make_report(area_index_, station_.monitor)};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
@@ -89,7 +88,7 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
 }
 
 void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) const {
-  snapshot.areas.push_back({area_.id, executor_.get_current_epoch(), order_receiver_.has_caught_up()});
+  snapshot.areas.push_back({area_.id, executor_.get_current_epoch(), order_receiver_.has_recovered()});
   order_receiver_.get_orders().append_orders(snapshot.orders);
 }
 
@@ -97,13 +96,13 @@ void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp 
   heartbeat_expected_by_ = now + 5 * kHeartbeatInterval;
   refusal_reporter_.close_restart_gap();
   for (const SignedOrder& order : snapshot.orders) {
-    replay_order(order);
+    order_receiver_.get_orders().restore_order(order, false);
   }
   for (const SubstationSnapshot::AreaState& state : snapshot.areas) {
     if (state.area == area_.id) {
       authority_.adopt_epoch(state.epoch);
       executor_.resume_execution(state.epoch);
-      order_receiver_.set_caught_up(state.has_all_orders);
+      order_receiver_.set_recovered(state.has_all_orders);
     }
   }
 }
@@ -111,6 +110,7 @@ void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp 
 void AreaMember::add_status(SubstationStatus& status) const {
   executor_.add_status(status);
   order_receiver_.get_orders().raise_alarms(status.alarms);
+  status.alarms.raise_if(Alarm::orders_unknown, !order_receiver_.has_recovered());
   if (area_index_ == 0) {
     status.alarms.raise_if(Alarm::no_holder,
                            status.time >= heartbeat_expected_by_ && refusal_reporter_.is_holder_silent(status.time));

@@ -21,9 +21,9 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const Command& command, Timestamp now);
   void on_master_message(const Envelope& envelope, const StagedDecision& staged, Timestamp now);
   void on_master_message(const Envelope& envelope, const MasterHeartbeat& heartbeat, Timestamp now);
-  void on_master_message(const Envelope& envelope, const OrderUpdate& update, Timestamp now);
+  void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
-  void replay_order(const SignedOrder& signed_order) { order_receiver_.get_orders().replay_order(signed_order); }
+  void replay_order(const SignedOrder& signed_order) { order_receiver_.get_orders().restore_order(signed_order, true); }
   void on_master_message(const Envelope& envelope, const OutageNotice& outage, Timestamp now);
   void on_master_message(const Envelope& envelope, const RestartNotice& notice, Timestamp now);
   void on_master_message(const Envelope& envelope, const CoverageNotice& notice, Timestamp now);

@@ -129,15 +129,19 @@ Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timesta
       verdict != Verdict::executed) {
     return verdict;
   }
-  const Verdict verdict = trip_breakers(*zone.config, window, now);
+  if (!order_receiver_.has_recovered()) {
+    return Verdict::orders_unknown;
+  }
+  const Verdict verdict = trip_breakers(*zone.config, content, now);
   ExecutionHistory& history = executions_[*zone_index];
   std::shift_right(history.begin(), history.end(), 1);
   history.front() = {window, {station_.config.id, verdict, content.epoch, now}};
   return verdict;
 }
 
-Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const Window& window, Timestamp now) {
-  if (order_receiver_.get_orders().is_shadow_mode()) {
+Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecision& content, Timestamp now) {
+  const OrderTable& orders = order_receiver_.get_orders();
+  if (content.is_shadow || orders.is_shadow_mode()) {
     return Verdict::shadow;
   }
   bool has_blocked = false;
@@ -146,12 +150,12 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const Window& win
     if (breaker.substation != station_.config.id) {
       continue;
     }
-    if (order_receiver_.is_blocked(zone.id, breaker.terminal)) {
+    if (!content.commands_breaker(breaker.terminal) || orders.is_blocked(zone.id, breaker.terminal)) {
       has_blocked = true;
     } else {
       has_tripped = true;
       station_.breaker_driver.trip_breaker(breaker.terminal, now);
-      station_.monitor.on_trip(breaker.terminal, window, now);
+      station_.monitor.on_trip(breaker.terminal, content.decision.window, now);
     }
   }
   if (!has_blocked) {

@@ -3,32 +3,40 @@
 #include "control/order_signature.hpp"
 
 namespace wabp {
-namespace {
 
-/// Ends the catch-up if the local log is unreadable or the digests cannot become equal, so that protection resumes.
-constexpr int kMaxCatchUpHeartbeats = 40;
+OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                             Timestamp started_at)
+    : station_(station),
+      area_(area),
+      zones_(zones),
+      replica_(area, station.log, started_at),
+      links_{OrderLink(replica_, area.masters[0], station.endpoint),
+             OrderLink(replica_, area.masters[1], station.endpoint)} {}
 
-}  // namespace
-
-OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones)
-    : station_(station), area_(area), zones_(zones), orders_(area, station.config.zones, station.log) {}
-
-void OrderReceiver::on_heartbeat(NodeId master, const MasterHeartbeat& heartbeat, Timestamp now) {
-  const NodeId self = station_.config.id;
-  const bool is_current = heartbeat.order_digest == orders_.get_digest(self);
-  if (!is_current) {
-    orders_.send_orders(self, master, order_cursors_[get_master_index(area_, master)], station_.endpoint, now);
-  }
-  // A master verifies its clock through the same heartbeats by which it learns the orders.
-  if (!has_caught_up_ && heartbeat.is_clock_good) {
-    const LogStatus log = station_.log.get_status();
-    const bool is_log_read = log.is_replay_complete || log.is_disk_failed || log.is_disk_stalled;
-    has_caught_up_ = (is_current && is_log_read) || ++heartbeat_count_ >= kMaxCatchUpHeartbeats;
-  }
+void OrderReceiver::on_message(NodeId master, const OrderSync& message, Timestamp now) {
+  OrderLink& link = links_[get_master_index(area_, master)];
+  link.on_message(message);
+  update_recovery();
+  link.answer_message(message, true, now);
 }
 
-bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
-  return !has_caught_up_ || orders_.is_blocked(zone, breaker);
+void OrderReceiver::update_recovery() {
+  replica_.has_recovered |= replica_.has_awaited_log && std::ranges::any_of(links_, [](const OrderLink& link) {
+                              return link.get_state().has_read_quorum && link.has_merged_state();
+                            });
+}
+
+void OrderReceiver::on_timer(Timestamp now) {
+  replica_.on_timer(now);
+  update_recovery();
+  for (OrderLink& link : links_) {
+    if (replica_.has_recovered && link.has_merged_state() &&
+        link.get_state().receiver.merged_version >= replica_.table.get_version()) {
+      link.reset_backoff();
+    } else if (link.is_request_due(!replica_.has_recovered, now)) {
+      link.send_request(true, now);
+    }
+  }
 }
 
 std::optional<Verdict> OrderReceiver::find_test_error(const TripTest& test, Duration latency, Timestamp now) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/order_table.hpp"
+#include "control/order_link.hpp"
 #include "substation/local_zone.hpp"
 #include "substation/station_services.hpp"
 
@@ -9,31 +9,33 @@ namespace wabp {
 /// Keeps a substation's copy of one area's operator orders, and runs trip tests.
 class OrderReceiver {
  public:
-  OrderReceiver(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones);
+  OrderReceiver(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                Timestamp started_at);
+  OrderReceiver(const OrderReceiver&) = delete;
 
-  void on_heartbeat(NodeId master, const MasterHeartbeat& heartbeat, Timestamp now);
+  void on_message(NodeId master, const OrderSync& message, Timestamp now);
+  void on_timer(Timestamp now);
   /// `epoch_error` is the verdict on the test's epoch proof, if that failed.
   void on_trip_test(const Envelope& envelope, const TripTest& test, std::optional<Verdict> epoch_error, Timestamp now);
 
-  /// Every breaker counts as blocked from the start until the substation has learnt the orders in force.
-  bool is_blocked(ZoneId zone, TerminalId breaker) const;
-  bool has_caught_up() const { return has_caught_up_; }
-  void set_caught_up(bool value) { has_caught_up_ = value; }
-  OrderTable& get_orders() { return orders_; }
-  const OrderTable& get_orders() const { return orders_; }
+  /// False from the start until a master has read a quorum's orders on this process's behalf. No breaker trips before.
+  bool has_recovered() const { return replica_.has_recovered; }
+  /// For a process that replaces one that had recovered.
+  void set_recovered(bool value) { replica_.has_recovered = value; }
+  OrderTable& get_orders() { return replica_.table; }
+  const OrderTable& get_orders() const { return replica_.table; }
 
  private:
+  void update_recovery();
   std::optional<Verdict> find_test_error(const TripTest& test, Duration latency, Timestamp now) const;
   void test_breakers(const OperatorOrder& order, Timestamp now);
 
   StationServices& station_;
   const AreaConfig& area_;
   const std::vector<LocalZone>& zones_;
-  OrderTable orders_;
+  OrderReplica replica_;
   /// In the order of AreaConfig::masters.
-  std::array<std::size_t, 2> order_cursors_{};
-  int heartbeat_count_ = 0;
-  bool has_caught_up_ = false;
+  std::array<OrderLink, 2> links_;
 };
 
 }  // namespace wabp

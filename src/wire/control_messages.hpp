@@ -7,10 +7,53 @@ namespace wabp {
 
 // Type codes 96 to 127.
 
-/// Between a master and a substation whose order digests differ.
-struct OrderUpdate {
-  static constexpr std::uint8_t kTypeCode = 96;
+inline constexpr std::size_t kMaxPageOrders = 4;
+
+struct VersionedOrder {
+  /// The version of the sender's table that added the order.
+  std::uint32_t version = 0;
   SignedOrder signed_order;
+};
+
+/// The orders that the sender's table added next after `previous_version`, and still holds.
+struct OrderPage {
+  std::uint32_t previous_version = 0;
+  StaticVector<VersionedOrder, kMaxPageOrders> orders;
+};
+
+/// How far one node has come in the order table of another's process.
+struct OrderMergeProgress {
+  std::uint64_t process_id = 0;
+  /// The highest OrderSyncState::sequence that has arrived from that process.
+  std::uint64_t sequence = 0;
+  /// Every order up to these versions has been merged, and has been synced to disk.
+  std::uint32_t merged_version = 0;
+  std::uint32_t stored_version = 0;
+  /// The latest of them that failed verification, or 0.
+  std::uint32_t rejected_version = 0;
+};
+
+struct OrderSyncState {
+  std::uint64_t process_id = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t digest = 0;
+  std::uint32_t version = 0;
+  bool has_read_log = false;
+  bool has_recovered = false;
+  /// From a master: `version` includes a read quorum's orders from after the start of `receiver.process_id`.
+  bool has_read_quorum = false;
+  /// The sender's progress in the receiver's table.
+  OrderMergeProgress receiver;
+};
+
+/// Between a master and its peer or a substation, after a start and after a new order.
+struct OrderSync {
+  static constexpr std::uint8_t kTypeCode = 96;
+  OrderSyncState state;
+  bool expects_answer = false;
+  /// Asks for the pages after `state.receiver.merged_version`.
+  bool requests_orders = false;
+  OrderPage page;
 };
 
 /// From a master to a substation, on the path of a command.
@@ -32,6 +75,6 @@ struct TripTestResult {
   Duration latency{};
 };
 
-using ControlMessage = std::variant<OrderUpdate, TripTest, TripTestResult>;
+using ControlMessage = std::variant<OrderSync, TripTest, TripTestResult>;
 
 }  // namespace wabp

@@ -22,6 +22,14 @@ bool has_valid_size(ByteSpan datagram) {
 
 [[gnu::noinline]] void encode_message(Encoder& encoder, const Message& message) { encoder.write(message); }
 
+const ProvenDecision* find_decision(const Message& message) {
+  if (const auto* command = std::get_if<Command>(&message)) {
+    return &command->content;
+  }
+  const auto* staged = std::get_if<StagedDecision>(&message);
+  return staged != nullptr ? &staged->content : nullptr;
+}
+
 MessageReader::MessageReader(ByteSpan datagram)
     : decoder_(has_valid_size(datagram) ? datagram.subspan(kHeaderSize, datagram.size() - kHeaderSize - kMacSize)
                                         : ByteSpan{}) {}

@@ -28,6 +28,9 @@ std::optional<DatagramHeader> decode_header(ByteSpan datagram);
 
 void encode_message(Encoder& encoder, const Message& message);
 
+/// Returns the content of a Command or a StagedDecision, and otherwise nullptr.
+const ProvenDecision* find_decision(const Message& message);
+
 /// Replaces `message.records` with as many of `records` as fit one datagram, and returns the others.
 template <class RecordMessage>
 std::span<const TaggedRecord> fill_records(RecordMessage& message, std::span<const TaggedRecord> records) {

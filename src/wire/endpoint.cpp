@@ -8,7 +8,8 @@ namespace wabp {
 namespace {
 
 TrafficClass get_traffic_class(const Message& message) {
-  using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, Frame, MasterHeartbeat, SubstationHeartbeat>;
+  using BulkMessage =
+      boost::mp11::mp_push_back<ReplicationMessage, Frame, MasterHeartbeat, SubstationHeartbeat, OrderSync>;
   return std::visit(
       []<class T>(const T&) { return AlternativeOf<T, BulkMessage> ? TrafficClass::bulk : TrafficClass::urgent; },
       message);

@@ -41,6 +41,20 @@ struct ProvenDecision {
   Tick evidence_tick;
   /// The required records of other substations. The target takes its own records from its history.
   StaticVector<TaggedRecord, kMaxZoneSubstations - 1> remote_records;
+  /// The sender's orders. The target verifies and logs the decision, but is not commanded to trip any breaker in shadow
+  /// mode, nor one whose index in Decision::breakers is a bit of `blocked_mask`.
+  bool is_shadow = false;
+  std::optional<std::array<std::uint8_t, (kMaxZoneBreakers + 7) / 8>> blocked_mask;
+
+  void mark_blocked(std::size_t index) {
+    (blocked_mask ? *blocked_mask : blocked_mask.emplace())[index / 8] |= 1U << index % 8;
+  }
+  bool commands_breaker(TerminalId breaker) const {
+    const std::size_t index =
+        std::find(decision.breakers.begin(), decision.breakers.end(), breaker) - decision.breakers.begin();
+    return !is_shadow && index < decision.breakers.size() &&
+           !(blocked_mask && ((*blocked_mask)[index / 8] >> index % 8 & 1U) != 0);
+  }
 };
 
 /// From the holder. It is issued at the send time in the datagram's header.
@@ -87,8 +101,6 @@ struct MasterHeartbeat {
   /// lies inside it.
   Tick reported_from;
   Tick reported_until;
-  /// Digest of the operator orders that should be in force at the receiver.
-  std::uint64_t order_digest = 0;
   /// Recent minimum of receive time minus send time of the substation's datagrams.
   std::optional<Duration> inbound_delay;
 };
@@ -100,8 +112,6 @@ struct SubstationHeartbeat {
   /// Exclusive or of the hashes of the sender's zones in the receiver's area: with their settings, then with their
   /// alternate settings.
   std::array<std::uint64_t, 2> zone_digests{};
-  /// Digest of the operator orders that are in force at the sender.
-  std::uint64_t order_digest = 0;
   /// Recent minimum of receive time minus send time of the master's datagrams.
   std::optional<Duration> inbound_delay;
   CoreReport cores;

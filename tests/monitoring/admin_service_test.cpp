@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "admin/address_file.hpp"
+#include "control/order_table.hpp"
 #include "core/errors.hpp"
 #include "monitor/order_client.hpp"
 #include "monitor/order_targets.hpp"
@@ -184,19 +185,25 @@ TEST_F(AdminService, BlockNeedsAKnownKeyAndTheSubstationsConfirmation) {
   const OperatorKey key = generate_operator_key("ada");
   primary.master.area.operators = standby.master.area.operators = {make_operator_config(key)};
   const MasterClients clients = make_clients();
-  const OperatorOrder order = resolve_targets(clients, {.breaker = std::string("alder/") + kZoneName}).at(0);
+  OperatorOrder order = resolve_targets(clients, {.breaker = std::string("alder/") + kZoneName}).at(0);
+  order.issued_at = std::chrono::system_clock::now();
   EXPECT_EQ(order.target, 1);
   EXPECT_THROW(resolve_targets(clients, {.breaker = "alder/2"}), InputError);
   MasterStatus status = make_status(true);
+  status.substations[0].has_current_orders = true;
+  status.recent_orders = {{.order_id = get_order_id(sign_order(order, key)),
+                           .required_copy_count = 1,
+                           .unconfirmed_substations = {kSubstation}}};
   start_master(primary, status);
   EXPECT_THAT(execute_order(clients, order, generate_operator_key("ada"), 0s).text, HasSubstr("unknown_operator"));
   EXPECT_EQ(order_count, 0);
 
   const OrderReport report = execute_order(clients, order, key, 300ms);
   EXPECT_FALSE(report.is_confirmed);
-  EXPECT_THAT(report.text, HasSubstr("NOT confirmed by alder"));
+  EXPECT_THAT(report.text, HasSubstr("NOT confirmed by alder: 0 of the required 1 substations"));
 
-  status.substations[0].has_current_orders = true;
+  status.recent_orders[0].copy_count = 1;
+  status.recent_orders[0].unconfirmed_substations.clear();
   start_master(standby, status);
   EXPECT_TRUE(execute_order(clients, order, key, 60s).is_confirmed);
   EXPECT_EQ(order_count, 3);

@@ -5,14 +5,6 @@
 namespace wabp {
 namespace {
 
-const ProvenDecision* find_decision(const Message& message) {
-  if (const auto* command = std::get_if<Command>(&message)) {
-    return &command->content;
-  }
-  const auto* staged = std::get_if<StagedDecision>(&message);
-  return staged != nullptr ? &staged->content : nullptr;
-}
-
 bool is_awaited(const DecisionTrigger& trigger, const Window& window) {
   return window.stage == 1 && window.start >= trigger.earliest_window_start &&
          window.start <= trigger.latest_window_start.value_or(Tick::max());

@@ -1,0 +1,137 @@
+#include "control/order_link.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+
+void OrderReplica::on_timer(Timestamp now) {
+  if (!has_read_log) {
+    const LogStatus status = log.get_status();
+    has_read_log = status.is_replay_complete;
+    has_awaited_log |= has_read_log || status.is_disk_failed || status.is_disk_stalled;
+  }
+  table.on_timer(now);
+}
+
+bool OrderLink::on_message(const OrderSync& message) {
+  const bool is_new_process = message.state.process_id != remote_.process_id;
+  if (is_new_process) {
+    *this = OrderLink(*replica_, node_, *sender_);
+  }
+  unanswered_count_ = 0;
+  if (is_new_process || message.state.sequence > remote_.sequence) {
+    remote_ = message.state;
+    if (remote_.receiver.process_id != replica_->process_id) {
+      remote_.receiver = {};
+      remote_.has_read_quorum = false;
+    }
+    progress_.process_id = remote_.process_id;
+    progress_.sequence = remote_.sequence;
+  }
+  merge_page(message.page);
+  update_progress();
+  return is_new_process;
+}
+
+void OrderLink::merge_page(const OrderPage& page) {
+  for (const auto& [version, signed_order] : page.orders) {
+    if (!replica_->table.merge_order(signed_order)) {
+      progress_.rejected_version = std::max(progress_.rejected_version, version);
+    }
+  }
+  if (page.orders.empty()) {
+    return;
+  }
+  if (early_pages_.size() == early_pages_.capacity()) {
+    early_pages_.pop_back();
+  }
+  const std::pair versions(page.previous_version, page.orders.back().version);
+  early_pages_.insert(std::lower_bound(early_pages_.begin(), early_pages_.end(), versions), versions);
+  while (!early_pages_.empty() && early_pages_.front().first <= progress_.merged_version) {
+    progress_.merged_version = std::max(progress_.merged_version, early_pages_.front().second);
+    early_pages_.erase(early_pages_.begin());
+  }
+}
+
+void OrderLink::update_progress() {
+  if (remote_.digest == replica_->table.get_digest() && progress_.merged_version <= remote_.version) {
+    progress_.merged_version = remote_.version;
+    progress_.rejected_version = 0;
+  }
+  if (replica_->table.is_durable()) {
+    progress_.stored_version = progress_.merged_version;
+  }
+  if (has_merged_state() && remote_.has_recovered) {
+    recovered_sequence_ = remote_.receiver.sequence;
+  }
+  if (has_merged_state() && (remote_.has_recovered || remote_.has_read_log)) {
+    log_read_sequence_ = remote_.receiver.sequence;
+  }
+}
+
+bool OrderLink::is_synchronized() const {
+  return remote_.receiver.sequence > 0 && has_merged_state() &&
+         remote_.receiver.merged_version >= replica_->table.get_version();
+}
+
+bool OrderLink::is_request_due(bool is_urgent, Timestamp now) const {
+  return request_count_ == 0 || std::chrono::abs(now - last_request_at_) >=
+                                    kRetryInterval * (1 << std::min(request_count_ - 1, is_urgent ? 1 : 3));
+}
+
+OrderSync OrderLink::make_message(bool may_pull) const {
+  return {.state = {.process_id = replica_->process_id,
+                    .digest = replica_->table.get_digest(),
+                    .version = replica_->table.get_version(),
+                    .has_read_log = replica_->has_read_log,
+                    .has_recovered = replica_->has_recovered,
+                    .has_read_quorum = has_read_quorum_,
+                    .receiver = progress_},
+          .requests_orders = may_pull && !has_merged_state()};
+}
+
+void OrderLink::send_message(OrderSync& message, Timestamp now) {
+  message.state.sequence = ++replica_->sequence;
+  sender_->send_message(node_, message, now);
+  if (message.expects_answer || message.requests_orders) {
+    last_request_at_ = now;
+    request_count_ = std::max(request_count_, 1);
+  }
+}
+
+void OrderLink::send_request(bool may_pull, Timestamp now) {
+  constexpr int kMaxCount = 1000;
+  update_progress();
+  OrderSync message = make_message(may_pull);
+  message.expects_answer = true;
+  if (const OrderTable& table = replica_->table; remote_.digest != table.get_digest()) {
+    table.fill_page(std::max(remote_.receiver.merged_version, table.get_last_page_start()), message.page);
+  }
+  request_count_ = std::min(request_count_ + 1, kMaxCount);
+  unanswered_count_ = std::min(unanswered_count_ + 1, kMaxCount);
+  send_message(message, now);
+}
+
+void OrderLink::answer_message(const OrderSync& message, bool may_pull, Timestamp now) {
+  if (!message.expects_answer && !message.requests_orders) {
+    return;
+  }
+  const OrderTable& table = replica_->table;
+  OrderSync answer = make_message(false);
+  std::uint32_t sent_version = remote_.receiver.merged_version;
+  const bool sends_orders =
+      message.requests_orders && remote_.digest != table.get_digest() && sent_version < table.get_version();
+  for (std::size_t page_count = 1; sends_orders; ++page_count) {
+    table.fill_page(sent_version, answer.page);
+    sent_version = answer.page.orders.back().version;
+    if (sent_version == table.get_version() || page_count == kMaxBurstPages) {
+      break;
+    }
+    send_message(answer, now);
+  }
+  answer.expects_answer = sends_orders;
+  answer.requests_orders = may_pull && !has_merged_state();
+  send_message(answer, now);
+}
+
+}  // namespace wabp

@@ -1,0 +1,249 @@
+#include "master/order_replicator.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kTrackedOrderCount = 64;
+/// The links are scanned at this interval, and a scan sends few requests, which keeps the thread free for frames.
+constexpr Duration kScanInterval = 500us;
+constexpr int kMaxRequestsPerScan = 6;
+/// How long a recovery from logs alone waits for the substations beyond a majority.
+constexpr Duration kStragglerTimeout = 50ms;
+
+/// Returns whether a node's table holds the order that this table added at `version`, given how far it has come.
+bool includes_version(const OrderMergeProgress& progress, std::uint32_t reached_version, std::uint32_t version) {
+  return reached_version >= version && progress.rejected_version < version;
+}
+
+}  // namespace
+
+OrderReplicator::OrderReplicator(const MasterConfig& config, const SubstationLinks& links, Endpoint& endpoint,
+                                 DetourSender& detours, LogService& log, Timestamp started_at)
+    : config_(config),
+      indices_(links),
+      detours_(detours),
+      quorums_(config.area),
+      replica_(config.area, log, started_at),
+      sequences_(quorums_.substation_count),
+      tracked_orders_(kTrackedOrderCount) {
+  for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
+    for (const NodeId substation : *substations) {
+      links_.push_back({OrderLink(replica_, substation, endpoint)});
+    }
+  }
+  links_.push_back({OrderLink(replica_, get_peer_master(config.area, config.id), endpoint)});
+  for (TrackedOrder& tracked : tracked_orders_) {
+    tracked.progress.unconfirmed_substations.reserve(links_.size());
+  }
+}
+
+bool OrderReplicator::submit_order(const SignedOrder& signed_order) {
+  if (!replica_.table.merge_order(signed_order) || !replica_.table.find_version(signed_order)) {
+    return false;
+  }
+  if (std::ranges::count(tracked_orders_, signed_order, &TrackedOrder::signed_order) > 0) {
+    return true;
+  }
+  TrackedOrder& tracked = tracked_orders_[submitted_count_++ % kTrackedOrderCount];
+  tracked.signed_order = signed_order;
+  tracked.confirmation_round = 0;
+  OrderProgress& progress = tracked.progress;
+  progress.order_id = get_order_id(signed_order);
+  progress.is_superseded = false;
+  progress.copy_count = 0;
+  progress.required_copy_count = quorums_.write_count;
+  progress.unconfirmed_substations.clear();
+  for (const ZoneConfig& zone : config_.zones) {
+    for (const auto& [breaker, substation] : zone.breakers) {
+      if (covers_breaker(signed_order.order, zone.id, breaker) &&
+          std::ranges::count(progress.unconfirmed_substations, substation) == 0) {
+        progress.unconfirmed_substations.push_back(substation);
+      }
+    }
+  }
+  // The concerned substations are first in line, since they enforce the order against the peer too.
+  next_link_index_ = *indices_.find_index(progress.unconfirmed_substations.front());
+  has_news_ = true;
+  return true;
+}
+
+void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timestamp now) {
+  const std::optional<std::size_t> index = indices_.find_index(sender);
+  Link& link = index ? links_[*index] : links_.back();
+  if (link.exchange.on_message(message)) {
+    link.recovery_round = 0;
+    if (index && !message.state.has_recovered) {
+      link.recovery_round = latest_recovery_round_ = start_round();
+      links_.back().exchange.reset_backoff();
+    }
+  }
+  link.exchange.answer_message(message, acquire_pull(link, now), now);
+  has_news_ = true;
+}
+
+void OrderReplicator::on_timer(Timestamp now) {
+  replica_.on_timer(now);
+  if (std::chrono::abs(now - last_scan_at_) < kScanInterval) {
+    return;
+  }
+  last_scan_at_ = now;
+  if (announced_version_ != replica_.table.get_version()) {
+    announced_version_ = replica_.table.get_version();
+    reset_backoffs();
+    has_news_ = true;
+  }
+  if (std::exchange(has_news_, false)) {
+    for (Link& link : links_) {
+      link.exchange.update_progress();
+    }
+    for (TrackedOrder& tracked : tracked_orders_) {
+      update_confirmation(tracked);
+    }
+  }
+  if (completed_recovery_round_ < latest_recovery_round_ && replica_.has_awaited_log) {
+    update_recovery(now);
+  }
+  send_due_requests(now);
+}
+
+std::uint64_t OrderReplicator::find_answered_round(std::size_t count,
+                                                   std::uint64_t (OrderLink::*get_sequence)() const) {
+  std::ranges::transform(get_own_substations(), sequences_.begin(), get_sequence, &Link::exchange);
+  const auto last = sequences_.begin() + static_cast<std::ptrdiff_t>(count - 1);
+  std::ranges::nth_element(sequences_, last, std::greater());
+  return *last;
+}
+
+void OrderReplicator::update_recovery(Timestamp now) {
+  // Whichever master confirmed an order holds it for as long as it counts as recovered.
+  const std::uint64_t masters_round = replica_.has_recovered ? get_peer_link().get_recovered_sequence() : 0;
+  std::uint64_t round =
+      std::max({completed_recovery_round_, masters_round,
+                find_answered_round(quorums_.recovered_read_count, &OrderLink::get_recovered_sequence),
+                find_answered_round(quorums_.substation_count, &OrderLink::get_log_read_sequence)});
+  if (majority_answer_ && std::chrono::abs(now - majority_answer_->received_at) >= kStragglerTimeout) {
+    round = std::max(round, majority_answer_->round);
+  }
+  if (!majority_answer_ || majority_answer_->round <= round) {
+    const std::uint64_t majority_round =
+        find_answered_round(quorums_.log_read_count, &OrderLink::get_log_read_sequence);
+    majority_answer_ = majority_round > round ? std::optional(MajorityAnswer{majority_round, now}) : std::nullopt;
+  }
+  completed_recovery_round_ = round;
+  replica_.has_recovered = round > 0;
+  for (Link& link : links_) {
+    if (link.recovery_round != 0 && link.recovery_round <= round) {
+      link.recovery_round = 0;
+      link.exchange.confirm_read_quorum();
+      link.exchange.reset_backoff();
+    }
+  }
+}
+
+void OrderReplicator::update_confirmation(TrackedOrder& tracked) {
+  OrderProgress& progress = tracked.progress;
+  if (progress.unconfirmed_substations.empty() || progress.is_superseded) {
+    return;
+  }
+  const std::optional<std::uint32_t> version = replica_.table.find_version(tracked.signed_order);
+  if (!version) {
+    progress.is_superseded = true;
+    return;
+  }
+  if (tracked.confirmation_round == 0) {
+    progress.copy_count = std::ranges::count_if(get_own_substations(), [&](const Link& link) {
+      const OrderMergeProgress& merge = link.exchange.get_state().receiver;
+      return includes_version(merge, merge.stored_version, *version);
+    });
+    if (progress.copy_count >= progress.required_copy_count) {
+      tracked.confirmation_round = latest_confirmation_round_ = start_round();
+      reset_backoffs();
+    }
+    return;
+  }
+  // An earlier answer could be from a process whose successor recovered before the quorum had stored the order.
+  std::erase_if(progress.unconfirmed_substations, [&](NodeId substation) {
+    const OrderMergeProgress& merge = get_link(substation).get_state().receiver;
+    return merge.sequence >= tracked.confirmation_round && includes_version(merge, merge.merged_version, *version);
+  });
+}
+
+void OrderReplicator::reset_backoffs() {
+  for (Link& link : links_) {
+    link.exchange.reset_backoff();
+  }
+}
+
+bool OrderReplicator::is_awaited_for_recovery(const Link& link) const {
+  if (completed_recovery_round_ >= latest_recovery_round_ ||
+      link.exchange.get_log_read_sequence() >= latest_recovery_round_) {
+    return false;
+  }
+  const OrderLink& peer = get_peer_link();
+  const bool does_peer_suffice =
+      replica_.has_recovered && peer.get_state().has_recovered && peer.get_unanswered_count() <= 1;
+  return &link.exchange == &peer || !does_peer_suffice;
+}
+
+bool OrderReplicator::is_settled(const Link& link) const {
+  const OrderSyncState& state = link.exchange.get_state();
+  return link.exchange.is_synchronized() && state.has_recovered &&
+         state.receiver.stored_version >= replica_.table.get_version() &&
+         state.receiver.sequence >= latest_confirmation_round_;
+}
+
+bool OrderReplicator::acquire_pull(const Link& link, Timestamp now) {
+  if (link.exchange.has_merged_state() ||
+      (&link != pulling_link_ && std::chrono::abs(now - pulled_at_) < OrderLink::kRetryInterval)) {
+    return false;
+  }
+  pulling_link_ = &link;
+  pulled_at_ = now;
+  return true;
+}
+
+void OrderReplicator::send_due_requests(Timestamp now) {
+  int sent_count = 0;
+  for (std::size_t step = 0; step < links_.size() && sent_count < kMaxRequestsPerScan; ++step) {
+    Link& link = links_[next_link_index_];
+    next_link_index_ = (next_link_index_ + 1) % links_.size();
+    const bool is_urgent = is_awaited_for_recovery(link);
+    if ((!is_urgent && is_settled(link)) || !link.exchange.is_request_due(is_urgent, now)) {
+      continue;
+    }
+    const bool is_silent = link.exchange.get_unanswered_count() > 0;
+    link.exchange.send_request(!is_silent && acquire_pull(link, now), now);
+    if (is_silent && &link != &links_.back()) {
+      detours_.send_request(detours_.make_request(), link.exchange.get_node(), link.detour_count, now);
+    }
+    ++sent_count;
+  }
+}
+
+bool OrderReplicator::knows_orders_of(NodeId substation) const {
+  // A confirmed order is held by each substation that it concerns.
+  return replica_.has_recovered || (replica_.has_awaited_log && get_link(substation).get_recovered_sequence() > 0);
+}
+
+bool OrderReplicator::is_catching_up(Timestamp now) const {
+  return !replica_.has_awaited_log ||
+         (!replica_.has_recovered && std::chrono::abs(now - pulled_at_) < OrderLink::kRetryInterval);
+}
+
+void OrderReplicator::add_status(MasterStatus& status) const {
+  replica_.table.raise_alarms(status.alarms);
+  replica_.table.fill_active_orders(status.active_orders);
+  status.alarms.raise_if(Alarm::orders_unknown, !replica_.has_recovered);
+  for (SubstationLinkStatus& link : status.substations) {
+    const OrderLink& exchange = get_link(link.substation);
+    link.has_current_orders = exchange.is_synchronized() && exchange.get_state().receiver.rejected_version == 0;
+    link.are_orders_unknown = !knows_orders_of(link.substation) || !exchange.get_state().has_recovered;
+  }
+  status.recent_orders.resize(kTrackedOrderCount);
+  for (std::size_t index = 0; index < kTrackedOrderCount; ++index) {
+    status.recent_orders[index].unconfirmed_substations.reserve(links_.size());
+    status.recent_orders[index] = tracked_orders_[index].progress;
+  }
+}
+
+}  // namespace wabp
