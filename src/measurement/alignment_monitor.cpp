@@ -17,8 +17,9 @@ constexpr double kVtTolerance = 2.1 * degree;
 constexpr double kDropToleranceRatio = 0.1;
 /// Bounds an impedance that is not configured.
 constexpr double kMaxImpedancePu = 0.5;
-/// Bounds the angle between a bus and its branch's midpoint: a synchronism check closes no breaker across more.
+/// Bounds the angle between a bus with at least kMinBusVoltagePu and its branch's midpoint.
 constexpr double kBusAngleTolerance = 39 * degree;
+constexpr double kMinBusVoltagePu = 0.5;
 constexpr double kMinVoltagePu = 0.25;
 /// A phase that reads less may have a blown fuse.
 constexpr double kMinPhaseVoltagePu = 0.1;
@@ -119,12 +120,14 @@ VoltageAngle AlignmentMonitor::measure_angle(const Terminal& terminal, const Mea
       get_min_magnitude(bus_voltage) < kMinPhaseVoltagePu ||
       (record.has_flag(TerminalFlag::instrument_failed) && record.has_flag(TerminalFlag::undervoltage));
   double tolerance = kBusAngleTolerance;
+  double min_voltage_pu = kMinBusVoltagePu;
   if (measurement.tick >= terminal.history.closed_from && !has_failed_vt &&
       !record.has_flag(TerminalFlag::bus_faulted) && voltage_error_pu < get_magnitude(voltage - drop) / 2) {
     voltage -= drop;
+    min_voltage_pu = kMinVoltagePu;
     tolerance = kVtTolerance + std::asin(voltage_error_pu / get_magnitude(voltage));
   }
-  if (!(get_magnitude(voltage) >= kMinVoltagePu)) {
+  if (!(get_magnitude(voltage) >= min_voltage_pu)) {
     return unknown;
   }
   constexpr double kUnitsPerRadian = kAngleUnitsPerTurn / two_pi;

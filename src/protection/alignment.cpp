@@ -14,6 +14,10 @@ constexpr microseconds kMaxDriftPerTick = 10us;
 constexpr microseconds kUnverifiedMisalignment = 16ms;
 /// Covers a rotation since the newest checkpoint by ten times kMaxDriftPerTick.
 constexpr int kMaxSuddenRotation = kAngleUnitsPerTurn / 5;
+/// Bounds the angle between two buses of a branch: a synchronism check closes no breaker across more.
+constexpr int kMaxAngleTolerance = kAngleUnitsPerTurn / 8;
+/// A current that starts from zero keeps its direction within 60 degrees for this long.
+constexpr milliseconds kEnergizationTime = 8ms;
 /// The ratio and angle errors of class 5P CTs at two ends, as a share of the through current.
 constexpr std::int64_t kThroughErrorPercent = 4;
 constexpr std::int64_t kMismatchNoise = kCurrentUnitsPerPu / 50;
@@ -67,7 +71,7 @@ std::optional<AngleRange> compare_voltages(ZoneRecords records, std::size_t inde
       const VoltageAngle right = other->checkpoints[index].voltage_angle;
       const int difference = std::abs(left.get_angle() - right.get_angle());
       const int distance = std::min(difference, kAngleUnitsPerTurn - difference);
-      const int tolerance = left.get_tolerance() + right.get_tolerance();
+      const int tolerance = std::min(left.get_tolerance() + right.get_tolerance(), kMaxAngleTolerance);
       range = {std::max(range.lower, distance - tolerance), std::max(range.upper, distance + tolerance)};
     }
   }
@@ -146,6 +150,41 @@ microseconds bound_misalignment(Tick tick, ZoneRecords records, int frequency_hz
   return bound;
 }
 
+/// Returns whether the branch carried no current until at most kEnergizationTime before `tick`.
+bool is_energizing(Tick tick, ZoneRecords records) {
+  Tick checkpoint_tick = get_checkpoint_tick(tick);
+  for (std::size_t index = 0; index < count_checkpoints(records); ++index, checkpoint_tick -= kCheckpointInterval) {
+    const auto has_just_changed = [&](const TerminalRecord* record) {
+      const Checkpoint& checkpoint = record->checkpoints[index];
+      return checkpoint.is_usable() &&
+             tick - checkpoint_tick - milliseconds{checkpoint.change_offset_ms} < kEnergizationTime;
+    };
+    if (std::ranges::all_of(records, has_just_changed) &&
+        collect_checkpoint_currents(records, index).get_largest_current() < 2 * kMismatchNoise) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Returns the largest mismatch of a healthy branch's `currents`, apart from their rotation, if the ends are up to
+/// `misalignment` apart.
+std::int64_t bound_mismatch(Tick tick, ZoneRecords records, const BranchCurrents& currents, microseconds misalignment) {
+  std::int64_t largest_step = 0;
+  std::int64_t step_sum = 0;
+  for (const TerminalRecord* record : records) {
+    largest_step = std::max(largest_step, record->current_step.get_value());
+    step_sum += record->current_step.get_value();
+  }
+  const std::int64_t mismatch = compute_tolerance(currents) + largest_step * misalignment / milliseconds{1};
+  if (!is_energizing(tick, records)) {
+    return mismatch;
+  }
+  // The later end has a part of the earlier end's current. That covers the steps in the ends' error bounds too.
+  return std::min(mismatch, compute_tolerance(currents) - std::min(step_sum, currents.get_error_bound()) +
+                                currents.get_largest_current());
+}
+
 }  // namespace
 
 bool is_misaligned(ZoneRecords records) {
@@ -167,10 +206,8 @@ std::optional<RefusalReason> find_alignment_defect(Tick tick, ZoneRecords record
     return RefusalReason::misaligned;
   }
   BranchCurrents currents;
-  std::int64_t step = 0;
   for (const TerminalRecord* record : records) {
     currents.add_end(record->currents);
-    step = std::max(step, record->current_step.get_value());
   }
   const std::int64_t ct_error = currents.get_largest_current() * kThroughErrorPercent / 100 + kMismatchNoise;
   if (currents.compute_mismatch() > 3 * ct_error && currents.compute_least_mismatch(kMaxSuddenRotation) <= ct_error) {
@@ -178,7 +215,7 @@ std::optional<RefusalReason> find_alignment_defect(Tick tick, ZoneRecords record
   }
   const microseconds bound = bound_misalignment(tick, records, *frequency_hz);
   if (bound > kMaxMisalignment && currents.compute_least_mismatch(to_angle(bound, *frequency_hz)) <=
-                                      compute_tolerance(currents) + step * bound / milliseconds{1}) {
+                                      bound_mismatch(tick, records, currents, bound)) {
     return RefusalReason::alignment_unverified;
   }
   return std::nullopt;

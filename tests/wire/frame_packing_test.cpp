@@ -30,8 +30,11 @@ void advance_frame(Frame& frame, Random& random) {
         has_voltages ? BranchVoltages{.mantissas = tagged.record.currents.mantissas} : BranchVoltages{};
     tagged.tags = {Tag{tagged.record.flags}};
     if (random.draw_bernoulli(0.03)) {
-      tagged.record.checkpoints = {{.change_offset_ms = tagged.record.flags}};
+      tagged.record.checkpoints = {
+          {.change_offset_ms = static_cast<std::uint8_t>(random.draw_index(kCheckpointInterval.count() + 1)),
+           .voltage_angle = has_voltages ? VoltageAngle::encode(tagged.record.flags, 6, true) : VoltageAngle{}}};
     }
+    tagged.record.current_step = {tagged.record.has_voltage_angles() ? tagged.record.flags : std::uint8_t{}};
   }
 }
 
