@@ -1,0 +1,17 @@
+set(emt_run ${PROJECT_SOURCE_DIR}/tools/emt_run.py)
+set(case_directory ${CMAKE_CURRENT_BINARY_DIR}/cases)
+
+# Adds a test that reads the cases. Further arguments are its command.
+function(wabp_add_emt_test name)
+  add_test(NAME emt.${name} COMMAND ${ARGN})
+  set_tests_properties(emt.${name} PROPERTIES FIXTURES_REQUIRED emt_cases)
+endfunction()
+
+add_test(NAME emt.generate COMMAND ${emt_run} generate ${case_directory} --list ${CMAKE_CURRENT_SOURCE_DIR}/cases.txt
+                                   --jobs 2)
+set_tests_properties(emt.generate PROPERTIES FIXTURES_SETUP emt_cases PROCESSORS 2)
+add_test(NAME emt.remove_cases COMMAND ${CMAKE_COMMAND} -E rm -rf ${case_directory})
+set_tests_properties(emt.remove_cases PROPERTIES FIXTURES_CLEANUP emt_cases)
+
+wabp_add_emt_test(tool ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/tools WABP_BUILD=${PROJECT_BINARY_DIR}
+                  WABP_CASES=${case_directory} /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/emt_test.py)
