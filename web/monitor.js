@@ -126,9 +126,21 @@ function createOutcomeCell({outcome, count, missing_substations: substations}) {
     count > 1 ? ` ${count} for ${formatList(substations)}` : null);
 }
 
+function createGapList(gaps) {
+  return createElement("details", {},
+    createElement("summary", {}, createBadge(`incomplete: the latest gap ended at ${gaps[0].until}`, "warning")),
+    createTable([
+      makeColumn("From", "from"),
+      makeColumn("Until", "until"),
+      {label: "Faults may be missing at", getValue: (gap) => formatList(gap.substations)},
+    ], gaps));
+}
+
 function createDecisionTable(history) {
   return [
-    history.complete ? null : createElement("p", {}, createBadge("incomplete: the masters have not merged their logs", "warning")),
+    history.logs_merged ? null :
+      createElement("p", {}, createBadge("incomplete: the masters have not merged their logs", "warning")),
+    history.gaps.length > 0 ? createGapList(history.gaps) : null,
     createTable([
       {label: "UTC", getValue: createDecisionLink},
       makeColumn("Zone", "zone"),
@@ -184,7 +196,7 @@ async function refreshPage() {
   showAreas(areas);
   const history = await fetchJson("decisions");
   const {decisions} = history;
-  updatePanel("decisions", history, createDecisionTable);
+  updatePanel("decisions", {logs_merged: history.logs_merged, gaps: history.gaps, decisions}, createDecisionTable);
   updatePanel("latency", {decisions, deadline: areas[0].command_deadline_ms}, createLatencyChart);
   if (gridMap) {
     updatePanel("map", {

@@ -23,25 +23,26 @@ PageQuery parse_tick_range(const HttpRequest& request) {
 }
 
 HttpResponse list_decisions(const std::vector<HistorySource>& sources, const HttpRequest& request) {
-  auto remaining_count = request.get_integer("limit", kDefaultLimit, 1, kMaxLimit);
+  const auto limit = static_cast<std::size_t>(request.get_integer("limit", kDefaultLimit, 1, kMaxLimit));
   MergedHistory history(sources, parse_tick_range(request));
   OrderedJson decisions = OrderedJson::array();
-  for (std::optional<FaultHistory> fault; remaining_count-- > 0 && (fault = history.read_fault());) {
+  for (std::optional<FaultHistory> fault; decisions.size() < limit && (fault = history.read_fault());) {
     decisions.push_back(summarize_fault(*fault));
   }
-  return make_json_response(
-      {{"complete", history.is_complete()}, {"errors", history.get_errors()}, {"decisions", decisions}});
+  OrderedJson answer = describe_completeness(history, limit);
+  answer["decisions"] = std::move(decisions);
+  return make_json_response(answer);
 }
 
 HttpResponse explain_decision(const std::vector<HistorySource>& sources, HttpRequest request) {
   const Window window = parse_decision_id(request.parameters["id"]);
-  MergedHistory history(sources, make_fault_query(window));
+  MergedHistory history(sources, window);
   const auto fault = find_fault(history, window);
   if (!fault) {
     return make_error_response(HttpStatus::not_found, describe_missing_fault(history, window));
   }
   OrderedJson explanation = explain_fault(*fault);
-  explanation["complete"] = history.is_complete();
+  explanation.update(describe_completeness(history));
   return make_json_response(explanation);
 }
 
@@ -57,15 +58,16 @@ HttpRoute make_log_route(const HistorySource& source) {
     PageQuery query = parse_tick_range(request);
     query.order = request.get_integer("descending", 0, 0, 1) == 1 ? SortOrder::descending : SortOrder::ascending;
     query.includes_local_entries = request.get_integer("local", 0, 0, 1) == 1;
+    query.includes_coverage = request.get_integer("coverage", 0, 0, 1) == 1;
     return HttpResponse{.content_type = "application/octet-stream", .body = encode_log_page(source.read_page(query))};
   };
   return {serve_page, /*may_block=*/true};
 }
 
 std::string make_log_target(const PageQuery& query) {
-  return fmt::format("{}?from_ms={}&until_ms={}&descending={:d}&local={:d}", kLogPath,
+  return fmt::format("{}?from_ms={}&until_ms={}&descending={:d}&local={:d}&coverage={:d}", kLogPath,
                      query.first.time_since_epoch().count(), query.last.time_since_epoch().count(),
-                     query.order == SortOrder::descending, query.includes_local_entries);
+                     query.order == SortOrder::descending, query.includes_local_entries, query.includes_coverage);
 }
 
 }  // namespace wabp

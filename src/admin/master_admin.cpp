@@ -7,19 +7,32 @@
 #include "admin/status_json.hpp"
 
 namespace wabp {
+namespace {
+
+/// A MasterProgress that the decision thread writes without a lock.
+struct SharedProgress {
+  std::atomic<bool> is_log_complete = false;
+  std::atomic<Tick> time;
+  std::atomic<Tick> covered_until;
+};
+
+}  // namespace
 
 std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, LogService& log_service,
                                                            std::function<void(MasterStatus&)> fill_status,
                                                            OrderGateway::SubmitFunction submit_order) {
   const auto catalog = std::make_shared<const AreaCatalog>(config);
   // The history routes run on the thread that may block, which is not the sampler's reader.
-  const auto is_complete = std::make_shared<std::atomic<bool>>(false);
-  const auto sample_status = [is_complete, fill_status = std::move(fill_status)](MasterStatus& status) {
+  const auto progress = std::make_shared<SharedProgress>();
+  const auto sample_status = [progress, fill_status = std::move(fill_status)](MasterStatus& status) {
     fill_status(status);
-    *is_complete = is_stored_history_complete(status.log);
+    progress->is_log_complete = is_stored_history_complete(status.log);
+    progress->time = to_tick(status.time);
+    progress->covered_until = status.covered_until;
   };
-  const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory),
-                          [is_complete] { return is_complete->load(); }};
+  const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory), [progress] {
+                            return MasterProgress{progress->is_log_complete, progress->time, progress->covered_until};
+                          }};
   const auto gateway = std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order));
   const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {
     const auto get_status = [catalog, &sampler] { return make_status_json(*catalog, sampler.get_current_status()); };

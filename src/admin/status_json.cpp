@@ -116,6 +116,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"peer_fit", status.authority.is_peer_fit},
                {"unsaved_decisions", status.log.unsaved_decision_count},
                {"history_complete", is_stored_history_complete(status.log)},
+               {"covered_until", format_time(status.covered_until)},
                {"zone_count", status.zones.size()},
                {"witnesses", OrderedJson::array()},
                {"active_orders", OrderedJson::array()},

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "checker/command_paths.hpp"
+#include "checker/coverage_index.hpp"
 #include "checker/evidence_times.hpp"
 #include "checker/feasibility.hpp"
 #include "checker/promise_checks.hpp"
@@ -45,7 +46,8 @@ class OutcomeCheck {
         report_(report),
         feasibility_(analysis),
         paths_(analysis, feasibility_),
-        refusals_(analysis) {
+        refusals_(analysis),
+        coverage_(analysis, collect_all_logs(analysis.record)) {
     for (const BreakerOperation& operation : analysis.record.grid.breaker_operations) {
       if (operation.origin == TripOrigin::wabp) {
         trips_.emplace(operation.breaker, operation.tripped_at);
@@ -58,6 +60,9 @@ class OutcomeCheck {
     FaultReport result = compute_result(demand);
     if (demand.kind == DemandKind::breaker_failure && demand.windows.empty() && !is_breaker_failure_due(demand)) {
       return;
+    }
+    if (result.outcome == FaultOutcome::unreported) {
+      add_gap(demand, result);
     }
     if (result.outcome == FaultOutcome::unreported && is_unobservable(demand)) {
       mark_unobservable(demand, result);
@@ -119,6 +124,16 @@ class OutcomeCheck {
     result.missing_substations.assign(substations.begin(), substations.end());
     report_.notes.push_back(fmt::format("no log holds {}: every substation that could measure it was down",
                                         analysis_.format_demand(demand)));
+  }
+
+  /// Counts `demand` as refused if the history shows a gap during it, and no node could report it.
+  void add_gap(const Demand& demand, FaultReport& result) const {
+    std::vector<NodeId> substations = coverage_.find_uncovered_substations(demand);
+    if (std::ranges::any_of(substations, [&](NodeId node) { return may_lie_in_gap(analysis_, demand, node); })) {
+      result.outcome = FaultOutcome::refused;
+      result.refusal_reason = RefusalReason::missing_frames;
+      result.missing_substations = std::move(substations);
+    }
   }
 
   bool is_detectable(const Demand& demand) const {
@@ -282,6 +297,7 @@ class OutcomeCheck {
   FeasibilityJudge feasibility_;
   CommandPaths paths_;
   RefusalIndex refusals_;
+  CoverageIndex coverage_;
   std::set<std::pair<TerminalId, Timestamp>> trips_;
 };
 

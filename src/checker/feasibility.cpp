@@ -69,14 +69,19 @@ bool is_usable(const InjectedConditions& conditions) {
   return !conditions.is_cut && conditions.loss_percent < kMaxUsableLossPercent;
 }
 
-bool is_unmeasured(const RunAnalysis& analysis, const Demand& demand) {
+bool are_all_observers(const RunAnalysis& analysis, const Demand& demand,
+                       const std::function<bool(NodeId)>& predicate) {
   const SubstationSet own_substations = get_substations(analysis.get_zone(demand.zone).terminals);
   const auto is_own = [&](NodeId node) { return std::ranges::count(as_span(own_substations), node) > 0; };
-  const auto is_down = [&](NodeId node) { return analysis.get_timeline(node).is_down_throughout(demand.span); };
   return std::ranges::all_of(analysis.description.topology.zones, [&](const ZoneConfig& zone) {
     return std::ranges::none_of(zone.terminals, is_own, &ZoneTerminal::substation) ||
-           std::ranges::all_of(zone.terminals, is_down, &ZoneTerminal::substation);
+           std::ranges::all_of(zone.terminals, predicate, &ZoneTerminal::substation);
   });
+}
+
+bool is_unmeasured(const RunAnalysis& analysis, const Demand& demand) {
+  return are_all_observers(analysis, demand,
+                           [&](NodeId node) { return analysis.get_timeline(node).is_down_throughout(demand.span); });
 }
 
 FeasibilityJudge::FeasibilityJudge(const RunAnalysis& analysis)

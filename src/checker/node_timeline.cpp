@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/equipment_ports.hpp"
+
 namespace wabp {
 
 NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
@@ -10,9 +12,15 @@ NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
   std::vector<TimeSpan> down;
   std::vector<TimeSpan> suspended;
   std::vector<TimeSpan> disk_impaired;
+  std::vector<TimeSpan> unmeasured;
   for (const InjectedEvent* event : events) {
     const TimeSpan span{event->at, event->until.value_or(kNever)};
     const bool is_killed = !down.empty() && down.back().until == kNever;
+    if (event->action == InjectedAction::pause) {
+      unmeasured.push_back(span);
+    } else if (-event->clock_offset < kMaxTickRegression) {
+      unmeasured.push_back({event->at, event->at - event->clock_offset});
+    }
     switch (event->action) {
       case InjectedAction::kill:
       case InjectedAction::restart:
@@ -43,6 +51,9 @@ NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
   down_ = TimeSet(down);
   suspended_ = TimeSet(suspended);
   disk_impaired_ = TimeSet(disk_impaired);
+  unmeasured = TimeSet(unmeasured).get_spans();
+  std::erase_if(unmeasured, [](TimeSpan span) { return span.until <= span.from + kMaxBridgedGap; });
+  unmeasured_ = TimeSet(unmeasured);
 }
 
 std::optional<Timestamp> NodeTimeline::find_kill(TimeSpan span) const {

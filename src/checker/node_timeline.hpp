@@ -19,6 +19,8 @@ class NodeTimeline {
   Timestamp get_restart_time(Timestamp time) const;
   /// Down, paused or flooding.
   bool is_disrupted(TimeSpan span) const { return is_down(span) || suspended_.intersects(span); }
+  /// Paused, or skipping the ticks that it measured before its clock stepped back, for longer than kMaxBridgedGap.
+  bool is_not_measuring(TimeSpan span) const { return unmeasured_.intersects(span); }
   /// Stalled or full.
   bool is_disk_impaired(TimeSpan span) const { return disk_impaired_.intersects(span); }
   /// Returns whether the restart that is nearest to `time` replaced the disk.
@@ -45,6 +47,7 @@ class NodeTimeline {
   TimeSet down_;
   TimeSet suspended_;
   TimeSet disk_impaired_;
+  TimeSet unmeasured_;
   std::vector<const InjectedEvent*> restarts_;
   std::vector<const InjectedEvent*> clock_events_;
 };

@@ -7,9 +7,6 @@
 namespace wabp {
 namespace {
 
-/// The documented longest time from a fault until each node that saw it has written its refusal.
-constexpr Duration kMaxRefusalDelay = 2500ms;
-
 /// Returns whether both masters and each substation of the zone failed before they had to report `demand`.
 bool have_all_reporters_failed(const RunAnalysis& analysis, const Demand& demand) {
   const AreaConfig& area = analysis.get_area(demand.zone);
@@ -26,10 +23,18 @@ bool have_all_reporters_failed(const RunAnalysis& analysis, const Demand& demand
 
 }  // namespace
 
-RefusalIndex::RefusalIndex(const RunAnalysis& analysis) : analysis_(analysis) {
+bool is_unreportable(const RunAnalysis& analysis, const Demand& demand) {
+  return have_all_reporters_failed(analysis, demand) || is_unmeasured(analysis, demand);
+}
+
+RefusalIndex::RefusalIndex(const RunAnalysis& analysis, const std::function<bool(const RefusalEntry&)>& is_selected)
+    : analysis_(analysis) {
   for (const auto& [window, history] : analysis.windows) {
     const SubstationSet zone_substations = get_substations(analysis.get_zone(window.zone).terminals);
     for (const RefusalEntry& refusal : history.refusals) {
+      if (is_selected && !is_selected(refusal)) {
+        continue;
+      }
       // The window's start is a reading of the clock of one of the zone's substations.
       std::vector<Timestamp> starts;
       for (const NodeId substation : zone_substations) {
@@ -51,10 +56,9 @@ RefusalIndex::RefusalIndex(const RunAnalysis& analysis) : analysis_(analysis) {
 
 const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const Demand& demand) const {
   const AreaConfig& area = analysis_.get_area(demand.zone);
-  // The refusal of an interval must not hide that a running node ignored the fault.
   const auto is_report = [&](const RefusalEntry& entry) {
     return analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time) >= demand.span.from &&
-           (!entry.is_interval() || have_all_reporters_failed(analysis_, demand) || is_unmeasured(analysis_, demand));
+           (!entry.is_interval() || is_unreportable(analysis_, demand));
   };
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
     return std::tuple(is_report(*entry.second), entry.first >= to_tick(demand.span.from),

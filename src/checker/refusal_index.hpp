@@ -4,10 +4,18 @@
 
 namespace wabp {
 
+/// The documented longest time from a fault until each node that saw it has written its refusal.
+inline constexpr Duration kMaxRefusalDelay = 2500ms;
+
+/// Returns whether no node could report `demand`, so that a gap in the history, or the refusal of an interval with
+/// which release 0.4.0 stood for one, accounts for it. Otherwise that would hide that a running node ignored the fault.
+bool is_unreportable(const RunAnalysis& analysis, const Demand& demand);
+
 /// Finds the refusal that reports a demand.
 class RefusalIndex {
  public:
-  explicit RefusalIndex(const RunAnalysis& analysis);
+  /// Holds the refusals that `is_selected` accepts; all of them if it is empty.
+  explicit RefusalIndex(const RunAnalysis& analysis, const std::function<bool(const RefusalEntry&)>& is_selected = {});
 
   /// Returns the most informative refusal in the demand's time span, or nullptr: one of its own zone, or else one of
   /// any zone that involves one of `silent_substations`.

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "core/coverage.hpp"
 #include "core/decision.hpp"
 #include "core/operator_order.hpp"
 #include "core/refusal.hpp"
@@ -63,12 +64,11 @@ struct RefusalEntry {
   /// When the refusal becomes final. A substation writes the entry earlier.
   Timestamp time;
 
-  /// True for a substation's refusal of the time before its start. It covers every window that starts from
-  /// `refusal.window.start` until get_deferral_time() before `time`.
-  bool is_interval() const {
-    return refusal.reason == RefusalReason::before_start &&
-           std::ranges::count(as_span(refusal.substations), reporter) > 0;
-  }
+  /// True if the reporter names itself. Up to release 0.4.0, a substation thus refused the time of its own outage.
+  bool is_outage() const { return std::ranges::count(as_span(refusal.substations), reporter) > 0; }
+  /// True for such a refusal of every window that starts from `refusal.window.start` until get_deferral_time() before
+  /// `time`.
+  bool is_interval() const { return is_outage() && refusal.reason == RefusalReason::before_start; }
 
   bool operator==(const RefusalEntry&) const = default;
 };
@@ -170,6 +170,25 @@ struct TraceEntry {
   bool operator==(const TraceEntry&) const = default;
 };
 
+struct CoveredSubstation {
+  NodeId substation{};
+  Tick from;
+
+  bool operator==(const CoveredSubstation&) const = default;
+};
+
+/// From each `from` until `until`, that substation measured, and every fault that it saw in the zones of `area` has an
+/// earlier entry in the log of `reporter`. An entry supersedes those that differ only in an earlier `until`.
+struct CoverageEntry {
+  static constexpr std::uint8_t kTypeCode = 12;
+  NodeId reporter{};
+  AreaId area{};
+  Tick until;
+  StaticVector<CoveredSubstation, 128> substations;
+
+  bool operator==(const CoverageEntry&) const = default;
+};
+
 /// Identifies the content of a catalog: the names and settings that the other entries refer to.
 enum class CatalogHash : std::uint64_t {};
 
@@ -197,7 +216,8 @@ struct CatalogUseEntry {
   bool operator==(const CatalogUseEntry&) const = default;
 };
 
-using LogEntry = std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry, OrderEntry,
-                              TripTestEntry, TraceEntry, RejectedOrderEntry, CatalogEntry, CatalogUseEntry>;
+using LogEntry =
+    std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry, OrderEntry, TripTestEntry,
+                 TraceEntry, RejectedOrderEntry, CoverageEntry, CatalogEntry, CatalogUseEntry>;
 
 }  // namespace wabp

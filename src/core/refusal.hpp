@@ -28,9 +28,6 @@ constexpr bool has_differential_current(RefusalReason reason) {
          reason == RefusalReason::alignment_unverified;
 }
 
-/// Refusals cover this much of a time in which nothing was measured. Only alarms report the rest.
-inline constexpr std::chrono::milliseconds kMaxRefusedOutage = 10s;
-
 /// A window that closed without a decision although the zone may be faulted.
 struct Refusal {
   Window window;

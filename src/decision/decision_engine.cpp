@@ -120,6 +120,7 @@ void DecisionEngine::select_zone(std::uint32_t zone_index, bool is_picked_up, Ti
 }
 
 void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at) {
+  last_disturbance_tick_ = std::max(last_disturbance_tick_, tick);
   Zone& zone = zones_[zone_index];
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
   for (const std::uint32_t index : zone.terminal_indexes) {

@@ -70,6 +70,9 @@ class DecisionEngine {
   /// Returns the latest tick at which one of the area's zones was faulted; Tick{} if none.
   Tick get_last_fault_tick() const { return last_fault_tick_; }
 
+  /// Returns the latest tick at which a zone was evaluated, because it was disturbed or had not yet recovered.
+  Tick get_last_disturbance_tick() const { return last_disturbance_tick_; }
+
   /// Returns nullopt if MasterConfig::zones[`zone_index`] is protected at `now`.
   std::optional<ZoneImpairment> get_zone_impairment(std::size_t zone_index, Timestamp now) const;
 
@@ -143,6 +146,7 @@ class DecisionEngine {
   std::vector<std::uint32_t> pending_zones_;
   Timestamp last_refusal_scan_at_;
   Tick last_fault_tick_;
+  Tick last_disturbance_tick_;
   Evidence evidence_;
   DecisionCounters counters_;
 };

@@ -77,7 +77,7 @@ OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& 
           {"latency_ms", to_milliseconds(test.latency)}};
 }
 
-OrderedJson read_audit_trail(const MergedHistory& history) {
+OrderedJson read_audit_trail(MergedHistory& history) {
   struct AuditedOrder {
     OrderedJson description;
     std::map<std::pair<NodeId, NodeId>, OrderedJson> path_tests;
@@ -107,7 +107,7 @@ OrderedJson read_audit_trail(const MergedHistory& history) {
   return trail;
 }
 
-OrderedJson read_rejected_orders(const MergedHistory& history) {
+OrderedJson read_rejected_orders(MergedHistory& history) {
   std::multimap<Timestamp, OrderedJson, std::greater<>> rejections;
   for (const HistorySource& source : history.get_readable_sources()) {
     for (const auto& entry : read_entries<RejectedOrderEntry>(source, Tick{}, kLastRejectedOrderTick)) {

@@ -8,9 +8,9 @@ OrderedJson describe_order(const AreaCatalog& catalog, const OperatorOrder& orde
 OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& test);
 
 /// Returns the orders in the readable logs of `history`, newest first, each with its trip test results.
-OrderedJson read_audit_trail(const MergedHistory& history);
+OrderedJson read_audit_trail(MergedHistory& history);
 
 /// Returns each master's rejections in the readable logs of `history`, newest first.
-OrderedJson read_rejected_orders(const MergedHistory& history);
+OrderedJson read_rejected_orders(MergedHistory& history);
 
 }  // namespace wabp

@@ -62,19 +62,6 @@ void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
   summary["missing_substations"] = fault.catalog->get_node_names(substations);
 }
 
-/// Returns the end of the longest refused interval, or null.
-OrderedJson find_refusal_end(const FaultHistory& fault) {
-  std::optional<Timestamp> final_at;
-  for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
-    if (entry.is_interval()) {
-      final_at = std::max(final_at.value_or(entry.time), entry.time);
-    }
-  }
-  const TimingSettings& timing = fault.catalog->get_area().timing;
-  return final_at ? OrderedJson(format_time(*final_at - get_deferral_time(timing) + timing.window_length))
-                  : OrderedJson();
-}
-
 std::set<NodeId> find_targets(const FaultHistory& fault, const FaultFacts& facts) {
   std::set<NodeId> targets;
   for (const auto& [substation, result] : facts.results) {
@@ -140,6 +127,24 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
 
 }  // namespace
 
+OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_limit) {
+  const std::vector<AreaGap> gaps = history.find_gaps();
+  const std::optional<Tick> checked_until = history.find_checked_until();
+  OrderedJson description = {
+      {"complete", history.are_logs_merged() && gaps.empty()},
+      {"logs_merged", history.are_logs_merged()},
+      {"errors", history.get_errors()},
+      {"checked_until", checked_until ? OrderedJson(format_time(*checked_until)) : OrderedJson()},
+      {"gaps", OrderedJson::array()}};
+  for (const auto& [catalog, gap] : std::span(gaps).first(std::min(gap_limit, gaps.size()))) {
+    description["gaps"].push_back({{"area", to_underlying(catalog->get_area().id)},
+                                   {"from", format_time(gap.ticks.from)},
+                                   {"until", format_time(gap.ticks.until)},
+                                   {"substations", catalog->get_node_names(gap.substations)}});
+  }
+  return description;
+}
+
 OrderedJson summarize_fault(const FaultHistory& fault) {
   const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
   const FaultFacts facts(fault);
@@ -159,7 +164,7 @@ OrderedJson summarize_fault(const FaultHistory& fault) {
                          {"missing_substations", OrderedJson::array()},
                          {"saved", fault.is_saved},
                          {"conflict", facts.breaker_sets.size() > 1},
-                         {"refused_until", find_refusal_end(fault)}};
+                         {"refused_until", nullptr}};
   if (facts.breaker_sets.empty()) {
     summary["saved"] = nullptr;
     add_refusal(fault, summary);

@@ -43,6 +43,11 @@ LogPage read_log_page(const std::filesystem::path& data_directory, const PageQue
     }
     return true;
   });
+  if (query.includes_coverage) {
+    store.read_last_records_of_ticks(kFirstCoverageTick, kLastCoverageTick, [&](const LogRecord& record) {
+      page.entries.push_back({.bytes = encode_entry(decode_record(record))});
+    });
+  }
   return page;
 }
 

@@ -12,6 +12,8 @@ struct PageQuery {
   Tick last = to_tick(Timestamp{kMaxEncodedTime});
   SortOrder order = SortOrder::ascending;
   bool includes_local_entries = false;
+  /// Adds every CoverageEntry that is not superseded, whatever its time.
+  bool includes_coverage = false;
 };
 
 struct PageEntry {

@@ -12,6 +12,8 @@ namespace {
 /// depend on where a query starts.
 constexpr auto kGroupingInterval = 1s;
 constexpr auto kFaultSearchRadius = 500ms;
+/// A running master has logged its coverage of any earlier time.
+constexpr auto kMaxCoverageDelay = 3s;
 
 void merge_history(FaultHistory& target, FaultHistory& source) {
   if (target.decision_copy_count == 0 && (source.decision_copy_count > 0 || source.window < target.window)) {
@@ -31,13 +33,16 @@ bool is_subsequent_fault(const FaultHistory& refused, const FaultHistory& decide
          });
 }
 
-bool has_interval_refusal(const FaultHistory& fault) {
-  return std::ranges::any_of(fault.get_entries<RefusalEntry>(), &RefusalEntry::is_interval);
+/// Returns the time that `entry`, an outage refusal, covers.
+TickInterval get_outage_ticks(const RefusalEntry& entry, const TimingSettings& timing) {
+  const Tick start = entry.refusal.window.start;
+  return {start,
+          to_tick((entry.is_interval() ? entry.time - get_deferral_time(timing) : start) + timing.window_length)};
 }
 
 /// Returns whether `other`, whose window overlaps that of `fault`, belongs in the same row.
 bool is_same_fault(const FaultHistory& fault, const FaultHistory& other) {
-  if (other.window.zone != fault.window.zone || has_interval_refusal(fault) || has_interval_refusal(other)) {
+  if (other.window.zone != fault.window.zone) {
     return false;
   }
   if (fault.decision_copy_count + other.decision_copy_count > 0) {
@@ -49,37 +54,137 @@ bool is_same_fault(const FaultHistory& fault, const FaultHistory& other) {
 
 }  // namespace
 
-MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const PageQuery& query) : query_(query) {
+MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const PageQuery& query)
+    : query_(query), has_fixed_end_(query.last != PageQuery{}.last) {
   for (const HistorySource& source : sources) {
-    AreaCoverage& coverage = areas_[source.catalog->get_area().id];
     try {
-      // Asked first, because a merge that ends after the page is read says nothing about the page.
-      const std::optional<bool> is_complete = source.query_completeness();
-      const LogPage page = source.read_page(query);
-      catalogs_.try_emplace(source.catalog->get_area().id, *source.catalog)
-          .first->second.read_catalogs(source.read_page);
-      Cursor cursor{source};
-      load_page(cursor, page);
-      cursors_.push_back(std::move(cursor));
-      ++coverage.log_count;
-      coverage.is_confirmed_complete |= page.state.is_history_complete && is_complete.value_or(false);
-      coverage.has_unconfirmed_flag |= page.state.is_history_complete && !is_complete.has_value();
+      open_source(source);
     } catch (const std::runtime_error& error) {
-      errors_.push_back(fmt::format("cannot read the log of {}: {}", source.catalog->get_master().name, error.what()));
+      add_error(source, error.what());
     }
   }
 }
 
-bool MergedHistory::is_complete() const {
-  return std::all_of(areas_.begin(), areas_.end(), [](const auto& area) {
-    const AreaCoverage& coverage = area.second;
-    return coverage.is_confirmed_complete || (coverage.has_unconfirmed_flag && coverage.log_count > 1);
+MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Window& window)
+    : MergedHistory(sources, PageQuery{.first = window.start - kFaultSearchRadius,
+                                       .last = window.start + kGroupingInterval + kFaultSearchRadius,
+                                       .order = SortOrder::descending,
+                                       .includes_local_entries = true}) {
+  has_fixed_end_ = false;
+  select_zones([id = window.zone](const ZoneConfig& zone) { return zone.id == id; });
+}
+
+void MergedHistory::open_source(const HistorySource& source) {
+  Area& area = areas_.try_emplace(source.catalog->get_area().id, Area{source.catalog}).first->second;
+  // Asked first, because a merge that ends after the page is read says nothing about the page.
+  const std::optional<MasterProgress> progress = source.query_progress();
+  PageQuery query = query_;
+  query.includes_coverage = true;
+  const LogPage page = source.read_page(query);
+  catalogs_.try_emplace(source.catalog->get_area().id, *source.catalog).first->second.read_catalogs(source.read_page);
+  Cursor cursor{.source = source,
+                .entry_count = page.state.end.entry_count,
+                .is_confirmed_complete = page.state.is_history_complete && progress && progress->is_log_complete,
+                .has_unconfirmed_flag = page.state.is_history_complete && !progress};
+  load_page(cursor, page);
+  cursors_.push_back(std::move(cursor));
+  FaultHistory coverage;
+  for (const PageEntry& entry : page.entries) {
+    if (entry.bytes.front() == CoverageEntry::kTypeCode) {
+      coverage.entries.insert(entry.bytes);
+    }
+  }
+  area.coverage.add_entries(coverage.get_entries<CoverageEntry>(), source.catalog->get_master().id,
+                            progress ? progress->covered_until : Tick{});
+  if (progress) {
+    area.master_time = std::min(area.master_time.value_or(progress->time), progress->time);
+  }
+}
+
+LogPage MergedHistory::read_next_page(Cursor& cursor, const PageQuery& query) {
+  try {
+    if (!cursor.has_failed) {
+      LogPage page = cursor.source.read_page(query);
+      if (page.state.end.entry_count < std::exchange(cursor.entry_count, page.state.end.entry_count)) {
+        throw StoreError("the log was replaced during the query");
+      }
+      return page;
+    }
+  } catch (const std::runtime_error& error) {
+    cursor.has_failed = true;
+    add_error(cursor.source, error.what());
+  }
+  return {};
+}
+
+void MergedHistory::add_error(const HistorySource& source, std::string_view message) {
+  errors_.push_back(fmt::format("cannot read the log of {}: {}", source.catalog->get_master().name, message));
+}
+
+std::vector<const MergedHistory::Cursor*> MergedHistory::find_intact_cursors(AreaId area) const {
+  std::vector<const Cursor*> cursors;
+  for (const Cursor& cursor : cursors_) {
+    if (!cursor.has_failed && cursor.source.catalog->get_area().id == area) {
+      cursors.push_back(&cursor);
+    }
+  }
+  return cursors;
+}
+
+bool MergedHistory::are_logs_merged() const {
+  return std::ranges::all_of(areas_, [this](const auto& area) {
+    const std::vector<const Cursor*> cursors = find_intact_cursors(area.first);
+    return std::ranges::any_of(cursors, [&](const Cursor* cursor) {
+      return cursor->is_confirmed_complete || (cursor->has_unconfirmed_flag && cursors.size() > 1);
+    });
   });
 }
 
-std::vector<HistorySource> MergedHistory::get_readable_sources() const {
-  std::vector<HistorySource> sources(cursors_.size());
-  std::ranges::transform(cursors_, sources.begin(), &Cursor::source);
+std::optional<Tick> MergedHistory::find_range_end(const Area& area) const {
+  std::optional<Tick> end = area.coverage.find_end();
+  if (end && area.master_time) {
+    end = std::max(*end, *area.master_time - kMaxCoverageDelay);
+  } else if (end && has_fixed_end_) {
+    end = Tick::max();
+  }
+  return end ? std::optional(std::min(*end, query_.last + 1ms)) : std::nullopt;
+}
+
+std::optional<Tick> MergedHistory::find_checked_until() const {
+  std::optional<Tick> earliest_end;
+  for (const auto& [id, area] : areas_) {
+    if (const std::optional<Tick> end = find_range_end(area)) {
+      earliest_end = std::min(earliest_end.value_or(*end), *end);
+    }
+  }
+  return earliest_end;
+}
+
+std::vector<AreaGap> MergedHistory::find_gaps() const {
+  std::vector<AreaGap> gaps;
+  for (const auto& [id, area] : areas_) {
+    std::set<NodeId> substations;
+    for (const ZoneConfig& zone : area.catalog->get_master().zones) {
+      if (is_zone_selected_(zone)) {
+        std::ranges::transform(zone.terminals, std::inserter(substations, substations.end()),
+                               &ZoneTerminal::substation);
+      }
+    }
+    const TickInterval range{query_.first, find_range_end(area).value_or(query_.last + 1ms)};
+    for (CoverageGap& gap : area.coverage.find_gaps(substations, range)) {
+      gaps.push_back({area.catalog, std::move(gap)});
+    }
+  }
+  std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.from; });
+  return gaps;
+}
+
+std::vector<HistorySource> MergedHistory::get_readable_sources() {
+  std::vector<HistorySource> sources;
+  for (Cursor& cursor : cursors_) {
+    sources.push_back(cursor.source);
+    sources.back().read_page = [this, &cursor](const PageQuery& query) { return read_next_page(cursor, query); };
+  }
   return sources;
 }
 
@@ -105,7 +210,7 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
     }
   }
   // A saved mark is out of date if the peer has lost its disk since, so it counts only if that log is unreadable.
-  if (areas_.at(fault.catalog->get_area().id).log_count > 1) {
+  if (find_intact_cursors(fault.catalog->get_area().id).size() > 1) {
     fault.is_saved = fault.decision_copy_count > 1;
   }
   fault.catalog = &get_catalogs(fault.catalog->get_area().id).find_fault_catalog(fault.window, fault.entries);
@@ -118,7 +223,7 @@ bool MergedHistory::is_before(const Window& first, const Window& second) const {
                                               : get_sort_key(second) < get_sort_key(first);
 }
 
-void MergedHistory::load_page(Cursor& cursor, const LogPage& page) const {
+void MergedHistory::load_page(Cursor& cursor, const LogPage& page) {
   const auto compare_windows = [this](const Window& first, const Window& second) { return is_before(first, second); };
   std::map<Window, FaultHistory, decltype(compare_windows)> faults(compare_windows);
   LogEntry entry;
@@ -126,7 +231,10 @@ void MergedHistory::load_page(Cursor& cursor, const LogPage& page) const {
     if (!decode_entry(page_entry.bytes, entry)) {
       throw StoreError("the log has an entry format that this version cannot read");
     }
-    if (const Window* window = get_window(entry)) {
+    const AreaConfig& area = cursor.source.catalog->get_area();
+    if (const auto* refusal = std::get_if<RefusalEntry>(&entry); refusal != nullptr && refusal->is_outage()) {
+      areas_.at(area.id).coverage.add_outage(refusal->reporter, get_outage_ticks(*refusal, area.timing));
+    } else if (const Window* window = get_window(entry)) {
       FaultHistory& fault = faults.try_emplace(*window, FaultHistory{cursor.source.catalog, *window}).first->second;
       fault.entries.insert(page_entry.bytes);
       if (get_decision(entry) != nullptr) {
@@ -147,7 +255,7 @@ bool MergedHistory::merge_next_window() {
     while (cursor.windows.empty() && cursor.next_tick) {
       PageQuery query = query_;
       (query.order == SortOrder::ascending ? query.first : query.last) = *cursor.next_tick;
-      load_page(cursor, cursor.source.read_page(query));
+      load_page(cursor, read_next_page(cursor, query));
     }
     if (!cursor.windows.empty() && (next == nullptr || is_before(cursor.windows.front().window, next->window))) {
       next = &cursor.windows.front();
@@ -166,13 +274,6 @@ bool MergedHistory::merge_next_window() {
   return true;
 }
 
-PageQuery make_fault_query(const Window& window) {
-  return {.first = window.start - kFaultSearchRadius,
-          .last = window.start + kGroupingInterval + kFaultSearchRadius,
-          .order = SortOrder::descending,
-          .includes_local_entries = true};
-}
-
 std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& window) {
   LogEntry entry;
   const auto is_match = [&](const ByteVector& bytes) {
@@ -188,7 +289,7 @@ std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& win
 
 std::string describe_missing_fault(const MergedHistory& history, const Window& window) {
   return fmt::format("no decision or refusal has the id {}{}", format_decision_id(window),
-                     history.is_complete() ? "" : ", but the history is incomplete");
+                     history.is_complete() ? "" : ", but the history is incomplete at that time");
 }
 
 }  // namespace wabp

@@ -3,16 +3,26 @@
 #include <deque>
 #include <set>
 
+#include "history/area_coverage.hpp"
 #include "history/catalog_history.hpp"
 
 namespace wabp {
+
+/// What a running master knows about its log.
+struct MasterProgress {
+  /// The log has merged the peer's, and the disk works.
+  bool is_log_complete = false;
+  Tick time;
+  /// See MasterStatus.
+  Tick covered_until;
+};
 
 /// The log of one master.
 struct HistorySource {
   const AreaCatalog* catalog = nullptr;
   std::function<LogPage(const PageQuery&)> read_page;
-  /// Asks the running master whether its log is complete. Returns nullopt if it does not answer.
-  std::function<std::optional<bool>()> query_completeness;
+  /// Returns nullopt if the master does not answer.
+  std::function<std::optional<MasterProgress>()> query_progress;
 };
 
 /// What the masters of an area logged about one fault in one zone.
@@ -39,18 +49,37 @@ struct FaultHistory {
   }
 };
 
+struct AreaGap {
+  const AreaCatalog* catalog = nullptr;
+  CoverageGap gap;
+};
+
 /// Reads the union of several logs in the order of the windows' starts, with bounded memory.
 class MergedHistory {
  public:
   MergedHistory(const std::vector<HistorySource>& sources, const PageQuery& query);
+  /// Reads the time around `window`, with its local entries, and only the gaps of its zone.
+  MergedHistory(const std::vector<HistorySource>& sources, const Window& window);
 
-  /// Returns nullopt after the last fault. Throws if a source fails after its first page.
+  /// Limits the gaps to the substations of the zones that `is_selected` accepts.
+  void select_zones(std::function<bool(const ZoneConfig&)> is_selected) { is_zone_selected_ = std::move(is_selected); }
+
+  /// Returns nullopt after the last fault.
   std::optional<FaultHistory> read_fault();
+
+  // Reading can change the following results: a source may fail, and a log of release 0.4.0 has its gaps among the
+  // faults.
 
   /// True if, in every area, a readable log has merged its peer's. The flag stored in a log may be of any age, so if
   /// its master does not answer, it counts only together with the peer's log.
-  bool is_complete() const;
-  std::vector<HistorySource> get_readable_sources() const;
+  bool are_logs_merged() const;
+  /// Returns the gaps in the queried range, newest first.
+  std::vector<AreaGap> find_gaps() const;
+  bool is_complete() const { return are_logs_merged() && find_gaps().empty(); }
+  /// Returns the time from which on some area was not searched for gaps; nullopt if no log has coverage entries.
+  std::optional<Tick> find_checked_until() const;
+  /// A source that fails later gives empty pages, and adds to get_errors(). Valid until this object is moved.
+  std::vector<HistorySource> get_readable_sources();
   /// `area` must have a readable source.
   const CatalogHistory& get_catalogs(AreaId area) const { return catalogs_.at(area); }
   /// One message for each source that could not be read.
@@ -61,29 +90,40 @@ class MergedHistory {
     HistorySource source;
     std::optional<Tick> next_tick;
     std::deque<FaultHistory> windows;
-  };
-
-  struct AreaCoverage {
-    std::size_t log_count = 0;
+    std::uint64_t entry_count = 0;
     bool is_confirmed_complete = false;
     bool has_unconfirmed_flag = false;
+    bool has_failed = false;
   };
 
+  struct Area {
+    const AreaCatalog* catalog = nullptr;
+    AreaCoverage coverage;
+    /// The earliest clock reading of the masters that answered.
+    std::optional<Tick> master_time;
+  };
+
+  void open_source(const HistorySource& source);
+  /// Returns an empty page once the source has failed or its log has been replaced.
+  LogPage read_next_page(Cursor& cursor, const PageQuery& query);
+  void add_error(const HistorySource& source, std::string_view message);
+  std::vector<const Cursor*> find_intact_cursors(AreaId area) const;
+  std::optional<Tick> find_range_end(const Area& area) const;
   bool is_before(const Window& first, const Window& second) const;
-  void load_page(Cursor& cursor, const LogPage& page) const;
+  void load_page(Cursor& cursor, const LogPage& page);
   /// Moves the next window from the cursors to `lookahead_`. Returns false if there is none.
   bool merge_next_window();
 
   PageQuery query_;
   std::vector<Cursor> cursors_;
   std::deque<FaultHistory> lookahead_;
-  std::map<AreaId, AreaCoverage> areas_;
+  std::map<AreaId, Area> areas_;
   std::map<AreaId, CatalogHistory> catalogs_;
+  /// The range continues past the last coverage entry even if no master runs.
+  bool has_fixed_end_;
+  std::function<bool(const ZoneConfig&)> is_zone_selected_ = [](const ZoneConfig&) { return true; };
   std::vector<std::string> errors_;
 };
-
-/// Returns the query whose result contains the fault with `window`, with its local entries.
-PageQuery make_fault_query(const Window& window);
 
 /// Returns the first remaining fault of `history` that has an entry for `window`.
 std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& window);

@@ -55,7 +55,7 @@ Outcome CommandDispatcher::OpenDecision::get_outcome() const {
 }
 
 CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
-                                     const SubstationLinks& links, const DecisionEngine& engine,
+                                     SubstationLinks& links, const DecisionEngine& engine,
                                      const OrderReplicator& orders, DetourSender& detours, LogService& log)
     : config_(config),
       peer_(get_peer_master(config.area, config.id)),
@@ -307,6 +307,9 @@ void CommandDispatcher::close_decision(std::size_t index, bool is_window_closed)
   }
   // A substation that rejected one command may have executed another, so only its log proves Outcome::late.
   entry.outcome = entry.outcome == Outcome::late ? Outcome::unconfirmed : entry.outcome;
+  if (entry.outcome == Outcome::unconfirmed) {
+    links_.on_sole_report(*decision.zone, entry.window);
+  }
   if (is_window_closed || entry.outcome != Outcome::unconfirmed) {
     log_.append_entry(entry);
   }

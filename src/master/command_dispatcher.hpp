@@ -10,9 +10,9 @@ namespace wabp {
 /// Sends each decision to its target substations until they answer, and logs the decision and its outcome.
 class CommandDispatcher {
  public:
-  CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
-                    const SubstationLinks& links, const DecisionEngine& engine, const OrderReplicator& orders,
-                    DetourSender& detours, LogService& log);
+  CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority, SubstationLinks& links,
+                    const DecisionEngine& engine, const OrderReplicator& orders, DetourSender& detours,
+                    LogService& log);
 
   void dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp evidence_at,
                          Timestamp now);
@@ -94,7 +94,7 @@ class CommandDispatcher {
   NodeId peer_;
   Endpoint& endpoint_;
   MasterAuthority& authority_;
-  const SubstationLinks& links_;
+  SubstationLinks& links_;
   const DecisionEngine& engine_;
   const OrderReplicator& orders_;
   DetourSender& detours_;

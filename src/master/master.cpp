@@ -8,6 +8,8 @@ namespace {
 
 /// A master whose oldest unread datagram is older than this stops bidding.
 constexpr Duration kMaxBacklog = 3ms;
+/// Longest time for which a heartbeat's confirmation waits for the disk.
+constexpr Duration kMaxSyncWait = 1s;
 
 }  // namespace
 
@@ -25,25 +27,24 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       links_(config, endpoint_, clock_monitor_),
       orders_(config, links_, endpoint_, detours_, log, start.time),
       refusals_(config, links_, endpoint_, log, start),
+      coverage_(config, links_, log),
       engine_(config, start.time, *this, refusals_),
       trace_recorder_(engine_, log),
       dispatcher_(config, endpoint_, authority_, links_, engine_, orders_, detours_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, start.time),
       cache_warmer_(config.area.timing, refusals_, authority_),
-      started_at_(start.time),
-      running_since_(start.time),
       now_(start.time) {}
 
 void Master::update_clock(const ClockReading& clock) {
   now_ = clock.time;
   refusals_.set_clock(clock);
   if (clock_monitor_.detect_fault(clock)) {
-    running_since_ = std::max(running_since_, now_);
     authority_.on_clock_fault(now_);
     dispatcher_.on_clock_fault();
     engine_.on_clock_fault(now_);
     links_.on_clock_fault();
-    links_.assume_outage(now_);
+    coverage_.on_clock_fault();
+    reported_until_ = checkpoint_time_ = durable_until_ = {};
     refusals_.on_clock_fault();
   }
 }
@@ -98,6 +99,9 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   };
   const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
     links_.on_heartbeat(link_index, heartbeat, envelope);
+    if (!heartbeat.alarms.contains(Alarm::clock_fault)) {
+      coverage_.on_quiet_interval(link_index, heartbeat.quiet_interval);
+    }
     clock_monitor_.on_peer_report(link_index, heartbeat.inbound_delay);
     order_dispatcher_.on_heartbeat(envelope.sender, link_index, now_);
     return true;
@@ -166,6 +170,7 @@ void Master::on_refusal(const Refusal& refusal) {
   ++refusal_count_;
   const auto zone = std::ranges::find(config_.zones, refusal.window.zone, &ZoneConfig::id);
   trace_recorder_.request_latest_trace(*zone, refusal.window, now_);
+  links_.on_sole_report(*zone, refusal.window);
   refusals_.submit_refusal(refusal);
 }
 
@@ -176,6 +181,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
                       clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
   dispatcher_.on_timer(now_, drained_until);
   process_refusals(drained_until);
+  coverage_.on_timer(clock, reported_until_, engine_.get_last_disturbance_tick(), clock_monitor_.is_good());
   send_heartbeats();
   trace_recorder_.on_timer(drained_until);
   process_log();
@@ -188,31 +194,15 @@ void Master::process_refusals(Timestamp drained_until) {
   engine_.on_timer(drained_until, clock_monitor_.is_good());
   refusals_.log_due_refusals();
   if (refusals_.is_notice_due()) {
-    detect_restart();
-    refusals_.send_notice(engine_, drained_until, clock_monitor_.is_good());
-    update_durable_time(drained_until);
+    refusals_.send_notice(engine_, clock_monitor_.is_good());
+    reported_until_ = std::min(to_tick(drained_until), refusals_.get_earliest_unlogged_start(engine_));
+    update_durable_time();
   }
 }
 
-void Master::detect_restart() {
-  if (has_announced_restart_) {
-    return;
-  }
-  if (const Tick history_tick = log_.get_status().history_tick; history_tick != Tick{}) {
-    if (!std::exchange(has_history_, true)) {
-      links_.assume_outage(now_);
-    }
-    if (history_tick < started_at_) {
-      has_announced_restart_ = true;
-      links_.announce_restart(history_tick);
-    }
-  }
-}
-
-void Master::update_durable_time(Timestamp drained_until) {
+void Master::update_durable_time() {
   if (const LogStatus log_status = log_.get_status(); log_status.synced_count >= checkpoint_entry_count_) {
-    const Tick reported_until = std::min(to_tick(drained_until), refusals_.get_earliest_unlogged_start(engine_));
-    durable_until_ = std::exchange(checkpoint_time_, reported_until);
+    durable_until_ = std::exchange(checkpoint_time_, reported_until_);
     checkpoint_entry_count_ = log_status.appended_count;
   }
 }
@@ -240,10 +230,13 @@ void Master::send_heartbeats() {
   if (now_ < links_.get_next_send_time()) {
     return;
   }
+  // Substations must not refuse every disturbance because this master's disk has stopped.
+  const bool is_report_durable = reported_until_ - durable_until_ < kMaxSyncWait;
   links_.send_heartbeats({.holds_authority = authority_.get_held_epoch(now_).has_value(),
                           .is_clock_good = clock_monitor_.is_good(),
-                          .stream_until = stream_until_},
-                         {to_tick(running_since_), to_tick(durable_until_)}, now_);
+                          .stream_until = stream_until_,
+                          .reported_until = is_report_durable ? durable_until_ : reported_until_},
+                         is_report_durable, now_);
 }
 
 Timestamp Master::get_next_deadline() const {
@@ -258,6 +251,7 @@ void Master::fill_status(MasterStatus& status) const {
   status.traffic = endpoint_.get_counters();
   status.records = engine_.get_counters();
   status.outcomes = dispatcher_.get_counters();
+  status.covered_until = std::min(coverage_.get_covered_until(), durable_until_);
   status.frame_count = frame_count_;
   status.refusal_count = refusal_count_;
   links_.fill_status(status.substations, now_);

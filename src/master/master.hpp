@@ -2,6 +2,7 @@
 
 #include "master/cache_warmer.hpp"
 #include "master/command_dispatcher.hpp"
+#include "master/coverage_recorder.hpp"
 #include "master/load_shedder.hpp"
 #include "master/order_dispatcher.hpp"
 #include "master/refusal_coordinator.hpp"
@@ -40,9 +41,8 @@ class Master final : public Node, private DecisionListener {
   bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);
   bool on_relay_request(const RelayRequest& request);
   void process_refusals(Timestamp drained_until);
-  void update_durable_time(Timestamp drained_until);
+  void update_durable_time();
   void send_heartbeats();
-  void detect_restart();
   void process_log();
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
@@ -61,26 +61,23 @@ class Master final : public Node, private DecisionListener {
   SubstationLinks links_;
   OrderReplicator orders_;
   RefusalCoordinator refusals_;
+  CoverageRecorder coverage_;
   DecisionEngine engine_;
   TraceRecorder trace_recorder_;
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
   CacheWarmer cache_warmer_;
 
-  Timestamp started_at_;
-  /// The start or the latest clock fault.
-  Timestamp running_since_;
   Timestamp now_;
   Tick stream_until_;
   Epoch logged_epoch_{};
-  /// The log shows that the area has been in service, so a silent substation is not one that has yet to start.
-  bool has_history_ = false;
-  bool has_announced_restart_ = false;
+  /// Every window that starts before this tick has been appended to the log, if it is to be reported.
+  Tick reported_until_;
   /// The log's entry count when every window before `checkpoint_time_` had been reported. Once that many are synced,
   /// that time becomes `durable_until_`.
   std::uint64_t checkpoint_entry_count_ = 0;
-  Timestamp checkpoint_time_;
-  Timestamp durable_until_;
+  Tick checkpoint_time_;
+  Tick durable_until_;
   std::uint64_t frame_count_ = 0;
   std::uint64_t refusal_count_ = 0;
 };

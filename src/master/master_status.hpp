@@ -61,6 +61,8 @@ struct MasterStatus {
   TrafficCounters traffic;
   DecisionCounters records;
   OutcomeCounters outcomes;
+  /// Until when the master's latest coverage entries hold, although they name an earlier end.
+  Tick covered_until;
   std::uint64_t frame_count = 0;
   std::uint64_t refusal_count = 0;
   /// In the order of AreaConfig::substations, then AreaConfig::tie_substations.

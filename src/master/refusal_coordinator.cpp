@@ -45,7 +45,6 @@ void RefusalCoordinator::on_clock_fault() {
   logged_refusals_.latest_starts.fill(earlier_refusal_bound_);
   peer_notice_ = logged_refusals_;
   peer_notice_expiry_ = {};
-  silence_refused_until_ = {};
   is_holder_ = false;
 }
 
@@ -83,18 +82,13 @@ Timestamp RefusalCoordinator::get_refusal_bound(const ZoneConfig& zone, Timestam
   return bound;
 }
 
-void RefusalCoordinator::send_notice(const DecisionEngine& engine, Timestamp drained_until, bool is_clock_good) {
+void RefusalCoordinator::send_notice(const DecisionEngine& engine, bool is_clock_good) {
   next_notice_at_ = clock_.monotonic + kNoticeInterval;
   if (!is_clock_good) {
     return;
   }
   const Duration expires_at = clock_.monotonic + get_notice_retention(config_);
-  const std::optional<Tick> silence_start = links_.find_silence_start(drained_until);
-  if (silence_start && !is_holder_ && peer_notice_.are_all_substations_silent && clock_.time <= peer_notice_expiry_) {
-    refuse_silent_area(*silence_start);
-  }
   RefusalNotice notice = logged_refusals_;
-  notice.are_all_substations_silent = silence_start.has_value();
   engine.for_each_candidate([&](const Window& window, Timestamp due_at) {
     if (!is_holder_ || clock_.time < window.start + kMinAnnouncedAge ||
         due_at > clock_.time + get_notice_retention(config_)) {
@@ -114,20 +108,6 @@ void RefusalCoordinator::send_notice(const DecisionEngine& engine, Timestamp dra
   }
   sent_notices_.push_back({notice, expires_at});
   sender_.send_message(get_peer_master(config_.area, config_.id), notice, clock_.time);
-}
-
-void RefusalCoordinator::refuse_silent_area(Tick silence_start) {
-  const Tick start = std::max(silence_start, silence_refused_until_);
-  const Tick end = to_tick(start + config_.area.timing.window_length);
-  if (end > clock_.time || start > silence_start + kMaxRefusedOutage) {
-    return;
-  }
-  silence_refused_until_ = end;
-  for (const ZoneConfig& zone : config_.zones) {
-    if (zone.kind == ZoneKind::bus) {
-      submit_refusal({{zone.id, 1, start}, RefusalReason::missing_frames, get_substations(zone.terminals)});
-    }
-  }
 }
 
 bool RefusalCoordinator::is_announced(const Window& window) const {

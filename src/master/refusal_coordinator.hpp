@@ -25,8 +25,7 @@ class RefusalCoordinator final : public ConflictHorizon {
   bool may_refuse(const Window& window) const override;
 
   bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
-  /// Also refuses the time in which neither master hears any substation.
-  void send_notice(const DecisionEngine& engine, Timestamp drained_until, bool is_clock_good);
+  void send_notice(const DecisionEngine& engine, bool is_clock_good);
 
   /// Logs `refusal`: at once if this master holds authority, and otherwise get_deferral_time() after its start.
   void submit_refusal(const Refusal& refusal);
@@ -49,8 +48,6 @@ class RefusalCoordinator final : public ConflictHorizon {
   /// Returns whether every unexpired notice of this master allows a refusal of `window`.
   bool is_announced(const Window& window) const;
   Timestamp get_peer_bound(ZoneId zone, Timestamp deadline) const;
-  /// Refuses each bus zone, naming its substation, for the next window of the silence that began at `silence_start`.
-  void refuse_silent_area(Tick silence_start);
   void log_refusal(const Refusal& refusal);
 
   const MasterConfig& config_;
@@ -70,7 +67,6 @@ class RefusalCoordinator final : public ConflictHorizon {
   boost::circular_buffer<SentNotice> sent_notices_;
   boost::circular_buffer<DeferredRefusal> deferred_refusals_;
   Duration next_notice_at_{};
-  Tick silence_refused_until_;
 
   RefusalNotice peer_notice_;
   Timestamp peer_notice_expiry_;

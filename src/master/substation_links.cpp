@@ -11,11 +11,7 @@ constexpr int kHeartbeatsPerCall = 2;
 constexpr Duration kExpeditedSpacing = 15us;
 /// A longer gap between frames breaks a run.
 constexpr Duration kMaxFrameGap = 55ms;
-/// A substation distrusts its clock for less than this after a start or a correction.
-constexpr Duration kMaxOutageAge = 1s;
 constexpr Duration kReachabilityTimeout = 150ms;
-/// Covers lost datagrams, and a second restart of the substation within 1 s.
-constexpr int kNoticeCount = 1s / kHeartbeatInterval;
 
 }  // namespace
 
@@ -28,12 +24,6 @@ SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& send
     }
   }
   for (const ZoneConfig& zone : config.zones) {
-    const SubstationSet ends = get_substations(zone.terminals);
-    for (const NodeId end : ends) {
-      for (const NodeId neighbor : ends) {
-        links_[indices_.at(end)].neighbors.insert(indices_.at(neighbor));
-      }
-    }
     std::vector<ZoneTerminal> members = zone.terminals;
     members.insert(members.end(), zone.breakers.begin(), zone.breakers.end());
     for (const NodeId substation : get_substations(members)) {
@@ -54,21 +44,9 @@ Timestamp SubstationLinks::get_refusal_bound(NodeId substation, Timestamp deadli
                   deadline > link.no_refusal_until ? deadline : link.no_refusal_from);
 }
 
-std::optional<Tick> SubstationLinks::find_silence_start(Timestamp now) const {
-  Tick last_tick;
-  for (const Link& link : links_) {
-    if (now - link.last_tick < kReachabilityTimeout) {
-      return std::nullopt;
-    }
-    last_tick = std::max(last_tick, link.last_tick);
-  }
-  return last_tick == Tick{} ? std::nullopt : std::optional(last_tick);
-}
-
 void SubstationLinks::on_frame(std::size_t index, Tick tick) {
   Link& link = links_[index];
   if (std::chrono::abs(tick - link.last_tick) > kMaxFrameGap) {
-    link.previous_last_tick = link.last_tick;
     link.first_tick = link.last_tick = tick;
   }
   link.last_tick = std::max(link.last_tick, tick);
@@ -87,10 +65,6 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
   }
   link.alarms = heartbeat.alarms;
   link.cores = heartbeat.cores;
-  if (link.alarms.contains(Alarm::clock_fault)) {
-    link.has_reported_clock_fault = true;
-    link.pending_coverage_notice_count = kNoticeCount;
-  }
   link.has_config_mismatch = std::ranges::count(heartbeat.zone_digests, link.zone_digest) == 0;
 }
 
@@ -102,19 +76,10 @@ void SubstationLinks::on_clock_fault() {
   }
 }
 
-void SubstationLinks::assume_outage(Timestamp now) {
-  for (Link& link : links_) {
-    if (link.last_tick == Tick{}) {
-      link.first_tick = link.last_tick = to_tick(now - kReachabilityTimeout);
-    }
-  }
-}
-
-void SubstationLinks::announce_restart(Tick history_tick) {
-  // A candidate may stay open for nearly as long as its refusal is then deferred.
-  restart_notice_.unreported_from = to_tick(history_tick - 2 * get_deferral_time(timing_));
-  for (Link& link : links_) {
-    link.pending_restart_notice_count = kNoticeCount;
+void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& window) {
+  for (const ZoneTerminal& member : zone.terminals) {
+    Tick& until = links_[indices_.at(member.substation)].sole_report_until;
+    until = std::max(until, to_tick(get_window_close_time(window, zone.settings, timing_)));
   }
 }
 
@@ -123,53 +88,23 @@ void SubstationLinks::expedite_heartbeats() {
   next_send_at_ = {};
 }
 
-void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, const CoverageNotice& coverage, Timestamp now) {
+void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, bool is_report_durable, Timestamp now) {
+  const Tick reported_until = heartbeat.reported_until;
   next_send_at_ = std::max(next_send_at_, expedited_count_ > 0 ? now : now - 1ms);
   for (int count = 0; count < kHeartbeatsPerCall; ++count) {
     Link& link = links_[next_index_];
     const bool is_reachable = now - link.last_tick < kReachabilityTimeout;
     // A substation must not wait for the report of a master that its frames do not reach.
     heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);
-    heartbeat.reported_until = std::min(link.last_tick, coverage.until);
+    if (!is_report_durable) {
+      heartbeat.reported_from = std::max(heartbeat.reported_from, link.sole_report_until);
+    }
+    heartbeat.reported_until = std::min(link.last_tick, reported_until);
     heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);
     sender_.send_message(link.substation, heartbeat, now);
-    if (heartbeat.is_clock_good && link.alarms.contains(Alarm::clock_fault)) {
-      send_outage_notice(link, now);
-    }
-    send_restart_notices(link, coverage, is_reachable, now);
     next_index_ = (next_index_ + 1) % links_.size();
     next_send_at_ += expedited_count_ > 0 ? kExpeditedSpacing : kHeartbeatInterval / std::ssize(links_);
     expedited_count_ -= expedited_count_ > 0 ? 1 : 0;
-  }
-}
-
-void SubstationLinks::send_restart_notices(Link& link, const CoverageNotice& coverage, bool is_reachable,
-                                           Timestamp now) {
-  // A substation cannot act on a notice until its disk works.
-  const int delivered_count =
-      link.alarms.contains(Alarm::disk_stalled) || link.alarms.contains(Alarm::disk_failed) ? 0 : 1;
-  if (link.pending_coverage_notice_count > 0) {
-    link.pending_coverage_notice_count -= delivered_count;
-    sender_.send_message(link.substation, coverage, now);
-  }
-  if (is_reachable && link.pending_restart_notice_count > 0) {
-    link.pending_restart_notice_count -= delivered_count;
-    if (link.has_reported_clock_fault) {
-      sender_.send_message(link.substation, restart_notice_, now);
-    }
-  }
-}
-
-void SubstationLinks::send_outage_notice(const Link& link, Timestamp now) {
-  OutageNotice outage{.until = to_tick(now)};
-  for (const std::size_t index : link.neighbors) {
-    const Link& neighbor = links_[index];
-    const bool is_silent = now - neighbor.last_tick > kMaxFrameGap;
-    outage.from = std::max(outage.from, is_silent ? neighbor.last_tick : neighbor.previous_last_tick);
-    outage.until = std::min(outage.until, is_silent ? Tick::max() : neighbor.first_tick);
-  }
-  if (outage.from != Tick{} && std::max<Timestamp>(outage.from, now - kMaxOutageAge) < outage.until) {
-    sender_.send_message(link.substation, outage, now);
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <set>
 #include <vector>
 
 #include "master/master_status.hpp"
@@ -15,6 +14,7 @@ class SubstationLinks {
   SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor);
 
   std::size_t get_link_count() const { return links_.size(); }
+  NodeId get_substation(std::size_t index) const { return links_[index].substation; }
   std::uint64_t get_zone_digest(std::size_t index) const { return links_[index].zone_digest; }
 
   /// The index also identifies the substation in the ClockMonitor.
@@ -29,19 +29,18 @@ class SubstationLinks {
   /// Returns an upper bound on the start of every refusal of `substation` that becomes final before `deadline`.
   Timestamp get_refusal_bound(NodeId substation, Timestamp deadline) const;
 
-  /// Returns the tick of the last frame if every substation has become unreachable.
-  std::optional<Tick> find_silence_start(Timestamp now) const;
+  /// Returns the latest unbroken run of frames.
+  TickInterval get_frame_run(std::size_t index) const { return {links_[index].first_tick, links_[index].last_tick}; }
 
   void on_frame(std::size_t index, Tick tick);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
   void on_clock_fault();
-  /// Treats each substation that has sent no frame as one that has just become unreachable.
-  void assume_outage(Timestamp now);
-  /// Adds a RestartNotice to the first heartbeats of each restarted substation. The log ended at `history_tick`.
-  void announce_restart(Tick history_tick);
+  /// Notes that no breaker log may hold the report of `window` of `zone`, so that it depends on this master's disk.
+  void on_sole_report(const ZoneConfig& zone, const Window& window);
 
-  /// Sends the next few heartbeats; `heartbeat` has the fields that are the same for all substations.
-  void send_heartbeats(MasterHeartbeat heartbeat, const CoverageNotice& coverage, Timestamp now);
+  /// Sends the next few heartbeats; `heartbeat` has the fields that are the same for all substations. Unless
+  /// `is_report_durable`, its `reported_until` counts reports that are still in memory.
+  void send_heartbeats(MasterHeartbeat heartbeat, bool is_report_durable, Timestamp now);
   /// Makes the next round of heartbeats start now and run at the highest rate.
   void expedite_heartbeats();
   Timestamp get_next_send_time() const { return next_send_at_; }
@@ -57,27 +56,15 @@ class SubstationLinks {
     /// The latest unbroken run of frames.
     Tick first_tick;
     Tick last_tick;
-    /// The end of the previous run; Tick{} if there was none.
-    Tick previous_last_tick;
-    /// Indexes of the substations that share a zone with this one, and its own.
-    std::set<std::size_t> neighbors;
+    /// The end of the latest window of on_sole_report().
+    Tick sole_report_until;
     /// The latest unbroken interval in which the heartbeats show that the substation wrote no refusal.
     Timestamp no_refusal_from;
     Timestamp no_refusal_until;
     AlarmSet alarms;
     CoreReport cores;
     bool has_config_mismatch = false;
-    /// A substation distrusts its clock from its start until it hears a master.
-    bool has_reported_clock_fault = false;
-    int pending_restart_notice_count = 0;
-    int pending_coverage_notice_count = 0;
   };
-
-  /// Tells a substation that may have restarted which part of the time before its start this master has reported.
-  void send_restart_notices(Link& link, const CoverageNotice& coverage, bool is_reachable, Timestamp now);
-  /// Tells a substation that has restarted or has a wrong clock when neither it nor a neighbor could have seen a fault
-  /// in its zones.
-  void send_outage_notice(const Link& link, Timestamp now);
 
   const TimingSettings& timing_;
   MessageSender& sender_;
@@ -87,7 +74,6 @@ class SubstationLinks {
   std::size_t next_index_ = 0;
   std::size_t expedited_count_ = 0;
   Timestamp next_send_at_;
-  RestartNotice restart_notice_;
 };
 
 }  // namespace wabp

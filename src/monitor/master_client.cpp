@@ -12,6 +12,7 @@
 #include "admin/status_sampler.hpp"
 #include "config/config_file.hpp"
 #include "core/errors.hpp"
+#include "history/text_formats.hpp"
 
 namespace wabp {
 namespace {
@@ -64,12 +65,15 @@ OrderedJson MasterClient::fetch_status() const {
   }
 }
 
-std::optional<bool> MasterClient::query_completeness() const {
+std::optional<MasterProgress> MasterClient::query_progress() const {
   const bool is_running_here = read_published_address(config_.runtime.data_directory).has_value();
   const OrderedJson status = fetch_status();
   is_running_elsewhere_ = !is_running_here && !status.contains("error");
-  return status.contains("history_complete") ? std::optional(status["history_complete"] == OrderedJson(true))
-                                             : std::nullopt;
+  if (!status.contains("history_complete")) {
+    return std::nullopt;
+  }
+  const auto read_tick = [&](const char* key) { return status.contains(key) ? parse_time(status[key]) : Tick{}; };
+  return MasterProgress{status["history_complete"] == OrderedJson(true), read_tick("time"), read_tick("covered_until")};
 }
 
 LogPage MasterClient::read_page(const PageQuery& query) const {
@@ -130,7 +134,7 @@ std::vector<HistorySource> get_history_sources(const MasterClients& masters, std
   for (const MasterClient& master : masters) {
     if (!zone || master.get_catalog().find_zone(*zone) != nullptr) {
       sources.push_back({&master.get_catalog(), std::bind_front(&MasterClient::read_page, &master),
-                         std::bind_front(&MasterClient::query_completeness, &master)});
+                         std::bind_front(&MasterClient::query_progress, &master)});
     }
   }
   return zone && sources.empty() ? get_history_sources(masters) : sources;

@@ -21,7 +21,7 @@ class MasterClient {
   OrderedJson fetch_status() const;
 
   /// Returns nullopt if the master does not answer.
-  std::optional<bool> query_completeness() const;
+  std::optional<MasterProgress> query_progress() const;
 
   /// Reads the log's files, unless this machine lacks them or the master last answered from another one.
   /// Throws std::runtime_error.
@@ -35,7 +35,7 @@ class MasterClient {
   /// Uses POST if there is a `request_body`.
   std::string fetch_body(const std::string& target, const std::string& request_body = "") const;
 
-  /// Set by query_completeness(). If true, a log on this machine is an outdated copy.
+  /// Set by query_progress(). If true, a log on this machine is an outdated copy.
   mutable std::atomic<bool> is_running_elsewhere_ = false;
   MasterDaemonConfig config_;
   AreaCatalog catalog_{config_};

@@ -136,7 +136,12 @@ std::string format_explanation(const OrderedJson& explanation) {
   if (!explanation["config_hash"].is_null() && explanation["rule"].empty()) {
     text += "\nThe zone's settings have changed since the decision, so its thresholds are unknown.\n";
   }
-  return text + format_section("Timeline from the start of the window", explanation["timeline"]);
+  return text + format_section("Timeline from the start of the window", explanation["timeline"]) +
+         format_gaps(explanation.value("gaps", OrderedJson::array()));
+}
+
+std::string format_gaps(const OrderedJson& gaps) {
+  return format_section("Gaps, in which faults at these substations may be missing", gaps);
 }
 
 std::string format_csv_row(const OrderedJson& row) {

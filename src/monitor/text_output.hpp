@@ -15,6 +15,9 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit);
 /// Formats the result of explain_fault().
 std::string format_explanation(const OrderedJson& explanation);
 
+/// Formats the `gaps` of describe_completeness(); empty if there is none.
+std::string format_gaps(const OrderedJson& gaps);
+
 /// Formats the values of `row` as one line. Text that a spreadsheet would evaluate gets a leading apostrophe.
 std::string format_csv_row(const OrderedJson& row);
 

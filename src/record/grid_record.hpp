@@ -72,12 +72,20 @@ struct StuckBreakerGap {
   Timestamp until;
 };
 
+/// A change of the power flow that is not a fault: a swing, an overload, CT saturation or a breaker's movement.
+struct GridDisturbance {
+  Timestamp from;
+  Timestamp until;
+};
+
 /// The grid simulator's part of a run record.
 struct GridRecord {
   std::vector<InjectedFault> faults;
   std::vector<BreakerOperation> breaker_operations;
   std::vector<InstrumentFailure> instrument_failures;
   std::vector<StuckBreakerGap> stuck_breaker_gaps;
+  /// Absent in a record of release 0.4.0 or earlier, whose logs also lack coverage entries.
+  std::optional<std::vector<GridDisturbance>> disturbances;
 };
 
 }  // namespace wabp

@@ -18,17 +18,24 @@ constexpr std::string_view kRecordExtension = ".record";
 
 struct FileHeader {
   std::array<char, 8> magic{'w', 'a', 'b', 'p', '-', 'r', 'u', 'n'};
-  std::uint32_t version = 4;
+  std::uint32_t version = 5;
 };
 
-constexpr std::uint32_t kPreviousVersion = 3;
+constexpr std::uint32_t kOldestVersion = 3;
 
-/// kPreviousVersion lacks GridRecord::stuck_breaker_gaps and RunRecord::trip_signals.
-void decode_previous_version(ByteSpan& input, RunRecord& record) {
+/// Version 4 added GridRecord::stuck_breaker_gaps and RunRecord::trip_signals, and version 5 the other omitted fields.
+void decode_earlier_version(ByteSpan& input, std::uint32_t version, RunRecord& record) {
   const auto decode_fields = [&](auto&... fields) { (decode_record_value(input, fields), ...); };
   decode_fields(record.description, record.hosts, record.grid.faults, record.grid.breaker_operations,
-                record.grid.instrument_failures, record.events, record.traffic, record.final_logs, record.archived_logs,
-                record.invalid_reasons, record.unexpected_exits);
+                record.grid.instrument_failures);
+  if (version > kOldestVersion) {
+    decode_fields(record.grid.stuck_breaker_gaps);
+  }
+  decode_fields(record.events, record.traffic, record.final_logs, record.archived_logs, record.invalid_reasons,
+                record.unexpected_exits);
+  if (version > kOldestVersion) {
+    decode_fields(record.trip_signals);
+  }
 }
 
 void write_compressed_file(const fs::path& path, ByteSpan bytes) {
@@ -67,14 +74,14 @@ RunRecord read_record_file(const fs::path& path) {
   if (header.magic != FileHeader{}.magic) {
     throw InputError(fmt::format("{}: not a wabp run record", path.string()));
   }
-  if (header.version != FileHeader{}.version && header.version != kPreviousVersion) {
+  if (header.version < kOldestVersion || header.version > FileHeader{}.version) {
     throw InputError(fmt::format("{}: record version {} is not supported; expected {}", path.string(), header.version,
                                  FileHeader{}.version));
   }
   RunRecord record;
   try {
-    if (header.version == kPreviousVersion) {
-      decode_previous_version(input, record);
+    if (header.version < FileHeader{}.version) {
+      decode_earlier_version(input, header.version, record);
     } else {
       decode_record_value(input, record);
     }

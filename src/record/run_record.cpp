@@ -6,7 +6,9 @@
 namespace wabp {
 namespace {
 
-void merge_part(std::optional<RunDescription>& total, std::optional<RunDescription>& part) {
+/// Only one part has such a field.
+template <class T>
+void merge_part(std::optional<T>& total, std::optional<T>& part) {
   if (part) {
     total = std::move(part);
   }

@@ -13,6 +13,13 @@ class LogAppender {
   /// Returns the decoded entry, valid until the next call, or nullptr if it is invalid or already in the log.
   const LogEntry* append_entry(ByteSpan entry_bytes);
 
+  /// Appends an intact entry of a damaged log, unless it is a CoverageEntry, which vouches for the damaged ones too.
+  void append_salvaged_entry(ByteSpan entry_bytes) {
+    if (!entry_bytes.empty() && entry_bytes.front() != CoverageEntry::kTypeCode) {
+      append_entry(entry_bytes);
+    }
+  }
+
  private:
   void count_decision(std::uint64_t decision_hash, const std::vector<IndexRow>& rows);
 

@@ -52,7 +52,7 @@ struct LogChannel {
   std::atomic<std::uint64_t> decision_count = 0;
   std::atomic<std::uint64_t> unsaved_decision_count = 0;
   std::atomic<std::uint64_t> conflict_count = 0;
-  std::atomic<Tick> history_tick;
+  std::atomic<std::uint64_t> corruption_count = 0;
   /// Numbers the disk operation in progress; 0 if there is none.
   std::atomic<std::uint64_t> operation_number = 0;
   std::atomic<bool> is_disk_failed = false;

@@ -57,6 +57,12 @@ IndexKey get_index_key(const LogEntry& entry) {
   if (const auto* rejection = std::get_if<RejectedOrderEntry>(&entry)) {
     return {Tick{rejection->time.time_since_epoch() / 1s * 1ms}};
   }
+  if (const auto* coverage = std::get_if<CoverageEntry>(&entry)) {
+    ByteVector series;
+    append_encoded(series, coverage->reporter, coverage->area, coverage->substations);
+    return {kLastCoverageTick - static_cast<std::int64_t>(compute_log_hash(series) >> 4U) * 1ms,
+            static_cast<ZoneId>(coverage->until.time_since_epoch() / 1s)};
+  }
   if (const Window* window = get_window(entry)) {
     return {window->start, window->zone};
   }

@@ -31,6 +31,11 @@ inline constexpr IndexKey kCatalogKey{Tick{-16ms}};
 /// A rejected order's key has its Unix time in seconds as the tick, so that these entries form one range of the index.
 inline constexpr Tick kLastRejectedOrderTick{kMaxEncodedTime / 1s * 1ms};
 
+/// The key of a coverage entry has a tick in this range, which it shares only with the entries that it supersedes or
+/// that supersede it. The key's zone is the entry's end in Unix seconds.
+inline constexpr Tick kLastCoverageTick{-(std::int64_t{1} << 44) * 1ms};
+inline constexpr Tick kFirstCoverageTick = kLastCoverageTick - (std::int64_t{1} << 60) * 1ms;
+
 struct IndexRow {
   /// The entry's number in its log, from 1.
   std::uint64_t sequence = 0;

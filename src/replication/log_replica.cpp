@@ -16,20 +16,6 @@ constexpr Duration kReplayRetryInterval = 1ms;
 constexpr std::uint64_t kScrubStepRecordCount = 1000;
 constexpr int kMaxMessagesPerStep = 4096;
 
-/// Returns the tick of the last record up to `sequence` whose key is a time.
-std::optional<Tick> find_last_tick(LogStore& store, std::uint64_t sequence) {
-  std::optional<Tick> tick;
-  for (; sequence > 0 && !tick; --sequence) {
-    store.read_records(sequence, [&](const LogRecord& record) {
-      if (record.key.tick > kLastRejectedOrderTick) {
-        tick = record.key.tick;
-      }
-      return false;
-    });
-  }
-  return tick;
-}
-
 }  // namespace
 
 LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation,
@@ -40,7 +26,6 @@ LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel
       incarnation_(incarnation),
       state_(store.open_log()),
       is_catalog_stored_(check_stored_catalogs(store, state_, role.catalog, was_salvaged)),
-      initial_tick_(find_last_tick(store, state_.end.entry_count)),
       initial_entry_count_(state_.end.entry_count) {
   state_.is_history_complete = false;
   for (const LogSubscriber& subscriber : role.subscribers) {
@@ -90,7 +75,7 @@ void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
       LogAppender(store_, state_).append_entry(encode_entry(part));
     }
   }
-  append_entries(local_entries, false);
+  append_entries(local_entries);
   for (const auto& [source, batch] : received_batches_) {
     merge_batch(source, batch);
   }
@@ -171,15 +156,11 @@ void LogReplica::send_due_confirmation(NodeId peer, Timestamp now) {
   }
 }
 
-void LogReplica::append_entries(const EntryList& entries, bool is_merged) {
+void LogReplica::append_entries(const EntryList& entries) {
   LogAppender appender(store_, state_);
   entries.for_each_entry([&](ByteSpan entry_bytes) {
     if (const LogEntry* entry = appender.append_entry(entry_bytes)) {
       on_entry_appended(*entry);
-      const Tick tick = get_index_key(*entry).tick;
-      if (tick > kLastRejectedOrderTick && (is_merged || get_decision(*entry) != nullptr)) {
-        earliest_tick_ = std::min(earliest_tick_.value_or(tick), tick);
-      }
     }
   });
 }
@@ -203,7 +184,7 @@ void LogReplica::on_entry_appended(const LogEntry& entry) {
 
 void LogReplica::merge_batch(NodeId source, const LogBatch& batch) {
   const LogPosition start = state_.end;
-  append_entries(batch.entries, true);
+  append_entries(batch.entries);
   state_.merged_positions[source] = batch.header.end;
   if (source == role_.peer_master) {
     const Incarnation incarnation = batch.header.source_incarnation;

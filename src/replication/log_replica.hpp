@@ -31,8 +31,6 @@ class LogReplica {
   void start_commit(const EntryList& local_entries, Timestamp now);
 
   const LogState& get_state() const { return state_; }
-  /// See LogStatus::history_tick.
-  Tick get_history_tick() const { return initial_tick_.value_or(earliest_tick_.value_or(Tick{})); }
   Timestamp get_next_deadline(Timestamp now) const;
 
  private:
@@ -41,7 +39,7 @@ class LogReplica {
   void on_message(NodeId sender, const LogSolicitation& solicitation, Timestamp now);
   void on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp now);
   void send_due_confirmation(NodeId peer, Timestamp now);
-  void append_entries(const EntryList& entries, bool is_merged);
+  void append_entries(const EntryList& entries);
   void on_entry_appended(const LogEntry& entry);
   void merge_batch(NodeId source, const LogBatch& batch);
   void scrub_records();
@@ -54,8 +52,6 @@ class LogReplica {
   Incarnation incarnation_;
   LogState state_;
   bool is_catalog_stored_;
-  std::optional<Tick> initial_tick_;
-  std::optional<Tick> earliest_tick_;
   OutcomeResolver outcome_resolver_;
   bool is_state_changed_ = true;
   std::map<NodeId, BatchSender> senders_;

@@ -13,7 +13,7 @@ constexpr std::size_t kMebibyte = 1024 * kKibibyte;
 constexpr TransferLimits kMasterLimits{.batch_size = 4 * kMebibyte, .max_retry_interval = 100ms};
 constexpr TransferLimits kSubstationLimits{.batch_size = 16 * kKibibyte, .max_retry_interval = 400ms};
 
-/// Selects the refusals and the commands, except duplicates, that concern `area`.
+/// Selects the refusals, the coverage and the commands, except duplicates, that concern `area`.
 std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationConfig& config, AreaId area) {
   std::set<ZoneId> zones;
   for (const ZoneConfig& zone : config.zones) {
@@ -24,6 +24,9 @@ std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationCon
   return [area, zones](const LogEntry& entry) {
     if (const auto* command = std::get_if<CommandEntry>(&entry)) {
       return command->area == area && command->verdict != Verdict::duplicate;
+    }
+    if (const auto* coverage = std::get_if<CoverageEntry>(&entry)) {
+      return coverage->area == area;
     }
     const auto* refusal = std::get_if<RefusalEntry>(&entry);
     return refusal != nullptr && zones.contains(refusal->refusal.window.zone);

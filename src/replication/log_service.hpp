@@ -24,9 +24,11 @@ struct LogStatus {
   bool is_history_complete = false;
   /// True once read_replayed_entry() has returned every replayed entry that the log held at start-up.
   bool is_replay_complete = false;
-  /// The tick of the last entry at start-up or, if the log was empty, the earliest tick of a decision
-  /// or a merged entry. Tick{} if there is none.
-  Tick history_tick;
+  /// How often the log was found damaged.
+  std::uint64_t corruption_count = 0;
+
+  /// Changes whenever the log may have lost an entry that was passed to append_entry().
+  std::uint64_t get_loss_count() const { return dropped_count + corruption_count; }
 };
 
 /// A node's log and its replication, as the decision thread sees them. No function blocks.

@@ -89,7 +89,6 @@ void LogWorker::finish_commit() {
   channel_.is_disk_failed = false;
   channel_.decision_count = state.decision_count;
   channel_.unsaved_decision_count = state.decision_count - std::min(state.decision_count, state.saved_decision_count);
-  channel_.history_tick = replica_->get_history_tick();
   channel_.conflict_count = state.conflict_count;
   channel_.is_history_complete = state.is_history_complete;
   std::exchange(pending_entries_, {}).for_each_entry([this](ByteSpan entry_bytes) {
@@ -117,6 +116,7 @@ void LogWorker::on_store_error(const StoreError& error, Timestamp now) {
   if (dynamic_cast<const CorruptionError*>(&error) != nullptr) {
     store_.mark_corrupt();
     was_salvaged_ = true;
+    ++channel_.corruption_count;
   }
   replica_.reset();
   is_committing_ = false;

@@ -99,7 +99,7 @@ void MemoryLogStore::salvage_records() {
   LogAppender appender(*this, written_state_);
   for (const StoredRecord& record : old_records) {
     if (compute_log_hash(record.entry_bytes) == record.header.entry_hash) {
-      appender.append_entry(record.entry_bytes);
+      appender.append_salvaged_entry(record.entry_bytes);
     }
   }
   synced_state_ = written_state_;

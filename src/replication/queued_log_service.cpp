@@ -86,7 +86,7 @@ LogStatus QueuedLogService::get_status() const {
           .is_disk_failed = channel_.is_disk_failed,
           .is_history_complete = !is_master_ || channel_.is_history_complete,
           .is_replay_complete = is_replay_complete_,
-          .history_tick = channel_.history_tick};
+          .corruption_count = channel_.corruption_count};
 }
 
 const LogEntry* QueuedLogService::read_replayed_entry() {

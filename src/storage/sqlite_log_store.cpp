@@ -144,7 +144,7 @@ void SqliteLogStore::salvage_entries(LogState& state) {
     begin_transaction();
     LogAppender appender(*this, state);
     for (const char* name : kLogFileNames) {
-      scan_entry_blobs(directory / name, [&](ByteSpan entry_bytes) { appender.append_entry(entry_bytes); });
+      scan_entry_blobs(directory / name, [&](ByteSpan entry_bytes) { appender.append_salvaged_entry(entry_bytes); });
     }
     start_commit(state, Timestamp{});
     fs::rename(directory, data_directory_ / directory.stem());
@@ -160,6 +160,25 @@ void SqliteLogStore::read_tick_range(Tick first, Tick last, SortOrder order, con
                             fmt::format("{0} WHERE tick BETWEEN ? AND ? ORDER BY tick {1}, zone {1}", kSelectRecordsSql,
                                         order == SortOrder::ascending ? "ASC" : "DESC"));
   visit_records(statement, visitor, to_column_value(first), to_column_value(last));
+}
+
+void SqliteLogStore::read_last_records_of_ticks(Tick first, Tick last,
+                                                const std::function<void(const LogRecord&)>& visitor) {
+  SqliteStatement statement(
+      connection_->database,
+      fmt::format("{} WHERE tick BETWEEN ? AND ? ORDER BY tick DESC, zone DESC", kSelectRecordsSql));
+  for (std::optional<IndexKey> key = IndexKey{last + 1ms}; key;) {
+    const Tick next_tick = std::exchange(key, std::nullopt)->tick - 1ms;
+    const auto visit_record = [&](const LogRecord& record) {
+      if (record.key != key.value_or(record.key)) {
+        return false;
+      }
+      key = record.key;
+      visitor(record);
+      return true;
+    };
+    visit_records(statement, visit_record, to_column_value(first), to_column_value(next_tick));
+  }
 }
 
 std::vector<IndexRow> SqliteLogStore::find_rows(IndexKey key) {

@@ -33,6 +33,8 @@ class SqliteLogStore : public LogStore {
 
   /// Visits the records whose keys have ticks from `first` through `last`, sorted by key.
   void read_tick_range(Tick first, Tick last, SortOrder order, const RecordVisitor& visitor);
+  /// For each tick of a key from `first` through `last`, visits the records with the highest zone.
+  void read_last_records_of_ticks(Tick first, Tick last, const std::function<void(const LogRecord&)>& visitor);
 
  private:
   struct Connection;

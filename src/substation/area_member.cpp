@@ -10,7 +10,8 @@ AreaMember::AreaMember(StationServices& station, std::size_t area_index, Timesta
       authority_(area_, station.config.id, station.authenticator, station.endpoint, started_at),
       order_receiver_(station, area_, zones_, started_at),
       executor_(station, area_, zones_, authority_, order_receiver_, started_at),
-      refusal_reporter_(station, area_, zones_, executor_, started_at),
+      coverage_reporter_(station, area_.id),
+      refusal_reporter_(station, area_, zones_, executor_, coverage_reporter_, started_at),
       frame_sender_(station, area_, zones_) {}
 
 void AreaMember::on_master_message(const Envelope& envelope, const Command& command, Timestamp now) {
@@ -38,18 +39,6 @@ void AreaMember::on_master_message(const Envelope& envelope, const TripTest& tes
   order_receiver_.on_trip_test(envelope, test, epoch_error, now);
 }
 
-void AreaMember::on_master_message(const Envelope& /*envelope*/, const OutageNotice& outage, Timestamp now) {
-  refusal_reporter_.on_outage_notice(outage, now);
-}
-
-void AreaMember::on_master_message(const Envelope& /*envelope*/, const CoverageNotice& notice, Timestamp now) {
-  refusal_reporter_.on_coverage_notice(notice, now);
-}
-
-void AreaMember::on_master_message(const Envelope& /*envelope*/, const RestartNotice& notice, Timestamp now) {
-  refusal_reporter_.on_restart_notice(notice, now);
-}
-
 void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
   authority_.on_message(envelope, message, now);
   executor_.process_staged_decisions(now);
@@ -57,6 +46,7 @@ void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityM
 
 void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now) {
   frame_sender_.on_tick(tick, urgency, authority_.get_current_epoch(), now);
+  coverage_reporter_.on_measurement(tick);
   refusal_reporter_.on_records(tick, records);
 }
 
@@ -65,6 +55,7 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
   authority_.on_timer(now, drained_until, station_.clock_monitor.is_good());
   executor_.process_staged_decisions(now);
   refusal_reporter_.on_timer(now, drained_until);
+  coverage_reporter_.on_timer(refusal_reporter_.get_first_pending_start());
   order_receiver_.on_timer(now);
 }
 
@@ -72,12 +63,14 @@ void AreaMember::on_clock_fault(Timestamp now) {
   heartbeat_expected_by_ = {};
   authority_.on_clock_fault(now);
   refusal_reporter_.on_clock_fault(now);
+  coverage_reporter_.on_clock_fault();
 }
 
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal(now));
   const SubstationHeartbeat heartbeat{.alarms = alarms,
                                       .zone_digests = compute_zone_digests(zones_),
+                                      .quiet_interval = coverage_reporter_.get_quiet_interval(),
                                       .cores = station_.core_reporter.make_report(area_index_, station_.monitor)};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
@@ -94,7 +87,6 @@ void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) const {
 
 void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now) {
   heartbeat_expected_by_ = now + 5 * kHeartbeatInterval;
-  refusal_reporter_.close_restart_gap();
   for (const SignedOrder& order : snapshot.orders) {
     order_receiver_.get_orders().restore_order(order, false);
   }

@@ -24,9 +24,6 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
   void replay_order(const SignedOrder& signed_order) { order_receiver_.get_orders().restore_order(signed_order, true); }
-  void on_master_message(const Envelope& envelope, const OutageNotice& outage, Timestamp now);
-  void on_master_message(const Envelope& envelope, const RestartNotice& notice, Timestamp now);
-  void on_master_message(const Envelope& envelope, const CoverageNotice& notice, Timestamp now);
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now);
   void on_disturbance(Timestamp now) { authority_.on_disturbance(now); }
@@ -40,7 +37,6 @@ class AreaMember {
 
   bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
   bool has_unconfirmed_suspect() const { return refusal_reporter_.has_unconfirmed_suspect(); }
-  bool has_restart_gap() const { return refusal_reporter_.has_restart_gap(); }
   Epoch get_current_epoch() const { return executor_.get_current_epoch(); }
   void add_to_snapshot(SubstationSnapshot& snapshot) const;
   void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
@@ -53,6 +49,7 @@ class AreaMember {
   SubstationAuthority authority_;
   OrderReceiver order_receiver_;
   CommandExecutor executor_;
+  CoverageReporter coverage_reporter_;
   RefusalReporter refusal_reporter_;
   FrameSender frame_sender_;
   /// A replacement process raises Alarm::no_holder only after this.

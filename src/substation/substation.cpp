@@ -7,8 +7,6 @@ namespace {
 
 /// A replacement process must accept the commands that were in flight to its predecessor.
 constexpr Duration kMaxFlightTime = 20ms;
-/// Bounds how long before a crash the refusal of a RestartGap begins.
-constexpr Duration kEpochEntryInterval = 1h;
 
 template <class Config>
 auto collect_ids(const std::vector<Config>& configs) {
@@ -117,7 +115,7 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
     for (const auto& member : members_) {
       member->send_heartbeats(status.alarms, now_);
     }
-    log_epoch(clock);
+    log_epoch();
   }
   station_.log.on_timer(now_, station_.endpoint);
   while (const auto* entry = std::get_if<OrderEntry>(station_.log.read_replayed_entry())) {
@@ -127,15 +125,12 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
   }
 }
 
-void Substation::log_epoch(const ClockReading& clock) {
+void Substation::log_epoch() {
   const AreaMember& member = *members_.front();
   const bool has_epoch = member.get_current_epoch() != Epoch{};
-  if ((clock.monotonic < next_epoch_entry_monotonic_ && has_epoch == has_logged_epoch_) ||
-      std::ranges::any_of(members_, &AreaMember::has_restart_gap)) {
+  if (std::exchange(has_logged_epoch_, has_epoch) == has_epoch) {
     return;
   }
-  has_logged_epoch_ = has_epoch;
-  next_epoch_entry_monotonic_ = clock.monotonic + kEpochEntryInterval;
   station_.log.append_entry(EpochEntry{station_.config.id, member.get_area().id, member.get_current_epoch(), now_});
 }
 
@@ -185,10 +180,7 @@ bool Substation::is_replaceable() const {
   const bool is_disturbed =
       (station_.monitor.is_picked_up() || std::ranges::any_of(members_, &AreaMember::has_unconfirmed_suspect)) &&
       !station_.monitor.has_bad_quality();
-  // A log that cannot be opened must not prevent the replacement.
-  const bool has_restart_gap =
-      station_.log.get_status().is_replay_complete && std::ranges::any_of(members_, &AreaMember::has_restart_gap);
-  return !is_disturbed && !has_restart_gap && std::ranges::none_of(members_, [&](const auto& member) {
+  return !is_disturbed && std::ranges::none_of(members_, [&](const auto& member) {
     return member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
                                       2 * member->get_area().timing.window_length);
   });

@@ -37,8 +37,8 @@ class Substation final : public Node {
   bool on_message(const Envelope& envelope, AreaMember* master_area, const T& message);
   /// Returns false unless `datagram` is from `master` to another substation of `area`.
   bool relay_datagram(NodeId master, const AreaConfig& area, ByteSpan datagram);
-  /// Logs an EpochEntry at the start, with the first epoch and then hourly. It bounds the RestartGap of a successor.
-  void log_epoch(const ClockReading& clock);
+  /// Logs an EpochEntry at the start and with the first epoch.
+  void log_epoch();
   std::span<const TerminalRecord> monitor_measurement(const Measurement& measurement, bool is_clock_good);
   void process_measurement(const Measurement& measurement);
 
@@ -51,8 +51,8 @@ class Substation final : public Node {
   /// The latest tick that was read, and the highest for which records were made.
   Tick last_read_tick_;
   Tick last_recorded_tick_;
-  bool has_logged_epoch_ = false;
-  Duration next_epoch_entry_monotonic_{};
+  /// Whether the latest EpochEntry has an epoch.
+  std::optional<bool> has_logged_epoch_;
   Duration next_heartbeat_monotonic_{};
 };
 

@@ -97,8 +97,8 @@ struct MasterHeartbeat {
   bool is_clock_good = true;
   /// The substation sends every tick before this one.
   Tick stream_until;
-  /// The master received the substation's frames throughout this interval, and has durably reported every window that
-  /// lies inside it.
+  /// The master received the substation's frames throughout this interval, and no report of a window inside it is
+  /// missing from the master's disk, except those of decisions that the breaker logs hold.
   Tick reported_from;
   Tick reported_until;
   /// Recent minimum of receive time minus send time of the substation's datagrams.
@@ -112,6 +112,8 @@ struct SubstationHeartbeat {
   /// Exclusive or of the hashes of the sender's zones in the receiver's area: with their settings, then with their
   /// alternate settings.
   std::array<std::uint64_t, 2> zone_digests{};
+  /// The latest interval in which the sender measured and saw nothing to report.
+  TickInterval quiet_interval;
   /// Recent minimum of receive time minus send time of the master's datagrams.
   std::optional<Duration> inbound_delay;
   CoreReport cores;
@@ -125,7 +127,6 @@ struct RefusalNotice {
   std::array<Tick, 64> latest_starts{};
   /// The exceptions: the sender may refuse each of these once it has closed.
   StaticVector<Window, 48> candidates;
-  bool are_all_substations_silent = false;
 
   Tick get_latest_start(ZoneId zone) const { return latest_starts[to_underlying(zone) % latest_starts.size()]; }
   bool covers_window(const Window& window) const {
@@ -137,31 +138,7 @@ struct RefusalNotice {
   }
 };
 
-/// From a master to a substation that distrusts its clock: neither its frames nor those of any neighbor arrived in this
-/// interval.
-struct OutageNotice {
-  static constexpr std::uint8_t kTypeCode = 11;
-  Tick from;
-  Tick until;
-};
-
-/// From a restarted master to a substation that may have restarted too: reports of windows that start at
-/// `unreported_from` or later may have been lost with the master's previous process.
-struct RestartNotice {
-  static constexpr std::uint8_t kTypeCode = 12;
-  Tick unreported_from;
-};
-
-/// From a master to a substation that may have restarted: the master has run with a continuous clock since `from`, and
-/// has durably reported every window that starts before `until`.
-struct CoverageNotice {
-  static constexpr std::uint8_t kTypeCode = 13;
-  Tick from;
-  Tick until;
-};
-
-using ProtectionMessage =
-    std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest, MasterHeartbeat,
-                 SubstationHeartbeat, RefusalNotice, OutageNotice, RestartNotice, CoverageNotice>;
+using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
+                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice>;
 
 }  // namespace wabp

@@ -98,52 +98,6 @@ TEST_F(RefusalTest, SubstationsReportWhatAStandbyHadDeferredWhenItDied) {
   }));
 }
 
-TEST_F(RefusalTest, PausedSubstationRefusesTheTimeInWhichItDidNotMeasure) {
-  const NodeId substation = area.substations[0];
-  std::unique_ptr<Node> paused_process = std::move(get_host(substation).process);
-  const Tick paused_at = to_tick(now);
-  run_for(2s);
-  get_host(substation).process = std::move(paused_process);
-  run_for(400ms);
-  EXPECT_TRUE(std::ranges::any_of(read_entries<RefusalEntry>(substation), [&](const RefusalEntry& entry) {
-    return entry.refusal.reason == RefusalReason::missing_frames &&
-           std::chrono::abs(entry.refusal.window.start - paused_at - kFaultOffset) <= 45ms;
-  }));
-}
-
-TEST_F(RefusalTest, RestartedSubstationsRefuseTheTimeInWhichNoNeighborMeasured) {
-  const auto restart_substations = [&](const std::vector<NodeId>& substations) {
-    std::ranges::for_each(substations, [&](NodeId substation) { kill_node(substation); });
-    run_for(120ms);
-    std::ranges::for_each(substations, [&](NodeId substation) { start_node(substation); });
-    run_for(230ms);
-  };
-  restart_substations({area.substations[0]});
-  ASSERT_THAT(read_entries<RefusalEntry>(area.substations[0]), testing::IsEmpty());
-  const Tick inception = to_tick(now + 50ms);
-  restart_substations(area.substations);
-  const ZoneConfig& zone = get_faulted_zone();
-  EXPECT_TRUE(
-      std::ranges::any_of(read_entries<RefusalEntry>(zone.terminals[0].substation), [&](const RefusalEntry& entry) {
-        return entry.refusal.window.zone == zone.id && std::chrono::abs(entry.refusal.window.start - inception) <= 45ms;
-      }));
-}
-
-TEST_F(RefusalTest, MastersRefuseASilentAreaOnlyIfBothHearNoSubstation) {
-  drop_datagrams_if(
-      [&](const DatagramHeader& header) { return header.receiver == standby && header.sender != holder; });
-  run_for(kFaultOffset - 50ms);
-  const Tick killed_at = to_tick(now);
-  std::ranges::for_each(area.substations, [&](NodeId substation) { kill_node(substation); });
-  run_for(400ms);
-  EXPECT_THAT(read_entries<RefusalEntry>(standby), testing::IsEmpty());
-  run_for(300ms);
-  EXPECT_TRUE(std::ranges::any_of(read_entries<RefusalEntry>(holder), [&](const RefusalEntry& entry) {
-    return entry.refusal.substations == SubstationSet{get_faulted_zone().terminals[0].substation} &&
-           std::chrono::abs(entry.refusal.window.start - killed_at - 50ms) <= 45ms;
-  }));
-}
-
 TEST_F(RefusalTest, StandbyDecidesAFaultWhoseCandidateTheHolderHasAnnounced) {
   run_for(kFaultOffset);
   const NodeId far_end = get_faulted_zone().terminals[1].substation;
@@ -157,20 +111,17 @@ TEST_F(RefusalTest, StandbyDecidesAFaultWhoseCandidateTheHolderHasAnnounced) {
   EXPECT_GT(entry->evidence.tick, entry->decision.window.start + 35ms);
 }
 
-TEST(MeasurementGapTest, SecondGapIsRefusedWhileTheFirstIsStillBeingLogged) {
-  AreaHarness harness("");
-  AreaHarness::Host& host = harness.get_host(harness.area.substations.back());
-  for (int pause_count = 0; pause_count < 2; ++pause_count) {
-    std::unique_ptr<Node> paused_process = std::move(host.process);
-    harness.run_for(1500ms);
-    host.process = std::move(paused_process);
-    harness.run_for(2ms);
+TEST_F(RefusalTest, SubstationsRefuseWhatOnlyMastersWithFullDisksKnow) {
+  for (const NodeId master : area.masters) {
+    get_host(master).disk.set_full(true);
   }
-  const Timestamp second_gap_time = harness.now - 1s;
-  harness.run_for(1s);
-  EXPECT_TRUE(std::ranges::any_of(harness.read_entries<RefusalEntry>(host.id), [&](const RefusalEntry& entry) {
-    return std::chrono::abs(entry.refusal.window.start - second_gap_time) < harness.area.timing.window_length;
-  }));
+  run_for(kFaultOffset - 10ms);
+  const ZoneConfig& zone = get_faulted_zone();
+  kill_node(zone.terminals[0].substation);
+  run_for(2s);
+  const auto entries = read_entries<RefusalEntry>(zone.terminals[1].substation);
+  EXPECT_GT(std::ranges::count(entries, zone.id, [](const RefusalEntry& entry) { return entry.refusal.window.zone; }),
+            0);
 }
 
 }  // namespace

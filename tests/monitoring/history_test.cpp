@@ -98,20 +98,9 @@ TEST_F(History, EachRowOfALongRefusalSeriesIsFoundByItsId) {
   const MasterClients clients = make_clients();
   for (const OrderedJson& row : rows) {
     const Window window = parse_decision_id(row["id"]);
-    MergedHistory history(get_history_sources(clients), make_fault_query(window));
+    MergedHistory history(get_history_sources(clients), window);
     EXPECT_EQ(summarize_fault(find_fault(history, window).value())["id"], row["id"]);
   }
-}
-
-TEST_F(History, RefusedIntervalIsNotPartOfATripAtItsStart) {
-  RefusalEntry interval = make_refusal_entry(kSubstation, 120);
-  interval.refusal.reason = RefusalReason::before_start;
-  interval.time = Timestamp{9410ms};
-  write_logs({.entries = {make_command_entry(100), interval}}, {});
-  const OrderedJson faults = list_faults();
-  ASSERT_EQ(faults.size(), 2);
-  EXPECT_EQ(faults[0]["refused_until"], nullptr);
-  EXPECT_EQ(faults[1]["refused_until"], format_time(Timestamp{9s}));
 }
 
 TEST_F(History, RefusedRecloseIsNotPartOfTheEarlierTrip) {
@@ -194,7 +183,7 @@ TEST_F(History, TraceExportJoinsBothMastersAndMarksMissingFrames) {
   write_logs({.entries = {TraceEntry{window, TerminalId{1}, Tick{19ms}, {sample}}}},
              {.entries = {TraceEntry{window, TerminalId{2}, Tick{22ms}, {sample}}}});
   const MasterClients clients = make_clients();
-  MergedHistory history(get_history_sources(clients), make_fault_query(window));
+  MergedHistory history(get_history_sources(clients), window);
   const ComtradeRecord record = make_trace_record(find_fault(history, window).value(), 50);
   EXPECT_THAT(record.sample_offsets, testing::ElementsAre(0ms, 3ms));
   EXPECT_EQ(record.analog_channels.at(0).name, "alder/1 IA magnitude");

@@ -3,8 +3,12 @@
 namespace wabp {
 namespace {
 
+Scenario read_regression(const std::string& name) {
+  return read_scenario(WABP_SOURCE_DIRECTORY "/tests/simulation/regressions/" + name + ".toml");
+}
+
 Report simulate_regression(const std::string& name, const CheckOptions& options = {}) {
-  const Scenario scenario = read_scenario(WABP_SOURCE_DIRECTORY "/tests/simulation/regressions/" + name + ".toml");
+  const Scenario scenario = read_regression(name);
   Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record, options);
   EXPECT_FALSE(report.faults.empty());
   return report;
@@ -37,6 +41,23 @@ INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
                                          "stuck_breaker_without_current", "last_master_restarts_during_area_outage",
                                          "substations_restart_long_after_masters"),
                          [](const auto& parameter) { return parameter.param; });
+
+TEST(FalseRefusalRegression, FullOrStalledDisksAndRestartsCauseNoRefusal) {
+  for (const char* name : {"both_disks_full", "both_disks_stalled", "restarts_around_two_faults"}) {
+    const Scenario scenario = read_regression(name);
+    const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
+    const Report report = check_run(record, {});
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << name;
+    EXPECT_THAT(report.faults, testing::Each(testing::Field(&FaultReport::outcome, FaultOutcome::on_time))) << name;
+    std::size_t refusal_count = 0;
+    for (const NodeLog& log : record.final_logs) {
+      log.for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+        refusal_count += std::holds_alternative<RefusalEntry>(entry) ? 1 : 0;
+      });
+    }
+    EXPECT_EQ(refusal_count, 0) << name;
+  }
+}
 
 // The campaign generated the next four scenarios, so some of their events have no valid target.
 TEST(ErrorBoundRegression, SaturatedCtsDoNotHideAReversedCt) {

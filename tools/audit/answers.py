@@ -8,8 +8,8 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import (CLEAN_EXIT_TEXT, EXECUTED, KILL, NEVER, RESTART, WINDOW_LENGTH, History, is_in_period,
-                      is_window_of_period, list_row_windows, parse_window)
+from .history import (CLEAN_EXIT_TEXT, EXECUTED, KILL, NEVER, PAUSE, RESTART, WINDOW_LENGTH, History,
+                      is_in_period, is_window_of_period, parse_time, parse_window)
 from .safety import find_evidence_delivery
 
 DEADLINE = 15 * MILLISECOND
@@ -21,7 +21,6 @@ PICKUP_TIME = 3 * MILLISECOND
 BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
 # A running node has logged its report of a fault after this time.
 REPORT_TIME = 1000 * MILLISECOND
-UNREACHABLE_STATUS = 3
 
 
 def check_restarts(history: History) -> Iterator[str]:
@@ -54,7 +53,7 @@ def check_saved_answers(history: History) -> Iterator[str]:
         missing = [window for window, (saved_at, breakers) in saved.items()
                    if saved_at < answer["started_at"] and rows.get(window, {}).get("breakers") != breakers
                    and (not source.endswith(".toml") or f"/area{history.zones[window.zone].area}-" in source)]
-        if missing and answer["complete"]:
+        if missing and answer["logs_merged"]:
             yield (f"the complete answer of {source} at {history.format_time(answer['started_at'])} lacks "
                    f"{len(missing)} saved decisions, such as {history.format_window(missing[0])}")
         for window, row in rows.items():
@@ -71,7 +70,7 @@ def check_recovery_answers(history: History) -> Iterator[str]:
         name = Path(answer["arguments"][1]).parent.name
         for area in history.description.areas:
             for master, peer in ((area.primary, area.standby), (area.standby, area.primary)):
-                if name != history.description.node_names[master] or not answer["complete"]:
+                if name != history.description.node_names[master] or not answer["logs_merged"]:
                     continue
                 restarted_at = history.find_last_event_time(master, RESTART, answer["started_at"] - STARTUP_TIME)
                 if (history.find_last_event_time(peer, RESTART, answer["ended_at"])
@@ -80,14 +79,9 @@ def check_recovery_answers(history: History) -> Iterator[str]:
 
 
 def check_queries(history: History) -> Iterator[str]:
-    """Every query has an answer, except that of one master between the removal of its log and its start."""
     for query in history.failed_queries:
-        has_no_log = any(name == Path(query["arguments"][1]).parent.name
-                         and history.is_disk_replaced(node, query["started_at"] - STARTUP_TIME, query["ended_at"])
-                         for node, name in enumerate(history.description.node_names))
-        if not has_no_log or query["exit_status"] != UNREACHABLE_STATUS:
-            yield (f"{query['arguments'][0]} at {history.format_time(query['started_at'])} ended with status "
-                   f"{query['exit_status']}: {query['stderr']}")
+        yield (f"{query['arguments'][0]} at {history.format_time(query['started_at'])} ended with status "
+               f"{query['exit_status']}: {query['stderr']}")
 
 
 def check_deadlines(history: History) -> Iterator[str]:
@@ -116,16 +110,25 @@ def find_last_execution(history: History, fault: Any, period_index: int = 0) -> 
     return max(executions, key=history.get_true_time, default=None) if is_complete else None
 
 
-def find_rows(history: History, zone: int, period: Any) -> Iterator[dict[str, Any]]:
-    """Yields the final rows of any zone that overlap `period`. An interval counts only if its reporters failed."""
-    is_outage = all(history.is_down(item.substation, period.start, period.start + REPORT_TIME)
-                    for item in history.zones[zone].terminals)
+def find_rows(history: History, period: Any) -> Iterator[dict[str, Any]]:
+    """Yields the final rows of any zone that overlap `period`."""
     for row in history.final_rows:
-        if (is_outage or not row["refused_until"]) and any(
-                is_window_of_period(period, window)
-                or row["outcome"] == "refused" and is_in_period(period, window.start + WINDOW_LENGTH)
-                for window in list_row_windows(row)):
+        window = parse_window(row)
+        if (is_window_of_period(period, window)
+                or row["outcome"] == "refused" and is_in_period(period, window.start + WINDOW_LENGTH)):
             yield row
+
+
+def is_in_gap(history: History, zone: int, period: Any) -> bool:
+    """A gap counts only if each substation of `zone` was down, or the one with the gap was paused."""
+    substations = {item.substation for item in history.zones[zone].terminals}
+    if not all(history.is_down(node, period.start, period.start + REPORT_TIME) for node in substations):
+        substations = {node for event in history.events for node in substations.intersection(event.targets)
+                       if event.action == PAUSE and event.time <= (period.end or NEVER)
+                       and period.start <= (event.end or NEVER)}
+    names = {history.description.node_names[node] for node in substations}
+    return any(names.intersection(gap["substations"]) and parse_time(gap["from"]) <= (period.end or NEVER)
+               and period.start <= parse_time(gap["until"]) for gap in history.final_gaps)
 
 
 def may_stay_unconfirmed(history: History, zone: int, period: Any) -> bool:
@@ -142,12 +145,13 @@ def check_operator_outcomes(history: History) -> Iterator[str]:
     for fault in history.faults:
         names = {history.description.node_names[item.substation] for item in history.zones[fault.zone].terminals}
         for period_index, period in enumerate(fault.periods):
-            outcomes = {row["outcome"] for row in find_rows(history, fault.zone, period) if row["zone_id"] == fault.zone
+            outcomes = {row["outcome"] for row in find_rows(history, period) if row["zone_id"] == fault.zone
                         or row["outcome"] == "refused" and names.intersection(row["missing_substations"])}
             is_executed = find_last_execution(history, fault, period_index) is not None
             is_detectable = period.is_detectable and (period.end or NEVER) - period.start >= PICKUP_TIME
             window = Window(fault.zone, 1, period.start)
             is_reported = outcomes - {"unconfirmed"} or outcomes and may_stay_unconfirmed(history, fault.zone, period)
+            is_reported = is_reported or is_in_gap(history, fault.zone, period)
             is_wrong = ("on_time" in outcomes) != is_executed or is_detectable and not is_reported
             if is_wrong and not were_both_disks_replaced(history, window):
                 yield f"{history.format_window(window)}: is_executed is {is_executed}, and the outcomes are {outcomes}"

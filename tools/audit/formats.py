@@ -24,11 +24,8 @@ SCHEMAS = {
     "ForwardedEvidence": "tick:tick records:*Tagged",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q",
-    "SubstationHeartbeat": "_:20s _:?q _:*B",
-    "RefusalNotice": "_:384s _:*Window _:B",
-    "OutageNotice": "_:12s",
-    "RestartNotice": "_:tick",
-    "CoverageNotice": "_:tick _:tick",
+    "SubstationHeartbeat": "_:32s _:?q _:*B",
+    "RefusalNotice": "_:384s _:*Window",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:28s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?26s",
     "Probe": "_:H",
@@ -62,22 +59,24 @@ SCHEMAS = {
     "Log": "node:H _:9s entries:*B",
     "Archive": "time:q log:Log",
     "Run": "_:12s description:?Description _:*Host faults:*Fault trips:*Trip instrument_failures:*Instrument "
-           "_:*20s events:*Event _:Traffic _:*Log archives:*Archive _:*str unexpected_exits:*str",
+           "_:*20s _:?*16s events:*Event _:Traffic _:*Log archives:*Archive _:*str unexpected_exits:*str",
     "OutcomeEntry": "_:H _:Window _:B _:*Result",
     "EpochEntry": "_:20s",
     "OrderEntry": "_:16s _:*B _:*B _:64s",
     "TripTestEntry": "_:21s",
+    "CoverageEntry": "_:10s _:*8s",
     "TraceEntry": "_:21s _:*21s",
     "RejectedOrderEntry": "_:14s _:OrderEntry _:9s",
 }
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment"], 32))
-MESSAGE_TYPES.update(enumerate(["RefusalNotice", "OutageNotice", "RestartNotice", "CoverageNotice"], 10))
+MESSAGE_TYPES[10] = "RefusalNotice"
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
                               "OrderEntry", "TripTestEntry", "TraceEntry", "RejectedOrderEntry"], 1))
+ENTRY_TYPES[12] = "CoverageEntry"
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
 VOLTAGE_ANGLE_SIZE = 2

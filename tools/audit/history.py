@@ -18,7 +18,7 @@ EXECUTED, BLOCKED, PARTLY_BLOCKED, SHADOW = 0, 11, 12, 13
 TRIPPING_VERDICTS = (EXECUTED, PARTLY_BLOCKED)
 INHIBITED_VERDICTS = (BLOCKED, PARTLY_BLOCKED, SHADOW)
 WABP_ORIGIN = 1
-KILL, RESTART, CLOCK_STEP, CLOCK_DRIFT, DISK_STALL, DISK_FULL = 0, 1, 3, 4, 5, 6
+KILL, RESTART, PAUSE, CLOCK_STEP, CLOCK_DRIFT, DISK_STALL, DISK_FULL = range(7)
 # The highest exit status of each query that comes with an answer.
 QUERY_EXIT_STATUSES = {"decisions": 0, "audit": 0, "status": 1}
 NEVER = 2**63
@@ -50,20 +50,6 @@ def parse_time(text: str) -> int:
     return round(datetime.fromisoformat(text).timestamp() * 1000) * MILLISECOND
 
 
-def list_row_windows(row: dict[str, Any]) -> list[Window]:
-    """Returns the window of `row` or, if it refuses an interval, consecutive windows that cover it."""
-    window = parse_window(row)
-    last_start = parse_time(row["refused_until"]) - WINDOW_LENGTH if row["refused_until"] else window.start
-    return [window._replace(start=start) for start in (*range(window.start, last_start, WINDOW_LENGTH), last_start)]
-
-
-def split_row(row: dict[str, Any]) -> list[dict[str, Any]]:
-    """Separates a decision from a refused interval that has the same window."""
-    if row["outcome"] == "refused" or not row["refused_until"]:
-        return [row]
-    return [row | {"outcome": "refused"}, row | {"refused_until": None}]
-
-
 def has_answer(query: dict[str, Any]) -> bool:
     return bool(query["stdout"] and 0 <= query["exit_status"] <= QUERY_EXIT_STATUSES[query["arguments"][0]])
 
@@ -86,14 +72,13 @@ class History:
         self.unauthorized_orders = [order for order in orders if order["arguments"][-1].endswith(UNKNOWN_KEY_NAME)]
         self.orders = [order for order in orders if order not in self.unauthorized_orders]
         self.answers = parse_answers(queries, "decisions")
-        for answer in self.answers:
-            answer["decisions"] = [part for row in answer["decisions"] for part in split_row(row)]
         self.statuses = parse_answers(queries, "status")
         self.audit_trail = [row for answer in parse_answers(queries, "audit") for row in answer["orders"]]
         self.rejected_orders = [row for answer in parse_answers(queries, "audit") for row in answer["rejected_orders"]]
         self.failed_queries = [query for query in queries if not has_answer(query)]
-        self.final_rows = [answer["decisions"] for answer in self.answers
-                           if not answer["arguments"][1].endswith(".toml")][-1]
+        final_answer = [answer for answer in self.answers if not answer["arguments"][1].endswith(".toml")][-1]
+        self.final_rows = final_answer["decisions"]
+        self.final_gaps = final_answer["gaps"]
         self.report = json.loads((directory / "run/report.json").read_text())
         parts = [Decoder(gzip.decompress(path.read_bytes()), "I").read_value("Run")
                  for path in directory.glob("run/record/*.record")]

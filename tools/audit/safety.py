@@ -6,7 +6,7 @@ from operator import attrgetter, itemgetter
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import NEVER, TRIPPING_VERDICTS, History, is_in_period, is_window_of_period, list_row_windows
+from .history import NEVER, TRIPPING_VERDICTS, History, is_in_period, is_window_of_period, parse_window
 
 TRIP_TRANSFER_TIME = 100 * MILLISECOND
 MAX_GRANT_AGE = 600 * MILLISECOND
@@ -84,10 +84,10 @@ def check_conflicts(history: History) -> Iterator[str]:
 def find_refusal_times(history: History) -> dict[Window, int]:
     """A refusal is final from its logged time, or from the first answer that showed it to an operator."""
     refusals = [(entry.window, history.to_true_time(entry.reporter, entry.time)) for entry in history.refusals]
-    first_rows = {(row["id"], row["refused_until"]): (row, answer["ended_at"])
+    first_rows = {row["id"]: (row, answer["ended_at"])
                   for answer in sorted(history.answers, key=itemgetter("ended_at"), reverse=True)
                   for row in answer["decisions"] if row["outcome"] == "refused"}
-    refusals += [(window, time) for row, time in first_rows.values() for window in list_row_windows(row)]
+    refusals += [(parse_window(row), time) for row, time in first_rows.values()]
     times: dict[Window, int] = {}
     for window, time in refusals:
         times[window] = min(time, times.get(window, NEVER))

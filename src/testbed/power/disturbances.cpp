@@ -26,6 +26,9 @@ using StepHandler = std::function<void(Duration elapsed)>;
 /// Calls `apply_step` now, then once a cycle, and at the end of `duration`. The sources' one-cycle filter turns these
 /// steps into a piecewise-linear trajectory.
 void run_steps(PowerSystem& system, Duration duration, StepHandler apply_step, Duration elapsed = {}) {
+  if (elapsed == Duration::zero()) {
+    system.disturbances.push_back({system.timeline.get_present(), system.timeline.get_present() + duration});
+  }
   apply_step(elapsed);
   const Duration interval = std::min<Duration>(get_filter_length(system.plan.grid.frequency_hz), duration - elapsed);
   if (interval > Duration::zero()) {

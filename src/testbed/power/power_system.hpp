@@ -12,7 +12,7 @@ struct PowerSystem {
         random(seed, kRandomStream),
         core_random(seed, kRandomStream + 1),
         solver(plan, compute_operating_point(plan.grid)),
-        switchgear(plan, timeline, solver, record.breaker_operations, random),
+        switchgear(plan, timeline, solver, record.breaker_operations, disturbances, random),
         publisher(plan, solver) {
     solver.solve_network({});
     for (const PlanTerminal& terminal : plan.terminals) {
@@ -28,6 +28,7 @@ struct PowerSystem {
   Random core_random;
   Timeline timeline;
   GridRecord record;
+  std::vector<GridDisturbance>& disturbances = record.disturbances.emplace();
   NetworkSolver solver;
   Switchgear switchgear;
   StatePublisher publisher;

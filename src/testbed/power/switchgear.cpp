@@ -11,8 +11,14 @@ using ReturnInterval = std::chrono::duration<std::int64_t, std::ratio<1, 20>>;
 }  // namespace
 
 Switchgear::Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solver,
-                       std::vector<BreakerOperation>& operations, Random& random)
-    : plan_(plan), timeline_(timeline), solver_(solver), operations_(operations), breakers_(plan.terminals.size()) {
+                       std::vector<BreakerOperation>& operations, std::vector<GridDisturbance>& disturbances,
+                       Random& random)
+    : plan_(plan),
+      timeline_(timeline),
+      solver_(solver),
+      operations_(operations),
+      disturbances_(disturbances),
+      breakers_(plan.terminals.size()) {
   for (Breaker& breaker : breakers_) {
     breaker.opening_time_quantile = random.draw_uniform();
   }
@@ -66,6 +72,7 @@ void Switchgear::close_breaker(TerminalId terminal) {
 void Switchgear::move_breaker(TerminalId terminal, bool is_closed) {
   Breaker& breaker = breakers_[to_underlying(terminal)];
   breaker.changed_at = timeline_.get_present();
+  disturbances_.push_back({breaker.changed_at, breaker.changed_at});
   breaker.is_opening = false;
   ++breaker.change_count;
   solver_.set_breaker_closed(terminal, is_closed);

@@ -29,7 +29,7 @@ class Switchgear {
   static constexpr Duration kSettlingTime = 100ms;
 
   Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solver, std::vector<BreakerOperation>& operations,
-             Random& random);
+             std::vector<GridDisturbance>& disturbances, Random& random);
 
   /// Records the trip signal, and opens the breaker after `opening_time`, which defaults to its own.
   void trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp now,
@@ -71,6 +71,7 @@ class Switchgear {
   Timeline& timeline_;
   NetworkSolver& solver_;
   std::vector<BreakerOperation>& operations_;
+  std::vector<GridDisturbance>& disturbances_;
   std::vector<Breaker> breakers_;
   /// The trips that opened a breaker on the last tick on which any did.
   std::vector<BreakerOperation> last_openings_;

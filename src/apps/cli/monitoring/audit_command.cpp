@@ -12,16 +12,16 @@ struct AuditOptions {
 
 ExitStatus print_audit_trail(const AuditOptions& options) {
   const MasterClients masters = find_masters(options.path);
-  const MergedHistory history(get_history_sources(masters), {.last = Tick{}});
-  print_history_warnings(history);
+  MergedHistory history(get_history_sources(masters), {.last = Tick{}});
   OrderedJson orders = read_audit_trail(history);
   const OrderedJson rejections = read_rejected_orders(history);
+  print_history_warnings(history);
   if (options.is_json) {
-    fmt::print(
-        "{}\n",
-        format_json(
-            {{"version", 1}, {"complete", history.is_complete()}, {"orders", orders}, {"rejected_orders", rejections}},
-            2));
+    fmt::print("{}\n", format_json({{"version", 1},
+                                    {"complete", history.are_logs_merged()},
+                                    {"orders", orders},
+                                    {"rejected_orders", rejections}},
+                                   2));
     return ExitStatus::success;
   }
   for (OrderedJson& order : orders) {

@@ -21,9 +21,13 @@ inline void print_history_warnings(const MergedHistory& history) {
   for (const std::string& error : history.get_errors()) {
     fmt::print(stderr, "wabp: {}\n", error);
   }
-  if (!history.is_complete()) {
+  if (!history.are_logs_merged()) {
     fmt::print(stderr,
                "wabp: the history is incomplete: an area has no log that is known to hold its peer's entries\n");
+  }
+  if (const std::size_t gap_count = history.find_gaps().size(); gap_count > 0) {
+    fmt::print(stderr, "wabp: the history is incomplete: its coverage has {} gap{} in the queried range\n", gap_count,
+               gap_count == 1 ? "" : "s");
   }
 }
 

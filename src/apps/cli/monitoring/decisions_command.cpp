@@ -35,11 +35,15 @@ std::vector<HistorySource> select_sources(const MasterClients& masters, Decision
   return sources;
 }
 
+bool is_zone_selected(const DecisionsOptions& options, ZoneId zone) {
+  return options.zone.empty() || options.zone_ids.contains(zone);
+}
+
 void for_each_summary(MergedHistory& history, const DecisionsOptions& options, const SummaryVisitor& visitor) {
   std::size_t remaining_count = options.limit.value_or(options.format == "table" ? kDefaultTableLimit : SIZE_MAX);
   for (std::optional<FaultHistory> fault; remaining_count > 0 && (fault = history.read_fault());) {
     const OrderedJson summary = summarize_fault(*fault);
-    if ((options.zone.empty() || options.zone_ids.contains(fault->window.zone)) &&
+    if (is_zone_selected(options, fault->window.zone) &&
         (options.outcome.empty() || summary["outcome"] == options.outcome)) {
       visitor(summary);
       --remaining_count;
@@ -51,28 +55,29 @@ void print_table(MergedHistory& history, const DecisionsOptions& options) {
   OrderedJson rows = OrderedJson::array();
   for_each_summary(history, options, [&](const OrderedJson& summary) { rows.push_back(summary); });
   fmt::print("{}", format_table(rows, {"id", "time", "area", "zone", "outcome", "latency_ms", "master", "saved",
-                                       "reason", "missing_substations", "refused_until"}));
+                                       "reason", "missing_substations"}));
   if (!options.limit && rows.size() == kDefaultTableLimit) {
     fmt::print("These are the latest {}; --limit, --csv and --json give more.\n", kDefaultTableLimit);
   }
+  fmt::print("{}", format_gaps(describe_completeness(history, options.limit.value_or(kDefaultTableLimit))["gaps"]));
 }
 
 void print_json(MergedHistory& history, const DecisionsOptions& options) {
-  fmt::print(R"({{"version":1,"complete":{},"errors":{},"decisions":[)", history.is_complete(),
-             format_json(history.get_errors(), -1));
+  fmt::print(R"({{"version":1,"decisions":[)");
   const char* separator = "";
   for_each_summary(history, options, [&](const OrderedJson& summary) {
     fmt::print("{}\n{}", std::exchange(separator, ","), format_json(summary, -1));
   });
-  fmt::print("\n]}}\n");
+  // Known only now. Without its opening brace, the object continues the document.
+  fmt::print("\n],{}\n", format_json(describe_completeness(history), -1).substr(1));
 }
 
-void print_csv(MergedHistory& history, const DecisionsOptions& options, const AreaCatalog& catalog) {
+void print_csv(MergedHistory& history, const DecisionsOptions& options, const AreaCatalog& catalog, bool is_complete) {
   const auto make_row = [&](OrderedJson summary) {
     // A column keeps its position across releases.
     const OrderedJson refused_until = summary["refused_until"];
     summary.erase("refused_until");
-    summary["history_complete"] = history.is_complete();
+    summary["history_complete"] = is_complete && history.are_logs_merged();
     summary["refused_until"] = refused_until;
     return summary;
   };
@@ -86,11 +91,18 @@ ExitStatus print_decisions(DecisionsOptions options) {
   query.first = options.from.empty() ? query.first : parse_time(options.from);
   query.last = options.until.empty() ? query.last : parse_time(options.until) - 1ms;
   const MasterClients masters = find_masters(options.path);
-  MergedHistory history(select_sources(masters, options), query);
+  const std::vector<HistorySource> sources = select_sources(masters, options);
+  const auto is_selected = [&](const ZoneConfig& zone) { return is_zone_selected(options, zone.id); };
+  MergedHistory history(sources, query);
+  history.select_zones(is_selected);
   if (options.format == "json") {
     print_json(history, options);
   } else if (options.format == "csv") {
-    print_csv(history, options, masters.front().get_catalog());
+    // Each row states the completeness, which only a first pass can establish.
+    MergedHistory first_pass(sources, query);
+    first_pass.select_zones(is_selected);
+    for_each_summary(first_pass, options, [](const OrderedJson&) {});
+    print_csv(history, options, masters.front().get_catalog(), first_pass.is_complete());
   } else {
     print_table(history, options);
   }
@@ -120,7 +132,7 @@ CommandHandler configure_decisions(CLI::App& parser) {
   return [options] { return print_decisions(*options); };
 }
 
-const CommandRegistration kDecisionsCommand("decisions", "List or export decisions and refusals, newest first",
+const CommandRegistration kDecisionsCommand("decisions", "List or export decisions, refusals and gaps, newest first",
                                             configure_decisions);
 
 }  // namespace

@@ -36,11 +36,11 @@ void export_frames(const FaultHistory& fault, const ExplainOptions& options) {
 ExitStatus print_explanation(const ExplainOptions& options) {
   const Window window = parse_decision_id(options.id);
   const MasterClients masters = find_masters(options.path, window.zone);
-  MergedHistory history(get_history_sources(masters, window.zone), make_fault_query(window));
+  MergedHistory history(get_history_sources(masters, window.zone), window);
   std::optional<FaultHistory> fault = find_fault(history, window);
   if (!fault) {
     // Another area may have owned the zone at the time.
-    history = MergedHistory(get_history_sources(masters), make_fault_query(window));
+    history = MergedHistory(get_history_sources(masters), window);
     fault = find_fault(history, window);
   }
   print_history_warnings(history);
@@ -48,7 +48,7 @@ ExitStatus print_explanation(const ExplainOptions& options) {
     throw InputError(describe_missing_fault(history, window));
   }
   OrderedJson explanation = explain_fault(*fault);
-  explanation["complete"] = history.is_complete();
+  explanation.update(describe_completeness(history));
   fmt::print("{}", options.is_json ? format_json(explanation, 2) + "\n" : format_explanation(explanation));
   if (!options.comtrade_stem.empty()) {
     export_frames(*fault, options);

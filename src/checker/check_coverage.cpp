@@ -1,0 +1,136 @@
+#include <boost/range/join.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <set>
+
+#include "checker/coverage_index.hpp"
+#include "checker/feasibility.hpp"
+#include "checker/node_health.hpp"
+#include "checker/promise_checks.hpp"
+#include "checker/refusal_index.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kSampleInterval = 50ms;
+/// A running master dates the start of a substation's outage at least this exactly.
+constexpr Duration kOutageTolerance = 100ms;
+
+/// Finds the injected cause of each gap.
+class GapCheck {
+ public:
+  explicit GapCheck(const RunAnalysis& analysis) : analysis_(analysis) {
+    fault_starts_.insert(analysis.description.started_at);
+    for (const Demand& demand : analysis.demands) {
+      if (demand.is_detectable) {
+        fault_starts_.insert(demand.span.from);
+      }
+    }
+  }
+
+  /// Returns an instant of `gap` that some node could have covered.
+  std::optional<Timestamp> find_coverable_time(const AreaConfig& area, NodeId substation, TimeSpan gap) const {
+    for (Timestamp time = std::max(gap.from, analysis_.description.started_at); time < gap.until;
+         time += kSampleInterval) {
+      const TimeSpan logging_span{time, time + get_logging_delay(time)};
+      const auto can_master_cover = [&](NodeId master) {
+        return can_log(master, area, logging_span) &&
+               has_sound_path(analysis_, substation, master,
+                              TimeSpan{time, time}.widen_by(kRecoveryTime, kRecoveryTime));
+      };
+      if (has_measured(substation, area, time) &&
+          (std::ranges::any_of(area.masters, can_master_cover) || must_cover_itself(substation, area, logging_span))) {
+        return time;
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  /// Returns the documented longest time from `time` until a node has logged its coverage of it.
+  Duration get_logging_delay(Timestamp time) const {
+    return kMaxRefusalDelay + (time - *std::prev(fault_starts_.upper_bound(time))) / 7;
+  }
+
+  bool has_measured(NodeId substation, const AreaConfig& area, Timestamp time) const {
+    // A wrong clock moves the gap by its error.
+    const Duration shift =
+        analysis_.get_timeline(substation).get_clock_error({Timestamp{}, analysis_.description.ended_at});
+    const NodeTimeline& timeline = analysis_.get_timeline(substation);
+    const TimeSpan span = TimeSpan{time, time}.widen_by(shift, shift + kOutageTolerance);
+    const Duration start_time = analysis_.description.is_virtual_time ? kOutageTolerance : kRecoveryTime;
+    return !timeline.is_disrupted(span.widen_by(start_time, 0s)) &&
+           has_sound_clock(analysis_, substation, area, span.widen_by(kRecoveryTime, 0s));
+  }
+
+  bool can_log(NodeId node, const AreaConfig& area, TimeSpan span) const {
+    return span.until < analysis_.description.ended_at && is_sound(analysis_, node, area, span) &&
+           !may_lose_unsynced_entries(analysis_, node, span);
+  }
+
+  /// A substation that never failed trusts its clock, and leaves no report to masters that are down.
+  bool must_cover_itself(NodeId substation, const AreaConfig& area, TimeSpan span) const {
+    const auto is_down = [&](NodeId master) {
+      return analysis_.get_timeline(master).is_down_throughout({span.from - area.timing.window_length, span.from});
+    };
+    return std::ranges::all_of(area.masters, is_down) &&
+           can_log(substation, area, {analysis_.description.started_at, span.until});
+  }
+
+  const RunAnalysis& analysis_;
+  std::set<Timestamp> fault_starts_;
+};
+
+void check_gap_causes(const RunAnalysis& analysis, Report& report) {
+  const CoverageIndex coverage(analysis, collect_all_logs(analysis.record));
+  const GapCheck check(analysis);
+  for (const AreaConfig& area : analysis.description.topology.areas) {
+    for (const NodeId substation : boost::join(area.substations, area.tie_substations)) {
+      const TimeSet gaps = coverage.find_gaps(area.id, substation);
+      for (const TimeSpan& gap : gaps.get_spans()) {
+        if (const std::optional<Timestamp> time = check.find_coverable_time(area, substation, gap)) {
+          add_violation(report, Promise::p4,
+                        "the history of area {} has a gap for {} from {} to {}, although a node could cover {}",
+                        to_underlying(area.id), analysis.get_node_name(substation), analysis.format_time(gap.from),
+                        analysis.format_time(gap.until), analysis.format_time(*time));
+        }
+      }
+    }
+  }
+}
+
+/// The masters' final logs, which the queries read, must not claim to cover a reported fault that they have lost.
+void check_covered_faults(const RunAnalysis& analysis, Report& report) {
+  std::vector<const NodeLog*> logs;
+  boost::unordered_flat_set<std::uint64_t> hashes;
+  for (const NodeLog& log : analysis.record.final_logs) {
+    if (analysis.is_any_master(log.node) && !log.is_corrupt) {
+      logs.push_back(&log);
+      log.for_each_entry([&](const LogEntry& /*entry*/, ByteSpan bytes) { hashes.insert(compute_log_hash(bytes)); });
+    }
+  }
+  const CoverageIndex coverage(analysis, logs);
+  const RefusalIndex refusals(
+      analysis, [&](const RefusalEntry& entry) { return hashes.contains(compute_log_hash(encode_entry(entry))); });
+  const FeasibilityJudge feasibility(analysis);
+  const auto is_listed = [](const IndexedWindow* window) {
+    return window->second.is_in_final_log[0] || window->second.is_in_final_log[1];
+  };
+  for (const Demand& demand : analysis.demands) {
+    const bool was_reported =
+        !demand.windows.empty() || report.faults[demand.fault_index].outcome == FaultOutcome::refused;
+    if (demand.kind == DemandKind::fault && was_reported && std::ranges::none_of(demand.windows, is_listed) &&
+        refusals.find_refusal(demand, feasibility.find_silent_substations(demand)) == nullptr &&
+        coverage.is_covered(demand)) {
+      add_violation(report, Promise::p4, "the masters' logs lack {}, and show no gap", analysis.format_demand(demand));
+    }
+  }
+}
+
+}  // namespace
+
+void check_coverage(const RunAnalysis& analysis, Report& report) {
+  check_gap_causes(analysis, report);
+  check_covered_faults(analysis, report);
+}
+
+}  // namespace wabp

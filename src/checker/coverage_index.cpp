@@ -1,0 +1,92 @@
+#include "checker/coverage_index.hpp"
+
+#include "checker/feasibility.hpp"
+#include "checker/refusal_index.hpp"
+
+namespace wabp {
+namespace {
+
+/// A master drops the frames of a clock that is further ahead, or further behind.
+constexpr Duration kMaxTickLead = 30ms;
+constexpr Duration kMaxTickAge = 1s;
+
+}  // namespace
+
+CoverageIndex::CoverageIndex(const RunAnalysis& analysis, const std::vector<const NodeLog*>& logs)
+    : analysis_(analysis) {
+  std::map<std::pair<AreaId, NodeId>, std::vector<TimeSpan>> spans;
+  for (const NodeLog* log : logs) {
+    log->for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+      if (const auto* coverage = std::get_if<CoverageEntry>(&entry)) {
+        Timestamp& start = area_starts_.try_emplace(coverage->area, coverage->until).first->second;
+        for (const auto& [substation, from] : coverage->substations) {
+          start = std::min<Timestamp>(start, from);
+          spans[{coverage->area, substation}].push_back({from, coverage->until});
+        }
+      }
+    });
+  }
+  for (const auto& [key, substation_spans] : spans) {
+    covered_times_[key] = TimeSet(substation_spans);
+  }
+}
+
+TimeSet CoverageIndex::find_gaps(AreaId area, NodeId substation) const {
+  if (!area_starts_.contains(area)) {
+    return {};
+  }
+  const auto covered = covered_times_.find({area, substation});
+  if (covered == covered_times_.end()) {
+    return TimeSet({{area_starts_.at(area), analysis_.description.ended_at}});
+  }
+  std::vector<TimeSpan> gaps;
+  for (const TimeSpan& span : covered->second.get_spans()) {
+    if (!gaps.empty()) {
+      gaps.back().until = std::min(gaps.back().until, span.from);
+    }
+    gaps.push_back({span.until, analysis_.description.ended_at});
+  }
+  return TimeSet(gaps);
+}
+
+std::vector<NodeId> CoverageIndex::find_uncovered_substations(const Demand& demand) const {
+  const ZoneConfig& zone = analysis_.get_zone(demand.zone);
+  std::vector<NodeId> substations;
+  std::ranges::copy_if(get_substations(zone.terminals), std::back_inserter(substations),
+                       [&](NodeId substation) { return find_gaps(zone.area, substation).intersects(demand.span); });
+  return substations;
+}
+
+bool CoverageIndex::is_covered(const Demand& demand) const {
+  const ZoneConfig& zone = analysis_.get_zone(demand.zone);
+  return std::ranges::all_of(zone.terminals, [&](const ZoneTerminal& member) {
+    const auto covered = covered_times_.find({zone.area, member.substation});
+    return covered != covered_times_.end() && covered->second.covers(demand.span);
+  });
+}
+
+bool may_lie_in_gap(const RunAnalysis& analysis, const Demand& demand, NodeId substation) {
+  const TimeSpan onset{demand.span.from, demand.span.from + kFilterMemory};
+  const auto is_unheard = [&](NodeId node) {
+    const NodeTimeline& timeline = analysis.get_timeline(node);
+    const auto [least, greatest] =
+        std::minmax({timeline.get_clock_offset(onset.from), timeline.get_clock_offset(onset.until)});
+    return timeline.is_down(onset) || timeline.is_not_measuring(onset) || greatest > kMaxTickLead ||
+           least < -kMaxTickAge;
+  };
+  return is_unreportable(analysis, demand) || analysis.get_timeline(substation).is_not_measuring(onset) ||
+         are_all_observers(analysis, demand, is_unheard);
+}
+
+std::vector<const NodeLog*> collect_all_logs(const RunRecord& record) {
+  std::vector<const NodeLog*> logs;
+  for (const NodeLog& log : record.final_logs) {
+    logs.push_back(&log);
+  }
+  for (const ArchivedLog& archive : record.archived_logs) {
+    logs.push_back(&archive.log);
+  }
+  return logs;
+}
+
+}  // namespace wabp

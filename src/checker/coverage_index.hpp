@@ -1,0 +1,31 @@
+#pragma once
+
+#include "checker/run_analysis.hpp"
+
+namespace wabp {
+
+/// The gaps that the coverage entries of a set of logs leave. It shares no code with the history's queries.
+class CoverageIndex {
+ public:
+  CoverageIndex(const RunAnalysis& analysis, const std::vector<const NodeLog*>& logs);
+
+  /// Returns the gaps of `substation` in the history of `area`, from its first interval until the end of the run.
+  TimeSet find_gaps(AreaId area, NodeId substation) const;
+  /// Returns the substations of the demand's zone that have a gap during it.
+  std::vector<NodeId> find_uncovered_substations(const Demand& demand) const;
+  /// Returns whether every substation of the demand's zone is covered throughout it.
+  bool is_covered(const Demand& demand) const;
+
+ private:
+  const RunAnalysis& analysis_;
+  std::map<std::pair<AreaId, NodeId>, TimeSet> covered_times_;
+  std::map<AreaId, Timestamp> area_starts_;
+};
+
+/// Returns whether no node could report `demand`, so that a gap of `substation` accounts for it.
+bool may_lie_in_gap(const RunAnalysis& analysis, const Demand& demand, NodeId substation);
+
+/// Returns the final and the archived logs of all nodes.
+std::vector<const NodeLog*> collect_all_logs(const RunRecord& record);
+
+}  // namespace wabp

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/protection_settings.hpp"
+
+namespace wabp {
+
+/// After a longer gap in its measurements, the direction elements of a substation have no reference from before it.
+inline constexpr Duration kMaxBridgedGap = 2 * kCheckpointInterval;
+
+/// The ticks from `from` up to, but not including, `until`.
+struct TickInterval {
+  Tick from;
+  Tick until;
+
+  bool is_empty() const { return until <= from; }
+  bool operator==(const TickInterval&) const = default;
+};
+
+/// Returns the time between two coverage entries of a node that has seen no disturbance for `quiet_duration`.
+constexpr Duration get_coverage_entry_interval(Duration quiet_duration) {
+  return std::clamp<Duration>(quiet_duration / 8, 1s, 5min);
+}
+
+}  // namespace wabp

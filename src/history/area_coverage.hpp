@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "core/log_entry.hpp"
+
+namespace wabp {
+
+/// A time in which the logs may lack faults in the zones of `substations`.
+struct CoverageGap {
+  TickInterval ticks;
+  std::set<NodeId> substations;
+};
+
+/// Derives the gaps in one area's history from the intervals that its nodes logged; see docs/refusals.md.
+class AreaCoverage {
+ public:
+  /// Adds the entries of the log of `master`. Its own latest ones hold until `covered_until`, if that is later.
+  void add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until);
+  /// Adds a time that `substation` refused as its own outage, as releases up to 0.4.0 did.
+  void add_outage(NodeId substation, TickInterval ticks);
+
+  /// Returns the end of the latest entry that a master wrote; nullopt if there is none.
+  std::optional<Tick> find_end() const { return end_; }
+  /// Returns the gaps of `substations` inside `range`, newest first. A substation's history begins with its earliest
+  /// interval or, without one, with the area's. Gaps with about the same start and end are joined.
+  std::vector<CoverageGap> find_gaps(const std::set<NodeId>& substations, TickInterval range) const;
+
+ private:
+  using TickSet = boost::icl::interval_set<Tick::rep>;
+
+  TickSet find_uncovered_ticks(NodeId substation) const;
+
+  std::map<NodeId, TickSet> covered_ticks_;
+  std::map<NodeId, TickSet> outages_;
+  std::optional<Tick> start_;
+  std::optional<Tick> end_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,125 @@
+#include "master/coverage_recorder.hpp"
+
+namespace wabp {
+namespace {
+
+/// Shorter than any break of a run of frames, so that the end of each run is seen.
+constexpr Duration kUpdateInterval = 25ms;
+/// Lets the frames of a window arrive, and a heartbeat bridge a loss of frames.
+constexpr auto kSettlingTime = 250ms;
+
+}  // namespace
+
+CoverageRecorder::CoverageRecorder(const MasterConfig& config, const SubstationLinks& links, LogService& log)
+    : config_(config), substation_links_(links), log_(log), links_(links.get_link_count()) {}
+
+void CoverageRecorder::add_interval(Link& link, TickInterval added) {
+  if (added.is_empty()) {
+    return;
+  }
+  auto& intervals = link.intervals;
+  const auto first =
+      std::ranges::find_if(intervals, [&](const Interval& old) { return old.ticks.until >= added.from; });
+  const auto end =
+      std::find_if(first, intervals.end(), [&](const Interval& old) { return old.ticks.from > added.until; });
+  if (first != end) {
+    const TickInterval merged{std::min(added.from, first->ticks.from),
+                              std::max(added.until, std::prev(end)->ticks.until)};
+    *first = {merged, first->is_logged && merged == first->ticks};
+    intervals.erase(std::next(first), end);
+  } else if (intervals.size() < intervals.capacity()) {
+    intervals.insert(first, {added});
+  } else if (first != intervals.begin()) {
+    *std::shift_left(intervals.begin(), first, 1) = {added};
+  }
+}
+
+void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick,
+                                bool is_clock_good) {
+  if (clock.monotonic < next_update_monotonic_) {
+    return;
+  }
+  next_update_monotonic_ = clock.monotonic + kUpdateInterval;
+  if (const std::uint64_t count = log_.get_status().get_loss_count(); std::exchange(log_loss_count_, count) != count) {
+    discard_intervals();
+    intact_from_ = to_tick(clock.time);
+  }
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    // The first checkpoint after a substation's start gives its direction elements their reference.
+    const TickInterval run = substation_links_.get_frame_run(index);
+    add_interval(links_[index], {std::max(run.from + kCheckpointInterval, intact_from_), run.until});
+  }
+  if (!is_clock_good) {
+    return;
+  }
+  settled_until_ = std::max(settled_until_, reported_until - kSettlingTime);
+  last_change_tick_ = std::max(last_change_tick_, std::min(last_disturbance_tick, settled_until_));
+  if (has_unlogged_change()) {
+    last_change_tick_ = settled_until_;
+  } else if (logged_until_ != Tick{}) {
+    covered_until_ = settled_until_;
+  }
+  if (settled_until_ - logged_until_ >= get_coverage_entry_interval(logged_until_ - last_change_tick_)) {
+    log_intervals();
+  }
+}
+
+void CoverageRecorder::on_clock_fault() {
+  if (settled_until_ > logged_until_ && log_.get_status().get_loss_count() == log_loss_count_) {
+    log_intervals();
+  }
+  discard_intervals();
+  intact_from_ = {};
+}
+
+std::optional<Tick> CoverageRecorder::find_open_start(const Link& link) const {
+  const auto open = std::ranges::find_if(link.intervals, [&](const Interval& interval) {
+    return interval.ticks.from < settled_until_ && settled_until_ <= interval.ticks.until;
+  });
+  return open == link.intervals.end() ? std::nullopt : std::optional(open->ticks.from);
+}
+
+bool CoverageRecorder::is_closed_and_unlogged(const Interval& interval) const {
+  return !interval.is_logged && interval.ticks.until < settled_until_;
+}
+
+bool CoverageRecorder::has_unlogged_change() const {
+  return std::ranges::any_of(links_, [this](const Link& link) {
+    return find_open_start(link) != link.logged_from ||
+           std::ranges::any_of(link.intervals, [this](const Interval& item) { return is_closed_and_unlogged(item); });
+  });
+}
+
+void CoverageRecorder::log_intervals() {
+  CoverageEntry open_entry{.reporter = config_.id, .area = config_.area.id, .until = settled_until_};
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    Link& link = links_[index];
+    const NodeId substation = substation_links_.get_substation(index);
+    for (Interval& interval : link.intervals) {
+      if (is_closed_and_unlogged(interval)) {
+        interval.is_logged = true;
+        log_.append_entry(
+            CoverageEntry{config_.id, config_.area.id, interval.ticks.until, {{substation, interval.ticks.from}}});
+      }
+    }
+    link.logged_from = find_open_start(link);
+    if (!link.logged_from) {
+      continue;
+    }
+    if (open_entry.substations.size() == open_entry.substations.capacity()) {
+      log_.append_entry(open_entry);
+      open_entry.substations.clear();
+    }
+    open_entry.substations.push_back({substation, *link.logged_from});
+  }
+  // Even without a substation, the entry shows that the area was in service.
+  log_.append_entry(open_entry);
+  logged_until_ = covered_until_ = settled_until_;
+}
+
+void CoverageRecorder::discard_intervals() {
+  std::ranges::fill(links_, Link{});
+  settled_until_ = logged_until_ = covered_until_ = last_change_tick_ = {};
+}
+
+}  // namespace wabp

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "master/substation_links.hpp"
+
+namespace wabp {
+
+/// Logs, for each substation, the intervals in which this master's log reports every fault that the substation saw; see
+/// docs/refusals.md.
+class CoverageRecorder {
+ public:
+  CoverageRecorder(const MasterConfig& config, const SubstationLinks& links, LogService& log);
+
+  /// The substation of link `link_index` measured throughout `interval` and had nothing to report.
+  void on_quiet_interval(std::size_t link_index, TickInterval interval) { add_interval(links_[link_index], interval); }
+  /// Every window that starts before `reported_until` has been appended to the log, if it is to be reported.
+  void on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick, bool is_clock_good);
+  void on_clock_fault();
+
+  /// Returns until when this master's latest entries hold, although they name an earlier end; Tick{} if it has none.
+  Tick get_covered_until() const { return covered_until_; }
+
+ private:
+  struct Interval {
+    TickInterval ticks;
+    bool is_logged = false;
+  };
+
+  struct Link {
+    /// Disjoint and ascending.
+    StaticVector<Interval, 8> intervals;
+    /// This substation's CoveredSubstation::from in the latest entries, if they name it.
+    std::optional<Tick> logged_from;
+  };
+
+  static void add_interval(Link& link, TickInterval added);
+  /// Returns the start of the interval of `link` that reaches `settled_until_`.
+  std::optional<Tick> find_open_start(const Link& link) const;
+  bool is_closed_and_unlogged(const Interval& interval) const;
+  bool has_unlogged_change() const;
+  void log_intervals();
+  void discard_intervals();
+
+  const MasterConfig& config_;
+  const SubstationLinks& substation_links_;
+  LogService& log_;
+  std::vector<Link> links_;
+  Duration next_update_monotonic_{};
+  std::uint64_t log_loss_count_ = 0;
+  /// The reports of earlier frames may be missing from the log.
+  Tick intact_from_;
+  Tick settled_until_;
+  Tick logged_until_;
+  Tick covered_until_;
+  /// The latest disturbance, or the latest change of the covered set of substations.
+  Tick last_change_tick_;
+};
+
+}  // namespace wabp

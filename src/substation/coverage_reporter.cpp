@@ -1,0 +1,70 @@
+#include "substation/coverage_reporter.hpp"
+
+namespace wabp {
+namespace {
+
+/// Longer than a master without authority defers a refusal.
+constexpr Duration kMaxMasterLag = 1s;
+
+}  // namespace
+
+void CoverageReporter::on_measurement(Tick tick) {
+  if (!last_measured_tick_ || tick > *last_measured_tick_ + kMaxBridgedGap) {
+    log_own_interval();
+    previous_quiet_interval_ = get_quiet_interval();
+    // The first checkpoint gives the direction elements their reference.
+    quiet_from_ = own_interval_.from = tick + kCheckpointInterval;
+  }
+  last_measured_tick_ = tick;
+}
+
+void CoverageReporter::on_suspect(TickInterval window) {
+  if (quiet_from_ < window.from) {
+    previous_quiet_interval_ = {quiet_from_, window.from};
+  }
+  quiet_from_ = std::max(quiet_from_, window.until);
+}
+
+void CoverageReporter::on_delegated_report(Tick until) {
+  log_own_interval();
+  own_interval_.from = std::max(own_interval_.from, until);
+}
+
+void CoverageReporter::on_timer(Tick first_pending_start) {
+  own_interval_.until = std::min(last_measured_tick_.value_or(Tick{}), first_pending_start);
+  if (own_interval_.until > master_covered_until_ + kMaxMasterLag) {
+    required_until_ = std::max(required_until_, own_interval_.until);
+  }
+  if (own_interval_.until - logged_until_ >= get_coverage_entry_interval(logged_until_ - quiet_from_)) {
+    log_own_interval();
+  }
+}
+
+void CoverageReporter::on_clock_fault() {
+  last_measured_tick_.reset();
+  previous_quiet_interval_ = own_interval_ = {};
+  logged_until_ = master_covered_until_ = {};
+  required_until_ = Tick{1ms};
+}
+
+TickInterval CoverageReporter::get_quiet_interval() const {
+  const TickInterval present{quiet_from_, last_measured_tick_.value_or(Tick{})};
+  return present.is_empty() ? previous_quiet_interval_ : present;
+}
+
+void CoverageReporter::log_own_interval() {
+  if (own_interval_.is_empty() || logged_until_ >= std::min(required_until_, own_interval_.until) ||
+      !station_.clock_monitor.is_good()) {
+    return;
+  }
+  if (const std::uint64_t count = station_.log.get_status().get_loss_count();
+      std::exchange(log_loss_count_, count) != count) {
+    own_interval_.from = last_measured_tick_.value_or(own_interval_.until);
+    return;
+  }
+  logged_until_ = own_interval_.until;
+  const NodeId substation = station_.config.id;
+  station_.log.append_entry(CoverageEntry{substation, area_, logged_until_, {{substation, own_interval_.from}}});
+}
+
+}  // namespace wabp

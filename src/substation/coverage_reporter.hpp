@@ -1,0 +1,48 @@
+#pragma once
+
+#include "substation/station_services.hpp"
+
+namespace wabp {
+
+/// Tracks when a substation measured, and logs those intervals that no master covers; see docs/refusals.md.
+class CoverageReporter {
+ public:
+  CoverageReporter(StationServices& station, AreaId area) : station_(station), area_(area) {}
+
+  /// Call it for every tick that the substation measures, before on_suspect().
+  void on_measurement(Tick tick);
+  /// A zone may be faulted in `window`.
+  void on_suspect(TickInterval window);
+  /// The report of a suspect that ends at `until` is in this substation's log.
+  void on_own_report(Tick until) { required_until_ = std::max(required_until_, until); }
+  /// The report of a suspect that ends at `until`, if it needs one, is left to a master.
+  void on_delegated_report(Tick until);
+  /// A master has received this substation's frames and reported on them until `until`.
+  void on_master_coverage(Tick until) { master_covered_until_ = std::max(master_covered_until_, until); }
+  /// `first_pending_start` is the start of the earliest unresolved suspect, or Tick::max().
+  void on_timer(Tick first_pending_start);
+  void on_clock_fault();
+
+  /// Returns SubstationHeartbeat::quiet_interval.
+  TickInterval get_quiet_interval() const;
+
+ private:
+  /// Logs the own interval unless it is logged already, masters cover it or the log has lost entries.
+  void log_own_interval();
+
+  StationServices& station_;
+  AreaId area_;
+  std::optional<Tick> last_measured_tick_;
+  /// The start of the present interval without a suspect, which may lie ahead, and the previous such interval.
+  Tick quiet_from_;
+  TickInterval previous_quiet_interval_;
+  /// The substation measured throughout, and its own log has every report.
+  TickInterval own_interval_;
+  Tick logged_until_;
+  /// The own interval must be logged up to this tick. The first entry shows when the substation entered service.
+  Tick required_until_ = Tick{1ms};
+  Tick master_covered_until_;
+  std::uint64_t log_loss_count_ = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,126 @@
+#include "checker/scripted_run.hpp"
+
+namespace wabp {
+namespace {
+
+class CoverageCheck : public ScriptedRun {
+ protected:
+  CoverageCheck() {
+    add_tenure();
+    record.grid.disturbances.emplace();
+  }
+
+  /// Makes the log of `reporter` cover the run, except that `substations` have a gap from `from` until `until`.
+  void add_gap(NodeId reporter, std::initializer_list<NodeId> substations, Tick from, Tick until) {
+    for (const NodeId substation : {kWest, kMiddle, kEast}) {
+      const bool has_gap = std::ranges::count(substations, substation) > 0;
+      for (const TickInterval& ticks : {TickInterval{kStart, has_gap ? from : until}, {until, to_tick(kEnd)}}) {
+        logs[reporter].entries.emplace_back(CoverageEntry{reporter, AreaId{}, ticks.until, {{substation, ticks.from}}});
+      }
+    }
+  }
+
+  void add_outage(const std::vector<NodeId>& nodes, Timestamp from, Timestamp until) {
+    add_event(InjectedAction::kill, kWest, from).targets = nodes;
+    add_event(InjectedAction::restart, kWest, until).targets = nodes;
+  }
+};
+
+TEST_F(CoverageCheck, GapAccountsForAFaultOnlyIfEveryReporterFailed) {
+  add_gap(kPrimary, {kWest}, kInception, kInception + 1s);
+  for (const NodeId running_node : {kPrimary, kStandby, kMiddle}) {
+    std::vector<NodeId> killed_nodes{kPrimary, kStandby, kWest, kMiddle};
+    std::erase(killed_nodes, running_node);
+    add_outage(killed_nodes, kInception, kInception + 1s);
+    expect_violation(Promise::p4, "neither decided nor refused");
+    record.events.clear();
+  }
+  add_outage({kPrimary, kStandby, kWest, kMiddle}, kInception, kInception + 1s);
+  EXPECT_EQ(expect_no_violation({}).faults[0].outcome, FaultOutcome::refused);
+}
+
+TEST_F(CoverageCheck, GapAccountsForAFaultDuringALongPauseOfItsSubstation) {
+  add_gap(kPrimary, {kWest}, kInception - 10ms, kInception + 55ms);
+  add_event(InjectedAction::pause, kWest, kInception - 10ms).until = kInception + 54ms;
+  expect_violation(Promise::p4, "neither decided nor refused");
+  record.events[0].until = kInception + 55ms;
+  expect_no_violation();
+}
+
+TEST_F(CoverageCheck, WrongClockLetsAGapAccountForAFaultOnlyIfNoNeighborIsHeard) {
+  add_gap(kPrimary, {kWest}, kInception - 10ms, kInception + 1s);
+  InjectedEvent& step = add_event(InjectedAction::clock_step, kWest, kInception - 10ms);
+  step.clock_offset = 700ms;
+  step.targets = {kWest, kMiddle};
+  expect_violation(Promise::p4, "neither decided nor refused");
+  step.targets.push_back(kEast);
+  expect_no_violation();
+}
+
+TEST_F(CoverageCheck, LostFaultMustLieInAGapOfItsZone) {
+  add_outage({kPrimary, kStandby, kWest, kMiddle, kEast}, kInception, kInception + 1s);
+  add_gap(kPrimary, {kEast}, kInception, kInception + 1s);
+  expect_violation(Promise::p4, "neither decided nor refused");
+}
+
+TEST_F(CoverageCheck, GapMustNotBeWiderThanTheOutageOfItsSubstation) {
+  record.grid.faults.clear();
+  add_outage({kWest}, kStart + 3s, kStart + 4s);
+  add_gap(kPrimary, {kWest}, kStart + 2950ms, kStart + 4050ms);
+  expect_no_violation();
+  for (const TickInterval& gap : {TickInterval{kStart + 2800ms, kStart + 4s}, {kStart + 3s, kStart + 4200ms}}) {
+    logs[kPrimary] = {};
+    add_gap(kPrimary, {kWest}, gap.from, gap.until);
+    expect_violation(Promise::p4, "although a node could cover");
+  }
+}
+
+TEST_F(CoverageCheck, RunningSubstationMustCoverAnOutageOfBothMasters) {
+  record.grid.faults.clear();
+  add_outage({kPrimary, kStandby}, kStart + 3s, kStart + 4s);
+  add_gap(kPrimary, {kWest}, kStart + 2s, kStart + 3s);
+  expect_no_violation();
+  logs[kPrimary] = {};
+  add_gap(kPrimary, {kWest}, kStart + 2s, kStart + 4s);
+  expect_violation(Promise::p4, "although a node could cover");
+}
+
+TEST_F(CoverageCheck, MastersMustNotClaimAFaultThatTheyLost) {
+  add_refusal(kPrimary, {kWindow});
+  restart_node(kPrimary, kInception + 1s).is_disk_replaced = true;
+  add_event(InjectedAction::kill, kStandby, kStart);
+  logs[kPrimary] = {};
+  add_gap(kPrimary, {}, kStart, kStart);
+  expect_violation(Promise::p4, "show no gap");
+  logs[kPrimary] = {};
+  add_gap(kPrimary, {kWest, kMiddle}, kInception, kInception + 1s);
+  expect_no_violation({});
+}
+
+TEST_F(CoverageCheck, RefusalNeedsADisturbanceOrAFailedInstrument) {
+  record.grid.faults.clear();
+  restart_node(kWest, kInception);
+  add_refusal(kPrimary, {kWindow});
+  expect_violation(Promise::p4, "nothing disturbed the grid");
+  record.grid.disturbances = {{kInception - 1s, kInception - 200ms}};
+  expect_violation(Promise::p4, "nothing disturbed the grid");
+  record.grid.disturbances = {{kInception - 1s, kInception}};
+  expect_no_violation();
+  record.grid.disturbances.emplace();
+  record.grid.instrument_failures = {{TerminalId{0}, "ct_open", kInception}};
+  expect_no_violation();
+}
+
+TEST_F(CoverageCheck, FullDisksDoNotExplainASubstationsRefusalOfAHealthyZone) {
+  add_trip();
+  InjectedEvent& full_disks = add_event(InjectedAction::disk_full, kPrimary, kStart);
+  full_disks.targets.push_back(kStandby);
+  full_disks.until = kEnd - 2s;
+  add_refusal(kMiddle, {{kEastLine, 1, kInception}, RefusalReason::no_holder}, kInception + 2s);
+  expect_violation(Promise::p4, "a healthy zone that both masters observed");
+  add_event(InjectedAction::kill, kPrimary, kInception + 1s);
+  expect_no_violation();
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,115 @@
+#include "history/audit_trail.hpp"
+#include "history/text_formats.hpp"
+#include "monitoring/logged_area.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr Tick kStart{1'800'000'000s};
+
+CoverageEntry make_coverage_entry(NodeId reporter, Duration from, Duration until) {
+  return {reporter, AreaId{}, to_tick(kStart + until), {{kSubstation, to_tick(kStart + from)}}};
+}
+
+class HistoryGaps : public LoggedArea {
+ protected:
+  /// The standby's log has no entry of its own.
+  void write_merged_logs(const std::vector<LogEntry>& entries) const {
+    write_log(primary.runtime.data_directory, {.entries = entries, .is_history_complete = true});
+    write_log(standby.runtime.data_directory, {.entries = {EpochEntry{}}});
+  }
+
+  /// Reads the whole history and returns describe_completeness().
+  OrderedJson query_history(const PageQuery& query = {}) {
+    MergedHistory history(sources, query);
+    for (fault_count = 0; history.read_fault(); ++fault_count) {
+    }
+    return describe_completeness(history);
+  }
+
+  static OrderedJson make_gaps(Duration from, Duration until) {
+    return OrderedJson::array({{{"area", 0},
+                                {"from", format_time(kStart + from)},
+                                {"until", format_time(kStart + until)},
+                                {"substations", {"alder"}}}});
+  }
+
+  MasterClients clients = make_clients();
+  std::vector<HistorySource> sources = get_history_sources(clients);
+  std::size_t fault_count = 0;
+};
+
+TEST_F(HistoryGaps, AnswerIsCompleteOnlyIfItsRangeHasNoGap) {
+  write_merged_logs({make_coverage_entry(kPrimary, 0s, 2s), make_coverage_entry(kPrimary, 0s, 3s),
+                     make_coverage_entry(kSubstation, 2s, 5s), make_coverage_entry(kStandby, 7s, 9s)});
+  const OrderedJson answer = query_history();
+  EXPECT_EQ(answer["gaps"], make_gaps(5s, 7s));
+  EXPECT_EQ(answer["complete"], false);
+  EXPECT_EQ(answer["checked_until"], format_time(kStart + 9s));
+  EXPECT_EQ(query_history({.last = kStart + 4999ms})["complete"], true);
+  EXPECT_EQ(query_history({.first = kStart + 7s})["complete"], true);
+  EXPECT_EQ(query_history({.first = kStart + 6s})["gaps"], make_gaps(6s, 7s));
+  EXPECT_EQ(query_history({.first = kStart + 7s, .last = kStart + 9999ms})["gaps"], make_gaps(9s, 10s));
+}
+
+TEST_F(HistoryGaps, ExplanationHasOnlyTheGapsAroundItsFault) {
+  write_merged_logs({make_coverage_entry(kPrimary, 0s, 5s), make_coverage_entry(kPrimary, 7s, 9s)});
+  EXPECT_TRUE(MergedHistory(sources, Window{kLoggedZone, 1, kStart + 8900ms}).is_complete());
+  EXPECT_FALSE(MergedHistory(sources, Window{kLoggedZone, 1, kStart + 6s}).is_complete());
+}
+
+TEST_F(HistoryGaps, RunningMasterExtendsItsLatestEntryOrLeavesAGapUntilThePresent) {
+  write_merged_logs({make_coverage_entry(kPrimary, 0s, 5s), make_coverage_entry(kPrimary, 7s, 9s)});
+  sources[0].query_progress = [] { return MasterProgress{true, kStart + 100s, kStart + 99s}; };
+  EXPECT_EQ(query_history()["gaps"], make_gaps(5s, 7s));
+  sources[0].query_progress = [] { return MasterProgress{true, kStart + 100s, kStart + 20s}; };
+  EXPECT_EQ(query_history({.first = kStart + 7s})["gaps"], make_gaps(20s, 97s));
+}
+
+TEST_F(HistoryGaps, QueryReadsOnlyTheLatestOfASeriesOfEntries) {
+  std::vector<LogEntry> entries;
+  for (Duration until = 1s; until <= 500s; until += 1s) {
+    entries.emplace_back(make_coverage_entry(kPrimary, 0s, until));
+  }
+  write_merged_logs(entries);
+  const LogPage page = sources[0].read_page({.includes_coverage = true});
+  ASSERT_EQ(page.entries.size(), 1);
+  EXPECT_EQ(page.entries[0].bytes, encode_entry(entries.back()));
+}
+
+TEST_F(HistoryGaps, OutageRefusalsOfEarlierReleasesAreGaps) {
+  const auto make_outage = [](Duration start, RefusalReason reason, Duration final_at) {
+    return RefusalEntry{
+        kSubstation, {{kLoggedZone, 1, to_tick(kStart + start)}, reason, {kSubstation}}, kStart + final_at};
+  };
+  write_merged_logs({make_command_entry(100), make_outage(0s, RefusalReason::missing_frames, 500ms),
+                     make_outage(90ms, RefusalReason::before_start, 9410ms)});
+  EXPECT_EQ(query_history()["gaps"], make_gaps(0s, 9s));
+  EXPECT_EQ(fault_count, 1);
+}
+
+TEST_F(HistoryGaps, QueryAnswersIfALogVanishesOrIsReplacedBetweenTwoPages) {
+  std::vector<LogEntry> entries;
+  for (int number = 1; number <= 1500; ++number) {
+    entries.emplace_back(make_decision_entry(kPrimary, number));
+  }
+  sources.resize(1);
+  sources[0].query_progress = [] { return MasterProgress{true}; };
+  for (const std::vector<LogEntry>& new_entries : {std::vector<LogEntry>{}, {EpochEntry{}}}) {
+    write_merged_logs(entries);
+    MergedHistory history(sources, PageQuery{});
+    ASSERT_TRUE(history.is_complete());
+    write_log(primary.runtime.data_directory, {.entries = new_entries});
+    EXPECT_THAT(read_audit_trail(history), IsEmpty());
+    for (fault_count = 0; history.read_fault(); ++fault_count) {
+    }
+    EXPECT_EQ(fault_count, 1000);
+    EXPECT_FALSE(history.is_complete());
+    EXPECT_EQ(history.get_errors().size(), 1);
+  }
+}
+
+}  // namespace
+}  // namespace wabp
