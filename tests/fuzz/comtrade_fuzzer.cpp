@@ -5,11 +5,14 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace wabp;
-  const ComtradeReplayConfig config{.start_unix_s = 1'700'000'000,
-                                    .inputs = {{{.bus = "bus"}, {1, 1, 1}}, {{.terminal = "line"}, {2, 2, 2}, 1}}};
+  ComtradeReplayConfig config{.start_unix_s = 1'700'000'000,
+                              .inputs = {{{.bus = "bus"}, {1, 1, 1}}, {{.terminal = "line"}, {2, 2, 2}, 1}}};
   try {
-    ReplaySource source(make_test_station(), config, {"feeder"},
-                        parse_combined_comtrade("record.cff", {reinterpret_cast<const char*>(data), size}));
+    const ComtradeRecord record = parse_combined_comtrade("record.cff", {reinterpret_cast<const char*>(data), size});
+    if (record.analog_channels.size() > 2) {
+      config.inputs[1].second_channels = {3, 3, 3};
+    }
+    ReplaySource source(make_test_station(), config, {"feeder"}, record);
     for (Duration offset{}; offset < 40ms; offset += 1ms) {
       source.read_measurement(Timestamp{config.start_unix_s * 1s + offset});
     }

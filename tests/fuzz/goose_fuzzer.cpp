@@ -3,8 +3,11 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace wabp;
-  static GoosePositionSource source(make_test_station(), {{.terminal = "line", .gocb_ref = "bay", .quality_index = 1}},
-                                    nullptr);
+  // Not static, because a source keeps the layout of its first message.
+  GoosePositionSource source(
+      make_test_station(),
+      {{.terminal = "line", .gocb_ref = "bay", .quality_index = 1}, {.terminal = "feeder", .gocb_ref = "bay"}},
+      nullptr);
   static Timestamp now{1'700'000'000s};
   now += 1ms;
   source.on_frame({data, size}, now);

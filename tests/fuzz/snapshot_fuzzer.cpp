@@ -1,6 +1,12 @@
+#include "adapters/test_station.hpp"
 #include "replacement/snapshot_format.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  wabp::decode_snapshot({data, size});
+  using namespace wabp;
+  if (const std::optional<SubstationSnapshot> snapshot = decode_snapshot({data, size})) {
+    skip_initial_fault(snapshot->measurements, make_test_station());
+  }
+  Measurement measurement = make_empty_measurement(make_test_station());
+  unpack_measurement({.readings = {data, data + size}}, measurement);
   return 0;
 }

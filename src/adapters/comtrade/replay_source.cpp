@@ -11,17 +11,21 @@ namespace {
 /// Slower parts of a record are invalid. Many recorders store RMS values in them.
 constexpr double kMinSamplesPerCycle = 7.5;
 constexpr Duration kBreakerOpeningTime = 50ms;
-constexpr Duration kHistoryLength = 100ms;
+/// Covers the estimator's window, and one sample on each side of it.
+constexpr double kHistoryCycleCount = 1.5;
+/// The sample after a tick may be this far ahead of it.
+constexpr Duration kEstimateBacklog = 100ms;
 constexpr std::chrono::milliseconds kMaxBacklog = 1s;
 
 TickEstimator make_estimator(double frequency_hz, const std::vector<Duration>& offsets) {
+  const Duration history_length = from_milliseconds(kHistoryCycleCount * 1e3 / frequency_hz);
   std::ptrdiff_t history_count = 0;
   for (auto first = offsets.begin(); first != offsets.end(); ++first) {
-    history_count = std::max(history_count, std::upper_bound(first, offsets.end(), *first + kHistoryLength) - first);
+    history_count = std::max(history_count, std::upper_bound(first, offsets.end(), *first + history_length) - first);
   }
   return {{frequency_hz, from_milliseconds(1e3 / frequency_hz / kMinSamplesPerCycle),
            static_cast<std::size_t>(history_count) + 1},
-          kHistoryLength};
+          kEstimateBacklog};
 }
 
 template <class Channel>
