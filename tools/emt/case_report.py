@@ -71,7 +71,8 @@ def print_table(title: str, results: list[CaseResult], lists_classes: bool) -> N
                "= no clock or VT failure": intact, "= all": results}
     print(f"{title:30} cases faults" + " | healthy refused missed   p50   p99" * 2)
     for label, group in groups.items():
-        print(format_row(label, group))
+        if group:
+            print(format_row(label, group))
 
 
 def print_report(results: list[CaseResult], max_refused_percent: float, lists_cases: bool) -> bool:
