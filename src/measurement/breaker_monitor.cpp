@@ -8,6 +8,8 @@ namespace {
 constexpr std::chrono::milliseconds kSettlingTime = 30ms;
 /// Longer than a zero crossing of a tick current's ripple.
 constexpr std::chrono::milliseconds kInterruptionTime = 3ms;
+/// A pole whose current has stayed below this share of another pole's carries only load.
+constexpr double kMinFaultedPoleShare = 0.2;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
@@ -20,6 +22,7 @@ void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time) {
   }
   if (!timer_expiry_) {
     timer_expiry_ = std::chrono::ceil<std::chrono::milliseconds>(time + failure_timeout_);
+    peak_currents_pu_ = {};
   }
 }
 
@@ -36,8 +39,7 @@ void BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
   }
   update_poles(tick, measurement);
   // The current of an unmetered feeder is that of the other terminals, whatever its own breaker does.
-  update_timer(tick, measurement.is_metered && get_max_magnitude(measurement.current) > thresholds_pu_.detector,
-               has_undervoltage);
+  update_timer(tick, measurement.is_metered && detect_fault_current(measurement.current), has_undervoltage);
 }
 
 void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement) {
@@ -53,6 +55,22 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
       conducting_from_ = tick + kSettlingTime;
     }
   }
+}
+
+/// A healthy pole that stays closed once the faulted one has opened is no reason to trip a bus.
+bool BreakerMonitor::detect_fault_current(const ThreePhase& current) {
+  if (!timer_expiry_) {
+    return false;
+  }
+  for (std::size_t pole = 0; pole < current.size(); ++pole) {
+    peak_currents_pu_[pole] = std::max(peak_currents_pu_[pole], get_magnitude(current[pole]));
+  }
+  const double min_peak_pu = kMinFaultedPoleShare * std::ranges::max(peak_currents_pu_);
+  bool has_current = false;
+  for (std::size_t pole = 0; pole < current.size(); ++pole) {
+    has_current |= peak_currents_pu_[pole] >= min_peak_pu && get_magnitude(current[pole]) > thresholds_pu_.detector;
+  }
+  return has_current;
 }
 
 void BreakerMonitor::update_timer(Tick tick, bool has_current, bool has_undervoltage) {

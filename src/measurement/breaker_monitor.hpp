@@ -35,6 +35,8 @@ class BreakerMonitor {
 
  private:
   void update_poles(Tick tick, const TerminalMeasurement& measurement);
+  /// Returns whether a pole that the fault involves carries current.
+  bool detect_fault_current(const ThreePhase& current);
   void update_timer(Tick tick, bool has_current, bool has_undervoltage);
 
   Duration failure_timeout_;
@@ -46,6 +48,8 @@ class BreakerMonitor {
   Tick conducting_from_;
   /// For each pole, the last tick whose own current exceeded the detector.
   std::array<Tick, 3> last_current_ticks_{};
+  /// For each pole, the largest current since the timer started.
+  std::array<double, 3> peak_currents_pu_{};
   PhaseSet open_poles_;
   bool is_closed_ = true;
   bool has_failed_ = false;

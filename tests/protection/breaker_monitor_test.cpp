@@ -55,6 +55,16 @@ TEST_F(BreakerMonitorTest, IntermittentCurrentGivesOneFailure) {
   }
 }
 
+TEST_F(BreakerMonitorTest, HealthyPoleFailsOnlyIfTheFaultSpreadsToIt) {
+  for (const double later_current_pu : {1.0, 8.0}) {
+    tick += 1s;
+    monitor.on_sample(tick, make_measurement(1), false);
+    monitor.on_trip(tick, tick);
+    advance_time(50ms, {{.current = {20, 1, 1}}});
+    EXPECT_EQ(advance_time(200ms, {{.current = {0, later_current_pu, 1}}}).size(), later_current_pu > 1 ? 1 : 0);
+  }
+}
+
 TEST_F(BreakerMonitorTest, BalanceOfAnUnmeteredFeederIsNoFailure) {
   TerminalMeasurement measurement = make_measurement(20);
   measurement.is_metered = false;
