@@ -4,8 +4,10 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
+#include <fstream>
 #include <sstream>
 
+#include "config/toml_key_depth.hpp"
 #include "core/errors.hpp"
 
 namespace wabp {
@@ -34,10 +36,6 @@ std::string format_value(const toml::node& node) {
   return text.size() > kMaxQuotedValueSize ? text.substr(0, kMaxQuotedValueSize) + "..." : text;
 }
 
-[[noreturn]] void throw_syntax_error(const toml::parse_error& error) {
-  throw InputError(fmt::format("{}: {}", format_location(error.source()), error.description()));
-}
-
 }  // namespace
 
 toml::table parse_toml_file(const std::filesystem::path& file) {
@@ -50,18 +48,19 @@ toml::table parse_toml_file(const std::filesystem::path& file) {
     throw InputError(
         fmt::format("{}: the size of {} bytes exceeds the limit of {}", file.string(), size, kMaxFileSize));
   }
-  try {
-    return toml::parse_file(file.string());
-  } catch (const toml::parse_error& error) {
-    throw_syntax_error(error);
+  std::string text(size, '\0');
+  if (!std::ifstream(file, std::ios::binary).read(text.data(), static_cast<std::streamsize>(size))) {
+    throw InputError(fmt::format("{}: cannot read the file", file.string()));
   }
+  return parse_toml_text(text, file);
 }
 
 toml::table parse_toml_text(std::string_view text, const std::filesystem::path& file) {
+  check_toml_key_depth(text, file);
   try {
     return toml::parse(text, file.string());
   } catch (const toml::parse_error& error) {
-    throw_syntax_error(error);
+    throw InputError(fmt::format("{}: {}", format_location(error.source()), error.description()));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "config/toml_reader.hpp"
 #include "config/toml_writer.hpp"
 #include "core/errors.hpp"
 #include "support/temporary_directory.hpp"
@@ -103,6 +104,29 @@ TEST_F(ConfigFile, TerminalOnAnUnknownBusIsRejected) {
   config.substation.terminals.at(0).bus = BusId{5};
   write_config_file(file, config);
   EXPECT_THAT([&] { read_substation_config(file); }, throws_input_error("bus = 5: no element of substation.buses"));
+}
+
+TEST_F(ConfigFile, KeyWithTooManyPartsIsRejected) {
+  for (const std::string part : {"a", "\"a,=#\\\"\"", " 'a\' "}) {
+    std::string key = part;
+    for (int index = 0; index < 50'000; ++index) {
+      key += "." + part;
+    }
+    for (const std::string& line : {key + " = 1", "[" + key + "]", R"(x = { y = """a"""", )" + key + " = 1 }"}) {
+      directory.write_file(file, "# it's\n" + line);
+      EXPECT_THAT([&] { read_master_config(file); }, throws_input_error("node.toml:2: the key"));
+    }
+  }
+}
+
+TEST(TomlReader, DotsOutsideKeysAreUnlimited) {
+  const std::string dots(100, '.');
+  std::string numbers;
+  for (int index = 0; index < 100; ++index) {
+    numbers += "0.5, ";
+  }
+  const std::string text = fmt::format("# {0}\na = \"\\\"{0}\"\nb = '''\n'{0}'''\nc = [{1}]\n", dots, numbers);
+  EXPECT_EQ(parse_toml_text(text, "t.toml").size(), 3);
 }
 
 TEST_F(ConfigFile, KeyFileRoundTripsAndIsPrivate) {
