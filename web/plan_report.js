@@ -139,6 +139,7 @@ fillElement(document.body, {}, [
   createListSection("What to add or upgrade", advice),
   createListSection("Warnings", warnings),
   createListSection("Derived and assumed data", plan.assumptions),
+  createListSection("Current thresholds", plan.thresholds),
   createMapSection(),
   createZoneSection(),
   createAreaSection(),

@@ -5,14 +5,20 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <set>
+#include <utility>
 
 #include "grid/decimal_number.hpp"
 #include "grid/input_file.hpp"
+#include "grid/name_folding.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr std::size_t kHeaderSearchBytes = 65'536;
+constexpr std::size_t kChunkBytes = 65'536;
+constexpr std::size_t kMaxLineBytes = 1'000'000;
+constexpr std::size_t kMaxRowCount = 1'000'000;
+constexpr std::size_t kMaxCellCount = 20'000'000;
 
 std::vector<std::string> split_names(ColumnNames names) {
   std::vector<std::string> labels;
@@ -27,7 +33,7 @@ bool is_placeholder(std::string_view cell) {
 
 /// Removes the unit of a cell such as "220 kV" if the column's header ends in the same unit.
 std::string remove_unit(const std::string& cell, std::string_view header) {
-  for (const std::string_view unit : {"kV", "km", "ms", "Hz", "MW", "MVA", "Mvar", "ohm", "Mbit/s", "Mbps"}) {
+  for (const std::string_view unit : {"kV", "km", "ms", "Hz", "MW", "MVA", "Mvar", "ohm", "Mbit/s", "Mbps", "%", "A"}) {
     if (boost::iends_with(cell, unit) && normalize_label(header).ends_with(normalize_label(unit))) {
       return boost::trim_copy(cell.substr(0, cell.size() - unit.size()));
     }
@@ -35,30 +41,48 @@ std::string remove_unit(const std::string& cell, std::string_view header) {
   return cell;
 }
 
+/// Keeps the rows that have a cell, without their trailing empty cells.
 struct RowCollector {
-  std::vector<CsvRow> rows{{.line = 1}};
+  std::vector<CsvRow> rows;
+  CsvRow open_row{.line = 1};
+  std::size_t open_row_line_count = 1;
+  std::size_t pending_empty_count = 0;
+  std::size_t cell_count = 0;
   bool is_complete = false;
 
-  static void add_cell(void* data, std::size_t size, void* collector) {
-    std::string& cell = static_cast<RowCollector*>(collector)->rows.back().cells.emplace_back();
+  static void add_cell(void* data, std::size_t size, void* context) {
+    auto& collector = *static_cast<RowCollector*>(context);
+    std::string cell;
     if (size > 0) {
       cell.assign(static_cast<const char*>(data), size);
-    }
-  }
-
-  static void end_row(int /*terminator*/, void* collector) {
-    std::vector<CsvRow>& rows = static_cast<RowCollector*>(collector)->rows;
-    std::size_t next_line = rows.back().line + 1;
-    for (std::string& cell : rows.back().cells) {
-      next_line += std::ranges::count(cell, '\n');
+      collector.open_row_line_count += std::ranges::count(cell, '\n');
       boost::replace_all(cell, "\u00A0", " ");
       boost::trim(cell);
     }
-    while (!rows.back().cells.empty() && rows.back().cells.back().empty()) {
-      rows.back().cells.pop_back();
+    if (cell.empty()) {
+      ++collector.pending_empty_count;
+      return;
     }
-    rows.push_back({.line = next_line});
+    collector.cell_count += collector.pending_empty_count + 1;
+    if (collector.cell_count <= kMaxCellCount) {
+      std::vector<std::string>& cells = collector.open_row.cells;
+      cells.resize(cells.size() + collector.pending_empty_count);
+      cells.push_back(std::move(cell));
+    }
+    collector.pending_empty_count = 0;
   }
+
+  static void end_row(int /*terminator*/, void* context) {
+    auto& collector = *static_cast<RowCollector*>(context);
+    const std::size_t next_line = collector.open_row.line + std::exchange(collector.open_row_line_count, 1);
+    if (!collector.open_row.cells.empty()) {
+      collector.rows.push_back(std::move(collector.open_row));
+    }
+    collector.open_row = {.line = next_line};
+    collector.pending_empty_count = 0;
+  }
+
+  bool exceeds_limits() const { return cell_count > kMaxCellCount || rows.size() > kMaxRowCount; }
 };
 
 RowCollector parse_rows(std::string_view text, char separator) {
@@ -66,11 +90,30 @@ RowCollector parse_rows(std::string_view text, char separator) {
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL);
   csv_set_delim(&parser, separator);
-  csv_parse(&parser, text.data(), text.size(), RowCollector::add_cell, RowCollector::end_row, &collector);
+  for (std::size_t offset = 0; offset < text.size() && !collector.exceeds_limits(); offset += kChunkBytes) {
+    const std::string_view chunk = text.substr(offset, kChunkBytes);
+    csv_parse(&parser, chunk.data(), chunk.size(), RowCollector::add_cell, RowCollector::end_row, &collector);
+  }
   csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
   collector.is_complete = csv_fini(&parser, RowCollector::add_cell, RowCollector::end_row, &collector) == 0;
   csv_free(&parser);
   return collector;
+}
+
+/// Returns `text` with a line feed at the end of each line. Throws InputError for a line that is too long or not UTF-8.
+std::string normalize_lines(std::string_view text, const std::string& file_name) {
+  std::string unix_text;
+  for (std::size_t line = 1; !text.empty(); ++line) {
+    const std::string_view content = text.substr(0, text.substr(0, kMaxLineBytes + 1).find_first_of("\r\n"));
+    if (content.size() > kMaxLineBytes) {
+      throw_line_error(file_name, line, fmt::format("the line is longer than the limit of {} bytes", kMaxLineBytes));
+    }
+    check_utf8(content, file_name, line);
+    unix_text.append(content).push_back('\n');
+    text.remove_prefix(content.size());
+    text.remove_prefix(std::min<std::size_t>(text.starts_with("\r\n") ? 2 : 1, text.size()));
+  }
+  return unix_text;
 }
 
 /// Returns the separator and the header row: the widest row that has `key_column`, since a title may match it too.
@@ -94,7 +137,11 @@ std::pair<char, CsvRow> find_header(std::string_view text, ColumnNames key_colum
 }  // namespace
 
 std::string normalize_label(std::string_view text) {
-  std::string label = boost::to_lower_copy(boost::replace_all_copy(std::string(text), "\u00B5", "u"));
+  std::string label = fold_name(text);
+  // A header's unit distinguishes "X (%)" and "X (Ω)" from the per-unit column "x".
+  for (const auto& [symbol, spelling] : {std::pair("\u03BC", "u"), {"\u03C9", "ohm"}, {"%", "percent"}}) {
+    boost::replace_all(label, symbol, spelling);
+  }
   std::erase_if(label, [](unsigned char character) { return std::isalnum(character) == 0; });
   return label;
 }
@@ -169,22 +216,21 @@ std::string CsvTable::get_header(ColumnNames column) const {
 
 CsvTable::CsvTable(std::string_view text, std::string file_name, ColumnNames key_column)
     : file_name_(std::move(file_name)) {
-  std::vector<std::string> lines;
-  boost::split(lines, boost::replace_all_copy(std::string(text), "\r\n", "\n"), boost::is_any_of("\r\n"));
-  for (std::size_t index = 0; index < lines.size(); ++index) {
-    check_utf8(lines[index], file_name_, index + 1);
-  }
-  const std::string unix_text = boost::join(lines, "\n");
+  const std::string unix_text = normalize_lines(text, file_name_);
   const auto [separator, header] = find_header(unix_text, key_column);
   if (header.cells.empty()) {
     throw_line_error(file_name_, 1,
                      fmt::format("no header row has the column \"{}\"; the first line is \"{:.80}\"",
-                                 split_names(key_column)[0], lines[0]));
+                                 split_names(key_column)[0], unix_text.substr(0, unix_text.find('\n'))));
   }
   headers_ = header.cells;
   RowCollector collector = parse_rows(unix_text, separator);
+  if (collector.exceeds_limits()) {
+    throw_line_error(file_name_, collector.open_row.line,
+                     fmt::format("the table exceeds the limit of {} rows or {} cells", kMaxRowCount, kMaxCellCount));
+  }
   if (!collector.is_complete) {
-    throw_line_error(file_name_, collector.rows.back().line, "a quoted cell has no closing quote");
+    throw_line_error(file_name_, collector.open_row.line, "a quoted cell has no closing quote");
   }
   for (CsvRow& row : collector.rows) {
     if (row.line > header.line) {
@@ -195,7 +241,7 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, ColumnNames key
 }
 
 void CsvTable::add_row(CsvRow row) {
-  if (row.cells.empty() || row.cells == headers_ || row.cells[0].starts_with("# ")) {
+  if (row.cells == headers_ || row.cells[0].starts_with("# ")) {
     return;
   }
   if (row.cells.size() > headers_.size()) {

@@ -12,7 +12,7 @@ namespace wabp {
 /// letters and digits do, in any case.
 using ColumnNames = std::string_view;
 
-/// Returns the lower-case ASCII letters and digits of `text`.
+/// Returns the lower-case ASCII letters and digits of `text`, with the symbols of units spelled out.
 std::string normalize_label(std::string_view text);
 
 /// Returns whether `text` matches one of `names`.

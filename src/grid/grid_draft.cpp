@@ -9,6 +9,7 @@
 #include "core/errors.hpp"
 #include "grid/coordinate_layout.hpp"
 #include "grid/source_completion.hpp"
+#include "grid/station_layout_check.hpp"
 #include "grid/typical_equipment.hpp"
 #include "grid/unique_names.hpp"
 
@@ -134,6 +135,12 @@ void derive_sequence_data(GridModel& grid) {
                  "branches have no impedance: derived from typical overhead lines and 12% transformers");
   add_assumption(grid, zero_sequence_count, grid.branches.size(),
                  "branches have no zero-sequence data: derived as Z0 = 3 Z1 and B0 = 0.6 B1 (transformers: Z0 = Z1)");
+  const auto lacks_charging = [&](const Branch& branch) {
+    return has_unknown_charging(branch) && get_branch_substations(grid, branch).size() > 1;
+  };
+  add_assumption(grid, std::ranges::count_if(grid.branches, lacks_charging), grid.branches.size(),
+                 "branches are lines with no charging susceptance (b_us): protection allows for any overhead line of "
+                 "their reactance and is less sensitive; a cable needs its value, or it can trip");
 }
 
 /// Joins buses with the same substation name, and unnamed buses that share a position or a transformer.
@@ -226,6 +233,7 @@ GridModel complete_grid(GridDraft draft) {
     grid.frequency_hz = 60;
     grid.assumptions.emplace_back("The input has no frequency: assumed as 60 Hz (see --frequency).");
   }
+  check_station_layouts(draft);
   derive_base_voltages(grid);
   derive_lengths(draft);
   derive_sequence_data(grid);

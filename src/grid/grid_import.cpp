@@ -1,6 +1,6 @@
 #include "grid/grid_import.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "core/errors.hpp"
 #include "grid/input_file.hpp"
@@ -18,10 +18,40 @@ GridInput finish_import(GridDraft draft, const TableSet& tables, ColumnNames lin
   draft.grid.frequency_hz = options.frequency_hz.value_or(draft.grid.frequency_hz);
   if (options.links_path) {
     const std::filesystem::path& path = *options.links_path;
+    tables.read_paths.insert(path);
     return complete_with_links(std::move(draft), {path.string(), {path}, read_input_file},
                                normalize_label(path.stem().string()));
   }
   return complete_with_links(std::move(draft), tables, links_file);
+}
+
+/// Ignoring the table would trip breakers that do not exist.
+void reject_breaker_table(const TableSet& tables) {
+  if (const std::optional<std::filesystem::path> path = tables.find_file("breakers|breaker|circuit breakers")) {
+    throw InputError(fmt::format(
+        "{}: a table of breakers is not supported: wabp needs one breaker at each end of each line and transformer, "
+        "and cannot protect a ring bus or a breaker-and-a-half station. Remove the file if the grid has neither",
+        path->string()));
+  }
+}
+
+void note_unread_tables(const TableSet& tables, GridModel& grid) {
+  std::vector<std::string> names;
+  bool has_reactors = false;
+  for (const std::filesystem::path& path : tables.paths) {
+    if (!tables.read_paths.contains(path)) {
+      names.push_back(path.filename().string());
+      has_reactors |= normalize_label(names.back()).find("reactor") != std::string::npos;
+    }
+  }
+  if (!names.empty()) {
+    grid.assumptions.insert(
+        grid.assumptions.begin(),
+        fmt::format("These tables were not read: {}.{}", fmt::join(names, ", "),
+                    has_reactors
+                        ? " A reactor inside a line's CTs trips the line unless lines.csv has its reactor_mvar."
+                        : ""));
+  }
 }
 
 GridInput import_matpower_case(const std::filesystem::path& path, const ImportOptions& options) {
@@ -35,10 +65,13 @@ GridInput import_matpower_case(const std::filesystem::path& path, const ImportOp
 }  // namespace
 
 GridInput import_tables(const TableSet& tables, const ImportOptions& options) {
+  reject_breaker_table(tables);
   // PyPSA's own links.csv holds DC lines and converters, not communication links.
-  return is_pypsa_network(tables)
-             ? finish_import(read_pypsa_network(tables), tables, kLinksFile, options)
-             : finish_import(read_plain_tables(tables), tables, fmt::format("links|{}", kLinksFile), options);
+  GridInput input = is_pypsa_network(tables) ? finish_import(read_pypsa_network(tables), tables, kLinksFile, options)
+                                             : finish_import(read_plain_tables(tables), tables,
+                                                             fmt::format("links|{}", kLinksFile), options);
+  note_unread_tables(tables, input.grid);
+  return input;
 }
 
 GridInput import_grid(const std::filesystem::path& path, const ImportOptions& options) {

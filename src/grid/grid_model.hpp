@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/describe/class.hpp>
 #include <cmath>
 #include <complex>
@@ -37,6 +38,15 @@ struct GridSubstation {
 };
 BOOST_DESCRIBE_STRUCT(GridSubstation, (), (name, position))
 
+/// In primary amperes; 0 if unknown. See CurrentThresholds.
+struct CurrentTransformer {
+  double rating_a = 0;
+  double noise_a = 0;
+
+  bool operator==(const CurrentTransformer&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(CurrentTransformer, (), (rating_a, noise_a))
+
 struct Bus {
   std::string name;
   SubstationIndex substation = 0;
@@ -47,15 +57,16 @@ struct Bus {
   std::complex<double> shunt_pu;
   /// Initial value for the power flow: the input's solution, or 1 where it has none. Excludes clock_number shifts.
   std::complex<double> initial_voltage_pu = 1.0;
+  CurrentTransformer feeder_ct;
 };
-BOOST_DESCRIBE_STRUCT(Bus, (), (name, substation, base_kv, load_pu, shunt_pu, initial_voltage_pu))
+BOOST_DESCRIBE_STRUCT(Bus, (), (name, substation, base_kv, load_pu, shunt_pu, initial_voltage_pu, feeder_ct))
 
 /// A pi section. The negative-sequence values equal the positive-sequence values.
 struct BranchSection {
   /// Never zero. The reactance is negative for a series capacitor or an arm of a three-winding transformer.
   Impedance impedance_pu;
   Impedance zero_sequence_impedance_pu;
-  /// Total charging susceptance; half is at each end of the section.
+  /// Total charging susceptance; half is at each end of the section. On a line, 0 is unknown.
   double susceptance_pu = 0;
   double zero_sequence_susceptance_pu = 0;
   double length_km = 0;
@@ -70,6 +81,15 @@ BOOST_DESCRIBE_ENUM(BranchKind, line, transformer)
 /// Zero-sequence current passes between two grounded wyes; a grounded wye opposite a delta is a shunt to ground.
 enum class Winding : std::uint8_t { grounded_wye, wye, delta };
 BOOST_DESCRIBE_ENUM(Winding, grounded_wye, wye, delta)
+
+struct BranchEnd {
+  CurrentTransformer ct;
+  /// See TerminalConfig::reactor_pu. The grid simulator leaves the reactor out.
+  double reactor_pu = 0;
+
+  bool operator==(const BranchEnd&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(BranchEnd, (), (ct, reactor_pu))
 
 /// A line or transformer: one protection zone, with a breaker at each end. Its ends may be in one substation.
 struct Branch {
@@ -90,13 +110,23 @@ struct Branch {
   Winding from_winding = Winding::grounded_wye;
   Winding to_winding = Winding::grounded_wye;
   int clock_number = 0;
+  /// An unloaded delta winding, in which zero-sequence current circulates. The grid simulator leaves it out.
+  bool has_stabilizing_winding = false;
+  /// One for each of `buses`, or none if the input has no such data.
+  std::vector<BranchEnd> ends;
 };
 BOOST_DESCRIBE_STRUCT(Branch, (),
                       (name, kind, buses, sections, rating_mva, ratio, phase_shift_degrees, from_winding, to_winding,
-                       clock_number))
+                       clock_number, has_stabilizing_winding, ends))
 
 inline double get_total_shift_degrees(const Branch& branch) {
   return branch.phase_shift_degrees + 30.0 * branch.clock_number;
+}
+
+/// Returns whether `branch` is a line whose input gives no charging susceptance. No real line has none.
+inline bool has_unknown_charging(const Branch& branch) {
+  return branch.kind == BranchKind::line &&
+         std::ranges::count(branch.sections, 0.0, &BranchSection::susceptance_pu) == std::ssize(branch.sections);
 }
 
 /// All generation at one bus, as a voltage behind its subtransient impedance. A bus has at most one source.

@@ -4,7 +4,6 @@
 
 #include "grid/link_design.hpp"
 #include "grid/name_index.hpp"
-#include "grid/sort_unique.hpp"
 
 namespace wabp {
 namespace {
@@ -53,13 +52,8 @@ LinkMedium read_medium(const CsvRow& row) {
 
 std::vector<std::string> read_risk_groups(const CsvRow& row) {
   std::vector<std::string> groups;
-  boost::split(groups, boost::to_lower_copy(row.get_text(kRiskGroupColumn)), boost::is_any_of(";,|"));
-  for (std::string& group : groups) {
-    boost::trim_all(group);
-  }
-  std::erase(groups, "");
-  sort_unique(groups);
-  return groups;
+  boost::split(groups, row.get_text(kRiskGroupColumn), boost::is_any_of(";,|"));
+  return fold_names(std::move(groups));
 }
 
 /// A link's end may be a site's identifier, its name, or the name of one of its buses.

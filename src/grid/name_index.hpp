@@ -1,16 +1,15 @@
 #pragma once
 
-#include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/trim_all.hpp>
 #include <cstdint>
 #include <unordered_map>
 
 #include "grid/csv_table.hpp"
+#include "grid/name_folding.hpp"
 
 namespace wabp {
 
 /// Resolves the names by which one table refers to the rows of another. An exact match takes precedence over one that
-/// differs in letter case or spacing.
+/// differs in letter case, Unicode form or spacing.
 class NameIndex {
  public:
   /// Returns false, and changes nothing, if exactly this name was added before.
@@ -43,8 +42,6 @@ class NameIndex {
   }
 
  private:
-  static std::string fold_name(const std::string& name) { return boost::to_lower_copy(boost::trim_all_copy(name)); }
-
   std::unordered_map<std::string, std::uint32_t> exact_;
   /// An empty entry is ambiguous.
   std::unordered_map<std::string, std::optional<std::uint32_t>> folded_;

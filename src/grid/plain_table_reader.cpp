@@ -17,6 +17,10 @@ constexpr ColumnNames kBranchNameColumn = "name|line name|line|transformer|id|li
 constexpr ColumnNames kThirdEndColumn =
     "third|third end|third substation|third terminal|tap substation|tee|to 2|end c|end 3";
 constexpr ColumnNames kVectorGroupColumn = "vector_group";
+constexpr ColumnNames kTertiaryColumn = "tertiary_kv|tv kv|mv kv|third kv";
+constexpr std::string_view kTertiaryAdvice =
+    "wabp cannot protect a transformer with a loaded tertiary. For an unloaded delta, write the vector group as YNa0+d "
+    "or YNyn0+d";
 constexpr ColumnNames kRatingColumn = "rating_mva|mva|rating|cont rating|capacity mva|s nom";
 constexpr ColumnNames kGeneratorBusColumn = "bus|bus id|substation|substation id|station";
 
@@ -25,6 +29,24 @@ Winding parse_winding(const std::string& letters) {
     return Winding::delta;
   }
   return letters == "y" ? Winding::wye : Winding::grounded_wye;
+}
+
+/// A column with an end's prefix takes precedence over the column for all ends.
+BranchEnd read_end(const CsvRow& row, const Branch& branch, std::size_t end_index) {
+  constexpr std::array kPrefixes{"from_", "to_", "third_", "fourth_"};
+  constexpr double kMaxReactorMvar = 2000;
+  BranchEnd end;
+  for (const std::string_view prefix : {"", kPrefixes.at(end_index)}) {
+    const CurrentTransformer ct = read_current_transformer(row, prefix);
+    end.ct = {ct.rating_a > 0 ? ct.rating_a : end.ct.rating_a, ct.noise_a > 0 ? ct.noise_a : end.ct.noise_a};
+    if (branch.kind == BranchKind::line) {
+      const std::optional<double> reactor_mvar =
+          row.get_number(fmt::format("{0}reactor_mvar|{0}shunt reactor mvar|{0}line reactor mvar", prefix),
+                         -kMaxReactorMvar, kMaxReactorMvar);
+      end.reactor_pu = reactor_mvar ? std::abs(*reactor_mvar) / kBaseMva : end.reactor_pu;
+    }
+  }
+  return end;
 }
 
 class PlainTableReader {
@@ -93,6 +115,12 @@ class PlainTableReader {
     const double ratio = row.get_number("ratio|tap ratio|tr ratio", 0, 2).value_or(0);
     branch.ratio = ratio == 0 ? 1 : ratio;
     branch.phase_shift_degrees = row.get_number("phase_shift_degrees|phase shift", -360, 360).value_or(0);
+    for (std::size_t index = 0; index < branch.buses.size(); ++index) {
+      branch.ends.push_back(read_end(row, branch, index));
+    }
+    if (std::ranges::count(branch.ends, BranchEnd{}) == std::ssize(branch.ends)) {
+      branch.ends.clear();
+    }
   }
 
   /// Divides the one section of a tapped line equally among its ends.
@@ -124,18 +152,21 @@ class PlainTableReader {
   }
 
   void read_vector_group(const CsvRow& row, Branch& transformer) {
-    static const std::regex kPattern("(yn|y|d)(yn|y|d|a)(1[01]|[0-9])");
+    static const std::regex kPattern("(yn|y|d)(yn|y|d|a)(1[01]|[0-9])(d?)");
     const std::string text = normalize_label(row.get_text(kVectorGroupColumn));
     std::smatch match;
     if (text.empty()) {
       return;
     }
-    if (text.size() > 8 || !std::regex_match(text, match, kPattern)) {
-      row.throw_error(kVectorGroupColumn, "is not a two-winding vector group such as YNyn0, YNd11 or Dyn5");
+    if (text.size() > 9 || !std::regex_match(text, match, kPattern)) {
+      row.throw_error(
+          kVectorGroupColumn,
+          fmt::format("is not a two-winding vector group such as YNyn0, YNd11 or Dyn5; {}", kTertiaryAdvice));
     }
     transformer.from_winding = parse_winding(match[1]);
     transformer.to_winding = parse_winding(match[2]);
     transformer.clock_number = std::stoi(match[3]);
+    transformer.has_stabilizing_winding = match.length(4) > 0;
     // A vector group names the high-voltage winding first.
     if (draft_.grid.buses[transformer.buses[0]].base_kv < draft_.grid.buses[transformer.buses[1]].base_kv) {
       std::swap(transformer.from_winding, transformer.to_winding);
@@ -150,11 +181,15 @@ class PlainTableReader {
     add_end(transformer, row, names_ends ? kFromColumn : kSubstationColumn, "from_kv|hv kv|high kv|primary kv");
     add_end(transformer, row, names_ends ? kToColumn : kSubstationColumn, "to_kv|lv kv|low kv|secondary kv");
     read_branch(row, transformer);
-    const std::optional<double> impedance_percent = row.get_number("impedance_percent|uk percent|vk percent", 0, 100);
+    const std::optional<double> impedance_percent =
+        row.get_number("impedance_percent|uk percent|vk percent|z percent|x percent", 0, 100);
     if (impedance_percent && transformer.rating_mva > 0) {
       transformer.sections[0].impedance_pu = {0, *impedance_percent / 100 * kBaseMva / transformer.rating_mva};
     }
     read_vector_group(row, transformer);
+    if (row.get_number(kTertiaryColumn, 0).value_or(0) > 0 && !transformer.has_stabilizing_winding) {
+      row.throw_error(kTertiaryColumn, fmt::format("is a third winding; {}", kTertiaryAdvice));
+    }
     draft_.grid.branches.push_back(std::move(transformer));
   }
 

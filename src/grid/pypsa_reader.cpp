@@ -1,9 +1,11 @@
 #include "grid/pypsa_reader.hpp"
 
+#include <fmt/core.h>
+
 #include "core/measurement.hpp"
 #include "grid/decimal_number.hpp"
 #include "grid/name_index.hpp"
-#include "grid/typical_equipment.hpp"
+#include "grid/pypsa_types.hpp"
 
 namespace wabp {
 namespace {
@@ -11,6 +13,18 @@ namespace {
 constexpr ColumnNames kNameColumn = "name";
 /// The frequency of all of PyPSA's standard line types.
 constexpr double kDefaultFrequencyHz = 50;
+constexpr double kMinRatio = 0.1;
+constexpr double kMaxRatio = 10;
+
+/// Typical values in place of a type's would trip a cable, or a transformer with a phase shift.
+template <class Type>
+const Type& get_type(const std::map<std::string, Type>& types, const CsvRow& row, std::string_view file_name) {
+  const auto entry = types.find(row.get_text("type"));
+  if (entry == types.end()) {
+    row.throw_error("type", fmt::format("is not built in; define it in {}", file_name));
+  }
+  return entry->second;
+}
 
 class PypsaReader {
  public:
@@ -30,6 +44,7 @@ class PypsaReader {
     read_table("lines", &PypsaReader::read_line);
     add_assumption(grid, multi_circuit_count_, grid.branches.size(),
                    "lines have a num_parallel above 1: each is assumed to be one zone with one breaker at each end");
+    read_table("transformer_types", &PypsaReader::read_transformer_type);
     read_table("transformers", &PypsaReader::read_transformer);
     read_table("generators", &PypsaReader::read_generator);
     read_table("storage_units", &PypsaReader::read_generator);
@@ -78,6 +93,21 @@ class PypsaReader {
         row.get_number("c_per_length", 0).value_or(0)};
   }
 
+  void read_transformer_type(const CsvRow& row) {
+    const double impedance_percent = row.get_number("vsc", 0, 100).value_or(0);
+    const std::optional<double> rating_mva = row.get_number("s_nom", 1e-3);
+    if (!rating_mva) {
+      row.throw_error("s_nom", "is required");
+    }
+    transformer_types_[row.get_required_text(kNameColumn)] = {*rating_mva,
+                                                              impedance_percent,
+                                                              row.get_number("vscr", 0, impedance_percent).value_or(0),
+                                                              row.get_number("tap_step").value_or(0),
+                                                              row.get_number("tap_neutral").value_or(0),
+                                                              row.get_number("phase_shift", -360, 360).value_or(0),
+                                                              row.get_number("tap_side", 0, 1) == 1};
+  }
+
   /// Returns nothing for a branch that is not AC or has no circuit.
   [[nodiscard]] std::optional<Branch> read_branch(const CsvRow& row, BranchKind kind) const {
     const std::optional<BusIndex> first = find_bus(row, "bus0");
@@ -106,14 +136,14 @@ class PypsaReader {
       return;
     }
     const double base_kv = draft_.grid.buses[line->buses[0]].base_kv;
-    const std::string type = row.get_text("type");
     BranchSection& section = line->sections[0];
     section.length_km = row.get_number("length", 0).value_or(0);
-    if (line_types_.contains(type)) {
-      section = make_line_section(line_types_.at(type), section.length_km, base_kv, draft_.grid.frequency_hz);
+    if (!row.get_text("type").empty()) {
+      section = make_line_section(get_type(line_types_, row, "line_types.csv"), section.length_km, base_kv,
+                                  draft_.grid.frequency_hz);
       section.impedance_pu /= get_circuit_count(row);
       section.susceptance_pu *= get_circuit_count(row);
-    } else if (type.empty()) {
+    } else {
       section.impedance_pu = get_complex(row, "r", "x") / get_base_impedance_ohm(base_kv);
       section.susceptance_pu = row.get_number("b").value_or(0) * get_base_impedance_ohm(base_kv);
     }
@@ -121,19 +151,44 @@ class PypsaReader {
     draft_.grid.branches.push_back(std::move(*line));
   }
 
+  /// Returns whether the tap changer is at bus1.
+  static bool read_transformer_data(const CsvRow& row, Branch& transformer) {
+    if (transformer.rating_mva > 0) {
+      transformer.sections[0].impedance_pu = get_complex(row, "r", "x") * kBaseMva / transformer.rating_mva;
+    }
+    transformer.ratio = row.get_number("tap_ratio", kMinRatio, kMaxRatio).value_or(1);
+    transformer.phase_shift_degrees = row.get_number("phase_shift", -360, 360).value_or(0);
+    return row.get_number("tap_side", 0, 1) == 1;
+  }
+
+  /// Like read_transformer_data(). The type replaces the row's own values.
+  bool apply_transformer_type(const CsvRow& row, Branch& transformer) const {
+    const TransformerType& type = get_type(transformer_types_, row, "transformer_types.csv");
+    transformer.rating_mva = type.rating_mva * get_circuit_count(row);
+    const Impedance impedance_percent{
+        type.resistance_percent,
+        std::sqrt(type.impedance_percent * type.impedance_percent - type.resistance_percent * type.resistance_percent)};
+    transformer.sections[0].impedance_pu = impedance_percent / 100.0 * kBaseMva / transformer.rating_mva;
+    transformer.ratio =
+        1 + (row.get_number("tap_position").value_or(0) - type.neutral_tap) * type.tap_step_percent / 100;
+    if (transformer.ratio < kMinRatio || transformer.ratio > kMaxRatio) {
+      row.throw_error("tap_position",
+                      fmt::format("gives the ratio {}; expected {} to {}", transformer.ratio, kMinRatio, kMaxRatio));
+    }
+    transformer.phase_shift_degrees = type.phase_shift_degrees;
+    return type.is_tapped_at_second_bus;
+  }
+
   void read_transformer(const CsvRow& row) {
     std::optional<Branch> transformer = read_branch(row, BranchKind::transformer);
     if (!transformer) {
       return;
     }
-    if (row.get_text("type").empty() && transformer->rating_mva > 0) {
-      transformer->sections[0].impedance_pu = get_complex(row, "r", "x") * kBaseMva / transformer->rating_mva;
-      transformer->ratio = row.get_number("tap_ratio", 0.1, 10).value_or(1);
-      transformer->phase_shift_degrees = row.get_number("phase_shift", -360, 360).value_or(0);
-      if (row.get_number("tap_side", 0, 1) == 1) {
-        std::swap(transformer->buses[0], transformer->buses[1]);
-        transformer->phase_shift_degrees *= -1;
-      }
+    const bool is_tapped_at_second_bus = row.get_text("type").empty() ? read_transformer_data(row, *transformer)
+                                                                      : apply_transformer_type(row, *transformer);
+    if (is_tapped_at_second_bus) {
+      std::swap(transformer->buses[0], transformer->buses[1]);
+      transformer->phase_shift_degrees *= -1;
     }
     draft_.grid.branches.push_back(std::move(*transformer));
   }
@@ -170,9 +225,8 @@ class PypsaReader {
   NameIndex bus_names_;
   /// For each row of buses.csv.
   std::vector<std::optional<BusIndex>> buses_;
-  /// The two standard types of transmission grids (Oeding and Oswald, as in PyPSA), which exports do not repeat.
-  std::map<std::string, LineParameters> line_types_{{"Al/St 240/40 2-bundle 220.0", {{0.06, 0.301}, 12.5}},
-                                                    {"Al/St 240/40 4-bundle 380.0", {{0.03, 0.246}, 13.8}}};
+  std::map<std::string, LineParameters> line_types_ = get_standard_line_types();
+  std::map<std::string, TransformerType> transformer_types_ = get_standard_transformer_types();
   std::size_t multi_circuit_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <numbers>
+#include <regex>
 
 #include "core/errors.hpp"
 #include "core/measurement.hpp"
@@ -24,6 +25,23 @@ constexpr double kMaxCoordinateKm = 20'000;
 std::optional<double> read_voltage(const CsvRow& row, ColumnNames column) { return row.get_number(column, 0.1, 1500); }
 
 }  // namespace
+
+CurrentTransformer read_current_transformer(const CsvRow& row, std::string_view prefix) {
+  constexpr double kMaxRatingA = 100'000;
+  CurrentTransformer ct{
+      row.get_number(fmt::format("{0}ct_rating_a|{0}ct rating|{0}ct primary a", prefix), 1, kMaxRatingA).value_or(0),
+      row.get_number(fmt::format("{}ct_noise_a", prefix), 1e-3, kMaxRatingA).value_or(0)};
+  const std::string ratio_column = fmt::format("{}ct_ratio", prefix);
+  if (const std::string ratio = row.get_text(ratio_column); ct.rating_a == 0 && !ratio.empty()) {
+    static const std::regex kPattern("([1-9][0-9]{1,4}) ?A? ?[/:] ?[125] ?A?");
+    std::smatch match;
+    if (!std::regex_match(ratio, match, kPattern)) {
+      row.throw_error(ratio_column, "is not a ratio of amperes such as 3000/1 or 1200:5");
+    }
+    ct.rating_a = std::stod(match[1]);
+  }
+  return ct;
+}
 
 StationTables::StationTables(const TableSet& tables, GridDraft& draft) : draft_(draft) {
   tables.read_rows(kSubstationsFile, std::string(kStationNameColumn) + "|" + std::string(kStationKeyColumn), draft.grid,
@@ -101,7 +119,10 @@ void StationTables::read_bus(const CsvRow& row) {
   if (!bus_names_.add_name(key, bus)) {
     row.throw_error(kBusKeyColumn, "is a duplicate");
   }
-  if (!stations_.empty()) {
+  if (stations_.empty()) {
+    std::string& substation = draft_.bus_locations[bus].substation_name;
+    substation = substation_spellings_.emplace(fold_name(substation), substation).first->second;
+  } else {
     Station& station = stations_[station_names_.resolve_cell(row, kSubstationColumn, "a substation in service")];
     station.buses.push_back(bus);
     BusLocation& location = draft_.bus_locations[bus];
@@ -121,6 +142,10 @@ void StationTables::read_injections(const CsvRow& row, const std::function<BusIn
   if (load_mva != 0.0) {
     const BusIndex bus = get_bus();
     draft_.grid.buses[bus].load_pu += load_mva / kBaseMva;
+  }
+  if (const CurrentTransformer ct = read_current_transformer(row, "feeder_"); ct != CurrentTransformer{}) {
+    const BusIndex bus = get_bus();
+    draft_.grid.buses[bus].feeder_ct = ct;
   }
   constexpr double kRatingPerOutput = 1.4;
   const double generation_mw = row.get_number("generation_mw|gen mw|generation", 0).value_or(0);

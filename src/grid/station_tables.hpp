@@ -12,6 +12,9 @@ inline constexpr ColumnNames kBusesFile = "buses|bus";
 inline constexpr ColumnNames kVoltageColumn = "kv|voltage kv|base kv|nominal kv|v nom|vn kv|voltage level|voltage";
 inline constexpr ColumnNames kSubstationColumn = "substation|substation id|substation name|station|site";
 
+/// Reads the columns of a CT whose names start with `prefix`.
+CurrentTransformer read_current_transformer(const CsvRow& row, std::string_view prefix);
+
 /// Reads the substations and buses of a set of plain tables into a draft, and resolves references to them.
 class StationTables {
  public:
@@ -47,6 +50,8 @@ class StationTables {
   UniqueNames unique_names_;
   NameIndex station_names_;
   NameIndex bus_names_;
+  /// Without a table of substations, the first spelling of each folded name.
+  std::map<std::string, std::string> substation_spellings_;
 };
 
 }  // namespace wabp

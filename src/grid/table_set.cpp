@@ -30,6 +30,7 @@ void TableSet::read_rows(ColumnNames names, ColumnNames key_column, GridModel& g
   if (!path) {
     return;
   }
+  read_paths.insert(*path);
   const CsvTable table(read_file(*path), path->string(), key_column);
   std::size_t in_service_count = 0;
   for (const CsvRow& row : table.get_rows()) {
@@ -50,7 +51,7 @@ TableSet open_table_set(const std::filesystem::path& directory) {
   TableSet tables{directory.string(), {}, read_input_file};
   for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(directory)) {
     // Office programs and macOS leave files such as "~$lines.csv" and "._lines.csv" beside the real ones.
-    const bool is_auxiliary = std::isalnum(static_cast<unsigned char>(entry.path().filename().string()[0])) == 0;
+    const bool is_auxiliary = std::ispunct(static_cast<unsigned char>(entry.path().filename().string()[0])) != 0;
     if (!is_auxiliary && matches_label(entry.path().extension().string(), "csv|tsv|txt")) {
       tables.paths.push_back(entry.path());
     }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 
 #include "grid/csv_table.hpp"
 #include "grid/grid_model.hpp"
@@ -27,6 +28,8 @@ struct TableSet {
   std::string origin;
   std::vector<std::filesystem::path> paths;
   std::function<std::string(const std::filesystem::path&)> read_file;
+  /// The files that read_rows() has opened.
+  mutable std::set<std::filesystem::path> read_paths;
 
   /// Returns the file whose name, without its extension, matches `names`. Throws InputError if several do.
   [[nodiscard]] std::optional<std::filesystem::path> find_file(ColumnNames names) const;

@@ -3,7 +3,7 @@
 
 #include "grid/grid_draft.hpp"
 #include "grid/input_file.hpp"
-#include "grid/sort_unique.hpp"
+#include "grid/name_folding.hpp"
 #include "planner/described_json.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
@@ -53,6 +53,7 @@ void check_branch(const JsonReader& json, const Branch& branch, std::size_t bus_
   json.check_value(branch.sections.size() == (ends.size() == 2 ? 1 : ends.size()),
                    "one section, or one for each end of a tapped line");
   json.check_value(branch.ratio > 0, "a positive ratio");
+  json.check_value(branch.ends.empty() || branch.ends.size() == ends.size(), "no ends, or one for each bus");
   for (const BranchSection& section : branch.sections) {
     json.check_value(section.impedance_pu != 0.0 && section.zero_sequence_impedance_pu != 0.0, "nonzero impedances");
   }
@@ -92,7 +93,7 @@ CommunicationLink read_link(const JsonReader& json, const NameTable& sites) {
                          json.get_member("risk_groups").decode_value<std::vector<std::string>>()};
   delay.check_value(link.delay_ms >= 0, "a delay of 0 or more");
   bandwidth.check_value(link.bandwidth_mbit_s > 0, "a positive bandwidth");
-  sort_unique(link.risk_groups);
+  link.risk_groups = fold_names(link.risk_groups);
   return link;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/errors.hpp"
+#include "core/terminal_ratings.hpp"
 
 namespace wabp {
 namespace {
@@ -38,6 +39,9 @@ std::optional<BranchImpedance> make_branch_impedance(const Branch& branch, std::
                          branch.buses.size() > 2 ? get_share(branch.sections[end_index]) : 0.5};
 }
 
+/// Returns nothing for 0, so that the terminal's default applies.
+std::optional<double> omit_zero(double value) { return value > 0 ? std::optional(value) : std::nullopt; }
+
 TerminalConfig make_branch_terminal(const GridModel& grid, const Branch& branch, std::size_t end_index) {
   const Bus& bus = grid.buses[branch.buses[end_index]];
   const bool is_transformer = branch.kind == BranchKind::transformer;
@@ -55,12 +59,24 @@ TerminalConfig make_branch_terminal(const GridModel& grid, const Branch& branch,
     terminal.charging_susceptance_pu += section.susceptance_pu / end_count;
     terminal.zero_sequence_susceptance_pu += section.zero_sequence_susceptance_pu / end_count;
   }
+  // The default needs the terminal's impedance.
+  if (has_unknown_charging(branch) && !terminal.impedance) {
+    terminal.unknown_charging_pu =
+        estimate_max_charging_pu(branch.sections[end_index].impedance_pu.imag(), bus.base_kv);
+  }
+  if (!branch.ends.empty()) {
+    const BranchEnd& end = branch.ends[end_index];
+    terminal.ct_rating_a = omit_zero(end.ct.rating_a);
+    terminal.ct_noise_a = omit_zero(end.ct.noise_a);
+    terminal.reactor_pu = omit_zero(end.reactor_pu);
+  }
   if (end_index == 0) {
     terminal.ratio = branch.ratio;
     terminal.phase_shift_degrees = get_total_shift_degrees(branch);
   }
   terminal.removes_zero_sequence = branch.from_winding != Winding::grounded_wye ||
-                                   branch.to_winding != Winding::grounded_wye || get_total_shift_degrees(branch) != 0;
+                                   branch.to_winding != Winding::grounded_wye || get_total_shift_degrees(branch) != 0 ||
+                                   branch.has_stabilizing_winding;
   return terminal;
 }
 
@@ -119,7 +135,9 @@ void add_terminals(Plan& plan) {
       add_terminal(plan, {{.name = "feeder at " + bus.name,
                            .kind = TerminalKind::feeder,
                            .bus = BusId{index},
-                           .has_source = sources.has_source(index)}});
+                           .has_source = sources.has_source(index),
+                           .ct_rating_a = omit_zero(bus.feeder_ct.rating_a),
+                           .ct_noise_a = omit_zero(bus.feeder_ct.noise_a)}});
     }
   }
 }

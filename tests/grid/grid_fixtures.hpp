@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <algorithm>
+#include <map>
 
 #include "core/errors.hpp"
 #include "grid/grid_import.hpp"
@@ -9,6 +10,16 @@
 namespace wabp {
 
 inline std::filesystem::path get_example_grid_path() { return WABP_SOURCE_DIRECTORY "/examples/small-grid"; }
+
+using Files = std::map<std::filesystem::path, std::string>;
+
+inline GridInput import_files(const Files& files) {
+  TableSet tables{"grid", {}, [&](const std::filesystem::path& path) { return files.at(path); }};
+  for (const auto& [path, text] : files) {
+    tables.paths.push_back(path);
+  }
+  return import_tables(tables);
+}
 
 /// Matches a function that throws an InputError whose message contains `text`.
 inline auto throws_input_error(const std::string& text) {

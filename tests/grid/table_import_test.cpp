@@ -1,5 +1,4 @@
 #include <boost/algorithm/string/replace.hpp>
-#include <map>
 
 #include "grid/grid_fixtures.hpp"
 #include "grid/input_file.hpp"
@@ -10,15 +9,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using Files = std::map<std::filesystem::path, std::string>;
-
-GridInput import_files(const Files& files) {
-  TableSet tables{"grid", {}, [&](const std::filesystem::path& path) { return files.at(path); }};
-  for (const auto& [path, text] : files) {
-    tables.paths.push_back(path);
-  }
-  return import_tables(tables);
-}
+using testing::Not;
 
 Files read_example_files() {
   Files files;
@@ -55,6 +46,21 @@ TEST(CsvTable, RejectsWhatIsAmbiguousOrDamaged) {
            {"name,delay_ms\nK\xF6ln,1\n", "t.csv:2: the encoding"}}) {
     EXPECT_THAT([&] { read_values(input[0]); }, throws_input_error(input[1]));
   }
+}
+
+TEST(CsvTable, RefusesOversizedTablesAndStoresNoEmptyRows) {
+  const std::string header = "name,delay_ms\n";
+  EXPECT_THAT([&] { read_values(header + std::string(2'000'000, ',')); },
+              throws_input_error("t.csv:2: the line is longer than the limit of 1000000 bytes"));
+  std::string sparse_rows = header;
+  for (int index = 0; index < 30; ++index) {
+    sparse_rows += std::string(900'000, ',') + "a\n";
+  }
+  EXPECT_THAT([&] { read_values(sparse_rows); }, throws_input_error("the table exceeds the limit of"));
+  // More empty rows than a table may have rows.
+  const std::string empty_rows = header + std::string(1'500'000, '\n');
+  EXPECT_THAT(read_values(empty_rows + "a,2"), ElementsAre(2));
+  EXPECT_THAT([&] { read_values(empty_rows + "a,x"); }, throws_input_error("t.csv:1500002: delay_ms"));
 }
 
 TEST(PlainTables, ReadsVoltageLevelsAndParallelAndTappedLines) {
@@ -94,6 +100,41 @@ TEST(PlainTables, ResolvesLinksByIdentifierAndThroughRepeaters) {
   EXPECT_THAT(link.risk_groups, ElementsAre("duct", "mast"));
 }
 
+TEST(PlainTables, MatchesNamesInAnyCaseAndUnicodeForm) {
+  const GridInput input = import_files(
+      {{"substations.csv", "name\n\u00C9loi\nGro\u00DFheim\n"},
+       {"lines.csv", "from,to\ne\u0301loi,GROSSHEIM\n"},
+       {"links.csv",
+        "from,to,risk_group\n\u00C9LOI,Gro\u00DFheim,\u00DCberland duct; u\u0308berland  duct;\u00FCberland duct\n"}});
+  EXPECT_EQ(input.grid.substations.size(), 2);
+  EXPECT_THAT(input.communication.links.at(0).risk_groups, ElementsAre("\u00FCberland duct"));
+  EXPECT_EQ(import_files({{"buses.csv", "name,substation\na,\u00C9loi\nb,e\u0301loi\nc,Holm\n"},
+                          {"lines.csv", "from,to\na,c\nb,c\n"}})
+                .grid.substations.size(),
+            2);
+}
+
+TEST(PlainTables, ReadsUnitSymbolsInHeadersAndCells) {
+  for (const char* header : {"Impedance (%)", "impedance_percent", "X [%]"}) {
+    for (const char* value : {"12.5", "12.5%", "\"12,5 %\""}) {
+      Files files = read_example_files();
+      boost::replace_first(files.at("transformers.csv"), "impedance_percent", header);
+      boost::replace_first(files.at("transformers.csv"), "12.5", value);
+      boost::replace_first(files.at("lines.csv"), "x_ohm", "X (\u2126)");
+      const GridModel grid = import_files(files).grid;
+      EXPECT_DOUBLE_EQ(get_named(grid.branches, "T1").sections[0].impedance_pu.imag(), 0.0625) << header << value;
+      EXPECT_DOUBLE_EQ(get_named(grid.branches, "L4").sections[0].impedance_pu.imag(), 20.0 / 484);
+    }
+  }
+}
+
+TEST(PlainTables, NotesTablesThatItDidNotRead) {
+  Files files = read_example_files();
+  EXPECT_THAT(import_files(files).grid.assumptions, Not(Contains(HasSubstr("not read"))));
+  files["reactors.csv"] = "name,mvar\nR1,100\n";
+  EXPECT_THAT(import_files(files).grid.assumptions, Contains(HasSubstr("These tables were not read: reactors.csv.")));
+}
+
 TEST(PlainTables, NamesTheFileLineAndValueOfAnError) {
   for (const std::array<const char*, 4>& edit : std::vector<std::array<const char*, 4>>{
            {"lines.csv", "L2,Brenmoor", "L2,Bremnoor", "lines.csv:3: from \"Bremnoor\" is not a substation"},
@@ -123,6 +164,33 @@ TEST(PypsaTables, ConvertsUnitsAndIgnoresDcLinks) {
   EXPECT_DOUBLE_EQ(grid.branches.at(1).sections[0].impedance_pu.imag(), 24.6 / 2 / 1444);
   EXPECT_DOUBLE_EQ(grid.branches.at(2).sections[0].impedance_pu.imag(), 0.02);
   EXPECT_THAT(grid.assumptions, Contains(HasSubstr("no communication links")));
+}
+
+GridModel import_typed_network(const std::string& line_type, const std::string& transformer_cells) {
+  return import_files(
+             {{"buses.csv", "name,v_nom,x,y\nb,380,10,51\nc,220,10,51\nd,220,11,51\n"},
+              {"lines.csv", "name,bus0,bus1,x,b,length,type\ncd,c,d,20,0.0002,70," + line_type},
+              {"transformer_types.csv", "name,s_nom,vsc,vscr,phase_shift,tap_step\nown,160,12.2,0.25,150,1.5\n"},
+              {"transformers.csv", "name,bus0,bus1,type,tap_position\nt,b,c," + transformer_cells}})
+      .grid;
+}
+
+// The expected values are those of PyPSA 1.1.2.
+TEST(PypsaTables, AppliesLineAndTransformerTypes) {
+  const GridModel grid = import_typed_network("N2XS(FL)2Y 1x300 RM/35 64/110 kV", "own,5");
+  EXPECT_NEAR(grid.branches.at(0).sections[0].susceptance_pu / 2, 0.766, 0.001);
+  EXPECT_DOUBLE_EQ(grid.branches.at(1).ratio, 1.075);
+  EXPECT_EQ(grid.branches.at(1).phase_shift_degrees, 150);
+  EXPECT_NEAR(grid.branches.at(1).sections[0].impedance_pu.imag(), 0.0762, 0.0001);
+  const Branch standard = import_typed_network("", "160 MVA 380/110 kV,9").branches.at(1);
+  EXPECT_DOUBLE_EQ(standard.ratio, 1.135);
+  EXPECT_NEAR(standard.sections[0].impedance_pu.imag(), 0.0762, 0.0001);
+}
+
+TEST(PypsaTables, RefusesAnUnknownType) {
+  EXPECT_THAT([] { import_typed_network("XLPE", "own,0"); },
+              throws_input_error("lines.csv:2: type \"XLPE\" is not built in; define it in line_types.csv"));
+  EXPECT_THAT([] { import_typed_network("", "other,0"); }, throws_input_error("transformers.csv:2: type \"other\""));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "page/html_page.hpp"
 #include "planner/described_json.hpp"
+#include "planner/output/threshold_summary.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
 #include "planner/storm_traffic.hpp"
@@ -36,6 +37,7 @@ OrderedJson encode_page_data(const Plan& plan, const OrderedJson& results) {
   return {{"name", plan.grid.name},
           {"frequency_hz", plan.grid.frequency_hz},
           {"assumptions", plan.grid.assumptions},
+          {"thresholds", describe_current_thresholds(plan)},
           {"constraints", encode_json(plan.constraints)},
           {"substations", encode_json(plan.grid.substations)},
           {"repeaters", encode_json(graph.repeaters)},
@@ -85,7 +87,8 @@ void write_plan_reports(const Plan& plan, const PlanAssessment& assessment, cons
 
 std::string format_plan_summary(const Plan& plan, const PlanAssessment& assessment) {
   const PlanMetrics& metrics = assessment.summary;
-  std::string text = format_list("note", plan.grid.assumptions);
+  std::string text =
+      format_list("note", plan.grid.assumptions) + format_list("thresholds", describe_current_thresholds(plan));
   text += fmt::format("{}: {} substations in {} {} ({} to {} each), {} tie lines, {} Hz\n", plan.grid.name,
                       metrics.substation_count, metrics.area_count, metrics.area_count == 1 ? "area" : "areas",
                       metrics.min_area_size, metrics.max_area_size, metrics.tie_line_count, plan.grid.frequency_hz);
