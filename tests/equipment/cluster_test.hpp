@@ -4,12 +4,11 @@
 
 #include "adapters/test_station.hpp"
 #include "end_to_end/program_test.hpp"
-#include "grid/link_design.hpp"
 #include "planner/deployment.hpp"
 #include "planner/node_config.hpp"
-#include "planner/planner.hpp"
 #include "runtime/udp_socket.hpp"
 #include "storage/log_directory.hpp"
+#include "support/star_plan.hpp"
 
 namespace wabp {
 
@@ -18,22 +17,6 @@ class ClusterTest : public ProgramTest {
  protected:
   /// Long enough for the daemons to verify their clocks and for a master to gain authority.
   static constexpr std::chrono::seconds kStartupTime = 3s;
-
-  /// Substation "s0" has a line "line<N>" to each substation "s<N>", with the given charging susceptance.
-  static Plan make_star_plan(const std::vector<double>& susceptances_pu) {
-    GridModel grid{.frequency_hz = 50};
-    for (BusIndex bus = 0; bus <= susceptances_pu.size(); ++bus) {
-      const std::string number = std::to_string(bus);
-      grid.substations.push_back({"s" + number, {60.0 * bus, 0}});
-      grid.buses.push_back({.name = "bus" + number, .substation = bus, .base_kv = kTestBaseKv, .load_pu = 1});
-      if (bus > 0) {
-        const BranchSection section{{0, 0.05}, {0, 0.15}, susceptances_pu[bus - 1], susceptances_pu[bus - 1], 60};
-        grid.branches.push_back({.name = "line" + number, .buses = {0, bus}, .sections = {section}});
-      }
-    }
-    const CommunicationGraph links = derive_links(grid);
-    return make_plan({grid, links}, {});
-  }
 
   void start_cluster(const std::vector<double>& susceptances_pu,
                      const std::function<EquipmentConfig(const SubstationConfig&)>& make_equipment) {

@@ -1,0 +1,1 @@
+wabp_add_tests(replay wabp_adapters wabp_decision wabp_measurement wabp_planner)

@@ -1,0 +1,91 @@
+#include "replay/record_replay.hpp"
+
+#include "adapters/comtrade/replay_source.hpp"
+#include "decision/decision_engine.hpp"
+#include "measurement/station_monitor.hpp"
+#include "planner/node_config.hpp"
+#include "support/sole_master_horizon.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::uint32_t kStartUnixS = 1'800'000'000;
+constexpr Tick kRecordStart{kStartUnixS * 1s};
+constexpr Tick kFirstTick = kRecordStart - 500ms;
+
+ReplaySource make_source(const SubstationConfig& substation, const StationRecord& station) {
+  ComtradeReplayConfig config{
+      .start_unix_s = kStartUnixS, .start_offset = station.start_offset, .stops_after_trip = false};
+  ComtradeRecord record = station.record;
+  const std::size_t channel_count = record.analog_channels.size();
+  std::ranges::copy(station.record.analog_channels, std::back_inserter(record.analog_channels));
+  for (const std::size_t channel : station.first_channels) {
+    ComtradeInput& input = config.inputs.emplace_back();
+    input.channels = {channel, channel + 1, channel + 2};
+    if (config.inputs.size() == 1) {
+      input.bus = substation.buses[0].name;
+    } else {
+      input.terminal = substation.terminals[config.inputs.size() - 2].name;
+      if (const std::size_t copy = channel_count + channel; station.has_second_cores) {
+        input.second_channels = {copy, copy + 1, copy + 2};
+      }
+    }
+  }
+  config.inputs.at(1).closed_channel = station.closed_channel;
+  return {substation, config, {substation.terminals.back().name}, record};
+}
+
+class RecordReplay final : public DecisionListener {
+ public:
+  RecordReplay(const Plan& plan, const std::vector<StationRecord>& records)
+      : master_(make_master_config(plan, plan.areas.at(0).masters[0])) {
+    for (const StationRecord& station : records) {
+      const SubstationConfig substation = make_substation_config(plan, static_cast<NodeId>(sources_.size()));
+      sources_.push_back(make_source(substation, station));
+      monitors_.emplace_back(substation);
+      end_time_ = std::max(end_time_, kRecordStart + station.start_offset + station.record.sample_offsets.back());
+    }
+  }
+
+  std::vector<ReplayedTrip> collect_trips() {
+    DecisionEngine engine(master_, kFirstTick, *this, kSoleMasterHorizon);
+    for (now_ = kFirstTick; now_ < end_time_ + 200ms; now_ += 1ms) {
+      for (std::size_t index = 0; index < sources_.size(); ++index) {
+        std::vector<TaggedRecord> records;
+        for (const TerminalRecord& record :
+             monitors_[index].process_measurement(*sources_[index].read_measurement(now_), true)) {
+          records.push_back({record});
+        }
+        engine.on_records(static_cast<NodeId>(index), now_, records, now_);
+      }
+      engine.on_timer(now_);
+    }
+    return trips_;
+  }
+
+  void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& /*evidence*/,
+                   Timestamp /*evidence_at*/) override {
+    trips_.push_back({zone.name, now_ - kRecordStart});
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      monitors_.at(to_underlying(breaker.substation)).on_trip(breaker.terminal, window, now_);
+    }
+  }
+
+  void on_refusal(const Refusal& /*refusal*/) override {}
+
+ private:
+  MasterConfig master_;
+  std::vector<ReplaySource> sources_;
+  std::vector<StationMonitor> monitors_;
+  std::vector<ReplayedTrip> trips_;
+  Timestamp end_time_;
+  Tick now_;
+};
+
+}  // namespace
+
+std::vector<ReplayedTrip> replay_records(const Plan& plan, const std::vector<StationRecord>& records) {
+  return RecordReplay(plan, records).collect_trips();
+}
+
+}  // namespace wabp
