@@ -199,6 +199,23 @@ class OutcomeCheck {
     }
   }
 
+  /// An inhibition at one substation does not excuse another that did not accept its command.
+  std::optional<Verdict> find_inhibition(const Demand& demand, const WindowHistory& history) const {
+    std::optional<Verdict> inhibition;
+    std::set<NodeId> accepting_substations;
+    for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
+      const Verdict verdict = command.result.verdict;
+      inhibition = is_inhibited(verdict) ? verdict : inhibition;
+      if (verdict == Verdict::executed || is_inhibited(verdict)) {
+        accepting_substations.insert(command.result.substation);
+      }
+    }
+    const auto has_accepted = [&](TerminalId breaker) {
+      return accepting_substations.contains(analysis_.get_substation(breaker));
+    };
+    return std::ranges::all_of(demand.necessary_breakers, has_accepted) ? inhibition : std::nullopt;
+  }
+
   void add_decision(const Demand& demand, const IndexedWindow& window, FaultReport& result) const {
     const WindowHistory& history = window.second;
     const AreaConfig& area = analysis_.get_area(demand.zone);
@@ -207,11 +224,7 @@ class OutcomeCheck {
     }
     result.outcome = FaultOutcome::late;
     result.is_saved = history.is_in_final_log[0] && history.is_in_final_log[1];
-    for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
-      if (is_inhibited(command.result.verdict)) {
-        result.inhibition = command.result.verdict;
-      }
-    }
+    result.inhibition = find_inhibition(demand, history);
     const CommandResult* last_execution = nullptr;
     std::size_t accepted_count = 0;
     for (const ZoneTerminal& breaker : analysis_.get_zone(demand.zone).breakers) {

@@ -20,6 +20,8 @@ void check_outcomes(const RunAnalysis& analysis, Report& report);
 void check_authority(const RunAnalysis& analysis, Report& report);
 /// P6.
 void check_selectivity(const RunAnalysis& analysis, Report& report);
+/// P7: blocks and shadow mode. Also counts the orders.
+void check_orders(const RunAnalysis& analysis, Report& report);
 /// P4: each gap in the history has a cause, and no lost fault is outside a gap. Requires check_outcomes().
 void check_coverage(const RunAnalysis& analysis, Report& report);
 /// P4: each refusal has a cause.

@@ -77,6 +77,8 @@ struct Report {
   /// What could not be judged, and breaches outside a promise's assumptions.
   std::vector<std::string> notes;
   std::size_t process_count = 0;
+  std::size_t order_count = 0;
+  std::size_t confirmed_order_count = 0;
   std::uint64_t peak_frames_per_second = 0;
   std::vector<std::pair<NodeId, std::uint64_t>> master_peak_frames;
   /// Decisions that only one of an area's two final logs holds.

@@ -145,6 +145,23 @@ ReportJson make_promises_json(const Report& report) {
   return promises;
 }
 
+ReportJson make_order_json(const RunFacts& facts, const OrderRecord& record) {
+  const auto to_json_time = [&](std::optional<Timestamp> time) {
+    return convert_optional(time, [&](Timestamp value) { return facts.to_scenario_ms(value); });
+  };
+  return {{"event_index", record.event_index},
+          {"action", get_name(record.order.action)},
+          {"area", to_underlying(record.order.area)},
+          {"scope", get_name(record.order.scope)},
+          {"target", facts.format_order_target(record.order)},
+          {"at_ms", to_json_time(record.order.issued_at)},
+          {"confirmed_ms", to_json_time(record.confirmed_at)},
+          {"masters", convert_items(record.answers, [&](const OrderAnswer& answer) {
+             return ReportJson{{"name", facts.get_node_name(answer.master)},
+                               {"accepted_ms", to_json_time(answer.accepted_at)}};
+           })}};
+}
+
 ReportJson make_events_json(const RunFacts& facts) {
   const auto get_node_name = [&](NodeId node) { return facts.get_node_name(node); };
   return convert_items(facts.record.events, [&](const InjectedEvent& event) {
@@ -214,6 +231,7 @@ ReportJson make_report_json(const RunRecord& record, const Report& report) {
       {"handovers",
        convert_items(report.handovers, [&](const Handover& handover) { return make_handover_json(facts, handover); })},
       {"events", make_events_json(facts)},
+      {"orders", convert_items(record.orders, [&](const OrderRecord& order) { return make_order_json(facts, order); })},
       {"testbed", make_testbed_json(facts)},
       {"bandwidth", make_bandwidth_json(facts)}};
   ReportJson& faults = json["faults"] = ReportJson::array();

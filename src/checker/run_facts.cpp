@@ -122,6 +122,14 @@ InjectedConditions RunFacts::get_worst_conditions(NodeId source, NodeId destinat
 
 std::string RunFacts::format_time(Timestamp time) const { return fmt::format("{:.3f} ms", to_scenario_ms(time)); }
 
+std::string RunFacts::format_order_target(const OperatorOrder& order) const {
+  if (order.scope == OrderScope::area) {
+    return fmt::format("area {}", to_underlying(order.area));
+  }
+  return order.scope == OrderScope::zone ? get_zone(ZoneId{order.target}).name
+                                         : get_terminal_name(TerminalId{order.target});
+}
+
 std::string RunFacts::format_window(const Window& window) const {
   return fmt::format("{} (stage {}, start {:.0f} ms)", get_zone(window.zone).name, window.stage,
                      to_scenario_ms(window.start));

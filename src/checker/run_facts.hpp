@@ -49,6 +49,7 @@ class RunFacts {
   double to_scenario_ms(Timestamp time) const { return to_milliseconds(time - description.started_at); }
   std::string format_time(Timestamp time) const;
   std::string format_window(const Window& window) const;
+  std::string format_order_target(const OperatorOrder& order) const;
 
   const RunRecord& record;
   const RunDescription& description;

@@ -30,10 +30,12 @@ class WindowIndexBuilder {
 
   void add_acknowledgement(const AcknowledgementTraffic& acknowledgement) {
     const TargetResult& result = acknowledgement.result;
-    if (!has_tripped_breaker(result.verdict)) {
+    if (!has_tripped_breaker(result.verdict) && !is_inhibited(result.verdict)) {
       return;
     }
-    std::vector<CommandResult>& executions = index[acknowledgement.window].executions;
+    WindowHistory& history = index[acknowledgement.window];
+    std::vector<CommandResult>& executions =
+        has_tripped_breaker(result.verdict) ? history.executions : history.rejections;
     auto execution = std::ranges::find(executions, result, &CommandResult::result);
     if (execution == executions.end()) {
       execution = executions.insert(execution, {result, to_true_time(result)});

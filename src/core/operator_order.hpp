@@ -28,6 +28,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(OrderResult, std::uint8_t, accepted, unknown_opera
 /// A master takes an order from an operator only within this time of its issue.
 inline constexpr Duration kOrderLifetime = 10s;
 
+/// How long a client waits for the effect of an order.
+inline constexpr Duration kDefaultOrderTimeout = 3s;
+
 struct OperatorOrder {
   AreaId area{};
   OrderAction action = OrderAction::block;

@@ -31,8 +31,10 @@ void decode_earlier_version(ByteSpan& input, std::uint32_t version, RunRecord& r
   if (version > kOldestVersion) {
     decode_fields(record.grid.stuck_breaker_gaps);
   }
-  decode_fields(record.events, record.traffic, record.final_logs, record.archived_logs, record.invalid_reasons,
-                record.unexpected_exits);
+  TrafficRecord& traffic = record.traffic;
+  decode_fields(record.events, traffic.paths, traffic.commands, traffic.acknowledgements, traffic.frame_traces,
+                traffic.claims, traffic.grants, traffic.confirmations, traffic.frame_counts, record.final_logs,
+                record.archived_logs, record.invalid_reasons, record.unexpected_exits);
   if (version > kOldestVersion) {
     decode_fields(record.trip_signals);
   }

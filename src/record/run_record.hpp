@@ -6,6 +6,7 @@
 
 #include "record/grid_record.hpp"
 #include "record/node_log.hpp"
+#include "record/order_record.hpp"
 #include "record/topology.hpp"
 #include "record/traffic_record.hpp"
 
@@ -123,6 +124,8 @@ struct RunRecord {
   std::vector<std::string> unexpected_exits;
   /// Empty in a simulation, where they have no delay.
   std::vector<TripSignal> trip_signals;
+  /// In order of issue.
+  std::vector<OrderRecord> orders;
 };
 
 /// Adds the record of another emulator shard or host.

@@ -62,6 +62,15 @@ struct CommandTraffic {
   std::uint32_t initial_drop_count = 0;
 };
 
+/// The datagrams from one master, its own or relayed for its peer, that command or stage the trip of one breaker.
+struct BreakerCommand {
+  NodeId master{};
+  Window window;
+  TerminalId breaker{};
+  Timestamp first_sent_at;
+  Timestamp last_sent_at;
+};
+
 /// The first transmission of one acknowledgement.
 struct AcknowledgementTraffic {
   Window window;
@@ -135,6 +144,7 @@ struct TrafficRecord {
   std::deque<GrantInterval> grants;
   std::deque<ReplicationConfirmation> confirmations;
   std::deque<FrameCounts> frame_counts;
+  std::deque<BreakerCommand> breaker_commands;
 };
 
 }  // namespace wabp

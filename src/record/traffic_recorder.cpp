@@ -60,6 +60,26 @@ struct TrafficRecorder::Parts {
     }
   }
 
+  void record_breaker_commands(const DatagramObservation& datagram, NodeId substation, const ProvenDecision& content) {
+    const Window& window = content.decision.window;
+    if (to_underlying(window.zone) >= topology.zones.size()) {
+      return;
+    }
+    const ZoneConfig& zone = topology.zones[to_underlying(window.zone)];
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      if (breaker.substation != substation || !is_master(topology.areas[to_underlying(zone.area)], datagram.source) ||
+          !content.commands_breaker(breaker.terminal)) {
+        continue;
+      }
+      BreakerCommand*& command = breaker_commands[{window, datagram.source, breaker.terminal}];
+      if (command == nullptr) {
+        command = &record.breaker_commands.emplace_back(
+            BreakerCommand{datagram.source, window, breaker.terminal, datagram.sent_at});
+      }
+      command->last_sent_at = datagram.sent_at;
+    }
+  }
+
   void record_command(const DatagramObservation& datagram, const DatagramHeader& header, const ProvenDecision& content,
                       bool is_staged) {
     const Decision& decision = content.decision;
@@ -79,6 +99,7 @@ struct TrafficRecorder::Parts {
                                                        .first_sent_at = datagram.sent_at});
       store_traces(decision.window, header.receiver, content.evidence_tick, content.evidence_tick);
     }
+    record_breaker_commands(datagram, header.receiver, content);
     command->last_issued_at = std::max(command->last_issued_at, header.sent_at);
     if (datagram.delivered_at) {
       command->first_delivered_at = std::min(command->first_delivered_at.value_or(kNever), *datagram.delivered_at);
@@ -130,6 +151,7 @@ struct TrafficRecorder::Parts {
   boost::unordered_flat_map<std::pair<NodeId, NodeId>, PathState> paths;
   // These grow with the run, so they are trees: rehashing a large table would stall the emulator.
   std::map<CommandKey, CommandTraffic*> commands;
+  std::map<std::tuple<Window, NodeId, TerminalId>, BreakerCommand*> breaker_commands;
   std::set<std::tuple<Window, NodeId, Verdict, Epoch>> acknowledgements;
   std::map<NodeId, LogConfirmation> confirmations;
 };

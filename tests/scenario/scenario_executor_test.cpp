@@ -42,6 +42,7 @@ class ScenarioExecutorTest : public testing::Test, public Testbed {
   std::optional<NodeId> find_holder(AreaId /*area*/) override { return kPrimary; }
   std::optional<TerminalId> find_fault_terminal(std::string_view /*name*/, Duration /*at*/) override { return {}; }
   std::optional<Timestamp> find_fault_inception(AreaId /*area*/, Timestamp /*from*/) override { return inception; }
+  void send_order(OrderRecord order) override { orders.push_back(std::move(order)); }
   void kill_node(NodeId node) override { record_call("killed", node, true); }
   void restart_node(NodeId node, DiskMode disk) override { record_call("restart", node, get_name(disk)); }
   void set_paused(NodeId node, bool is_paused) override { record_call("paused", node, is_paused); }
@@ -62,6 +63,7 @@ class ScenarioExecutorTest : public testing::Test, public Testbed {
   std::vector<std::string> calls;
   std::vector<NetworkChange> changes;
   std::vector<DecisionTrigger> triggers;
+  std::vector<OrderRecord> orders;
 };
 
 TEST_F(ScenarioExecutorTest, RestartsKilledNodesInReverseOrder) {

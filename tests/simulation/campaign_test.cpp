@@ -34,6 +34,8 @@ TEST(Campaign, GeneratesEveryAction) {
   std::set<std::size_t> grid_actions;
   std::set<InjectedAction> node_actions;
   std::set<DiskMode> disk_modes;
+  std::set<OrderAction> order_actions;
+  std::set<BlockScope> block_scopes;
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     for (const ScenarioEvent& event : parse_scenario(generate_mixed_scenario(seed, {}), "mixed.toml").events) {
       if (const auto* grid_action = std::get_if<GridAction>(&event.action)) {
@@ -41,12 +43,17 @@ TEST(Campaign, GeneratesEveryAction) {
       } else if (const auto* node_action = std::get_if<NodeAction>(&event.action)) {
         node_actions.insert(node_action->kind);
         disk_modes.insert(node_action->disk);
+      } else if (const auto* order = std::get_if<OrderEvent>(&event.action)) {
+        order_actions.insert(order->action);
+        block_scopes.insert(order->scope);
       }
     }
   }
   EXPECT_EQ(grid_actions.size(), std::variant_size_v<GridAction>);
   EXPECT_EQ(node_actions.size(), 11);
   EXPECT_EQ(disk_modes.size(), 5);
+  EXPECT_EQ(order_actions.size(), 4);
+  EXPECT_EQ(block_scopes.size(), kEnumeratorCount<BlockScope>);
 }
 
 TEST(Campaign, ResultIsIndependentOfThreadCount) {

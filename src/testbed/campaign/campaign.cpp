@@ -31,13 +31,13 @@ void judge_run(const SimulationResult& result, FailureClass failure_class, Campa
   }
   for (std::size_t index = 0; index < run.report.faults.size(); ++index) {
     const FaultReport& fault = run.report.faults[index];
-    if (!is_eligible(fault) || fault.outcome == FaultOutcome::on_time) {
+    const bool is_probe = result.record.grid.faults[index].name == kProbeFaultName;
+    if (!(is_eligible(fault) || (is_probe && fault.inhibition)) || fault.outcome == FaultOutcome::on_time) {
       continue;
     }
     run.misses.push_back(format_miss(result.record, index, fault));
     // Only a burst of random loss can delay a probe.
-    if (result.record.grid.faults[index].name == kProbeFaultName &&
-        (fault.outcome != FaultOutcome::late || fault.miss_cause.empty())) {
+    if (is_probe && (fault.outcome != FaultOutcome::late || fault.miss_cause.empty())) {
       run.failures.push_back("recovery: " + run.misses.back());
     }
   }
@@ -70,7 +70,7 @@ void judge_recovery(const SimulationResult& result, CampaignRun& run) {
 bool is_complete(const CampaignOptions& options, const CampaignStatistics& statistics) {
   return statistics.failed_seeds.size() >= options.max_failure_count ||
          (statistics.run_count >= options.min_run_count && statistics.fault_count >= options.min_fault_count &&
-          statistics.handover_count >= options.min_handover_count);
+          statistics.handover_count >= options.min_handover_count && statistics.order_count >= options.min_order_count);
 }
 
 }  // namespace
@@ -97,7 +97,7 @@ CampaignStatistics run_campaign(const CampaignOptions& options, const CampaignOb
   CampaignStatistics statistics;
   std::size_t started_count = 0;
   std::map<std::size_t, CampaignRun> finished_runs;
-  const bool has_fixed_run_count = options.min_fault_count == 0 && options.min_handover_count == 0;
+  const bool has_fixed_run_count = !options.has_event_minimum();
   const auto execute_runs = [&] {
     std::unique_lock lock(mutex);
     while (!is_complete(options, statistics) && !(has_fixed_run_count && started_count == options.min_run_count)) {

@@ -12,14 +12,17 @@ namespace wabp {
 struct CampaignOptions {
   FailureClass failure_class = FailureClass::mixed;
   AreaSizes area_sizes;
-  /// The runs take consecutive seeds until all three minimums are reached, or `max_failure_count` runs have failed.
+  /// The runs take consecutive seeds until all minimums are reached, or `max_failure_count` runs have failed.
   std::uint64_t first_seed = 1;
   std::size_t min_run_count = 1;
   std::size_t min_fault_count = 0;
   std::size_t min_handover_count = 0;
+  std::size_t min_order_count = 0;
   std::size_t max_failure_count = 100;
   std::size_t thread_count = 1;
   CheckOptions check;
+
+  bool has_event_minimum() const { return min_fault_count > 0 || min_handover_count > 0 || min_order_count > 0; }
 };
 
 struct CampaignRun {
@@ -39,13 +42,17 @@ struct CampaignStatistics {
   std::size_t fault_count = 0;
   std::size_t handover_count = 0;
   std::size_t needless_handover_count = 0;
+  std::size_t order_count = 0;
+  std::size_t confirmed_order_count = 0;
+  /// Faults whose trip an order inhibited at a breaker.
+  std::size_t inhibited_fault_count = 0;
   /// Random events for which there was no target, such as the kill of a master that was down.
   std::size_t unplaced_event_count = 0;
   /// See Report.
   std::size_t excused_healthy_trip_count = 0;
   std::size_t unexecuted_wrong_decision_count = 0;
   std::map<FaultOutcome, std::size_t> outcome_counts;
-  /// Detectable faults, except those with a command path of 14 ms or more.
+  /// Detectable faults, except those with a command path of 14 ms or more and those that an order inhibited.
   std::size_t eligible_count = 0;
   std::size_t eligible_on_time_count = 0;
   /// The lowest share of on-time faults among all faults of one area in one run.

@@ -19,6 +19,7 @@ void add_latency(std::vector<double>& latencies_ms, std::optional<Duration> late
 void add_fault(CampaignStatistics& statistics, const FaultReport& fault) {
   ++statistics.fault_count;
   ++statistics.outcome_counts[fault.outcome];
+  statistics.inhibited_fault_count += fault.inhibition ? 1 : 0;
   if (is_eligible(fault)) {
     ++statistics.eligible_count;
     statistics.eligible_on_time_count += fault.outcome == FaultOutcome::on_time ? 1 : 0;
@@ -31,7 +32,8 @@ void add_fault(CampaignStatistics& statistics, const FaultReport& fault) {
 }  // namespace
 
 bool is_eligible(const FaultReport& fault) {
-  return fault.outcome != FaultOutcome::undetectable && fault.path_delay.value_or(Duration{}) < kEligiblePathDelayLimit;
+  return fault.outcome != FaultOutcome::undetectable && !fault.inhibition &&
+         fault.path_delay.value_or(Duration{}) < kEligiblePathDelayLimit;
 }
 
 void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
@@ -40,6 +42,8 @@ void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
   statistics.handover_count += report.handovers.size();
   statistics.needless_handover_count +=
       static_cast<std::size_t>(std::ranges::count_if(report.handovers, &Handover::is_needless));
+  statistics.order_count += report.order_count;
+  statistics.confirmed_order_count += report.confirmed_order_count;
   statistics.unplaced_event_count += report.invalid_reasons.size();
   statistics.excused_healthy_trip_count += report.excused_healthy_trip_count;
   statistics.unexecuted_wrong_decision_count += report.unexecuted_wrong_decision_count;
@@ -69,6 +73,9 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           {"fault_count", statistics.fault_count},
           {"handover_count", statistics.handover_count},
           {"needless_handover_count", statistics.needless_handover_count},
+          {"order_count", statistics.order_count},
+          {"confirmed_order_count", statistics.confirmed_order_count},
+          {"inhibited_fault_count", statistics.inhibited_fault_count},
           {"unplaced_event_count", statistics.unplaced_event_count},
           {"excused_healthy_trip_count", statistics.excused_healthy_trip_count},
           {"unexecuted_wrong_decision_count", statistics.unexecuted_wrong_decision_count},

@@ -2,7 +2,7 @@
 #include <array>
 
 #include "testbed/campaign/campaign_scenarios.hpp"
-#include "testbed/campaign/scenario_builder.hpp"
+#include "testbed/campaign/order_episodes.hpp"
 
 // A mixed scenario is a storm with random episodes, each a few related events. All are then repaired, and after a
 // recovery time each area gets one more fault, which must be cleared on time.
@@ -242,6 +242,9 @@ void add_area_events(ScenarioBuilder& builder, int substation_count, int storm_m
     for (int index = 0; index < episode_count; ++index) {
       kind.add_episode(builder, builder.draw_integer(0, storm_ms - kMaxEpisodeMs));
     }
+  }
+  if (builder.draw_bernoulli(0.5)) {
+    add_order_episodes(builder, substation_count, storm_ms - kMaxEpisodeMs - 100, storm_ms + kRecoveryMs / 2);
   }
   builder.add_event(storm_ms + 100, "restore_nodes");
   builder.add_event(storm_ms + kRecoveryMs, "fault", toml::table{{"name", kProbeFaultName}, {"type", "abc"}});

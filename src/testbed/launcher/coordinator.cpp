@@ -7,6 +7,7 @@
 #include "runtime/clock.hpp"
 #include "testbed/feed/grid_service.hpp"
 #include "testbed/launcher/host_connections.hpp"
+#include "testbed/launcher/scenario_operator.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
 #include "timing/clock_monitor.hpp"
 
@@ -58,9 +59,11 @@ class Coordinator final : Testbed {
         hosts_(setup, std::move(local_agent), [this](const HostReport& report) { handle_report(report); }) {}
 
   std::vector<CommandDelivery> run_scenario() {
+    std::vector<int> cpu_indices = get_cpu_affinity();
     apply_scheduling(setup_.coordinator_scheduling);
     try {
       start_nodes();
+      operator_.emplace(setup_, std::move(cpu_indices));
     } catch (const std::exception& error) {
       hosts_.broadcast_request(AbortRun{error.what()});
       throw;
@@ -85,6 +88,7 @@ class Coordinator final : Testbed {
     }
     std::ranges::copy(hosts_.get_failures(), std::back_inserter(record.invalid_reasons));
     restore_default_priority();
+    record.orders = operator_->take_records();
     write_run_record(setup_.output_directory, "scenario@" + setup_.get_host().name, record);
     throw_if_host_failed();
     return std::move(command_deliveries_);
@@ -269,6 +273,7 @@ class Coordinator final : Testbed {
   }
   void change_network(const NetworkChange& change) override { hosts_.broadcast_request(change); }
   void arm_trigger(const DecisionTrigger& trigger) override { send_to_host_of(trigger.master, trigger); }
+  void send_order(OrderRecord order) override { operator_->send_order(std::move(order)); }
 
   RunSetup& setup_;
   CoordinationTiming timing_;
@@ -281,6 +286,7 @@ class Coordinator final : Testbed {
   bool has_host_clock_failed_ = false;
   /// By area and then by shard.
   std::map<AreaId, std::map<NodeId, AreaActivity>> activities_;
+  std::optional<ScenarioOperator> operator_;
   std::optional<ScenarioExecutor> executor_;
   std::optional<Timestamp> drain_until_;
   /// The start of the first stall of the grid simulator that exceeded kMaxGridStall.

@@ -30,6 +30,9 @@ constexpr std::array kNodeActions{InjectedAction::kill,       InjectedAction::re
                                   InjectedAction::disk_full,  InjectedAction::flood,       InjectedAction::cut,
                                   InjectedAction::impair,     InjectedAction::cut_link};
 
+constexpr std::array kOrderActions{OrderAction::block, OrderAction::unblock, OrderAction::shadow_on,
+                                   OrderAction::shadow_off};
+
 /// Reads one [[event]] table.
 class EventReader {
  public:
@@ -60,6 +63,8 @@ class EventReader {
   Action read_action() {
     std::vector<std::string_view> names(kGridActionNames.begin(), kGridActionNames.end());
     std::transform(kNodeActions.begin(), kNodeActions.end(), std::back_inserter(names), get_name<InjectedAction>);
+    const std::size_t first_order_index = names.size();
+    std::ranges::transform(kOrderActions, std::back_inserter(names), get_name<OrderAction>);
     names.emplace_back("restore_nodes");
     std::string name;
     reader_.read_required("action", name);
@@ -73,6 +78,9 @@ class EventReader {
     }
     if (index + 1 == names.size()) {
       return RestoreNodesAction{};
+    }
+    if (index >= first_order_index) {
+      return read_order(kOrderActions[index - first_order_index]);
     }
     return read_node_action(kNodeActions[index - kGridActionNames.size()]);
   }
@@ -134,6 +142,35 @@ class EventReader {
       reader_.throw_error("target", "expected terminal:NAME, or the name of a terminal or of a substation");
     }
     return selector.name;
+  }
+
+  OrderEvent read_order(OrderAction action) {
+    using Kind = NodeSelector::Kind;
+    OrderEvent order{.action = action};
+    if (action == OrderAction::block || action == OrderAction::unblock) {
+      reader_.read_optional("scope", order.scope);
+    } else {
+      order.scope = BlockScope::area;
+    }
+    if (order.scope != BlockScope::area && table_.contains("target")) {
+      order.target = read_selector("target");
+      order.is_for_all_blocks = order.target.kind == Kind::all && action == OrderAction::unblock;
+      if (!order.is_for_all_blocks && order.target.kind != Kind::terminal && order.target.kind != Kind::node) {
+        reader_.throw_error("target",
+                            "expected terminal:NAME, the name of a zone or of a terminal, or in an unblock all");
+      }
+    }
+    if (table_.contains("masters")) {
+      order.masters = read_selector("masters");
+      if (const Kind kind = order.masters.kind;
+          kind != Kind::masters && kind != Kind::holder && kind != Kind::standby) {
+        reader_.throw_error("masters", "expected masters, holder or standby");
+      }
+    }
+    if (is_inhibiting(action)) {
+      read_duration(order);
+    }
+    return order;
   }
 
   NodeAction read_node_action(InjectedAction kind) {

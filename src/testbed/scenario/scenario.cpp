@@ -27,6 +27,15 @@ void check_terminal_name(const Plan& plan, const ScenarioEvent& event, const std
   }
 }
 
+void check_order_target(const Plan& plan, const ScenarioEvent& event, const OrderEvent& order) {
+  const auto has_name = [&](const PlanTerminal& terminal) { return terminal.config.name == order.target.name; };
+  if (order.target.kind == NodeSelector::Kind::node && find_named_zone(plan, order) == nullptr &&
+      std::ranges::none_of(plan.terminals, has_name)) {
+    throw InputError(fmt::format(R"({}: target = "{}": no {}terminal has this name)", event.location, order.target.name,
+                                 order.scope == BlockScope::zone ? "zone or " : ""));
+  }
+}
+
 void check_event(const Plan& plan, const ScenarioEvent& event) {
   if (to_underlying(event.area) >= plan.areas.size()) {
     throw InputError(fmt::format("{}: area = {}: expected an integer from 0 to {}", event.location,
@@ -36,6 +45,8 @@ void check_event(const Plan& plan, const ScenarioEvent& event) {
   if (const auto* node_action = std::get_if<NodeAction>(&event.action)) {
     check_node_name(plan, event, "target", node_action->target);
     check_node_name(plan, event, "peer", node_action->peer);
+  } else if (const auto* order = std::get_if<OrderEvent>(&event.action)) {
+    check_order_target(plan, event, *order);
   } else if (const auto* failure = std::get_if<InstrumentFailureAction>(grid_action)) {
     check_terminal_name(plan, event, failure->target);
   } else if (const auto* open_end = std::get_if<OpenEndAction>(grid_action)) {
@@ -58,6 +69,10 @@ Plan make_plan(const Scenario& scenario) {
   for (AreaConfig& area : plan.areas) {
     area.timing = scenario.timing.value_or(area.timing);
     area.authority = scenario.authority.value_or(area.authority);
+    // The testbed signs with a key of its own, which only an area without operators accepts.
+    if (has_orders(scenario)) {
+      area.operators.clear();
+    }
   }
   for (const ScenarioEvent& event : scenario.events) {
     check_event(plan, event);
@@ -78,6 +93,17 @@ std::vector<GridEvent> make_grid_events(const Scenario& scenario) {
   std::stable_sort(grid_events.begin(), grid_events.end(),
                    [](const GridEvent& first, const GridEvent& second) { return first.at < second.at; });
   return grid_events;
+}
+
+bool has_orders(const Scenario& scenario) {
+  return std::ranges::any_of(
+      scenario.events, [](const ScenarioEvent& event) { return std::holds_alternative<OrderEvent>(event.action); });
+}
+
+const ZoneConfig* find_named_zone(const Plan& plan, const OrderEvent& event) {
+  const auto zone = std::ranges::find(plan.zones, event.target.name, &ZoneConfig::name);
+  const bool names_zone = event.scope == BlockScope::zone && event.target.kind == NodeSelector::Kind::node;
+  return names_zone && zone != plan.zones.end() ? &*zone : nullptr;
 }
 
 bool uses_old_disk(const Scenario& scenario) {

@@ -70,6 +70,23 @@ struct NodeAction {
 /// Corrects the clock of each node of the area, and restarts those that are down.
 struct RestoreNodesAction {};
 
+/// The value of `scope` in a block. The first three are zones of the target terminal.
+enum class BlockScope : std::uint8_t { zone, bus, breaker_failure, breaker, area };
+BOOST_DESCRIBE_ENUM(BlockScope, zone, bus, breaker_failure, breaker, area)
+
+/// An operator's block, unblock or shadow order.
+struct OrderEvent {
+  OrderAction action = OrderAction::block;
+  BlockScope scope = BlockScope::zone;
+  /// A fault's terminal, or in `name` a zone or a terminal. Without a name, a terminal of the area is drawn.
+  NodeSelector target;
+  /// Lifts every block of the area's earlier events.
+  bool is_for_all_blocks = false;
+  NodeSelector masters{.kind = NodeSelector::Kind::masters};
+  /// The time until the order's reversal is sent.
+  std::optional<Duration> duration;
+};
+
 struct ScenarioEvent {
   /// "file:line", for messages.
   std::string location;
@@ -77,7 +94,7 @@ struct ScenarioEvent {
   AreaId area{};
   std::size_t repeat_count = 1;
   Duration repeat_interval{};
-  std::variant<GridAction, NodeAction, RestoreNodesAction> action;
+  std::variant<GridAction, NodeAction, RestoreNodesAction, OrderEvent> action;
 
   Duration get_occurrence_time(std::size_t occurrence_index) const {
     return at + repeat_interval * static_cast<std::int64_t>(occurrence_index);
@@ -113,6 +130,11 @@ Plan make_plan(const Scenario& scenario);
 std::vector<GridEvent> make_grid_events(const Scenario& scenario);
 
 Topology make_topology(const Plan& plan);
+
+bool has_orders(const Scenario& scenario);
+
+/// Returns the zone whose name is the target of `event`, or nullptr.
+const ZoneConfig* find_named_zone(const Plan& plan, const OrderEvent& event);
 
 /// Returns whether the testbed must keep the disk copies that DiskMode::old needs.
 bool uses_old_disk(const Scenario& scenario);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "testbed/scenario/network_controller.hpp"
+#include "testbed/scenario/order_controller.hpp"
 
 namespace wabp {
 namespace {
@@ -38,7 +39,8 @@ class ScenarioExecutor::Implementation {
         random_(scenario.seed, kRandomStream),
         nodes_(plan.nodes.size(), testbed),
         resolver_(plan, testbed, nodes_, random_),
-        network_(plan, testbed, resolver_) {
+        network_(plan, testbed, resolver_),
+        orders_(plan, testbed, resolver_, random_) {
     for (std::size_t event_index = 0; event_index < scenario.events.size(); ++event_index) {
       schedule_event(event_index);
     }
@@ -111,6 +113,10 @@ class ScenarioExecutor::Implementation {
 
   void start_occurrence(std::size_t event_index, Duration at, Timestamp now) {
     const ScenarioEvent& event = scenario_.events[event_index];
+    if (const auto* order = std::get_if<OrderEvent>(&event.action)) {
+      start_order(event_index, *order, at, now);
+      return;
+    }
     const auto* action = std::get_if<NodeAction>(&event.action);
     ResolvedAction occurrence{.event_index = event_index, .action = action, .area = event.area, .at = at};
     if (action == nullptr) {
@@ -129,6 +135,16 @@ class ScenarioExecutor::Implementation {
       poll_fault(trigger_id, now);
     } else {
       testbed_.arm_trigger(make_trigger(trigger_id, occurrence, now));
+    }
+  }
+
+  void start_order(std::size_t event_index, const OrderEvent& order, Duration at, Timestamp now) {
+    const auto orders = orders_.start_action(event_index, order, scenario_.events[event_index].area, at, now);
+    if (order.duration && now + *order.duration < time_zero_ + scenario_.duration) {
+      tasks_.emplace(now + *order.duration, [this, event_index, at, orders](Timestamp end) {
+        run_step(event_index, at, [&] { orders_.reverse_orders(event_index, orders, end); });
+      });
+      extend_run(now + *order.duration);
     }
   }
 
@@ -257,6 +273,7 @@ class ScenarioExecutor::Implementation {
   NodeController nodes_;
   TargetResolver resolver_;
   NetworkController network_;
+  OrderController orders_;
   std::multimap<Timestamp, std::function<void(Timestamp now)>> tasks_;
   std::map<std::uint32_t, ResolvedAction> armed_occurrences_;
   std::uint32_t next_trigger_id_ = 0;

@@ -24,7 +24,7 @@ std::vector<NodeId> TargetResolver::resolve_selector(const NodeSelector& selecto
     case NodeSelector::Kind::killed:
       return {get_last_killed(area)};
     case NodeSelector::Kind::terminal:
-      return {get_terminal_substation(selector.name, at)};
+      return {get_terminal(plan_, get_fault_terminal(selector.name, at)).substation};
     case NodeSelector::Kind::node:
       return {find_node(plan_, selector.name).value()};
     default:
@@ -80,12 +80,12 @@ NodeId TargetResolver::get_last_killed(AreaId area) const {
   return found->node;
 }
 
-NodeId TargetResolver::get_terminal_substation(const std::string& fault_name, Duration at) {
+TerminalId TargetResolver::get_fault_terminal(const std::string& fault_name, Duration at) {
   const std::optional<TerminalId> terminal = testbed_.find_fault_terminal(fault_name, at);
   if (!terminal) {
     throw PlacementError(fmt::format("the fault \"{}\" has no element", fault_name));
   }
-  return get_terminal(plan_, *terminal).substation;
+  return *terminal;
 }
 
 }  // namespace wabp

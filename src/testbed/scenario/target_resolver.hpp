@@ -36,12 +36,12 @@ class TargetResolver {
   std::vector<NodeId> resolve_selector(const NodeSelector& selector, InjectedAction action, AreaId area, Duration at);
 
   NodeId get_holder(AreaId area);
+  TerminalId get_fault_terminal(const std::string& fault_name, Duration at);
 
  private:
   std::vector<NodeId> select_substations(const NodeSelector& selector, InjectedAction action, const AreaConfig& area);
   std::vector<NodeId> select_from_group(std::vector<NodeId> group, InjectedAction action, std::size_t count);
   NodeId get_last_killed(AreaId area) const;
-  NodeId get_terminal_substation(const std::string& fault_name, Duration at);
 
   const Plan& plan_;
   Testbed& testbed_;

@@ -49,6 +49,8 @@ class Testbed {
   virtual void change_network(const NetworkChange& change) = 0;
   /// The testbed runs a DecisionDetector, applies the trigger's effect, and calls ScenarioExecutor::fire_trigger.
   virtual void arm_trigger(const DecisionTrigger& trigger) = 0;
+  /// Signs the order and gives it to the masters of its answers. The testbed completes and records it.
+  virtual void send_order(OrderRecord order) = 0;
 };
 
 /// Implements Testbed::find_fault_inception on the grid simulator's record.

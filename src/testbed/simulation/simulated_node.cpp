@@ -43,6 +43,7 @@ void SimulatedNode::start_process(Timestamp now, Incarnation incarnation) {
   executed_until_ = std::max(executed_until_, now);
   timer_deadline_ = now;
   is_running_ = true;
+  ++start_count_;
   log_ = std::visit(
       [&](const auto& config) { return make_deterministic_log_service(config, disk_.get_store(), incarnation); },
       config_);
@@ -129,6 +130,10 @@ void SimulatedNode::trim_queue(Timestamp now) {
   } else {
     queue_.discard_until(now);
   }
+}
+
+Master* SimulatedNode::find_responsive_master() {
+  return is_runnable() && pending_sends_.empty() ? dynamic_cast<Master*>(process_.get()) : nullptr;
 }
 
 std::optional<LogStatus> SimulatedNode::get_log_status() const {

@@ -11,6 +11,8 @@
 
 namespace wabp {
 
+class Master;
+
 /// The rest of the simulation, as one node sees it. Times are true times.
 class NodeEnvironment {
  public:
@@ -41,6 +43,11 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   void run_iteration(Timestamp now, Timestamp send_limit);
   /// Bounds the memory of the datagrams that arrive while the process is down or paused.
   void trim_queue(Timestamp now);
+
+  bool is_running() const { return is_running_; }
+  std::uint64_t get_start_count() const { return start_count_; }
+  /// Returns nullptr unless the node is a master that is between two iterations of its event loop.
+  Master* find_responsive_master();
 
   DatagramQueue& get_queue() { return queue_; }
   SimulatedDisk& get_disk() { return disk_; }
@@ -74,6 +81,7 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   std::unique_ptr<Node> process_;
   bool is_running_ = false;
   bool is_paused_ = false;
+  std::uint64_t start_count_ = 0;
   ClockError clock_error_;
   /// The true time up to which the process has executed.
   Timestamp executed_until_;

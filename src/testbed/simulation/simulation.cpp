@@ -8,7 +8,7 @@
 #include "testbed/network/flood.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
-#include "testbed/simulation/simulated_node.hpp"
+#include "testbed/simulation/simulated_operator.hpp"
 #include "testbed/simulation/wakeup_schedule.hpp"
 
 namespace wabp {
@@ -86,6 +86,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
     while (now_ < executor.get_end_time()) {
       run_until(executor.get_end_time());
     }
+    record_.orders = operator_.get_records();
     record_.events = executor.get_injected_events();
     record_.invalid_reasons = executor.get_invalid_reasons();
     std::ranges::move(grid_.get_invalid_reasons(), std::back_inserter(record_.invalid_reasons));
@@ -131,6 +132,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
   void advance_grid() {
     next_grid_advance_ += VirtualEquipment::kAdvanceInterval;
     equipment_.advance_to(now_);
+    operator_.advance_to(now_);
     std::erase_if(detectors_, [this](const DecisionDetector& detector) {
       const std::optional<Tick>& latest_start = detector.get_trigger().latest_window_start;
       return latest_start && *latest_start + TimingSettings{}.window_length < now_;
@@ -290,6 +292,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
 
   void change_network(const NetworkChange& change) override { network_.add_change(change); }
   void arm_trigger(const DecisionTrigger& trigger) override { detectors_.emplace_back(trigger); }
+  void send_order(OrderRecord order) override { operator_.send_order(std::move(order), now_); }
 
   const Scenario& scenario_;
   const Plan& plan_;
@@ -304,6 +307,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
   VirtualEquipment equipment_;
   DatagramPool pool_;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
+  SimulatedOperator operator_{plan_, nodes_};
   WakeupSchedule schedule_;
   Duration min_path_delay_;
   bool needs_disk_snapshots_;
@@ -316,7 +320,13 @@ class Simulation final : private Testbed, private NodeEnvironment {
 }  // namespace
 
 SimulationResult simulate_scenario(const Scenario& scenario, const Plan& plan) {
-  return Simulation(scenario, plan).run_scenario();
+  Plan simulated_plan = plan;
+  for (AreaConfig& area : simulated_plan.areas) {
+    if (has_orders(scenario)) {
+      area.operators = {make_operator_config(SimulatedOperator::get_key())};
+    }
+  }
+  return Simulation(scenario, simulated_plan).run_scenario();
 }
 
 }  // namespace wabp

@@ -13,7 +13,7 @@ struct OrderOptions {
   std::string key_file;
   std::string reason;
   TargetSelection selection;
-  double timeout_ms = 3000;
+  double timeout_ms = to_milliseconds(kDefaultOrderTimeout);
 };
 
 ExitStatus send_orders(const OrderOptions& options) {

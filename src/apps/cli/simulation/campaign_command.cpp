@@ -49,6 +49,8 @@ void print_summary(std::string_view class_name, const CampaignStatistics& statis
              statistics.eligible_on_time_count, statistics.eligible_count,
              json["eligible_on_time_percent"].get<double>(), json["on_time_percent"].get<double>(),
              statistics.worst_area_on_time_percent);
+  fmt::print("  orders: {}, of which {} were confirmed; {} faults were inhibited\n", statistics.order_count,
+             statistics.confirmed_order_count, statistics.inhibited_fault_count);
   for (const char* key : {"latency_ms", "first_evidence_latency_ms", "inception_latency_ms"}) {
     fmt::print("  {} p50 / p99 / max: {}\n", key, format_latency(json[key]));
   }
@@ -58,8 +60,7 @@ CampaignStatistics run_class(const CampaignCommandOptions& options, FailureClass
   constexpr std::size_t kDefaultRunCount = 100;
   CampaignOptions campaign = options.campaign;
   campaign.failure_class = failure_class;
-  const bool has_other_minimum = campaign.min_fault_count > 0 || campaign.min_handover_count > 0;
-  campaign.min_run_count = options.run_count.value_or(has_other_minimum ? 1 : kDefaultRunCount);
+  campaign.min_run_count = options.run_count.value_or(campaign.has_event_minimum() ? 1 : kDefaultRunCount);
   return run_campaign(campaign, [&](const CampaignRun& run, const CampaignStatistics& statistics) {
     report_run(options, failure_class, run);
     std::fflush(stdout);
@@ -71,6 +72,10 @@ CampaignStatistics run_class(const CampaignCommandOptions& options, FailureClass
 }
 
 ExitStatus run_classes(const CampaignCommandOptions& options) {
+  if (options.campaign.min_order_count > 0 && options.class_names != std::vector<std::string>{"mixed"}) {
+    throw InputError(fmt::format("--orders with --class {}: only the class mixed draws orders",
+                                 fmt::join(options.class_names, ",")));
+  }
   std::error_code error;
   std::filesystem::create_directories(options.output_directory, error);
   if (error) {
@@ -107,9 +112,10 @@ CommandHandler configure_campaign(CLI::App& parser) {
   const auto add_count = [&](const char* name, auto& count, const char* description) {
     parser.add_option(name, count, description)->check(CLI::Range(1, INT32_MAX));
   };
-  add_count("--runs", options->run_count, "Least number of runs (default: 100, without --faults and --handovers)");
+  add_count("--runs", options->run_count, "Least number of runs (default: 100, without another minimum)");
   add_count("--faults", campaign.min_fault_count, "Least number of faults");
   add_count("--handovers", campaign.min_handover_count, "Least number of handovers");
+  add_count("--orders", campaign.min_order_count, "Least number of operators' orders, which only `mixed` draws");
   add_count("--max-failures", campaign.max_failure_count, "Stop after this many failed runs (default: 100)");
   add_count("--threads", campaign.thread_count, "Default: one for each core");
   parser.add_flag("--strict", campaign.check.is_strict, "As for `wabp simulate`");
