@@ -1,6 +1,7 @@
 #include "replacement/recording_source.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace wabp {
 
@@ -31,11 +32,12 @@ void RecordingSource::rewind_to(Tick tick) {
   }
 }
 
-std::vector<PackedMeasurement> RecordingSource::copy_measurements() const {
+std::vector<PackedMeasurement> RecordingSource::take_measurements() {
   std::vector<PackedMeasurement> measurements;
   for (std::size_t age = std::min(count_, kTickCount); age > 0; --age) {
-    measurements.push_back(get_recorded(age));
+    measurements.push_back(std::exchange(get_recorded(age), {}));
   }
+  count_ = repeat_count_ = 0;
   return measurements;
 }
 

@@ -21,12 +21,12 @@ class RecordingSource final : public MeasurementSource {
   /// Makes read_measurement() return the recorded measurements after `tick` again.
   void rewind_to(Tick tick);
 
-  /// Oldest first.
-  std::vector<PackedMeasurement> copy_measurements() const;
+  /// Returns the recorded measurements, oldest first, and forgets them.
+  std::vector<PackedMeasurement> take_measurements();
 
  private:
   /// `age` is 1 for the latest.
-  const PackedMeasurement& get_recorded(std::size_t age) const { return recorded_[(count_ - age) % kTickCount]; }
+  PackedMeasurement& get_recorded(std::size_t age) { return recorded_[(count_ - age) % kTickCount]; }
 
   MeasurementSource& source_;
   Measurement repeated_;

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
-#include <array>
+#include <utility>
 
 #include "runtime/clock.hpp"
 
@@ -11,6 +11,7 @@ namespace wabp {
 namespace {
 
 constexpr Duration kIdleInterval = 500us;
+constexpr std::uint32_t kMaxPartSize = 64U << 20U;
 constexpr const char* kSocketPrefix = "@wabp/";
 
 FileDescriptor open_socket(int type) {
@@ -34,6 +35,14 @@ bool is_same_user(const FileDescriptor& connection) {
   socklen_t size = sizeof credentials;
   return ::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
          credentials.uid == ::geteuid();
+}
+
+bool send_bytes(const FileDescriptor& connection, const void* data, std::size_t size) {
+  return std::cmp_equal(::send(connection.get(), data, size, MSG_NOSIGNAL), size);
+}
+
+bool receive_bytes(const FileDescriptor& connection, void* data, std::size_t size) {
+  return size == 0 || std::cmp_equal(::recv(connection.get(), data, size, MSG_WAITALL), size);
 }
 
 /// Makes systemd supervise this process instead of the one that it replaces; see sd_notify(3).
@@ -72,18 +81,23 @@ bool ReplacementListener::poll_replacement() {
   return connection_.get() >= 0;
 }
 
-void ReplacementListener::send_snapshot(ByteSpan snapshot) {
+void ReplacementListener::send_snapshot(const SnapshotParts& snapshot) {
   listener_ = FileDescriptor();
   // After a failed or partial send, the replacement rejects the snapshot and starts without one.
-  ::send(connection_.get(), snapshot.data(), snapshot.size(), MSG_NOSIGNAL);
+  for (const std::vector<std::uint8_t>& part : snapshot) {
+    const auto size = static_cast<std::uint32_t>(part.size());
+    if (!send_bytes(connection_, &size, sizeof size) || !send_bytes(connection_, part.data(), size)) {
+      break;
+    }
+  }
   ::shutdown(connection_.get(), SHUT_WR);
   // systemd would stop the service if this process ended before the replacement has notified it.
   char byte = 0;
   ::recv(connection_.get(), &byte, 1, 0);
 }
 
-std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle) {
-  std::vector<std::uint8_t> snapshot;
+SnapshotParts receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle) {
+  SnapshotParts snapshot;
   const FileDescriptor connection = open_socket(SOCK_STREAM);
   if (!apply_address(::connect, connection, kSocketPrefix + listen_address) || !is_same_user(connection)) {
     return snapshot;
@@ -92,12 +106,13 @@ std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address, co
     on_idle();
     wait_for_events({&entry, 1}, kIdleInterval);
   }
-  std::array<std::uint8_t, 65536> buffer;
-  for (ssize_t size = 0; (size = ::recv(connection.get(), buffer.data(), buffer.size(), 0)) > 0;) {
+  for (std::uint32_t size = 0; receive_bytes(connection, &size, sizeof size);) {
     if (snapshot.empty()) {
       notify_service_manager();
     }
-    snapshot.insert(snapshot.end(), buffer.begin(), buffer.begin() + size);
+    if (size > kMaxPartSize || !receive_bytes(connection, snapshot.emplace_back(size).data(), size)) {
+      return {};
+    }
   }
   return snapshot;
 }

@@ -2,9 +2,8 @@
 
 #include <functional>
 #include <string>
-#include <vector>
 
-#include "core/node.hpp"
+#include "replacement/snapshot_parts.hpp"
 #include "runtime/file_descriptor.hpp"
 #include "runtime/pollable.hpp"
 
@@ -25,7 +24,7 @@ class ReplacementListener final : public Pollable {
   /// Returns whether a replacement has connected and is still running.
   bool poll_replacement();
   /// Sends `snapshot`, which lets the replacement run, and waits until it has disconnected.
-  void send_snapshot(ByteSpan snapshot);
+  void send_snapshot(const SnapshotParts& snapshot);
 
  private:
   FileDescriptor listener_;
@@ -33,7 +32,7 @@ class ReplacementListener final : public Pollable {
 };
 
 /// The replacement's end. Calls `on_idle` twice a millisecond until the running daemon has stopped, and returns
-/// its snapshot; no bytes if none runs.
-std::vector<std::uint8_t> receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle);
+/// its snapshot; no parts if none runs.
+SnapshotParts receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle);
 
 }  // namespace wabp

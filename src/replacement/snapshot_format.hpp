@@ -2,14 +2,14 @@
 
 #include <optional>
 
-#include "core/node.hpp"
+#include "replacement/snapshot_parts.hpp"
 #include "substation/substation_snapshot.hpp"
 
 namespace wabp {
 
-std::vector<std::uint8_t> encode_snapshot(const SubstationSnapshot& snapshot);
+SnapshotParts encode_snapshot(SubstationSnapshot snapshot);
 
-/// Returns nullopt for another format version and for malformed bytes.
-std::optional<SubstationSnapshot> decode_snapshot(ByteSpan bytes);
+/// Returns nullopt for another format version and for malformed or missing parts.
+std::optional<SubstationSnapshot> decode_snapshot(SnapshotParts parts);
 
 }  // namespace wabp

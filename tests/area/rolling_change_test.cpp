@@ -90,7 +90,7 @@ TEST(SnapshotTest, CommandMayRestOnThePredecessorsRecords) {
     const TerminalId breaker = harness.grid.get_record().faults.at(0).necessary_breakers.at(0);
     AreaHarness::Host& host = harness.get_host(get_terminal(harness.plan, breaker).substation);
     SubstationSnapshot snapshot =
-        dynamic_cast<Substation&>(*host.process).make_snapshot(host.source->copy_measurements());
+        dynamic_cast<Substation&>(*host.process).make_snapshot(host.source->take_measurements());
     snapshot.records.resize(passes_records ? snapshot.records.size() : 0);
     harness.kill_node(host.id);
     harness.start_node(host.id, decode_snapshot(encode_snapshot(snapshot)));
@@ -103,7 +103,7 @@ TEST(SnapshotTest, ReplacedWitnessNeedsNoProofOfTheEpochAndRaisesNoAlarm) {
   AreaHarness harness("");
   AreaHarness::Host& host = harness.get_host(harness.area.witnesses.front());
   const SubstationSnapshot snapshot =
-      dynamic_cast<Substation&>(*host.process).make_snapshot(host.source->copy_measurements());
+      dynamic_cast<Substation&>(*host.process).make_snapshot(host.source->take_measurements());
   harness.kill_node(host.id);
   harness.start_node(host.id, snapshot);
   SubstationStatus status;
@@ -130,14 +130,18 @@ TEST(SnapshotTest, ReplacementWaitsForTheRefusalOfAFaultThatNoMasterReceived) {
 }
 
 TEST(SnapshotTest, SnapshotOfAnotherLengthOrVersionIsRejected) {
-  std::vector<std::uint8_t> bytes = encode_snapshot({.measurements = {{.tick = Tick{5ms}}}});
-  EXPECT_EQ(decode_snapshot(bytes).value().measurements.at(0).tick, Tick{5ms});
-  EXPECT_FALSE(decode_snapshot(ByteSpan(bytes).first(bytes.size() - 1)));
-  bytes.push_back(0);
-  EXPECT_FALSE(decode_snapshot(bytes));
-  bytes.pop_back();
-  bytes.front() = 1;
-  EXPECT_FALSE(decode_snapshot(bytes));
+  const SnapshotParts original = encode_snapshot({.measurements = {{Tick{5ms}, {1, 2}}}});
+  EXPECT_EQ(decode_snapshot(original).value().measurements.at(0).tick, Tick{5ms});
+  EXPECT_EQ(decode_snapshot(original).value().measurements.at(0).readings, std::vector<std::uint8_t>({1, 2}));
+  const std::vector<void (*)(SnapshotParts&)> defects{
+      [](SnapshotParts& parts) { parts.front().pop_back(); }, [](SnapshotParts& parts) { parts.front().push_back(0); },
+      [](SnapshotParts& parts) { parts.front().front() = 1; }, [](SnapshotParts& parts) { parts.pop_back(); },
+      [](SnapshotParts& parts) { parts.clear(); }};
+  for (const auto& apply_defect : defects) {
+    SnapshotParts parts = original;
+    apply_defect(parts);
+    EXPECT_FALSE(decode_snapshot(parts));
+  }
 }
 
 }  // namespace

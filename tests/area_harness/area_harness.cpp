@@ -109,7 +109,7 @@ void AreaHarness::replace_node(NodeId node) {
     while (!substation->is_replaceable()) {
       run_for(1ms);
     }
-    snapshot = decode_snapshot(encode_snapshot(substation->make_snapshot(get_host(node).source->copy_measurements())));
+    snapshot = decode_snapshot(encode_snapshot(substation->make_snapshot(get_host(node).source->take_measurements())));
   } else if (submit_order(node, {.action = OrderAction::handover, .target = to_underlying(node)}) ==
              OrderResult::accepted) {
     run_for(100ms);

@@ -3,9 +3,7 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace wabp;
-  if (const std::optional<SubstationSnapshot> snapshot = decode_snapshot({data, size})) {
-    skip_initial_fault(snapshot->measurements, make_test_station());
-  }
+  decode_snapshot({{data, data + size}});
   Measurement measurement = make_empty_measurement(make_test_station());
   unpack_measurement({.readings = {data, data + size}}, measurement);
   return 0;

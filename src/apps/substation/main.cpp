@@ -108,10 +108,10 @@ void serve_substation(const DaemonOptions& options) {
            [&] { return is_replaced = listener->poll_replacement() && substation.is_replaceable(); });
 
   if (is_replaced) {
-    snapshot = substation.make_snapshot(source.copy_measurements());
+    snapshot = substation.make_snapshot(source.take_measurements());
     snapshot->goose_st_num = publisher ? publisher->get_st_num() : 0;
     transport.reset();
-    listener->send_snapshot(encode_snapshot(*snapshot));
+    listener->send_snapshot(encode_snapshot(std::move(*snapshot)));
   }
 }
 
