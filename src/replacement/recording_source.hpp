@@ -21,6 +21,11 @@ class RecordingSource final : public MeasurementSource {
   /// Makes read_measurement() return the recorded measurements after `tick` again.
   void rewind_to(Tick tick);
 
+  /// Forgets all but the measurements that rewind_to() may need, and frees their memory for a snapshot.
+  void release_buffers();
+  /// Restores the memory, so that read_measurement() does not allocate.
+  void reserve_buffers();
+
   /// Returns the recorded measurements, oldest first, and forgets them.
   std::vector<PackedMeasurement> take_measurements();
 
@@ -31,7 +36,10 @@ class RecordingSource final : public MeasurementSource {
   MeasurementSource& source_;
   Measurement repeated_;
   std::array<PackedMeasurement, kTickCount> recorded_;
+  std::size_t max_packed_size_;
+  /// The number of measurements ever recorded, and of those still held.
   std::size_t count_ = 0;
+  std::size_t held_count_ = 0;
   std::size_t repeat_count_ = 0;
 };
 

@@ -96,7 +96,8 @@ void ReplacementListener::send_snapshot(const SnapshotParts& snapshot) {
   ::recv(connection_.get(), &byte, 1, 0);
 }
 
-SnapshotParts receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle) {
+SnapshotParts receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle,
+                               const std::function<void()>& on_stop) {
   SnapshotParts snapshot;
   const FileDescriptor connection = open_socket(SOCK_STREAM);
   if (!apply_address(::connect, connection, kSocketPrefix + listen_address) || !is_same_user(connection)) {
@@ -106,6 +107,7 @@ SnapshotParts receive_snapshot(const std::string& listen_address, const std::fun
     on_idle();
     wait_for_events({&entry, 1}, kIdleInterval);
   }
+  on_stop();
   for (std::uint32_t size = 0; receive_bytes(connection, &size, sizeof size);) {
     if (snapshot.empty()) {
       notify_service_manager();

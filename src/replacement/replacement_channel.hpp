@@ -31,8 +31,9 @@ class ReplacementListener final : public Pollable {
   FileDescriptor connection_;
 };
 
-/// The replacement's end. Calls `on_idle` twice a millisecond until the running daemon has stopped, and returns
-/// its snapshot; no parts if none runs.
-SnapshotParts receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle);
+/// The replacement's end. Calls `on_idle` twice a millisecond until the running daemon has stopped, then `on_stop`, and
+/// returns its snapshot; no parts if none runs.
+SnapshotParts receive_snapshot(const std::string& listen_address, const std::function<void()>& on_idle,
+                               const std::function<void()>& on_stop);
 
 }  // namespace wabp

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <boost/pfr/ops_fields.hpp>
 
+#include "replacement/recording_source.hpp"
+
 namespace wabp {
 namespace {
 
@@ -43,6 +45,32 @@ TEST(PackedMeasurementTest, KeepsEveryFieldAndRejectsAnotherLayout) {
     copy.terminals.resize(terminal_count);
     EXPECT_FALSE(unpack_measurement(packed, copy));
   }
+}
+
+TEST(RecordingSourceTest, RepeatsTheLatestTicksAfterReleasingItsBuffers) {
+  struct CountingSource : MeasurementSource {
+    const Measurement* read_measurement(Timestamp /*now*/) override {
+      measurement.tick += 1ms;
+      return &measurement;
+    }
+    Timestamp get_wakeup_time(Tick required_tick) const override { return required_tick; }
+    Measurement measurement{.terminals = {{make_distinct_core(20)}}};
+  } counter;
+  RecordingSource source(counter, {.terminals = {{}}});
+  while (counter.measurement.tick < Tick{1s}) {
+    source.read_measurement({});
+  }
+  source.release_buffers();
+  source.rewind_to(Tick{995ms});
+  source.reserve_buffers();
+  for (Tick tick{996ms}; tick <= Tick{1010ms}; tick += 1ms) {
+    const Measurement& measurement = *source.read_measurement({});
+    EXPECT_EQ(measurement.tick, tick);
+    EXPECT_EQ(measurement.terminals[0].increment[0], -20);
+  }
+  const std::vector<PackedMeasurement> measurements = source.take_measurements();
+  EXPECT_EQ(measurements.front().tick, Tick{961ms});
+  EXPECT_EQ(measurements.size(), 50);
 }
 
 }  // namespace

@@ -62,8 +62,9 @@ std::optional<SubstationSnapshot> take_over_node(const SubstationDaemonConfig& c
   }
   // Other processes must not prolong the pause between the two event loops. run_node() reports a failure.
   set_realtime_priority(config.runtime.realtime_priority);
-  std::optional<SubstationSnapshot> snapshot =
-      decode_snapshot(receive_snapshot(config.runtime.listen_address, [&] { record_measurements(equipment, source); }));
+  std::optional<SubstationSnapshot> snapshot = decode_snapshot(receive_snapshot(
+      config.runtime.listen_address, [&] { record_measurements(equipment, source); },
+      [&] { source.release_buffers(); }));
   if (snapshot && !snapshot->measurements.empty()) {
     source.rewind_to(snapshot->measurements.back().tick);
   }
@@ -98,6 +99,7 @@ void serve_substation(const DaemonOptions& options) {
   if (snapshot) {
     substation.restore_snapshot(*std::exchange(snapshot, std::nullopt));
   }
+  source.reserve_buffers();
   if (config.admin) {
     pollables.push_back(start_admin_service(
         config, [&](SubstationStatus& status) { substation.fill_status(status); },
