@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Removes one safety check at a time from a copy of the source tree, and requires that `wabp campaign` detects it."""
+"""Removes one safety check at a time from a copy of the source tree, and requires that the checker detects it."""
 
 import argparse
+import json
 import re
 import shutil
 import subprocess
@@ -33,12 +34,25 @@ def copy_source_tree(copy_directory: Path) -> None:
                     copy_function=shutil.copy)
 
 
-def run_campaign(copy_directory: Path, name: str, options: argparse.Namespace) -> str | None:
-    """Builds the copy and describes the first run that violates a promise, if there is one."""
+def find_violation(copy_directory: Path, name: str, scenario: str | None, options: argparse.Namespace) -> str | None:
+    """Builds the copy, and describes a violation in `scenario` or, without one, in the campaign."""
     subprocess.run(["cmake", "--build", "build", "--target", "wabp", "--parallel", str(options.jobs)],
                    cwd=copy_directory, check=True, stdout=sys.stderr)
     output_directory = copy_directory / "campaigns" / name
     shutil.rmtree(output_directory, ignore_errors=True)
+    if scenario is None:
+        return run_campaign(copy_directory, output_directory, options)
+    result = subprocess.run(["build/bin/wabp", "simulate", scenario, "--output", output_directory],
+                            cwd=copy_directory, check=False, stdout=sys.stderr)
+    if result.returncode != VIOLATION_STATUS:
+        result.check_returncode()
+        return None
+    violation = json.loads((output_directory / "report.json").read_text())["violations"][0]
+    return f"{violation['promise']} violated in {scenario}: {violation['detail']}"
+
+
+def run_campaign(copy_directory: Path, output_directory: Path, options: argparse.Namespace) -> str | None:
+    """Describes the first run that violates a promise, if there is one."""
     result = subprocess.run(["build/bin/wabp", "campaign", "--output", output_directory, "--runs", str(options.runs),
                              "--threads", str(options.jobs), "--max-failures", "1"],
                             cwd=copy_directory, check=False, stdout=sys.stderr)
@@ -52,20 +66,22 @@ def run_campaign(copy_directory: Path, name: str, options: argparse.Namespace) -
     return None
 
 
-def check_mutants(mutated_texts: dict[str, dict[str, str]], options: argparse.Namespace) -> int:
+def check_mutants(mutants: dict[str, list[Edit]], options: argparse.Namespace) -> int:
     """Returns the number of undetected mutants."""
     copy_directory = SOURCE_DIRECTORY / "build-mutation"
     copy_source_tree(copy_directory)
     subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=OFF"],
                    cwd=copy_directory, check=True, stdout=sys.stderr)
-    if violation := run_campaign(copy_directory, "unmodified", options):
-        sys.exit(f"the unmodified code fails: {violation}")
+    for scenario in {edits[0].get("scenario") for edits in mutants.values()}:
+        if violation := find_violation(copy_directory, "unmodified", scenario, options):
+            sys.exit(f"the unmodified code fails: {violation}")
     undetected_count = 0
-    for name, texts in mutated_texts.items():
+    for name, edits in mutants.items():
+        texts = apply_edits(edits)
         original_texts = {file: (copy_directory / file).read_text() for file in texts}
         for file, text in texts.items():
             (copy_directory / file).write_text(text)
-        violation = run_campaign(copy_directory, name, options)
+        violation = find_violation(copy_directory, name, edits[0].get("scenario"), options)
         print(f"{name}: {violation or 'NOT DETECTED'}", flush=True)
         undetected_count += violation is None
         for file, text in original_texts.items():
@@ -78,10 +94,15 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=150, help="most campaign runs for each mutant")
     parser.add_argument("--jobs", type=int, default=8, help="compiler jobs and campaign threads")
     parser.add_argument("--dry-run", action="store_true", help="only check that each edit matches the source")
+    parser.add_argument("names", nargs="*", help="the mutants to check; by default all")
     options = parser.parse_args()
     mutants = tomllib.loads((SOURCE_DIRECTORY / "tools" / "mutants.toml").read_text())
-    mutated_texts = {name: apply_edits(edits) for name, edits in mutants.items()}
-    if not options.dry_run and check_mutants(mutated_texts, options) > 0:
+    if unknown_names := set(options.names) - mutants.keys():
+        sys.exit(f"tools/mutants.toml has no mutant named {', '.join(sorted(unknown_names))}")
+    mutants = {name: mutants[name] for name in options.names or mutants}
+    for edits in mutants.values():
+        apply_edits(edits)
+    if not options.dry_run and check_mutants(mutants, options) > 0:
         sys.exit(1)
 
 

@@ -61,7 +61,8 @@ class OutcomeCheck {
     if (demand.kind == DemandKind::breaker_failure && demand.windows.empty() && !is_breaker_failure_due(demand)) {
       return;
     }
-    if (result.outcome == FaultOutcome::unreported) {
+    if (result.outcome == FaultOutcome::unreported &&
+        (coverage_.extends_past(result.area, demand.span.from) || !is_unobservable(demand))) {
       add_gap(demand, result);
     }
     if (result.outcome == FaultOutcome::unreported && is_unobservable(demand)) {

@@ -18,9 +18,10 @@ CoverageIndex::CoverageIndex(const RunAnalysis& analysis, const std::vector<cons
   for (const NodeLog* log : logs) {
     log->for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
       if (const auto* coverage = std::get_if<CoverageEntry>(&entry)) {
-        Timestamp& start = area_starts_.try_emplace(coverage->area, coverage->until).first->second;
+        TimeSpan& area_span = area_spans_.try_emplace(coverage->area, TimeSpan{coverage->until}).first->second;
+        area_span.until = std::max<Timestamp>(area_span.until, coverage->until);
         for (const auto& [substation, from] : coverage->substations) {
-          start = std::min<Timestamp>(start, from);
+          area_span.from = std::min<Timestamp>(area_span.from, from);
           spans[{coverage->area, substation}].push_back({from, coverage->until});
         }
       }
@@ -32,12 +33,12 @@ CoverageIndex::CoverageIndex(const RunAnalysis& analysis, const std::vector<cons
 }
 
 TimeSet CoverageIndex::find_gaps(AreaId area, NodeId substation) const {
-  if (!area_starts_.contains(area)) {
+  if (!area_spans_.contains(area)) {
     return {};
   }
   const auto covered = covered_times_.find({area, substation});
   if (covered == covered_times_.end()) {
-    return TimeSet({{area_starts_.at(area), analysis_.description.ended_at}});
+    return TimeSet({{area_spans_.at(area).from, analysis_.description.ended_at}});
   }
   std::vector<TimeSpan> gaps;
   for (const TimeSpan& span : covered->second.get_spans()) {

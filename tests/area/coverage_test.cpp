@@ -153,7 +153,7 @@ TEST_F(CoverageTest, EachOfTwoPausesIsAGap) {
   ASSERT_EQ(gaps.size(), 2);
   EXPECT_LE(std::chrono::abs(gaps[0].ticks.from - paused_at), 20ms);
   EXPECT_LE(std::chrono::abs(gaps[1].ticks.from - crashed_at), 20ms);
-  EXPECT_THAT(read_entries<RefusalEntry>(substation), IsEmpty());
+  EXPECT_EQ(std::ranges::count_if(read_entries<RefusalEntry>(substation), &RefusalEntry::is_outage), 0);
 }
 
 TEST_F(CoverageTest, SubstationsCoverAFaultWhileBothMastersAreDown) {

@@ -67,8 +67,8 @@ TEST_F(History, MissingAnswerStaysUnconfirmedOnceBothMastersHaveLostTheirEntries
 }
 
 TEST_F(History, RefusalIsHiddenUntilItIsFinal) {
-  RefusalEntry pending = make_refusal_entry(kSubstation, 100);
-  RefusalEntry from_wrong_clock = make_refusal_entry(kSubstation, 900);
+  RefusalEntry pending = make_refusal_entry(kStandby, 100);
+  RefusalEntry from_wrong_clock = make_refusal_entry(kStandby, 900);
   pending.time = std::chrono::system_clock::now() + 5s;
   from_wrong_clock.time = pending.time + 1h;
   write_logs({.entries = {pending, from_wrong_clock}}, {});

@@ -42,6 +42,11 @@ INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
                                          "substations_restart_long_after_masters"),
                          [](const auto& parameter) { return parameter.param; });
 
+INSTANTIATE_TEST_SUITE_P(CoverageGaps, ProtectionRegression,
+                         testing::Values("masters_down_during_a_fault", "lone_master_loses_its_disk",
+                                         "lone_master_has_a_corrupt_disk", "full_disks_lose_a_decision"),
+                         [](const auto& parameter) { return parameter.param; });
+
 TEST(FalseRefusalRegression, FullOrStalledDisksAndRestartsCauseNoRefusal) {
   for (const char* name : {"both_disks_full", "both_disks_stalled", "restarts_around_two_faults"}) {
     const Scenario scenario = read_regression(name);

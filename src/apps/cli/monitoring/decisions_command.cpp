@@ -60,6 +60,9 @@ void print_table(MergedHistory& history, const DecisionsOptions& options) {
     fmt::print("These are the latest {}; --limit, --csv and --json give more.\n", kDefaultTableLimit);
   }
   fmt::print("{}", format_gaps(describe_completeness(history, options.limit.value_or(kDefaultTableLimit))["gaps"]));
+  if (const std::optional<Tick> checked_until = history.find_checked_until(); checked_until && options.until.empty()) {
+    fmt::print(stderr, "wabp: the logs' coverage was checked until {}\n", format_time(*checked_until));
+  }
 }
 
 void print_json(MergedHistory& history, const DecisionsOptions& options) {
