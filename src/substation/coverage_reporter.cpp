@@ -5,6 +5,8 @@ namespace {
 
 /// Longer than a master without authority defers a refusal.
 constexpr Duration kMaxMasterLag = 1s;
+/// A smaller clock step, or a drift, does not matter to the bounds of a gap.
+constexpr Duration kMaxIgnoredStep = 10ms;
 
 }  // namespace
 
@@ -30,7 +32,9 @@ void CoverageReporter::on_delegated_report(Tick until) {
   own_interval_.from = std::max(own_interval_.from, until);
 }
 
-void CoverageReporter::on_timer(Tick first_pending_start) {
+void CoverageReporter::on_timer(Timestamp now, Tick first_pending_start) {
+  clock_origin_ = now - station_.clock_monitor.get_monotonic_time();
+  was_clock_trusted_ |= station_.clock_monitor.is_good();
   own_interval_.until = std::min(last_measured_tick_.value_or(Tick{}), first_pending_start);
   if (own_interval_.until > master_covered_until_ + kMaxMasterLag) {
     required_until_ = std::max(required_until_, own_interval_.until);
@@ -40,7 +44,12 @@ void CoverageReporter::on_timer(Tick first_pending_start) {
   }
 }
 
-void CoverageReporter::on_clock_fault() {
+void CoverageReporter::on_clock_fault(Timestamp now) {
+  if (std::chrono::abs(now - station_.clock_monitor.get_monotonic_time() - clock_origin_) <= kMaxIgnoredStep) {
+    return;
+  }
+  log_own_interval();
+  was_clock_trusted_ = false;
   last_measured_tick_.reset();
   previous_quiet_interval_ = own_interval_ = {};
   logged_until_ = master_covered_until_ = {};
@@ -54,7 +63,7 @@ TickInterval CoverageReporter::get_quiet_interval() const {
 
 void CoverageReporter::log_own_interval() {
   if (own_interval_.is_empty() || logged_until_ >= std::min(required_until_, own_interval_.until) ||
-      !station_.clock_monitor.is_good()) {
+      !was_clock_trusted_) {
     return;
   }
   if (const std::uint64_t count = station_.log.get_status().get_loss_count();
