@@ -1,5 +1,6 @@
 #include "history/audit_trail.hpp"
 #include "history/text_formats.hpp"
+#include "monitor/master_discovery.hpp"
 #include "monitoring/logged_area.hpp"
 
 namespace wabp {
@@ -88,6 +89,19 @@ TEST_F(HistoryGaps, OutageRefusalsOfEarlierReleasesAreGaps) {
                      make_outage(90ms, RefusalReason::before_start, 9410ms)});
   EXPECT_EQ(query_history()["gaps"], make_gaps(0s, 9s));
   EXPECT_EQ(fault_count, 1);
+}
+
+TEST_F(HistoryGaps, LogsOfTheReleaseBeforeCoverageEntriesOpenWithTheirOutagesAsGaps) {
+  clients = find_masters(WABP_SOURCE_DIRECTORY "/tests/monitoring/data/outages-0.4.0");
+  sources = get_history_sources(clients);
+  const OrderedJson answer = query_history();
+  // One trip, and the five zones in which the paused substation picked up.
+  EXPECT_EQ(fault_count, 6);
+  EXPECT_EQ(answer["logs_merged"], true);
+  EXPECT_EQ(answer["gaps"], OrderedJson::parse(R"([
+      {"area": 0, "from": "2027-01-01T00:00:00.844Z", "until": "2027-01-01T00:00:01.204Z", "substations": ["s0001"]},
+      {"area": 0, "from": "2026-12-31T23:59:57.948Z", "until": "2027-01-01T00:00:02.438Z", "substations": ["s0002"]}
+  ])"));
 }
 
 TEST_F(HistoryGaps, QueryAnswersIfALogVanishesOrIsReplacedBetweenTwoPages) {
