@@ -111,7 +111,8 @@ TEST_F(GooseTripTest, TimeQualityFollowsTheClock) {
   std::vector<std::pair<int, bool>> qualities;
   for (const FrameBuffer& frame : frames) {
     // The quality is the last byte of t, which stNum = 1 follows.
-    const auto st_num = std::ranges::search(frame, std::array<std::uint8_t, 3>{0x85, 1, 1}).begin();
+    constexpr std::array<std::uint8_t, 3> kFirstStNum{0x85, 1, 1};
+    const auto st_num = std::search(frame.begin(), frame.end(), kFirstStNum.begin(), kFirstStNum.end());
     const ByteSpan apdu = decode_ethernet_frame(as_span(frame), EtherType::goose).value().apdu;
     qualities.emplace_back(*std::prev(st_num), decode_goose(apdu).value().is_clock_synchronized);
   }
