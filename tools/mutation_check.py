@@ -70,6 +70,7 @@ def check_mutants(mutants: dict[str, list[Edit]], options: argparse.Namespace) -
     """Returns the number of undetected mutants."""
     copy_directory = SOURCE_DIRECTORY / "build-mutation"
     copy_source_tree(copy_directory)
+    mutated_texts = {name: apply_edits(edits) for name, edits in mutants.items()}
     subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=OFF"],
                    cwd=copy_directory, check=True, stdout=sys.stderr)
     for scenario in {edits[0].get("scenario") for edits in mutants.values()}:
@@ -77,7 +78,7 @@ def check_mutants(mutants: dict[str, list[Edit]], options: argparse.Namespace) -
             sys.exit(f"the unmodified code fails: {violation}")
     undetected_count = 0
     for name, edits in mutants.items():
-        texts = apply_edits(edits)
+        texts = mutated_texts[name]
         original_texts = {file: (copy_directory / file).read_text() for file in texts}
         for file, text in texts.items():
             (copy_directory / file).write_text(text)

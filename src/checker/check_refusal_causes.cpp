@@ -83,7 +83,8 @@ class RefusalCauseCheck {
                failure.until.value_or(kNever) >= span.from - kRecoveryTime;
       };
       return std::ranges::any_of(analysis_.record.grid.instrument_failures, is_present) ||
-             !has_sound_clock(analysis_, substation, analysis_.get_area(zone.area), span.widen_by(shift, shift));
+             !has_sound_clock(analysis_, substation, analysis_.get_area(zone.area),
+                              span.widen_by(shift + kRecoveryTime, shift));
     };
     return std::ranges::any_of(zone.terminals, [&](const ZoneTerminal& member) {
       return std::ranges::any_of(neighbors_.at(member.substation), has_failed);

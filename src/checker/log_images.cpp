@@ -7,6 +7,10 @@ namespace wabp {
 LogImage::LogImage(const NodeLog& node_log, Timestamp time) : log(&node_log), taken_at(time) {
   std::uint64_t digest = 0;
   node_log.for_each_entry([&](const LogEntry& entry, ByteSpan bytes) {
+    // The salvage must drop it, because it vouches for the damaged entries too.
+    if (node_log.is_corrupt && std::holds_alternative<CoverageEntry>(entry)) {
+      return;
+    }
     const std::uint64_t hash = compute_log_hash(bytes);
     const Window* window = get_window(entry);
     digest += hash;
