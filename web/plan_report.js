@@ -40,7 +40,7 @@ function createSummaryTiles() {
 
 function createMapSection() {
   const masters = plan.areas.flatMap((area) => area.masters.map((substation, index) => ({
-    name: `Area ${area.index} ${index === 0 ? "primary" : "standby"} at ${sites[substation].name}`,
+    name: `Area ${area.id} ${index === 0 ? "primary" : "standby"} at ${sites[substation].name}`,
     substation,
     area: area.index,
   })));
@@ -64,7 +64,7 @@ function createAreaSection() {
   const getDistance = ([first, second]) =>
     Math.hypot(sites[first].x_km - sites[second].x_km, sites[first].y_km - sites[second].y_km);
   return createSection("Areas", createTable([
-    {label: "Area", getValue: (area) => area.index},
+    {label: "Area", getValue: (area) => area.id},
     {label: "Primary at", getValue: (area) => sites[area.masters[0]].name},
     {label: "Standby at", getValue: (area) => sites[area.masters[1]].name},
     {label: "Witnesses", getValue: (area) => getSiteNames(area.witnesses)},
@@ -83,7 +83,7 @@ function createZoneSection() {
   const columns = [
     {label: "Zone", getValue: (zone) => zone.name},
     {label: "Kind", getValue: (zone) => zone.kind},
-    {label: "Area", getValue: (zone) => zone.area},
+    {label: "Area", getValue: (zone) => plan.areas[zone.area].id},
     createLatencyColumn("Normal", "normal_ms"),
     createLatencyColumn("Holder crash", "holder_crash_ms"),
     createLatencyColumn("Crash, standby 6 ms slower", "slow_standby_ms"),

@@ -94,16 +94,6 @@ Config read_daemon_config(const std::filesystem::path& file, const toml::table& 
   return config;
 }
 
-template <class Config>
-void copy_host_settings(Config source, Config& target) {
-  source.runtime.listen_address = target.runtime.listen_address;
-  source.runtime.peers = target.runtime.peers;
-  source.runtime.plan_id = target.runtime.plan_id;
-  source.runtime.key_file = target.runtime.key_file;
-  target.runtime = std::move(source.runtime);
-  target.admin = std::move(source.admin);
-}
-
 void check_private_file(const std::filesystem::path& file) {
   const auto mode = static_cast<mode_t>(std::filesystem::status(file).permissions());
   if ((mode & S_IRWXO) != 0) {
@@ -161,14 +151,12 @@ SubstationDaemonConfig read_substation_config(const std::filesystem::path& file)
   return read_daemon_config<SubstationDaemonConfig>(file, parse_toml_file(file));
 }
 
-void copy_site_settings(const std::filesystem::path& file, MasterDaemonConfig& config) {
-  copy_host_settings(read_document<MasterDaemonConfig>(parse_toml_file(file)), config);
-}
-
-void copy_site_settings(const std::filesystem::path& file, SubstationDaemonConfig& config) {
-  const auto source = read_document<SubstationDaemonConfig>(parse_toml_file(file));
-  copy_host_settings(source, config);
-  config.equipment = source.equipment;
+DaemonConfig read_config_as_written(const std::filesystem::path& file) {
+  const toml::table document = parse_toml_file(file);
+  if (document.contains("master")) {
+    return read_document<MasterDaemonConfig>(document);
+  }
+  return read_document<SubstationDaemonConfig>(document);
 }
 
 void write_config_file(const std::filesystem::path& file, const MasterDaemonConfig& config) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <variant>
 
 #include "config/daemon_config.hpp"
 #include "control/order_signature.hpp"
@@ -14,10 +15,10 @@ namespace wabp {
 MasterDaemonConfig read_master_config(const std::filesystem::path& file);
 SubstationDaemonConfig read_substation_config(const std::filesystem::path& file);
 
-/// Copies from `file` the settings that do not follow from a plan: [equipment], [admin], and [runtime] without its
-/// addresses and key file. Relative paths stay relative.
-void copy_site_settings(const std::filesystem::path& file, MasterDaemonConfig& config);
-void copy_site_settings(const std::filesystem::path& file, SubstationDaemonConfig& config);
+using DaemonConfig = std::variant<MasterDaemonConfig, SubstationDaemonConfig>;
+
+/// Reads either kind of configuration without validating it. Relative paths stay relative.
+DaemonConfig read_config_as_written(const std::filesystem::path& file);
 
 /// As read_master_config(), but faster because it may omit the zones other than `zone`.
 MasterDaemonConfig read_master_config_for_zone(const std::filesystem::path& file, ZoneId zone);

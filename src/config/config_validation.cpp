@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "config/toml_location.hpp"
+#include "config/toml_writer.hpp"
+#include "core/errors.hpp"
 #include "wire/authority_messages.hpp"
 
 namespace wabp {
@@ -148,7 +150,31 @@ std::set<TerminalId> validate_station_layout(const SubstationConfig& config, con
   return location["terminals"].collect_unique_ids(config.terminals);
 }
 
+/// Calls `validate(location)` on the TOML form of `settings`, and puts `origin` in place of the line in an error.
+template <class Settings>
+void validate_detached(const Settings& settings, const std::string& origin, const auto& validate) {
+  try {
+    const toml::table document = parse_toml_text(format_toml_table(settings), "settings");
+    validate(TomlLocation(document));
+  } catch (const InputError& error) {
+    const std::string_view message = error.what();
+    throw InputError(fmt::format("{}: {}", origin, message.substr(message.find(' ') + 1)));
+  }
+}
+
 }  // namespace
+
+void validate_settings(const ZoneSettings& settings, const std::string& origin) {
+  validate_detached(settings, origin,
+                    [&](const TomlLocation& location) { validate_zone_settings(settings, location); });
+}
+
+void validate_settings(const AreaConfig& area, const std::string& origin) {
+  validate_detached(area, origin, [&](const TomlLocation& location) {
+    validate_timing(area, location);
+    location["operators"].for_each_element(area.operators, validate_operator);
+  });
+}
 
 bool is_hexadecimal(std::string_view text, std::size_t digit_count) {
   return text.size() == digit_count && text.find_first_not_of("0123456789abcdefABCDEF") == std::string_view::npos;

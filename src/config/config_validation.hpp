@@ -12,4 +12,8 @@ bool is_hexadecimal(std::string_view text, std::size_t digit_count);
 void validate_config(const MasterDaemonConfig& config, const toml::table& document);
 void validate_config(const SubstationDaemonConfig& config, const toml::table& document);
 
+/// Each applies the daemons' rules to settings that are not from a TOML file. The message begins with `origin`.
+void validate_settings(const ZoneSettings& settings, const std::string& origin);
+void validate_settings(const AreaConfig& area, const std::string& origin);
+
 }  // namespace wabp

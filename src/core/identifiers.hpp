@@ -5,7 +5,8 @@
 
 namespace wabp {
 
-// Identifiers are unique within one plan and dense from 0. Substations take the lowest node identifiers.
+// An identifier is assigned once and never reused, so a node's identifiers may have gaps. Only inside a Plan, and so in
+// the testbed, are they dense from 0, with the substations first; see planner/permanent_ids.hpp.
 enum class NodeId : std::uint16_t {};
 enum class AreaId : std::uint16_t {};
 enum class BusId : std::uint32_t {};

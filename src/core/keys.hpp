@@ -19,6 +19,8 @@ struct PeerKey {
   Key key{};
   /// Also accepted on incoming data, so that a key can be rotated one node at a time.
   std::optional<Key> alternate_key;
+
+  bool operator==(const PeerKey&) const = default;
 };
 
 /// The pairwise keys of one node.

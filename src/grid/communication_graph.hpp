@@ -41,6 +41,8 @@ struct CommunicationGraph {
 struct GridInput {
   GridModel grid;
   CommunicationGraph communication;
+  /// True if the input has no link table.
+  bool has_derived_links = false;
 };
 
 }  // namespace wabp

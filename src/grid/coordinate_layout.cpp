@@ -107,6 +107,9 @@ void assign_coordinates(GridModel& grid, const KnownPositions& known_positions) 
     const Position position = known_positions[index].value_or(Position{random.draw_uniform(), random.draw_uniform()});
     grid.substations[index].position = position;
     eastmost = std::ranges::max(eastmost, position, {}, &Position::x_km);
+    if (!known_positions[index]) {
+      grid.unlocated_substations.push_back(index);
+    }
   }
   const auto is_unknown = [&](SubstationIndex substation) { return !known_positions[substation]; };
   Router router = make_distance_router(grid);

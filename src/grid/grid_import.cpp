@@ -15,7 +15,8 @@ namespace {
 constexpr ColumnNames kLinksFile = "communication_links|communication|communications|comm links|comms";
 
 GridInput finish_import(GridDraft draft, const TableSet& tables, ColumnNames links_file, const ImportOptions& options) {
-  draft.grid.frequency_hz = options.frequency_hz.value_or(draft.grid.frequency_hz);
+  draft.grid.frequency_hz = options.frequency_hz.value_or(
+      draft.grid.frequency_hz > 0 ? draft.grid.frequency_hz : options.default_frequency_hz.value_or(0));
   if (options.links_path) {
     const std::filesystem::path& path = *options.links_path;
     tables.read_paths.insert(path);

@@ -11,6 +11,8 @@ namespace wabp {
 struct ImportOptions {
   /// Overrides the input's frequency.
   std::optional<double> frequency_hz;
+  /// Applies if the input has no frequency.
+  std::optional<double> default_frequency_hz;
   /// A table of communication links, which replaces the input's own.
   std::optional<std::filesystem::path> links_path;
 };

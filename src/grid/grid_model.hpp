@@ -156,6 +156,8 @@ struct GridModel {
   std::vector<Source> sources;
   /// One sentence for each kind of data that the input lacked or that was left out.
   std::vector<std::string> assumptions;
+  /// The substations whose positions are derived. It is not stored in a plan.
+  std::vector<SubstationIndex> unlocated_substations;
 };
 BOOST_DESCRIBE_STRUCT(GridModel, (), (name, frequency_hz, substations, buses, branches, sources, assumptions))
 

@@ -143,10 +143,10 @@ CommunicationGraph derive_links(GridModel& grid) {
   const std::size_t fiber_count = graph.links.size();
   add_backup_links(grid, graph, list_single_cuts(graph));
   grid.assumptions.push_back(fmt::format(
-      "The input has no communication links: derived {} fiber links along the lines and between islands (1 Gbit/s; "
+      "{}: derived {} fiber links along the lines and between islands (1 Gbit/s; "
       "10 Gbit/s from 200 kV), and {} backup links where one cut would isolate a substation. The plan holds only if "
       "such links exist.",
-      fiber_count, graph.links.size() - fiber_count));
+      kNoLinksAssumption, fiber_count, graph.links.size() - fiber_count));
   return graph;
 }
 

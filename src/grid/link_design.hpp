@@ -25,6 +25,9 @@ void add_backup_links(const GridModel& grid, CommunicationGraph& graph, std::spa
 /// Returns a connected graph with a fiber link along each corridor.
 CommunicationGraph make_corridor_links(const GridModel& grid);
 
+/// How the assumption of derive_links() begins.
+inline constexpr std::string_view kNoLinksAssumption = "The input has no communication links";
+
 /// Returns the links for a grid whose input has none, and records the derivation in GridModel::assumptions.
 CommunicationGraph derive_links(GridModel& grid);
 

@@ -114,6 +114,7 @@ GridInput complete_with_links(GridDraft draft, const TableSet& tables, ColumnNam
     read_links(input, index_sites(input, aliases), tables, file_names);
   } else {
     input.communication = derive_links(input.grid);
+    input.has_derived_links = true;
   }
   return input;
 }

@@ -112,10 +112,10 @@ const ZoneSettings* find_settings(const ZoneConfig* zone, ConfigHash hash) {
   if (zone == nullptr) {
     return nullptr;
   }
-  if (zone->alternate_settings && compute_config_hash(*zone, *zone->alternate_settings) == hash) {
+  if (zone->alternate_settings && is_logged_config_hash(*zone, *zone->alternate_settings, hash)) {
     return &*zone->alternate_settings;
   }
-  return compute_config_hash(*zone, zone->settings) == hash ? &zone->settings : nullptr;
+  return is_logged_config_hash(*zone, zone->settings, hash) ? &zone->settings : nullptr;
 }
 
 }  // namespace wabp

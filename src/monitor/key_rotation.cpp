@@ -41,8 +41,8 @@ std::size_t rotate_keys(const std::filesystem::path& directory, RotationRound ro
   std::vector<KeyRing> key_rings = make_key_rings(plan);
   for (const PlanNode& node : plan.nodes) {
     for (PeerKey& entry : key_rings[to_underlying(node.id)]) {
-      const auto own = entries.find({node.id, entry.peer});
-      const auto other = entries.find({entry.peer, node.id});
+      const auto own = entries.find({node.id, plan.permanent_ids.get_id(entry.peer)});
+      const auto other = entries.find({entry.peer, plan.permanent_ids.get_id(node.id)});
       if (own == entries.end() || other == entries.end() || own->second.key != other->second.key ||
           own->second.alternate_key != other->second.alternate_key) {
         throw InputError(fmt::format("{} and {} have different keys for each other", get_file(node.id).string(),
@@ -51,8 +51,9 @@ std::size_t rotate_keys(const std::filesystem::path& directory, RotationRound ro
       entry = rotate_key(own->second, entry.key, round, get_file(node.id));
     }
   }
-  // A full disk must not leave the files of two rounds.
+  // A full disk must not leave the files of two rounds. The rotated entries have permanent ids.
   for (const PlanNode& node : plan.nodes) {
+    std::ranges::sort(key_rings[to_underlying(node.id)], {}, &PeerKey::peer);
     write_key_file(get_file(node.id) += ".new", key_rings[to_underlying(node.id)]);
   }
   for (const PlanNode& node : plan.nodes) {

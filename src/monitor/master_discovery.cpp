@@ -6,7 +6,6 @@
 #include "config/config_file.hpp"
 #include "core/errors.hpp"
 #include "planner/deployment.hpp"
-#include "planner/node_config.hpp"
 #include "planner/plan_file.hpp"
 
 namespace wabp {
@@ -40,11 +39,8 @@ MasterClients derive_master_configs(const fs::path& directory) {
   MasterClients masters;
   for (const PlanNode& node : plan.nodes) {
     if (node.is_master) {
-      MasterDaemonConfig config{.master = make_master_config(plan, node.id)};
-      config.runtime.data_directory = get_node_directory(directory, node) / "data";
-      for (const NodeId peer : get_peers(plan, node.id)) {
-        config.runtime.peers.push_back({peer, get_node(plan, peer).name});
-      }
+      MasterDaemonConfig config = make_master_daemon_config(plan, node.id, {});
+      config.runtime.data_directory = get_node_directory(directory, node) / kDataDirectoryName;
       masters.emplace_back(std::move(config));
     }
   }

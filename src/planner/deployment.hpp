@@ -5,13 +5,14 @@
 #include <string>
 
 #include "config/daemon_config.hpp"
+#include "control/order_signature.hpp"
 #include "planner/plan.hpp"
 
 namespace wabp {
 
 inline constexpr std::string_view kDataDirectoryName = "data";
 
-/// The functions may be called from several threads at once.
+/// The functions may be called from several threads at once. A NodeId parameter is an index into Plan::nodes.
 struct DeploymentOptions {
   /// Returns the "host:port" on which `node` listens.
   std::function<std::string(NodeId node)> get_listen_address;
@@ -19,6 +20,8 @@ struct DeploymentOptions {
   std::function<std::string(NodeId node, NodeId peer)> get_peer_address;
   /// Selects the nodes whose files are written. Default: all.
   std::function<bool(NodeId node)> is_included;
+  /// The operator of each area that lists none.
+  std::optional<OperatorConfig> default_operator;
   /// Optional last changes to a configuration before it is written, such as equipment and polling.
   std::function<void(MasterDaemonConfig&)> customize_master;
   std::function<void(SubstationDaemonConfig&)> customize_substation;
@@ -31,9 +34,18 @@ std::filesystem::path get_node_config_path(const std::filesystem::path& director
 
 std::filesystem::path get_node_key_path(const std::filesystem::path& directory, const PlanNode& node);
 
+/// Reads `directory`/operator.key or, if it is missing, derives a key from `key_rings`, so that all machines of a run
+/// get the same one.
+OperatorKey make_default_operator_key(const std::filesystem::path& directory, const std::vector<KeyRing>& key_rings);
+
+/// Each returns the content of a node's configuration file, which has permanent ids.
+MasterDaemonConfig make_master_daemon_config(const Plan& plan, NodeId master, const DeploymentOptions& options);
+SubstationDaemonConfig make_substation_daemon_config(const Plan& plan, NodeId substation,
+                                                     const DeploymentOptions& options);
+
 /// Writes a configuration file and a private key file for each node. `key_rings` comes from make_key_rings. An
 /// area without operators accepts `directory`/operator.key, which is created if it is missing.
 void write_deployment(const Plan& plan, const std::vector<KeyRing>& key_rings, const std::filesystem::path& directory,
-                      const DeploymentOptions& options);
+                      DeploymentOptions options);
 
 }  // namespace wabp

@@ -30,9 +30,17 @@ template <class Value>
 OrderedJson encode_json(const Value& value) {
   if constexpr (boost::describe::has_describe_members<Value>::value) {
     OrderedJson object = OrderedJson::object();
-    visit_json_members(value, [&](const std::string& key, const auto& field) { object[key] = encode_json(field); });
+    visit_json_members(value, [&](const std::string& key, const auto& field) {
+      if constexpr (requires { field.has_value(); }) {
+        if (field) {
+          object[key] = encode_json(*field);
+        }
+      } else {
+        object[key] = encode_json(field);
+      }
+    });
     return object;
-  } else if constexpr (std::is_enum_v<Value>) {
+  } else if constexpr (boost::describe::has_describe_enumerators<Value>::value) {
     return get_name(value);
   } else if constexpr (std::is_same_v<Value, Duration>) {
     return to_milliseconds(value);
@@ -62,6 +70,7 @@ class JsonReader {
     }
   }
 
+  [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] bool has_member(const std::string& key) const { return json_->contains(key); }
 
   [[nodiscard]] JsonReader get_member(const std::string& key) const {
@@ -107,9 +116,18 @@ class JsonReader {
   template <class Enum>
   requires std::is_enum_v<Enum>
   void decode_into(Enum& value) const {
-    const std::optional<Enum> parsed = parse_enum<Enum>(decode_value<std::string>());
-    check_value(parsed.has_value(), fmt::format("a name such as \"{}\"", get_name(value)));
-    value = *parsed;
+    if constexpr (boost::describe::has_describe_enumerators<Enum>::value) {
+      const std::optional<Enum> parsed = parse_enum<Enum>(decode_value<std::string>());
+      check_value(parsed.has_value(), fmt::format("a name such as \"{}\"", get_name(value)));
+      value = *parsed;
+    } else {
+      value = Enum{decode_value<std::underlying_type_t<Enum>>()};
+    }
+  }
+
+  template <class Value>
+  void decode_into(std::optional<Value>& value) const {
+    decode_into(value.emplace());
   }
 
   template <class Struct>

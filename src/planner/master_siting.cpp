@@ -252,12 +252,14 @@ class AreaSiting {
 
 }  // namespace
 
-SitingResult select_master_hosts(Plan& plan, const CutAnalysis& cuts) {
+SitingResult select_master_hosts(Plan& plan, const CutAnalysis& cuts, std::optional<AreaId> only_area) {
   SitingResult result;
   Router router(plan.communication);
   std::vector<double> loads_mbit_s = compute_storm_loads_mbit_s(plan);
   for (AreaConfig& area : plan.areas) {
-    AreaSiting(plan, area, router, loads_mbit_s).select_hosts(cuts, result);
+    if (only_area.value_or(area.id) == area.id) {
+      AreaSiting(plan, area, router, loads_mbit_s).select_hosts(cuts, result);
+    }
   }
   return result;
 }

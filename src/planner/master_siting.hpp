@@ -13,7 +13,7 @@ struct SitingResult {
 
 /// Moves each area's masters to the pair of its substations with the least worst path delay among the pairs that
 /// violate Plan::constraints least and whose handover misses the deadline least. The host with the lower mean delay
-/// takes the primary.
-SitingResult select_master_hosts(Plan& plan, const CutAnalysis& cuts);
+/// takes the primary. With `only_area`, the other areas' masters stay.
+SitingResult select_master_hosts(Plan& plan, const CutAnalysis& cuts, std::optional<AreaId> only_area = std::nullopt);
 
 }  // namespace wabp

@@ -45,6 +45,44 @@ std::vector<ZoneId> get_substation_zones(const Plan& plan, SubstationIndex subst
   return zones;
 }
 
+/// Returns whether the files of `node` list `member`, a substation that `area` serves.
+bool is_listed(const Plan& plan, const AreaConfig& area, NodeId node, NodeId member) {
+  if (node == member || is_master(area, node) ||
+      std::ranges::count(plan.late_substations[to_underlying(area.id)], member) == 0) {
+    return true;
+  }
+  const auto spare_witness = std::ranges::find_if(
+      area.substations, [&](NodeId candidate) { return std::ranges::count(area.witnesses, candidate) == 0; });
+  return std::ranges::count(area.witnesses, node) > 0 ||
+         (spare_witness != area.substations.end() && *spare_witness == node) ||
+         std::ranges::any_of(plan.substation_terminals[to_underlying(member)], [&](TerminalId terminal) {
+           return std::ranges::count(get_terminal(plan, terminal).config.remote_substations, node) > 0;
+         });
+}
+
+/// Returns `area` as `node` knows it. A late substation is among the tie substations, which have no vote.
+AreaConfig make_area_config(const Plan& plan, AreaId id, NodeId node) {
+  const AreaConfig& area = get_area(plan, id);
+  AreaConfig config = area;
+  for (const NodeId late : plan.late_substations[to_underlying(id)]) {
+    if (std::erase(config.substations, late) > 0) {
+      config.tie_substations.push_back(late);
+    }
+  }
+  std::erase_if(config.tie_substations, [&](NodeId member) { return !is_listed(plan, area, node, member); });
+  return config;
+}
+
+/// Removes the breakers of a remote bus from a breaker-failure zone, so that a change there leaves this file alone.
+ZoneConfig make_substation_zone(const Plan& plan, ZoneConfig zone, NodeId substation) {
+  if (zone.kind == ZoneKind::breaker_failure && zone.terminals[0].substation != substation) {
+    const std::optional<BranchIndex> branch = get_terminal(plan, zone.terminals[0].terminal).branch;
+    std::erase_if(zone.breakers,
+                  [&](const ZoneTerminal& breaker) { return get_terminal(plan, breaker.terminal).branch != branch; });
+  }
+  return zone;
+}
+
 Key derive_pair_key(const KeySecret& secret, NodeId first, NodeId second) {
   const std::uint64_t pair_id =
       std::uint64_t{to_underlying(std::min(first, second))} << 32U | to_underlying(std::max(first, second));
@@ -57,7 +95,7 @@ Key derive_pair_key(const KeySecret& secret, NodeId first, NodeId second) {
 
 MasterConfig make_master_config(const Plan& plan, NodeId master) {
   const PlanNode& node = get_node(plan, master);
-  MasterConfig config{.id = master, .name = node.name, .area = get_area(plan, node.area)};
+  MasterConfig config{.id = master, .name = node.name, .area = make_area_config(plan, node.area, master)};
   std::ranges::copy_if(plan.zones, std::back_inserter(config.zones),
                        [&](const ZoneConfig& zone) { return zone.area == node.area; });
   return config;
@@ -67,7 +105,7 @@ SubstationConfig make_substation_config(const Plan& plan, NodeId substation) {
   const PlanNode& node = get_node(plan, substation);
   SubstationConfig config{.id = substation, .name = node.name, .frequency_hz = plan.grid.frequency_hz};
   for (const AreaId area : get_node_areas(plan, node)) {
-    config.areas.push_back(get_area(plan, area));
+    config.areas.push_back(make_area_config(plan, area, substation));
   }
   for (const BusId id : plan.substation_buses[node.substation]) {
     const Bus& bus = plan.grid.buses[to_underlying(id)];
@@ -77,18 +115,19 @@ SubstationConfig make_substation_config(const Plan& plan, NodeId substation) {
     config.terminals.push_back(get_terminal(plan, terminal).config);
   }
   for (const ZoneId zone : get_substation_zones(plan, node.substation)) {
-    config.zones.push_back(plan.zones[to_underlying(zone)]);
+    config.zones.push_back(make_substation_zone(plan, plan.zones[to_underlying(zone)], substation));
   }
   return config;
 }
 
 std::vector<NodeId> get_peers(const Plan& plan, NodeId node) {
   std::vector<NodeId> peers;
-  const auto add_peers = [&](const auto& nodes) { peers.insert(peers.end(), nodes.begin(), nodes.end()); };
-  const PlanNode& plan_node = get_node(plan, node);
-  for (const AreaId area : get_node_areas(plan, plan_node)) {
-    add_peers(get_area(plan, area).masters);
-    add_peers(get_served_substations(get_area(plan, area)));
+  for (const AreaId id : get_node_areas(plan, get_node(plan, node))) {
+    const AreaConfig& area = get_area(plan, id);
+    peers.insert(peers.end(), area.masters.begin(), area.masters.end());
+    std::ranges::copy_if(get_served_substations(area), std::back_inserter(peers), [&](NodeId peer) {
+      return is_listed(plan, area, node, peer) && is_listed(plan, area, peer, node);
+    });
   }
   sort_unique(peers);
   std::erase(peers, node);

@@ -9,6 +9,7 @@
 #include "core/config.hpp"
 #include "grid/communication_graph.hpp"
 #include "grid/grid_model.hpp"
+#include "planner/permanent_ids.hpp"
 
 namespace wabp {
 
@@ -73,11 +74,21 @@ struct Plan {
   /// For each substation, its buses and its terminals in ascending order, which is the order of its SubstationConfig.
   std::vector<std::vector<BusId>> substation_buses;
   std::vector<std::vector<TerminalId>> substation_terminals;
+  /// For each area, the substations and tie substations that joined it after its nodes' files were last all rewritten.
+  /// They have no vote, and only the nodes that need them list them; see docs/rolling-changes.md.
+  std::vector<std::vector<NodeId>> late_substations;
+  IdRegistry registry;
+  PermanentIds permanent_ids;
 };
 
 inline const PlanNode& get_node(const Plan& plan, NodeId node) { return plan.nodes[to_underlying(node)]; }
 
 inline const AreaConfig& get_area(const Plan& plan, AreaId area) { return plan.areas[to_underlying(area)]; }
+
+/// Returns the number by which users know `area`.
+inline std::uint16_t get_area_number(const Plan& plan, AreaId area) {
+  return to_underlying(plan.permanent_ids.get_id(area));
+}
 
 inline const PlanTerminal& get_terminal(const Plan& plan, TerminalId terminal) {
   return plan.terminals[to_underlying(terminal)];

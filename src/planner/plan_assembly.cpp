@@ -2,12 +2,10 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <boost/algorithm/string/trim.hpp>
-#include <boost/locale/encoding_utf.hpp>
 #include <set>
 
 #include "grid/sort_unique.hpp"
-#include "grid/unique_names.hpp"
+#include "planner/id_assignment.hpp"
 #include "planner/zone_builder.hpp"
 
 namespace wabp {
@@ -15,15 +13,6 @@ namespace {
 
 constexpr double kLanBandwidthMbitS = 10'000;
 constexpr AreaId kNoArea{0xFFFF};
-
-std::string make_file_safe_name(const std::string& name) {
-  constexpr std::size_t kMaxByteCount = 80;
-  std::string safe_name = boost::locale::conv::utf_to_utf<char>(name.substr(0, kMaxByteCount));
-  const auto is_unsafe = [](unsigned char byte) { return byte < 0x80 && std::isalnum(byte) == 0 && byte != '-'; };
-  std::ranges::replace_if(safe_name, is_unsafe, '_');
-  boost::trim_if(safe_name, [](char character) { return character == '_' || character == '-'; });
-  return safe_name.empty() ? "substation" : safe_name;
-}
 
 void add_substations(Plan& plan, AreaConfig& area, const AreaLayout& layout) {
   for (const SubstationIndex substation : layout.substations) {
@@ -62,13 +51,13 @@ void add_nodes(Plan& plan, const std::vector<AreaLayout>& layouts) {
   for (SubstationIndex substation = 0; substation < plan.grid.substations.size(); ++substation) {
     plan.nodes.push_back({static_cast<NodeId>(substation), "", false, kNoArea, substation, substation});
   }
-  UniqueNames names;
   for (const AreaLayout& layout : layouts) {
     AreaConfig area{.id = static_cast<AreaId>(plan.areas.size())};
     add_substations(plan, area, layout);
     for (const std::size_t index : {0, 1}) {
-      const std::string name = fmt::format("area{}-{}", plan.areas.size(), index == 0 ? "primary" : "standby");
-      area.masters[index] = add_master(plan, area.id, names.issue_name(name), layout.master_hosts[index]);
+      const std::string name = fmt::format("area{}-{}", layout.id ? to_underlying(*layout.id) : plan.areas.size(),
+                                           index == 0 ? "primary" : "standby");
+      area.masters[index] = add_master(plan, area.id, name, layout.master_hosts[index]);
     }
     plan.areas.push_back(std::move(area));
   }
@@ -77,7 +66,6 @@ void add_nodes(Plan& plan, const std::vector<AreaLayout>& layouts) {
     if (plan.nodes[substation].area == kNoArea) {
       throw LayoutError(fmt::format("substation \"{}\" is in no area, so its zones have no owner", name));
     }
-    plan.nodes[substation].name = names.issue_name(make_file_safe_name(name));
   }
 }
 
@@ -123,13 +111,31 @@ void add_tie_substations(Plan& plan) {
   }
 }
 
+void add_late_substations(Plan& plan, const AreaLayout& layout) {
+  std::vector<NodeId>& late_substations = plan.late_substations.emplace_back();
+  for (const SubstationIndex substation : layout.late_substations) {
+    if (std::ranges::count(layout.witnesses, substation) > 0) {
+      throw LayoutError(fmt::format("witness \"{}\" is in late_substations; empty that list to let it vote",
+                                    plan.grid.substations[substation].name));
+    }
+    late_substations.push_back(plan.nodes[substation].id);
+  }
+}
+
 }  // namespace
 
-Plan assemble_plan(GridInput input, const std::vector<AreaLayout>& layouts) {
-  Plan plan{.grid = std::move(input.grid), .communication = std::move(input.communication)};
+Plan assemble_plan(GridInput input, const std::vector<AreaLayout>& layouts, IdRegistry registry) {
+  Plan plan{
+      .grid = std::move(input.grid), .communication = std::move(input.communication), .registry = std::move(registry)};
   add_nodes(plan, layouts);
   add_terminals_and_zones(plan, find_branch_owners(plan, layouts));
   add_tie_substations(plan);
+  std::vector<std::optional<AreaId>> area_ids;
+  for (const AreaLayout& layout : layouts) {
+    add_late_substations(plan, layout);
+    area_ids.push_back(layout.id);
+  }
+  assign_permanent_ids(plan, area_ids);
   return plan;
 }
 
@@ -138,7 +144,10 @@ std::vector<AreaLayout> get_area_layouts(const Plan& plan) {
   for (const AreaConfig& area : plan.areas) {
     layouts.push_back({{get_node(plan, area.masters[0]).substation, get_node(plan, area.masters[1]).substation},
                        get_sites(plan, area.witnesses),
-                       get_sites(plan, area.substations)});
+                       get_sites(plan, area.substations),
+                       {},
+                       get_sites(plan, plan.late_substations[to_underlying(area.id)]),
+                       plan.permanent_ids.get_id(area.id)});
   }
   for (BranchIndex branch = 0; branch < plan.grid.branches.size(); ++branch) {
     if (is_tie_line(plan, branch)) {

@@ -18,6 +18,10 @@ struct AreaLayout {
   std::vector<SubstationIndex> substations;
   /// The branches to other areas that this area owns.
   std::vector<BranchIndex> tie_lines;
+  /// See Plan::late_substations.
+  std::vector<SubstationIndex> late_substations;
+  /// The permanent id; nullopt for a new area.
+  std::optional<AreaId> id;
 };
 
 /// A substation or a zone does not belong to exactly one area, or a witness is outside its area.
@@ -26,8 +30,9 @@ class LayoutError : public InputError {
   using InputError::InputError;
 };
 
-/// Creates the nodes, terminals and zones. Throws LayoutError, or InputError for a bus with too many terminals.
-Plan assemble_plan(GridInput input, const std::vector<AreaLayout>& layouts);
+/// Creates the nodes, terminals and zones, with the permanent ids of `registry`. Throws LayoutError, or InputError for
+/// a bus with too many terminals.
+Plan assemble_plan(GridInput input, const std::vector<AreaLayout>& layouts, IdRegistry registry = {});
 
 std::vector<AreaLayout> get_area_layouts(const Plan& plan);
 

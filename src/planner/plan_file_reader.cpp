@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <set>
 
+#include "config/config_validation.hpp"
 #include "grid/grid_draft.hpp"
 #include "grid/input_file.hpp"
 #include "grid/name_folding.hpp"
 #include "planner/described_json.hpp"
+#include "planner/id_assignment.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
 
@@ -112,6 +114,12 @@ AreaLayout read_layout(const JsonReader& area, const NameTable& substations, con
       substations.resolve_pair(area.get_member("masters")), substations.resolve_names(area.get_member("witnesses")),
       substations.resolve_names(area.get_member("substations")), branches.resolve_names(area.get_member("tie_lines"))};
   area.get_member("witnesses").check_value(!layout.witnesses.empty(), "at least one name");
+  if (area.has_member("late_substations")) {
+    layout.late_substations = substations.resolve_names(area.get_member("late_substations"));
+  }
+  if (area.has_member("id")) {
+    layout.id = area.get_member("id").decode_value<AreaId>();
+  }
   return layout;
 }
 
@@ -129,16 +137,32 @@ void read_settings(const JsonReader& root, Plan& plan) {
     area.authority = json.get_member("authority").decode_value<AuthoritySettings>();
     area.operators = json.get_member("operators").decode_value<std::vector<OperatorConfig>>();
     area.starts_in_shadow_mode = json.get_member("starts_in_shadow_mode").decode_value<bool>();
+    validate_settings(area, json.get_location());
   }
   for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
     const JsonReader name = entry.get_member("zone");
     const auto zone = std::ranges::find(plan.zones, name.decode_value<std::string>(), &ZoneConfig::name);
     name.check_value(zone != plan.zones.end(), "the name of a zone");
     zone->settings = entry.get_member("settings").decode_value(zone->settings);
+    validate_settings(zone->settings, entry.get_member("settings").get_location());
     if (entry.has_member("alternate_settings")) {
       zone->alternate_settings = entry.get_member("alternate_settings").decode_value(zone->settings);
+      validate_settings(*zone->alternate_settings, entry.get_member("alternate_settings").get_location());
     }
   }
+}
+
+/// A plan of a release up to 0.4.0 has no registry. Its ids were indices, which an empty registry assigns again.
+IdRegistry read_registry(const JsonReader& root) {
+  if (!root.has_member("ids")) {
+    return {};
+  }
+  auto registry = root.get_member("ids").decode_value<IdRegistry>();
+  for (const JsonReader& substation : root.get_member("ids").get_member("substations").get_elements()) {
+    const JsonReader name = substation.get_member("node_name");
+    name.check_value(name.decode_value<std::string>().find_first_of("/.") == std::string::npos, "a file name");
+  }
+  return registry;
 }
 
 Plan read_plan(const JsonReader& root) {
@@ -155,7 +179,7 @@ Plan read_plan(const JsonReader& root) {
     layouts.push_back(read_layout(area, substations, branches));
   }
   root.get_member("areas").check_value(layouts.size() <= kMaxAreaCount, fmt::format("at most {} areas", kMaxAreaCount));
-  Plan plan = assemble_plan(std::move(input), layouts);
+  Plan plan = assemble_plan(std::move(input), layouts, read_registry(root));
   read_settings(root, plan);
   return plan;
 }
@@ -168,6 +192,8 @@ Plan parse_plan(std::string_view text, const std::string& file_name) {
   } catch (const OrderedJson::exception& error) {
     const std::string_view message = error.what();
     throw InputError(fmt::format("{}:{}", file_name, message.substr(message.find(']') + 1)));
+  } catch (const IdError& error) {
+    throw InputError(fmt::format("{}: {}", file_name, error.what()));
   } catch (const LayoutError& error) {
     throw LayoutError(fmt::format("{}: {}", file_name, error.what()));
   }

@@ -21,10 +21,12 @@ OrderedJson encode_areas(const Plan& plan) {
   OrderedJson areas = OrderedJson::array();
   for (const AreaLayout& layout : get_area_layouts(plan)) {
     const AreaConfig& area = plan.areas[areas.size()];
-    areas.push_back({{"masters", encode_names(plan.grid.substations, layout.master_hosts)},
+    areas.push_back({{"id", *layout.id},
+                     {"masters", encode_names(plan.grid.substations, layout.master_hosts)},
                      {"witnesses", encode_names(plan.grid.substations, layout.witnesses)},
                      {"substations", encode_names(plan.grid.substations, layout.substations)},
                      {"tie_lines", encode_names(plan.grid.branches, layout.tie_lines)},
+                     {"late_substations", encode_names(plan.grid.substations, layout.late_substations)},
                      {"timing", encode_json(area.timing)},
                      {"authority", encode_json(area.authority)},
                      {"operators", encode_json(area.operators)},
@@ -36,7 +38,7 @@ OrderedJson encode_areas(const Plan& plan) {
 OrderedJson encode_zone_overrides(const Plan& plan) {
   OrderedJson overrides = OrderedJson::array();
   for (const ZoneConfig& zone : plan.zones) {
-    if (zone.settings != get_default_settings(zone.kind) || zone.alternate_settings) {
+    if (has_override(zone)) {
       overrides.push_back({{"zone", zone.name}, {"settings", encode_json(zone.settings)}});
     }
     if (zone.alternate_settings) {
@@ -65,7 +67,7 @@ OrderedJson encode_plan(const Plan& plan) {
   OrderedJson document = {{"version", kPlanFormatVersion},     {"constraints", encode_json(plan.constraints)},
                           {"areas", encode_areas(plan)},       {"zone_overrides", encode_zone_overrides(plan)},
                           {"links", encode_json(graph.links)}, {"repeaters", encode_json(graph.repeaters)},
-                          {"grid", encode_json(plan.grid)}};
+                          {"grid", encode_json(plan.grid)},    {"ids", encode_json(plan.registry)}};
   std::vector<GridSubstation> sites = plan.grid.substations;
   sites.insert(sites.end(), graph.repeaters.begin(), graph.repeaters.end());
   for (LinkIndex link = 0; link < graph.links.size(); ++link) {
@@ -84,7 +86,12 @@ std::string format_plan(const Plan& plan) { return format_json(encode_plan(plan)
 void write_plan_file(const Plan& plan, const OrderedJson& results, const std::filesystem::path& path) {
   OrderedJson document = encode_plan(plan);
   document.update(results);
-  fmt::output_file(path.string()).print("{}\n", format_json(document, 0));
+  // The file holds the only record of the ids, so a full disk must not truncate it.
+  const std::filesystem::path new_path = std::filesystem::path(path) += ".new";
+  fmt::ostream file = fmt::output_file(new_path.string());
+  file.print("{}\n", format_json(document, 0));
+  file.close();
+  std::filesystem::rename(new_path, path);
 }
 
 void write_plan_file(const Plan& plan, const std::filesystem::path& path) {

@@ -4,6 +4,7 @@
 
 #include "grid/grid_generator.hpp"
 #include "grid/grid_import.hpp"
+#include "planner/id_assignment.hpp"
 #include "planner/plan_file.hpp"
 #include "planner/planner.hpp"
 
@@ -62,6 +63,7 @@ Plan make_scenario_plan(const GridSpecification& specification, std::uint64_t se
                         std::optional<DelayRange> delay_range) {
   if (specification.plan_path) {
     Plan plan = read_plan_file(*specification.plan_path);
+    reset_permanent_ids(plan);
     plan.delay_range = delay_range;
     return plan;
   }

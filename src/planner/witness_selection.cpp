@@ -81,10 +81,12 @@ class WitnessSelector {
 
 }  // namespace
 
-void select_witnesses(Plan& plan, const CutAnalysis& cuts) {
+void select_witnesses(Plan& plan, const CutAnalysis& cuts, std::optional<AreaId> only_area) {
   PathModel paths(plan);
   for (AreaConfig& area : plan.areas) {
-    WitnessSelector(plan, area, paths, cuts).update_area();
+    if (only_area.value_or(area.id) == area.id) {
+      WitnessSelector(plan, area, paths, cuts).update_area();
+    }
   }
 }
 

@@ -15,6 +15,7 @@ constexpr std::size_t get_witness_count(std::size_t substation_count) {
 /// Selects each area's witnesses, keeping their number if it has any: first so that a handover meets the deadline, then
 /// so that no cut interrupts a majority, then for the shortest worst-case handover. Orders AreaConfig::substations by
 /// their merit as witnesses. Shortens the bid interval and the failure timeout where that can save a trip.
-void select_witnesses(Plan& plan, const CutAnalysis& cuts);
+/// With `only_area`, the other areas stay as they are.
+void select_witnesses(Plan& plan, const CutAnalysis& cuts, std::optional<AreaId> only_area = std::nullopt);
 
 }  // namespace wabp

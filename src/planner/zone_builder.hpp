@@ -9,4 +9,9 @@ void add_terminals_and_zones(Plan& plan, const std::vector<AreaId>& branch_owner
 
 ZoneSettings get_default_settings(ZoneKind kind);
 
+/// Returns whether the user has changed the settings of `zone`.
+inline bool has_override(const ZoneConfig& zone) {
+  return zone.settings != get_default_settings(zone.kind) || zone.alternate_settings;
+}
+
 }  // namespace wabp

@@ -17,18 +17,29 @@ void update_digest(Mac& digest, const Values&... values) {
   digest = compute_mac(digest, encoder.get_bytes());
 }
 
-}  // namespace
-
-ConfigHash compute_config_hash(const ZoneConfig& zone, const ZoneSettings& settings) {
+ConfigHash compute_hash(const ZoneConfig& zone, const ZoneSettings& settings, bool includes_breakers) {
   Mac digest{};
   update_digest(digest, kRuleVersion, zone.id, zone.kind, zone.area, settings,
                 static_cast<std::uint32_t>(zone.terminals.size()));
-  for (const auto* terminals : {&zone.terminals, &zone.breakers}) {
-    for (const ZoneTerminal& terminal : *terminals) {
+  for (const auto terminals :
+       {std::span(zone.terminals), std::span(zone.breakers).first(includes_breakers ? zone.breakers.size() : 0)}) {
+    for (const ZoneTerminal& terminal : terminals) {
       update_digest(digest, terminal);
     }
   }
   return Decoder(digest).read_value<ConfigHash>();
+}
+
+}  // namespace
+
+ConfigHash compute_config_hash(const ZoneConfig& zone, const ZoneSettings& settings) {
+  return compute_hash(zone, settings, /*includes_breakers=*/zone.kind != ZoneKind::breaker_failure);
+}
+
+bool is_logged_config_hash(const ZoneConfig& zone, const ZoneSettings& settings, ConfigHash hash) {
+  // Releases up to 0.4.0 hashed the breakers of every zone.
+  return hash == compute_config_hash(zone, settings) ||
+         hash == compute_hash(zone, settings, /*includes_breakers=*/true);
 }
 
 }  // namespace wabp

@@ -11,6 +11,18 @@ bool has_valid_tag(const TaggedRecord& tagged, Tick tick, NodeId source, const T
   });
 }
 
+/// The other breakers on the bus of a failed breaker are verified only by the substation that has them.
+bool has_expected_breakers(const Decision& decision, const LocalZone& zone, const SubstationConfig& config) {
+  const std::vector<ZoneTerminal>& expected = zone.config->breakers;
+  if (zone.config->kind != ZoneKind::breaker_failure || zone.terminal_indices[0]) {
+    return std::ranges::equal(as_span(decision.breakers), expected, {}, {}, &ZoneTerminal::terminal);
+  }
+  return std::ranges::all_of(config.terminals, [&](const TerminalConfig& terminal) {
+    return std::ranges::count(as_span(decision.breakers), terminal.id) ==
+           std::ranges::count(expected, terminal.id, &ZoneTerminal::terminal);
+  });
+}
+
 /// Collects a record for each terminal that the substation's own configuration requires.
 std::optional<Verdict> collect_evidence(const ProvenDecision& content, const LocalZone& zone,
                                         const StationServices& station, Evidence& evidence) {
@@ -44,8 +56,7 @@ std::optional<Verdict> collect_evidence(const ProvenDecision& content, const Loc
 Verdict verify_decision(const ProvenDecision& content, const LocalZone& zone, const TimingSettings& timing,
                         const StationServices& station, Timestamp now, Evidence& evidence) {
   const ZoneSettings* settings = zone.find_settings(content.config_hash);
-  if (settings == nullptr ||
-      !std::ranges::equal(as_span(content.decision.breakers), zone.config->breakers, {}, {}, &ZoneTerminal::terminal)) {
+  if (settings == nullptr || !has_expected_breakers(content.decision, zone, station.config)) {
     return Verdict::config_mismatch;
   }
   if (!station.clock_monitor.is_good()) {

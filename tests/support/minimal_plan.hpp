@@ -6,7 +6,7 @@ namespace wabp {
 
 /// Returns a plan of one area with the substations, terminals and zones of `grid`, and no communication network.
 inline Plan make_minimal_plan(GridModel grid) {
-  Plan plan{.grid = std::move(grid), .areas = {AreaConfig{}}};
+  Plan plan{.grid = std::move(grid), .areas = {AreaConfig{}}, .late_substations = {{}}};
   for (SubstationIndex index = 0; index < plan.grid.substations.size(); ++index) {
     plan.nodes.push_back(
         {.id = static_cast<NodeId>(index), .name = plan.grid.substations[index].name, .substation = index});

@@ -84,7 +84,7 @@ class AreaCheck {
 
  private:
   ConstraintViolation& add_violation(PlanConstraint constraint, const std::string& detail) {
-    violations_.push_back({constraint, fmt::format("area {}: {}", to_underlying(area_.id), detail)});
+    violations_.push_back({constraint, fmt::format("area {}: {}", get_area_number(plan_, area_.id), detail), area_.id});
     return violations_.back();
   }
 
@@ -143,7 +143,7 @@ std::vector<std::string> list_witness_warnings(const Plan& plan, const CutAnalys
     if (area.witnesses.size() < get_witness_count(area.substations.size())) {
       warnings.push_back(
           fmt::format("area {}: its {} witnesses shorten a handover, but tolerate only {} failure at once",
-                      to_underlying(area.id), area.witnesses.size(), (area.witnesses.size() - 1) / 2));
+                      get_area_number(plan, area.id), area.witnesses.size(), (area.witnesses.size() - 1) / 2));
     }
     std::vector<WitnessCuts> witness_cuts(area.witnesses.size());
     std::ranges::transform(area.witnesses, witness_cuts.begin(),
@@ -151,7 +151,7 @@ std::vector<std::string> list_witness_warnings(const Plan& plan, const CutAnalys
     for (const CutIndex cut : find_majority_cuts(witness_cuts)) {
       warnings.push_back(fmt::format(
           "area {}: a cut of {} interrupts both masters' routes to a majority of the witnesses until they are rerouted",
-          to_underlying(area.id), cuts.get_cut(cut).name));
+          get_area_number(plan, area.id), cuts.get_cut(cut).name));
     }
   }
   return warnings;

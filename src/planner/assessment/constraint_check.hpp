@@ -19,6 +19,8 @@ BOOST_DESCRIBE_ENUM(PlanConstraint, area_size, master_distance, path_delay, link
 struct ConstraintViolation {
   PlanConstraint constraint{};
   std::string detail;
+  /// Absent for a violation that is not one area's.
+  std::optional<AreaId> area;
   /// For a path that is too long: the substation and the master.
   std::optional<std::array<NodeId, 2>> path;
   /// For a cut that isolates substations or witnesses.

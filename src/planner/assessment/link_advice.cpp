@@ -100,7 +100,7 @@ std::string get_general_advice(PlanConstraint constraint) {
 }  // namespace
 
 Plan replace_links(const Plan& plan, CommunicationGraph graph) {
-  Plan result = assemble_plan({plan.grid, std::move(graph)}, get_area_layouts(plan));
+  Plan result = assemble_plan({plan.grid, std::move(graph)}, get_area_layouts(plan), plan.registry);
   result.constraints = plan.constraints;
   result.zones = plan.zones;
   return result;

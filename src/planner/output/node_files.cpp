@@ -8,9 +8,10 @@
 #include "config/toml_writer.hpp"
 #include "core/errors.hpp"
 #include "grid/input_file.hpp"
-#include "grid/name_index.hpp"
-#include "planner/deployment.hpp"
+#include "planner/deployed_config.hpp"
 #include "planner/node_config.hpp"
+#include "planner/output/site_settings.hpp"
+#include "planner/partition/parallel_shards.hpp"
 #include "planner/plan_file.hpp"
 
 namespace wabp {
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 
 /// Identifies the plan from which the node files were written.
 constexpr std::string_view kChecksumFileName = "nodes.checksum";
+constexpr std::string_view kRetiredDirectoryName = "retired";
 
 /// Lets a substation start before its equipment is configured. With no simulator there, it reports bad quality.
 constexpr std::string_view kPlaceholderDistributorAddress = "127.0.0.1:9999";
@@ -31,15 +33,11 @@ std::string compute_checksum(const Plan& plan) {
   return fmt::format("crc32 {:08x}\n", checksum.checksum());
 }
 
-const PeerKey* find_key(const KeyRing& keys, NodeId peer) {
-  const auto key = std::ranges::find(keys, peer, &PeerKey::peer);
-  return key == keys.end() ? nullptr : &*key;
-}
-
 /// Returns whether each of the two nodes accepts the key with which the other one sends.
-bool have_matching_keys(const std::vector<KeyRing>& key_rings, NodeId first, NodeId second) {
-  const PeerKey* first_key = find_key(key_rings[to_underlying(first)], second);
-  const PeerKey* second_key = find_key(key_rings[to_underlying(second)], first);
+bool have_matching_keys(const Plan& plan, NodeId first, const KeyRing& first_keys, NodeId second,
+                        const KeyRing& second_keys) {
+  const PeerKey* first_key = find_peer_key(plan, first_keys, second);
+  const PeerKey* second_key = find_peer_key(plan, second_keys, first);
   const auto accepts_key = [](const PeerKey& entry, const Key& key) {
     return entry.key == key || entry.alternate_key == key;
   };
@@ -47,35 +45,17 @@ bool have_matching_keys(const std::vector<KeyRing>& key_rings, NodeId first, Nod
          accepts_key(*second_key, first_key->key);
 }
 
-std::vector<KeyRing> make_or_reuse_keys(const Plan& plan, const fs::path& directory) {
-  std::vector<KeyRing> old_rings;
-  for (const PlanNode& node : plan.nodes) {
-    const fs::path path = get_node_key_path(directory, node);
-    old_rings.push_back(fs::exists(path) ? read_key_file(path) : KeyRing{});
-  }
-  std::vector<KeyRing> key_rings = make_key_rings(plan);
-  for (const PlanNode& node : plan.nodes) {
-    for (PeerKey& key : key_rings[to_underlying(node.id)]) {
-      if (have_matching_keys(old_rings, node.id, key.peer)) {
-        key = *find_key(old_rings[to_underlying(node.id)], key.peer);
-      }
-    }
-  }
-  return key_rings;
+std::string format_config(const DaemonConfig& config) {
+  return std::visit([](const auto& node) { return format_toml_table(node); }, config);
 }
 
-void remove_former_nodes(const Plan& plan, const fs::path& directory) {
-  for (const fs::directory_entry& entry : fs::directory_iterator(get_node_directory(directory, {}))) {
-    const PlanNode node{.name = entry.path().filename().string()};
-    if (entry.is_directory() && !find_node(plan, node.name)) {
-      // fs::remove fails on a directory that is not empty, which keeps the node's logs.
-      std::error_code ignored;
-      for (const fs::path& path : {get_node_config_path(directory, node), get_node_key_path(directory, node),
-                                   entry.path() / kDataDirectoryName, entry.path()}) {
-        fs::remove(path, ignored);
-      }
-    }
+/// Returns a path in `directory` that begins with `name` and does not exist.
+fs::path find_unused_path(const fs::path& directory, const std::string& name) {
+  fs::path path = directory / name;
+  for (int number = 2; fs::exists(path); ++number) {
+    path = directory / fmt::format("{}.{}", name, number);
   }
+  return path;
 }
 
 /// Returns the node's keys. Throws InputError if its configuration differs from the plan's.
@@ -92,19 +72,21 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
     }
   };
   const auto ignore_operators = [&](AreaConfig& area) {
-    if (to_underlying(area.id) < plan.areas.size() && get_area(plan, area.id).operators.empty()) {
+    const auto id = std::ranges::find(plan.permanent_ids.areas, area.id);
+    if (id != plan.permanent_ids.areas.end() && plan.areas[id - plan.permanent_ids.areas.begin()].operators.empty()) {
       area.operators.clear();
     }
   };
   if (node.is_master) {
     MasterDaemonConfig config = read_master_config(path);
     ignore_operators(config.master.area);
-    check_equal(config.master, make_master_config(plan, node.id));
+    check_equal(config.master, make_master_daemon_config(plan, node.id, {}).master);
     return read_peer_keys(config.runtime);
   }
   SubstationDaemonConfig config = read_substation_config(path);
   std::ranges::for_each(config.substation.areas, ignore_operators);
-  SubstationConfig expected = make_substation_config(plan, node.id);
+  SubstationConfig expected = make_substation_daemon_config(plan, node.id, {}).substation;
+  expected.measurement = config.substation.measurement;
   // Files of release 0.2.0 lack this key.
   if (std::ranges::none_of(config.substation.terminals,
                            [](const TerminalConfig& terminal) { return terminal.has_source.has_value(); })) {
@@ -116,65 +98,126 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
 
 }  // namespace
 
-std::vector<std::string> make_loopback_addresses(const Plan& plan, std::size_t first_port) {
-  if (first_port + plan.nodes.size() > 65'536) {
-    throw InputError(fmt::format("--first-port {} leaves too few ports for {} nodes", first_port, plan.nodes.size()));
-  }
-  std::vector<std::string> addresses;
-  while (addresses.size() < plan.nodes.size()) {
-    addresses.push_back(fmt::format("127.0.0.1:{}", first_port + addresses.size()));
-  }
-  return addresses;
-}
-
-std::vector<std::string> read_address_table(const Plan& plan, const fs::path& path) {
-  constexpr ColumnNames kNodeColumn = "node|name|substation";
-  NameIndex names;
-  for (const PlanNode& node : plan.nodes) {
-    names.add_name(node.name, to_underlying(node.id));
-  }
-  for (SubstationIndex substation = 0; substation < plan.grid.substations.size(); ++substation) {
-    names.add_name(plan.grid.substations[substation].name, substation);
-  }
-  std::vector<std::string> addresses(plan.nodes.size());
-  const CsvTable table(read_input_file(path), path.string(), kNodeColumn);
-  for (const CsvRow& row : table.get_rows()) {
-    std::string& address = addresses[names.resolve_cell(row, kNodeColumn, "a node of the plan")];
-    if (!address.empty()) {
-      row.throw_error(kNodeColumn, "is a duplicate");
-    }
-    address = row.get_required_text("address");
-    if (address.find(':') == std::string::npos) {
-      row.throw_error("address", "is not of the form host:port");
-    }
-  }
-  if (const auto missing = std::ranges::find(addresses, ""); missing != addresses.end()) {
-    throw InputError(
-        fmt::format("{}: node \"{}\" has no address", path.string(), plan.nodes[missing - addresses.begin()].name));
-  }
-  return addresses;
-}
-
-void write_node_files(const Plan& plan, const std::vector<std::string>& addresses, const fs::path& directory) {
-  DeploymentOptions options;
-  options.get_listen_address = [&](NodeId node) { return addresses[to_underlying(node)]; };
-  options.customize_master = [&](MasterDaemonConfig& config) {
-    const fs::path path = get_node_config_path(directory, get_node(plan, config.master.id));
-    if (fs::exists(path)) {
-      copy_site_settings(path, config);
+NodeFileUpdate::NodeFileUpdate(const Plan& plan, const ExistingNodes& existing, fs::path directory,
+                               const AddressOptions& addresses)
+    : plan_(plan),
+      existing_(existing),
+      directory_(std::move(directory)),
+      addresses_(plan, existing, addresses),
+      key_rings_(make_key_rings(plan)),
+      needs_new_files_(plan.nodes.size()) {
+  reuse_keys();
+  options_.default_operator = make_operator_config(make_default_operator_key(directory_, key_rings_));
+  options_.get_listen_address = [this](NodeId node) { return addresses_.get_listen_address(node); };
+  options_.get_peer_address = [this](NodeId node, NodeId peer) { return addresses_.get_peer_address(node, peer); };
+  options_.is_included = [this](NodeId node) { return needs_new_files(get_node(plan_, node)); };
+  options_.customize_master = [this](MasterDaemonConfig& config) {
+    if (const ExistingNode* node = find_existing(config.master.id)) {
+      copy_site_settings(std::get<MasterDaemonConfig>(node->config), config);
     }
   };
-  options.customize_substation = [&](SubstationDaemonConfig& config) {
-    const fs::path path = get_node_config_path(directory, get_node(plan, config.substation.id));
-    if (fs::exists(path)) {
-      copy_site_settings(path, config);
+  options_.customize_substation = [this](SubstationDaemonConfig& config) {
+    if (const ExistingNode* node = find_existing(config.substation.id)) {
+      copy_site_settings(std::get<SubstationDaemonConfig>(node->config), config);
     } else {
       config.equipment.simulated = {.distributor_address = std::string(kPlaceholderDistributorAddress)};
     }
   };
-  write_deployment(plan, make_or_reuse_keys(plan, directory), directory, options);
-  remove_former_nodes(plan, directory);
-  fmt::output_file((directory / kChecksumFileName).string()).print("{}", compute_checksum(plan));
+  process_in_shards(plan.nodes.size(), [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index) {
+      needs_new_files_[index] = has_changed(plan.nodes[index]) ? 1 : 0;
+    }
+  });
+}
+
+const ExistingNode* NodeFileUpdate::find_existing(NodeId permanent_id) const {
+  const auto node = existing_.find(permanent_id);
+  return node == existing_.end() ? nullptr : &node->second;
+}
+
+void NodeFileUpdate::reuse_keys() {
+  const bool is_rotating = std::ranges::any_of(
+      existing_, [](const auto& node) { return !node.second.keys.empty() && node.second.keys[0].alternate_key; });
+  for (const PlanNode& node : plan_.nodes) {
+    const ExistingNode* own = find_existing(plan_.permanent_ids.get_id(node.id));
+    for (PeerKey& key : key_rings_[to_underlying(node.id)]) {
+      const ExistingNode* peer = find_existing(plan_.permanent_ids.get_id(key.peer));
+      if (own != nullptr && peer != nullptr && have_matching_keys(plan_, node.id, own->keys, key.peer, peer->keys)) {
+        const PeerKey& kept = *find_peer_key(plan_, own->keys, key.peer);
+        key = {key.peer, kept.key, kept.alternate_key};
+      } else if (is_rotating) {
+        key.alternate_key = key.key;
+      }
+    }
+  }
+}
+
+DaemonConfig NodeFileUpdate::make_config(const PlanNode& node) const {
+  if (node.is_master) {
+    return make_master_daemon_config(plan_, node.id, options_);
+  }
+  return make_substation_daemon_config(plan_, node.id, options_);
+}
+
+bool NodeFileUpdate::has_changed(const PlanNode& node) const {
+  const ExistingNode* existing = find_existing(plan_.permanent_ids.get_id(node.id));
+  if (existing != nullptr && std::holds_alternative<MasterDaemonConfig>(existing->config) != node.is_master) {
+    throw InputError(fmt::format("the configuration of {} has the id of {}", existing->name, node.name));
+  }
+  return existing == nullptr || existing->keys != apply_permanent_ids(plan_, key_rings_[to_underlying(node.id)]) ||
+         format_config(existing->config) != format_config(make_config(node));
+}
+
+void NodeFileUpdate::write_files() const {
+  move_node_directories();
+  write_deployment(plan_, key_rings_, directory_, options_);
+  fmt::output_file((directory_ / kChecksumFileName).string()).print("{}", compute_checksum(plan_));
+}
+
+void NodeFileUpdate::move_node_directories() const {
+  std::map<NodeId, const PlanNode*> nodes;
+  for (const PlanNode& node : plan_.nodes) {
+    nodes[plan_.permanent_ids.get_id(node.id)] = &node;
+  }
+  // A renamed node also passes through retired/, because another one may have had its new name.
+  const fs::path retired_directory = directory_ / kRetiredDirectoryName;
+  std::map<fs::path, fs::path> pending_moves;
+  for (const auto& [id, existing] : existing_) {
+    const auto node = nodes.find(id);
+    if (node != nodes.end() && node->second->name == existing.name) {
+      continue;
+    }
+    const PlanNode former{.name = existing.name};
+    const fs::path retired_path = find_unused_path(retired_directory, existing.name);
+    if (node == nodes.end()) {
+      fs::remove(get_node_key_path(directory_, former));
+    } else {
+      pending_moves[retired_path] = get_node_directory(directory_, *node->second);
+    }
+    fs::create_directories(retired_directory);
+    fs::rename(get_node_directory(directory_, former), retired_path);
+  }
+  for (const auto& [source, target] : pending_moves) {
+    if (fs::exists(target)) {
+      fs::rename(target, find_unused_path(retired_directory, target.filename()));
+    }
+    fs::rename(source, target);
+  }
+  std::error_code ignored;
+  fs::remove(retired_directory, ignored);  // Only if it is empty.
+}
+
+void adopt_operators(const ExistingNodes& existing, const fs::path& directory, Plan& plan) {
+  const auto configs = index_area_configs(existing);
+  const std::string default_key = make_operator_config(make_default_operator_key(directory, {})).public_key;
+  for (AreaConfig& area : plan.areas) {
+    const auto config = configs.find(plan.permanent_ids.get_id(area.id));
+    if (area.operators.empty() && config != configs.end() &&
+        std::ranges::any_of(config->second->master.area.operators,
+                            [&](const OperatorConfig& listed) { return listed.public_key != default_key; })) {
+      area.operators = config->second->master.area.operators;
+    }
+  }
 }
 
 void verify_node_files(const Plan& plan, const fs::path& directory, PlanAssessment& assessment) {
@@ -194,7 +237,8 @@ void verify_node_files(const Plan& plan, const fs::path& directory, PlanAssessme
       continue;
     }
     for (const NodeId peer : get_peers(plan, node.id)) {
-      if (!key_rings[to_underlying(peer)].empty() && !have_matching_keys(key_rings, node.id, peer)) {
+      if (!key_rings[to_underlying(peer)].empty() &&
+          !have_matching_keys(plan, node.id, key_rings[to_underlying(node.id)], peer, key_rings[to_underlying(peer)])) {
         assessment.violations.push_back(
             {PlanConstraint::node_files,
              fmt::format("{} and {} have different keys for each other", get_node(plan, peer).name, node.name)});

@@ -1,21 +1,46 @@
 #pragma once
 
-#include <filesystem>
-
 #include "planner/assessment/assessment.hpp"
+#include "planner/deployment.hpp"
+#include "planner/output/node_addresses.hpp"
 
 namespace wabp {
 
-/// Returns each node's "host:port": 127.0.0.1 with consecutive ports. Throws InputError past port 65535.
-std::vector<std::string> make_loopback_addresses(const Plan& plan, std::size_t first_port);
+/// Brings the node files in a plan's directory up to date. It keeps the keys, addresses and site settings that are
+/// there, and leaves a node's files untouched unless their content must change.
+class NodeFileUpdate {
+ public:
+  /// Writes nothing. `plan` and `existing` must outlive the object. Throws InputError.
+  NodeFileUpdate(const Plan& plan, const ExistingNodes& existing, std::filesystem::path directory,
+                 const AddressOptions& addresses);
+  NodeFileUpdate(const NodeFileUpdate&) = delete;
+  NodeFileUpdate& operator=(const NodeFileUpdate&) = delete;
 
-/// Returns each node's "host:port" from a table with the columns `node` and `address`. Throws InputError.
-std::vector<std::string> read_address_table(const Plan& plan, const std::filesystem::path& path);
+  bool needs_new_files(const PlanNode& node) const { return needs_new_files_[to_underlying(node.id)] != 0; }
+  DaemonConfig make_config(const PlanNode& node) const;
 
-/// Writes each node's configuration and keys. Keys and site settings that are already in `directory` are kept.
-/// Deletes the configuration and keys, but not the data, of nodes that are no longer in the plan.
-void write_node_files(const Plan& plan, const std::vector<std::string>& addresses,
-                      const std::filesystem::path& directory);
+  /// Also renames the directories of renamed nodes, and moves those of removed nodes, without their keys, to retired/.
+  void write_files() const;
+
+ private:
+  const ExistingNode* find_existing(NodeId permanent_id) const;
+  void reuse_keys();
+  bool has_changed(const PlanNode& node) const;
+  void move_node_directories() const;
+
+  const Plan& plan_;
+  const ExistingNodes& existing_;
+  std::filesystem::path directory_;
+  NodeAddresses addresses_;
+  /// The peers are indices into Plan::nodes.
+  std::vector<KeyRing> key_rings_;
+  DeploymentOptions options_;
+  std::vector<std::uint8_t> needs_new_files_;
+};
+
+/// An area that lists no operator accepts the default key. Where the existing files of such an area name others
+/// instead, copies those into `plan`, so that the default key does not become valid again.
+void adopt_operators(const ExistingNodes& existing, const std::filesystem::path& directory, Plan& plan);
 
 /// Adds a violation for each node whose files in `directory` are unreadable or differ from `plan`, or one warning if
 /// the plan was edited after they were written.

@@ -28,7 +28,8 @@ OrderedJson encode_page_data(const Plan& plan, const OrderedJson& results) {
   }
   OrderedJson areas = OrderedJson::array();
   for (const AreaLayout& layout : get_area_layouts(plan)) {
-    areas.push_back({{"masters", layout.master_hosts},
+    areas.push_back({{"id", *layout.id},
+                     {"masters", layout.master_hosts},
                      {"witnesses", layout.witnesses},
                      {"substations", layout.substations},
                      {"tie_line_count", layout.tie_lines.size()},

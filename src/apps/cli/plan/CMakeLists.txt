@@ -1,1 +1,1 @@
-wabp_add_commands(wabp_plan_output)
+wabp_add_commands(wabp_monitor wabp_plan_output)

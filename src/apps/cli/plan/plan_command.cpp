@@ -1,14 +1,16 @@
 #include <fmt/core.h>
 #include <chrono>
-#include <future>
 
 #include "apps/cli/command.hpp"
 #include "grid/grid_generator.hpp"
 #include "grid/grid_import.hpp"
-#include "planner/output/node_files.hpp"
+#include "monitor/order_continuity.hpp"
+#include "planner/id_assignment.hpp"
+#include "planner/output/change_report.hpp"
 #include "planner/output/plan_report.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
+#include "planner/revision/plan_revision.hpp"
 
 namespace wabp {
 namespace {
@@ -18,9 +20,11 @@ struct PlanArguments {
   std::string verified_path;
   std::string output_directory;
   std::string links_path;
-  std::string addresses_path;
-  std::size_t first_port = 10'000;
+  AddressOptions addresses;
   bool compares_baselines = false;
+  bool is_dry_run = false;
+  bool skips_block_check = false;
+  RevisionOptions revision;
   GeneratorOptions generator;
   ImportOptions import;
   PlannerOptions planner;
@@ -33,44 +37,76 @@ ProgressCallback make_progress_printer() {
   };
 }
 
-ExitStatus report_plan(const PlanArguments& arguments, const Plan& plan, PlanAssessment assessment) {
-  const ProgressCallback& report_progress = arguments.planner.report_progress;
-  if (arguments.compares_baselines) {
-    compare_with_baselines(plan, report_progress, assessment);
-  }
-  if (!arguments.output_directory.empty()) {
-    const std::vector<std::string> addresses = arguments.addresses_path.empty()
-                                                   ? make_loopback_addresses(plan, arguments.first_port)
-                                                   : read_address_table(plan, arguments.addresses_path);
-    report_progress(fmt::format("writing plan.json, report.html and {} nodes' files to {}", plan.nodes.size(),
-                                arguments.output_directory));
-    try {
-      std::filesystem::create_directories(arguments.output_directory);
-      auto reports =
-          std::async(std::launch::async, [&] { write_plan_reports(plan, assessment, arguments.output_directory); });
-      write_node_files(plan, addresses, arguments.output_directory);
-      reports.get();
-    } catch (const std::system_error& error) {
-      throw InputError(fmt::format("--output {}: {}", arguments.output_directory, error.what()));
+/// Writes the files of `plan` unless it is a dry run, and returns the changes to the existing ones.
+std::string update_directory(const PlanArguments& arguments, const Plan* previous, Plan& plan,
+                             const PlanAssessment& assessment) {
+  const std::filesystem::path directory = arguments.output_directory;
+  const ExistingNodes existing = read_existing_nodes(directory, plan.registry.plan_id);
+  if (!index_area_configs(existing).empty() && !arguments.skips_block_check) {
+    std::set<ZoneId> renumbered_zones;
+    for (const ZoneId zone : previous != nullptr ? find_renumbered_circuits(*previous, plan, arguments.revision.renames)
+                                                 : std::vector<ZoneId>{}) {
+      renumbered_zones.insert(previous->permanent_ids.get_id(zone));
     }
+    check_order_continuity(directory, plan, renumbered_zones);
   }
-  fmt::print("{}", format_plan_summary(plan, assessment));
+  adopt_operators(existing, directory, plan);
+  const NodeFileUpdate update(plan, existing, directory, arguments.addresses);
+  std::string changes = existing.empty() ? "" : format_changes(previous, plan, existing, update);
+  if (arguments.is_dry_run) {
+    return changes + "Dry run: nothing was written.\n";
+  }
+  arguments.planner.report_progress("writing plan.json, report.html and the nodes' files to " + directory.string());
+  try {
+    std::filesystem::create_directories(directory);
+    // No node file may have an id that plan.json has not recorded.
+    write_plan_reports(plan, assessment, directory);
+    update.write_files();
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("--output {}: {}", arguments.output_directory, error.what()));
+  }
+  return changes;
+}
+
+ExitStatus report_plan(const PlanArguments& arguments, const Plan* previous, Plan plan, PlanAssessment assessment) {
+  if (arguments.compares_baselines) {
+    compare_with_baselines(plan, arguments.planner.report_progress, assessment);
+  }
+  const std::string changes =
+      arguments.output_directory.empty() ? "" : update_directory(arguments, previous, plan, assessment);
+  fmt::print("{}{}", format_plan_summary(plan, assessment), changes);
   return assessment.violations.empty() ? ExitStatus::success : ExitStatus::violation;
 }
 
 ExitStatus verify_plan(const PlanArguments& arguments) {
   try {
     const std::filesystem::path path = arguments.verified_path;
-    const Plan plan = read_plan_file(path);
+    Plan plan = read_plan_file(path);
     PlanAssessment assessment = assess_plan(plan);
     if (arguments.output_directory.empty() && std::filesystem::is_directory(path)) {
       verify_node_files(plan, path, assessment);
     }
-    return report_plan(arguments, plan, std::move(assessment));
+    return report_plan(arguments, nullptr, std::move(plan), std::move(assessment));
   } catch (const LayoutError& error) {
     fmt::print("violation: {}\n", error.what());
     return ExitStatus::violation;
   }
+}
+
+/// Takes each constraint that the user did not give from the existing plan.
+void keep_constraints(const CLI::App& parser, const PlanConstraints& previous, PlanConstraints& limits) {
+  const auto keep_limit = [&](const char* option, auto member) {
+    if (parser.count(option) == 0) {
+      limits.*member = previous.*member;
+    }
+  };
+  keep_limit("--min-area-size", &PlanConstraints::min_area_size);
+  keep_limit("--max-area-size", &PlanConstraints::max_area_size);
+  keep_limit("--min-master-distance-km", &PlanConstraints::min_master_distance_km);
+  keep_limit("--max-path-delay-ms", &PlanConstraints::max_path_delay_ms);
+  keep_limit("--max-link-load-percent", &PlanConstraints::max_link_load_percent);
+  keep_limit("--allow-single-paths", &PlanConstraints::requires_redundant_paths);
+  keep_limit("--allow-witness-cuts", &PlanConstraints::requires_witness_diversity);
 }
 
 /// A size limit that the user did not give yields to --areas and to the other limit.
@@ -98,13 +134,45 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
     arguments.import.links_path = arguments.links_path;
   }
   PlannerOptions& options = arguments.planner;
+  std::optional<Plan> previous;
+  if (std::filesystem::exists(std::filesystem::path(arguments.output_directory) / "plan.json")) {
+    previous = read_plan_file(arguments.output_directory);
+    keep_constraints(parser, previous->constraints, options.constraints);
+    arguments.import.default_frequency_hz = previous->grid.frequency_hz;
+  } else if (!arguments.revision.renames.empty()) {
+    throw InputError(fmt::format("--rename: {} has no plan.json", arguments.output_directory));
+  }
   options.report_progress(arguments.grid_path.empty() ? "generating the grid" : "reading " + arguments.grid_path);
-  const GridInput input = arguments.grid_path.empty() ? generate_grid(arguments.generator)
-                                                      : import_grid(arguments.grid_path, arguments.import);
-  resolve_size_limits(parser, input.grid.substations.size(), options);
-  const Plan plan = find_best_plan(input, options);
+  GridInput input = arguments.grid_path.empty() ? generate_grid(arguments.generator)
+                                                : import_grid(arguments.grid_path, arguments.import);
+  if (!previous || options.area_count.value_or(previous->areas.size()) != previous->areas.size() ||
+      parser.count("--min-area-size") + parser.count("--max-area-size") > 0) {
+    resolve_size_limits(parser, input.grid.substations.size(), options);
+  }
+  Plan plan =
+      previous ? revise_plan(*previous, std::move(input), options, arguments.revision) : find_best_plan(input, options);
+  if (!previous) {
+    plan.registry.plan_id = compute_plan_id(plan.registry);
+  }
   options.report_progress("checking constraints and predicting latencies");
-  return report_plan(arguments, plan, assess_plan(plan));
+  PlanAssessment assessment = assess_plan(plan);
+  return report_plan(arguments, previous ? &*previous : nullptr, std::move(plan), std::move(assessment));
+}
+
+void add_revision_options(CLI::App& parser, RevisionOptions& options) {
+  const auto add_renames = [&options](const std::vector<std::pair<std::string, std::string>>& renames) {
+    for (const auto& rename : renames) {
+      if (!options.renames.insert(rename).second) {
+        throw CLI::ValidationError("--rename", fmt::format(R"("{}" is renamed twice)", rename.first));
+      }
+    }
+  };
+  parser
+      .add_option_function<std::vector<std::pair<std::string, std::string>>>(
+          "--rename", add_renames, "The existing plan's substation, bus, line or transformer OLD is now NEW")
+      ->type_name("OLD NEW")
+      ->allow_extra_args(false);
+  parser.add_flag("--repartition", options.repartitions, "Choose the existing plan's areas and sites anew");
 }
 
 void add_planning_options(CLI::App& group, PlannerOptions& options) {
@@ -144,6 +212,7 @@ CommandHandler configure_plan_parser(CLI::App& parser) {
       ->capture_default_str()
       ->needs(generate);
   add_planning_options(parser, arguments->planner);
+  add_revision_options(parser, arguments->revision);
   const std::vector<CLI::Option*> planning_options = parser.get_options();
   auto* verify = parser.add_option("--verify", arguments->verified_path,
                                    "Check the plan in this directory; with --output, also write its files again");
@@ -152,13 +221,16 @@ CommandHandler configure_plan_parser(CLI::App& parser) {
       verify->excludes(option);
     }
   }
-  parser.add_option("--output", arguments->output_directory, "Directory for plan.json, report.html and nodes/");
-  parser.add_option("--addresses", arguments->addresses_path, "A CSV table with each node's host:port");
+  auto* output = parser.add_option("--output", arguments->output_directory,
+                                   "Directory for plan.json, report.html and nodes/; a plan in it is revised");
+  parser.add_flag("--dry-run", arguments->is_dry_run, "Print the changes, and write nothing")->needs(output);
+  parser.add_flag("--skip-block-check", arguments->skips_block_check,
+                  "Do not ask the masters whether the changed plant is blocked");
+  parser.add_option("--addresses", arguments->addresses.table_path, "A CSV table with the nodes' host:port");
   parser
-      .add_option("--first-port", arguments->first_port,
-                  "Without --addresses, nodes listen on 127.0.0.1 from this port")
-      ->check(CLI::Range(1, 65'535).description(""))
-      ->capture_default_str();
+      .add_option("--first-port", arguments->addresses.first_port,
+                  "Without --addresses, nodes listen on 127.0.0.1 from this port (in a new plan, default 10000)")
+      ->check(CLI::Range(1, 65'535).description(""));
   parser.add_flag("--compare", arguments->compares_baselines,
                   "Add two baseline plans and a lower bound of the worst path");
   return [arguments, &parser] {

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+
+#include "planner/plan.hpp"
+
+namespace wabp {
+
+/// Throws InputError if a block or shadow order that is in force under the node files in `directory` would not cover
+/// the same plant under `plan`, or if the orders of an area where that may be so cannot be read. `renumbered_zones` are
+/// the permanent ids of the circuits whose names may have passed to others.
+void check_order_continuity(const std::filesystem::path& directory, const Plan& plan,
+                            const std::set<ZoneId>& renumbered_zones);
+
+}  // namespace wabp

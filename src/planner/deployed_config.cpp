@@ -1,0 +1,73 @@
+#include "planner/deployed_config.hpp"
+
+#include <algorithm>
+
+#include "config/toml_traits.hpp"
+
+namespace wabp {
+namespace {
+
+/// Replaces every id that `value` contains.
+template <class T>
+void replace_ids(const PermanentIds& ids, T& value) {
+  if constexpr (requires { ids.get_id(value); }) {
+    value = ids.get_id(value);
+  } else if constexpr (TomlOptional<T>) {
+    if (value) {
+      replace_ids(ids, *value);
+    }
+  } else if constexpr (TomlArray<T>) {
+    for (auto& item : value) {
+      replace_ids(ids, item);
+    }
+  } else if constexpr (TomlStruct<T>) {
+    for_each_toml_member(value, [&](const std::string& /*key*/, auto& member) { replace_ids(ids, member); });
+  }
+}
+
+void sort_zones(std::vector<ZoneConfig>& zones) {
+  std::ranges::sort(zones, {}, &ZoneConfig::id);
+  for (ZoneConfig& zone : zones) {
+    std::ranges::sort(zone.terminals, {}, &ZoneTerminal::terminal);
+    std::ranges::sort(zone.breakers, {}, &ZoneTerminal::terminal);
+  }
+}
+
+}  // namespace
+
+MasterConfig apply_permanent_ids(const Plan& plan, MasterConfig config) {
+  replace_ids(plan.permanent_ids, config);
+  std::ranges::sort(config.area.tie_substations);
+  sort_zones(config.zones);
+  return config;
+}
+
+SubstationConfig apply_permanent_ids(const Plan& plan, SubstationConfig config) {
+  replace_ids(plan.permanent_ids, config);
+  std::ranges::sort(std::span(config.areas).subspan(1), {}, &AreaConfig::id);
+  for (AreaConfig& area : config.areas) {
+    std::ranges::sort(area.tie_substations);
+  }
+  std::ranges::sort(config.buses, {}, &BusConfig::id);
+  std::ranges::sort(config.terminals, {}, &TerminalConfig::id);
+  for (TerminalConfig& terminal : config.terminals) {
+    std::ranges::sort(terminal.remote_substations);
+  }
+  sort_zones(config.zones);
+  return config;
+}
+
+KeyRing apply_permanent_ids(const Plan& plan, KeyRing keys) {
+  for (PeerKey& key : keys) {
+    key.peer = plan.permanent_ids.get_id(key.peer);
+  }
+  std::ranges::sort(keys, {}, &PeerKey::peer);
+  return keys;
+}
+
+const PeerKey* find_peer_key(const Plan& plan, const KeyRing& keys, NodeId peer) {
+  const auto key = std::ranges::find(keys, plan.permanent_ids.get_id(peer), &PeerKey::peer);
+  return key == keys.end() ? nullptr : &*key;
+}
+
+}  // namespace wabp

@@ -1,0 +1,76 @@
+#include "planner/output/site_settings.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "config/toml_traits.hpp"
+
+namespace wabp {
+namespace {
+
+using NewNames = std::map<std::string, std::string>;
+
+template <class Config>
+void copy_host_settings(const Config& existing, Config& config) {
+  RuntimeConfig runtime = existing.runtime;
+  runtime.listen_address = std::move(config.runtime.listen_address);
+  runtime.peers = std::move(config.runtime.peers);
+  runtime.key_file = std::move(config.runtime.key_file);
+  config.runtime = std::move(runtime);
+  config.admin = existing.admin;
+}
+
+template <class Item>
+void add_new_names(const std::vector<Item>& old_items, const std::vector<Item>& items, NewNames& names) {
+  for (const Item& old_item : old_items) {
+    if (const auto item = std::ranges::find(items, old_item.id, &Item::id); item != items.end()) {
+      names[old_item.name] = item->name;
+    }
+  }
+}
+
+/// Replaces the names of buses and terminals in `value`, which is under the key `key`.
+template <class T>
+void replace_names(const NewNames& names, std::string_view key, T& value) {
+  if constexpr (std::is_same_v<T, std::string>) {
+    if ((key == "bus" || key == "terminal" || key == "terminals" || key == "unmetered_feeders") &&
+        names.contains(value)) {
+      value = names.at(value);
+    }
+  } else if constexpr (TomlOptional<T>) {
+    if (value) {
+      replace_names(names, key, *value);
+    }
+  } else if constexpr (TomlArray<T>) {
+    for (auto& item : value) {
+      replace_names(names, key, item);
+    }
+  } else if constexpr (TomlStruct<T>) {
+    for_each_toml_member(value, [&](const std::string& name, auto& member) { replace_names(names, name, member); });
+  }
+}
+
+}  // namespace
+
+void copy_site_settings(const MasterDaemonConfig& existing, MasterDaemonConfig& config) {
+  copy_host_settings(existing, config);
+}
+
+void copy_site_settings(const SubstationDaemonConfig& existing, SubstationDaemonConfig& config) {
+  copy_host_settings(existing, config);
+  config.substation.measurement = existing.substation.measurement;
+  config.equipment = existing.equipment;
+  const std::vector<TerminalConfig>& old_terminals = existing.substation.terminals;
+  // The default order would move each later boolean to another breaker's subscriber.
+  if (auto& trips = config.equipment.goose_trips;
+      trips && trips->terminals.empty() &&
+      !std::ranges::equal(old_terminals, config.substation.terminals, {}, &TerminalConfig::id, &TerminalConfig::id)) {
+    std::ranges::transform(old_terminals, std::back_inserter(trips->terminals), &TerminalConfig::name);
+  }
+  NewNames names;
+  add_new_names(existing.substation.buses, config.substation.buses, names);
+  add_new_names(old_terminals, config.substation.terminals, names);
+  replace_names(names, "", config.equipment);
+}
+
+}  // namespace wabp

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <boost/describe/class.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/identifiers.hpp"
+#include "grid/grid_model.hpp"
+
+// Inside a Plan, an id is an index. Node files, logs and orders use permanent ids, which are assigned once and survive
+// each revision of the plan. In a new plan the two are equal.
+
+namespace wabp {
+
+struct SubstationIdentity {
+  std::string name;
+  NodeId id{};
+  std::string node_name;
+};
+BOOST_DESCRIBE_STRUCT(SubstationIdentity, (), (name, id, node_name))
+
+struct AreaIdentity {
+  AreaId id{};
+  std::array<NodeId, 2> masters{};
+};
+BOOST_DESCRIBE_STRUCT(AreaIdentity, (), (id, masters))
+
+struct BusIdentity {
+  std::string name;
+  NodeId substation{};
+  BusId id{};
+  ZoneId zone{};
+};
+BOOST_DESCRIBE_STRUCT(BusIdentity, (), (name, substation, id, zone))
+
+struct BranchIdentity {
+  std::string name;
+  BranchKind kind = BranchKind::line;
+  /// In ascending order.
+  std::vector<BusId> buses;
+  ZoneId zone{};
+  /// Not stored. The user has declared that `name` is this branch, so all but one of its ends may have moved.
+  bool is_declared = false;
+};
+BOOST_DESCRIBE_STRUCT(BranchIdentity, (), (name, kind, buses, zone))
+
+struct TerminalIdentity {
+  BusId bus{};
+  /// The zone of its line or transformer or, for a feeder, of its bus.
+  ZoneId element{};
+  TerminalId id{};
+  ZoneId breaker_failure_zone{};
+};
+BOOST_DESCRIBE_STRUCT(TerminalIdentity, (), (bus, element, id, breaker_failure_zone))
+
+/// Every id that a plan has ever assigned. A removed element keeps its entry, so its id goes to no other element. Of
+/// two entries that match an element, the later one holds.
+struct IdRegistry {
+  /// See RuntimeConfig::plan_id.
+  std::optional<std::string> plan_id;
+  std::vector<SubstationIdentity> substations;
+  std::vector<AreaIdentity> areas;
+  std::vector<BusIdentity> buses;
+  std::vector<BranchIdentity> branches;
+  std::vector<TerminalIdentity> terminals;
+};
+BOOST_DESCRIBE_STRUCT(IdRegistry, (), (plan_id, substations, areas, buses, branches, terminals))
+
+/// The permanent id of each of a plan's elements, by its index.
+struct PermanentIds {
+  std::vector<NodeId> nodes;
+  std::vector<AreaId> areas;
+  std::vector<BusId> buses;
+  std::vector<TerminalId> terminals;
+  std::vector<ZoneId> zones;
+
+  NodeId get_id(NodeId index) const { return nodes[to_underlying(index)]; }
+  AreaId get_id(AreaId index) const { return areas[to_underlying(index)]; }
+  BusId get_id(BusId index) const { return buses[to_underlying(index)]; }
+  TerminalId get_id(TerminalId index) const { return terminals[to_underlying(index)]; }
+  ZoneId get_id(ZoneId index) const { return zones[to_underlying(index)]; }
+};
+
+}  // namespace wabp

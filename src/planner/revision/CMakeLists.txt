@@ -1,0 +1,2 @@
+wabp_add_library(plan_revision wabp_plan_assessment)
+wabp_reduce_optimization(wabp_plan_revision)
