@@ -107,6 +107,27 @@ OrderedJson read_audit_trail(MergedHistory& history) {
   return trail;
 }
 
+std::vector<OperatorOrder> read_active_orders(const MergedHistory& history) {
+  std::vector<OperatorOrder> orders;
+  for (const HistorySource& source : history.get_readable_sources()) {
+    for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {
+      orders.push_back(entry.signed_order.order);
+    }
+  }
+  std::vector<OperatorOrder> active_orders;
+  std::ranges::copy_if(orders, std::back_inserter(active_orders), [&](const OperatorOrder& order) {
+    const bool is_block = order.action == OrderAction::block;
+    return (is_block || order.action == OrderAction::shadow_on) &&
+           std::ranges::none_of(orders, [&](const OperatorOrder& other) {
+             return other.action == (is_block ? OrderAction::unblock : OrderAction::shadow_off) &&
+                    std::tie(other.area, other.scope, other.target) ==
+                        std::tie(order.area, order.scope, order.target) &&
+                    other.issued_at > order.issued_at;
+           });
+  });
+  return active_orders;
+}
+
 OrderedJson read_rejected_orders(MergedHistory& history) {
   std::multimap<Timestamp, OrderedJson, std::greater<>> rejections;
   for (const HistorySource& source : history.get_readable_sources()) {

@@ -15,6 +15,7 @@ class MasterClient {
   MasterClient& operator=(const MasterClient&) = delete;
 
   const AreaCatalog& get_catalog() const { return catalog_; }
+  const RuntimeConfig& get_runtime() const { return config_.runtime; }
   std::string get_name() const { return catalog_.get_node_name(config_.master.id); }
 
   /// Returns an element for summarize_area().

@@ -24,7 +24,7 @@ bool is_unused(const std::vector<const MasterClient*>& masters) {
 class OrderContinuityCheck {
  public:
   OrderContinuityCheck(const MasterClients& masters, const Plan& plan, const std::set<ZoneId>& renumbered_zones)
-      : renumbered_zones_(renumbered_zones) {
+      : masters_(masters), renumbered_zones_(renumbered_zones) {
     for (const MasterClient& master : masters) {
       area_masters_[master.get_catalog().get_area().id].push_back(&master);
       for (const ZoneConfig& zone : master.get_catalog().get_master().zones) {
@@ -99,11 +99,8 @@ class OrderContinuityCheck {
     if (orders_.contains(area) || is_unused(area_masters_.at(area))) {
       return orders_[area];
     }
-    std::vector<HistorySource> sources;
-    for (const MasterClient* master : area_masters_.at(area)) {
-      sources.push_back(master->get_history_source());
-    }
-    const MergedHistory history(sources, {.first = kReplayKey.tick, .last = kReplayKey.tick});
+    const MergedHistory history(get_area_sources(masters_, to_underlying(area)),
+                                {.first = kReplayKey.tick, .last = kReplayKey.tick});
     if (history.get_readable_sources().empty()) {
       throw InputError(fmt::format(
           "the change affects plant of area {} that may be blocked, but {}. Make a master reachable through "
@@ -127,6 +124,7 @@ class OrderContinuityCheck {
   static constexpr std::string_view kRepeatAdvice =
       "Orders hold for one area: lift it first, and give it again after the rollout";
 
+  const MasterClients& masters_;
   const std::set<ZoneId>& renumbered_zones_;
   std::map<AreaId, std::vector<const MasterClient*>> area_masters_;
   std::map<ZoneId, const ZoneConfig*> old_zones_;

@@ -26,6 +26,7 @@ class PlanCommand : public ProgramTest {
   /// Verifies a two-area plan after `edit_plan` has changed its plan.json.
   void verify_edit(const std::function<void(Json&)>& edit_plan, int expected_exit_status,
                    const std::string& expected_text) const {
+    std::filesystem::remove_all(get_path("plan"));
     run_program({"wabp", "plan", "--generate", "30", "--areas", "2", "--output", get_path("plan")});
     Json plan = Json::parse(directory.read_file("plan/plan.json"));
     edit_plan(plan);
