@@ -10,6 +10,7 @@
 #include "adapters/iec61850/sampled_values_source.hpp"
 #include "adapters/simulated/simulated_equipment.hpp"
 #include "core/errors.hpp"
+#include "core/measurement_layout.hpp"
 #include "runtime/clock.hpp"
 
 namespace wabp {
@@ -29,7 +30,23 @@ void check_selection(const EquipmentConfig& config) {
   }
 }
 
+/// Reads the simulator's terminals, and presents them as those of `substation`.
+Equipment open_projected_simulator(const SubstationConfig& substation, const SimulatedEquipmentConfig& config) {
+  SubstationConfig simulated = substation;
+  simulated.terminals.clear();
+  for (const TerminalId terminal : *config.terminal_ids) {
+    simulated.terminals.push_back({.id = terminal});
+  }
+  const auto equipment = std::make_shared<SimulatedEquipment>(simulated, config);
+  return {std::make_shared<ProjectedSource>(*equipment, get_layout(simulated), get_layout(substation)),
+          equipment,
+          {equipment}};
+}
+
 Equipment open_source(const SubstationConfig& substation, const EquipmentConfig& config) {
+  if (config.simulated && config.simulated->terminal_ids) {
+    return open_projected_simulator(substation, *config.simulated);
+  }
   if (config.simulated) {
     const auto equipment = std::make_shared<SimulatedEquipment>(substation, *config.simulated);
     return {equipment, equipment, {equipment}};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/enum_names.hpp"
+#include "core/identifiers.hpp"
 #include "core/time.hpp"
 
 // See docs/equipment.md. Fields of IEC 61850 keep the standard's names.
@@ -22,8 +23,10 @@ struct SimulatedEquipmentConfig {
   std::int64_t seed = 0;
   /// The share of the CTs that have one core instead of two, drawn from `seed`.
   double one_core_percent = 0;
+  /// The substation's terminals in the simulator, if a grid change has made them differ from its own.
+  std::optional<std::vector<TerminalId>> terminal_ids;
 };
-BOOST_DESCRIBE_STRUCT(SimulatedEquipmentConfig, (), (distributor_address, seed, one_core_percent))
+BOOST_DESCRIBE_STRUCT(SimulatedEquipmentConfig, (), (distributor_address, seed, one_core_percent, terminal_ids))
 
 /// The order in which the phases reach their peaks. With `acb`, phases B and C of every input are exchanged.
 enum class PhaseRotation : std::uint8_t { abc, acb };

@@ -107,7 +107,7 @@ OrderedJson read_audit_trail(MergedHistory& history) {
   return trail;
 }
 
-std::vector<OperatorOrder> read_active_orders(const MergedHistory& history) {
+std::vector<OperatorOrder> read_active_orders(MergedHistory& history) {
   std::vector<OperatorOrder> orders;
   for (const HistorySource& source : history.get_readable_sources()) {
     for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {

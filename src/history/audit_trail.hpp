@@ -11,7 +11,7 @@ OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& 
 OrderedJson read_audit_trail(MergedHistory& history);
 
 /// Returns the blocks and shadow orders in the readable logs of `history` that no later order has lifted.
-std::vector<OperatorOrder> read_active_orders(const MergedHistory& history);
+std::vector<OperatorOrder> read_active_orders(MergedHistory& history);
 
 /// Returns each master's rejections in the readable logs of `history`, newest first.
 OrderedJson read_rejected_orders(MergedHistory& history);

@@ -99,15 +99,16 @@ class OrderContinuityCheck {
     if (orders_.contains(area) || is_unused(area_masters_.at(area))) {
       return orders_[area];
     }
-    const MergedHistory history(get_area_sources(masters_, to_underlying(area)),
-                                {.first = kReplayKey.tick, .last = kReplayKey.tick});
-    if (history.get_readable_sources().empty()) {
+    MergedHistory history(get_area_sources(masters_, to_underlying(area)),
+                          PageQuery{.first = kReplayKey.tick, .last = kReplayKey.tick});
+    orders_[area] = read_active_orders(history);
+    if (history.get_errors().size() >= area_masters_.at(area).size()) {
       throw InputError(fmt::format(
           "the change affects plant of area {} that may be blocked, but {}. Make a master reachable through "
           "admin.listen_address, or check its blocks with `wabp status` and pass --skip-block-check",
           to_underlying(area), history.get_errors().front()));
     }
-    return orders_[area] = read_active_orders(history);
+    return orders_[area];
   }
 
   [[noreturn]] void throw_conflict(const OperatorOrder& order, std::string_view problem) const {

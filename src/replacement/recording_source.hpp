@@ -26,6 +26,8 @@ class RecordingSource final : public MeasurementSource {
   /// Restores the memory, so that read_measurement() does not allocate.
   void reserve_buffers();
 
+  /// Requires that one has been read.
+  const PackedMeasurement& get_latest() const { return get_recorded(1); }
   /// Returns the recorded measurements, oldest first, and forgets them.
   std::vector<PackedMeasurement> take_measurements();
 

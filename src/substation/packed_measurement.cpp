@@ -51,13 +51,8 @@ void visit_readings(Value& value, const auto& visit) {
 
 }  // namespace
 
-Measurement make_empty_measurement(const SubstationConfig& config) {
-  return {.buses = std::vector<BusMeasurement>(config.buses.size()),
-          .terminals = std::vector<TerminalMeasurement>(config.terminals.size())};
-}
-
 std::size_t get_max_packed_size(const SubstationConfig& config) {
-  Measurement measurement = make_empty_measurement(config);
+  Measurement measurement = make_empty_measurement(get_layout(config));
   for (TerminalMeasurement& terminal : measurement.terminals) {
     terminal.second_core.emplace();
   }
@@ -91,7 +86,7 @@ bool unpack_measurement(const PackedMeasurement& packed, Measurement& measuremen
 std::span<const PackedMeasurement> skip_initial_fault(std::span<const PackedMeasurement> measurements,
                                                       const SubstationConfig& config) {
   constexpr double kMinVoltageRatio = 0.99;
-  Measurement measurement = make_empty_measurement(config);
+  Measurement measurement = make_empty_measurement(get_layout(config));
   const auto sum_voltages = [&](const PackedMeasurement& packed) {
     unpack_measurement(packed, measurement);
     double sum_pu = 0;

@@ -4,8 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "core/config.hpp"
-#include "core/measurement.hpp"
+#include "core/measurement_layout.hpp"
 
 namespace wabp {
 
@@ -14,9 +13,6 @@ struct PackedMeasurement {
   Tick tick;
   std::vector<std::uint8_t> readings;
 };
-
-/// Returns a measurement with the buses and terminals of `config`.
-Measurement make_empty_measurement(const SubstationConfig& config);
 
 /// Returns the size of PackedMeasurement::readings if every terminal of `config` has two cores.
 std::size_t get_max_packed_size(const SubstationConfig& config);

@@ -8,13 +8,6 @@ namespace {
 /// A replacement process must accept the commands that were in flight to its predecessor.
 constexpr Duration kMaxFlightTime = 20ms;
 
-template <class Config>
-auto collect_ids(const std::vector<Config>& configs) {
-  std::vector<decltype(Config::id)> ids;
-  std::ranges::transform(configs, std::back_inserter(ids), &Config::id);
-  return ids;
-}
-
 }  // namespace
 
 Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
@@ -188,8 +181,7 @@ bool Substation::is_replaceable() const {
 
 SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> measurements) const {
   SubstationSnapshot snapshot{.is_clock_good = station_.clock_monitor.is_good(),
-                              .buses = collect_ids(station_.config.buses),
-                              .terminals = collect_ids(station_.config.terminals),
+                              .layout = get_layout(station_.config),
                               .measurements = std::move(measurements)};
   for (const auto& member : members_) {
     member->add_to_snapshot(snapshot);
@@ -210,11 +202,10 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
   for (const auto& member : members_) {
     member->restore_snapshot(snapshot, now_);
   }
-  if (snapshot.buses != collect_ids(station_.config.buses) ||
-      snapshot.terminals != collect_ids(station_.config.terminals)) {
+  if (snapshot.layout != get_layout(station_.config)) {
     return;
   }
-  Measurement measurement = make_empty_measurement(station_.config);
+  Measurement measurement = make_empty_measurement(snapshot.layout);
   for (const PackedMeasurement& packed : skip_initial_fault(snapshot.measurements, station_.config)) {
     // These records may differ from those that the predecessor sent, so they are not kept as evidence.
     if (unpack_measurement(packed, measurement)) {
@@ -222,7 +213,7 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
     }
   }
   for (const auto& [tick, records] : snapshot.records) {
-    if (records.size() == snapshot.terminals.size()) {
+    if (records.size() == snapshot.layout.terminals.size()) {
       station_.history.store_records(tick, records);
     }
   }

@@ -24,9 +24,8 @@ struct SubstationSnapshot {
   bool is_clock_good = false;
   std::vector<AreaState> areas;
   std::vector<SignedOrder> orders;
-  /// The layout of `measurements`.
-  std::vector<BusId> buses;
-  std::vector<TerminalId> terminals;
+  /// Of `measurements` and `records`.
+  MeasurementLayout layout;
   /// Oldest first.
   std::vector<PackedMeasurement> measurements;
   /// The latest records as they were sent, on which a command in flight may rest.

@@ -29,7 +29,7 @@ TEST(PackedMeasurementTest, KeepsEveryFieldAndRejectsAnotherLayout) {
   pack_measurement(original, packed);
   EXPECT_LT(packed.readings.size(), get_max_packed_size(config));
 
-  Measurement copy = make_empty_measurement(config);
+  Measurement copy = make_empty_measurement(get_layout(config));
   copy.terminals[1].second_core.emplace();
   ASSERT_TRUE(unpack_measurement(packed, copy));
   EXPECT_EQ(copy.tick, original.tick);

@@ -4,7 +4,7 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace wabp;
   decode_snapshot({{data, data + size}});
-  Measurement measurement = make_empty_measurement(make_test_station());
+  Measurement measurement = make_empty_measurement(get_layout(make_test_station()));
   unpack_measurement({.readings = {data, data + size}}, measurement);
   return 0;
 }

@@ -6,6 +6,7 @@
 #include "core/errors.hpp"
 #include "replacement/recording_source.hpp"
 #include "replacement/replacement_channel.hpp"
+#include "replacement/snapshot_adaptation.hpp"
 #include "replacement/snapshot_format.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/daemon.hpp"
@@ -66,6 +67,7 @@ std::optional<SubstationSnapshot> take_over_node(const SubstationDaemonConfig& c
       config.runtime.listen_address, [&] { record_measurements(equipment, source); },
       [&] { source.release_buffers(); }));
   if (snapshot && !snapshot->measurements.empty()) {
+    adapt_snapshot(*snapshot, get_layout(config.substation), source.get_latest());
     source.rewind_to(snapshot->measurements.back().tick);
   }
   return snapshot;
