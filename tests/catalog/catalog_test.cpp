@@ -1,0 +1,156 @@
+#include <gmock/gmock.h>
+
+#include "catalog/catalog.hpp"
+#include "core/errors.hpp"
+#include "history/audit_trail.hpp"
+#include "history/zone_selection.hpp"
+#include "planner/deployment.hpp"
+#include "planner/scenario_plan.hpp"
+#include "protection/config_hash.hpp"
+#include "replication/deterministic_log_service.hpp"
+#include "storage/log_directory.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Timestamp kCatalogTestStart = std::chrono::sys_days{std::chrono::year{2026} / 1 / 1};
+
+class DiscardingSender final : public MessageSender {
+ public:
+  Timestamp send_message(NodeId /*destination*/, const Message& /*message*/, Timestamp now) override { return now; }
+};
+
+/// One master's log through restarts with changing configurations.
+class CatalogTest : public testing::Test {
+ protected:
+  CatalogTest() { config.runtime.plan_id = "first"; }
+
+  /// Runs the master at `time` with `config`, and logs `entries`.
+  void run_master(Duration time, const std::vector<LogEntry>& entries = {}, bool has_catalog = true) const {
+    SqliteLogStore store(directory.get_path(), AccessMode::read_write);
+    const auto log = make_deterministic_log_service(
+        config.master, store, Incarnation{}, has_catalog ? make_log_catalog(make_catalog(config), "data") : LogCatalog{});
+    log->record_catalog_use(config.master.id, kCatalogTestStart + time);
+    std::ranges::for_each(entries, [&](const LogEntry& entry) { log->append_entry(entry); });
+    DiscardingSender sender;
+    log->on_timer(kCatalogTestStart + time, sender);
+    log->flush_entries();
+  }
+
+  void expect_refusal(const std::string& expected_text) const {
+    const std::size_t entry_count = count_entries();
+    EXPECT_THAT([&] { run_master(1h, {EpochEntry{}}); }, testing::ThrowsMessage<InputError>(HasSubstr(expected_text)));
+    EXPECT_EQ(count_entries(), entry_count);
+  }
+
+  std::size_t count_entries() const { return read_log(directory.get_path()).entries.size(); }
+
+  /// Returns a decision on the first zone under the present `config`.
+  DecisionEntry make_decision(Duration time) const {
+    const ZoneConfig& zone = config.master.zones.front();
+    DecisionEntry entry{.master = config.master.id,
+                        .decision = {{zone.id, 1, to_tick(kCatalogTestStart + time)}},
+                        .config_hash = compute_config_hash(zone, zone.settings)};
+    for (const ZoneTerminal& terminal : zone.terminals) {
+      entry.decision.breakers.push_back(terminal.terminal);
+      entry.evidence.records.push_back({{.terminal = terminal.terminal}});
+    }
+    return entry;
+  }
+
+  std::vector<HistorySource> make_sources(const AreaCatalog& catalog) const {
+    return {{&catalog, std::bind_front(read_log_page, directory.get_path()), [] { return std::nullopt; }}};
+  }
+
+  /// Explains each fault, oldest first, with the present `config`.
+  std::vector<OrderedJson> explain_faults() const {
+    const AreaCatalog catalog(config);
+    MergedHistory history(make_sources(catalog), PageQuery{});
+    std::vector<OrderedJson> explanations;
+    while (const std::optional<FaultHistory> fault = history.read_fault()) {
+      explanations.push_back(explain_fault(*fault));
+    }
+    return explanations;
+  }
+
+  TemporaryDirectory directory;
+  const Plan plan = make_scenario_plan({.substation_count = 12}, 1, std::nullopt);
+  MasterDaemonConfig config = make_master_daemon_config(plan, plan.areas[0].masters[0], {});
+  const ZoneConfig first_zone = config.master.zones.front();
+};
+
+TEST_F(CatalogTest, HistoryHasTheNamesAndSettingsAtTheTime) {
+  run_master(0s, {make_decision(1s), OrderEntry{{{.scope = OrderScope::zone, .issued_at = kCatalogTestStart + 2s}}}});
+  const OrderedJson first = explain_faults().at(0);
+  config.master.zones.front().name = "renamed";
+  config.master.zones.front().settings.pickup_milli_pu = 700;
+  std::ranges::for_each(config.runtime.peers, [](PeerAddress& peer) { peer.name += "-renamed"; });
+  run_master(10s, {make_decision(11s)});
+  config.master.zones.erase(config.master.zones.begin());
+  run_master(20s);
+
+  const std::vector<OrderedJson> explanations = explain_faults();
+  ASSERT_EQ(explanations.size(), 2);
+  EXPECT_EQ(explanations[0], first);
+  EXPECT_EQ(explanations[0]["zone"], first_zone.name);
+  EXPECT_EQ(explanations[0]["rule"].at(0)["threshold_pu"], first_zone.settings.pickup_milli_pu / 1000.0);
+  EXPECT_EQ(explanations[1]["zone"], "renamed");
+  EXPECT_EQ(explanations[1]["rule"].at(0)["threshold_pu"], 0.7);
+  EXPECT_THAT(explanations[1]["breakers"].dump(), HasSubstr("-renamed/"));
+
+  const AreaCatalog catalog(config);
+  std::vector<HistorySource> sources = make_sources(catalog);
+  EXPECT_EQ(select_zone_sources(first_zone.name, sources), std::set{first_zone.id});
+  MergedHistory history(sources, PageQuery{});
+  EXPECT_EQ(read_audit_trail(history).at(0)["target"], first_zone.name);
+}
+
+TEST_F(CatalogTest, ADecisionOfTheMasterThatStillHasTheOldSettingsShowsThose) {
+  const DecisionEntry decision = make_decision(11s);
+  run_master(0s);
+  config.master.zones.front().settings.pickup_milli_pu = 700;
+  run_master(10s, {decision});
+  EXPECT_EQ(explain_faults().at(0)["rule"].at(0)["threshold_pu"], first_zone.settings.pickup_milli_pu / 1000.0);
+}
+
+TEST_F(CatalogTest, AnUnchangedCatalogIsStoredOnce) {
+  run_master(0s);
+  const std::size_t entry_count = count_entries();
+  run_master(1s);
+  EXPECT_EQ(count_entries(), entry_count + 1);
+}
+
+TEST_F(CatalogTest, EntriesFromBeforeTheFirstCatalogTakeItsNames) {
+  config.runtime.plan_id.reset();
+  run_master(0s, {make_decision(1s)}, /*has_catalog=*/false);
+  run_master(10s);
+  config.master.zones.front().name = "renamed";
+  run_master(20s);
+  EXPECT_EQ(explain_faults().at(0)["zone"], first_zone.name);
+}
+
+TEST_F(CatalogTest, ANewPlanRefusesALogWithoutACatalog) {
+  run_master(0s, {make_decision(1s)}, /*has_catalog=*/false);
+  expect_refusal("release 0.4.0 or earlier");
+}
+
+TEST_F(CatalogTest, AnotherPlanIsAcceptedOnlyWithTheSameZones) {
+  run_master(0s);
+  config.runtime.plan_id = "second";
+  run_master(10s);
+  config.runtime.plan_id = "third";
+  std::swap(config.master.zones[0].name, config.master.zones[1].name);
+  expect_refusal("zone 0 is \"" + first_zone.name + "\" in this log");
+}
+
+TEST_F(CatalogTest, ACopyOfThePlanThatGaveAnIdToOtherPlantIsRefused) {
+  run_master(0s);
+  std::swap(config.master.zones[0].id, config.master.zones[1].id);
+  expect_refusal("could come to mean other plant");
+}
+
+}  // namespace
+}  // namespace wabp

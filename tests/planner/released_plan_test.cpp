@@ -1,0 +1,73 @@
+#include "planner/revision_fixture.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::HasSubstr;
+
+/// Release 0.4.0 wrote data/release-0.4.0 for data/regional-grid. Its logs hold a block of the breaker Bœrsch/19 on the
+/// line "ELO-BOE 225", and a trip of "SEL-BRU-PAP 110". Never regenerate these files.
+class ReleasedPlan : public RevisionTest {
+ protected:
+  ReleasedPlan() { copy_released_files("", get_path("run")); }
+
+  static void copy_released_files(const std::string& source, const std::filesystem::path& target) {
+    std::filesystem::copy(WABP_SOURCE_DIRECTORY "/tests/planner/data/release-0.4.0/" + source, target,
+                          std::filesystem::copy_options::recursive);
+    // Git does not keep the mode of the key files.
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(target)) {
+      std::filesystem::permissions(entry.path(), std::filesystem::perms::owner_all);
+    }
+  }
+
+  void expect_released_history() const {
+    EXPECT_EQ(query_run({"decisions"})["decisions"][0]["zone"], "SEL-BRU-PAP 110");
+    EXPECT_EQ(query_run({"audit"})["orders"][0]["target"], "Bœrsch/19");
+  }
+};
+
+TEST_F(ReleasedPlan, KeepsItsIdsKeysAndHistoryThroughAGridChange) {
+  const auto ids = read_ids();
+  const KeyRing keys = read_key_file(get_path("run/nodes/Bœrsch/keys.toml"));
+  expect_released_history();
+  grid.add_line();
+  grid.add_substation();
+  plan_grid();
+  EXPECT_THAT(read_ids(), testing::IsSupersetOf(ids));
+  EXPECT_EQ(read_ids().at("terminal ELO-BOE 225 at Bœrsch 225kV"), 19);
+  EXPECT_THAT(read_key_file(get_path("run/nodes/Bœrsch/keys.toml")),
+              testing::Contains(*std::ranges::find(keys, read_master().master.id, &PeerKey::peer)));
+  EXPECT_FALSE(read_master().runtime.plan_id);
+  expect_released_history();
+}
+
+TEST_F(ReleasedPlan, ABlockedElementNeedsADeclaredRename) {
+  grid.replace_text("ELO-BOE 225", "ELO-BOE 1");
+  EXPECT_THAT(plan_grid({}, 2), HasSubstr(R"(has the order block on breaker "Bœrsch/19")"));
+  plan_grid({"--rename", "ELO-BOE 225", "ELO-BOE 1"});
+  EXPECT_EQ(read_ids().at("terminal ELO-BOE 1 at Bœrsch 225kV"), 19);
+}
+
+TEST_F(ReleasedPlan, ABlockedElementCannotBeRemovedButAnotherCan) {
+  grid.remove_rows("SEL-CHN 225;Sélestat Nord;Château-Neuf;;");
+  plan_grid();
+  grid.remove_rows("ELO-BOE 225;Saint-Éloi;Bœrsch;;");
+  EXPECT_THAT(plan_grid({"--dry-run"}, 2), HasSubstr("`wabp unblock`"));
+}
+
+TEST_F(ReleasedPlan, ABlockedBreakerCannotPassToAnotherArea) {
+  EXPECT_THAT(plan_grid({"--areas", "8", "--min-master-distance-km", "0"}, 2), HasSubstr("Orders hold for one area"));
+}
+
+TEST_F(ReleasedPlan, ItsLogIsNotReadUnderANewPlan) {
+  std::filesystem::remove_all(get_path("run"));
+  grid.add_line();
+  plan_grid();
+  copy_released_files("nodes/area0-primary/data", get_path("run/nodes/area0-primary/data"));
+  run_program({"wabp", "decisions", get_path("run")});
+  EXPECT_THAT(read_output(), HasSubstr("this log is from release 0.4.0 or earlier"));
+  EXPECT_THAT(read_output(), testing::Not(HasSubstr("on_time")));
+}
+
+}  // namespace
+}  // namespace wabp
