@@ -31,8 +31,9 @@ class CatalogTest : public testing::Test {
   /// Runs the master at `time` with `config`, and logs `entries`.
   void run_master(Duration time, const std::vector<LogEntry>& entries = {}, bool has_catalog = true) const {
     SqliteLogStore store(directory.get_path(), AccessMode::read_write);
-    const auto log = make_deterministic_log_service(
-        config.master, store, Incarnation{}, has_catalog ? make_log_catalog(make_catalog(config), "data") : LogCatalog{});
+    const auto log =
+        make_deterministic_log_service(config.master, store, Incarnation{},
+                                       has_catalog ? make_log_catalog(make_catalog(config), "data") : LogCatalog{});
     log->record_catalog_use(config.master.id, kCatalogTestStart + time);
     std::ranges::for_each(entries, [&](const LogEntry& entry) { log->append_entry(entry); });
     DiscardingSender sender;

@@ -45,10 +45,11 @@ class ProgramTest : public testing::Test {
   std::string read_output() const { return directory.read_file("output.log"); }
 
   /// `events` is the content of a TOML array of inline tables.
-  std::filesystem::path write_scenario(int duration_ms, const std::string& events) const {
+  std::filesystem::path write_scenario(int duration_ms, const std::string& events,
+                                       const std::string& grid_keys = "substations = 12") const {
     return directory.write_file("scenario.toml", "seed = 3\nduration_ms = " + std::to_string(duration_ms) +
-                                                     "\nevent = [" + events +
-                                                     "]\n[grid]\nsubstations = 12\n[network]\ndelay_ms = [2, 4]\n");
+                                                     "\nevent = [" + events + "]\n[grid]\n" + grid_keys +
+                                                     "\n[network]\ndelay_ms = [2, 4]\n");
   }
 
   TemporaryDirectory directory;

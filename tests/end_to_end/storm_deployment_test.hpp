@@ -15,6 +15,10 @@ namespace wabp {
 /// Runs the daemons of `wabp plan`'s output as an operator does, without the launcher, in an endless storm.
 class StormDeploymentTest : public OperatorTest {
  protected:
+  explicit StormDeploymentTest(const std::string& grid_keys = "substations = 12")
+      : scenario(read_scenario(write_scenario(
+            600'000, R"({at_ms = 500, action = "storm", count = 2400, duration_ms = 599_000})", grid_keys))) {}
+
   void SetUp() override {
     // Deadlines are tested in virtual time.
     plan.areas[0].timing.command_deadline = plan.areas[0].timing.window_length;
@@ -89,36 +93,45 @@ class StormDeploymentTest : public OperatorTest {
   /// The substations' steps of docs/rolling-changes.md.
   void replace_substations() {
     for (const NodeId id : plan.areas[0].substations) {
-      ChildProcess replacement = start_daemon(get_node(plan, id), WABP_PROGRAM_DIRECTORY, {"--replace"});
-      ChildProcess& daemon = daemons_[to_underlying(id)];
-      ASSERT_TRUE(wait_until([&] { return daemon.poll_exit() == 0; })) << read_output();
-      daemon = std::move(replacement);
-      std::this_thread::sleep_for(100ms);
-      ASSERT_EQ(daemon.poll_exit(), std::nullopt) << read_output();
+      replace_substation(id);
     }
+  }
+
+  void replace_substation(NodeId id) {
+    ChildProcess replacement = start_daemon(get_node(plan, id), WABP_PROGRAM_DIRECTORY, {"--replace"});
+    ChildProcess& daemon = daemons_[to_underlying(id)];
+    ASSERT_TRUE(wait_until([&] { return daemon.poll_exit() == 0; })) << read_output();
+    daemon = std::move(replacement);
+    std::this_thread::sleep_for(100ms);
+    ASSERT_EQ(daemon.poll_exit(), std::nullopt) << read_output();
   }
 
   /// The masters' steps of docs/rolling-changes.md.
   void restart_masters() {
     for (const NodeId id : plan.areas[0].masters) {
-      const PlanNode& master = get_node(plan, id);
-      // After a host stall, authority can move by itself, so that the order is rejected.
-      EXPECT_TRUE(wait_until([&] {
-        if (query_area()["holder"] == master.name) {
-          start_program({"wabp", "handover", get_path("run"), "--key", get_path("run/operator.key")}).wait_for_exit();
-        }
-        return query_area()["standby"] == master.name;
-      }));
-      ChildProcess& daemon = daemons_[to_underlying(id)];
-      daemon.send_signal(SIGTERM);
-      expect_exit_status(daemon, 0);
-      daemon = start_daemon(master, WABP_PROGRAM_DIRECTORY);
-      wait_for_both_masters();
+      restart_master(id);
     }
   }
 
-  const Scenario scenario =
-      read_scenario(write_scenario(600'000, R"({at_ms = 500, action = "storm", count = 2400, duration_ms = 599_000})"));
+  void restart_master(NodeId id) {
+    const PlanNode& master = get_node(plan, id);
+    // After a host stall, authority can move by itself, so that the order is rejected.
+    EXPECT_TRUE(wait_until([&] {
+      if (query_area()["holder"] == master.name) {
+        start_program({"wabp", "handover", get_path("run"), "--key", get_path("run/operator.key")}).wait_for_exit();
+      }
+      return query_area()["standby"] == master.name;
+    }));
+    ChildProcess& daemon = daemons_[to_underlying(id)];
+    daemon.send_signal(SIGTERM);
+    expect_exit_status(daemon, 0);
+    daemon = start_daemon(master, WABP_PROGRAM_DIRECTORY);
+    wait_for_both_masters();
+  }
+
+  void stop_daemons() { daemons_.clear(); }
+
+  const Scenario scenario;
   Plan plan = make_plan(scenario);
 
  private:

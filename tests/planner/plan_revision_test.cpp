@@ -10,7 +10,9 @@ using testing::IsSupersetOf;
 class PlanRevision : public RevisionTest {
  protected:
   void add_override(const std::string& zone, int trip_delay_ms = 40) const {
-    edit_plan([&](Json& plan) { plan["zone_overrides"] += {{"zone", zone}, {"settings", {{"trip_delay_ms", trip_delay_ms}}}}; });
+    edit_plan([&](Json& plan) {
+      plan["zone_overrides"] += {{"zone", zone}, {"settings", {{"trip_delay_ms", trip_delay_ms}}}};
+    });
   }
 
   Duration read_trip_delay(const std::string& zone) const {
@@ -97,9 +99,10 @@ TEST_F(PlanRevision, KeepsSettingsAddressesAndEquipment) {
   });
   run_planner({"--verify", get_path("run"), "--addresses", write_addresses()});
   const std::string file = "run/nodes/Saint-Éloi/config.toml";
-  directory.write_file(file, boost::replace_first_copy(directory.read_file(file), "listen_address = \"Saint-Éloi.invalid",
-                                                       "listen_address = \"0.0.0.0") +
-                                 "[equipment.goose_trips]\ninterface = \"eth1\"\n");
+  directory.write_file(file,
+                       boost::replace_first_copy(directory.read_file(file), "listen_address = \"Saint-Éloi.invalid",
+                                                 "listen_address = \"0.0.0.0") +
+                           "[equipment.goose_trips]\ninterface = \"eth1\"\n");
   const std::size_t terminal_count = read_substation("Saint-Éloi").substation.terminals.size();
   EXPECT_THAT(run_planner({"--verify", get_path("run")}), HasSubstr("No node needs new files."));
 
@@ -178,8 +181,8 @@ TEST_F(PlanRevision, RenamedSubstationKeepsItsIdsKeysLogAndEquipment) {
   const std::string keys = directory.read_file("run/nodes/Bœrsch/keys.toml");
   directory.write_file("run/nodes/Bœrsch/data/marker", "log");
   const std::string file = "run/nodes/Bœrsch/config.toml";
-  directory.write_file(file, directory.read_file(file) +
-                                 "[equipment.goose_trips]\nterminals = [\"ELO-BOE 225 at Bœrsch 225kV\"]\n");
+  directory.write_file(
+      file, directory.read_file(file) + "[equipment.goose_trips]\nterminals = [\"ELO-BOE 225 at Bœrsch 225kV\"]\n");
   grid.replace_text("Bœrsch", "Boersch");
   plan_grid({"--rename", "Bœrsch", "Boersch"});
   for (const auto& [name, id] : read_ids()) {
@@ -233,7 +236,9 @@ TEST_F(PlanRevision, MovesOnlyWhatAConstraintRequires) {
 
 TEST_F(PlanRevision, AnotherAreaCountKeepsIdsAndSettings) {
   run_planner({"--generate", "60", "--areas", "3", "--min-master-distance-km", "0"});
-  edit_plan([](Json& plan) { std::ranges::for_each(plan["areas"], [](Json& area) { area["starts_in_shadow_mode"] = true; }); });
+  edit_plan([](Json& plan) {
+    std::ranges::for_each(plan["areas"], [](Json& area) { area["starts_in_shadow_mode"] = true; });
+  });
   const auto ids = read_ids();
   run_planner({"--generate", "60", "--areas", "2"});
   EXPECT_THAT(ids, IsSupersetOf(read_ids()));

@@ -39,7 +39,9 @@ class EditableGrid {
     edit_tables(text, [&](std::string& rows) { boost::replace_all(rows, text, replacement); });
   }
 
-  void add_line() const { insert_row("lines.csv", "GRO-ELO 400;Großenbrück;Saint-Éloi;;400;85;2,3;23;12;69;1;3000/1;;yes"); }
+  void add_line() const {
+    insert_row("lines.csv", "GRO-ELO 400;Großenbrück;Saint-Éloi;;400;85;2,3;23;12;69;1;3000/1;;yes");
+  }
 
   /// Adds a substation with two lines and two links.
   void add_substation() const {
