@@ -6,7 +6,9 @@
 namespace wabp {
 
 RecordingSource::RecordingSource(MeasurementSource& source, const SubstationConfig& config)
-    : source_(source), repeated_(make_empty_measurement(get_layout(config))), max_packed_size_(get_max_packed_size(config)) {
+    : source_(source),
+      repeated_(make_empty_measurement(get_layout(config))),
+      max_packed_size_(get_max_packed_size(config)) {
   reserve_buffers();
 }
 

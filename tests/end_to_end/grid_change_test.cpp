@@ -92,7 +92,8 @@ TEST_F(GridChange, AddsALineAndASubstationInAStormAndKeepsBlocksAndHistory) {
     }
   }
   const nlohmann::json area = query_area();
-  EXPECT_THAT(area["active_orders"].dump(), testing::HasSubstr(old_name == blocked_zone.name ? "renamed" : blocked_zone.name));
+  EXPECT_THAT(area["active_orders"].dump(),
+              testing::HasSubstr(old_name == blocked_zone.name ? "renamed" : blocked_zone.name));
   EXPECT_THAT(area["alarms"].dump(), testing::Not(testing::HasSubstr("config_mismatch")));
   EXPECT_THAT(area["alarms"].dump(), testing::Not(testing::HasSubstr("substation_unreachable")));
   const nlohmann::json later_explanation = query_run({"explain", explanation["id"]});
