@@ -27,7 +27,7 @@ class RecordingSource final : public MeasurementSource {
   void reserve_buffers();
 
   /// Requires that one has been read.
-  const PackedMeasurement& get_latest() const { return get_recorded(1); }
+  const PackedMeasurement& get_latest() { return get_recorded(1); }
   /// Returns the recorded measurements, oldest first, and forgets them.
   std::vector<PackedMeasurement> take_measurements();
 

@@ -59,8 +59,9 @@ TEST_F(PlanRevision, NewSubstationIsKnownToItsNeighborsAndSixWitnessCandidates) 
     peers.insert(peer.name);
   }
   EXPECT_EQ(peers.erase("area0-primary") + peers.erase("area0-standby"), 2);
+  EXPECT_EQ(peers.size(), 9);
+  peers.insert("Val-d_Orée");  // Its line to Bärenthal was radial, and now has a source behind it.
   EXPECT_EQ(find_changed_substations(files), peers);
-  EXPECT_LE(peers.size(), 9);
   run_program({"wabp", "rotate-keys", "add", get_path("run")});
   run_program({"wabp", "plan", "--verify", get_path("run")});
 
@@ -207,6 +208,7 @@ TEST_F(PlanRevision, ReplacesARemovedHostAndWitness) {
   plan_grid();
   edit_plan([](Json& plan) {
     plan["constraints"]["min_master_distance_km"] = 0;
+    plan["constraints"]["max_link_load_percent"] = 100;
     plan["areas"][0]["masters"][1] = "Hôpital";
     plan["areas"][0]["witnesses"] = {"Hôpital", "Bœrsch", "Ölberg", "Saint-Éloi", "Mühlbach"};
   });
@@ -292,8 +294,8 @@ TEST_F(PlanRevision, PublicGridGainsALineAndASubstationLocally) {
 }
 
 TEST_F(PlanRevision, DerivedPositionsAndLinksStay) {
-  std::filesystem::remove(grid_path / "links.csv");
   grid.replace_text("Latitude;Longitude", "Note 1;Note 2");
+  std::filesystem::remove(grid_path / "links.csv");
   plan_grid({"--min-master-distance-km", "0"});
   const Json old_plan = read_plan();
   grid.insert_row("substations.csv", "Neudorf;;;110;50;10;0");

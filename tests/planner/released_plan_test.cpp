@@ -21,8 +21,11 @@ class ReleasedPlan : public RevisionTest {
   }
 
   void expect_released_history() const {
-    EXPECT_EQ(query_run({"decisions"})["decisions"][0]["zone"], "SEL-BRU-PAP 110");
-    EXPECT_EQ(query_run({"audit"})["orders"][0]["target"], "Bœrsch/19");
+    std::filesystem::remove(get_path("output.log"));
+    run_program({"wabp", "decisions", get_path("run"), "--json"});
+    run_program({"wabp", "audit", get_path("run")});
+    EXPECT_THAT(read_output(),
+                testing::AllOf(HasSubstr(R"("zone_id":26,"zone":"SEL-BRU-PAP 110")"), HasSubstr("Bœrsch/19")));
   }
 };
 
