@@ -18,7 +18,6 @@ bool OrderLink::on_message(const OrderSync& message) {
   if (is_new_process) {
     *this = OrderLink(*replica_, node_, *sender_);
   }
-  unanswered_count_ = 0;
   if (is_new_process || message.state.sequence > remote_.sequence) {
     remote_ = message.state;
     if (remote_.receiver.process_id != replica_->process_id) {
@@ -27,6 +26,9 @@ bool OrderLink::on_message(const OrderSync& message) {
     }
     progress_.process_id = remote_.process_id;
     progress_.sequence = remote_.sequence;
+  }
+  if (unanswered_request_ && remote_.receiver.sequence >= unanswered_request_->sequence) {
+    unanswered_request_.reset();
   }
   merge_page(message.page);
   update_progress();
@@ -94,6 +96,7 @@ void OrderLink::send_message(OrderSync& message, Timestamp now) {
   message.state.sequence = ++replica_->sequence;
   sender_->send_message(node_, message, now);
   if (message.expects_answer || message.requests_orders) {
+    unanswered_request_ = unanswered_request_.value_or(SentRequest{message.state.sequence, now});
     last_request_at_ = now;
     request_count_ = std::max(request_count_, 1);
   }
@@ -108,7 +111,6 @@ void OrderLink::send_request(bool may_pull, Timestamp now) {
     table.fill_page(std::max(remote_.receiver.merged_version, table.get_last_page_start()), message.page);
   }
   request_count_ = std::min(request_count_ + 1, kMaxCount);
-  unanswered_count_ = std::min(unanswered_count_ + 1, kMaxCount);
   send_message(message, now);
 }
 

@@ -52,8 +52,10 @@ class OrderLink {
   NodeId get_node() const { return node_; }
   /// The other node's latest state. Its `receiver` is zero unless it refers to this process.
   const OrderSyncState& get_state() const { return remote_; }
-  /// Requests since the other node was last heard.
-  int get_unanswered_count() const { return unanswered_count_; }
+  /// Returns whether the other node has failed to acknowledge a request within kRetryInterval.
+  bool is_silent(Timestamp now) const {
+    return unanswered_request_ && std::chrono::abs(now - unanswered_request_->sent_at) >= kRetryInterval;
+  }
   /// This table holds everything that the other table held when it sent its latest state.
   bool has_merged_state() const { return progress_.merged_version >= remote_.version; }
   /// Both tables hold everything of the other.
@@ -65,6 +67,11 @@ class OrderLink {
 
  private:
   static constexpr std::size_t kMaxBurstPages = 8;
+
+  struct SentRequest {
+    std::uint64_t sequence = 0;
+    Timestamp sent_at;
+  };
 
   void merge_page(const OrderPage& page);
   OrderSync make_message(bool may_pull) const;
@@ -82,7 +89,8 @@ class OrderLink {
   std::uint64_t recovered_sequence_ = 0;
   bool has_read_quorum_ = false;
   int request_count_ = 0;
-  int unanswered_count_ = 0;
+  /// The oldest one.
+  std::optional<SentRequest> unanswered_request_;
   Timestamp last_request_at_;
 };
 

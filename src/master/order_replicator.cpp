@@ -9,6 +9,8 @@ constexpr Duration kScanInterval = 500us;
 constexpr int kMaxRequestsPerScan = 6;
 /// How long a recovery from logs alone waits for the substations beyond a majority.
 constexpr Duration kStragglerTimeout = 50ms;
+/// An answer does not show which way its request took, so the direct path is tried alone only after this time.
+constexpr Duration kDetourHoldTime = 1s;
 
 /// Returns whether a node's table holds the order that this table added at `version`, given how far it has come.
 bool includes_version(const OrderMergeProgress& progress, std::uint32_t reached_version, std::uint32_t version) {
@@ -21,6 +23,7 @@ OrderReplicator::OrderReplicator(const MasterConfig& config, const SubstationLin
                                  DetourSender& detours, LogService& log, Timestamp started_at)
     : config_(config),
       indices_(links),
+      endpoint_(endpoint),
       detours_(detours),
       quorums_(config.area),
       replica_(config.area, log, started_at),
@@ -28,7 +31,7 @@ OrderReplicator::OrderReplicator(const MasterConfig& config, const SubstationLin
       tracked_orders_(kTrackedOrderCount) {
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
     for (const NodeId substation : *substations) {
-      links_.push_back({OrderLink(replica_, substation, endpoint)});
+      links_.push_back({OrderLink(replica_, substation, *this)});
     }
   }
   links_.push_back({OrderLink(replica_, get_peer_master(config.area, config.id), endpoint)});
@@ -79,6 +82,16 @@ void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timest
   }
   link.exchange.answer_message(message, acquire_pull(link, now), now);
   has_news_ = true;
+}
+
+Timestamp OrderReplicator::send_message(NodeId destination, const Message& message, Timestamp now) {
+  Link& link = links_[*indices_.find_index(destination)];
+  const Timestamp sent_at = endpoint_.send_message(destination, message, now);
+  link.silent_at = link.exchange.is_silent(now) ? now : link.silent_at;
+  if (std::chrono::abs(now - link.silent_at) < kDetourHoldTime) {
+    detours_.send_request(detours_.make_request(), destination, link.detour_count, now);
+  }
+  return sent_at;
 }
 
 void OrderReplicator::on_timer(Timestamp now) {
@@ -174,14 +187,13 @@ void OrderReplicator::reset_backoffs() {
   }
 }
 
-bool OrderReplicator::is_awaited_for_recovery(const Link& link) const {
+bool OrderReplicator::is_awaited_for_recovery(const Link& link, Timestamp now) const {
   if (completed_recovery_round_ >= latest_recovery_round_ ||
       link.exchange.get_log_read_sequence() >= latest_recovery_round_) {
     return false;
   }
   const OrderLink& peer = get_peer_link();
-  const bool does_peer_suffice =
-      replica_.has_recovered && peer.get_state().has_recovered && peer.get_unanswered_count() <= 1;
+  const bool does_peer_suffice = replica_.has_recovered && peer.get_state().has_recovered && !peer.is_silent(now);
   return &link.exchange == &peer || !does_peer_suffice;
 }
 
@@ -207,15 +219,11 @@ void OrderReplicator::send_due_requests(Timestamp now) {
   for (std::size_t step = 0; step < links_.size() && sent_count < kMaxRequestsPerScan; ++step) {
     Link& link = links_[next_link_index_];
     next_link_index_ = (next_link_index_ + 1) % links_.size();
-    const bool is_urgent = is_awaited_for_recovery(link);
+    const bool is_urgent = is_awaited_for_recovery(link, now);
     if ((!is_urgent && is_settled(link)) || !link.exchange.is_request_due(is_urgent, now)) {
       continue;
     }
-    const bool is_silent = link.exchange.get_unanswered_count() > 0;
-    link.exchange.send_request(!is_silent && acquire_pull(link, now), now);
-    if (is_silent && &link != &links_.back()) {
-      detours_.send_request(detours_.make_request(), link.exchange.get_node(), link.detour_count, now);
-    }
+    link.exchange.send_request(!link.exchange.is_silent(now) && acquire_pull(link, now), now);
     ++sent_count;
   }
 }

@@ -11,7 +11,7 @@ namespace wabp {
 /// substation that restarts, and tracks the confirmation of new ones. docs/operation.md states the rules.
 ///
 /// A round is a sequence number: an answer belongs to it if it acknowledges that number or a later one.
-class OrderReplicator {
+class OrderReplicator final : private MessageSender {
  public:
   OrderReplicator(const MasterConfig& config, const SubstationLinks& links, Endpoint& endpoint, DetourSender& detours,
                   LogService& log, Timestamp started_at);
@@ -37,6 +37,8 @@ class OrderReplicator {
     OrderLink exchange;
     /// The round that began when a substation that has not recovered was first heard, or 0.
     std::uint64_t recovery_round = 0;
+    /// The latest time at which the substation was silent.
+    Timestamp silent_at;
     std::size_t detour_count = 0;
   };
 
@@ -53,6 +55,8 @@ class OrderReplicator {
     Timestamp received_at;
   };
 
+  /// Also sends a copy on the detours of a command, if the substation has recently been silent.
+  Timestamp send_message(NodeId destination, const Message& message, Timestamp now) override;
   const OrderLink& get_peer_link() const { return links_.back().exchange; }
   const OrderLink& get_link(NodeId substation) const { return links_[*indices_.find_index(substation)].exchange; }
   std::span<const Link> get_own_substations() const { return std::span(links_).first(quorums_.substation_count); }
@@ -62,7 +66,7 @@ class OrderReplicator {
   void update_recovery(Timestamp now);
   void update_confirmation(TrackedOrder& tracked);
   void reset_backoffs();
-  bool is_awaited_for_recovery(const Link& link) const;
+  bool is_awaited_for_recovery(const Link& link, Timestamp now) const;
   bool is_settled(const Link& link) const;
   /// Lets one link at a time pull, because all of them offer the same orders.
   bool acquire_pull(const Link& link, Timestamp now);
@@ -70,6 +74,7 @@ class OrderReplicator {
 
   const MasterConfig& config_;
   const SubstationLinks& indices_;
+  Endpoint& endpoint_;
   DetourSender& detours_;
   OrderQuorums quorums_;
   OrderReplica replica_;
