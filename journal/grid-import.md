@@ -14,8 +14,27 @@ so they are derived too, and the report says that the plan depends on them.
 
 **Ambiguous numbers.** `1.200` is read by the decimal mark that other cells of its table prove, and is an error where
 none does, unless the separator is a comma. Among 213 rewritten forms of three tables and one case (separators, titles,
-number formats, damaged cells), none was misread silently. Units in cells were rejected and are now accepted. A name in
-decomposed Unicode in only one of the tables is still rejected, with its line and value.
+number formats, damaged cells), none was misread silently. Units in cells were rejected and are now accepted.
+
+**Names.** ASCII lower-casing made `Überland duct` and `überland duct` two risk groups, and a plan with three single points of
+failure "met every constraint". Names now go through ICU's NFKC case folding, which only `wabp` links. The names that a plan
+issues are not folded, so no zone is renamed. The same blindness dropped units from headers: `X (%)` and `X (Ω)` both read as
+the per-unit column `x`. The symbols are now spelled out before a header is matched.
+
+**Shared breakers.** Users enter the breakers of a ring or a breaker-and-a-half station as lines of no impedance, and each real
+line then got a breaker that does not exist. Keeping such zones in the plan but never tripping them would need a new zone state
+in every node, and a planner that succeeds with unprotected plant is easy to miss, so the input is refused. A loop of couplers is
+not enough evidence: one diameter, or a ring with a breaker out, has none, so a bus with one element between two couplers counts
+too. The first limit for a coupler, 0.001 pu, refused case13659pegase, which has loops of real lines of 0.0005 pu inside
+substations that were only derived from transformers. That limit now applies only where the input names the substation. A single
+coupler cannot be told from a sectionalized bus, which works, so a double busbar gets only a note.
+
+**Unknown PyPSA types** used to get typical overhead values: 0.056 pu of charging for a cable with 0.766, and no phase shift for a
+transformer with 150 degrees. Either trips under load. They are refused now.
+
+**Size.** 10 MB of empty rows took 646 MB, because each line and each row was stored before it was skipped; now 49 MB and 0.2 s.
+A line of 100 MB of commas is refused in 0.2 s. For the TOML key of 50,000 parts, counting the dots of a line was rejected, since an
+array of decimals has as many; a 30-line scan that skips strings and comments counts those of a key.
 
 **The generator** was checked with a separate Newton-Raphson power flow on 120 substations (seed 1): 4 iterations from
 a flat start, voltages of 0.96 to 1.04 pu, branch loading of 14% at the median and 76% at most, and three-phase fault
