@@ -59,6 +59,20 @@ TEST_F(History, RejectionByARestartedSubstationDoesNotProveADecisionLate) {
   EXPECT_EQ(list_faults()[0]["reason"], "window_closed");
 }
 
+TEST_F(History, MissAtOneEndOutranksShadowModeAtTheOther) {
+  CommandEntry far_end = make_command_entry(100, Verdict::shadow);
+  far_end.substation = NodeId{999};
+  write_logs({.entries = {far_end, make_command_entry(100, Verdict::shadow)}}, {});
+  EXPECT_EQ(list_faults()[0]["outcome"], "inhibited");
+
+  const OutcomeEntry outcome{kPrimary, far_end.decision.window, Outcome::late};
+  write_logs({.entries = {far_end, make_command_entry(100, Verdict::past_deadline), outcome}}, {});
+  const OrderedJson fault = list_faults()[0];
+  EXPECT_EQ(fault["outcome"], "late");
+  EXPECT_EQ(fault["reason"], "past_deadline");
+  EXPECT_EQ(fault["missing_substations"], OrderedJson::array({"alder"}));
+}
+
 TEST_F(History, MissingAnswerStaysUnconfirmedOnceBothMastersHaveLostTheirEntries) {
   CommandEntry far_end = make_command_entry(100);
   far_end.substation = NodeId{999};

@@ -66,6 +66,19 @@ class ScenarioExecutorTest : public testing::Test, public Testbed {
   std::vector<OrderRecord> orders;
 };
 
+TEST_F(ScenarioExecutorTest, ReversesAnOrderAtBothMastersAndLiftsAllBlocks) {
+  run_events(R"({at_ms = 10, action = "shadow_on", masters = "holder", duration_ms = 5},
+                {at_ms = 20, action = "block", scope = "breaker"}, {at_ms = 20, action = "unblock", target = "all"})");
+  ASSERT_EQ(orders.size(), 4);
+  EXPECT_THAT(orders[0].answers, ElementsAre(testing::Field(&OrderAnswer::master, kPrimary)));
+  EXPECT_EQ(orders[1].order.action, OrderAction::shadow_off);
+  EXPECT_EQ(orders[1].order.issued_at, kTimeZero + 15ms);
+  EXPECT_EQ(orders[1].answers.size(), 2);
+  EXPECT_EQ(orders[3].order.action, OrderAction::unblock);
+  EXPECT_EQ(orders[3].order.target, orders[2].order.target);
+  EXPECT_GT(orders[3].order.issued_at, orders[2].order.issued_at);
+}
+
 TEST_F(ScenarioExecutorTest, RestartsKilledNodesInReverseOrder) {
   run_events(R"({at_ms = 10, action = "kill", target = "holder"}, {at_ms = 10, action = "kill", target = "standby"},
                 {at_ms = 900, action = "restart", target = "killed", disk = "empty", repeat = 2, every_ms = 5})");

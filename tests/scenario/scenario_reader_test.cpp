@@ -76,6 +76,10 @@ TEST(ScenarioReader, NamesLineAndValueOfInvalidEvents) {
            {"action = 'kill', target = 'random_substations:x'", R"(target = "random_substations:x")"},
            {"action = 'open_end', target = 'holder'", R"(target = "holder": expected terminal:NAME)"},
            {"action = 'open_end', target = 'absent'", R"(target = "absent": no terminal)"},
+           {"action = 'block', target = 'absent'", R"(target = "absent": no zone or terminal)"},
+           {"action = 'block', target = 'all'", R"(target = "all": expected terminal:NAME)"},
+           {"action = 'block', masters = 'substations'", R"(masters = "substations": expected masters)"},
+           {"action = 'shadow_off', duration_ms = 5", "duration_ms = 5: unknown key"},
            {"action = 'clock_step', target = 'holder'", "offset_ms is not set"}}) {
     expect_input_error("event = [{at_ms = 1, " + keys + "}]", expected_message);
   }
