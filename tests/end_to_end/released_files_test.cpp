@@ -64,9 +64,7 @@ TEST_F(ReleasedFilesTest, QueriesGiveTheReleasedAnswers) {
 
 TEST_F(ReleasedFilesTest, RunRecordGivesTheReleasedReport) {
   run_program({"wabp", "check", get_path("run")});
-  nlohmann::json expected = read_json("expected/report.json");
-  expected["promises"].push_back({{"promise", "P7"}, {"violation_count", 0}});
-  expect_same_values(read_json("run/report.json"), expected);
+  expect_same_values(read_json("run/report.json"), read_json("expected/report.json"));
 }
 
 TEST_F(ReleasedFilesTest, PlanProtectsItsGrid) {
