@@ -29,6 +29,9 @@ too. The first limit for a coupler, 0.001 pu, refused case13659pegase, which has
 substations that were only derived from transformers. That limit now applies only where the input names the substation. A single
 coupler cannot be told from a sectionalized bus, which works, so a double busbar gets only a note.
 
+A `tertiary_kv` was refused at first, which rejected grids that 0.4.0 planned and whose tertiary feeds nothing. It now gets a note,
+and the zone removes the zero-sequence current that circulates in the delta.
+
 **Unknown PyPSA types** used to get typical overhead values: 0.056 pu of charging for a cable with 0.766, and no phase shift for a
 transformer with 150 degrees. Either trips under load. They are refused now.
 

@@ -48,7 +48,7 @@ the wide bounds in the record changed none of 627 simulated faults, and was drop
 
 ## Saturation beside an unmetered feeder
 
-In the two trips examined, each end was judged as if the other's CT were right. On 294 through-fault cases with 147 internal faults:
+In the two trips examined, both ends' CTs appear to saturate, and each end was judged as if the other's were right. On 294 through-fault cases with 147 internal faults:
 
 | Option | Healthy trips | Refused | p50 ms |
 |---|---|---|---|

@@ -64,6 +64,10 @@ class PlainTableReader {
     add_assumption(grid, unitless_count_, grid.branches.size(),
                    "branches have r, x and b columns with no unit: assumed as per unit on 100 MVA (for ohms, name the "
                    "columns r_ohm, x_ohm and b_us)");
+    add_assumption(grid, std::ranges::count(grid.branches, true, &Branch::has_stabilizing_winding),
+                   grid.branches.size(),
+                   "branches are transformers with a tertiary: assumed to be an unloaded delta; a load or reactor on "
+                   "it can trip the transformer");
     stations_.finish_substations();
     return std::move(draft_);
   }
@@ -187,9 +191,7 @@ class PlainTableReader {
       transformer.sections[0].impedance_pu = {0, *impedance_percent / 100 * kBaseMva / transformer.rating_mva};
     }
     read_vector_group(row, transformer);
-    if (row.get_number(kTertiaryColumn, 0).value_or(0) > 0 && !transformer.has_stabilizing_winding) {
-      row.throw_error(kTertiaryColumn, fmt::format("is a third winding; {}", kTertiaryAdvice));
-    }
+    transformer.has_stabilizing_winding |= row.get_number(kTertiaryColumn, 0).value_or(0) > 0;
     draft_.grid.branches.push_back(std::move(transformer));
   }
 

@@ -36,17 +36,20 @@ TEST(StationLayout, NotesABusCoupler) {
               Contains(HasSubstr("block both bus zones before a bay is transferred (Q10)")));
 }
 
-TEST(StationLayout, AcceptsATertiaryOnlyIfItIsUnloaded) {
+TEST(StationLayout, RefusesThreeWindingsAndNotesATertiary) {
   const auto import_transformer = [](const std::string& cells) {
     Files files = make_station_files("");
     files["buses.csv"] += "B225,Beta,225\n";
     files["transformers.csv"] = "from,to,Tertiary kV,vector_group\nB,B225," + cells;
-    return import_files(files).grid.branches.back();
+    return import_files(files).grid;
   };
   EXPECT_THAT([&] { import_transformer(",YNa0d11"); }, throws_input_error("loaded tertiary"));
-  EXPECT_THAT([&] { import_transformer("20,YNyn0"); }, throws_input_error("Tertiary kV \"20\" is a third winding"));
-  EXPECT_TRUE(import_transformer("20,YNa0+d").has_stabilizing_winding);
-  EXPECT_FALSE(import_transformer(",YNa0").has_stabilizing_winding);
+  for (const char* cells : {"20,YNyn0", ",YNa0+d"}) {
+    const GridModel grid = import_transformer(cells);
+    EXPECT_TRUE(grid.branches.back().has_stabilizing_winding);
+    EXPECT_THAT(grid.assumptions, Contains(HasSubstr("assumed to be an unloaded delta")));
+  }
+  EXPECT_FALSE(import_transformer(",YNa0").branches.back().has_stabilizing_winding);
 }
 
 }  // namespace
