@@ -20,7 +20,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--paired", options.has_paired_cases, "Draw two CTs of one bus that fail together")
       ->excludes("--coincident");
   app.add_flag("--remanence", options.has_remanence_cases,
-               "Reverse a CT at a second fault that saturates CTs within 4 ms")
+               "Reverse a CT at a second fault while CTs hold the flux of the first")
       ->excludes("--coincident", "--paired");
   app.add_flag("--fourier", options.has_fourier_filter, "Estimate the phasors from waveforms, as with Sampled Values");
   app.add_flag("--dc-offset", options.has_dc_offset, "Add a DC offset to the cases with an instrument failure too")

@@ -20,7 +20,8 @@ Instrument::Instrument(std::size_t channel_index, unsigned core_mask, const Accu
   }
 }
 
-double Instrument::get_failure_gain(const ChannelState& state, std::size_t phase) const {
+double Instrument::get_failure_gain(const StateTap& tap, std::size_t phase) const {
+  const ChannelState& state = get_state(tap);
   double gain = 1;
   for (std::size_t core = 0; state.ct_condition && core < kMaxCoreCount; ++core) {
     gain *= (core_mask_ >> core & 1U) != 0 ? state.ct_condition->core_gains[core][phase] : 1;
@@ -31,24 +32,27 @@ double Instrument::get_failure_gain(const ChannelState& state, std::size_t phase
 ThreePhase Instrument::compute_phasors(std::span<const StateTap> taps) const {
   ThreePhase phasors{};
   for (const StateTap& tap : taps) {
-    const ChannelState& state = tap.channels[channel_index_];
 #pragma GCC unroll 3
     for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
-      phasors[phase] += tap.phasor_weight.real() * get_failure_gain(state, phase) * state.get_phasor(phase);
+      phasors[phase] += tap.phasor_weight.real() * get_failure_gain(tap, phase) * get_state(tap).get_phasor(phase);
     }
   }
   return {multiply_phasor(phasors[0], gains_[0]), multiply_phasor(phasors[1], gains_[1]),
           multiply_phasor(phasors[2], gains_[2])};
 }
 
+double Instrument::compute_intact_value(const StateTap& tap, std::size_t phase) const {
+  const ChannelState& state = get_state(tap);
+  const Phasor value = multiply_phasor(state.get_phasor(phase), tap.phasor_weight) +
+                       tap.offset_weight * state.dc_offsets[phase] / kChannelUnitsPerPu;
+  return multiply_phasor(value, gains_[phase]).real();
+}
+
 PhaseSamples Instrument::compute_values(std::span<const StateTap> taps) const {
   PhaseSamples values{};
   for (const StateTap& tap : taps) {
-    const ChannelState& state = tap.channels[channel_index_];
     for (std::size_t phase = 0; phase < values.size(); ++phase) {
-      const Phasor value = multiply_phasor(state.get_phasor(phase), tap.phasor_weight) +
-                           tap.offset_weight * state.dc_offsets[phase] / kChannelUnitsPerPu;
-      values[phase] += get_failure_gain(state, phase) * multiply_phasor(value, gains_[phase]).real();
+      values[phase] += get_failure_gain(tap, phase) * compute_intact_value(tap, phase);
     }
   }
   return values;

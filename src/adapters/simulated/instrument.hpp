@@ -10,7 +10,7 @@ namespace wabp {
 /// Returns whether the CT of `terminal` has two cores in a run in which `one_core_percent` of all CTs have one.
 bool has_second_core(TerminalId terminal, double one_core_percent, std::uint64_t seed);
 
-/// A three-phase VT, or one core of a three-phase CT, without noise.
+/// A three-phase VT, or one core of a three-phase CT, without noise or saturation.
 class Instrument {
  public:
   struct AccuracyClass {
@@ -18,17 +18,27 @@ class Instrument {
     double max_angle_error_minutes = 0;
   };
 
-  /// Draws the errors. `core_mask` has a bit for each element of CtCondition::core_gains that applies.
+  // A bit for each element of CtCondition::core_gains that applies.
+  static constexpr unsigned kFirstCoreMask = 0b01;
+  static constexpr unsigned kSecondCoreMask = 0b10;
+  static constexpr unsigned kOnlyCoreMask = 0b11;
+
+  /// Draws the errors.
   Instrument(std::size_t channel_index, unsigned core_mask, const AccuracyClass& accuracy, Random& random);
 
   /// `taps` must have real weights.
   ThreePhase compute_phasors(std::span<const StateTap> taps) const;
   PhaseSamples compute_values(std::span<const StateTap> taps) const;
+  /// Returns the value without the effect of a CT's failure.
+  double compute_intact_value(const StateTap& tap, std::size_t phase) const;
+  /// Returns 0 for an open phase, -1 for a reversed one, and otherwise 1.
+  double get_failure_gain(const StateTap& tap, std::size_t phase) const;
+  const ChannelState& get_state(const StateTap& tap) const { return tap.channels[channel_index_]; }
+  std::size_t get_channel_index() const { return channel_index_; }
+  /// Returns 1 for a second core, and otherwise 0.
+  std::size_t get_core_index() const { return core_mask_ == kSecondCoreMask ? 1 : 0; }
 
  private:
-  /// Returns 0 for an open phase, and -1 for a reversed one.
-  double get_failure_gain(const ChannelState& state, std::size_t phase) const;
-
   std::size_t channel_index_;
   unsigned core_mask_;
   /// The ratio and angle error of each phase.

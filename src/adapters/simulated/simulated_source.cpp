@@ -11,7 +11,8 @@ namespace {
 using boost::math::double_constants::two_pi;
 
 constexpr Instrument::AccuracyClass kVtAccuracy{0.002, 6};
-constexpr Instrument::AccuracyClass kCtAccuracy{0.005, 18};
+/// Class 5P.
+constexpr Instrument::AccuracyClass kCtAccuracy{0.01, 60};
 
 // Standard deviations.
 constexpr double kVoltagePhasorNoisePu = 0.0001;
@@ -60,20 +61,27 @@ SimulatedSource::SimulatedSource(const SimulatedSourceConfig& config)
       random_(~config.seed, to_underlying(config.substation)),
       noise_table_(get_noise_table()),
       history_(config.bus_count, config.terminal_count, config.frequency_hz),
-      second_cores_(config.terminal_count),
       samples_(config.is_sampled ? config.bus_count + config.terminal_count : 0) {
   measurement_.buses.resize(config.bus_count);
   measurement_.terminals.resize(config.terminal_count);
   for (std::size_t index = 0; index < config.bus_count; ++index) {
-    instruments_.emplace_back(index, 0, kVtAccuracy, random_);
+    vts_.emplace_back(index, 0, kVtAccuracy, random_);
   }
-  // With a generator of their own, the second cores leave the first cores' errors and noise as they are with one core.
+  // With these generators, a first core is the same whether or not any CT has a second one.
   Random second_core_random(config.seed + 1, ~std::uint64_t{to_underlying(config.substation)});
+  const std::uint64_t saturation_seed = second_core_random.draw_bits();
+  const auto add_core = [&](const Instrument& instrument) {
+    const std::size_t stream = kMaxCoreCount * instrument.get_channel_index() + instrument.get_core_index();
+    cores_.emplace_back(instrument, frequency_hz_, Random(saturation_seed, stream));
+  };
+  cores_.reserve(kMaxCoreCount * config.terminal_count);
   for (std::size_t index = 0; index < config.terminal_count; ++index) {
+    const std::size_t channel_index = config.bus_count + index;
     const bool has_two_cores = index < config.has_second_core.size() && config.has_second_core[index];
-    instruments_.emplace_back(config.bus_count + index, has_two_cores ? 0b01 : 0b11, kCtAccuracy, random_);
+    add_core(
+        {channel_index, has_two_cores ? Instrument::kFirstCoreMask : Instrument::kOnlyCoreMask, kCtAccuracy, random_});
     if (has_two_cores) {
-      second_cores_[index].emplace(config.bus_count + index, 0b10, kCtAccuracy, second_core_random);
+      add_core({channel_index, Instrument::kSecondCoreMask, kCtAccuracy, second_core_random});
       measurement_.terminals[index].second_core.emplace();
     }
   }
@@ -138,57 +146,61 @@ PhaseSamples SimulatedSource::read_increment(const Instrument& instrument, doubl
   return add_noise(instrument.compute_values(increment_taps_), kIncrementNoiseGain * sample_noise_deviation, noise);
 }
 
-void SimulatedSource::read_core(const Instrument& core, const NoiseSlices& noise, std::size_t channel_index,
-                                CoreMeasurement& reading) const {
-  const std::size_t noise_index = 3 * channel_index;
-  reading.current = read_phasors(core, taps_, kCurrentPhasorNoisePu, noise.phasor + noise_index);
+void SimulatedSource::read_core(const CtCore& core, const NoiseSlices& noise, CoreMeasurement& reading) const {
+  const Instrument& instrument = core.get_instrument();
+  const std::size_t noise_index = 3 * instrument.get_channel_index();
+  reading.current = read_phasors(instrument, taps_, kCurrentPhasorNoisePu, noise.phasor + noise_index);
   reading.tick_current =
-      read_phasors(core, tick_taps_, kTickNoiseGain * kCurrentPhasorNoisePu, noise.tick_phasor + noise_index);
-  reading.increment = read_increment(core, kCurrentSampleNoisePu, noise.increment + noise_index);
+      read_phasors(instrument, tick_taps_, kTickNoiseGain * kCurrentPhasorNoisePu, noise.tick_phasor + noise_index);
+  reading.increment = read_increment(instrument, kCurrentSampleNoisePu, noise.increment + noise_index);
+  reading.second_harmonic_pu = 0;
+  reading.distortion_pu = {};
+  if (const std::optional<PhasorEstimate>& excitation = core.get_excitation_estimate()) {
+    const PhasorEstimate unsaturated{
+        .fundamental = reading.current, .last_tick = reading.tick_current, .increment = reading.increment};
+    reading = make_core_measurement(subtract_estimates(unsaturated, *excitation));
+  }
 }
 
 void SimulatedSource::fill_measurement(bool is_valid) {
   const std::uint64_t bits = random_.draw_bits();
-  const NoiseSlices noise = select_noise(bits);
-  const NoiseSlices second_core_noise = select_noise(bits >> 32U);
-  std::size_t channel_index = 0;
-  for (BusMeasurement& bus : measurement_.buses) {
-    const Instrument& vt = instruments_[channel_index];
-    bus.voltage = read_phasors(vt, taps_, kVoltagePhasorNoisePu, noise.phasor + 3 * channel_index);
-    bus.increment = read_increment(vt, kVoltageSampleNoisePu, noise.increment + 3 * channel_index);
-    bus.is_valid = is_valid;
-    ++channel_index;
+  const std::array noise{select_noise(bits), select_noise(bits >> 32U)};
+  for (std::size_t index = 0; index < vts_.size(); ++index) {
+    measurement_.buses[index] = {read_phasors(vts_[index], taps_, kVoltagePhasorNoisePu, noise[0].phasor + 3 * index),
+                                 is_valid,
+                                 read_increment(vts_[index], kVoltageSampleNoisePu, noise[0].increment + 3 * index)};
   }
-  for (std::size_t index = 0; index < second_cores_.size(); ++index, ++channel_index) {
-    TerminalMeasurement& terminal = measurement_.terminals[index];
-    terminal.is_breaker_closed = taps_.empty() || taps_.front().channels[channel_index].is_breaker_closed;
-    read_core(instruments_[channel_index], noise, channel_index, terminal);
-    terminal.is_valid = is_valid;
-    if (const std::optional<Instrument>& core = second_cores_[index]; core && terminal.second_core) {
-      read_core(*core, second_core_noise, channel_index, *terminal.second_core);
-      terminal.second_core->is_valid = is_valid;
+  for (CtCore& core : cores_) {
+    const Instrument& instrument = core.get_instrument();
+    TerminalMeasurement& terminal = measurement_.terminals[instrument.get_channel_index() - vts_.size()];
+    terminal.is_breaker_closed = taps_.empty() || instrument.get_state(taps_.front()).is_breaker_closed;
+    if (!taps_.empty()) {
+      core.advance_tick(history_, instrument.get_state(taps_.front()), measurement_.tick, clock_offset_);
     }
+    CoreMeasurement& reading =
+        instrument.get_core_index() == 1 && terminal.second_core ? *terminal.second_core : terminal;
+    read_core(core, noise[instrument.get_core_index()], reading);
+    reading.is_valid = is_valid;
   }
 }
 
 void SimulatedSource::fill_samples() {
-  const std::size_t bus_count = measurement_.buses.size();
   for (std::size_t sample_index = 0; sample_index < TickSamples{}.size(); ++sample_index) {
     const StateTap tap = history_.make_sample_tap(get_sample_time(measurement_.tick - clock_offset_, sample_index));
     const std::uint64_t bits = random_.draw_bits();
-    const auto read_sample = [&](const Instrument& instrument, std::size_t channel_index, std::size_t core_index) {
-      const double deviation = channel_index < bus_count ? kVoltageSampleNoisePu : kCurrentSampleNoisePu;
-      samples_[channel_index][core_index][sample_index] =
-          add_noise(instrument.compute_values({&tap, 1}), has_sample_noise_ ? deviation : 0,
-                    select_noise(bits >> (32 * core_index)).increment + 3 * channel_index);
+    const std::array noise{select_noise(bits), select_noise(bits >> 32U)};
+    const auto store_sample = [&](const Instrument& instrument, double deviation, const PhaseSamples& excitation) {
+      const std::size_t channel_index = instrument.get_channel_index();
+      PhaseSamples& sample = samples_[channel_index][instrument.get_core_index()][sample_index];
+      sample = add_noise(instrument.compute_values({&tap, 1}), has_sample_noise_ ? deviation : 0,
+                         noise[instrument.get_core_index()].increment + 3 * channel_index);
+      std::ranges::transform(sample, excitation, sample.begin(), std::minus{});
     };
-    for (std::size_t index = 0; index < instruments_.size(); ++index) {
-      read_sample(instruments_[index], index, 0);
+    for (const Instrument& vt : vts_) {
+      store_sample(vt, kVoltageSampleNoisePu, {});
     }
-    for (std::size_t index = 0; index < second_cores_.size(); ++index) {
-      if (const std::optional<Instrument>& core = second_cores_[index]) {
-        read_sample(*core, bus_count + index, 1);
-      }
+    for (const CtCore& core : cores_) {
+      store_sample(core.get_instrument(), kCurrentSampleNoisePu, core.get_excitation_samples()[sample_index]);
     }
   }
 }

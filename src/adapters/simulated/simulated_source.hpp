@@ -3,8 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "adapters/simulated/instrument.hpp"
-#include "adapters/simulated/tick_samples.hpp"
+#include "adapters/simulated/ct_core.hpp"
 #include "core/equipment_ports.hpp"
 #include "core/random.hpp"
 
@@ -72,8 +71,7 @@ class SimulatedSource final : public MeasurementSource {
   ThreePhase read_phasors(const Instrument& instrument, std::span<const StateTap> taps, double noise_deviation,
                           const Phasor* noise) const;
   PhaseSamples read_increment(const Instrument& instrument, double sample_noise_deviation, const Phasor* noise) const;
-  void read_core(const Instrument& core, const NoiseSlices& noise, std::size_t channel_index,
-                 CoreMeasurement& reading) const;
+  void read_core(const CtCore& core, const NoiseSlices& noise, CoreMeasurement& reading) const;
   void fill_measurement(bool is_valid);
   void fill_samples();
 
@@ -83,10 +81,10 @@ class SimulatedSource final : public MeasurementSource {
   Random random_;
   std::span<const Phasor> noise_table_;
   StateHistory history_;
-  /// By channel: the VTs, then the CTs' first cores.
-  std::vector<Instrument> instruments_;
-  /// By terminal.
-  std::vector<std::optional<Instrument>> second_cores_;
+  /// By bus.
+  std::vector<Instrument> vts_;
+  /// Each terminal's first core, followed by its second one.
+  std::vector<CtCore> cores_;
   std::vector<StateTap> taps_;
   std::vector<StateTap> tick_taps_;
   std::vector<StateTap> increment_taps_;

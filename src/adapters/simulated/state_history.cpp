@@ -71,6 +71,10 @@ bool StateHistory::add_update(const StationUpdate& update) {
           segment.start + cycle_ + 1ms + compute_decay_time(offset_increment_pu, kCurrentDisturbancePu);
     }
   }
+  if (std::ranges::any_of(update.channels,
+                          [](const ChannelState& state) { return state.get_saturating_current_pu() > 0; })) {
+    segment.disturbed_until = kNever;
+  }
   std::copy(update.channels.begin(), update.channels.end(), &channel_states_[segment.channel_offset]);
   segments_.push_back(segment);
   return true;

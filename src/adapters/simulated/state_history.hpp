@@ -45,7 +45,7 @@ class StateHistory {
     std::size_t channel_offset = 0;
     /// From this time on, the DC offsets change an increment by less than its noise.
     Timestamp settled_at;
-    /// Until this time, the step at `start` or a DC offset is large enough to wake an idle substation.
+    /// Until this time, the step at `start`, a DC offset or saturation is large enough to wake an idle substation.
     Timestamp disturbed_until;
   };
 

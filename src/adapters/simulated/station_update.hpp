@@ -19,10 +19,16 @@ inline constexpr std::size_t kMaxCoreCount = 2;
 /// Of every current's DC offset. It differs from the time constant that the phasor estimator assumes.
 inline constexpr double kDcTimeConstantMs = 40;
 
+/// The lowest knee current of any core, relative to CtCondition::saturating_current.
+inline constexpr double kMinKneeRatio = 0.5;
+
 /// How a CT departs from its accuracy class.
 struct CtCondition {
   /// For each core and phase: 1, 0 if open, or -1 if reversed. A CT with one core has the product of both.
   std::array<std::array<std::int8_t, 3>, kMaxCoreCount> core_gains{{{1, 1, 1}, {1, 1, 1}}};
+  /// If positive, each core's burden is so high that this RMS current saturates it deeply. In the units of
+  /// ChannelState.
+  std::int32_t saturating_current = 0;
 
   bool operator==(const CtCondition&) const = default;
 };
@@ -39,6 +45,9 @@ struct ChannelState {
   /// In per unit.
   Phasor get_phasor(std::size_t phase) const {
     return {parts[2 * phase] / kChannelUnitsPerPu, parts[2 * phase + 1] / kChannelUnitsPerPu};
+  }
+  double get_saturating_current_pu() const {
+    return ct_condition ? ct_condition->saturating_current / kChannelUnitsPerPu : 0;
   }
 };
 

@@ -15,11 +15,7 @@ constexpr double kSwingPeriodMs = 1000;
 constexpr double kOverloadScale = 1.8;
 constexpr double kEnvelopeRampMs = 250;
 
-constexpr Duration kTimeToSaturate = 4ms;
 constexpr Duration kSaturationLength = 150ms;
-constexpr double kSaturationDecayMs = 50;
-constexpr double kSaturationRatioError = 0.55;
-constexpr double kSaturationLead = 35 * degree;
 
 using StepHandler = std::function<void(Duration elapsed)>;
 
@@ -56,19 +52,9 @@ ThreePhase draw_failure_gain(InstrumentFailureKind kind, Random& random) {
   return gain;
 }
 
-/// Saturation decays with the fault current's DC offset, and never takes a phase current below the knee.
 void saturate_terminal(PowerSystem& system, TerminalId terminal) {
-  const double knee_pu = 2 * system.load_currents_pu[to_underlying(terminal)] + 1;
-  run_steps(system, kSaturationLength, [=, &system, distortion = system.next_distortion++](Duration elapsed) {
-    const double limit = elapsed < kSaturationLength ? std::exp(-to_milliseconds(elapsed) / kSaturationDecayMs) : 0;
-    ThreePhase gain;
-    std::ranges::transform(to_phase_values(system.solver.get_current(terminal)), gain.begin(), [&](Phasor current) {
-      const double severity =
-          std::min(limit, (1 - knee_pu / std::max(std::abs(current), knee_pu)) / kSaturationRatioError);
-      return std::polar(1 - kSaturationRatioError * severity, kSaturationLead * severity);
-    });
-    system.publisher.set_current_gain(terminal, distortion, gain);
-  });
+  system.publisher.begin_saturation(terminal, system.load_currents_pu[to_underlying(terminal)]);
+  system.timeline.schedule_after(kSaturationLength, [&system, terminal] { system.publisher.end_saturation(terminal); });
 }
 
 }  // namespace
@@ -135,23 +121,21 @@ void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Dura
 }
 
 void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement) {
-  system.timeline.schedule_after(kTimeToSaturate, [&system, placement] {
-    const BusId bus = get_terminal(system.plan, placement.terminal).config.bus;
-    const ZoneConfig& bus_zone = get_bus_zone(system.plan, to_underlying(bus));
-    const bool is_branch_fault = placement.zone != bus_zone.id;
-    if (is_branch_fault) {
-      saturate_terminal(system, placement.terminal);
-    }
-    std::vector<ZoneTerminal> healthy_ends = bus_zone.terminals;
-    std::erase_if(healthy_ends, [&](const ZoneTerminal& end) {
-      return !get_terminal(system.plan, end.terminal).branch || (is_branch_fault && end.terminal == placement.terminal);
-    });
-    const auto strongest = std::ranges::max_element(
-        healthy_ends, {}, [&](const ZoneTerminal& end) { return system.solver.get_max_phase_current(end.terminal); });
-    if (strongest != healthy_ends.end()) {
-      saturate_terminal(system, strongest->terminal);
-    }
+  const BusId bus = get_terminal(system.plan, placement.terminal).config.bus;
+  const ZoneConfig& bus_zone = get_bus_zone(system.plan, to_underlying(bus));
+  const bool is_branch_fault = placement.zone != bus_zone.id;
+  if (is_branch_fault) {
+    saturate_terminal(system, placement.terminal);
+  }
+  std::vector<ZoneTerminal> healthy_ends = bus_zone.terminals;
+  std::erase_if(healthy_ends, [&](const ZoneTerminal& end) {
+    return !get_terminal(system.plan, end.terminal).branch || (is_branch_fault && end.terminal == placement.terminal);
   });
+  const auto strongest = std::ranges::max_element(
+      healthy_ends, {}, [&](const ZoneTerminal& end) { return system.solver.get_max_phase_current(end.terminal); });
+  if (strongest != healthy_ends.end()) {
+    saturate_terminal(system, strongest->terminal);
+  }
 }
 
 }  // namespace wabp

@@ -57,9 +57,7 @@ void FaultInjector::begin_period(const ActiveFault& fault) {
       {.from = system_.timeline.get_present(), .is_detectable = false});
   set_isolating(fault, true);
   schedule_local_relays(period);
-  if (fault.action->ct_saturation) {
-    start_ct_saturation(system_, fault.placement);
-  }
+  period->is_saturation_pending = fault.action->ct_saturation;
   if (fault.action->evolve_to) {
     schedule_while_active(period, fault.action->evolve_after,
                           [](ActiveFault& evolving) { evolving.short_circuit.type = *evolving.action->evolve_to; });
@@ -117,6 +115,9 @@ void FaultInjector::solve_network() {
     update_detectability(*active_faults_[index], results[index].current);
     active_faults_[index]->is_extinguished = !results[index].is_energized;
     record_stuck_breaker_gap(*active_faults_[index]);
+    if (std::exchange(active_faults_[index]->is_saturation_pending, false)) {
+      start_ct_saturation(system_, active_faults_[index]->placement);
+    }
   }
   end_extinguished_periods();
 }

@@ -36,6 +36,8 @@ class FaultInjector {
     /// The zone's breakers, and those around a stuck breaker.
     std::vector<TerminalId> isolating_breakers;
     bool is_extinguished = false;
+    /// The CTs are selected by the first solution with the fault.
+    bool is_saturation_pending = false;
     /// The largest phase current at `solved_at`, in multiples of the documented pickup.
     double pickup_multiple = 0;
     Tick solved_at;

@@ -53,7 +53,7 @@ ThreePhase StatePublisher::GainSet::apply_gains(ThreePhase phasors) const {
 ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phasor carrier) {
   const ThreePhase previous = phasors;
   std::ranges::transform(to_phase_values(published), feeder_fault_current, phasors.begin(), std::plus{});
-  phasors = gains.apply_gains(phasors);
+  saturating_current_pu = saturation_count > 0 ? std::max(saturating_current_pu, get_max_magnitude(phasors)) : 0;
   ChannelState state = encode_phasors(phasors);
   for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
     dc_offsets[phase] = dc_decay * dc_offsets[phase] + ((previous[phase] - phasors[phase]) * carrier).real();
@@ -65,7 +65,7 @@ ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phas
 }
 
 std::optional<CtCondition> StatePublisher::CurrentChannel::encode_condition() const {
-  CtCondition condition;
+  CtCondition condition{.saturating_current = to_channel_units(saturating_current_pu)};
   for (std::size_t core = 0; core < kMaxCoreCount; ++core) {
     std::ranges::transform(core_gains[core].apply_gains(kUnitGain), condition.core_gains[core].begin(),
                            [](Phasor gain) { return static_cast<std::int8_t>(gain.real()); });
@@ -98,9 +98,14 @@ StatePublisher::CurrentChannel& StatePublisher::modify_channel(TerminalId termin
   return currents_[to_underlying(terminal)];
 }
 
-void StatePublisher::set_current_gain(TerminalId terminal, DistortionId distortion, const ThreePhase& gain) {
-  modify_channel(terminal).gains.set_gain(distortion, gain);
+void StatePublisher::begin_saturation(TerminalId terminal, double load_pu) {
+  const double min_knee_pu = 2 * load_pu + 1;
+  CurrentChannel& channel = modify_channel(terminal);
+  ++channel.saturation_count;
+  channel.saturating_current_pu = std::max(channel.saturating_current_pu, min_knee_pu / kMinKneeRatio);
 }
+
+void StatePublisher::end_saturation(TerminalId terminal) { --modify_channel(terminal).saturation_count; }
 
 void StatePublisher::set_core_gain(TerminalId terminal, std::size_t core_index, DistortionId distortion,
                                    const ThreePhase& gain) {

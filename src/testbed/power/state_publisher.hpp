@@ -27,9 +27,12 @@ class StatePublisher {
   StatePublisher(const Plan& plan, const NetworkSolver& solver);
 
   void set_voltage_gain(BusIndex bus, DistortionId distortion, const ThreePhase& gain);
-  void set_current_gain(TerminalId terminal, DistortionId distortion, const ThreePhase& gain);
   /// Each element of `gain` is 1, 0 or -1.
   void set_core_gain(TerminalId terminal, std::size_t core_index, DistortionId distortion, const ThreePhase& gain);
+  /// Until the matching end_saturation(), the largest current that the terminal has carried saturates its CT deeply,
+  /// unless it is a few times `load_pu` or less.
+  void begin_saturation(TerminalId terminal, double load_pu);
+  void end_saturation(TerminalId terminal);
   /// Adds the current of a fault behind the terminal's CT, which the solver has on the bus.
   void set_feeder_fault_current(TerminalId terminal, const ThreePhase& current);
   /// Makes currents jump at each step.
@@ -55,7 +58,8 @@ class StatePublisher {
   struct CurrentChannel {
     SequenceValues published{};
     bool is_breaker_closed = true;
-    GainSet gains;
+    int saturation_count = 0;
+    double saturating_current_pu = 0;
     std::array<GainSet, kMaxCoreCount> core_gains;
     ThreePhase feeder_fault_current{};
     /// Of the last update.

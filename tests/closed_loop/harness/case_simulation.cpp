@@ -36,8 +36,8 @@ class CaseSimulation {
     for (int time_ms = case_.first_event_ms - kCaseWarmUpMs - kFilterFillMs; time_ms < kCaseEndMs; ++time_ms) {
       apply_faults(time_ms);
       apply_failures(time_ms);
-      if (time_ms > 0 && time_ms % kSaturationStepMs == kSaturationStartMs) {
-        apply_saturation(time_ms - kSaturationStartMs);
+      if (time_ms == 0) {
+        saturate_cts();
       }
       read_sources(time_ms);
     }
@@ -112,7 +112,7 @@ class CaseSimulation {
                             scale_phasors(feeder_fault_current_, terminal == case_.faults[0].terminal ? -1 : 0));
   }
 
-  void select_saturated_terminals() {
+  void saturate_cts() {
     std::vector<ZoneTerminal> members = get_bus_zone(plan_, case_.bus).terminals;
     std::ranges::sort(members, std::greater{},
                       [&](const ZoneTerminal& member) { return get_max_magnitude(get_true_current(member.terminal)); });
@@ -120,24 +120,8 @@ class CaseSimulation {
     result_.saturated_cts = case_.saturated_cts.empty() ? members : case_.saturated_cts;
     for (const ZoneTerminal& member : result_.saturated_cts) {
       const Measurement& load = result_.stations[member.substation].front();
-      knees_pu_[member.terminal] =
-          2 * get_max_magnitude(load.terminals[get_terminal_index(plan_, member.terminal)].current) + 1;
-    }
-  }
-
-  /// The gain starts at 0.45 with a lead of 35 degrees, and never takes a current below the knee.
-  void apply_saturation(int elapsed_ms) {
-    if (elapsed_ms == 0) {
-      select_saturated_terminals();
-    }
-    for (const auto& [terminal, knee_pu] : knees_pu_) {
-      ThreePhase gain = get_true_current(terminal);
-      for (Phasor& value : gain) {
-        const double loss =
-            std::min(0.55 * std::exp(-elapsed_ms / 50.0), 1 - knee_pu / std::max(std::abs(value), knee_pu));
-        value = std::polar(1 - loss, 1.11 * loss);
-      }
-      publisher_.set_current_gain(terminal, case_.failures.size(), gain);
+      publisher_.begin_saturation(
+          member.terminal, get_max_magnitude(load.terminals[get_terminal_index(plan_, member.terminal)].current));
     }
   }
 
@@ -166,7 +150,6 @@ class CaseSimulation {
   StatePublisher publisher_;
   std::map<NodeId, SimulatedSource> sources_;
   std::map<NodeId, FourierFilter> filters_;
-  std::map<TerminalId, double> knees_pu_;
   /// Common to all clocks, so that events fall between two ticks.
   Duration inception_offset_{};
   ThreePhase feeder_fault_current_{};

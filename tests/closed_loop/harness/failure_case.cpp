@@ -9,6 +9,7 @@ namespace {
 
 /// Longer than a case.
 constexpr int kFailureDurationMs = 1000;
+constexpr int kCycleMs = 17;
 constexpr std::pair kNearbyInceptionRangeMs{-140, 60};
 
 class CaseBuilder {
@@ -83,8 +84,8 @@ class CaseBuilder {
     const ZoneConfig& bus_zone = get_bus_zone(plan_, case_.bus);
     add_fault(draw_terminal(bus_zone), false, 0);
     case_.saturated_ct_count = 2;
-    const int renewal_ms = kSaturationStartMs + kSaturationStepMs * draw_integer(0, 5);
-    const int inception_ms = renewal_ms - draw_integer(0, kSaturationStartMs - 1);
+    const int cycle_start_ms = kCycleMs * draw_integer(0, 5);
+    const int inception_ms = cycle_start_ms + 4 - draw_integer(0, 3);
     const TerminalId terminal = draw_terminal(bus_zone);
     if (terminal != case_.faults[0].terminal && get_terminal(plan_, terminal).branch) {
       add_fault(terminal, false, inception_ms);

@@ -8,10 +8,6 @@
 
 namespace wabp {
 
-/// Saturation begins at this time, and is renewed from the present currents at each step.
-inline constexpr int kSaturationStartMs = 4;
-inline constexpr int kSaturationStepMs = 17;
-
 /// Times are in milliseconds from the inception of the case's first fault.
 struct CaseFault {
   /// Empty for a fault on a feeder.
@@ -72,7 +68,7 @@ FailureCase draw_coincident_case(const Plan& plan, std::uint64_t seed);
 /// Draws two CTs of the bus that mostly fail together, around overlapping faults and closures.
 FailureCase draw_paired_case(const Plan& plan, std::uint64_t seed);
 
-/// Returns a case in which a CT reverses at a second fault, whose current saturates two CTs after 0 to 3 ms.
+/// Returns a case in which a CT reverses at a second fault, while two CTs hold the flux of the first.
 FailureCase draw_remanence_case(const Plan& plan, std::uint64_t seed);
 
 /// Returns `failure_case` with no instrument failing or recovering after `time_ms`.
