@@ -21,6 +21,16 @@ struct StudyOptions {
   std::optional<ZoneId> traced_zone;
 };
 
+void print_evidence_times(std::string_view group, std::vector<double> times_ms) {
+  if (times_ms.empty()) {
+    return;
+  }
+  std::ranges::sort(times_ms);
+  const auto get_percentile = [&](std::size_t percent) { return times_ms[(times_ms.size() * percent + 99) / 100 - 1]; };
+  fmt::print("inception until the deciding frame, {} {} faults of at most 30 ohm: p50 {} ms, p99 {} ms, max {} ms\n",
+             times_ms.size(), group, get_percentile(50), get_percentile(99), times_ms.back());
+}
+
 void run_study(const StudyOptions& options) {
   const std::optional<WorkloadKind> kind = parse_enum<WorkloadKind>(options.workload_name);
   if (!kind) {
@@ -46,6 +56,8 @@ void run_study(const StudyOptions& options) {
     fmt::print(" {}ms={}", pickup_ms, count);
   }
   fmt::print("\n");
+  print_evidence_times("single", assessment.single_evidence_times_ms);
+  print_evidence_times("overlapping", assessment.overlapping_evidence_times_ms);
 }
 
 }  // namespace

@@ -35,12 +35,18 @@ void CtCore::simulate_tick(const StateHistory& history, Tick tick, Duration cloc
     const double knee_pu = knee_ratio_ * instrument_.get_state(tap).get_saturating_current_pu();
     if (!std::exchange(is_saturable_, knee_pu > 0) && is_saturable_) {
       draw_initial_flux(history.make_sample_tap(time - kSimulatedSampleInterval), knee_pu);
+      linear_until_ =
+          time + 1ms * instrument_.get_state(tap).ct_condition.value_or(CtCondition{}).min_time_to_saturate_ms;
     }
     excitation_[index] = {};
     for (std::size_t phase = 0; is_saturable_ && phase < branches_.size(); ++phase) {
-      excitation_[index][phase] =
-          instrument_.get_failure_gain(tap, phase) * knee_pu *
-          branches_[phase].advance_flux(instrument_.compute_intact_value(tap, phase) / knee_pu, angle);
+      const double primary_current = instrument_.compute_intact_value(tap, phase) / knee_pu;
+      if (time < linear_until_) {
+        branches_[phase].advance_linear_flux(primary_current, angle);
+      } else {
+        excitation_[index][phase] =
+            instrument_.get_failure_gain(tap, phase) * knee_pu * branches_[phase].advance_flux(primary_current, angle);
+      }
     }
   }
   update_estimate(tick);

@@ -39,6 +39,7 @@ class CtCore {
   /// The knee current over CtCondition::saturating_current, which the burden determines.
   double knee_ratio_;
   std::array<MagnetizingBranch, 3> branches_;
+  Timestamp linear_until_;
   TickSamples excitation_{};
   Tick last_excited_tick_;
   PhasorEstimator estimator_;

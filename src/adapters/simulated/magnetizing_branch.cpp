@@ -37,4 +37,8 @@ double MagnetizingBranch::advance_flux(double primary_current, double angle) {
   return (unsaturated_flux - flux_) / flux_per_current;
 }
 
+void MagnetizingBranch::advance_linear_flux(double primary_current, double angle) {
+  flux_ = std::clamp(flux_ + angle / std::numbers::sqrt2 * primary_current, -kMaxLinearFlux, kMaxLinearFlux);
+}
+
 }  // namespace wabp

@@ -12,6 +12,8 @@ class MagnetizingBranch {
   /// Advances by `angle` radians of the nominal frequency, and returns the exciting current. Both it and
   /// `primary_current` are instantaneous values, in units of the RMS knee current.
   double advance_flux(double primary_current, double angle);
+  /// Advances as if the initial flux had been low enough to keep the core linear.
+  void advance_linear_flux(double primary_current, double angle);
 
  private:
   double flux_;

@@ -29,6 +29,8 @@ struct CtCondition {
   /// If positive, each core's burden is so high that this RMS current saturates it deeply. In the units of
   /// ChannelState.
   std::int32_t saturating_current = 0;
+  /// From the start of `saturating_current`. Until then the flux stays under the knee, as with an opposing remanence.
+  std::uint8_t min_time_to_saturate_ms = 0;
 
   bool operator==(const CtCondition&) const = default;
 };

@@ -52,8 +52,9 @@ ThreePhase draw_failure_gain(InstrumentFailureKind kind, Random& random) {
   return gain;
 }
 
-void saturate_terminal(PowerSystem& system, TerminalId terminal) {
-  system.publisher.begin_saturation(terminal, system.load_currents_pu[to_underlying(terminal)]);
+void saturate_terminal(PowerSystem& system, TerminalId terminal, const FaultAction& action) {
+  system.publisher.begin_saturation(terminal, system.load_currents_pu[to_underlying(terminal)],
+                                    action.min_time_to_saturate_ms);
   system.timeline.schedule_after(kSaturationLength, [&system, terminal] { system.publisher.end_saturation(terminal); });
 }
 
@@ -120,12 +121,12 @@ void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Dura
   }
 }
 
-void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement) {
+void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement, const FaultAction& action) {
   const BusId bus = get_terminal(system.plan, placement.terminal).config.bus;
   const ZoneConfig& bus_zone = get_bus_zone(system.plan, to_underlying(bus));
   const bool is_branch_fault = placement.zone != bus_zone.id;
   if (is_branch_fault) {
-    saturate_terminal(system, placement.terminal);
+    saturate_terminal(system, placement.terminal, action);
   }
   std::vector<ZoneTerminal> healthy_ends = bus_zone.terminals;
   std::erase_if(healthy_ends, [&](const ZoneTerminal& end) {
@@ -134,7 +135,7 @@ void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement) {
   const auto strongest = std::ranges::max_element(
       healthy_ends, {}, [&](const ZoneTerminal& end) { return system.solver.get_max_phase_current(end.terminal); });
   if (strongest != healthy_ends.end()) {
-    saturate_terminal(system, strongest->terminal);
+    saturate_terminal(system, strongest->terminal, action);
   }
 }
 

@@ -18,6 +18,6 @@ void start_instrument_failure(PowerSystem& system, TerminalId terminal, const In
 void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Duration> duration);
 
 /// Saturates the current transformers of the fault's terminal, and of the healthy branch that feeds its bus most.
-void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement);
+void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement, const FaultAction& action);
 
 }  // namespace wabp

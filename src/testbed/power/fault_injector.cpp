@@ -116,7 +116,7 @@ void FaultInjector::solve_network() {
     active_faults_[index]->is_extinguished = !results[index].is_energized;
     record_stuck_breaker_gap(*active_faults_[index]);
     if (std::exchange(active_faults_[index]->is_saturation_pending, false)) {
-      start_ct_saturation(system_, active_faults_[index]->placement);
+      start_ct_saturation(system_, active_faults_[index]->placement, *active_faults_[index]->action);
     }
   }
   end_extinguished_periods();

@@ -23,6 +23,9 @@ BOOST_DESCRIBE_ENUM(FaultRelation, same, parallel, adjacent)
 enum class InstrumentFailureKind : std::uint8_t { vt_fuse, ct_open, ct_reversed };
 BOOST_DESCRIBE_ENUM(InstrumentFailureKind, vt_fuse, ct_open, ct_reversed)
 
+/// What the fault rule assumes of a CT with one core.
+inline constexpr std::uint8_t kDefaultMinTimeToSaturateMs = 4;
+
 struct FaultAction {
   FaultElement element = FaultElement::line;
   /// `type` and `position` are drawn from the seed if absent.
@@ -34,6 +37,7 @@ struct FaultAction {
   /// The breaker at `terminal:NAME` does not open.
   bool stuck_breaker = false;
   bool ct_saturation = false;
+  std::uint8_t min_time_to_saturate_ms = kDefaultMinTimeToSaturateMs;
   /// Time from inception until primary relays have opened the breakers.
   std::optional<Duration> local_clear;
   /// Time from clearance to the automatic reclose.

@@ -65,7 +65,8 @@ ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phas
 }
 
 std::optional<CtCondition> StatePublisher::CurrentChannel::encode_condition() const {
-  CtCondition condition{.saturating_current = to_channel_units(saturating_current_pu)};
+  CtCondition condition{.saturating_current = to_channel_units(saturating_current_pu),
+                        .min_time_to_saturate_ms = saturation_count > 0 ? min_time_to_saturate_ms : std::uint8_t{0}};
   for (std::size_t core = 0; core < kMaxCoreCount; ++core) {
     std::ranges::transform(core_gains[core].apply_gains(kUnitGain), condition.core_gains[core].begin(),
                            [](Phasor gain) { return static_cast<std::int8_t>(gain.real()); });
@@ -98,10 +99,11 @@ StatePublisher::CurrentChannel& StatePublisher::modify_channel(TerminalId termin
   return currents_[to_underlying(terminal)];
 }
 
-void StatePublisher::begin_saturation(TerminalId terminal, double load_pu) {
+void StatePublisher::begin_saturation(TerminalId terminal, double load_pu, std::uint8_t min_time_to_saturate_ms) {
   const double min_knee_pu = 2 * load_pu + 1;
   CurrentChannel& channel = modify_channel(terminal);
   ++channel.saturation_count;
+  channel.min_time_to_saturate_ms = min_time_to_saturate_ms;
   channel.saturating_current_pu = std::max(channel.saturating_current_pu, min_knee_pu / kMinKneeRatio);
 }
 

@@ -31,7 +31,7 @@ class StatePublisher {
   void set_core_gain(TerminalId terminal, std::size_t core_index, DistortionId distortion, const ThreePhase& gain);
   /// Until the matching end_saturation(), the largest current that the terminal has carried saturates its CT deeply,
   /// unless it is a few times `load_pu` or less.
-  void begin_saturation(TerminalId terminal, double load_pu);
+  void begin_saturation(TerminalId terminal, double load_pu, std::uint8_t min_time_to_saturate_ms);
   void end_saturation(TerminalId terminal);
   /// Adds the current of a fault behind the terminal's CT, which the solver has on the bus.
   void set_feeder_fault_current(TerminalId terminal, const ThreePhase& current);
@@ -60,6 +60,7 @@ class StatePublisher {
     bool is_breaker_closed = true;
     int saturation_count = 0;
     double saturating_current_pu = 0;
+    std::uint8_t min_time_to_saturate_ms = 0;
     std::array<GainSet, kMaxCoreCount> core_gains;
     ThreePhase feeder_fault_current{};
     /// Of the last update.

@@ -93,6 +93,7 @@ class EventReader {
     reader_.read_optional("name", action.name);
     reader_.read_optional("stuck_breaker", action.stuck_breaker);
     reader_.read_optional("ct_saturation", action.ct_saturation);
+    read_bounded(reader_, "min_time_to_saturate_ms", action.min_time_to_saturate_ms, {0, 100});
     read_bounded(reader_, "local_clear_ms", action.local_clear, kDelayBounds);
     read_bounded(reader_, "reclose_after_ms", action.reclose_after, kDelayBounds);
     reader_.read_optional("permanent", action.permanent);

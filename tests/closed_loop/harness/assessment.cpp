@@ -2,13 +2,16 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <set>
+#include <limits>
+
+#include "adapters/simulated/station_update.hpp"
 
 namespace wabp {
 namespace {
 
 /// The phasor filter shows a fault for one cycle after its clearance.
 constexpr Duration kFilterLength = 20ms;
+constexpr double kMaxTimedResistanceOhm = 30;
 
 Timestamp get_visible_until(const FaultPeriod& period) { return period.until ? *period.until + kFilterLength : kNever; }
 
@@ -47,6 +50,13 @@ class HistoryAssessor {
     if (find_windows(history_.rule_windows, fault.zone, period).size() > 1) {
       report(Finding::second_window);
     }
+    if (period.is_detectable && fault.resistance_ohm <= kMaxTimedResistanceOhm) {
+      (overlaps_another_fault(period) ? assessment_.overlapping_evidence_times_ms
+                                      : assessment_.single_evidence_times_ms)
+          .push_back(decisions.empty()
+                         ? std::numeric_limits<double>::infinity()
+                         : to_milliseconds(decisions.begin()->second - get_state_start(to_tick(period.from))));
+    }
     if (decisions.empty()) {
       report(!period.is_detectable ? Finding::undetectable : is_refused ? Finding::refused : Finding::unreported);
       return;
@@ -77,6 +87,14 @@ class HistoryAssessor {
   }
 
  private:
+  bool overlaps_another_fault(const FaultPeriod& period) const {
+    return std::ranges::any_of(history_.grid.faults, [&](const InjectedFault& fault) {
+      return std::ranges::any_of(fault.periods, [&](const FaultPeriod& other) {
+        return &other != &period && other.from < period.from + kFilterLength && period.from < get_visible_until(other);
+      });
+    });
+  }
+
   bool has_breaker_failure_decision(TerminalId breaker, const FaultPeriod& period) const {
     return !find_windows(history_.decisions, get_breaker_failure_zone(plan_, breaker).id, period).empty();
   }

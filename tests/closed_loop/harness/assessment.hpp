@@ -36,6 +36,10 @@ struct Assessment {
   std::string details;
   /// Bolted line faults by the milliseconds from inception to the evidence tick.
   std::map<std::int64_t, std::size_t> bolted_pickup_counts;
+  /// For each detectable fault of at most 30 ohm, the time from the start of its waveforms to the evidence tick, or
+  /// infinity without a trip. A fault overlaps another that shows in the phasors in its first cycle.
+  std::vector<double> single_evidence_times_ms;
+  std::vector<double> overlapping_evidence_times_ms;
 
   void add_history(const Plan& plan, const LoopHistory& history);
 };

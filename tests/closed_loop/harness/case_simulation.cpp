@@ -120,8 +120,9 @@ class CaseSimulation {
     result_.saturated_cts = case_.saturated_cts.empty() ? members : case_.saturated_cts;
     for (const ZoneTerminal& member : result_.saturated_cts) {
       const Measurement& load = result_.stations[member.substation].front();
-      publisher_.begin_saturation(
-          member.terminal, get_max_magnitude(load.terminals[get_terminal_index(plan_, member.terminal)].current));
+      publisher_.begin_saturation(member.terminal,
+                                  get_max_magnitude(load.terminals[get_terminal_index(plan_, member.terminal)].current),
+                                  case_.min_time_to_saturate_ms);
     }
   }
 

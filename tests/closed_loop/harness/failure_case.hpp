@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "closed_loop/harness/ct_cores.hpp"
+#include "testbed/power/grid_events.hpp"
 #include "testbed/power/network_solver.hpp"
 
 namespace wabp {
@@ -50,6 +51,7 @@ struct FailureCase {
   std::vector<CaseFailure> failures;
   /// The first fault saturates the CTs with the largest currents.
   std::size_t saturated_ct_count = 0;
+  std::uint8_t min_time_to_saturate_ms = kDefaultMinTimeToSaturateMs;
   /// If not empty, these saturate instead.
   std::vector<ZoneTerminal> saturated_cts;
   /// If set, the first fault's breakers are open from this time, and close onto the fault.

@@ -1,6 +1,7 @@
 #include "closed_loop/harness/failure_sweep.hpp"
 
 #include <fmt/core.h>
+#include <functional>
 
 #include "adapters/simulated/station_update.hpp"
 #include "closed_loop/harness/case_simulation.hpp"
@@ -27,17 +28,21 @@ bool are_readings_equal(const std::vector<Reading>& left, const std::vector<Read
   double difference_pu = 0;
   double largest_pu = 0;
   for (std::size_t index = 0; index < left.size(); ++index) {
-    difference_pu =
-        std::max(difference_pu, get_max_magnitude(subtract_phasors(left[index].*phasors, right[index].*phasors)));
-    largest_pu = std::max(largest_pu, get_max_magnitude(left[index].*phasors));
+    difference_pu = std::max(difference_pu, get_max_magnitude(subtract_phasors(std::invoke(phasors, left[index]),
+                                                                               std::invoke(phasors, right[index]))));
+    largest_pu = std::max(largest_pu, get_max_magnitude(std::invoke(phasors, left[index])));
   }
   return difference_pu < tolerance_pu + tolerance_ratio * largest_pu;
 }
 
 bool are_measurements_equal(const Measurement& left, const Measurement& right) {
+  const auto get_second_current = [](const TerminalMeasurement& terminal) {
+    return terminal.second_core.value_or(CoreMeasurement{}).current;
+  };
   return are_readings_equal(left.buses, right.buses, &BusMeasurement::voltage, kEqualVoltagePu, kEqualVoltageRatio) &&
          are_readings_equal(left.terminals, right.terminals, &TerminalMeasurement::current, kEqualCurrentPu,
-                            kEqualCurrentRatio);
+                            kEqualCurrentRatio) &&
+         are_readings_equal(left.terminals, right.terminals, get_second_current, kEqualCurrentPu, kEqualCurrentRatio);
 }
 
 std::string format_phasors(const ThreePhase& phasors) {
@@ -70,6 +75,14 @@ class GridSweep {
 
   void run_case(std::uint64_t seed) {
     case_ = draw_case(plan_, seed, options_);
+    if (options_.has_single_failures) {
+      if (case_.failures.empty()) {
+        return;
+      }
+      case_.failures.resize(1);
+    }
+    ++get_case_tally().case_count;
+    case_.min_time_to_saturate_ms = options_.min_time_to_saturate_ms;
     case_.cores = options_.cores;
     case_.has_fourier_filter = options_.has_fourier_filter;
     case_.has_dc_offset = options_.has_dc_offset || case_.failures.empty();
@@ -83,6 +96,7 @@ class GridSweep {
       const auto trip = fault.zone ? trips.find(*fault.zone) : trips.end();
       if (trip != trips.end() && (!trip->second || *trip->second >= get_tick(fault.inception_ms))) {
         if (measurements_.detectable_durations[index] >= kMinDetectableDuration) {
+          tally_fault(fault, get_zone(trip->first), trip->second.has_value());
           judge_faulted_zone(get_zone(trip->first), trip->second.has_value());
         }
         trips.erase(trip);
@@ -90,6 +104,7 @@ class GridSweep {
     }
     for (const auto& [zone, tick] : trips) {
       if (tick) {
+        ++get_case_tally().healthy_trip_count;
         judge_healthy_trip(get_zone(zone), *tick);
       }
     }
@@ -190,6 +205,27 @@ class GridSweep {
       return get_tick(failure.from_ms) <= last && get_tick(failure.until_ms) > first &&
              std::ranges::count(zone.terminals, failure.terminal, &ZoneTerminal::terminal) > 0;
     });
+  }
+
+  CaseTally& get_case_tally() { return result_.cases.at(case_.failures.size()); }
+
+  void tally_fault(const CaseFault& fault, const ZoneConfig& zone, bool has_tripped) {
+    const auto add_fault = [&](TripTally& tally) {
+      ++tally.fault_count;
+      tally.tripped_count += static_cast<std::size_t>(has_tripped);
+    };
+    add_fault(get_case_tally().faults);
+    if (case_.failures.size() != 1) {
+      return;
+    }
+    const CaseFailure& failure = case_.failures.front();
+    if (failure.kind != InstrumentFailureKind::vt_fuse && failure.from_ms < fault.openings.front().second &&
+        failure.until_ms > fault.inception_ms) {
+      add_fault(result_.faults_during_ct_failure);
+      if (count_failures(zone, Tick::min(), Tick::max()) > 0) {
+        add_fault(result_.faults_at_failed_ct);
+      }
+    }
   }
 
   void judge_faulted_zone(const ZoneConfig& zone, bool has_tripped) {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 
 #include "closed_loop/harness/ct_cores.hpp"
 #include "core/enum_names.hpp"
 #include "planner/scenario_plan.hpp"
+#include "testbed/power/grid_events.hpp"
 
 namespace wabp {
 
@@ -41,6 +43,9 @@ struct SweepOptions {
   bool has_paired_cases = false;
   /// Selects draw_remanence_case().
   bool has_remanence_cases = false;
+  /// Skips the cases without an instrument failure, and drops each second failure.
+  bool has_single_failures = false;
+  std::uint8_t min_time_to_saturate_ms = kDefaultMinTimeToSaturateMs;
   bool has_fourier_filter = false;
   /// With `has_fourier_filter`, adds a DC offset to the cases with an instrument failure too.
   bool has_dc_offset = false;
@@ -52,7 +57,26 @@ struct SweepOptions {
   bool is_traced = false;
 };
 
+/// Of detectable faults.
+struct TripTally {
+  std::size_t fault_count = 0;
+  std::size_t tripped_count = 0;
+};
+
+struct CaseTally {
+  std::size_t case_count = 0;
+  /// Without any exclusion.
+  std::size_t healthy_trip_count = 0;
+  TripTally faults;
+};
+
 struct SweepResult {
+  /// By the number of instrument failures in the case.
+  std::array<CaseTally, 3> cases;
+  /// Faults of cases whose only failure is a CT's, during some part of the fault.
+  TripTally faults_during_ct_failure;
+  /// Those of them whose own zone has that CT.
+  TripTally faults_at_failed_ct;
   std::map<SweepFinding, std::size_t> counts;
   /// One line for each healthy trip, and for each fault missed without an instrument failure.
   std::string details;
