@@ -15,6 +15,8 @@ Runs = Sequence[RunResult]
 COMPARISONS = {"<=": operator.le, "<": operator.lt, ">=": operator.ge}
 DEADLINE_MS = 15
 WINDOW_LENGTH_MS = 90
+# The grid simulator starts a fault's waveforms one tick before its `at_ms`, the first tick that measures it.
+WAVEFORM_LEAD_MS = 1
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,18 @@ def get_values(runs: Runs, key: str) -> list[float]:
 def get_latencies_above_path_ms(runs: Runs) -> list[float]:
     return [fault["latency_ms"] - fault["path_delay_ms"] for fault in get_faults(runs)
             if fault["latency_ms"] is not None]
+
+
+def get_bolted_latencies_ms(runs: Runs, max_path_sum_ms: float) -> list[float]:
+    """Returns the latencies from inception where the frame's and the command's path sum to at most `max_path_sum_ms`.
+
+    A fault without a command has no path delays, and counts as a miss in every group."""
+    return [fault["inception_latency_ms"] or math.inf for fault in get_faults(runs) if fault["resistance_ohm"] == 0
+            and (fault["frame_path_delay_ms"] or 0) + (fault["path_delay_ms"] or 0) <= max_path_sum_ms]
+
+
+def compute_percent_within(latencies_ms: Sequence[float], limit_ms: float) -> float:
+    return 100 * compute_mean([latency <= limit_ms for latency in latencies_ms])
 
 
 def compute_on_time_percent(faults: Sequence[Json]) -> float:
@@ -114,9 +128,7 @@ def compute_storm_metrics(runs: Runs) -> list[Metric]:
     outcomes = [fault["outcome"] for fault in faults]
     above_path_ms = get_latencies_above_path_ms(runs)
     master_latencies_us = get_values(runs, "master_latency_us")
-    # A fault without a command has no path delays, and counts as a miss.
-    bolted_latencies_ms = [fault["inception_latency_ms"] or math.inf for fault in faults if fault["resistance_ohm"] == 0
-                           and (fault["frame_path_delay_ms"] or 0) + (fault["path_delay_ms"] or 0) <= 11]
+    bolted_latencies_ms = get_bolted_latencies_ms(runs, 11)
     return [
         Metric("latency above path delay, mean, ms", compute_mean(above_path_ms), ("<=", 0.35)),
         Metric("latency above path delay, p99, ms", compute_percentile(above_path_ms, 99)),
@@ -130,10 +142,24 @@ def compute_storm_metrics(runs: Runs) -> list[Metric]:
         Metric("on time, %", compute_on_time_percent(faults)),
         Metric("bolted faults with paths of at most 11 ms", len(bolted_latencies_ms)),
         Metric("of those, within 15 ms of inception, %",
-               100 * compute_mean([latency <= DEADLINE_MS for latency in bolted_latencies_ms]), (">=", 99)),
+               compute_percent_within(bolted_latencies_ms, DEADLINE_MS), (">=", 99)),
         *compute_bandwidth_metrics(runs),
         *compute_memory_metrics(runs),
     ]
+
+
+def compute_inception_metrics(runs: Runs) -> list[Metric]:
+    metrics = [Metric("on time, %", compute_on_time_percent(get_faults(runs)))]
+    for max_path_sum_ms, min_percent in ((8, None), (9.5, 99), (11, 95), (13, None)):
+        latencies_ms = get_bolted_latencies_ms(runs, max_path_sum_ms)
+        metrics += [
+            Metric(f"bolted faults with paths of at most {max_path_sum_ms} ms", len(latencies_ms)),
+            Metric("  within 15 ms of inception, %", compute_percent_within(latencies_ms, DEADLINE_MS),
+                   (">=", min_percent) if min_percent else None),
+            Metric("  within 15 ms of the waveforms' start, %",
+                   compute_percent_within(latencies_ms, DEADLINE_MS - WAVEFORM_LEAD_MS)),
+            Metric("  from inception, p99, ms", compute_percentile(latencies_ms, 99))]
+    return metrics
 
 
 def compute_monitored_metrics(runs: Runs) -> list[Metric]:

@@ -44,6 +44,8 @@ BENCHMARKS = {
     "monitored": Benchmark("Storms over Sampled Values and GOOSE, with queries, the live page, metrics and orders",
                            partial(scenario.make_storm, is_monitored=True, has_process_bus=True),
                            metrics.compute_monitored_metrics, 60),
+    "inception": Benchmark("Bolted faults of storms over Sampled Values and GOOSE, by the sum of their two paths",
+                           scenario.make_bolted_storm, metrics.compute_inception_metrics, 120),
     "control-room": Benchmark("Storms with queries, the live page, metrics and orders",
                               partial(scenario.make_storm, is_monitored=True), metrics.compute_monitored_metrics, 60),
     "pause": Benchmark("Holder paused for 5 to 500 ms in a storm", scenario.make_pauses,

@@ -44,6 +44,11 @@ def make_storm(duration_s: int, is_monitored: bool = False, has_process_bus: boo
                     has_process_bus=has_process_bus)
 
 
+def make_bolted_storm(duration_s: int) -> Scenario:
+    """Half of a storm's faults are bolted. Without a Zipf law they fall on many lines, and so on many path delays."""
+    return Scenario(duration_s, [make_storm_event(duration_s) | {"zipf_exponent": 0}], has_process_bus=True)
+
+
 def make_overload(duration_s: int) -> Scenario:
     """Three times the substations give each master three times the frames."""
     return Scenario(duration_s, [make_storm_event(duration_s, 10 * FAULTS_PER_SECOND)], substation_count=360)

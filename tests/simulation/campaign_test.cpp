@@ -56,6 +56,19 @@ TEST(Campaign, GeneratesEveryAction) {
   EXPECT_EQ(block_scopes.size(), kEnumeratorCount<BlockScope>);
 }
 
+TEST(Campaign, DrawsOneTwoAndMixedCoresUnlessAnOptionSelectsThem) {
+  const auto get_percents = [](std::optional<double> option) {
+    std::set<double> percents;
+    for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+      const std::string text = add_ct_cores(generate_classic_scenario(seed, {}), seed, option);
+      percents.insert(parse_scenario(text, "classic.toml").one_core_percent);
+    }
+    return percents;
+  };
+  EXPECT_THAT(get_percents({}), testing::ElementsAre(0, 25, 100));
+  EXPECT_THAT(get_percents(100), testing::ElementsAre(100));
+}
+
 TEST(Campaign, ResultIsIndependentOfThreadCount) {
   const auto run_on_threads = [](std::size_t thread_count) {
     const CampaignOptions options{

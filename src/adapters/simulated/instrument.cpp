@@ -13,10 +13,10 @@ bool has_second_core(TerminalId terminal, double one_core_percent, std::uint64_t
 
 Instrument::Instrument(std::size_t channel_index, unsigned core_mask, const AccuracyClass& accuracy, Random& random)
     : channel_index_(channel_index), core_mask_(core_mask) {
-  const double max_angle_error = accuracy.max_angle_error_minutes / 60 * boost::math::double_constants::degree;
   for (Phasor& gain : gains_) {
     const double ratio = 1 + accuracy.max_ratio_error * random.draw_uniform(-1, 1);
-    gain = std::polar(ratio, max_angle_error * random.draw_uniform(-1, 1));
+    const double lead_minutes = random.draw_uniform(accuracy.min_lead_minutes, accuracy.max_lead_minutes);
+    gain = std::polar(ratio, lead_minutes / 60 * boost::math::double_constants::degree);
   }
 }
 

@@ -15,7 +15,8 @@ class Instrument {
  public:
   struct AccuracyClass {
     double max_ratio_error = 0;
-    double max_angle_error_minutes = 0;
+    double min_lead_minutes = 0;
+    double max_lead_minutes = 0;
   };
 
   // A bit for each element of CtCondition::core_gains that applies.

@@ -10,9 +10,9 @@ namespace {
 
 using boost::math::double_constants::two_pi;
 
-constexpr Instrument::AccuracyClass kVtAccuracy{0.002, 6};
-/// Class 5P.
-constexpr Instrument::AccuracyClass kCtAccuracy{0.01, 60};
+constexpr Instrument::AccuracyClass kVtAccuracy{0.002, -6, 6};
+/// Class 5P. The exciting current lags, so with a resistive burden the output leads.
+constexpr Instrument::AccuracyClass kCtAccuracy{0.01, 0, 60};
 
 // Standard deviations.
 constexpr double kVoltagePhasorNoisePu = 0.0001;

@@ -40,7 +40,7 @@ struct ChannelState {
   /// Real and imaginary parts of phases A, B and C.
   std::array<std::int32_t, 6> parts{};
   bool is_breaker_closed = true;
-  /// At the start of the state. As in an inductive circuit, they keep a current continuous.
+  /// At the start of the state. As in an inductive circuit, they keep a current continuous, until a breaker opens.
   std::array<std::int32_t, 3> dc_offsets{};
   std::optional<CtCondition> ct_condition;
 

@@ -77,7 +77,9 @@ bool is_complete(const CampaignOptions& options, const CampaignStatistics& stati
 
 CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t seed) {
   const FailureClass failure_class = options.failure_class;
-  CampaignRun run{.seed = seed, .scenario_text = generate_scenario(failure_class, seed, options.area_sizes)};
+  CampaignRun run{.seed = seed,
+                  .scenario_text = add_ct_cores(generate_scenario(failure_class, seed, options.area_sizes), seed,
+                                                options.one_core_percent)};
   try {
     const Scenario scenario = parse_scenario(run.scenario_text, fmt::format("{}-{}", get_name(failure_class), seed));
     const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario));

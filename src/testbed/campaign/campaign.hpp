@@ -12,6 +12,8 @@ namespace wabp {
 struct CampaignOptions {
   FailureClass failure_class = FailureClass::mixed;
   AreaSizes area_sizes;
+  /// See Scenario. Default: the runs have two cores, one core and a mixture in turn.
+  std::optional<double> one_core_percent;
   /// The runs take consecutive seeds until all minimums are reached, or `max_failure_count` runs have failed.
   std::uint64_t first_seed = 1;
   std::size_t min_run_count = 1;

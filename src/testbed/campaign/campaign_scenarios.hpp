@@ -38,4 +38,7 @@ std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, co
 std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_classic_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 
+/// Returns `scenario_text` with the key `one_core_percent`, or without a value one that `seed` selects.
+std::string add_ct_cores(const std::string& scenario_text, std::uint64_t seed, std::optional<double> one_core_percent);
+
 }  // namespace wabp

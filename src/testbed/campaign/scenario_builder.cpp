@@ -12,7 +12,24 @@ constexpr std::uint64_t kRandomStream = 0x6361'6D00;
 constexpr int kDecisionSpanMs = 22;
 constexpr int kTriggerTimeoutMs = 50;
 
+/// Writes the events last.
+std::string format_document(const toml::table& settings, const toml::array& events) {
+  std::ostringstream text;
+  text << settings << "\n\n" << toml::table{{"event", events}} << '\n';
+  return text.str();
+}
+
 }  // namespace
+
+std::string add_ct_cores(const std::string& scenario_text, std::uint64_t seed, std::optional<double> one_core_percent) {
+  constexpr std::array kOneCorePercents{0.0, 100.0, 25.0};
+  toml::table settings = toml::parse(scenario_text);
+  const toml::array events = settings["event"].ref<toml::array>();
+  settings.erase("event");
+  settings["grid"].ref<toml::table>().insert(
+      "one_core_percent", one_core_percent.value_or(kOneCorePercents[seed % kOneCorePercents.size()]));
+  return format_document(settings, events);
+}
 
 ScenarioBuilder::ScenarioBuilder(std::uint64_t seed)
     : random_(seed, kRandomStream), document_{{"seed", static_cast<std::int64_t>(seed)}} {}
@@ -55,9 +72,7 @@ std::string ScenarioBuilder::add_fault(int at_ms, toml::table keys) {
 std::string ScenarioBuilder::format_scenario(int duration_ms) const {
   toml::table document = document_;
   document.insert("duration_ms", duration_ms);
-  std::ostringstream text;
-  text << document << "\n\n" << toml::table{{"event", events_}} << '\n';
-  return text.str();
+  return format_document(document, events_);
 }
 
 }  // namespace wabp

@@ -9,6 +9,8 @@
 namespace wabp {
 namespace {
 
+constexpr double kNegligibleOffsetPu = 0.002;
+
 bool exceeds_tolerance(const SequenceValues& values, const SequenceValues& published, double absolute,
                        double fraction) {
   for (std::size_t sequence = 0; sequence < values.size(); ++sequence) {
@@ -129,14 +131,28 @@ void StatePublisher::set_clock_offset(NodeId substation, Duration offset) {
 void StatePublisher::publish_changes(Tick effective_tick, const ChangeTolerance& tolerance,
                                      const UpdateHandler& handle_update) {
   update_.effective_tick = effective_tick;
+  // A breaker interrupts at a current zero, and leaves no offset. Only if all offsets end together do they still sum to
+  // zero in every zone.
+  const bool ends_offsets = !has_dc_offsets_ || has_breaker_opened();
   for (std::size_t index = 0; index < stations_.size(); ++index) {
-    if (std::exchange(stations_[index].is_update_forced, false) || has_changed(index, tolerance)) {
+    Station& station = stations_[index];
+    if (std::exchange(station.is_update_forced, false) || has_changed(index, tolerance) ||
+        (ends_offsets && station.dc_offset_pu * station.compute_offset_decay(effective_tick) > kNegligibleOffsetPu)) {
       update_.substation = static_cast<NodeId>(index);
-      update_.clock_offset = stations_[index].clock_offset;
-      fill_channels(index);
+      update_.clock_offset = station.clock_offset;
+      fill_channels(index, !ends_offsets);
       handle_update(update_);
     }
   }
+}
+
+bool StatePublisher::has_breaker_opened() const {
+  for (std::size_t index = 0; index < currents_.size(); ++index) {
+    if (currents_[index].is_breaker_closed && !solver_.is_breaker_closed(static_cast<TerminalId>(index))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool StatePublisher::has_changed(std::size_t station_index, const ChangeTolerance& tolerance) const {
@@ -154,7 +170,7 @@ bool StatePublisher::has_changed(std::size_t station_index, const ChangeToleranc
          std::ranges::any_of(plan_.substation_terminals[station_index], has_terminal_changed);
 }
 
-void StatePublisher::fill_channels(std::size_t station_index) {
+void StatePublisher::fill_channels(std::size_t station_index, bool has_dc_offsets) {
   update_.channels.clear();
   for (const BusId bus : plan_.substation_buses[station_index]) {
     VoltageChannel& channel = voltages_[to_underlying(bus)];
@@ -162,15 +178,19 @@ void StatePublisher::fill_channels(std::size_t station_index) {
     update_.channels.push_back(encode_phasors(channel.gains.apply_gains(to_phase_values(channel.published))));
   }
   const Tick tick = update_.effective_tick;
-  const std::optional<Tick> last_tick = std::exchange(stations_[station_index].last_effective_tick, tick);
-  const double dc_decay = compute_dc_decay(tick - last_tick.value_or(tick));
-  const Phasor carrier =
-      last_tick && has_dc_offsets_ ? compute_carrier(get_state_start(tick), plan_.grid.frequency_hz) : 0;
+  Station& station = stations_[station_index];
+  const bool is_continuous = has_dc_offsets && station.last_effective_tick;
+  const double dc_decay = is_continuous ? station.compute_offset_decay(tick) : 0;
+  const Phasor carrier = is_continuous ? compute_carrier(get_state_start(tick), plan_.grid.frequency_hz) : 0;
+  station.last_effective_tick = tick;
+  station.dc_offset_pu = 0;
   for (const TerminalId terminal : plan_.substation_terminals[station_index]) {
     CurrentChannel& channel = currents_[to_underlying(terminal)];
     channel.published = solver_.get_current(terminal);
     channel.is_breaker_closed = solver_.is_breaker_closed(terminal);
     update_.channels.push_back(channel.advance_state(dc_decay, carrier));
+    station.dc_offset_pu =
+        std::max({station.dc_offset_pu, std::ranges::max(channel.dc_offsets), -std::ranges::min(channel.dc_offsets)});
   }
 }
 

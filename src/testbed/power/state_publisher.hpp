@@ -75,12 +75,17 @@ class StatePublisher {
     Duration clock_offset{};
     bool is_update_forced = true;
     std::optional<Tick> last_effective_tick;
+    /// The largest in the last update.
+    double dc_offset_pu = 0;
+
+    double compute_offset_decay(Tick tick) const { return compute_dc_decay(tick - last_effective_tick.value_or(tick)); }
   };
 
   /// Also forces an update of the terminal's substation.
   CurrentChannel& modify_channel(TerminalId terminal);
   bool has_changed(std::size_t station_index, const ChangeTolerance& tolerance) const;
-  void fill_channels(std::size_t station_index);
+  bool has_breaker_opened() const;
+  void fill_channels(std::size_t station_index, bool has_dc_offsets);
 
   const Plan& plan_;
   const NetworkSolver& solver_;

@@ -109,6 +109,10 @@ CommandHandler configure_campaign(CLI::App& parser) {
   parser.add_option("--seed", campaign.first_seed, "Seed of the first run (default: 1)")->check(CLI::Range(INT64_MAX));
   parser.add_option("--substations", campaign.area_sizes, "Least and most substations of an area")
       ->check(CLI::Range(5, 1000));
+  parser
+      .add_option("--one-core-percent", campaign.one_core_percent,
+                  "Share of CTs with one core (default: 0, 100 and 25 in turn)")
+      ->check(CLI::Range(0.0, 100.0));
   const auto add_count = [&](const char* name, auto& count, const char* description) {
     parser.add_option(name, count, description)->check(CLI::Range(1, INT32_MAX));
   };
