@@ -1,24 +1,40 @@
 #include "closed_loop/harness/failure_sweep.hpp"
 
 #include <gtest/gtest.h>
+#include "support/ct_cores_test.hpp"
 
 namespace wabp {
 namespace {
 
-TEST(FailureSweepTest, NoHealthyZoneTripsUnlessItsMeasurementsEqualThoseOfAnOrdinaryFault) {
+using FailureSweepTest = CtCoresTest;
+
+INSTANTIATE_TEST_SUITE_P(Cores, FailureSweepTest, list_core_counts(), get_cores_name);
+
+TEST_P(FailureSweepTest, NoHealthyZoneTripsUnlessItsMeasurementsEqualThoseOfAnOrdinaryFault) {
   using enum SweepFinding;
-  SweepResult result = run_failure_sweep({.case_count = 3'000});
+  SweepResult result = run_failure_sweep({.case_count = 3'000, .cores = GetParam()});
   EXPECT_EQ(result.counts[healthy_bus_trip] + result.counts[healthy_branch_trip], 0) << result.details;
   EXPECT_LE(result.counts[indistinguishable_trip], 3) << result.details;
   EXPECT_GT(result.counts[tripped], 30 * (result.counts[missed_bus_fault] + result.counts[missed_branch_fault]));
   EXPECT_GT(result.counts[tripped_with_failure], result.counts[missed_with_failure]);
 }
 
-TEST(FailureSweepTest, RareCombinationsTripNoHealthyZone) {
+TEST(SweepTallyTest, SingleFailuresAreCountedApartFromDoubleOnes) {
+  const SweepResult all = run_failure_sweep({.case_count = 100, .is_bus_only = true});
+  const SweepResult single = run_failure_sweep({.case_count = 100, .has_single_failures = true, .is_bus_only = true});
+  EXPECT_EQ(all.cases[0].case_count + all.cases[1].case_count + all.cases[2].case_count, 100);
+  EXPECT_GT(all.cases[2].case_count, 0);
+  EXPECT_EQ(single.cases[0].case_count + single.cases[2].case_count, 0);
+  EXPECT_EQ(single.cases[1].case_count, all.cases[1].case_count + all.cases[2].case_count);
+  EXPECT_GT(single.faults_at_failed_ct.fault_count, 0);
+  EXPECT_LT(single.faults_during_ct_failure.fault_count, single.cases[1].faults.fault_count);
+}
+
+TEST_P(FailureSweepTest, RareCombinationsTripNoHealthyZone) {
   using enum SweepFinding;
   for (const std::uint64_t seed : {215322, 227739, 234112, 241084, 1010715, 1024308, 1046718, 1055362, 1117007, 1001861,
                                    2020669, 3050412, 3074134, 3088131, 4087479, 5049271, 5068910, 6050993}) {
-    SweepResult result = run_failure_sweep({.first_case = seed, .case_count = 1});
+    SweepResult result = run_failure_sweep({.first_case = seed, .case_count = 1, .cores = GetParam()});
     EXPECT_EQ(result.counts[healthy_bus_trip] + result.counts[healthy_branch_trip], 0) << result.details;
   }
 }

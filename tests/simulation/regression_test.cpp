@@ -7,40 +7,51 @@ Scenario read_regression(const std::string& name) {
   return read_scenario(WABP_SOURCE_DIRECTORY "/tests/simulation/regressions/" + name + ".toml");
 }
 
-Report simulate_regression(const std::string& name, const CheckOptions& options = {}) {
-  const Scenario scenario = read_regression(name);
+Report simulate_regression(const std::string& name, CtCores cores, const CheckOptions& options = {}) {
+  Scenario scenario = read_regression(name);
+  scenario.one_core_percent = get_one_core_percent(cores);
   Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record, options);
   EXPECT_FALSE(report.faults.empty());
   return report;
 }
 
-class ProtectionRegression : public testing::TestWithParam<std::string> {};
+class ProtectionRegression : public testing::TestWithParam<std::tuple<std::string, CtCores>> {};
 
 TEST_P(ProtectionRegression, KeepsEveryPromise) {
-  const Report report = simulate_regression(GetParam());
+  const auto& [name, cores] = GetParam();
+  const Report report = simulate_regression(name, cores);
   EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
   for (const Violation& violation : report.violations) {
     ADD_FAILURE() << get_name(violation.promise) << ": " << violation.detail;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Scenarios, ProtectionRegression,
-                         testing::Values("line_fault_refused_during_bus_fault", "line_fault_outlasts_bus_fault",
-                                         "line_fault_begins_with_bus_fault", "standby_clock_steps_forward",
-                                         "drift_begins_during_pause", "reversed_ct_near_fault",
-                                         "reversed_ct_at_bolted_fault", "open_ct_at_resistive_fault",
-                                         "open_ct_near_bolted_fault", "ct_saturated_twice", "open_ct_before_bus_fault",
-                                         "reclose_onto_bus_with_open_ct"),
-                         [](const auto& parameter) { return parameter.param; });
+std::string get_regression_name(const testing::TestParamInfo<ProtectionRegression::ParamType>& parameter) {
+  const auto& [name, cores] = parameter.param;
+  return name + "_" + std::string(get_name(cores));
+}
 
-INSTANTIATE_TEST_SUITE_P(UnreportedFaults, ProtectionRegression,
-                         testing::Values("fault_under_through_current", "masters_restart_during_area_outage",
-                                         "open_ct_hides_line_fault", "fast_reclose_onto_bus_fault",
-                                         "fast_reclose_with_open_end", "fast_reclose_without_checkpoint",
-                                         "fast_reclose_with_stuck_breaker", "all_nodes_crash_before_logging",
-                                         "stuck_breaker_without_current", "last_master_restarts_during_area_outage",
-                                         "substations_restart_long_after_masters"),
-                         [](const auto& parameter) { return parameter.param; });
+INSTANTIATE_TEST_SUITE_P(
+    Scenarios, ProtectionRegression,
+    testing::Combine(testing::Values("line_fault_refused_during_bus_fault", "line_fault_outlasts_bus_fault",
+                                     "line_fault_begins_with_bus_fault", "standby_clock_steps_forward",
+                                     "drift_begins_during_pause", "reversed_ct_near_fault",
+                                     "reversed_ct_at_bolted_fault", "open_ct_at_resistive_fault",
+                                     "open_ct_near_bolted_fault", "ct_saturated_twice", "open_ct_before_bus_fault",
+                                     "reclose_onto_bus_with_open_ct"),
+                     list_core_counts()),
+    get_regression_name);
+
+INSTANTIATE_TEST_SUITE_P(
+    UnreportedFaults, ProtectionRegression,
+    testing::Combine(testing::Values("fault_under_through_current", "masters_restart_during_area_outage",
+                                     "open_ct_hides_line_fault", "fast_reclose_onto_bus_fault",
+                                     "fast_reclose_with_open_end", "fast_reclose_without_checkpoint",
+                                     "fast_reclose_with_stuck_breaker", "all_nodes_crash_before_logging",
+                                     "stuck_breaker_without_current", "last_master_restarts_during_area_outage",
+                                     "substations_restart_long_after_masters"),
+                     list_core_counts()),
+    get_regression_name);
 
 INSTANTIATE_TEST_SUITE_P(CoverageGaps, ProtectionRegression,
                          testing::Values("masters_down_during_a_fault", "lone_master_loses_its_disk",
@@ -49,7 +60,7 @@ INSTANTIATE_TEST_SUITE_P(CoverageGaps, ProtectionRegression,
 
 TEST(FalseRefusalRegression, FullOrStalledDisksAndRestartsCauseNoRefusal) {
   for (const char* name : {"both_disks_full", "both_disks_stalled", "restarts_around_two_faults"}) {
-    const Scenario scenario = read_regression(name);
+    Scenario scenario = read_regression(name);
     const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
     const Report report = check_run(record, {});
     EXPECT_THAT(report.violations, testing::IsEmpty()) << name;
@@ -65,40 +76,70 @@ TEST(FalseRefusalRegression, FullOrStalledDisksAndRestartsCauseNoRefusal) {
 }
 
 // The campaign generated the next four scenarios, so some of their events have no valid target.
-TEST(ErrorBoundRegression, SaturatedCtsDoNotHideAReversedCt) {
-  EXPECT_THAT(simulate_regression("reversed_and_saturated_cts").violations, testing::IsEmpty());
+using ErrorBoundRegression = CtCoresTest;
+
+INSTANTIATE_TEST_SUITE_P(Cores, ErrorBoundRegression, list_core_counts(), get_cores_name);
+
+TEST_P(ErrorBoundRegression, SaturatedCtsDoNotHideAReversedCt) {
+  EXPECT_THAT(simulate_regression("reversed_and_saturated_cts", GetParam()).violations, testing::IsEmpty());
 }
 
-TEST(BusRegression, SteadySaturationErrorIsNotABusFault) {
-  EXPECT_THAT(simulate_regression("steady_saturation_error").violations, testing::IsEmpty());
+using BusRegression = CtCoresTest;
+
+INSTANTIATE_TEST_SUITE_P(Cores, BusRegression, list_core_counts(), get_cores_name);
+
+TEST_P(BusRegression, SteadySaturationErrorIsNotABusFault) {
+  EXPECT_THAT(simulate_regression("steady_saturation_error", GetParam()).violations, testing::IsEmpty());
 }
 
-TEST(BusRegression, ReversedCtAmidLineFaultsIsNotABusFault) {
-  EXPECT_THAT(simulate_regression("reversed_ct_amid_line_faults").violations, testing::IsEmpty());
+TEST_P(BusRegression, ReversedCtAmidLineFaultsIsNotABusFault) {
+  EXPECT_THAT(simulate_regression("reversed_ct_amid_line_faults", GetParam()).violations, testing::IsEmpty());
 }
 
-TEST(BusRegression, SaturationOfAThroughCurrentIsNotABusFault) {
-  EXPECT_THAT(simulate_regression("saturation_with_remote_opening").violations, testing::IsEmpty());
+TEST_P(BusRegression, SaturationOfAThroughCurrentIsNotABusFault) {
+  EXPECT_THAT(simulate_regression("saturation_with_remote_opening", GetParam()).violations, testing::IsEmpty());
 }
 
-TEST(BusRegression, SmallMismatchOfTwoOpenCtsDoesNotTripOnALaterLineFault) {
-  EXPECT_THAT(simulate_regression("line_fault_after_two_open_cts").violations, testing::IsEmpty());
+TEST_P(BusRegression, SmallMismatchOfTwoOpenCtsDoesNotTripOnALaterLineFault) {
+  EXPECT_THAT(simulate_regression("line_fault_after_two_open_cts", GetParam()).violations, testing::IsEmpty());
 }
 
-TEST(BusRegression, RecloseTripsWhileTheStuckBreakersLineIsOpenEnded) {
-  EXPECT_THAT(simulate_regression("bus_reclose_after_stuck_breaker", {.is_strict = true}).violations,
+TEST_P(BusRegression, RecloseTripsWhileTheStuckBreakersLineIsOpenEnded) {
+  EXPECT_THAT(simulate_regression("bus_reclose_after_stuck_breaker", GetParam(), {.is_strict = true}).violations,
               testing::IsEmpty());
 }
 
-TEST(CtEvidenceRegression, FaultNextToAnEndThatFeedsHalfOfItTrips) {
+using CtEvidenceRegression = CtCoresTest;
+
+INSTANTIATE_TEST_SUITE_P(Cores, CtEvidenceRegression, list_core_counts(), get_cores_name);
+
+TEST_P(CtEvidenceRegression, FaultNextToAnEndThatFeedsHalfOfItTrips) {
   for (const char* name :
        {"end_fault_after_closure", "end_fault_during_external_fault", "end_fault_with_unverified_ct"}) {
-    EXPECT_THAT(simulate_regression(name, {.is_strict = true}).violations, testing::IsEmpty()) << name;
+    EXPECT_THAT(simulate_regression(name, GetParam(), {.is_strict = true}).violations, testing::IsEmpty()) << name;
   }
 }
 
-TEST(DirectionRegression, FaultTripsWhileAnEarlierFaultIsInTheReference) {
-  EXPECT_THAT(simulate_regression("earlier_fault_in_reference").faults,
+TEST_P(BusRegression, FaultAtWhichACtOpensIsTrippedOrRefused) {
+  const Report report = simulate_regression("bus_fault_not_reported", GetParam());
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_THAT(report.faults.at(0).outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::refused));
+}
+
+TEST(TwoCoreRegression, CtThatFailsAtTheInceptionTripsOnlyTheFaultedZone) {
+  for (const char* name : {"ct_opens_at_line_fault", "ct_reverses_at_bus_fault", "bus_fault_not_reported"}) {
+    const Report report = simulate_regression(name, CtCores::two, {.is_strict = true});
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << name;
+    EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time) << name;
+  }
+}
+
+using DirectionRegression = CtCoresTest;
+
+INSTANTIATE_TEST_SUITE_P(Cores, DirectionRegression, list_core_counts(), get_cores_name);
+
+TEST_P(DirectionRegression, FaultTripsWhileAnEarlierFaultIsInTheReference) {
+  EXPECT_THAT(simulate_regression("earlier_fault_in_reference", GetParam()).faults,
               testing::Each(testing::Field(&FaultReport::outcome, FaultOutcome::on_time)));
 }
 

@@ -12,6 +12,7 @@ struct OnTimeCase {
   std::size_t fault_count = 0;
   /// Not checked if absent.
   std::optional<std::size_t> handover_count;
+  CtCores cores = CtCores::two;
 };
 
 void PrintTo(const OnTimeCase& test_case, std::ostream* stream) { *stream << test_case.scenario_name; }
@@ -19,7 +20,7 @@ void PrintTo(const OnTimeCase& test_case, std::ostream* stream) { *stream << tes
 class ShippedScenario : public testing::TestWithParam<OnTimeCase> {};
 
 TEST_P(ShippedScenario, ClearsEveryFaultOnTime) {
-  const SimulatedRun run = simulate_shipped_scenario(GetParam().scenario_name);
+  const SimulatedRun run = simulate_shipped_scenario(GetParam().scenario_name, GetParam().cores);
   EXPECT_EQ(run.report.faults.size(), GetParam().fault_count);
   EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), GetParam().fault_count);
   if (GetParam().handover_count) {
@@ -28,11 +29,20 @@ TEST_P(ShippedScenario, ClearsEveryFaultOnTime) {
 }
 
 std::string get_case_name(const testing::TestParamInfo<OnTimeCase>& info) {
-  return std::filesystem::path(info.param.scenario_name).filename();
+  const std::string name = std::filesystem::path(info.param.scenario_name).filename();
+  return info.param.cores == CtCores::one ? name + "_one_core" : name;
+}
+
+std::vector<OnTimeCase> add_one_core_cases(const std::vector<OnTimeCase>& two_core_cases) {
+  std::vector<OnTimeCase> cases = two_core_cases;
+  for (const OnTimeCase& test_case : two_core_cases) {
+    cases.emplace_back(test_case).cores = CtCores::one;
+  }
+  return cases;
 }
 
 INSTANTIATE_TEST_SUITE_P(Misoperations, ShippedScenario,
-                         testing::ValuesIn(std::vector<OnTimeCase>{
+                         testing::ValuesIn(add_one_core_cases({
                              {"misoperations/power_swing", 1, 0},
                              {"misoperations/overload", 1, 0},
                              {"misoperations/current_reversal", 3, 0},
@@ -47,7 +57,7 @@ INSTANTIATE_TEST_SUITE_P(Misoperations, ShippedScenario,
                              {"misoperations/simultaneous_faults", 2, 0},
                              {"misoperations/second_fault_on_one_line", 2, 0},
                              {"misoperations/primary_relays_clear", 1, 0},
-                         }),
+                         })),
                          get_case_name);
 
 INSTANTIATE_TEST_SUITE_P(Failures, ShippedScenario,
@@ -160,11 +170,15 @@ TEST(FailureScenarios, OnlyFaultsAtTheFailedSubstationsAreRefused) {
   }
 }
 
-TEST(MisoperationScenarios, LaterStageTripsOnTime) {
+using MisoperationScenarios = CtCoresTest;
+
+INSTANTIATE_TEST_SUITE_P(Cores, MisoperationScenarios, list_core_counts(), get_cores_name);
+
+TEST_P(MisoperationScenarios, LaterStageTripsOnTime) {
   for (const auto& [name, kind] : {std::pair{"misoperations/reclose_onto_fault", DemandKind::reclose},
                                    {"misoperations/stuck_breaker_tie_line", DemandKind::breaker_failure}}) {
     SCOPED_TRACE(name);
-    const SimulatedRun run = simulate_shipped_scenario(name);
+    const SimulatedRun run = simulate_shipped_scenario(name, GetParam());
     const StageReport& stage = run.report.faults.at(0).later_stages.at(0);
     EXPECT_EQ(stage.kind, kind);
     EXPECT_EQ(stage.outcome, FaultOutcome::on_time);

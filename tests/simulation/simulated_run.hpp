@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "checker/checker.hpp"
+#include "support/ct_cores_test.hpp"
 #include "testbed/simulation/simulation.hpp"
 
 namespace wabp {
@@ -25,8 +26,9 @@ inline Scenario read_shipped_scenario(const std::string& name) {
 }
 
 /// Simulates scenarios/`name`.toml, and expects a valid run without a violation under --strict.
-inline SimulatedRun simulate_shipped_scenario(const std::string& name) {
-  const Scenario scenario = read_shipped_scenario(name);
+inline SimulatedRun simulate_shipped_scenario(const std::string& name, CtCores cores = CtCores::two) {
+  Scenario scenario = read_shipped_scenario(name);
+  scenario.one_core_percent = get_one_core_percent(cores);
   SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
   run.report = check_run(run.record, {.is_strict = true});
   for (const Violation& violation : run.report.violations) {
