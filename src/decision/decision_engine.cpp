@@ -186,8 +186,10 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
     WindowTracker& tracker = zone.tracker;
     if (tracker.has_candidate() && tracker.get_refusal_time(is_clock_good) <= drained_until &&
         horizon_.may_refuse(tracker.get_candidate_window())) {
+      const auto unverified_cts = tracker.get_unverified_cts();
       const Refusal refusal = tracker.take_refusal(drained_until);
       listener_.on_refusal(refusal);
+      add_bus_candidates(zone, refusal, unverified_cts);
       if (!is_unobservable(zone, drained_until)) {
         add_unobservable_candidates(refusal, drained_until);
       }
@@ -218,6 +220,22 @@ void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Timestamp
                                    cause.window.start);
         track_candidate(zone_index);
       }
+    }
+  }
+}
+
+void DecisionEngine::add_bus_candidates(const Zone& branch, const Refusal& cause,
+                                        std::bitset<kMaxZoneTerminals> unverified_cts) {
+  const Tick last_tick = to_tick(cause.window.start + window_length_) - 1ms;
+  for (std::size_t index = 0; index < branch.terminal_indexes.size(); ++index) {
+    const std::uint32_t bus_index = terminal_zones_[branch.terminal_indexes[index]].bus;
+    if (unverified_cts[index] && bus_index < zones_.size()) {
+      Zone& bus = zones_[bus_index];
+      bus.tracker.add_hidden_candidate({{bus.config.id, 1, cause.window.start},
+                                        RefusalReason::contradictory_evidence,
+                                        get_substations(bus.config.terminals)},
+                                       last_tick, cause.window.start);
+      track_candidate(bus_index);
     }
   }
 }

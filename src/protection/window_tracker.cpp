@@ -119,6 +119,12 @@ void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reaso
   if (exceeds_pickup(make_reporting_settings(zone_.settings), records, kDropoutPercent)) {
     last_confirmed_tick_ = std::max(last_confirmed_tick_, tick);
   }
+  for (std::size_t index = 0; is_branch_zone(zone_) && index < records.size(); ++index) {
+    if (reason == RefusalReason::contradictory_evidence && records[index]->is_ct_unverified() &&
+        records[index]->has_flag(TerminalFlag::breaker_closed)) {
+      candidate_->unverified_cts.set(index);
+    }
+  }
   if (is_branch_zone(zone_) && awaits_bus_clearance(records)) {
     candidate_->opened_at = received_at;
   }
@@ -286,6 +292,16 @@ void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp r
     pending.reason = refusal.reason;
     pending.substations = refusal.substations;
   }
+}
+
+void WindowTracker::add_hidden_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
+  if (candidate_) {
+    return;
+  }
+  const Tick last_answered_tick = std::exchange(last_answered_tick_, Tick{});
+  add_candidate(refusal, tick, received_at);
+  last_answered_tick_ = last_answered_tick;
+  last_confirmed_tick_ = candidate_ ? std::max(last_confirmed_tick_, tick) : last_confirmed_tick_;
 }
 
 void WindowTracker::on_clock_fault(Timestamp now) {

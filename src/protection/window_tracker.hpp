@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "protection/fault_rule.hpp"
@@ -33,10 +34,14 @@ class WindowTracker {
 
   /// Notes that the zone may be faulted at `tick`. `refusal` is reported unless later records answer it.
   void add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at);
+  /// The same for a fault that the zone's own records do not show, so that they cannot answer it.
+  void add_hidden_candidate(const Refusal& refusal, Tick tick, Timestamp received_at);
 
   bool has_candidate() const { return candidate_.has_value(); }
 
-  // These three require has_candidate().
+  // These four require has_candidate().
+  /// Returns, by index in ZoneConfig::terminals, the unverified CTs that a branch's fault may be behind.
+  std::bitset<kMaxZoneTerminals> get_unverified_cts() const { return candidate_->unverified_cts; }
   const Window& get_candidate_window() const { return candidate_->refusal.window; }
   /// Returns when the candidate's window has closed and every record of it has had time to arrive.
   Timestamp get_refusal_time(bool is_clock_good) const;
@@ -61,6 +66,7 @@ class WindowTracker {
     Tick first_tick;
     Tick last_tick;
     Timestamp opened_at;
+    std::bitset<kMaxZoneTerminals> unverified_cts{};
   };
 
   /// The records are usable.
