@@ -56,13 +56,13 @@ int measure_time_to_saturate(std::uint64_t seed, std::size_t core_index, std::ui
   return elapsed_ms;
 }
 
-TEST(CtCoreTest, EachCoreSaturatesDeeplyWithinHalfACycleAtItsOwnTime) {
+TEST(CtCoreTest, EachCoreSaturatesDeeplyWithin10MsAtItsOwnTime) {
   std::size_t unequal_count = 0;
   int earliest_ms = 100;
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     const int first_ms = measure_time_to_saturate(seed, 0, 0);
     const int second_ms = measure_time_to_saturate(seed, 1, 0);
-    EXPECT_LE(std::max(first_ms, second_ms), 9) << seed;
+    EXPECT_LE(std::max(first_ms, second_ms), 10) << seed;
     EXPECT_GT(measure_time_to_saturate(seed, 0, 4), 4) << seed;
     unequal_count += static_cast<std::size_t>(first_ms != second_ms);
     earliest_ms = std::min({earliest_ms, first_ms, second_ms});

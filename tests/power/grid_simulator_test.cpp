@@ -187,8 +187,12 @@ TEST(GridSimulatorTest, FailedOrSaturatedCtUnbalancesItsBusUntilItRecovers) {
         {make_event(0s, fault), make_failure(InstrumentFailureKind::ct_open)},
         {make_event(0s, fault), make_failure(InstrumentFailureKind::ct_reversed)}}) {
     GridRun run(events);
-    run.advance_to(25ms);
-    const double imbalance = run.read_differential(run.get_named_bus_zone());
+    double imbalance = 0;
+    // A core's flux advances only in the ticks that are read.
+    for (auto time = 1ms; time <= 25ms; ++time) {
+      run.advance_to(time);
+      imbalance = run.read_differential(run.get_named_bus_zone());
+    }
     run.advance_to(250ms);
     EXPECT_GT(imbalance, 5 * run.read_differential(run.get_named_bus_zone()));
   }

@@ -28,6 +28,9 @@ void CtCore::draw_initial_flux(const StateTap& tap, double knee_pu) {
 }
 
 void CtCore::simulate_tick(const StateHistory& history, Tick tick, Duration clock_offset) {
+  if (std::exchange(last_simulated_tick_, tick) == tick) {
+    return;
+  }
   const double angle = 2 * std::numbers::pi * frequency_hz_ * to_milliseconds(kSimulatedSampleInterval) / 1000;
   for (std::size_t index = 0; index < excitation_.size(); ++index) {
     const Timestamp time = get_sample_time(tick - clock_offset, index);

@@ -41,6 +41,7 @@ class CtCore {
   std::array<MagnetizingBranch, 3> branches_;
   Timestamp linear_until_;
   TickSamples excitation_{};
+  Tick last_simulated_tick_;
   Tick last_excited_tick_;
   PhasorEstimator estimator_;
 };
