@@ -54,9 +54,11 @@ INSTANTIATE_TEST_SUITE_P(
     get_regression_name);
 
 INSTANTIATE_TEST_SUITE_P(CoverageGaps, ProtectionRegression,
-                         testing::Values("masters_down_during_a_fault", "lone_master_loses_its_disk",
-                                         "lone_master_has_a_corrupt_disk", "full_disks_lose_a_decision"),
-                         [](const auto& parameter) { return parameter.param; });
+                         testing::Combine(testing::Values("masters_down_during_a_fault", "lone_master_loses_its_disk",
+                                                          "lone_master_has_a_corrupt_disk",
+                                                          "full_disks_lose_a_decision"),
+                                          list_core_counts()),
+                         get_regression_name);
 
 TEST(FalseRefusalRegression, FullOrStalledDisksAndRestartsCauseNoRefusal) {
   for (const char* name : {"both_disks_full", "both_disks_stalled", "restarts_around_two_faults"}) {
