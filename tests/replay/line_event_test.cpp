@@ -18,7 +18,7 @@ constexpr double kFrequencyHz = 50;
 constexpr double kEventMs = 150;
 constexpr double kFaultMs = 500;
 constexpr Phasor kLeading{0, 1};
-constexpr Phasor kLineImpedancePu = Phasor{3.8, 38.1} / 1600.0;
+constexpr Phasor kLineImpedancePu{3.8 / 1600, 38.1 / 1600};
 constexpr Phasor kSourceImpedancePu{0.001, 0.01};
 
 /// The instantaneous values of one phase at one end of a line.
