@@ -14,7 +14,9 @@ foreach(role master substation)
       string(CONFIGURE \"\${reload_settings}\" reload_settings @ONLY)
     endif()
     configure_file(\"${PROJECT_SOURCE_DIR}/packaging/daemon.service.in\"
-                   \"\$ENV{DESTDIR}\${prefix}/lib/systemd/system/wabp-${role}@.service\" @ONLY NO_SOURCE_PERMISSIONS)")
+                   \"\$ENV{DESTDIR}\${prefix}/lib/systemd/system/wabp-${role}@.service\" @ONLY NO_SOURCE_PERMISSIONS)
+    configure_file(\"${PROJECT_SOURCE_DIR}/packaging/wait_clock.service.in\"
+                   \"\$ENV{DESTDIR}\${prefix}/lib/systemd/system/wabp-wait-clock.service\" @ONLY NO_SOURCE_PERMISSIONS)")
 endforeach()
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME wabp.conf)
 install(FILES README.md TYPE DOC OPTIONAL)

@@ -3,6 +3,7 @@
 #include "admin/core_status.hpp"
 #include "admin/status_json.hpp"
 #include "history/text_formats.hpp"
+#include "runtime/clock.hpp"
 
 namespace wabp {
 namespace {
@@ -93,7 +94,12 @@ std::string_view classify_area(const OrderedJson& summary) {
   if (summary["holder"].is_null() || summary["unprotected_zones"].size() == summary["zone_count"]) {
     return "unprotected";
   }
-  return summary["unprotected_zones"].empty() && summary["alarms"].empty() ? "protected" : "degraded";
+  // These alarms take away neither a zone's protection nor any redundancy.
+  const bool has_only_warnings = std::ranges::all_of(summary["alarms"], [](const OrderedJson& row) {
+    const auto alarm = parse_enum<Alarm>(row.at("alarm").get<std::string>());
+    return alarm == Alarm::clock_unsynchronized || alarm == Alarm::clock_offset;
+  });
+  return summary["unprotected_zones"].empty() && has_only_warnings ? "protected" : "degraded";
 }
 
 }  // namespace
@@ -142,7 +148,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
 }
 
 OrderedJson make_areas_json(const std::vector<OrderedJson>& area_summaries) {
-  return {{"version", 1}, {"time", format_time(std::chrono::system_clock::now())}, {"areas", area_summaries}};
+  return {{"version", 1}, {"time", format_time(read_system_time())}, {"areas", area_summaries}};
 }
 
 }  // namespace wabp

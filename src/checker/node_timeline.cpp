@@ -101,16 +101,6 @@ Duration NodeTimeline::get_clock_error(TimeSpan span) const {
   return error;
 }
 
-Duration NodeTimeline::get_observable_step(Timestamp time) const {
-  Duration step{};
-  for (const InjectedEvent* event : clock_events_) {
-    if (event->at <= time && !is_down({event->at, time})) {
-      step += event->clock_offset;
-    }
-  }
-  return step;
-}
-
 std::vector<Timestamp> NodeTimeline::find_true_times(Timestamp node_time) const {
   // Each interval between clock events yields one candidate, which is valid if the clock showed `node_time` then.
   std::vector<Timestamp> candidates{node_time};

@@ -30,8 +30,6 @@ class NodeTimeline {
   Duration get_clock_offset(Timestamp time) const;
   /// Returns the largest magnitude of the offset in `span`.
   Duration get_clock_error(TimeSpan span) const;
-  /// Returns the sum of the steps since the process that runs at `time` started, all of which it could detect.
-  Duration get_observable_step(Timestamp time) const;
   bool has_clock_step(TimeSpan span) const;
   /// Returns each instant at which the clock showed `node_time`; if a step skipped it, the best approximation.
   std::vector<Timestamp> find_true_times(Timestamp node_time) const;

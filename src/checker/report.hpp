@@ -83,8 +83,6 @@ struct Report {
   std::vector<std::pair<NodeId, std::uint64_t>> master_peak_frames;
   /// Decisions that only one of an area's two final logs holds.
   std::size_t unsaved_decision_count = 0;
-  /// Trips of healthy zones outside the assumptions of P6.
-  std::size_t excused_healthy_trip_count = 0;
   /// Decisions for a healthy zone, and second windows of a fault, that no breaker executed.
   std::size_t unexecuted_wrong_decision_count = 0;
 };

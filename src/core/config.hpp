@@ -51,7 +51,8 @@ struct TimingSettings {
   Duration stream_hold = 200ms;
   /// Longest wait of a frame that cannot complete a decision; 0 sends one frame a datagram.
   Duration max_frame_hold = 6ms;
-  /// Largest measured clock offset from the peers that is not a clock fault; must exceed half the path asymmetry.
+  /// Largest offset from the peers, including half the path asymmetry, without Alarm::clock_offset. Also the largest
+  /// drift of a master's clock that is not a clock fault.
   Duration clock_offset_tolerance = 500us;
 };
 BOOST_DESCRIBE_STRUCT(TimingSettings, (),

@@ -7,7 +7,7 @@ namespace wabp {
 using namespace std::chrono_literals;
 
 using Duration = std::chrono::nanoseconds;
-/// An instant on the shared time scale.
+/// An instant on the shared time scale: TAI minus 37 s, which is UTC from 2017 until the next leap second.
 using Timestamp = std::chrono::sys_time<Duration>;
 /// A whole millisecond on the shared time scale. Converts implicitly to the Timestamp at which it starts.
 using Tick = std::chrono::sys_time<std::chrono::milliseconds>;
@@ -28,7 +28,10 @@ constexpr Duration from_milliseconds(double milliseconds) {
 struct ClockReading {
   Timestamp time;
   Duration monotonic{};
+  /// False while the kernel reports that it has lost a synchronization that it had.
   bool is_synchronized = true;
+  /// The kernel's bound on the error of `time`; Duration::max() if it is not synchronized.
+  Duration max_error{};
 };
 
 }  // namespace wabp

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/prefetch.hpp"
+#include "protection/alignment.hpp"
 
 namespace wabp {
 namespace {
@@ -122,11 +123,7 @@ void DecisionEngine::select_zone(std::uint32_t zone_index, bool is_picked_up, Ti
 void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at) {
   last_disturbance_tick_ = std::max(last_disturbance_tick_, tick);
   Zone& zone = zones_[zone_index];
-  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
-  for (const std::uint32_t index : zone.terminal_indexes) {
-    const TaggedRecord* tagged = store_.find_record(index, tick);
-    records.push_back(tagged == nullptr ? nullptr : &tagged->record);
-  }
+  const auto records = find_zone_records(zone, tick);
   const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   if (window && collect_evidence(zone, tick, evidence_)) {
@@ -259,7 +256,37 @@ std::optional<ZoneImpairment> DecisionEngine::get_zone_impairment(std::size_t zo
   if (!missing.substations.empty()) {
     return missing;
   }
+  if (const Zone& zone = zones_[zone_index]; degraded.substations.empty() && is_zone_misaligned(zone)) {
+    return ZoneImpairment{RefusalReason::misaligned, get_substations(zone.config.terminals)};
+  }
   return degraded.substations.empty() ? std::nullopt : std::optional(degraded);
+}
+
+bool DecisionEngine::is_zone_misaligned(const Zone& zone) const {
+  if (zone.config.kind != ZoneKind::line && zone.config.kind != ZoneKind::transformer) {
+    return false;
+  }
+  Tick newest_tick = Tick::max();
+  for (const std::uint32_t index : zone.terminal_indexes) {
+    newest_tick = std::min(newest_tick, store_.get_newest_tick(index));
+  }
+  // Only every 16th or 17th tick is common to a streaming and an idle end, and a frame may be lost.
+  for (Tick tick = newest_tick; tick > newest_tick - 40ms; tick -= 1ms) {
+    if (const auto records = find_zone_records(zone, tick); std::ranges::count(as_span(records), nullptr) == 0) {
+      return is_misaligned(as_span(records));
+    }
+  }
+  return false;
+}
+
+StaticVector<const TerminalRecord*, kMaxZoneTerminals> DecisionEngine::find_zone_records(const Zone& zone,
+                                                                                         Tick tick) const {
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
+  for (const std::uint32_t index : zone.terminal_indexes) {
+    const TaggedRecord* tagged = store_.find_record(index, tick);
+    records.push_back(tagged == nullptr ? nullptr : &tagged->record);
+  }
+  return records;
 }
 
 }  // namespace wabp

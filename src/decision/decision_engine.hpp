@@ -31,7 +31,7 @@ BOOST_DESCRIBE_STRUCT(DecisionCounters, (), (foreign_record_count, implausible_t
 
 /// Why a zone cannot trip at present.
 struct ZoneImpairment {
-  /// `missing_frames` or `bad_quality`.
+  /// `missing_frames`, `bad_quality` or `misaligned`.
   RefusalReason reason = RefusalReason::missing_frames;
   SubstationSet substations;
 };
@@ -119,6 +119,9 @@ class DecisionEngine {
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick);
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
+  /// Returns nullptr for each missing record.
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> find_zone_records(const Zone& zone, Tick tick) const;
+  bool is_zone_misaligned(const Zone& zone) const;
   /// Returns false if a record of `tick` is missing.
   bool collect_evidence(const Zone& zone, Tick tick, Evidence& evidence) const;
   /// Keeps evaluating a zone that is not idle at `tick`, and supervises its candidate.

@@ -21,7 +21,8 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       log_(log),
       endpoint_(config.id, keys, transport, start.time),
       load_shedder_(config.area.timing),
-      clock_monitor_(config.area, config.area.substations.size() + config.area.tie_substations.size(), start),
+      clock_monitor_(config.area, config.area.substations.size() + config.area.tie_substations.size(), start,
+                     ClockRole::master),
       authority_(config.area, config.id, endpoint_, start.time),
       detours_(peer_, endpoint_, authority_),
       links_(config, endpoint_, clock_monitor_),
@@ -262,7 +263,10 @@ void Master::fill_status(MasterStatus& status) const {
 
   AlarmSet& alarms = status.alarms = get_log_alarms(status.log);
   order_dispatcher_.add_status(status);
-  alarms.raise_if(Alarm::clock_fault, !clock_monitor_.is_good());
+  clock_monitor_.raise_alarms(alarms);
+  alarms.raise_if(Alarm::line_misaligned, std::ranges::any_of(status.zones, [](const auto& impairment) {
+                    return impairment && impairment->reason == RefusalReason::misaligned;
+                  }));
   alarms.raise_if(Alarm::history_incomplete, !status.log.is_history_complete);
   alarms.raise_if(Alarm::datagrams_rejected, now_ < endpoint_.get_last_rejection_time() + kAlarmHoldTime);
   alarms.raise_if(Alarm::standby_unavailable, !status.authority.is_fit || !status.authority.is_peer_fit);

@@ -6,6 +6,7 @@
 #include "control/order_table.hpp"
 #include "history/text_formats.hpp"
 #include "monitor/text_output.hpp"
+#include "runtime/clock.hpp"
 
 namespace wabp {
 namespace {
@@ -207,7 +208,7 @@ OrderReport execute_order(const MasterClients& masters, OperatorOrder order, con
                           const OrderObserver& observer) {
   const std::vector<const MasterClient*> recipients = select_recipients(masters, order);
   if (order.issued_at == Timestamp{}) {
-    order.issued_at = std::chrono::system_clock::now();
+    order.issued_at = read_system_time();
   }
   const SignedOrder signed_order = sign_order(order, key);
   std::string text = recipients.empty() ? "None of the given masters is known to hold authority.\n" : "";

@@ -9,6 +9,15 @@ namespace {
 /// A preemption between the reads of the two clocks that is longer than this would resemble a clock step.
 constexpr Duration kMaxReadDuration = 20us;
 constexpr Duration kSynchronizationCheckInterval = 500ms;
+/// TAI minus UTC since 2017.
+constexpr std::chrono::seconds kTimeScaleOffset = 37s;
+/// TAI minus UTC in 1972. A kernel that reports less has not been told the offset, and counts only the leap seconds
+/// since its boot.
+constexpr std::chrono::seconds kMinTaiOffset = 10s;
+
+std::chrono::seconds get_tai_offset(const KernelTimes& times) {
+  return std::chrono::round<std::chrono::seconds>(times.tai - times.utc);
+}
 
 Duration read_posix_clock(clockid_t clock) {
   timespec time{};
@@ -25,7 +34,36 @@ timespec to_timespec(Duration duration) {
   return {.tv_sec = seconds.count(), .tv_nsec = (duration - seconds).count()};
 }
 
-Timestamp read_system_time() { return Timestamp{read_posix_clock(CLOCK_REALTIME)}; }
+Timestamp KernelTimes::get_time() const {
+  return Timestamp{get_tai_offset(*this) < kMinTaiOffset ? tai : tai - kTimeScaleOffset};
+}
+
+Timestamp KernelTimes::convert_timestamp(Duration timestamp) const {
+  const Timestamp now = get_time();
+  const Timestamp time{timestamp + std::chrono::round<std::chrono::seconds>(now.time_since_epoch() - utc)};
+  // A timestamp in the future is from before the leap second that CLOCK_REALTIME now repeats.
+  return time > now + 500ms && time <= now + 1s ? time - 1s : time;
+}
+
+KernelTimes read_kernel_times() {
+  KernelTimes times;
+  // The thread may be preempted between the reads, which must give the offset to the nearest second.
+  do {
+    times = {.tai = read_posix_clock(CLOCK_TAI), .utc = read_posix_clock(CLOCK_REALTIME)};
+    // Some sandboxes have no CLOCK_TAI.
+    times.tai = times.tai == Duration{} ? times.utc : times.tai;
+  } while (std::chrono::abs(times.tai - times.utc - get_tai_offset(times)) > 1ms);
+  return times;
+}
+
+Timestamp read_system_time() { return read_kernel_times().get_time(); }
+
+std::optional<Duration> read_max_clock_error() {
+  timex state{};
+  const int result = ::adjtimex(&state);
+  return result < 0 || result == TIME_ERROR ? std::nullopt
+                                            : std::optional<Duration>(std::chrono::microseconds{state.maxerror});
+}
 
 Duration read_monotonic_time() { return read_posix_clock(CLOCK_MONOTONIC); }
 
@@ -38,7 +76,8 @@ ClockReading SystemClock::read_clock() {
   ClockReading reading{.monotonic = read_monotonic_time()};
   if (reading.monotonic >= next_check_) {
     next_check_ = reading.monotonic + kSynchronizationCheckInterval;
-    check_synchronization();
+    max_error_ = read_max_clock_error();
+    was_ever_synchronized_ |= max_error_.has_value();
   }
   Duration before{};
   do {
@@ -46,16 +85,9 @@ ClockReading SystemClock::read_clock() {
     reading.time = read_system_time();
     reading.monotonic = read_monotonic_time();
   } while (reading.monotonic - before > kMaxReadDuration);
-  reading.is_synchronized = !has_lost_synchronization_;
+  reading.is_synchronized = max_error_ || !was_ever_synchronized_;
+  reading.max_error = max_error_.value_or(Duration::max());
   return reading;
-}
-
-void SystemClock::check_synchronization() {
-  timex state{};
-  const int result = ::adjtimex(&state);
-  const bool is_synchronized = result >= 0 && result != TIME_ERROR;
-  was_ever_synchronized_ |= is_synchronized;
-  has_lost_synchronization_ = was_ever_synchronized_ && !is_synchronized;
 }
 
 }  // namespace wabp

@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "core/prefetch.hpp"
+#include "runtime/clock.hpp"
 
 namespace wabp {
 namespace {
@@ -58,7 +59,7 @@ std::vector<sock_filter> make_address_filter(const SocketAddress& address) {
 tpacket2_hdr& get_slot_header(std::uint8_t* slot) { return *reinterpret_cast<tpacket2_hdr*>(slot); }
 
 /// A packet that ends within its headers gives an empty datagram.
-ReceivedDatagram read_slot(std::uint8_t* slot) {
+ReceivedDatagram read_slot(std::uint8_t* slot, const KernelTimes& now) {
   const tpacket2_hdr& header = get_slot_header(slot);
   const ByteSpan packet(slot + header.tp_net, std::max<std::size_t>(header.tp_snaplen, sizeof(PacketHeaders)));
   const auto& [ip, udp] = *reinterpret_cast<const PacketHeaders*>(packet.data());
@@ -66,7 +67,7 @@ ReceivedDatagram read_slot(std::uint8_t* slot) {
   const ByteSpan padded = packet.subspan(sizeof(PacketHeaders));
   return {.bytes = padded.first(std::min(padded.size(), ntohs(udp.len) - sizeof udp)),
           .source = {ntohl(ip.saddr), ntohs(udp.source)},
-          .received_at = Timestamp{std::chrono::seconds{header.tp_sec} + Duration{header.tp_nsec}}};
+          .received_at = now.convert_timestamp(std::chrono::seconds{header.tp_sec} + Duration{header.tp_nsec})};
 }
 
 }  // namespace
@@ -110,8 +111,9 @@ std::span<const ReceivedDatagram> ReceiveRing::receive_batch() {
     prefetch_bytes(&header, header.tp_net + header.tp_snaplen);
   }
   batch_.clear();
+  const KernelTimes now = count > 0 ? read_kernel_times() : KernelTimes{};
   for (std::size_t offset = 0; offset < count; ++offset) {
-    batch_.push_back(read_slot(get_slot(offset)));
+    batch_.push_back(read_slot(get_slot(offset), now));
   }
   return as_span(batch_);
 }

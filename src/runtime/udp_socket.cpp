@@ -12,14 +12,14 @@ bool set_socket_option(int descriptor, int option, int value) {
   return ::setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof value) == 0;
 }
 
-Timestamp get_receive_time(msghdr& header) {
+Timestamp get_receive_time(msghdr& header, const KernelTimes& now) {
   const cmsghdr* control = CMSG_FIRSTHDR(&header);
   if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) {
-    return read_system_time();
+    return now.get_time();
   }
   timespec time{};
   std::memcpy(&time, CMSG_DATA(control), sizeof time);
-  return Timestamp{from_timespec(time)};
+  return now.convert_timestamp(from_timespec(time));
 }
 
 }  // namespace
@@ -91,11 +91,12 @@ bool UdpSocket::send_datagram(const SocketAddress& destination, ByteSpan datagra
 std::span<const ReceivedDatagram> UdpSocket::receive_batch() {
   const int result = ::recvmmsg(get_descriptor(), headers_.data(), headers_.size(), 0, nullptr);
   const auto count = static_cast<std::size_t>(std::max(result, 0));
+  const KernelTimes now = count > 0 ? read_kernel_times() : KernelTimes{};
   for (std::size_t index = 0; index < count; ++index) {
     const ReceiveSlot& slot = slots_[index];
     batch_[index] = {.bytes = {static_cast<const std::uint8_t*>(slot.buffer.iov_base), headers_[index].msg_len},
                      .source = from_native_address(slot.source),
-                     .received_at = get_receive_time(headers_[index].msg_hdr)};
+                     .received_at = get_receive_time(headers_[index].msg_hdr, now)};
     reset_header(index);
   }
   return std::span(batch_).first(count);

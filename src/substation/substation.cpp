@@ -222,7 +222,7 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
 void Substation::fill_status(SubstationStatus& status) const {
   status = {.time = now_, .log = station_.log.get_status(), .traffic = station_.endpoint.get_counters()};
   status.alarms = get_log_alarms(status.log);
-  status.alarms.raise_if(Alarm::clock_fault, !station_.clock_monitor.is_good());
+  station_.clock_monitor.raise_alarms(status.alarms);
   status.alarms.raise_if(Alarm::bad_measurement, station_.monitor.has_measurement_alarm() ||
                                                      station_.core_reporter.has_failed_core(station_.monitor) ||
                                                      measurement_source_.has_failed_input(now_) ||

@@ -8,39 +8,45 @@ namespace {
 
 constexpr Duration kMinimumPeriod = 50ms;
 constexpr Duration kComparisonInterval = 10ms;
-constexpr Duration kReportLifetime = 200ms;
+/// Whatever the configured error bound, a larger step must not reach the measurements unnoticed.
+constexpr Duration kMaxUnnoticedStep = 50us;
 /// After this time no delay minimum or report from before a step remains.
 constexpr Duration kSettlingTime = 700ms;
-/// Outlasts a change of path delay or a queue in one direction, which resemble an offset.
-constexpr Duration kDisagreementTimeout = 1s;
+/// Asymmetry can make a correction look like an error, and a time daemon undoes a wrong step within this time.
+constexpr Duration kWrongStepTimeout = 60s;
+constexpr Duration kOffsetAlarmDelay = 1s;
 constexpr std::size_t kMaxRequiredReports = 3;
-constexpr int kRequiredDriftReports = 3;
-/// Peer::base_round_trip is the minimum of this many reports. Later ones change it by at most kMaxRoundTripChange,
-/// because drift shortens the measured round trip until the minima have aged out.
-constexpr int kInitialReportCount = 6;
-constexpr Duration kMaxRoundTripChange = 5us;
+/// The kernel raises its error by this much each second, until the time daemon's next update.
+constexpr Duration kErrorGrowthPerSecond = 500us;
+constexpr std::chrono::seconds kMaxUpdateInterval = 64s;
+
+std::size_t get_required_count(std::size_t count) { return std::min(kMaxRequiredReports, (count + 1) / 2); }
 
 }  // namespace
 
-ClockMonitor::ClockMonitor(const AreaConfig& area, std::size_t peer_count, const ClockReading& start)
+ClockMonitor::ClockMonitor(const AreaConfig& area, std::size_t peer_count, const ClockReading& start, ClockRole role)
     : error_bound_(area.authority.clock_error_bound),
       offset_tolerance_(area.timing.clock_offset_tolerance),
+      role_(role),
       peers_(peer_count),
-      last_reading_(start) {
-  for (Peer& peer : peers_) {
-    peer.minima.fill(Duration::max());
-  }
+      last_reading_(start),
+      last_agreement_(start.monotonic),
+      last_synchronization_(start.monotonic) {
+  offsets_.reserve(peer_count);
 }
 
 bool ClockMonitor::detect_fault(const ClockReading& clock) {
   const ClockReading previous = std::exchange(last_reading_, clock);
   const Duration step = (clock.time - previous.time) - (clock.monotonic - previous.monotonic);
-  const bool has_stepped = std::chrono::abs(step) > error_bound_ / 2;
+  const bool has_stepped = std::chrono::abs(step) > std::min(error_bound_ / 2, kMaxUnnoticedStep);
   const bool was_good = is_good_;
   if (has_stepped || !clock.is_synchronized) {
     net_step_ += has_stepped ? step : Duration{};
     is_good_ = false;
     earliest_recovery_ = clock.monotonic + kSettlingTime;
+  }
+  if (clock.max_error <= error_bound_ + kErrorGrowthPerSecond) {
+    last_synchronization_ = clock.monotonic;
   }
   if (clock.monotonic >= next_comparison_) {
     next_comparison_ = clock.monotonic + kComparisonInterval;
@@ -50,92 +56,97 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   return has_stepped || (was_good && !is_good_);
 }
 
-void ClockMonitor::trust_clock() {
-  is_good_ = true;
-  last_agreement_ = last_reading_.monotonic;
+void ClockMonitor::raise_alarms(AlarmSet& alarms) const {
+  const Duration now = last_reading_.monotonic;
+  alarms.raise_if(Alarm::clock_fault, !is_good_);
+  alarms.raise_if(Alarm::clock_offset, is_good_ && now - last_agreement_ > kOffsetAlarmDelay);
+  alarms.raise_if(
+      Alarm::clock_unsynchronized,
+      now - last_synchronization_ > kMaxUpdateInterval + 1s ||
+          last_reading_.max_error > error_bound_ + kErrorGrowthPerSecond * (kMaxUpdateInterval.count() + 1));
 }
 
 void ClockMonitor::rotate_minima() {
-  if (last_reading_.monotonic < next_rotation_) {
-    return;
-  }
-  next_rotation_ = last_reading_.monotonic + kMinimumPeriod;
-  for (Peer& peer : peers_) {
-    std::shift_right(peer.minima.begin(), peer.minima.end(), 1);
-    peer.minima.front() = Duration::max();
+  if (last_reading_.monotonic >= next_rotation_) {
+    next_rotation_ = last_reading_.monotonic + kMinimumPeriod;
+    std::ranges::for_each(peers_, &PeerClock::rotate_minima);
   }
 }
 
 void ClockMonitor::on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay) {
-  const std::optional<Duration> inbound_delay = get_inbound_delay(peer_index);
-  Peer& peer = peers_[peer_index];
-  peer.reported_at = last_reading_.monotonic;
-  peer.offset.reset();
-  if (inbound_delay && outbound_delay) {
-    peer.offset = (*inbound_delay - *outbound_delay) / 2;
-    detect_drift(peer, *peer.offset, *inbound_delay + *outbound_delay);
+  PeerClock& peer = peers_[peer_index];
+  peer.on_report(outbound_delay, last_reading_.monotonic);
+  if (is_good_) {
+    peer.update_baseline(offset_tolerance_);
   }
 }
 
-void ClockMonitor::detect_drift(Peer& peer, Duration offset, Duration round_trip) const {
-  if (std::chrono::abs(offset) <= offset_tolerance_) {
-    const Duration change = round_trip - peer.base_round_trip;
-    if (peer.base_report_count == 0 || std::chrono::abs(change) > 4 * offset_tolerance_) {
-      peer.base_round_trip = round_trip;
-      peer.base_report_count = 1;
-    } else if (++peer.base_report_count <= kInitialReportCount) {
-      peer.base_round_trip += std::min(change, Duration{});
-    } else {
-      peer.base_round_trip += std::clamp(change, -kMaxRoundTripChange, kMaxRoundTripChange);
+template <class Predicate>
+std::size_t ClockMonitor::count_reports(Predicate predicate) const {
+  return std::ranges::count_if(
+      peers_, [&](const PeerClock& peer) { return peer.has_report(last_reading_.monotonic) && predicate(peer); });
+}
+
+Duration ClockMonitor::find_majority_offset() {
+  offsets_.clear();
+  for (const PeerClock& peer : peers_) {
+    if (peer.has_report(last_reading_.monotonic)) {
+      offsets_.push_back(peer.get_offset());
     }
   }
-  // Drift leaves the round trip constant. A delay change in one direction moves the offset by half of its size.
-  const bool has_drifted =
-      peer.base_report_count > 0 &&
-      std::chrono::abs(offset) - std::chrono::abs(round_trip - peer.base_round_trip) / 2 > offset_tolerance_;
-  peer.drift_report_count = has_drifted ? std::min(peer.drift_report_count + 1, kRequiredDriftReports) : 0;
+  if (offsets_.empty()) {
+    return {};
+  }
+  const auto select_offset = [this](std::size_t rank) {
+    std::ranges::nth_element(offsets_, offsets_.begin() + static_cast<std::ptrdiff_t>(rank));
+    return offsets_[rank];
+  };
+  const Duration lower_median = select_offset((offsets_.size() - 1) / 2);
+  return std::clamp(Duration{}, lower_median, select_offset(offsets_.size() / 2));
 }
 
-std::optional<Duration> ClockMonitor::get_inbound_delay(std::size_t peer_index) const {
-  const Duration minimum = std::ranges::min(peers_[peer_index].minima);
-  return minimum == Duration::max() ? std::nullopt : std::optional(minimum);
-}
-
-ClockMonitor::Agreement ClockMonitor::check_peer_agreement() const {
-  // A step counts as a correction only if the offset is now nearer to zero than to the step.
-  const Duration step_size = std::chrono::abs(net_step_);
-  const Duration tolerance = step_size > error_bound_ ? std::min(offset_tolerance_, step_size / 2) : offset_tolerance_;
-  std::size_t report_count = 0;
-  std::size_t agreement_count = 0;
-  std::size_t drift_count = 0;
-  for (const Peer& peer : peers_) {
-    if (peer.offset && last_reading_.monotonic - peer.reported_at < kReportLifetime) {
-      ++report_count;
-      agreement_count += std::chrono::abs(*peer.offset) <= tolerance ? 1 : 0;
-      drift_count += peer.drift_report_count == kRequiredDriftReports ? 1 : 0;
-    }
-  }
-  if (report_count < std::min(kMaxRequiredReports, (peers_.size() + 1) / 2)) {
-    return Agreement::unknown;
-  }
-  if (2 * drift_count > report_count) {
-    return Agreement::drifted;
-  }
-  return 2 * agreement_count >= report_count ? Agreement::agreed : Agreement::disagreed;
+/// An offset past a peer's limit proves that one of the two clocks is wrong. It is this one if the offset from most
+/// peers is past that limit too.
+bool ClockMonitor::is_contradicted(Duration majority_offset, std::size_t report_count) const {
+  const int sign = majority_offset > Duration{} ? 1 : -1;
+  const std::size_t proof_count = count_reports([&](const PeerClock& peer) {
+    return std::min(sign * peer.get_offset(), sign * majority_offset) > peer.get_offset_limit(error_bound_, is_good_);
+  });
+  return proof_count > 0 && proof_count >= get_required_count(report_count);
 }
 
 void ClockMonitor::update_state() {
   const Duration now = last_reading_.monotonic;
-  const Agreement agreement = check_peer_agreement();
-  if (agreement == Agreement::agreed || agreement == Agreement::unknown) {
+  const Duration majority_offset = find_majority_offset();
+  const std::size_t report_count = offsets_.size();
+  if (std::chrono::abs(majority_offset) <= offset_tolerance_) {
     last_agreement_ = now;
   }
-  if (agreement == Agreement::agreed && now >= earliest_recovery_) {
-    is_good_ = true;
-    net_step_ = {};
-  } else if (agreement == Agreement::drifted || now - last_agreement_ > kDisagreementTimeout) {
-    is_good_ = false;
+  if (report_count < get_required_count(peers_.size())) {
+    return;
   }
+  if (is_contradicted(majority_offset, report_count)) {
+    is_good_ = false;
+    return;
+  }
+  if (now < earliest_recovery_) {
+    return;
+  }
+  if (std::chrono::abs(net_step_) > 2 * kMaxUnnoticedStep) {
+    if (2 * count_reports([this](const PeerClock& peer) { return peer.is_correction(net_step_); }) < report_count &&
+        now < earliest_recovery_ + kWrongStepTimeout) {
+      return;
+    }
+    for (PeerClock& peer : peers_) {
+      if (peer.has_report(now) && peer.has_drifted(offset_tolerance_)) {
+        peer.reset_baseline();
+      }
+    }
+  }
+  net_step_ = {};
+  is_good_ =
+      role_ != ClockRole::master ||
+      2 * count_reports([this](const PeerClock& peer) { return peer.has_drifted(offset_tolerance_); }) <= report_count;
 }
 
 }  // namespace wabp

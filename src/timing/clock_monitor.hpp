@@ -1,62 +1,59 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <vector>
 
+#include "core/alarm.hpp"
 #include "core/config.hpp"
+#include "timing/peer_clock.hpp"
 #include "wire/message.hpp"
 
 namespace wabp {
 
-/// Decides whether a node's clock can be trusted, from its steps, its synchronization and its offset from the peers.
-///
-/// The offset from a peer is half the difference between the least one-way delays of the two directions. The clock is
-/// bad after the start and after each fault, until the peers agree with it.
+/// A master's peers are many, so it can tell drift from changes of their paths. A substation's lines show its drift.
+enum class ClockRole : std::uint8_t { substation, master };
+
+/// Decides whether a node's clock can be trusted, from its steps, its synchronization and its peers' datagrams; see
+/// docs/clocks.md. The clock is bad after the start and after each fault, until the peers have had time to contradict
+/// it.
 class ClockMonitor {
  public:
-  ClockMonitor(const AreaConfig& area, std::size_t peer_count, const ClockReading& start);
+  ClockMonitor(const AreaConfig& area, std::size_t peer_count, const ClockReading& start,
+               ClockRole role = ClockRole::substation);
 
   /// Returns true if the clock stepped or turned bad since the previous call.
   bool detect_fault(const ClockReading& clock);
   bool is_good() const { return is_good_; }
   Duration get_monotonic_time() const { return last_reading_.monotonic; }
   /// For a process that replaces one whose clock was good.
-  void trust_clock();
+  void trust_clock() { is_good_ = true; }
+  void raise_alarms(AlarmSet& alarms) const;
 
   void on_datagram(std::size_t peer_index, const Envelope& envelope) {
-    Duration& minimum = peers_[peer_index].minima.front();
-    minimum = std::min(minimum, envelope.received_at - envelope.sent_at);
+    peers_[peer_index].on_datagram(envelope.received_at - envelope.sent_at);
   }
   /// `outbound_delay` is the peer's get_inbound_delay(), or nullopt if the peer is no reference.
   void on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay);
-  std::optional<Duration> get_inbound_delay(std::size_t peer_index) const;
+  std::optional<Duration> get_inbound_delay(std::size_t peer_index) const {
+    return peers_[peer_index].get_inbound_delay();
+  }
 
  private:
-  struct Peer {
-    /// The least inbound delay of each recent period, newest first.
-    std::array<Duration, 7> minima{};
-    std::optional<Duration> offset;
-    Duration reported_at{};
-    /// The usual round trip of the reports that agreed, and their number on the present route.
-    Duration base_round_trip{};
-    std::int64_t base_report_count = 0;
-    /// Consecutive reports with an offset above the tolerance that no change of the round trip explains.
-    int drift_report_count = 0;
-  };
-
-  enum class Agreement : std::uint8_t { unknown, agreed, disagreed, drifted };
-
-  void detect_drift(Peer& peer, Duration offset, Duration round_trip) const;
-
+  /// Returns how many of the peers with a recent report satisfy `predicate`.
+  template <class Predicate>
+  std::size_t count_reports(Predicate predicate) const;
+  /// Returns the offset of the largest magnitude that over half of the reports reach, or 0.
+  Duration find_majority_offset();
+  bool is_contradicted(Duration majority_offset, std::size_t report_count) const;
   void rotate_minima();
-  /// Returns Agreement::unknown if too few peers have reported.
-  Agreement check_peer_agreement() const;
   void update_state();
 
   Duration error_bound_;
   Duration offset_tolerance_;
-  std::vector<Peer> peers_;
+  ClockRole role_;
+  std::vector<PeerClock> peers_;
+  /// Storage for find_majority_offset().
+  std::vector<Duration> offsets_;
   ClockReading last_reading_;
   bool is_good_ = false;
   /// Sum of the steps since the clock was last good.
@@ -65,7 +62,9 @@ class ClockMonitor {
   Duration next_rotation_{};
   Duration next_comparison_{};
   Duration earliest_recovery_{};
-  Duration last_agreement_{};
+  /// When the peers' offset was last within `offset_tolerance_`, and the kernel's error within `error_bound_`.
+  Duration last_agreement_;
+  Duration last_synchronization_;
 };
 
 }  // namespace wabp

@@ -71,13 +71,13 @@ TEST_F(ExemptionLimits, RefusalFromAClockThatWasAheadConcernsAnEarlierWindow) {
   expect_no_violation();
 }
 
-TEST_F(ExemptionLimits, ObservableClockOffsetDoesNotExcuseAHealthyTrip) {
+TEST_F(ExemptionLimits, ClockOffsetDoesNotExcuseAHealthyTrip) {
   record.grid.faults.clear();
   add_trip();
   InjectedEvent& drift = add_event(InjectedAction::clock_drift, kWest, kStart + 1400ms);
   drift.drift_ppm = -8000;
   drift.until = drift.at + 100ms;
-  EXPECT_EQ(expect_no_violation().excused_healthy_trip_count, 1);
+  expect_violation(Promise::p6, "healthy");
   restart_node(kWest, kStart + 1600ms);
   expect_violation(Promise::p6, "healthy");
   record.events.resize(1);

@@ -301,23 +301,23 @@ TEST_F(Violations, P5StagedDecisionReleasedBeforeTheTenure) {
   expect_violation(Promise::p5, "when it did not hold epoch 13");
 }
 
-TEST_F(Violations, P6HealthyLineUnlessTwoInstrumentsFailed) {
+TEST_F(Violations, P6HealthyLineWhateverInstrumentsFailed) {
   add_trip();
   add_trip(kEastLineTrip);
   record.grid.instrument_failures.push_back({TerminalId{2}, "ct_reversed", kStart});
   expect_violation(Promise::p6, "that element was healthy");
   record.grid.instrument_failures.push_back({TerminalId{3}, "vt_fuse", kStart});
-  expect_no_violation();
+  expect_violation(Promise::p6, "that element was healthy");
 }
 
-TEST_F(Violations, P6ExcusesClockDriftButNoObservableStep) {
+TEST_F(Violations, P6HealthyLineWhateverTheClockError) {
   add_trip();
   add_trip(kEastLineTrip);
   add_event(InjectedAction::clock_step, kEast, kStart).clock_offset = -800us;
   expect_violation(Promise::p6, "that element was healthy");
   record.events.clear();
   add_event(InjectedAction::clock_drift, kEast, kStart).drift_ppm = -400;
-  expect_no_violation();
+  expect_violation(Promise::p6, "that element was healthy");
 }
 
 TEST_F(Violations, P6LineWhoseFaultHadBeenCleared) {

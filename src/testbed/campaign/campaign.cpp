@@ -41,7 +41,7 @@ void judge_run(const SimulationResult& result, FailureClass failure_class, Campa
       run.failures.push_back("recovery: " + run.misses.back());
     }
   }
-  if (run.report.excused_healthy_trip_count + run.report.unexecuted_wrong_decision_count > 0) {
+  if (run.report.unexecuted_wrong_decision_count > 0) {
     std::ranges::copy(run.report.notes, std::back_inserter(run.misses));
   }
   if (failure_class == FailureClass::classic) {

@@ -51,7 +51,6 @@ struct CampaignStatistics {
   /// Random events for which there was no target, such as the kill of a master that was down.
   std::size_t unplaced_event_count = 0;
   /// See Report.
-  std::size_t excused_healthy_trip_count = 0;
   std::size_t unexecuted_wrong_decision_count = 0;
   std::map<FaultOutcome, std::size_t> outcome_counts;
   /// Detectable faults, except those with a command path of 14 ms or more and those that an order inhibited.

@@ -45,7 +45,6 @@ void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
   statistics.order_count += report.order_count;
   statistics.confirmed_order_count += report.confirmed_order_count;
   statistics.unplaced_event_count += report.invalid_reasons.size();
-  statistics.excused_healthy_trip_count += report.excused_healthy_trip_count;
   statistics.unexecuted_wrong_decision_count += report.unexecuted_wrong_decision_count;
   if (!run.failures.empty()) {
     statistics.failed_seeds.push_back(run.seed);
@@ -77,7 +76,8 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           {"confirmed_order_count", statistics.confirmed_order_count},
           {"inhibited_fault_count", statistics.inhibited_fault_count},
           {"unplaced_event_count", statistics.unplaced_event_count},
-          {"excused_healthy_trip_count", statistics.excused_healthy_trip_count},
+          // The checker excuses none. The key stays for the readers of version 1.
+          {"excused_healthy_trip_count", 0},
           {"unexecuted_wrong_decision_count", statistics.unexecuted_wrong_decision_count},
           {"outcomes", outcomes},
           {"on_time_percent", compute_percent(outcomes["on_time"], statistics.fault_count)},

@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kMaxEpisodeMs = 800;
 constexpr int kRecoveryMs = 2500;
+constexpr int kMaxDriftPpm = 5000;
+constexpr int kMaxAsymmetryMs = 5;
 
 int draw_duration_ms(ScenarioBuilder& builder) { return builder.draw_log_uniform(2, kMaxEpisodeMs - 200); }
 
@@ -121,8 +123,37 @@ void add_clock_error(ScenarioBuilder& builder, int at_ms) {
     builder.add_event(at_ms, "clock_step", keys);
   } else {
     const int sign = builder.draw_choice({-1, 1});
-    keys.insert("drift_ppm", sign * builder.draw_log_uniform(10, 5000));
+    keys.insert("drift_ppm", sign * builder.draw_log_uniform(10, kMaxDriftPpm));
     builder.add_event(at_ms, "clock_drift", keys);
+  }
+}
+
+/// One direction of the paths between masters and substations is slower, which looks like a clock offset.
+void add_asymmetry(ScenarioBuilder& builder, int at_ms, int duration_ms) {
+  const std::string substations = builder.draw_choice<std::string>({"substations", draw_substations(builder)});
+  const std::string masters = builder.draw_choice({"masters", "masters", "holder"});
+  const bool is_upstream = builder.draw_bernoulli(0.5);
+  builder.add_event(at_ms, "impair",
+                    toml::table{{"target", is_upstream ? substations : masters},
+                                {"peer", is_upstream ? masters : substations},
+                                {"one_way", true},
+                                {"extra_delay_ms", builder.draw_integer(1, 2 * kMaxAsymmetryMs) / 2.0},
+                                {"duration_ms", duration_ms}});
+}
+
+/// Lasting asymmetry, and substations that drift at once, so that the ends of some lines move up to cycles apart.
+void add_clock_stress(ScenarioBuilder& builder, int storm_ms) {
+  if (builder.draw_bernoulli(0.7)) {
+    const int start_ms = builder.draw_choice({0, builder.draw_integer(0, storm_ms / 2)});
+    add_asymmetry(builder, start_ms, storm_ms - start_ms);
+  }
+  for (int count = builder.draw_integer(1, 4); count > 0; --count) {
+    const int start_ms = builder.draw_integer(0, storm_ms - kMaxEpisodeMs);
+    const int drift_ppm = builder.draw_bernoulli(0.3) ? kMaxDriftPpm : builder.draw_log_uniform(50, kMaxDriftPpm);
+    builder.add_event(start_ms, "clock_drift",
+                      toml::table{{"target", fmt::format("random_substations:{}", builder.draw_integer(1, 3))},
+                                  {"drift_ppm", builder.draw_choice({-1, 1}) * drift_ppm},
+                                  {"duration_ms", builder.draw_log_uniform(100, storm_ms - start_ms)}});
   }
 }
 
@@ -245,6 +276,9 @@ void add_area_events(ScenarioBuilder& builder, int substation_count, int storm_m
   }
   if (builder.draw_bernoulli(0.5)) {
     add_order_episodes(builder, substation_count, storm_ms - kMaxEpisodeMs - 100, storm_ms + kRecoveryMs / 2);
+  }
+  if (builder.draw_bernoulli(0.5)) {
+    add_clock_stress(builder, storm_ms);
   }
   builder.add_event(storm_ms + 100, "restore_nodes");
   builder.add_event(storm_ms + kRecoveryMs, "fault", toml::table{{"name", kProbeFaultName}, {"type", "abc"}});

@@ -12,7 +12,7 @@ namespace {
 Duration get_clock_offset(clockid_t clock) {
   const ClockError error = get_injection_page().clock_error.load();
   const Duration offset = error.drift_ppm == 0 ? error.offset : error.get_offset(read_true_time());
-  return clock == CLOCK_REALTIME ? offset : offset - error.step_sum;
+  return clock == CLOCK_MONOTONIC ? offset - error.step_sum : offset;
 }
 
 void shift_receive_time(msghdr& header, Duration offset) {
@@ -39,14 +39,16 @@ const timespec* scale_timeout(const timespec* timeout, timespec& storage) {
 }  // namespace
 
 Timestamp read_true_time() {
-  timespec time{};
-  WABP_ORIGINAL(clock_gettime)(CLOCK_REALTIME, &time);
-  return Timestamp{from_timespec(time)};
+  timespec tai{};
+  timespec utc{};
+  WABP_ORIGINAL(clock_gettime)(CLOCK_TAI, &tai);
+  WABP_ORIGINAL(clock_gettime)(CLOCK_REALTIME, &utc);
+  return KernelTimes{from_timespec(tai), from_timespec(utc)}.get_time();
 }
 
 WABP_INTERPOSED int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const int result = WABP_ORIGINAL(clock_gettime)(clock, time);
-  if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC)) {
+  if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_TAI || clock == CLOCK_MONOTONIC)) {
     if (const Duration offset = get_clock_offset(clock); offset != Duration{}) {
       *time = to_timespec(from_timespec(*time) + offset);
     }

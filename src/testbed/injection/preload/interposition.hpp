@@ -19,7 +19,7 @@ namespace wabp {
 /// Returns the page that the environment names, or an idle page if it names none.
 InjectionPage& get_injection_page();
 
-/// Reads CLOCK_REALTIME without the injected error.
+/// Reads the shared time scale without the injected error.
 Timestamp read_true_time();
 
 }  // namespace wabp
