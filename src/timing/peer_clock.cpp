@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kReportLifetime = 200ms;
 /// The two directions of a route differ by less than this without queues. Two clocks that are each within half of it
 /// are not a cycle apart, which a line's own measurements could not show.
-constexpr Duration kMaxRouteAsymmetry = 10ms;
+constexpr Duration kMaxRouteAsymmetry = 8ms;
 /// Drift shortens the round trip only until the minima have aged out, so a change that lasts this long is a new route.
 constexpr int kRouteChangeReportCount = 20;
 

@@ -10,7 +10,7 @@ namespace {
 class ClockMonitorTest : public testing::Test {
  protected:
   ClockReading read_node_clock() const {
-    return {Timestamp{true_time + step + drift}, true_time + drift, is_synchronized};
+    return {Timestamp{true_time + step + drift}, true_time + drift, is_synchronized, max_error};
   }
 
   Duration draw_delay() {
@@ -28,12 +28,20 @@ class ClockMonitorTest : public testing::Test {
         const Timestamp node_time = read_node_clock().time;
         reference.on_datagram(0,
                               {.sent_at = node_time, .received_at = Timestamp{true_time + draw_delay() + queue_delay}});
-        node.on_datagram(0, {.sent_at = Timestamp{true_time}, .received_at = node_time + draw_delay()});
+        node.on_datagram(0, {.sent_at = Timestamp{true_time}, .received_at = node_time + draw_delay() + inbound_queue_delay});
         node.on_peer_report(0, reference.get_inbound_delay(0));
       }
     }
     return fault_count;
   }
+
+  bool has_alarm(Alarm alarm) const {
+    AlarmSet alarms;
+    node.raise_alarms(alarms);
+    return alarms.contains(alarm);
+  }
+
+  void restart_node(ClockRole role, const AreaConfig& area = {}) { node = ClockMonitor(area, 1, read_node_clock(), role); }
 
   Duration true_time = 1000s;
   Duration step{};
@@ -41,10 +49,12 @@ class ClockMonitorTest : public testing::Test {
   Duration path_delay = 4ms;
   /// Added from the node to the reference only.
   Duration queue_delay{};
+  Duration inbound_queue_delay{};
   Duration jitter{};
+  Duration max_error{};
   std::mt19937_64 generator{1};
   bool is_synchronized = true;
-  ClockMonitor node{AreaConfig{}, 1, read_node_clock()};
+  ClockMonitor node{AreaConfig{}, 1, read_node_clock(), ClockRole::master};
   ClockMonitor reference{AreaConfig{}, 1, read_node_clock()};
 };
 
@@ -54,10 +64,101 @@ TEST_F(ClockMonitorTest, IsBadUntilAPeerAgrees) {
   EXPECT_TRUE(node.is_good());
 }
 
-TEST_F(ClockMonitorTest, NeverTrustsAClockThatWasWrongAtTheStart) {
+TEST_F(ClockMonitorTest, NeverTrustsAClockThatIsWrongByMoreThanThePathDelay) {
+  path_delay = 500us;
   drift = 800us;
   run_for(5s);
   EXPECT_FALSE(node.is_good());
+}
+
+TEST_F(ClockMonitorTest, WarnsOfAnOffsetThatAsymmetryCanCause) {
+  drift = 800us;
+  run_for(5s);
+  EXPECT_TRUE(node.is_good());
+  EXPECT_TRUE(has_alarm(Alarm::clock_offset));
+}
+
+TEST_F(ClockMonitorTest, NeverTrustsAClockThatIsHalfACycleOffWithAnyPathOrSetting) {
+  AreaConfig area;
+  area.authority.clock_error_bound = area.timing.clock_offset_tolerance = 50ms;
+  for (const Duration offset : {8ms, -8ms, 17ms, -40ms}) {
+    for (const Duration delay : {2ms, 9ms, 50ms}) {
+      drift = offset;
+      path_delay = delay;
+      queue_delay = offset > 0ms ? 5ms : 0ms;
+      run_for(1s);
+      restart_node(ClockRole::substation, area);
+      run_for(2s);
+      EXPECT_FALSE(node.is_good()) << to_milliseconds(offset) << " ms on a path of " << to_milliseconds(delay) << " ms";
+    }
+  }
+}
+
+TEST_F(ClockMonitorTest, SubstationDistrustsItsDriftBeforeHalfACycle) {
+  restart_node(ClockRole::substation);
+  path_delay = 20ms;
+  run_for(1s);
+  EXPECT_EQ(run_for(1600ms, 5us), 1);
+  queue_delay = 5ms;
+  run_for(3s);
+  EXPECT_FALSE(node.is_good());
+}
+
+TEST_F(ClockMonitorTest, NoticesAStepWithAnyErrorBound) {
+  AreaConfig area;
+  area.authority.clock_error_bound = 50ms;
+  restart_node(ClockRole::substation, area);
+  run_for(1s);
+  step = 200us;
+  EXPECT_EQ(run_for(1ms), 1);
+}
+
+TEST_F(ClockMonitorTest, IgnoresAsymmetryInEitherDirectionAndItsReversal) {
+  queue_delay = 5ms;
+  for (const Duration delay : {1ms, 3ms, 30ms, 5ms}) {
+    EXPECT_EQ(run_for(3s), 0);
+    EXPECT_TRUE(node.is_good());
+    inbound_queue_delay = std::exchange(queue_delay, 0ms);
+    EXPECT_EQ(run_for(3s), 0);
+    inbound_queue_delay = 0ms;
+    queue_delay = delay;
+  }
+}
+
+TEST_F(ClockMonitorTest, AcceptsACorrectionThatAsymmetryMakesLookLikeAnError) {
+  restart_node(ClockRole::substation);
+  queue_delay = 3ms;
+  run_for(1s);
+  run_for(1500ms, 1us);
+  step = -drift;
+  run_for(1s);
+  EXPECT_TRUE(node.is_good());
+  restart_node(ClockRole::substation);
+  drift += 1500us;
+  run_for(1s);
+  step = -drift;
+  run_for(61s);
+  EXPECT_TRUE(node.is_good());
+}
+
+TEST_F(ClockMonitorTest, RaisesAnAlarmWhileTheKernelsErrorExceedsTheBound) {
+  for (const auto& [error, delay] : {std::pair{Duration::max(), 1s}, {100ms, 1s}, {2ms, 66s}}) {
+    max_error = 50us;
+    run_for(1s);
+    EXPECT_FALSE(has_alarm(Alarm::clock_unsynchronized));
+    max_error = error;
+    run_for(delay - 1s + 1ms);
+    EXPECT_TRUE(has_alarm(Alarm::clock_unsynchronized));
+    EXPECT_TRUE(node.is_good());
+  }
+}
+
+TEST_F(ClockMonitorTest, AllowsTheKernelsErrorToGrowBetweenUpdates) {
+  for (int second = 0; second < 200; ++second) {
+    max_error = 20us + second % 64 * 500us;
+    run_for(1s);
+    EXPECT_FALSE(has_alarm(Alarm::clock_unsynchronized));
+  }
 }
 
 TEST_F(ClockMonitorTest, StaysBadAfterAStepUntilItIsCorrected) {
@@ -130,6 +231,24 @@ TEST_F(ClockMonitorTest, IgnoresChangesOfThePathDelay) {
     EXPECT_EQ(run_for(2130ms), 0);
   }
   EXPECT_TRUE(node.is_good());
+}
+
+/// Returns whether a clock is trusted whose offset from each peer, over symmetric paths, is as given.
+bool is_trusted(const std::vector<std::pair<Duration, Duration>>& delays_and_offsets) {
+  ClockMonitor monitor({}, delays_and_offsets.size(), {});
+  for (std::size_t index = 0; const auto& [delay, offset] : delays_and_offsets) {
+    monitor.on_datagram(index, {.sent_at = Timestamp{1s}, .received_at = Timestamp{1s + delay + offset}});
+    monitor.on_peer_report(index++, delay - offset);
+  }
+  monitor.detect_fault({});
+  return monitor.is_good();
+}
+
+TEST(ClockBlameTest, BlamesTheNodeThatDisagreesWithMost) {
+  EXPECT_TRUE(is_trusted({{2ms, 3ms}, {2ms, 0ms}}));
+  EXPECT_FALSE(is_trusted({{2ms, 3ms}, {9ms, 3ms}}));
+  EXPECT_TRUE(is_trusted({{1ms, 4ms}, {1ms, 4ms}, {1ms, 4ms}, {9ms, 0ms}, {9ms, 0ms}, {9ms, 0ms}, {9ms, 0ms}}));
+  EXPECT_FALSE(is_trusted({{1ms, 4ms}, {1ms, 4ms}, {1ms, 4ms}, {9ms, 4ms}, {9ms, 4ms}, {9ms, 4ms}, {9ms, 4ms}}));
 }
 
 }  // namespace

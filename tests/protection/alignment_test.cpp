@@ -1,0 +1,196 @@
+#include "protection/alignment.hpp"
+
+#include <gmock/gmock.h>
+#include <numbers>
+
+#include "core/phasor_math.hpp"
+#include "protection/line_model.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Phasor kImpedance{0.01, 0.1};
+constexpr double kDegree = std::numbers::pi / 180;
+constexpr double kInceptionMs = 300;
+
+/// The ends of a line meet at a junction. End 0 feeds the through current, and the others share it.
+struct StarLine {
+  std::size_t end_count = 2;
+  double frequency_hz = 60;
+  double frequency_deviation_hz = 0;
+  bool has_impedance = true;
+  Phasor load_pu{2, -0.5};
+  /// From `inception_ms`: a further through current, and the current of a fault at the junction from each end.
+  double inception_ms = kInceptionMs;
+  Phasor external_fault_pu;
+  Phasor internal_fault_pu;
+  /// The errors of the last end. Its clock is ahead by the offset, and drifts from `drift_start_ms`.
+  double offset_ms = 0;
+  double drift_ppm = 0;
+  double drift_start_ms = 0;
+  Phasor vt_gain = 1;
+  Phasor ct_gain = 1;
+  /// All breakers but that of end 0 are open until then.
+  double closing_ms = -1000;
+};
+
+struct Outcome {
+  /// The first tick that trips, counted from the inception.
+  std::optional<double> trip_ms;
+  /// Of the last tick with a candidate window.
+  std::optional<RefusalReason> reason;
+  bool is_misaligned = false;
+};
+
+SubstationConfig make_end_config(const StarLine& line, std::size_t end) {
+  SubstationConfig config{.id = static_cast<NodeId>(end),
+                          .frequency_hz = line.frequency_hz,
+                          .buses = {{}},
+                          .terminals = {{.id = static_cast<TerminalId>(end)}, {.id = TerminalId{9}, .kind = TerminalKind::feeder}},
+                          .zones = {{}}};
+  if (line.has_impedance) {
+    config.terminals[0].impedance = BranchImpedance{kImpedance.real(), kImpedance.imag(), kImpedance.real(),
+                                                    kImpedance.imag(), 1.0 / static_cast<double>(line.end_count)};
+  }
+  for (std::size_t index = 0; index < line.end_count; ++index) {
+    config.zones[0].terminals.push_back({static_cast<TerminalId>(index), static_cast<NodeId>(index)});
+  }
+  return config;
+}
+
+/// Returns what `end` measures when its clock shows `time_ms`: the mean over the last cycle.
+Measurement measure_end(const StarLine& line, std::size_t end, int time_ms) {
+  const bool is_last = end + 1 == line.end_count;
+  const double error_ms = is_last ? line.offset_ms + line.drift_ppm * 1e-6 * std::max(time_ms - line.drift_start_ms, 0.0) : 0;
+  const double true_ms = time_ms - error_ms;
+  const auto get_share = [&](double start_ms) {
+    return std::clamp((true_ms - start_ms) * line.frequency_hz / 1000, 0.0, 1.0);
+  };
+  const double fault_share = get_share(line.inception_ms);
+  const auto end_count = static_cast<double>(line.end_count);
+  const Phasor through = line.load_pu * get_share(line.closing_ms) + line.external_fault_pu * fault_share;
+  const Phasor current = (end == 0 ? through : -through / (end_count - 1)) + line.internal_fault_pu * fault_share;
+  const Phasor junction_voltage =
+      1.0 - kImpedance * (line.external_fault_pu + line.internal_fault_pu) * fault_share * 0.9;
+  const Phasor rotation = std::polar(
+      1.0, 2 * std::numbers::pi * (line.frequency_deviation_hz * true_ms - line.frequency_hz * error_ms) / 1000);
+  const ThreePhase currents = make_balanced(current * rotation * (is_last ? line.ct_gain : 1));
+  const ThreePhase opposite = scale_phasors(currents, -1);
+  Measurement measurement{
+      Tick{1'000'000ms} + time_ms * 1ms,
+      {{make_balanced((junction_voltage + kImpedance / end_count * current) * rotation * (is_last ? line.vt_gain : 1)), true}},
+      {{{currents, true, 0, currents}}, {{opposite, true, 0, opposite}}}};
+  measurement.terminals[0].is_breaker_closed = end == 0 || true_ms > line.closing_ms;
+  return measurement;
+}
+
+Outcome run_line(const StarLine& line) {
+  std::vector<StationMonitor> monitors;
+  monitors.reserve(line.end_count);
+  for (std::size_t end = 0; end < line.end_count; ++end) {
+    monitors.emplace_back(make_end_config(line, end));
+  }
+  Outcome outcome;
+  for (int time_ms = 100; time_ms < line.inception_ms + 60; ++time_ms) {
+    std::vector<const TerminalRecord*> records;
+    Tick tick;
+    for (std::size_t end = 0; end < line.end_count; ++end) {
+      const Measurement measurement = measure_end(line, end, time_ms);
+      tick = measurement.tick;
+      records.push_back(monitors[end].process_measurement(measurement, true).data());
+    }
+    const RuleResult result = evaluate_zone({}, ZoneKind::line, kDefaultLineSettings, tick, records);
+    if (result.is_trip && !outcome.trip_ms) {
+      outcome.trip_ms = time_ms - line.inception_ms;
+    } else if (!result.is_trip && result.window) {
+      outcome.reason = result.reason;
+    }
+    outcome.is_misaligned = is_misaligned(records);
+  }
+  return outcome;
+}
+
+class AlignmentTest : public testing::TestWithParam<StarLine> {};
+
+TEST_P(AlignmentTest, NoOffsetUpTo14MsTripsAHealthyLine) {
+  StarLine line = GetParam();
+  for (const Phasor fault_pu : {Phasor{0.5, -5}, Phasor{-3, 1}}) {
+    line.external_fault_pu = fault_pu;
+    for (int index = -46; index <= 46; ++index) {
+      line.offset_ms = 0.3 * index;
+      line.inception_ms = kInceptionMs + 0.7 * std::abs(index);
+      EXPECT_EQ(run_line(line).trip_ms, std::nullopt) << "offset " << line.offset_ms << " ms, fault " << fault_pu;
+    }
+  }
+}
+
+TEST_P(AlignmentTest, NoDriftTripsAHealthyLine) {
+  StarLine line = GetParam();
+  line.external_fault_pu = {0.5, -5};
+  for (const double drift_ppm : {-10'000, -3000, 3000, 10'000}) {
+    line.drift_ppm = drift_ppm;
+    for (int lead_ms = 0; lead_ms < 200; lead_ms += 9) {
+      line.drift_start_ms = kInceptionMs - lead_ms;
+      EXPECT_EQ(run_line(line).trip_ms, std::nullopt) << drift_ppm << " ppm from " << line.drift_start_ms << " ms";
+    }
+  }
+}
+
+TEST_P(AlignmentTest, ClosingAHealthyLineNeverTrips) {
+  StarLine line = GetParam();
+  line.closing_ms = kInceptionMs;
+  line.load_pu = {4, -1};
+  for (int index = -46; index <= 46; ++index) {
+    line.offset_ms = 0.3 * index;
+    EXPECT_EQ(run_line(line).trip_ms, std::nullopt) << "offset " << line.offset_ms << " ms";
+  }
+}
+
+TEST_P(AlignmentTest, AlignedLineTripsWithinFourTicks) {
+  StarLine line = GetParam();
+  line.internal_fault_pu = {0.5, -5};
+  for (int delay_ms = 0; delay_ms < kCheckpointInterval.count(); ++delay_ms) {
+    line.inception_ms = kInceptionMs + delay_ms;
+    const Outcome outcome = run_line(line);
+    EXPECT_THAT(outcome.trip_ms, testing::Optional(testing::Le(4))) << "inception at " << line.inception_ms << " ms";
+    EXPECT_FALSE(outcome.is_misaligned);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Lines, AlignmentTest,
+    testing::Values(StarLine{}, StarLine{.frequency_hz = 50}, StarLine{.frequency_deviation_hz = -1.5},
+                    StarLine{.end_count = 3}, StarLine{.has_impedance = false},
+                    StarLine{.has_impedance = false, .load_pu = 0.1}, StarLine{.load_pu = 0}, StarLine{.vt_gain = 0},
+                    StarLine{.vt_gain = std::polar(1.06, 4 * kDegree), .ct_gain = std::polar(0.98, -2 * kDegree)}));
+
+TEST(MisalignedLineTest, RefusesItsFaultsAndNamesTheCause) {
+  for (const double offset_ms : {-5.0, 1.2, 8.0}) {
+    const Outcome outcome = run_line({.internal_fault_pu = {0.5, -5}, .offset_ms = offset_ms});
+    EXPECT_EQ(outcome.trip_ms, std::nullopt) << offset_ms;
+    EXPECT_EQ(outcome.reason, RefusalReason::misaligned) << offset_ms;
+  }
+}
+
+TEST(MisalignedLineTest, IsRecognizedWithoutLoad) {
+  EXPECT_TRUE(run_line({.load_pu = 0, .offset_ms = 1}).is_misaligned);
+  EXPECT_FALSE(run_line({.load_pu = 0, .offset_ms = 0.5}).is_misaligned);
+}
+
+TEST(UnverifiedLineTest, TripsOnceTheCurrentsHaveSettled) {
+  const StarLine line{.load_pu = 0, .external_fault_pu = {0.2, -2}, .internal_fault_pu = {0.2, -2}, .vt_gain = 0};
+  EXPECT_THAT(run_line(line).trip_ms, testing::Optional(testing::Le(25)));
+}
+
+TEST(AlignmentFieldsTest, RoundUpWithinTheirResolution) {
+  for (std::int64_t step = 16; step < 1 << kCurrentBits; step += step / 7) {
+    EXPECT_THAT(CurrentStep::encode(step).get_value(), testing::AllOf(testing::Ge(step), testing::Le(step * 9 / 8)));
+  }
+  const VoltageAngle angle = VoltageAngle::encode(-3, 7, false);
+  EXPECT_EQ(std::tuple(angle.get_angle(), angle.get_tolerance(), angle.get_frequency_hz()), std::tuple(1021, 8, 50));
+  EXPECT_TRUE(VoltageAngle::encode(0, 200, false).is_present());
+  EXPECT_FALSE(VoltageAngle::encode(0, 200, false).is_known());
+}
+
+}  // namespace
+}  // namespace wabp
