@@ -25,6 +25,12 @@ struct VoltageAngle {
     return {{static_cast<std::uint8_t>(bits), static_cast<std::uint8_t>(bits >> 8U)}};
   }
 
+  /// Returns an unknown angle whose checkpoint says nothing about the present clock, which may have stepped since.
+  static constexpr VoltageAngle make_expired(bool is_60_hz) {
+    return {{1, encode(0, kAngleUnitsPerTurn, is_60_hz).bytes[1]}};
+  }
+
+  constexpr bool is_expired() const { return get_code() == kUnknownCode && get_angle() != 0; }
   constexpr bool is_present() const { return bytes[0] != 0 || bytes[1] != 0; }
   constexpr bool is_known() const { return get_code() != 0 && get_code() != kUnknownCode; }
   constexpr int get_angle() const { return bytes[0] + bytes[1] % 4 * 256; }

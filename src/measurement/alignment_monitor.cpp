@@ -88,7 +88,13 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
     if (record.checkpoints.empty()) {
       continue;
     }
-    if (tick == get_checkpoint_tick(tick)) {
+    // A step of a merging unit's clock shows only as a gap in its samples.
+    if (!record.is_usable() || tick != history.tick + 1ms) {
+      for (Checkpoint& checkpoint : record.checkpoints) {
+        checkpoint.voltage_angle = VoltageAngle::make_expired(is_60_hz_);
+      }
+    }
+    if (record.is_usable() && tick == get_checkpoint_tick(tick)) {
       record.checkpoints.front().voltage_angle = measure_angle(terminal, measurement, record);
     }
     const ThreePhase current = decode_currents(record.currents);
@@ -96,7 +102,7 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
     history.peak_step_pu = std::max(step_pu, kStepDecay * history.peak_step_pu);
     history.current = current;
     history.tick = tick;
-    record.current_step = record.has_voltage_angles() && history.peak_step_pu > kMinStepPu
+    record.current_step = history.peak_step_pu > kMinStepPu
                               ? CurrentStep::encode(std::llround(history.peak_step_pu * kCurrentUnitsPerPu))
                               : CurrentStep{};
   }
@@ -104,10 +110,6 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
 
 VoltageAngle AlignmentMonitor::measure_angle(const Terminal& terminal, const Measurement& measurement,
                                              const TerminalRecord& record) const {
-  const VoltageAngle unknown = VoltageAngle::encode(0, kAngleUnitsPerTurn, is_60_hz_);
-  if (!record.is_usable() || terminal.bus_index >= measurement.buses.size()) {
-    return unknown;
-  }
   const ThreePhase& bus_voltage = measurement.buses[terminal.bus_index].voltage;
   Phasor voltage = compute_positive_sequence(bus_voltage) * terminal.voltage_gain;
   const Phasor current = compute_positive_sequence(decode_currents(record.currents));
@@ -128,7 +130,7 @@ VoltageAngle AlignmentMonitor::measure_angle(const Terminal& terminal, const Mea
     tolerance = kVtTolerance + std::asin(voltage_error_pu / get_magnitude(voltage));
   }
   if (!(get_magnitude(voltage) >= min_voltage_pu)) {
-    return unknown;
+    return VoltageAngle::encode(0, kAngleUnitsPerTurn, is_60_hz_);
   }
   constexpr double kUnitsPerRadian = kAngleUnitsPerTurn / two_pi;
   return VoltageAngle::encode(static_cast<int>(std::lround(std::arg(voltage) * kUnitsPerRadian)),

@@ -91,21 +91,24 @@ std::int64_t compute_tolerance(const BranchCurrents& currents) {
 }
 
 /// A changing current is shifted in time as well as rotated, so the ends can agree by coincidence.
-bool is_steady(ZoneRecords records, std::size_t index) {
+bool is_steady_reference(ZoneRecords records, std::size_t index) {
   const auto is_unchanged_after = [records](std::size_t start_index) {
     return std::ranges::all_of(records, [start_index](const TerminalRecord* record) {
       return start_index < record->checkpoints.size() &&
              record->checkpoints[start_index].change_offset_ms == kCheckpointInterval.count();
     });
   };
-  return std::ranges::all_of(
-             records, [index](const TerminalRecord* record) { return record->checkpoints[index].is_usable(); }) &&
+  return std::ranges::all_of(records,
+                             [index](const TerminalRecord* record) {
+                               const Checkpoint& checkpoint = record->checkpoints[index];
+                               return checkpoint.is_usable() && !checkpoint.voltage_angle.is_expired();
+                             }) &&
          (is_unchanged_after(index + 1) || (index > 0 && is_unchanged_after(index)));
 }
 
 /// Returns the largest rotation of one end that the through current allows, if it is large enough to show one.
 std::optional<int> compare_currents(ZoneRecords records, std::size_t index) {
-  if (!is_steady(records, index)) {
+  if (!is_steady_reference(records, index)) {
     return std::nullopt;
   }
   const BranchCurrents currents = collect_checkpoint_currents(records, index);

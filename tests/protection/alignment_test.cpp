@@ -28,6 +28,8 @@ struct StarLine {
   double offset_ms = 0;
   double drift_ppm = 0;
   double drift_start_ms = 0;
+  /// The offset begins then, and leaves the measurements invalid for a cycle.
+  double step_ms = -1000;
   Phasor vt_gain = 1;
   Phasor ct_gain = 1;
   /// All breakers but that of end 0 are open until then.
@@ -43,11 +45,12 @@ struct Outcome {
 };
 
 SubstationConfig make_end_config(const StarLine& line, std::size_t end) {
-  SubstationConfig config{.id = static_cast<NodeId>(end),
-                          .frequency_hz = line.frequency_hz,
-                          .buses = {{}},
-                          .terminals = {{.id = static_cast<TerminalId>(end)}, {.id = TerminalId{9}, .kind = TerminalKind::feeder}},
-                          .zones = {{}}};
+  SubstationConfig config{
+      .id = static_cast<NodeId>(end),
+      .frequency_hz = line.frequency_hz,
+      .buses = {{}},
+      .terminals = {{.id = static_cast<TerminalId>(end)}, {.id = TerminalId{9}, .kind = TerminalKind::feeder}},
+      .zones = {{}}};
   if (line.has_impedance) {
     config.terminals[0].impedance = BranchImpedance{kImpedance.real(), kImpedance.imag(), kImpedance.real(),
                                                     kImpedance.imag(), 1.0 / static_cast<double>(line.end_count)};
@@ -61,7 +64,9 @@ SubstationConfig make_end_config(const StarLine& line, std::size_t end) {
 /// Returns what `end` measures when its clock shows `time_ms`: the mean over the last cycle.
 Measurement measure_end(const StarLine& line, std::size_t end, int time_ms) {
   const bool is_last = end + 1 == line.end_count;
-  const double error_ms = is_last ? line.offset_ms + line.drift_ppm * 1e-6 * std::max(time_ms - line.drift_start_ms, 0.0) : 0;
+  const double error_ms = is_last && time_ms >= line.step_ms
+                              ? line.offset_ms + line.drift_ppm * 1e-6 * std::max(time_ms - line.drift_start_ms, 0.0)
+                              : 0;
   const double true_ms = time_ms - error_ms;
   const auto get_share = [&](double start_ms) {
     return std::clamp((true_ms - start_ms) * line.frequency_hz / 1000, 0.0, 1.0);
@@ -78,9 +83,11 @@ Measurement measure_end(const StarLine& line, std::size_t end, int time_ms) {
   const ThreePhase opposite = scale_phasors(currents, -1);
   Measurement measurement{
       Tick{1'000'000ms} + time_ms * 1ms,
-      {{make_balanced((junction_voltage + kImpedance / end_count * current) * rotation * (is_last ? line.vt_gain : 1)), true}},
+      {{make_balanced((junction_voltage + kImpedance / end_count * current) * rotation * (is_last ? line.vt_gain : 1)),
+        true}},
       {{{currents, true, 0, currents}}, {{opposite, true, 0, opposite}}}};
   measurement.terminals[0].is_breaker_closed = end == 0 || true_ms > line.closing_ms;
+  measurement.buses[0].is_valid = !is_last || time_ms < line.step_ms || time_ms > line.step_ms + 17;
   return measurement;
 }
 
@@ -133,6 +140,16 @@ TEST_P(AlignmentTest, NoDriftTripsAHealthyLine) {
       line.drift_start_ms = kInceptionMs - lead_ms;
       EXPECT_EQ(run_line(line).trip_ms, std::nullopt) << drift_ppm << " ppm from " << line.drift_start_ms << " ms";
     }
+  }
+}
+
+TEST_P(AlignmentTest, CheckpointsFromBeforeAGapProveNothing) {
+  StarLine line = GetParam();
+  line.external_fault_pu = {0.5, -5};
+  for (int lead_ms = -10; lead_ms < 60; ++lead_ms) {
+    line.step_ms = kInceptionMs - lead_ms;
+    line.offset_ms = lead_ms % 2 == 0 ? 8 : -3;
+    EXPECT_EQ(run_line(line).trip_ms, std::nullopt) << "step at " << line.step_ms << " ms";
   }
 }
 

@@ -28,7 +28,8 @@ class ClockMonitorTest : public testing::Test {
         const Timestamp node_time = read_node_clock().time;
         reference.on_datagram(0,
                               {.sent_at = node_time, .received_at = Timestamp{true_time + draw_delay() + queue_delay}});
-        node.on_datagram(0, {.sent_at = Timestamp{true_time}, .received_at = node_time + draw_delay() + inbound_queue_delay});
+        node.on_datagram(
+            0, {.sent_at = Timestamp{true_time}, .received_at = node_time + draw_delay() + inbound_queue_delay});
         node.on_peer_report(0, reference.get_inbound_delay(0));
       }
     }
@@ -41,7 +42,9 @@ class ClockMonitorTest : public testing::Test {
     return alarms.contains(alarm);
   }
 
-  void restart_node(ClockRole role, const AreaConfig& area = {}) { node = ClockMonitor(area, 1, read_node_clock(), role); }
+  void restart_node(ClockRole role, const AreaConfig& area = {}) {
+    node = ClockMonitor(area, 1, read_node_clock(), role);
+  }
 
   Duration true_time = 1000s;
   Duration step{};

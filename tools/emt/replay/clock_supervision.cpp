@@ -9,6 +9,10 @@ constexpr Duration kPathDelay = 2ms;
 constexpr std::size_t kMasterCount = 2;
 /// The monitor starts this long before the first tick.
 constexpr Duration kStartupTime = 2s;
+/// A merging unit whose clock steps skips or repeats sample counts. The adapter interpolates a gap of three samples,
+/// and after a longer one its input is invalid for a cycle.
+constexpr double kMaxBridgedGapMs = 0.75;
+constexpr Duration kGapRecoveryTime = 16ms;
 
 Duration compute_error(const ClockError& error, Duration offset) {
   const double age_ms = to_milliseconds(offset) - error.start_ms;
@@ -31,7 +35,10 @@ std::vector<bool> supervise_clock(const AreaConfig& area, const ClockError& erro
       monitor.on_peer_report(master, kPathDelay - compute_error(error, offset - 2 * kPathDelay));
     }
     if (offset >= first_offset) {
-      verdicts.push_back(monitor.is_good());
+      const Duration step_age = offset - from_milliseconds(error.start_ms);
+      const bool has_sample_gap =
+          std::abs(error.step_ms) > kMaxBridgedGapMs && step_age >= Duration{} && step_age <= kGapRecoveryTime;
+      verdicts.push_back(monitor.is_good() && !has_sample_gap);
     }
   }
   return verdicts;

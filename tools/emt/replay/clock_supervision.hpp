@@ -19,6 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockError, substation, start_ms, step_ms, dr
 
 /// Returns the verdict of the substation's ClockMonitor at each tick from `first_offset` of the record. The monitor
 /// exchanges heartbeats with two masters whose clocks are exact. Its operating system reports no error and no step.
+/// The verdict is also false while a step has left a gap in the samples.
 std::vector<bool> supervise_clock(const AreaConfig& area, const ClockError& error,
                                   std::chrono::milliseconds first_offset, std::size_t tick_count);
 
