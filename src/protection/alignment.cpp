@@ -179,13 +179,11 @@ std::int64_t bound_mismatch(Tick tick, ZoneRecords records, const BranchCurrents
     largest_step = std::max(largest_step, record->current_step.get_value());
     step_sum += record->current_step.get_value();
   }
-  const std::int64_t mismatch = compute_tolerance(currents) + largest_step * misalignment / milliseconds{1};
-  if (!is_energizing(tick, records)) {
-    return mismatch;
-  }
-  // The later end has a part of the earlier end's current. That covers the steps in the ends' error bounds too.
-  return std::min(mismatch, compute_tolerance(currents) - std::min(step_sum, currents.get_error_bound()) +
-                                currents.get_largest_current());
+  const std::int64_t shift = largest_step * misalignment / milliseconds{1};
+  // While the currents rise from zero, the later end has a part of the earlier end's.
+  const std::int64_t max_shift = is_energizing(tick, records) ? std::min(shift, currents.get_largest_current()) : shift;
+  // The ends' error bounds allow for one step already.
+  return compute_tolerance(currents) - std::min(step_sum, currents.get_error_bound()) + max_shift;
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ struct StarLine {
 struct Outcome {
   /// The first tick that trips, counted from the inception.
   std::optional<double> trip_ms;
+  /// The last tick at which the gate would have prevented a trip.
+  double last_defect_ms = 0;
   /// Of the last tick with a candidate window.
   std::optional<RefusalReason> reason;
   bool is_misaligned = false;
@@ -112,6 +114,9 @@ Outcome run_line(const StarLine& line) {
     } else if (!result.is_trip && result.window) {
       outcome.reason = result.reason;
     }
+    if (find_alignment_defect(tick, records)) {
+      outcome.last_defect_ms = time_ms - line.inception_ms;
+    }
     outcome.is_misaligned = is_misaligned(records);
   }
   return outcome;
@@ -163,13 +168,14 @@ TEST_P(AlignmentTest, ClosingAHealthyLineNeverTrips) {
   }
 }
 
-TEST_P(AlignmentTest, AlignedLineTripsWithinFourTicks) {
+TEST_P(AlignmentTest, AlignedLineIsArmedFromTheSecondTickOfAFault) {
   StarLine line = GetParam();
   line.internal_fault_pu = {0.5, -5};
   for (int delay_ms = 0; delay_ms < kCheckpointInterval.count(); ++delay_ms) {
     line.inception_ms = kInceptionMs + delay_ms;
     const Outcome outcome = run_line(line);
-    EXPECT_THAT(outcome.trip_ms, testing::Optional(testing::Le(4))) << "inception at " << line.inception_ms << " ms";
+    EXPECT_LT(outcome.last_defect_ms, 2) << "inception at " << line.inception_ms << " ms";
+    EXPECT_NE(outcome.trip_ms, std::nullopt);
     EXPECT_FALSE(outcome.is_misaligned);
   }
 }
