@@ -39,7 +39,7 @@ struct StarLine {
 struct Outcome {
   /// The first tick that trips, counted from the inception.
   std::optional<double> trip_ms;
-  /// The last tick at which the gate would have prevented a trip.
+  /// The last tick of the fault's first cycle at which the gate would have prevented a trip.
   double last_defect_ms = 0;
   /// Of the last tick with a candidate window.
   std::optional<RefusalReason> reason;
@@ -114,7 +114,7 @@ Outcome run_line(const StarLine& line) {
     } else if (!result.is_trip && result.window) {
       outcome.reason = result.reason;
     }
-    if (find_alignment_defect(tick, records)) {
+    if (time_ms < line.inception_ms + 20 && find_alignment_defect(tick, records)) {
       outcome.last_defect_ms = time_ms - line.inception_ms;
     }
     outcome.is_misaligned = is_misaligned(records);

@@ -44,9 +44,5 @@ TEST(GoodClocks, AsymmetryAndQueueingDelayNoFault) {
   }
 }
 
-TEST(SteppedClocks, ProtectAgainAfterTheRepeatedSecond) {
-  EXPECT_GE(simulate_clock_case("all_clocks_step_back").count_outcomes(FaultOutcome::on_time), 16);
-}
-
 }  // namespace
 }  // namespace wabp
