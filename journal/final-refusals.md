@@ -1,5 +1,7 @@
 # Making a refusal final
 
+The outage refusals and their three notices, which the later sections describe, were replaced; see coverage-intervals.md.
+
 ## Problem
 
 A campaign of 1,002,625 faults had four runs with a P2 violation and seven with a P4 violation. Five locks and timers had

@@ -273,9 +273,10 @@ void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received
 }
 
 void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
-  const bool is_decided = !follows_reclose(tick) &&
-                          (tick <= last_fault_tick_ ||
-                           (last_fault_tick_ > fault_free_tick_ && tick < last_fault_tick_ + timing_.window_length));
+  // The rule stops tripping a fault that lasts. When local relays clear it, the change of its current is no new fault.
+  const bool is_decided =
+      !follows_reclose(tick) && (tick <= last_fault_tick_ || (last_fault_tick_ > fault_free_tick_ &&
+                                                              tick < get_last_fault_tick() + timing_.window_length));
   if (tick <= last_answered_tick_ || tick < refused_until_ || is_decided) {
     return;
   }

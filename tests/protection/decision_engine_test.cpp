@@ -338,7 +338,7 @@ TEST_F(DecisionEngineTest, ADecidedFaultGetsNoSecondWindowAfterAnInterruption) {
   run_engine(300ms);
   model.state.line_fault_pu = kBoltedThreePhaseFault;
   run_engine(150ms);
-  ASSERT_THAT(refusals, testing::Not(IsEmpty()));
+  EXPECT_THAT(refusals, IsEmpty());
   model.state.line_fault_pu = {5, 0, 0};
   model.state.external_fault_pu = kBoltedGroundFault;
   model.state.fault_position = 0.01;

@@ -56,17 +56,21 @@ INSTANTIATE_TEST_SUITE_P(
 INSTANTIATE_TEST_SUITE_P(CoverageGaps, ProtectionRegression,
                          testing::Combine(testing::Values("masters_down_during_a_fault", "lone_master_loses_its_disk",
                                                           "lone_master_has_a_corrupt_disk",
-                                                          "full_disks_lose_a_decision"),
+                                                          "full_disks_lose_a_refusal"),
                                           list_core_counts()),
                          get_regression_name);
 
-TEST(FalseRefusalRegression, FullOrStalledDisksAndRestartsCauseNoRefusal) {
-  for (const char* name : {"both_disks_full", "both_disks_stalled", "restarts_around_two_faults"}) {
+TEST(FalseRefusalRegression, ImpairedDisksRestartsAndBackupClearingCauseNoRefusal) {
+  const std::map<std::string, FaultOutcome> outcomes{{"both_disks_full", FaultOutcome::on_time},
+                                                     {"both_disks_stalled", FaultOutcome::on_time},
+                                                     {"restarts_around_two_faults", FaultOutcome::on_time},
+                                                     {"backup_relays_clear_late_faults", FaultOutcome::late}};
+  for (const auto& [name, outcome] : outcomes) {
     Scenario scenario = read_regression(name);
     const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
     const Report report = check_run(record, {});
     EXPECT_THAT(report.violations, testing::IsEmpty()) << name;
-    EXPECT_THAT(report.faults, testing::Each(testing::Field(&FaultReport::outcome, FaultOutcome::on_time))) << name;
+    EXPECT_THAT(report.faults, testing::Each(testing::Field(&FaultReport::outcome, outcome))) << name;
     std::size_t refusal_count = 0;
     for (const NodeLog& log : record.final_logs) {
       log.for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
