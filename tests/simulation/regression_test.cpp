@@ -66,7 +66,7 @@ TEST(FalseRefusalRegression, ImpairedDisksRestartsAndBackupClearingCauseNoRefusa
                                                      {"restarts_around_two_faults", FaultOutcome::on_time},
                                                      {"backup_relays_clear_late_faults", FaultOutcome::late}};
   for (const auto& [name, outcome] : outcomes) {
-    Scenario scenario = read_regression(name);
+    const Scenario scenario = read_regression(name);
     const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
     const Report report = check_run(record, {});
     EXPECT_THAT(report.violations, testing::IsEmpty()) << name;

@@ -66,6 +66,8 @@ SCHEMAS = {
     "OrderEntry": "_:16s _:*B _:*B _:64s",
     "TripTestEntry": "_:21s",
     "CoverageEntry": "_:10s _:*8s",
+    "CatalogEntry": "_:12s _:+B",
+    "CatalogUseEntry": "_:18s",
     "TraceEntry": "_:21s _:*21s",
     "RejectedOrderEntry": "_:14s _:OrderEntry _:9s",
 }
@@ -77,7 +79,7 @@ CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
                               "OrderEntry", "TripTestEntry", "TraceEntry", "RejectedOrderEntry"], 1))
-ENTRY_TYPES[12] = "CoverageEntry"
+ENTRY_TYPES.update({12: "CoverageEntry", 16: "CatalogEntry", 17: "CatalogUseEntry"})
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
 VOLTAGE_ANGLE_SIZE = 2
