@@ -26,5 +26,7 @@ void check_orders(const RunAnalysis& analysis, Report& report);
 void check_coverage(const RunAnalysis& analysis, Report& report);
 /// P4: each refusal has a cause.
 void check_refusal_causes(const RunAnalysis& analysis, Report& report);
+/// P7: the ids in the logs keep their meaning.
+void check_identity(const RunAnalysis& analysis, Report& report);
 
 }  // namespace wabp

@@ -151,6 +151,14 @@ SubstationDaemonConfig read_substation_config(const std::filesystem::path& file)
   return read_daemon_config<SubstationDaemonConfig>(file, parse_toml_file(file));
 }
 
+const RuntimeConfig& get_runtime(const DaemonConfig& config) {
+  return std::visit([](const auto& node) -> const RuntimeConfig& { return node.runtime; }, config);
+}
+
+std::string format_config(const DaemonConfig& config) {
+  return std::visit([](const auto& node) { return format_toml_table(node); }, config);
+}
+
 DaemonConfig read_config_as_written(const std::filesystem::path& file) {
   const toml::table document = parse_toml_file(file);
   if (document.contains("master")) {

@@ -17,6 +17,11 @@ SubstationDaemonConfig read_substation_config(const std::filesystem::path& file)
 
 using DaemonConfig = std::variant<MasterDaemonConfig, SubstationDaemonConfig>;
 
+const RuntimeConfig& get_runtime(const DaemonConfig& config);
+
+/// Returns a text that is equal for equal configurations.
+std::string format_config(const DaemonConfig& config);
+
 /// Reads either kind of configuration without validating it. Relative paths stay relative.
 DaemonConfig read_config_as_written(const std::filesystem::path& file);
 

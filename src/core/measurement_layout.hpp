@@ -30,6 +30,8 @@ class ProjectedSource final : public MeasurementSource {
 
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_.get_wakeup_time(required_tick); }
+  /// Returns the latest measurement. Before the first, every breaker is open.
+  const Measurement& get_measurement() const { return measurement_; }
 
  private:
   MeasurementSource& source_;

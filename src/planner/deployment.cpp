@@ -90,6 +90,13 @@ SubstationDaemonConfig make_substation_daemon_config(const Plan& plan, NodeId su
   return config;
 }
 
+DaemonConfig make_daemon_config(const Plan& plan, const PlanNode& node, const DeploymentOptions& options) {
+  if (node.is_master) {
+    return make_master_daemon_config(plan, node.id, options);
+  }
+  return make_substation_daemon_config(plan, node.id, options);
+}
+
 void write_deployment(const Plan& plan, const std::vector<KeyRing>& key_rings, const std::filesystem::path& directory,
                       DeploymentOptions options) {
   std::filesystem::create_directories(get_node_directory(directory, {}));
@@ -105,11 +112,8 @@ void write_deployment(const Plan& plan, const std::vector<KeyRing>& key_rings, c
       }
       std::filesystem::create_directories(get_node_directory(directory, node) / kDataDirectoryName);
       write_key_file(get_node_key_path(directory, node), apply_permanent_ids(plan, key_rings[to_underlying(node.id)]));
-      if (node.is_master) {
-        write_config_file(get_node_config_path(directory, node), make_master_daemon_config(plan, node.id, options));
-      } else {
-        write_config_file(get_node_config_path(directory, node), make_substation_daemon_config(plan, node.id, options));
-      }
+      std::visit([&](const auto& config) { write_config_file(get_node_config_path(directory, node), config); },
+                 make_daemon_config(plan, node, options));
     }
   });
 }

@@ -4,8 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "config/daemon_config.hpp"
-#include "control/order_signature.hpp"
+#include "config/config_file.hpp"
 #include "planner/plan.hpp"
 
 namespace wabp {
@@ -42,6 +41,7 @@ OperatorKey make_default_operator_key(const std::filesystem::path& directory, co
 MasterDaemonConfig make_master_daemon_config(const Plan& plan, NodeId master, const DeploymentOptions& options);
 SubstationDaemonConfig make_substation_daemon_config(const Plan& plan, NodeId substation,
                                                      const DeploymentOptions& options);
+DaemonConfig make_daemon_config(const Plan& plan, const PlanNode& node, const DeploymentOptions& options);
 
 /// Writes a configuration file and a private key file for each node. `key_rings` comes from make_key_rings. An
 /// area without operators accepts `directory`/operator.key, which is created if it is missing.

@@ -58,6 +58,7 @@ class GridChange : public StormDeploymentTest {
 };
 
 TEST_F(GridChange, AddsALineAndASubstationInAStormAndKeepsBlocksAndHistory) {
+  write_node_files();
   start_storm();
   const ZoneConfig& blocked_zone = find_zone("ELO-BOE 225");
   send_order({"block", "--zone", blocked_zone.name});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "end_to_end/program_test.hpp"
 
@@ -15,7 +16,9 @@ class OperatorTest : public ProgramTest {
     arguments.insert(arguments.end(), {get_path("run"), "--json"});
     std::filesystem::remove(get_path("query.json"));
     ChildProcess::spawn_program({.arguments = arguments, .output_file = get_path("query.json")}).wait_for_exit();
-    return nlohmann::json::parse(directory.read_file("query.json"), nullptr, /*allow_exceptions=*/false);
+    // Warnings go to the same file.
+    const std::string output = std::regex_replace(directory.read_file("query.json"), std::regex("wabp: .*\n"), "");
+    return nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
   }
 
   void send_order(std::vector<std::string> arguments) const {

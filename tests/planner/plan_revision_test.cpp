@@ -303,7 +303,10 @@ TEST_F(PlanRevision, DerivedPositionsAndLinksStay) {
   plan_grid();
   const Json plan = read_plan();
   EXPECT_THAT(plan["grid"]["substations"], IsSupersetOf(old_plan["grid"]["substations"].get<std::vector<Json>>()));
-  EXPECT_THAT(plan["links"], IsSupersetOf(old_plan["links"].get<std::vector<Json>>()));
+  for (std::size_t index = 0; index < old_plan["links"].size(); ++index) {
+    EXPECT_EQ(plan["links"].at(index)["sites"], old_plan["links"][index]["sites"]);
+    EXPECT_EQ(plan["links"].at(index)["delay_ms"], old_plan["links"][index]["delay_ms"]);
+  }
   EXPECT_EQ(plan["links"].size(), old_plan["links"].size() + 2) << "one along the line, and a backup";
 }
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "config/toml_writer.hpp"
+#include "core/measurement_layout.hpp"
 #include "planner/revision/rollout_order.hpp"
 
 namespace wabp {
@@ -69,23 +70,27 @@ class ChangeReport {
 
   /// Ends the report.
   std::string list_rollout() {
-    // Before the masters, the masters, and after them.
-    std::array<std::vector<std::string>, 3> steps;
+    std::map<RolloutStage, std::vector<std::string>> stages;
+    std::size_t master_count = 0;
+    std::size_t substation_count = 0;
     for (const PlanNode& node : plan_.nodes) {
-      if (update_.needs_new_files(node)) {
-        steps[node.is_master ? 1 : compare_substation(node) ? 0 : 2].push_back(node.name);
+      if (!update_.needs_new_files(node)) {
+        continue;
       }
+      const auto existing = existing_.find(plan_.permanent_ids.get_id(node.id));
+      const DaemonConfig* old_config = existing != existing_.end() ? &existing->second.config : nullptr;
+      const DaemonConfig config = update_.make_config(node);
+      compare_terminals(std::get_if<SubstationDaemonConfig>(old_config), std::get_if<SubstationDaemonConfig>(&config));
+      stages[get_rollout_stage(old_config, config)].push_back(node.name);
+      ++(node.is_master ? master_count : substation_count);
     }
-    const std::size_t substation_count = steps[0].size() + steps[2].size();
-    if (substation_count + steps[1].size() == 0) {
+    if (stages.empty()) {
       return text_ + "No node needs new files.\n";
     }
-    add_line("New files for {} masters and {} substations, in this order:", steps[1].size(), substation_count);
+    add_line("New files for {} masters and {} substations, in this order:", master_count, substation_count);
     std::size_t number = 0;
-    for (const std::vector<std::string>& names : steps) {
-      if (!names.empty()) {
-        add_line("  {}. {}", ++number, fmt::join(names, " "));
-      }
+    for (const auto& [stage, names] : stages) {
+      add_line("  {}. {}", ++number, fmt::join(names, " "));
     }
     return text_;
   }
@@ -160,19 +165,12 @@ class ChangeReport {
     }
   }
 
-  /// Returns whether the substation precedes the masters.
-  bool compare_substation(const PlanNode& node) {
-    const auto existing = existing_.find(plan_.permanent_ids.get_id(node.id));
-    if (existing == existing_.end()) {
-      add_line("to do: {}: fill in [equipment]", node.name);
-      return false;
+  /// Both are nullptr for a master.
+  void compare_terminals(const SubstationDaemonConfig* old_config, const SubstationDaemonConfig* config) {
+    if (config != nullptr &&
+        (old_config == nullptr || get_layout(old_config->substation) != get_layout(config->substation))) {
+      add_line("to do: {}: adapt [equipment] to its buses and terminals", config->substation.name);
     }
-    const SubstationConfig& old_config = std::get<SubstationDaemonConfig>(existing->second.config).substation;
-    const SubstationConfig config = std::get<SubstationDaemonConfig>(update_.make_config(node)).substation;
-    if (!std::ranges::equal(old_config.terminals, config.terminals, {}, &TerminalConfig::id, &TerminalConfig::id)) {
-      add_line("to do: {}: adapt [equipment] to its terminals", node.name);
-    }
-    return precedes_masters(old_config, config);
   }
 
   const Plan& plan_;

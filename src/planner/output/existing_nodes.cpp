@@ -59,10 +59,6 @@ ExistingNodes read_existing_nodes(const std::filesystem::path& directory, const 
   return nodes;
 }
 
-const RuntimeConfig& get_runtime(const DaemonConfig& config) {
-  return std::visit([](const auto& node) -> const RuntimeConfig& { return node.runtime; }, config);
-}
-
 std::map<AreaId, const MasterDaemonConfig*> index_area_configs(const ExistingNodes& nodes) {
   std::map<AreaId, const MasterDaemonConfig*> configs;
   for (const auto& [id, node] : nodes) {

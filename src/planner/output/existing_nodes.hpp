@@ -20,8 +20,6 @@ using ExistingNodes = std::map<NodeId, ExistingNode>;
 /// if one is from a plan with another `plan_id`.
 ExistingNodes read_existing_nodes(const std::filesystem::path& directory, const std::optional<std::string>& plan_id);
 
-const RuntimeConfig& get_runtime(const DaemonConfig& config);
-
 /// Returns the configuration of one master of each area, by the area's permanent id.
 std::map<AreaId, const MasterDaemonConfig*> index_area_configs(const ExistingNodes& nodes);
 

@@ -10,7 +10,6 @@
 namespace wabp {
 namespace {
 
-constexpr std::string_view kLoopbackPrefix = "127.0.0.1:";
 constexpr std::size_t kDefaultFirstPort = 10'000;
 constexpr std::size_t kMaxPort = 65'535;
 
@@ -56,9 +55,9 @@ NodeAddresses::NodeAddresses(const Plan& plan, const ExistingNodes& existing, co
   bool is_on_loopback = !options.table_path;
   for (const auto& [id, node] : existing) {
     const std::string& address = get_runtime(node.config).listen_address;
-    is_on_loopback &= address.starts_with(kLoopbackPrefix);
+    is_on_loopback &= address.starts_with("127.");
     if (is_on_loopback) {
-      next_port = std::max(next_port, std::strtoul(address.c_str() + kLoopbackPrefix.size(), nullptr, 10) + 1);
+      next_port = std::max(next_port, std::strtoul(address.c_str() + address.find(':') + 1, nullptr, 10) + 1);
     }
   }
   if (is_on_loopback) {
@@ -98,7 +97,7 @@ void NodeAddresses::assign_loopback_addresses(std::size_t first_port) {
   }
   for (std::string& address : addresses_) {
     if (address.empty()) {
-      address = fmt::format("{}{}", kLoopbackPrefix, first_port++);
+      address = fmt::format("127.0.0.1:{}", first_port++);
     }
   }
 }

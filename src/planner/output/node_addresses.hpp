@@ -13,7 +13,7 @@ struct AddressOptions {
 };
 
 /// Each node's "host:port": the one that the options give, else the one in the existing files, else the next free port
-/// of 127.0.0.1 if all nodes are there. NodeId parameters are indices into Plan::nodes.
+/// of 127.0.0.1 if all nodes are on loopback. NodeId parameters are indices into Plan::nodes.
 class NodeAddresses {
  public:
   /// Throws InputError if a node gets no address. `plan` and `existing` must outlive the object.

@@ -45,10 +45,6 @@ bool have_matching_keys(const Plan& plan, NodeId first, const KeyRing& first_key
          accepts_key(*second_key, first_key->key);
 }
 
-std::string format_config(const DaemonConfig& config) {
-  return std::visit([](const auto& node) { return format_toml_table(node); }, config);
-}
-
 /// Returns a path in `directory` that begins with `name` and does not exist.
 fs::path find_unused_path(const fs::path& directory, const std::string& name) {
   fs::path path = directory / name;
@@ -150,13 +146,6 @@ void NodeFileUpdate::reuse_keys() {
       }
     }
   }
-}
-
-DaemonConfig NodeFileUpdate::make_config(const PlanNode& node) const {
-  if (node.is_master) {
-    return make_master_daemon_config(plan_, node.id, options_);
-  }
-  return make_substation_daemon_config(plan_, node.id, options_);
 }
 
 bool NodeFileUpdate::has_changed(const PlanNode& node) const {

@@ -17,7 +17,7 @@ class NodeFileUpdate {
   NodeFileUpdate& operator=(const NodeFileUpdate&) = delete;
 
   bool needs_new_files(const PlanNode& node) const { return needs_new_files_[to_underlying(node.id)] != 0; }
-  DaemonConfig make_config(const PlanNode& node) const;
+  DaemonConfig make_config(const PlanNode& node) const { return make_daemon_config(plan_, node, options_); }
 
   /// Also renames the directories of renamed nodes, and moves those of removed nodes, without their keys, to retired/.
   void write_files() const;

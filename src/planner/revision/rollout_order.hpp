@@ -1,12 +1,14 @@
 #pragma once
 
-#include "core/config.hpp"
+#include "config/config_file.hpp"
 
 namespace wabp {
 
-/// Returns whether a substation must get its new configuration before the masters get theirs; the others follow the
-/// masters. A master decides on a bus only with a record of each terminal that it knows, so in this order the old and
-/// the new master never both decide, with different breakers.
-bool precedes_masters(const SubstationConfig& existing, const SubstationConfig& revised);
+/// A master decides on a bus only with a record of each terminal that it knows. In this order, an old and a new master
+/// therefore never both decide on one, with different breakers.
+enum class RolloutStage : std::uint8_t { substations_losing_terminals, masters, other_substations };
+
+/// `existing` is nullptr for a new node.
+RolloutStage get_rollout_stage(const DaemonConfig* existing, const DaemonConfig& revised);
 
 }  // namespace wabp

@@ -103,6 +103,17 @@ struct ScenarioEvent {
   std::size_t count_occurrences_until(Duration end) const;
 };
 
+BOOST_DEFINE_FIXED_ENUM_CLASS(GridChangeElement, std::uint8_t, line, substation)
+
+/// The table [grid_change]: an element of `area` is out of service for `duration`. In the first half of that time it is
+/// removed from the nodes' files, and in the second half it is added.
+struct GridChangeSpecification {
+  Duration at{};
+  Duration duration{};
+  AreaId area{};
+  GridChangeElement element = GridChangeElement::line;
+};
+
 struct Scenario {
   /// The file's name without its extension.
   std::string name;
@@ -117,6 +128,8 @@ struct Scenario {
   std::optional<TimingSettings> timing;
   std::optional<AuthoritySettings> authority;
   std::vector<ScenarioEvent> events;
+  /// Only the deterministic simulator runs it.
+  std::optional<GridChangeSpecification> grid_change;
 };
 
 /// Both throw InputError. `file` is named in messages, and relative paths start at its directory.

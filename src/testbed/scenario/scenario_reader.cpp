@@ -80,6 +80,18 @@ void read_settings(TomlTableReader& reader, std::string_view table_key, std::opt
   }
 }
 
+GridChangeSpecification read_grid_change(const toml::table& table) {
+  constexpr KeyBounds kChangeDurationBounds{2000, kTimeBounds.maximum};
+  TomlTableReader reader(table);
+  GridChangeSpecification change;
+  read_required_bounded(reader, "at_ms", change.at, kTimeBounds);
+  read_required_bounded(reader, "duration_ms", change.duration, kChangeDurationBounds);
+  reader.read_optional("area", change.area);
+  reader.read_optional("element", change.element);
+  reader.reject_unknown_keys();
+  return change;
+}
+
 Scenario convert_document(const toml::table& document, const std::filesystem::path& file) {
   TomlTableReader reader(document);
   Scenario scenario{.name = file.stem().string()};
@@ -90,6 +102,9 @@ Scenario convert_document(const toml::table& document, const std::filesystem::pa
   const toml::node* grid = reader.find_node("grid");
   const toml::node* network = reader.find_node("network");
   const toml::node* events = reader.find_node("event");
+  if (const toml::node* change = reader.find_node("grid_change")) {
+    scenario.grid_change = read_grid_change(TomlValue{*change, "grid_change"}.get_table());
+  }
   read_settings(reader, "timing", scenario.timing);
   read_settings(reader, "authority", scenario.authority);
   // A misspelled duration_ms is reported as an unknown key, with its line.

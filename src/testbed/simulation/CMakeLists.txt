@@ -1,1 +1,1 @@
-wabp_add_library(simulation wabp_master wabp_power wabp_record wabp_scenario wabp_storage wabp_substation)
+wabp_add_library(simulation wabp_catalog wabp_master wabp_plan_revision wabp_power wabp_record wabp_replacement wabp_scenario wabp_storage wabp_substation)

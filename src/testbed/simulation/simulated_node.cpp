@@ -1,7 +1,8 @@
 #include "testbed/simulation/simulated_node.hpp"
 
+#include "catalog/catalog.hpp"
 #include "master/master.hpp"
-#include "planner/node_config.hpp"
+#include "replacement/snapshot_adaptation.hpp"
 #include "substation/substation.hpp"
 
 namespace wabp {
@@ -17,45 +18,71 @@ constexpr Duration kTimerTime = 1us;
 constexpr std::size_t kBatchSize = 32;
 constexpr Duration kMaxSleep = 20ms;
 
-std::variant<MasterConfig, SubstationConfig> make_node_config(const Plan& plan, NodeId node) {
-  if (get_node(plan, node).is_master) {
-    return make_master_config(plan, node);
-  }
-  return make_substation_config(plan, node);
-}
-
 }  // namespace
 
-SimulatedNode::SimulatedNode(const Plan& plan, NodeId id, KeyRing keys, SimulatedSource* source,
-                             NodeEnvironment& environment, DatagramPool& pool)
-    : id_(id),
-      config_(make_node_config(plan, id)),
-      keys_(std::move(keys)),
-      source_(source),
-      environment_(environment),
-      queue_(pool),
-      disk_(id) {}
+SimulatedNode::SimulatedNode(NodeId id, NodeFiles files, SimulatedSource* source, NodeEnvironment& environment,
+                             DatagramPool& pool)
+    : id_(id), files_(std::move(files)), source_(source), environment_(environment), queue_(pool), disk_(id) {
+  if (const auto* config = std::get_if<SubstationDaemonConfig>(&files_.config)) {
+    source_layout_ = get_layout(config->substation);
+  }
+}
 
 void SimulatedNode::start_process(Timestamp now, Incarnation incarnation) {
+  if (source_ != nullptr) {
+    source_->discard_backlog();
+  }
+  create_process(now, incarnation);
+}
+
+bool SimulatedNode::replace_process(Timestamp now, Incarnation incarnation) {
+  const auto& predecessor = dynamic_cast<const Substation&>(*process_);
+  if (!is_runnable() || !pending_sends_.empty() || !predecessor.is_replaceable()) {
+    return false;
+  }
+  SubstationSnapshot snapshot = predecessor.make_snapshot(recording_source_->take_measurements());
+  log_->flush_entries();
+  create_process(now, incarnation);
+  PackedMeasurement latest;
+  pack_measurement(projected_source_->get_measurement(), latest);
+  adapt_snapshot(snapshot, get_layout(std::get<SubstationDaemonConfig>(files_.config).substation), latest);
+  dynamic_cast<Substation&>(*process_).restore_snapshot(snapshot);
+  return true;
+}
+
+void SimulatedNode::create_process(Timestamp now, Incarnation incarnation) {
   process_.reset();
   log_.reset();
+  if (installed_files_) {
+    files_ = *std::exchange(installed_files_, std::nullopt);
+  }
   queue_.discard_until(now);
   executed_until_ = std::max(executed_until_, now);
   timer_deadline_ = now;
   is_running_ = true;
   ++start_count_;
-  log_ = std::visit(
-      [&](const auto& config) { return make_deterministic_log_service(config, disk_.get_store(), incarnation); },
-      config_);
+  LogCatalog catalog =
+      std::visit([](const auto& config) { return make_log_catalog(make_catalog(config), "data"); }, files_.config);
   Transport& transport = *this;
-  if (const auto* master = std::get_if<MasterConfig>(&config_)) {
-    process_ = std::make_unique<Master>(*master, keys_, transport, *log_, read_clock());
+  if (const auto* config = std::get_if<MasterDaemonConfig>(&files_.config)) {
+    log_ = make_deterministic_log_service(config->master, disk_.get_store(), incarnation, std::move(catalog));
+    process_ = std::make_unique<Master>(config->master, files_.keys, transport, *log_, read_clock());
     return;
   }
+  const SubstationConfig& config = std::get<SubstationDaemonConfig>(files_.config).substation;
+  log_ = make_deterministic_log_service(config, disk_.get_store(), incarnation, std::move(catalog));
   BreakerDriver& breaker_driver = *this;
-  source_->discard_backlog();
-  process_ = std::make_unique<Substation>(std::get<SubstationConfig>(config_), keys_, transport, *log_, *source_,
-                                          breaker_driver, read_clock());
+  process_ = std::make_unique<Substation>(config, files_.keys, transport, *log_, connect_source(config), breaker_driver,
+                                          read_clock());
+}
+
+MeasurementSource& SimulatedNode::connect_source(const SubstationConfig& config) {
+  if (!is_replacement_enabled_) {
+    return *source_;
+  }
+  recording_source_ = std::make_unique<RecordingSource>(
+      projected_source_.emplace(*source_, source_layout_, get_layout(config)), config);
+  return *recording_source_;
 }
 
 void SimulatedNode::kill_process() {

@@ -4,9 +4,11 @@
 #include <variant>
 
 #include "adapters/simulated/simulated_source.hpp"
+#include "replacement/recording_source.hpp"
 #include "replication/deterministic_log_service.hpp"
 #include "testbed/scenario/testbed.hpp"
 #include "testbed/simulation/datagram_queue.hpp"
+#include "testbed/simulation/node_files.hpp"
 #include "testbed/simulation/simulated_disk.hpp"
 
 namespace wabp {
@@ -26,10 +28,15 @@ class NodeEnvironment {
 class SimulatedNode final : private Transport, private BreakerDriver {
  public:
   /// `source` is null for a master. The referenced objects must outlive the node.
-  SimulatedNode(const Plan& plan, NodeId id, KeyRing keys, SimulatedSource* source, NodeEnvironment& environment,
-                DatagramPool& pool);
+  SimulatedNode(NodeId id, NodeFiles files, SimulatedSource* source, NodeEnvironment& environment, DatagramPool& pool);
 
+  /// The node uses `files` from its next start or replacement on.
+  void install_files(NodeFiles files) { installed_files_ = std::move(files); }
+  /// From the next start on, a substation keeps the measurements that replace_process() needs.
+  void enable_replacement() { is_replacement_enabled_ = true; }
   void start_process(Timestamp now, Incarnation incarnation);
+  /// Replaces a substation's process as `wabp-substation --replace` does. Returns false if that must wait.
+  bool replace_process(Timestamp now, Incarnation incarnation);
   /// May be called from NodeEnvironment::transmit_datagram, as may set_paused().
   void kill_process();
   /// Flushes the log, as on SIGTERM.
@@ -64,6 +71,8 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
   void trip_breaker(TerminalId breaker, Timestamp now) override;
 
+  void create_process(Timestamp now, Incarnation incarnation);
+  MeasurementSource& connect_source(const SubstationConfig& config);
   bool is_runnable() const { return is_running_ && !is_paused_; }
   Timestamp to_local_time(Timestamp true_time) const { return true_time + clock_error_.get_offset(true_time); }
   ClockReading read_clock() const;
@@ -71,9 +80,14 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   void flush_pending_sends(Timestamp now, Timestamp send_limit);
 
   NodeId id_;
-  std::variant<MasterConfig, SubstationConfig> config_;
-  KeyRing keys_;
+  NodeFiles files_;
+  std::optional<NodeFiles> installed_files_;
   SimulatedSource* source_;
+  /// The layout of `source_`, which is that of the first files.
+  MeasurementLayout source_layout_;
+  bool is_replacement_enabled_ = false;
+  std::optional<ProjectedSource> projected_source_;
+  std::unique_ptr<RecordingSource> recording_source_;
   NodeEnvironment& environment_;
   DatagramQueue queue_;
   SimulatedDisk disk_;

@@ -8,6 +8,7 @@
 #include "testbed/network/flood.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
+#include "testbed/simulation/rollout.hpp"
 #include "testbed/simulation/simulated_operator.hpp"
 #include "testbed/simulation/wakeup_schedule.hpp"
 
@@ -19,7 +20,7 @@ constexpr std::uint64_t kRandomStream = 0x7369'6D00;
 constexpr Timestamp kEarliestStart = std::chrono::sys_days{std::chrono::year{2027} / 1 / 1};
 constexpr Duration kStartupTimeout = 10s;
 
-class Simulation final : private Testbed, private NodeEnvironment {
+class Simulation final : private Testbed, private NodeEnvironment, private Rollout::Controls {
  public:
   Simulation(const Scenario& scenario, const Plan& plan)
       : scenario_(scenario),
@@ -30,7 +31,8 @@ class Simulation final : private Testbed, private NodeEnvironment {
         topology_(make_topology(plan)),
         recorder_(topology_),
         network_(plan, scenario.network, scenario.seed),
-        grid_(plan, make_grid_events(scenario), scenario.seed),
+        rollout_(scenario.grid_change ? std::make_optional<Rollout>(scenario, plan) : std::nullopt),
+        grid_(plan, list_grid_events(), scenario.seed),
         equipment_(plan, grid_, scenario.seed, scenario.one_core_percent),
         schedule_(plan.nodes.size()),
         min_path_delay_(from_milliseconds(plan.delay_range.value_or(DelayRange{}).min_ms)),
@@ -39,8 +41,12 @@ class Simulation final : private Testbed, private NodeEnvironment {
     NodeEnvironment& environment = *this;
     for (const PlanNode& node : plan.nodes) {
       SimulatedSource* source = node.is_master ? nullptr : &equipment_.get_source(node.id);
-      nodes_.push_back(std::make_unique<SimulatedNode>(plan, node.id, std::move(key_rings[to_underlying(node.id)]),
-                                                       source, environment, pool_));
+      nodes_.push_back(std::make_unique<SimulatedNode>(
+          node.id, make_node_files(plan, node, std::move(key_rings[to_underlying(node.id)])), source, environment,
+          pool_));
+      if (rollout_ && rollout_->has_step(node.id)) {
+        nodes_.back()->enable_replacement();
+      }
     }
   }
 
@@ -65,6 +71,14 @@ class Simulation final : private Testbed, private NodeEnvironment {
   }
 
  private:
+  std::vector<GridEvent> list_grid_events() const {
+    std::vector<GridEvent> events = make_grid_events(scenario_);
+    if (rollout_) {
+      rollout_->add_grid_events(events);
+    }
+    return events;
+  }
+
   bool start_nodes() {
     for (const PlanNode& node : plan_.nodes) {
       start_process(node.id, now_ + from_milliseconds(random_.draw_uniform(0, 5)));
@@ -81,6 +95,9 @@ class Simulation final : private Testbed, private NodeEnvironment {
 
   void run_events(Timestamp time_zero) {
     grid_.start_scenario(time_zero);
+    if (rollout_) {
+      rollout_->start_scenario(time_zero);
+    }
     Testbed& testbed = *this;
     ScenarioExecutor& executor = executor_.emplace(scenario_, plan_, testbed, time_zero);
     while (now_ < executor.get_end_time()) {
@@ -88,6 +105,9 @@ class Simulation final : private Testbed, private NodeEnvironment {
     }
     record_.orders = operator_.get_records();
     record_.events = executor.get_injected_events();
+    if (rollout_) {
+      std::ranges::copy(rollout_->get_injected_events(), std::back_inserter(record_.events));
+    }
     record_.invalid_reasons = executor.get_invalid_reasons();
     std::ranges::move(grid_.get_invalid_reasons(), std::back_inserter(record_.invalid_reasons));
   }
@@ -133,6 +153,9 @@ class Simulation final : private Testbed, private NodeEnvironment {
     next_grid_advance_ += VirtualEquipment::kAdvanceInterval;
     equipment_.advance_to(now_);
     operator_.advance_to(now_);
+    if (rollout_) {
+      rollout_->advance_to(now_, *this);
+    }
     std::erase_if(detectors_, [this](const DecisionDetector& detector) {
       const std::optional<Tick>& latest_start = detector.get_trigger().latest_window_start;
       return latest_start && *latest_start + TimingSettings{}.window_length < now_;
@@ -191,7 +214,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
                            .topology = topology_};
   }
 
-  SimulatedNode& get_simulated_node(NodeId node) { return *nodes_[to_underlying(node)]; }
+  SimulatedNode& get_simulated_node(NodeId node) override { return *nodes_[to_underlying(node)]; }
   SimulatedDisk& get_disk(NodeId node) { return get_simulated_node(node).get_disk(); }
 
   void update_schedule(NodeId node) {
@@ -203,6 +226,19 @@ class Simulation final : private Testbed, private NodeEnvironment {
   void start_process(NodeId node, Timestamp time) {
     get_simulated_node(node).start_process(time, Incarnation{random_.draw_bits()});
     update_schedule(node);
+  }
+
+  void stop_process(NodeId node) override {
+    get_simulated_node(node).stop_process();
+    update_schedule(node);
+  }
+
+  void restart_process(NodeId node) override { restart_node(node, DiskMode::keep); }
+
+  bool replace_process(NodeId node) override {
+    const bool is_replaced = get_simulated_node(node).replace_process(now_, Incarnation{random_.draw_bits()});
+    update_schedule(node);
+    return is_replaced;
   }
 
   Transmission deliver_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) {
@@ -303,6 +339,7 @@ class Simulation final : private Testbed, private NodeEnvironment {
   Topology topology_;
   TrafficRecorder recorder_;
   NetworkModel network_;
+  std::optional<Rollout> rollout_;
   GridSimulator grid_;
   VirtualEquipment equipment_;
   DatagramPool pool_;

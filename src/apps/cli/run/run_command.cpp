@@ -44,6 +44,9 @@ CommandHandler configure_run(CLI::App& parser) {
       ->excludes(hosts);
   return [arguments] {
     Scenario scenario = read_scenario(arguments->scenario_file);
+    if (scenario.grid_change) {
+      throw InputError(scenario.name + ": only `wabp simulate` runs a scenario with the table [grid_change]");
+    }
     scenario.seed = arguments->seed.value_or(scenario.seed);
     return ExitStatus{launch_scenario(std::move(scenario), arguments->options)};
   };

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "config/config_file.hpp"
+#include "planner/plan.hpp"
+
+namespace wabp {
+
+/// What a simulated node starts from.
+struct NodeFiles {
+  DaemonConfig config;
+  KeyRing keys;
+};
+
+/// Returns the files of `node`, with permanent ids. `keys` has permanent ids too, and may have further peers.
+NodeFiles make_node_files(const Plan& plan, const PlanNode& node, KeyRing keys);
+
+}  // namespace wabp
