@@ -46,7 +46,7 @@ BENCHMARK(simulate_storms)
 
 /// One tick of a substation with one bus and four terminals, whose state changes every `update_interval` ticks.
 void read_measurement(benchmark::State& state) {
-  SimulatedSource source({.bus_count = 1, .terminal_count = 4});
+  SimulatedSource source({.bus_count = 1, .terminal_count = 4, .has_second_core = std::vector(4, true)});
   StationUpdate update;
   update.channels.resize(5);
   Tick tick = to_tick(kTimeZero);

@@ -8,7 +8,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (!datagram || !std::holds_alternative<FeedBatch>(datagram->message)) {
     return 0;
   }
-  SimulatedSource source({.bus_count = 1, .terminal_count = 1});
+  SimulatedSource source({.bus_count = 1, .terminal_count = 1, .has_second_core = {true}});
   FeedReceiver receiver(0);
   receiver.on_batch(std::get<FeedBatch>(datagram->message), datagram->payload, [&](const StationUpdate& update) {
     source.add_update(update);

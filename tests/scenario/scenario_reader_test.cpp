@@ -45,6 +45,14 @@ TEST(ScenarioReader, ReadsIntegersAndDecimalsAlike) {
   EXPECT_EQ(std::get<FaultAction>(grid_events[2].action).type, FaultType::ag);
 }
 
+TEST(ScenarioReader, CtsHaveTwoCoresUnlessTheGridSaysOtherwise) {
+  for (const auto& [keys, expected_percent] :
+       {std::pair{"", 0}, {"ct_cores = 2", 0}, {"ct_cores = 1", 100}, {"one_core_percent = 30", 30}}) {
+    EXPECT_EQ(parse_scenario(std::string("duration_ms = 1\n[grid]\n") + keys, "cores.toml").one_core_percent,
+              expected_percent);
+  }
+}
+
 void expect_input_error(const std::string& second_line, const std::string& expected_message) {
   EXPECT_THAT([&] { make_plan(parse_scenario("duration_ms = 100\n" + second_line, "bad.toml")); },
               testing::ThrowsMessage<InputError>(testing::StartsWith("bad.toml:2: " + expected_message)));
@@ -55,6 +63,8 @@ TEST(ScenarioReader, NamesLineAndValueOfInvalidSettings) {
   expect_input_error("version = 2", "version = 2");
   expect_input_error("grid = {substations = 0}", "substations = 0");
   expect_input_error("grid = {substations = 4, areas = 5}", "areas = 5");
+  expect_input_error("grid = {ct_cores = 3}", "ct_cores = 3");
+  expect_input_error("grid = {ct_cores = 1, one_core_percent = 30}", "one_core_percent = 30");
   expect_input_error("grid = {case = 'absent.m'}", R"(case = "absent.m")");
   expect_input_error("network = {delay_ms = [9, 2]}", "delay_ms = [ 9, 2 ]");
   expect_input_error("network = {loss_percent = 101}", "loss_percent = 101");

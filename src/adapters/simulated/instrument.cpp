@@ -30,15 +30,20 @@ double Instrument::get_failure_gain(const StateTap& tap, std::size_t phase) cons
 }
 
 ThreePhase Instrument::compute_phasors(std::span<const StateTap> taps) const {
-  ThreePhase phasors{};
+  std::array<double, 6> parts{};
   for (const StateTap& tap : taps) {
-#pragma GCC unroll 3
-    for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
-      phasors[phase] += tap.phasor_weight.real() * get_failure_gain(tap, phase) * get_state(tap).get_phasor(phase);
+    const ChannelState& state = get_state(tap);
+    const double weight = tap.phasor_weight.real() / kChannelUnitsPerPu;
+#pragma GCC unroll 6
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      parts[index] += weight * state.parts[index];
+    }
+    for (std::size_t index = 0; state.ct_condition && index < parts.size(); ++index) {
+      parts[index] += (get_failure_gain(tap, index / 2) - 1) * weight * state.parts[index];
     }
   }
-  return {multiply_phasor(phasors[0], gains_[0]), multiply_phasor(phasors[1], gains_[1]),
-          multiply_phasor(phasors[2], gains_[2])};
+  return {multiply_phasor({parts[0], parts[1]}, gains_[0]), multiply_phasor({parts[2], parts[3]}, gains_[1]),
+          multiply_phasor({parts[4], parts[5]}, gains_[2])};
 }
 
 double Instrument::compute_intact_value(const StateTap& tap, std::size_t phase) const {
@@ -48,11 +53,13 @@ double Instrument::compute_intact_value(const StateTap& tap, std::size_t phase) 
   return multiply_phasor(value, gains_[phase]).real();
 }
 
-PhaseSamples Instrument::compute_values(std::span<const StateTap> taps) const {
+[[gnu::flatten]] PhaseSamples Instrument::compute_values(std::span<const StateTap> taps) const {
   PhaseSamples values{};
   for (const StateTap& tap : taps) {
+    const bool is_intact = !get_state(tap).ct_condition;
+#pragma GCC unroll 3
     for (std::size_t phase = 0; phase < values.size(); ++phase) {
-      values[phase] += get_failure_gain(tap, phase) * compute_intact_value(tap, phase);
+      values[phase] += (is_intact ? 1 : get_failure_gain(tap, phase)) * compute_intact_value(tap, phase);
     }
   }
   return values;

@@ -67,13 +67,16 @@ ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phas
 }
 
 std::optional<CtCondition> StatePublisher::CurrentChannel::encode_condition() const {
+  if (saturation_count == 0 && core_gains[0].gains.empty() && core_gains[1].gains.empty()) {
+    return std::nullopt;
+  }
   CtCondition condition{.saturating_current = to_channel_units(saturating_current_pu),
                         .min_time_to_saturate_ms = saturation_count > 0 ? min_time_to_saturate_ms : std::uint8_t{0}};
   for (std::size_t core = 0; core < kMaxCoreCount; ++core) {
     std::ranges::transform(core_gains[core].apply_gains(kUnitGain), condition.core_gains[core].begin(),
                            [](Phasor gain) { return static_cast<std::int8_t>(gain.real()); });
   }
-  return condition == CtCondition{} ? std::nullopt : std::optional(condition);
+  return condition;
 }
 
 StatePublisher::StatePublisher(const Plan& plan, const NetworkSolver& solver)
