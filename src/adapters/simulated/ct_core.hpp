@@ -14,6 +14,7 @@ class CtCore {
   CtCore(const Instrument& instrument, double frequency_hz, const Random& saturation_random);
 
   const Instrument& get_instrument() const { return instrument_; }
+  void set_clock_rotation(Phasor rotation) { instrument_.set_clock_rotation(rotation); }
   /// Simulates the millisecond before `tick`, a time on the substation's clock. `state` is the channel's at its end.
   void advance_tick(const StateHistory& history, const ChannelState& state, Tick tick, Duration clock_offset) {
     if (is_saturable_ || estimate_ || state.get_saturating_current_pu() > 0) {

@@ -2,8 +2,6 @@
 
 #include <boost/math/constants/constants.hpp>
 
-#include "core/phasor_math.hpp"
-
 namespace wabp {
 
 bool has_second_core(TerminalId terminal, double one_core_percent, std::uint64_t seed) {
@@ -18,6 +16,7 @@ Instrument::Instrument(std::size_t channel_index, unsigned core_mask, const Accu
     const double lead_minutes = random.draw_uniform(accuracy.min_lead_minutes, accuracy.max_lead_minutes);
     gain = std::polar(ratio, lead_minutes / 60 * boost::math::double_constants::degree);
   }
+  phasor_gains_ = gains_;
 }
 
 double Instrument::get_failure_gain(const StateTap& tap, std::size_t phase) const {
@@ -29,21 +28,22 @@ double Instrument::get_failure_gain(const StateTap& tap, std::size_t phase) cons
   return gain;
 }
 
-ThreePhase Instrument::compute_phasors(std::span<const StateTap> taps) const {
+void Instrument::read_phasors(std::span<const StateTap> taps, double noise_deviation, const Phasor* noise,
+                              ThreePhase& phasors) const {
   std::array<double, 6> parts{};
   for (const StateTap& tap : taps) {
     const ChannelState& state = get_state(tap);
     const double weight = tap.phasor_weight.real() / kChannelUnitsPerPu;
 #pragma GCC unroll 6
     for (std::size_t index = 0; index < parts.size(); ++index) {
-      parts[index] += weight * state.parts[index];
-    }
-    for (std::size_t index = 0; state.ct_condition && index < parts.size(); ++index) {
-      parts[index] += (get_failure_gain(tap, index / 2) - 1) * weight * state.parts[index];
+      parts[index] += weight * (state.ct_condition ? get_failure_gain(tap, index / 2) : 1) * state.parts[index];
     }
   }
-  return {multiply_phasor({parts[0], parts[1]}, gains_[0]), multiply_phasor({parts[2], parts[3]}, gains_[1]),
-          multiply_phasor({parts[4], parts[5]}, gains_[2])};
+#pragma GCC unroll 3
+  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+    phasors[phase] = multiply_phasor({parts[2 * phase], parts[2 * phase + 1]}, phasor_gains_[phase]) +
+                     noise_deviation * noise[phase];
+  }
 }
 
 double Instrument::compute_intact_value(const StateTap& tap, std::size_t phase) const {

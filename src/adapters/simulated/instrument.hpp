@@ -3,6 +3,7 @@
 #include <span>
 
 #include "adapters/simulated/state_history.hpp"
+#include "core/phasor_math.hpp"
 #include "core/random.hpp"
 
 namespace wabp {
@@ -10,7 +11,7 @@ namespace wabp {
 /// Returns whether the CT of `terminal` has two cores in a run in which `one_core_percent` of all CTs have one.
 bool has_second_core(TerminalId terminal, double one_core_percent, std::uint64_t seed);
 
-/// A three-phase VT, or one core of a three-phase CT, without noise or saturation.
+/// A three-phase VT, or one core of a three-phase CT, without saturation.
 class Instrument {
  public:
   struct AccuracyClass {
@@ -27,8 +28,11 @@ class Instrument {
   /// Draws the errors.
   Instrument(std::size_t channel_index, unsigned core_mask, const AccuracyClass& accuracy, Random& random);
 
-  /// `taps` must have real weights.
-  ThreePhase compute_phasors(std::span<const StateTap> taps) const;
+  /// Sets the effect of the substation's clock offset on the phasors.
+  void set_clock_rotation(Phasor rotation) { phasor_gains_ = scale_phasors(gains_, rotation); }
+  /// Adds `noise_deviation` times three values of `noise`. `taps` must have real weights.
+  void read_phasors(std::span<const StateTap> taps, double noise_deviation, const Phasor* noise,
+                    ThreePhase& phasors) const;
   PhaseSamples compute_values(std::span<const StateTap> taps) const;
   /// Returns the value without the effect of a CT's failure.
   double compute_intact_value(const StateTap& tap, std::size_t phase) const;
@@ -44,6 +48,8 @@ class Instrument {
   unsigned core_mask_;
   /// The ratio and angle error of each phase.
   ThreePhase gains_;
+  /// `gains_`, rotated by the clock offset.
+  ThreePhase phasor_gains_;
 };
 
 }  // namespace wabp

@@ -91,8 +91,15 @@ SimulatedSource::SimulatedSource(const SimulatedSourceConfig& config)
 }
 
 void SimulatedSource::set_clock_offset(Duration offset) {
-  if (std::exchange(clock_offset_, offset) != offset) {
-    clock_rotation_ = std::polar(1.0, -two_pi * frequency_hz_ * std::chrono::duration<double>(offset).count());
+  if (std::exchange(clock_offset_, offset) == offset) {
+    return;
+  }
+  const Phasor rotation = std::polar(1.0, -two_pi * frequency_hz_ * std::chrono::duration<double>(offset).count());
+  for (Instrument& vt : vts_) {
+    vt.set_clock_rotation(rotation);
+  }
+  for (CtCore& core : cores_) {
+    core.set_clock_rotation(rotation);
   }
 }
 
@@ -134,13 +141,6 @@ SimulatedSource::NoiseSlices SimulatedSource::select_noise(std::uint64_t random_
   return {take_slice(), take_slice(), take_slice()};
 }
 
-ThreePhase SimulatedSource::read_phasors(const Instrument& instrument, std::span<const StateTap> taps,
-                                         double noise_deviation, const Phasor* noise) const {
-  const ThreePhase phasors = scale_phasors(instrument.compute_phasors(taps), clock_rotation_);
-  return {phasors[0] + noise_deviation * noise[0], phasors[1] + noise_deviation * noise[1],
-          phasors[2] + noise_deviation * noise[2]};
-}
-
 PhaseSamples SimulatedSource::read_increment(const Instrument& instrument, double sample_noise_deviation,
                                              const Phasor* noise) const {
   return add_noise(instrument.compute_values(increment_taps_), kIncrementNoiseGain * sample_noise_deviation, noise);
@@ -149,9 +149,9 @@ PhaseSamples SimulatedSource::read_increment(const Instrument& instrument, doubl
 void SimulatedSource::read_core(const CtCore& core, const NoiseSlices& noise, CoreMeasurement& reading) const {
   const Instrument& instrument = core.get_instrument();
   const std::size_t noise_index = 3 * instrument.get_channel_index();
-  reading.current = read_phasors(instrument, taps_, kCurrentPhasorNoisePu, noise.phasor + noise_index);
-  reading.tick_current =
-      read_phasors(instrument, tick_taps_, kTickNoiseGain * kCurrentPhasorNoisePu, noise.tick_phasor + noise_index);
+  instrument.read_phasors(taps_, kCurrentPhasorNoisePu, noise.phasor + noise_index, reading.current);
+  instrument.read_phasors(tick_taps_, kTickNoiseGain * kCurrentPhasorNoisePu, noise.tick_phasor + noise_index,
+                          reading.tick_current);
   reading.increment = read_increment(instrument, kCurrentSampleNoisePu, noise.increment + noise_index);
   reading.second_harmonic_pu = 0;
   reading.distortion_pu = {};
@@ -166,9 +166,10 @@ void SimulatedSource::fill_measurement(bool is_valid) {
   const std::uint64_t bits = random_.draw_bits();
   const std::array noise{select_noise(bits), select_noise(bits >> 32U)};
   for (std::size_t index = 0; index < vts_.size(); ++index) {
-    measurement_.buses[index] = {read_phasors(vts_[index], taps_, kVoltagePhasorNoisePu, noise[0].phasor + 3 * index),
-                                 is_valid,
-                                 read_increment(vts_[index], kVoltageSampleNoisePu, noise[0].increment + 3 * index)};
+    BusMeasurement& bus = measurement_.buses[index];
+    vts_[index].read_phasors(taps_, kVoltagePhasorNoisePu, noise[0].phasor + 3 * index, bus.voltage);
+    bus.increment = read_increment(vts_[index], kVoltageSampleNoisePu, noise[0].increment + 3 * index);
+    bus.is_valid = is_valid;
   }
   for (CtCore& core : cores_) {
     const Instrument& instrument = core.get_instrument();

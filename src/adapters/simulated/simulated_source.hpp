@@ -68,8 +68,6 @@ class SimulatedSource final : public MeasurementSource {
   };
 
   NoiseSlices select_noise(std::uint64_t random_bits) const;
-  ThreePhase read_phasors(const Instrument& instrument, std::span<const StateTap> taps, double noise_deviation,
-                          const Phasor* noise) const;
   PhaseSamples read_increment(const Instrument& instrument, double sample_noise_deviation, const Phasor* noise) const;
   void read_core(const CtCore& core, const NoiseSlices& noise, CoreMeasurement& reading) const;
   void fill_measurement(bool is_valid);
@@ -88,8 +86,6 @@ class SimulatedSource final : public MeasurementSource {
   std::vector<StateTap> taps_;
   std::vector<StateTap> tick_taps_;
   std::vector<StateTap> increment_taps_;
-  /// The effect of `clock_offset_` on every phasor.
-  Phasor clock_rotation_ = 1;
   Duration clock_offset_{};
   Tick horizon_;
   std::optional<Tick> next_tick_;
