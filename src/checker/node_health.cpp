@@ -8,6 +8,13 @@ namespace {
 constexpr double kMaxSoundLossPercent = 1;
 constexpr Duration kMaxSoundDelay = 30ms;
 
+bool has_sound_references(const RunFacts& facts, const AreaConfig& area, TimeSpan span) {
+  const auto is_sound_reference = [&](NodeId substation) { return has_sound_clock(facts, substation, area, span); };
+  return 2 * (std::ranges::count_if(area.substations, is_sound_reference) +
+              std::ranges::count_if(area.tie_substations, is_sound_reference)) >
+         std::ssize(area.substations) + std::ssize(area.tie_substations);
+}
+
 }  // namespace
 
 bool has_sound_clock(const RunFacts& facts, NodeId node, const AreaConfig& area, TimeSpan span) {
@@ -18,7 +25,8 @@ bool has_sound_clock(const RunFacts& facts, NodeId node, const AreaConfig& area,
 bool is_sound(const RunFacts& facts, NodeId node, const AreaConfig& area, TimeSpan span) {
   span.from -= kRecoveryTime;
   return facts.is_observed(node) && !facts.get_timeline(node).is_disrupted(span) &&
-         has_sound_clock(facts, node, area, span);
+         has_sound_clock(facts, node, area, span) &&
+         (!is_master(area, node) || has_sound_references(facts, area, span));
 }
 
 bool may_lose_unsynced_entries(const RunFacts& facts, NodeId node, TimeSpan span) {

@@ -8,7 +8,8 @@ namespace wabp {
 
 bool has_sound_clock(const RunFacts& facts, NodeId node, const AreaConfig& area, TimeSpan span);
 
-/// Returns whether `node` ran with a sound clock during `span` and the recovery time before it.
+/// Returns whether `node` ran with a sound clock during `span` and the recovery time before it. A master also
+/// needs sound clocks at most substations, against which it checks its own.
 bool is_sound(const RunFacts& facts, NodeId node, const AreaConfig& area, TimeSpan span);
 
 /// Returns whether the disk of `node` was impaired in `span`, and the node was later killed or never got it back.
