@@ -23,6 +23,8 @@ for role in master substation; do
   unit_file=usr/lib/systemd/system/wabp-$role@.service
   grep --fixed-strings "ExecStart=\"$program_directory/wabp-$role\"" "$unit_file"
   grep --line-regexp User=wabp "$unit_file"
+  grep --line-regexp "Wants=.*wabp-wait-clock.service" "$unit_file"
+  grep --fixed-strings "\"$program_directory/wabp\" wait-clock" usr/lib/systemd/system/wabp-wait-clock.service
 done
 
 as_user=()
