@@ -8,13 +8,21 @@
 namespace wabp {
 namespace {
 
-/// The direction elements compare a measurement with checkpoints up to this old.
-constexpr Duration kDisturbanceMemory = 3 * kCheckpointInterval + kFilterMemory;
+/// Returns how long after a disturbance a terminal may stay picked up: until it has left the filter and the
+/// checkpoints.
+Duration compute_disturbance_memory(const std::vector<ZoneConfig>& zones) {
+  std::size_t checkpoint_count = 0;
+  for (const ZoneConfig& zone : zones) {
+    checkpoint_count = std::max(checkpoint_count, get_checkpoint_count(zone.settings));
+  }
+  return kFilterMemory + kCheckpointInterval * static_cast<int>(checkpoint_count + 1);
+}
 
 /// Finds refusals of faults that did not occur.
 class RefusalCauseCheck {
  public:
-  explicit RefusalCauseCheck(const RunAnalysis& analysis) : analysis_(analysis) {
+  explicit RefusalCauseCheck(const RunAnalysis& analysis)
+      : analysis_(analysis), disturbance_memory_(compute_disturbance_memory(analysis.description.topology.zones)) {
     const GridRecord& grid = analysis.record.grid;
     std::vector<TimeSpan> disturbances;
     for (const GridDisturbance& disturbance : grid.disturbances.value_or(std::vector<GridDisturbance>{})) {
@@ -44,7 +52,7 @@ class RefusalCauseCheck {
     const Window& window = entry.refusal.window;
     const ZoneConfig& zone = analysis_.get_zone(window.zone);
     const AreaConfig& area = analysis_.get_area(zone.area);
-    const TimeSpan span{window.start - kDisturbanceMemory,
+    const TimeSpan span{window.start - disturbance_memory_,
                         window.start + area.timing.window_length + zone.settings.trip_delay};
     if (has_instrument_failure(zone, span)) {
       return;
@@ -108,6 +116,7 @@ class RefusalCauseCheck {
   }
 
   const RunAnalysis& analysis_;
+  Duration disturbance_memory_;
   TimeSet disturbances_;
   std::map<ZoneId, std::vector<TimeSpan>> fault_spans_;
   /// The substations that share a zone with each substation, itself included.

@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kMaxTickLead = 30ms;
 constexpr Duration kMaxTickAge = 1s;
 
+bool is_unheard(const NodeTimeline& timeline, TimeSpan span) {
+  const auto [least, greatest] =
+      std::minmax({timeline.get_clock_offset(span.from), timeline.get_clock_offset(span.until)});
+  return timeline.is_down(span) || timeline.is_not_measuring(span) || greatest > kMaxTickLead || least < -kMaxTickAge;
+}
+
 }  // namespace
 
 CoverageIndex::CoverageIndex(const RunAnalysis& analysis, const std::vector<const NodeLog*>& logs)
@@ -68,15 +74,18 @@ bool CoverageIndex::is_covered(const Demand& demand) const {
 
 bool may_lie_in_gap(const RunAnalysis& analysis, const Demand& demand, NodeId substation) {
   const TimeSpan onset{demand.span.from, demand.span.from + kFilterMemory};
-  const auto is_unheard = [&](NodeId node) {
-    const NodeTimeline& timeline = analysis.get_timeline(node);
-    const auto [least, greatest] =
-        std::minmax({timeline.get_clock_offset(onset.from), timeline.get_clock_offset(onset.until)});
-    return timeline.is_down(onset) || timeline.is_not_measuring(onset) || greatest > kMaxTickLead ||
-           least < -kMaxTickAge;
+  const auto are_observers_unheard = [&](TimeSpan span) {
+    return are_all_observers(analysis, demand,
+                             [&](NodeId node) { return is_unheard(analysis.get_timeline(node), span); });
+  };
+  const auto has_missed_onset = [&](NodeId master) {
+    return analysis.get_timeline(master).is_disrupted({onset.from, onset.from + kMaxRefusalDelay}) ||
+           !is_usable(analysis.get_worst_conditions(substation, master, onset));
   };
   return is_unreportable(analysis, demand) || analysis.get_timeline(substation).is_not_measuring(onset) ||
-         are_all_observers(analysis, demand, is_unheard);
+         are_observers_unheard(onset) ||
+         (are_observers_unheard(demand.span) &&
+          std::ranges::all_of(analysis.get_area(demand.zone).masters, has_missed_onset));
 }
 
 std::vector<const NodeLog*> collect_all_logs(const RunRecord& record) {

@@ -57,6 +57,14 @@ TEST_F(CoverageCheck, WrongClockLetsAGapAccountForAFaultOnlyIfNoNeighborIsHeard)
   expect_no_violation();
 }
 
+TEST_F(CoverageCheck, LaterCrashOfAllSubstationsExcusesOnlyAMasterThatWasCutOff) {
+  add_gap(kPrimary, {kWest}, kInception, kInception + 1s);
+  add_outage({kPrimary, kWest, kMiddle, kEast}, kInception + 80ms, kInception + 1s);
+  expect_violation(Promise::p4, "neither decided nor refused");
+  send_message(kWest, kStandby, MasterHeartbeat{}, kInception, {.is_cut = true});
+  expect_no_violation({});
+}
+
 TEST_F(CoverageCheck, LostFaultMustLieInAGapOfItsZone) {
   add_outage({kPrimary, kStandby, kWest, kMiddle, kEast}, kInception, kInception + 1s);
   add_gap(kPrimary, {kEast}, kInception, kInception + 1s);
