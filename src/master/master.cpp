@@ -103,7 +103,9 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
     if (!heartbeat.alarms.contains(Alarm::clock_fault)) {
       coverage_.on_quiet_interval(link_index, heartbeat.quiet_interval);
     }
-    clock_monitor_.on_peer_report(link_index, heartbeat.inbound_delay);
+    // After a start, masters and substations all distrust their clocks.
+    const bool is_reference = !heartbeat.alarms.contains(Alarm::clock_fault) || !clock_monitor_.is_good();
+    clock_monitor_.on_peer_report(link_index, is_reference ? heartbeat.inbound_delay : std::nullopt);
     order_dispatcher_.on_heartbeat(envelope.sender, link_index, now_);
     return true;
   };

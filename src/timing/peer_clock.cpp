@@ -53,7 +53,9 @@ bool PeerClock::has_report(Duration now) const { return delays_ && now - reporte
 Duration PeerClock::get_offset_limit(Duration error_bound, bool allows_queueing) const {
   const Duration round_trip = delays_->get_round_trip();
   const Duration queueing = allows_queueing ? round_trip - std::min(round_trip, least_round_trip_) : Duration{};
-  return std::min(round_trip / 2 + 2 * error_bound, (kMaxRouteAsymmetry + queueing) / 2);
+  // After a step of the peer's clock, minima from before and after it add up to less than any round trip.
+  const Duration true_round_trip = std::max(round_trip, least_round_trip_ == Duration::max() ? 0ns : least_round_trip_);
+  return std::min(true_round_trip / 2 + 2 * error_bound, (kMaxRouteAsymmetry + queueing) / 2);
 }
 
 bool PeerClock::has_drifted(Duration tolerance) const {

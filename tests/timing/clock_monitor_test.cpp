@@ -247,6 +247,20 @@ bool is_trusted(const std::vector<std::pair<Duration, Duration>>& delays_and_off
   return monitor.is_good();
 }
 
+TEST(ClockBlameTest, DoesNotBlameAMasterForTheStepsOfAMinority) {
+  constexpr std::size_t kPeerCount = 7;
+  ClockMonitor monitor({}, kPeerCount, {}, ClockRole::master);
+  for (Duration now{}; now < 2s; now += 50ms) {
+    for (std::size_t index = 0; index < kPeerCount; ++index) {
+      const Duration error = index < 3 && now > 500ms && now < 1s ? 12ms : 0ms;
+      monitor.on_datagram(index, {.sent_at = Timestamp{now + error}, .received_at = Timestamp{now + 3ms}});
+      monitor.on_peer_report(index, 5ms + error);
+    }
+    monitor.detect_fault({Timestamp{now}, now});
+    EXPECT_TRUE(monitor.is_good()) << to_milliseconds(now) << " ms";
+  }
+}
+
 TEST(ClockBlameTest, BlamesTheNodeThatDisagreesWithMost) {
   EXPECT_TRUE(is_trusted({{2ms, 3ms}, {2ms, 0ms}}));
   EXPECT_FALSE(is_trusted({{2ms, 3ms}, {9ms, 3ms}}));
