@@ -19,6 +19,13 @@ function(wabp_add_library name)
   set_property(GLOBAL APPEND PROPERTY WABP_LIBRARIES wabp_${name})
 endfunction()
 
+# Adds the sources in the given subdirectories of the current directory to wabp_<name>.
+function(wabp_add_source_directories name)
+  list(TRANSFORM ARGN APPEND /*.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS ${ARGN})
+  target_sources(wabp_${name} PRIVATE ${sources})
+endfunction()
+
 # Compiles the given sources of the current directory separately, so that a program can link one without the others.
 function(wabp_exclude_from_unity_build)
   set_source_files_properties(${ARGN} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

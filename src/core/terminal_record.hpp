@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "core/alignment_fields.hpp"
 #include "core/enum_names.hpp"
@@ -139,6 +140,24 @@ enum class TerminalFlag : std::uint8_t {
   instrument_failed = 1U << 7U,
 };
 
+enum class CoreFlag : std::uint8_t {
+  /// The current of an event behind the terminal may be flowing, according to the preferred core and to the other.
+  external = 1U << 3U,
+  other_core_external = 1U << 4U,
+  /// The error bound of a transformer's terminal omits inrush, because a fault in front of it has just begun.
+  omits_inrush = 1U << 5U,
+  recently_closed = 1U << 6U,
+};
+
+struct CoreEvidence {
+  /// Bits 0 to 2: a core may be saturated in that phase. The others are CoreFlag.
+  std::uint8_t bits = 0;
+  /// TerminalRecord::currents according to the other core, only while the cores disagree and either may be right.
+  std::optional<PhaseCurrents> other_currents;
+
+  bool operator==(const CoreEvidence&) const = default;
+};
+
 /// One terminal's state at one tick.
 struct TerminalRecord {
   TerminalId terminal{};
@@ -157,11 +176,19 @@ struct TerminalRecord {
   BranchVoltages voltages;
   /// Zero and not encoded unless has_voltage_angles().
   CurrentStep current_step;
+  /// Present if every CT of the terminal's bus section has two cores.
+  std::optional<CoreEvidence> cores;
 
   /// Returns whether the terminal's branch ends at another substation, which has another clock.
   bool has_voltage_angles() const {
     return std::any_of(checkpoints.begin(), checkpoints.end(),
                        [](const Checkpoint& checkpoint) { return checkpoint.voltage_angle.is_present(); });
+  }
+  unsigned get_reverse_fault_phases() const { return currents.overcurrent_phases >> 3U & 7U; }
+  bool has_flag(CoreFlag flag) const { return cores && (cores->bits & to_underlying(flag)) != 0; }
+  unsigned get_nonlinear_phases() const { return cores ? cores->bits & 7U : 0; }
+  bool has_recently_closed() const {
+    return has_flag(CoreFlag::recently_closed) || has_ct_evidence(kBreakerSwitchedBit);
   }
   bool has_voltages() const { return (currents.overcurrent_phases & kHasVoltagesBit) != 0; }
   bool has_ct_evidence(unsigned bit) const { return has_voltages() && (voltages.ct_evidence & bit) != 0; }

@@ -1,1 +1,2 @@
 wabp_add_library(measurement wabp_core)
+wabp_add_source_directories(measurement one_core two_cores)

@@ -17,33 +17,13 @@ constexpr double kLoadChangeRatio = 0.1;
 constexpr double kMaxReadingPu = 1e6;
 /// One disturbance picks the voltage element up for less than this.
 constexpr Duration kMaxPickupDuration = 4 * kCheckpointInterval;
-constexpr Duration kMaxSaturationDuration = 200ms;
-/// A saturated CT's error rotates by less than 45 degrees as it decays.
-constexpr double kMinDecayCosine = 0.7;
 
-/// Returns the lowest ratio of any voltage, to ground or between phases, to its earlier value; at most 1.
-double compute_voltage_ratio(const ThreePhase& voltage, const ThreePhase& earlier) {
-  double ratio = 1;
-  for (std::size_t phase = 0; phase < voltage.size(); ++phase) {
-    const std::size_t next = (phase + 1) % voltage.size();
-    for (const double weight : {0.0, 1.0}) {
-      const double before = std::norm(earlier[phase] - weight * earlier[next]);
-      ratio = before > kLostVoltagePu * kLostVoltagePu
-                  ? std::min(ratio, std::norm(voltage[phase] - weight * voltage[next]) / before)
-                  : ratio;
-    }
-  }
-  return std::sqrt(ratio);
+std::vector<TerminalConfig> find_bus_terminals(const SubstationConfig& config, std::size_t bus_index) {
+  std::vector<TerminalConfig> terminals;
+  std::ranges::copy_if(config.terminals, std::back_inserter(terminals),
+                       [&](const TerminalConfig& terminal) { return terminal.bus == config.buses[bus_index].id; });
+  return terminals;
 }
-
-bool are_parallel(const TerminalConfig& first, const TerminalConfig& second) {
-  return first.kind != TerminalKind::feeder && first.kind == second.kind &&
-         first.remote_substations == second.remote_substations;
-}
-
-bool is_feeder(const TerminalConfig& terminal) { return terminal.kind == TerminalKind::feeder; }
-
-bool has_source(const TerminalConfig& terminal) { return terminal.has_source.value_or(false); }
 
 }  // namespace
 
@@ -51,10 +31,8 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
     : bus_index_(bus_index),
       terminals_(make_terminals(config, config.buses[bus_index])),
       references_(get_history_length(terminals_), terminals_.size()),
-      history_(terminals_.size()),
-      ct_supervisor_(find_parallel_circuits(config), find_terminals(config, is_feeder),
-                     find_terminals(config, has_source)),
-      classifier_(find_parallel_circuits(config), find_terminals(config, has_source), config.frequency_hz) {
+      one_core_(find_bus_terminals(config, bus_index), config.frequency_hz),
+      two_cores_(find_bus_terminals(config, bus_index), config) {
   sample_.currents.resize(terminals_.size());
   sample_.tick_currents.resize(terminals_.size());
   sample_.offset_bounds_pu.resize(terminals_.size());
@@ -82,29 +60,18 @@ std::size_t BusMonitor::get_history_length(const std::vector<Terminal>& terminal
   return length;
 }
 
-TerminalSet BusMonitor::find_terminals(const SubstationConfig& config, const TerminalPredicate& predicate) const {
-  TerminalSet matches;
-  for (std::size_t position = 0; position < terminals_.size(); ++position) {
-    matches[position] = predicate(config.terminals[terminals_[position].index]);
-  }
-  return matches;
-}
-
-std::vector<TerminalSet> BusMonitor::find_parallel_circuits(const SubstationConfig& config) const {
-  std::vector<TerminalSet> circuits(terminals_.size());
-  for (std::size_t position = 0; position < terminals_.size(); ++position) {
-    const TerminalConfig& terminal = config.terminals[terminals_[position].index];
-    circuits[position] = find_terminals(config, std::bind_front(are_parallel, std::cref(terminal))).reset(position);
-  }
-  return circuits;
-}
-
 void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time) {
   for (Terminal& terminal : terminals_) {
     if (terminal.index == terminal_index) {
       terminal.monitor.on_trip(window, time);
     }
   }
+}
+
+std::optional<std::size_t> BusMonitor::find_failed_core(std::size_t terminal_index) const {
+  const auto terminal = std::ranges::find(terminals_, terminal_index, &Terminal::index);
+  return has_two_cores_ && terminal != terminals_.end() ? two_cores_.find_failed_core(terminal - terminals_.begin())
+                                                        : std::nullopt;
 }
 
 void BusMonitor::update_records(const Measurement& measurement, bool is_clock_good, std::span<TerminalRecord> records) {
@@ -125,12 +92,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     return;
   }
 
-  if (sample_.is_from_waveforms) {
-    waveform_errors_.update_sample(sample_);
-  }
   references_.add_sample(sample_);
-  history_.add_sample(sample_);
-  ct_supervisor_.on_sample(history_, has_failed_vt_);
   const Reference oldest = references_.get_oldest(tick);
   const Reference newest = references_.get_newest(tick);
   const BusConditions conditions = assess_conditions(oldest);
@@ -145,20 +107,38 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
       TerminalMonitor::mark_current_change(tick, record);
     }
     record.flags = flags;
-    if (classifier_.has_failed_ct(position)) {
-      record.set_flag(TerminalFlag::bad_quality);
-    }
     record.bus_age_ms = record.has_flag(TerminalFlag::bus_unbalanced) ? encode_age(tick, bus_window_start_) : 0;
-    terminal.monitor.update_record(measurement.terminals[terminal.index],
-                                   subtract_phasors(current, oldest.get_current(position)),
-                                   history_.get_sample(kDecayTestAge).currents[position],
-                                   ct_supervisor_.assess_ct(history_, position), conditions, record);
-    // This test compares each pair of terminals, so it runs only for a record that carries its result.
-    if (record.has_voltages() && !sample_.has_unmetered_feeder &&
-        ct_supervisor_.is_reversal_visible(history_, position)) {
-      record.voltages.ct_evidence |= kReversalVisibleBit;
+    const TerminalInput input{get_reading(measurement, position), conditions, oldest.get_current(position)};
+    if (has_two_cores_) {
+      two_cores_.update_record(position, input, terminal.monitor, record);
+    } else {
+      one_core_.update_record(position, input, terminal.monitor, record);
     }
   }
+}
+
+const TerminalMeasurement& BusMonitor::get_reading(const Measurement& measurement, std::size_t position) const {
+  return has_two_cores_ ? two_cores_.get_reading(position) : measurement.terminals[terminals_[position].index];
+}
+
+/// Returns false if a terminal has no measurement, or two cores of which neither is usable.
+bool BusMonitor::read_cores(const Measurement& measurement) {
+  StaticVector<const TerminalMeasurement*, kMaxZoneTerminals> readings;
+  for (const Terminal& terminal : terminals_) {
+    if (terminal.index >= measurement.terminals.size()) {
+      return false;
+    }
+    readings.push_back(&measurement.terminals[terminal.index]);
+  }
+  has_two_cores_ =
+      std::ranges::all_of(as_span(readings), [](const auto* reading) { return reading->second_core.has_value(); });
+  if (!has_two_cores_) {
+    return true;
+  }
+  const BusMeasurement& bus = measurement.buses[bus_index_];
+  const ThreePhase superimposed = subtract_phasors(bus.voltage, references_.get_oldest(measurement.tick).get_voltage());
+  two_cores_.add_voltage(measurement.tick, bus, get_max_magnitude(superimposed), has_failed_vt_);
+  return two_cores_.add_currents(as_span(readings));
 }
 
 void BusMonitor::advance_checkpoints(Tick tick, std::span<TerminalRecord> records) {
@@ -174,7 +154,7 @@ void BusMonitor::advance_checkpoints(Tick tick, std::span<TerminalRecord> record
 
 /// Returns false if any reading is invalid, because the bus sum then cannot supervise the other CTs.
 bool BusMonitor::read_sample(const Measurement& measurement) {
-  if (bus_index_ >= measurement.buses.size() || !measurement.buses[bus_index_].is_valid) {
+  if (bus_index_ >= measurement.buses.size() || !measurement.buses[bus_index_].is_valid || !read_cores(measurement)) {
     return false;
   }
   sample_.tick = measurement.tick;
@@ -184,13 +164,10 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   sample_.is_from_waveforms = false;
   sample_.has_unmetered_feeder = false;
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
-    const std::size_t index = terminals_[position].index;
-    if (index >= measurement.terminals.size() || !measurement.terminals[index].is_valid ||
-        !std::isfinite(measurement.terminals[index].second_harmonic_pu +
-                       sum_norms(measurement.terminals[index].tick_current))) {
+    const TerminalMeasurement& reading = get_reading(measurement, position);
+    if (!reading.is_valid || !std::isfinite(reading.second_harmonic_pu + sum_norms(reading.tick_current))) {
       return false;
     }
-    const TerminalMeasurement& reading = measurement.terminals[index];
     sample_.currents[position] = reading.current;
     sample_.tick_currents[position] = reading.tick_current;
     sample_.is_from_waveforms |= reading.second_harmonic_pu > 0;
@@ -211,38 +188,13 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
   } else if (lowest_voltage_pu < kLostVoltagePu && !has_failed_vt_) {
     has_failed_vt_ = is_voltage_loss_unexplained(reference);
   }
-  classifier_.on_sample(history_, has_failed_vt_, ct_supervisor_);
-  if (classifier_.get_state() == BusState::faulted) {
-    ct_supervisor_.on_bus_fault();
-  } else if (classifier_.get_state() == BusState::ct_failed) {
-    ct_supervisor_.on_ct_failure();
-  }
   return {.sample = sample_,
-          .voltage_ratio = compute_voltage_ratio(sample_.voltage, history_.get_sample(kDecayTestAge).voltage),
           .superimposed_voltage = superimposed_voltage,
           .voltage_step = subtract_phasors(sample_.voltage, std::exchange(previous_voltage_, sample_.voltage)),
-          .ct_error_pu = estimate_ct_error(),
           .lowest_voltage_pu = lowest_voltage_pu,
           .is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu,
           .has_failed_vt = has_failed_vt_,
-          .has_failed_ct = classifier_.get_state() == BusState::ct_failed,
-          .is_faulted = classifier_.get_state() == BusState::faulted,
-          .may_saturation_cancel = ct_supervisor_.may_saturation_cancel(sample_.tick) || sample_.has_unmetered_feeder};
-}
-
-/// A mismatch that has rotated away from its peak may be the sum of two errors: that of a saturated CT, then a failed
-/// one.
-double BusMonitor::estimate_ct_error() {
-  if (classifier_.get_state() != BusState::unbalanced ||
-      sample_.tick >= classifier_.get_onset() + kMaxSaturationDuration) {
-    peak_mismatch_ = {};
-  } else if (compute_complex_power(sample_.mismatch, peak_mismatch_).real() <
-             kMinDecayCosine * std::sqrt(sum_norms(sample_.mismatch) * sum_norms(peak_mismatch_))) {
-    return std::max(sample_.mismatch_pu, get_max_magnitude(subtract_phasors(sample_.mismatch, peak_mismatch_)));
-  } else if (sample_.mismatch_pu > get_max_magnitude(peak_mismatch_)) {
-    peak_mismatch_ = sample_.mismatch;
-  }
-  return sample_.mismatch_pu;
+          .verdict = has_two_cores_ ? two_cores_.get_verdict() : one_core_.assess_bus(sample_, has_failed_vt_)};
 }
 
 /// A real loss of voltage changes the load currents.
@@ -259,23 +211,23 @@ bool BusMonitor::is_voltage_loss_unexplained(const Reference& reference) const {
 
 /// Returns the flags that all terminals of the bus section share, and updates the start of its window.
 std::uint8_t BusMonitor::compute_flags(const BusConditions& conditions, bool is_clock_good) {
-  const BusState state = classifier_.get_state();
-  bus_window_start_ = std::max(bus_window_start_, classifier_.get_onset());
+  const BusState state = conditions.verdict.state;
+  bus_window_start_ = std::max(bus_window_start_, conditions.verdict.onset);
   const bool is_standing = state != BusState::balanced && state != BusState::faulted &&
-                           sample_.tick >= classifier_.get_onset() + kMaxPickupDuration;
+                           sample_.tick >= conditions.verdict.onset + kMaxPickupDuration;
   // Behind a standing mismatch, any voltage disturbance may be a bus fault.
   if (is_standing && conditions.is_voltage_disturbed && sample_.tick >= bus_window_start_ + kMaxPickupDuration) {
     bus_window_start_ = sample_.tick;
-  } else if (conditions.is_faulted) {
-    bus_window_start_ = classifier_.get_onset();
+  } else if (conditions.is_faulted()) {
+    bus_window_start_ = conditions.verdict.onset;
   }
   const bool is_recent = sample_.tick < bus_window_start_ + kMaxPickupDuration;
   const auto get_bit = [](TerminalFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
   return get_bit(TerminalFlag::bad_quality, !is_clock_good || !has_reference_) |
-         get_bit(TerminalFlag::bus_unbalanced, conditions.is_faulted || (state != BusState::balanced && is_recent)) |
-         get_bit(TerminalFlag::bus_faulted, conditions.is_faulted) |
+         get_bit(TerminalFlag::bus_unbalanced, conditions.is_faulted() || (state != BusState::balanced && is_recent)) |
+         get_bit(TerminalFlag::bus_faulted, conditions.is_faulted()) |
          get_bit(TerminalFlag::instrument_failed,
-                 has_failed_vt_ || is_standing || state == BusState::ct_failed || ct_supervisor_.has_failed_pair());
+                 has_failed_vt_ || is_standing || state == BusState::ct_failed || conditions.verdict.has_failed_pair);
 }
 
 }  // namespace wabp

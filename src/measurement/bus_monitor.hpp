@@ -1,14 +1,11 @@
 #pragma once
 
-#include <functional>
 #include <span>
 #include <vector>
 
-#include "measurement/ct_supervisor.hpp"
-#include "measurement/mismatch_classifier.hpp"
+#include "measurement/one_core/one_core_supervisor.hpp"
 #include "measurement/reference_history.hpp"
-#include "measurement/terminal_monitor.hpp"
-#include "measurement/waveform_errors.hpp"
+#include "measurement/two_cores/two_core_supervisor.hpp"
 
 namespace wabp {
 
@@ -22,6 +19,8 @@ class BusMonitor {
   void update_records(const Measurement& measurement, bool is_clock_good, std::span<TerminalRecord> records);
   /// Has no effect if SubstationConfig::terminals[`terminal_index`] is on another bus section.
   void on_trip(std::size_t terminal_index, const Window& window, Timestamp time);
+  /// Returns nothing for a terminal of another bus section.
+  std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
 
  private:
   struct Terminal {
@@ -30,34 +29,30 @@ class BusMonitor {
     TerminalMonitor monitor;
   };
 
-  using TerminalPredicate = std::function<bool(const TerminalConfig&)>;
-
   static std::vector<Terminal> make_terminals(const SubstationConfig& config, const BusConfig& bus);
   static std::size_t get_history_length(const std::vector<Terminal>& terminals);
 
-  TerminalSet find_terminals(const SubstationConfig& config, const TerminalPredicate& predicate) const;
-  std::vector<TerminalSet> find_parallel_circuits(const SubstationConfig& config) const;
+  const TerminalMeasurement& get_reading(const Measurement& measurement, std::size_t position) const;
+  bool read_cores(const Measurement& measurement);
   bool read_sample(const Measurement& measurement);
   void advance_checkpoints(Tick tick, std::span<TerminalRecord> records);
   BusConditions assess_conditions(const Reference& reference);
-  double estimate_ct_error();
   bool is_voltage_loss_unexplained(const Reference& reference) const;
   std::uint8_t compute_flags(const BusConditions& conditions, bool is_clock_good);
 
   std::size_t bus_index_;
   std::vector<Terminal> terminals_;
   ReferenceHistory references_;
-  SampleHistory history_;
-  CtSupervisor ct_supervisor_;
-  MismatchClassifier classifier_;
-  WaveformErrorTracker waveform_errors_;
+  OneCoreSupervisor one_core_;
+  TwoCoreSupervisor two_cores_;
   BusSample sample_;
   ThreePhase previous_voltage_{};
-  ThreePhase peak_mismatch_{};
   Tick newest_checkpoint_tick_;
   /// The records have a usable checkpoint before this tick.
   Tick reference_expiry_;
   Tick bus_window_start_;
+  /// Every terminal has a second core, so `two_cores_` is in use instead of `one_core_`.
+  bool has_two_cores_ = false;
   bool has_reference_ = false;
   bool has_failed_vt_ = false;
 };

@@ -14,17 +14,23 @@ using PhaseSet = std::bitset<3>;
 /// A current, or a CT's error, stays in the phasor filter for at most this long.
 inline constexpr std::chrono::milliseconds kFilterSettlingTime = 20ms;
 
-enum class CtStatus : std::uint8_t {
-  verified,
-  /// The CT is not open and has not failed within the last cycle, but it may be reversed.
-  steady,
-  unknown,
+/// Inrush has a second harmonic of at least 15% of its fundamental.
+inline constexpr double kInrushToSecondHarmonicRatio = 1 / 0.15;
+
+enum class BusState : std::uint8_t {
+  balanced,
+  /// The currents do not sum to zero, for a reason that is not yet known.
+  unbalanced,
+  faulted,
+  ct_failed,
 };
 
-struct CtAssessment {
-  CtStatus status = CtStatus::verified;
-  /// kExternalFaultBit, kBreakerSwitchedBit, and kCtSteadyBit as for a verified CT.
-  std::uint8_t evidence = 0;
+struct BusVerdict {
+  BusState state = BusState::balanced;
+  /// The first tick of the present mismatch.
+  Tick onset;
+  /// Two CTs have failed whose errors cancel in the sum.
+  bool has_failed_pair = false;
 };
 
 /// One bus section's measurements at one tick.

@@ -9,13 +9,6 @@ namespace {
 /// A bus fault that wabp refuses can look like a failed CT until local relays have cleared it.
 constexpr Duration kInstrumentAlarmDelay = 600ms;
 
-std::optional<std::size_t> find_invalid_core(const TerminalMeasurement& terminal) {
-  if (!terminal.is_valid) {
-    return 0;
-  }
-  return terminal.second_core && !terminal.second_core->is_valid ? std::optional<std::size_t>(1) : std::nullopt;
-}
-
 }  // namespace
 
 StationMonitor::StationMonitor(const SubstationConfig& config) : alignment_monitor_(config) {
@@ -25,7 +18,6 @@ StationMonitor::StationMonitor(const SubstationConfig& config) : alignment_monit
   for (const TerminalConfig& terminal : config.terminals) {
     records_.push_back({.terminal = terminal.id});
   }
-  failed_cores_.resize(records_.size());
   initial_buses_ = buses_;
   reset_state();
 }
@@ -44,7 +36,6 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
   for (BusMonitor& bus : buses_) {
     bus.update_records(measurement, is_clock_good, records_);
   }
-  std::ranges::transform(measurement.terminals, failed_cores_.begin(), find_invalid_core);
   alignment_monitor_.update_records(measurement, records_);
   last_tick_ = measurement.tick;
   if (!has_bad_quality()) {
@@ -60,6 +51,15 @@ void StationMonitor::on_trip(TerminalId breaker, const Window& window, Timestamp
   for (BusMonitor& bus : buses_) {
     bus.on_trip(record - records_.begin(), window, time);
   }
+}
+
+std::optional<std::size_t> StationMonitor::find_failed_core(std::size_t terminal_index) const {
+  for (const BusMonitor& bus : buses_) {
+    if (const std::optional<std::size_t> core = bus.find_failed_core(terminal_index)) {
+      return core;
+    }
+  }
+  return std::nullopt;
 }
 
 bool StationMonitor::is_picked_up() const {

@@ -1,5 +1,7 @@
 #include "measurement/terminal_monitor.hpp"
 
+#include <utility>
+
 #include "core/phasor_math.hpp"
 #include "measurement/record_encoding.hpp"
 
@@ -8,14 +10,8 @@ namespace {
 
 constexpr double kCurrentPickupRatio = 0.03;
 
-/// A failed CT's error equals the bus mismatch, apart from the ratio errors of the healthy CTs.
-constexpr double kMismatchMargin = 1.25;
-constexpr double kHealthyCtErrorRatio = 0.02;
-/// Inrush has a second harmonic of at least 15% of its fundamental.
-constexpr double kInrushToSecondHarmonicRatio = 1 / 0.15;
 constexpr double kUnboundedCurrentPu = 2000;
 
-constexpr double kDecayNoisePu = 0.011;
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;
@@ -31,16 +27,6 @@ constexpr double kSteadyLoadSlewRatio = 0.02;
 bool is_forward_inception(const ThreePhase& current_step, double pickup_pu, const BusConditions& bus) {
   return get_max_magnitude(current_step) > pickup_pu && has_voltage_fallen(bus.sample.voltage, bus.voltage_step) &&
          is_reverse_change(bus.voltage_step, scale_phasors(current_step, -1), kMinReverseVoltageStepPu);
-}
-
-/// An open CT's reading leaves the phasor filter at least as fast as a fault can lower the voltage.
-PhaseSet find_conducting_phases(const ThreePhase& current, const ThreePhase& earlier_current, double voltage_ratio) {
-  PhaseSet phases;
-  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] =
-        get_magnitude(current[phase]) > voltage_ratio * get_magnitude(earlier_current[phase]) + kDecayNoisePu;
-  }
-  return phases;
 }
 
 /// A short dead time may hold no checkpoint, so those of the cleared fault must let the reclose start a window.
@@ -97,7 +83,7 @@ Direction TerminalMonitor::compute_direction(const TerminalMeasurement& measurem
   if (!is_current_disturbed(superimposed_current, current_pu)) {
     return bus.is_voltage_disturbed ? Direction::weak_infeed : Direction::none;
   }
-  if (bus.has_failed_vt || bus.has_failed_ct) {
+  if (bus.has_failed_vt || bus.verdict.state == BusState::ct_failed) {
     return Direction::unpolarized;
   }
   return is_reverse_change(bus.superimposed_voltage, superimposed_current, kMinReverseVoltagePu) ? Direction::reverse
@@ -117,9 +103,10 @@ void TerminalMonitor::advance_checkpoints(std::size_t count, TerminalRecord& rec
   std::fill_n(checkpoints.begin(), shift, Checkpoint{});
 }
 
-void TerminalMonitor::update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                                    const ThreePhase& earlier_current, CtAssessment ct, const BusConditions& bus,
-                                    TerminalRecord& record) {
+void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& record) {
+  const TerminalMeasurement& measurement = input.measurement;
+  const BusConditions& bus = input.bus;
+  const ThreePhase superimposed_current = subtract_phasors(measurement.current, input.reference_current);
   const double current_pu = get_max_magnitude(measurement.current);
   if (breaker_.is_open_after_trip() && measurement.is_breaker_closed) {
     discard_cleared_fault(thresholds_pu_.pickup, record);
@@ -127,7 +114,9 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   breaker_.on_sample(bus.sample.tick, measurement, bus.lowest_voltage_pu < kMinLoadVoltagePu);
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
   // The superimposed quantities are wrong while an earlier fault is in their reference. One tick's changes are not.
-  const ThreePhase current_step = subtract_phasors(measurement.current, previous_current_);
+  const ThreePhase current_step =
+      subtract_phasors(measurement.current, std::exchange(previous_current_, measurement.current));
+  is_reference_reverse_ = direction == Direction::reverse;
   inceptions_.on_step(bus.sample, {bus.voltage_step, current_step}, measurement.second_harmonic_pu,
                       is_disturbed(record.direction) ? direction_since_ : bus.sample.tick);
   const bool is_forward =
@@ -140,43 +129,15 @@ void TerminalMonitor::update_record(const TerminalMeasurement& measurement, cons
   const PhaseSet reverse_fault =
       detect_reverse_inception(current_step, bus) |
       (direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{});
-  update_currents(measurement, bus, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(),
-                  record);
+  update_currents(input, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(), record);
   masking_monitor_.update_record(bus.sample, bus.has_failed_vt, record);
-  // A fault behind the terminal can saturate its CT, which only the bus sum would show.
-  if (bus.sample.has_unmetered_feeder && reverse_fault.any() && ct.status == CtStatus::verified) {
-    ct.status = CtStatus::steady;
-  }
-  if (ct.status != CtStatus::verified) {
-    record.currents.overcurrent_phases |= kCtUnverifiedBit;
-  }
   if (overcurrent.none()) {
     inceptions_.on_normal_current();
   }
-  if (inceptions_.may_have_external_fault(
-          reverse_fault.any(),
-          direction == Direction::reverse || get_min_magnitude(measurement.current) < kDecayNoisePu)) {
-    ct.evidence |= kExternalFaultBit;
-  }
-  const PhaseSet decaying_phases =
-      encode_phases(~find_conducting_phases(measurement.current, earlier_current, bus.voltage_ratio));
-  const bool is_steady =
-      ct.status == CtStatus::verified
-          ? (ct.evidence & kCtSteadyBit) != 0 && !inceptions_.may_be_distorted()
-          : ct.status == CtStatus::steady && (!is_transformer_ || record.has_flag(TerminalFlag::bus_unbalanced));
-  update_voltages(bus,
-                  (~decaying_phases).to_ulong() | (ct.evidence & ~kCtSteadyBit) | (is_steady ? kCtSteadyBit : 0U) |
-                      (bus.may_saturation_cancel ? 0U : kSaturationVisibleBit),
-                  record);
+  record.voltages = {};
 }
 
-void TerminalMonitor::update_voltages(const BusConditions& bus, std::uint8_t ct_evidence,
-                                      TerminalRecord& record) const {
-  record.voltages = {};
-  if (!is_disturbed(record.direction) && !record.is_ct_unverified() &&
-      !(record.has_flag(TerminalFlag::undervoltage) && record.has_flag(TerminalFlag::breaker_closed))) {
-    return;
-  }
+void TerminalMonitor::add_voltages(const BusConditions& bus, std::uint8_t ct_evidence, TerminalRecord& record) const {
   if (const std::optional<ThreePhase> voltages = compensator_.divide_by_impedance(bus.sample.voltage)) {
     const PhaseCurrents encoded = encode_currents<std::int16_t>(*voltages, {});
     // For a cycle after the breaker closes, the phasor filter holds a bus voltage that was not the branch's.
@@ -273,27 +234,27 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
   record.since_age_ms = encode_age(tick, failure_start.value_or(window_start.value_or(direction_since_)));
 }
 
-void TerminalMonitor::update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
-                                      std::uint8_t overcurrent_phases, TerminalRecord& record) {
+void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t overcurrent_phases,
+                                      TerminalRecord& record) {
+  const BusConditions& bus = input.bus;
   const BusSample& sample = bus.sample;
-  const ThreePhase current =
-      compensator_.compensate_current(measurement.current, breaker_.mask_open_poles(sample.voltage));
+  const ThreePhase voltage = breaker_.mask_open_poles(sample.voltage);
+  const ThreePhase current = compensator_.compensate_current(input.measurement.current, voltage);
   // The bus VT does not measure the element behind an open pole, and a low reading may be a blown fuse.
   const double voltage_error_pu =
       std::max(kMaxVoltagePu - (breaker_.is_steadily_conducting(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
-  // A clock error of up to one tick shifts the current by at most its change in one tick.
-  const double timing_error_pu = get_max_magnitude(subtract_phasors(measurement.current, previous_current_));
-  previous_current_ = measurement.current;
-  const double current_error_pu = timing_error_pu + kMismatchMargin * bus.ct_error_pu +
-                                  kHealthyCtErrorRatio * sample.restraint_pu +
-                                  (is_transformer_ ? kInrushToSecondHarmonicRatio * measurement.second_harmonic_pu : 0);
-  CurrentUncertainty uncertainty{compensator_.get_current_gain() * std::max(current_error_pu, thresholds_pu_.noise),
+  CurrentUncertainty uncertainty{compensator_.get_current_gain() * std::max(input.error_pu, thresholds_pu_.noise),
                                  compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
-  record.currents = encode_currents<std::int16_t>(bus.is_faulted ? measurement.current : current, uncertainty);
+  record.currents = encode_currents<std::int16_t>(bus.is_faulted() ? input.measurement.current : current, uncertainty);
+  record.cores.reset();
+  if (input.other_current != nullptr && !bus.is_faulted()) {
+    record.cores.emplace().other_currents =
+        encode_currents<std::int16_t>(compensator_.compensate_current(*input.other_current, voltage), uncertainty);
+  }
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
     // No branch trips while its bus is faulted, so this checkpoint must let a window start after the bus has cleared.
-    uncertainty.charging_bound_pu += bus.is_faulted ? kUnboundedCurrentPu : 0;
-    record.checkpoints.front() = {static_cast<std::uint8_t>(bus.is_faulted ? 1 : kCheckpointInterval.count()),
+    uncertainty.charging_bound_pu += bus.is_faulted() ? kUnboundedCurrentPu : 0;
+    record.checkpoints.front() = {static_cast<std::uint8_t>(bus.is_faulted() ? 1 : kCheckpointInterval.count()),
                                   encode_currents<std::int8_t>(current, uncertainty)};
   }
 }

@@ -9,24 +9,30 @@
 
 namespace wabp {
 
-inline constexpr std::size_t kDecayTestAge = 8;
-
 /// What a terminal's record needs to know about its bus section at one tick.
 struct BusConditions {
   const BusSample& sample;
-  /// How far the voltage has fallen in the last kDecayTestAge ticks.
-  double voltage_ratio = 1;
   ThreePhase superimposed_voltage{};
   /// The change since the previous tick.
   ThreePhase voltage_step{};
-  /// The largest error of one CT that the mismatch allows.
-  double ct_error_pu = 0;
   double lowest_voltage_pu = 0;
   bool is_voltage_disturbed = false;
   bool has_failed_vt = false;
-  bool has_failed_ct = false;
-  bool is_faulted = false;
-  bool may_saturation_cancel = false;
+  BusVerdict verdict;
+
+  bool is_faulted() const { return verdict.state == BusState::faulted; }
+};
+
+struct TerminalInput {
+  const TerminalMeasurement& measurement;
+  const BusConditions& bus;
+  /// The pre-fault current.
+  ThreePhase reference_current{};
+  /// The bound on the error of the current. It must include the current's change in the last tick, which covers a clock
+  /// error of up to one tick.
+  double error_pu = 0;
+  /// The reading of a second core that disagrees.
+  const ThreePhase* other_current = nullptr;
 };
 
 /// Maintains the direction, currents, breaker state and checkpoints in one terminal's record.
@@ -44,10 +50,15 @@ class TerminalMonitor {
   void advance_checkpoints(std::size_t count, TerminalRecord& record) const;
 
   /// `record` holds the bus section's flags.
-  void update_record(const TerminalMeasurement& measurement, const ThreePhase& superimposed_current,
-                     const ThreePhase& earlier_current, CtAssessment ct, const BusConditions& bus,
-                     TerminalRecord& record);
+  void update_record(const TerminalInput& input, TerminalRecord& record);
+  /// Sets TerminalRecord::voltages after update_record(), if the terminal has an impedance.
+  void add_voltages(const BusConditions& bus, std::uint8_t ct_evidence, TerminalRecord& record) const;
 
+  /// Returns the phases of the record's currents that `phases` of the measured current affect.
+  std::uint8_t encode_phases(PhaseSet phases) const;
+  const InceptionTracker& get_inceptions() const { return inceptions_; }
+  /// Returns whether the change from the pre-fault reference points behind the terminal, whatever later steps showed.
+  bool is_reference_reverse() const { return is_reference_reverse_; }
   std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
 
  private:
@@ -56,12 +67,9 @@ class TerminalMonitor {
   void update_since(Tick tick, Direction direction, TerminalRecord& record);
   PhaseSet detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const;
   PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
-  std::uint8_t encode_phases(PhaseSet phases) const;
   PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu,
                               bool is_disturbed);
-  void update_currents(const TerminalMeasurement& measurement, const BusConditions& bus,
-                       std::uint8_t overcurrent_phases, TerminalRecord& record);
-  void update_voltages(const BusConditions& bus, std::uint8_t ct_evidence, TerminalRecord& record) const;
+  void update_currents(const TerminalInput& input, std::uint8_t overcurrent_phases, TerminalRecord& record);
 
   CurrentThresholds thresholds_pu_;
   CurrentCompensator compensator_;
@@ -75,6 +83,7 @@ class TerminalMonitor {
   std::size_t checkpoint_capacity_ = 0;
   Tick direction_since_;
   ThreePhase previous_current_{};
+  bool is_reference_reverse_ = false;
   std::optional<double> load_pu_;
   std::array<Tick, 3> overcurrent_until_{};
   std::array<Tick, 3> reverse_inception_until_{};

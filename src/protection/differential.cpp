@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "protection/ct_error_check.hpp"
+#include "protection/one_core/ct_error_check.hpp"
+#include "protection/two_core_check.hpp"
 
 namespace wabp {
 namespace {
@@ -20,8 +21,12 @@ IntegerPhasor compute_zero_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPha
 
 /// Unequal CT errors turn at most this share of a balanced current into negative or zero sequence.
 constexpr std::int64_t kCtErrorPercent = 2;
+/// The same with saturation that is too slight for two cores to show.
+constexpr std::int64_t kUnnoticedSaturationPercent = 20;
 /// Covers a CT that a second fault saturates before it has recovered from the first.
 constexpr std::int64_t kSaturatedSlopePercent = 95;
+/// No sum of a branch's currents reaches it.
+constexpr std::int64_t kBlockingSlopePercent = 500;
 /// A clock error of 0.55 to 1.2 ms gives a differential current between these shares of the through current. It shifts
 /// the phasor filter's ramp too, so the magnitudes may differ by kRampShiftPercent.
 constexpr std::int64_t kMinRotationPercent = 20;
@@ -70,16 +75,9 @@ void Differential::add_uncertainty(const BlockCurrents<Mantissa>& currents) {
   overcurrent_phases_ |= currents.overcurrent_phases;
 }
 
-void Differential::add_record(const TerminalRecord& record) {
-  add_currents(record.currents);
-  add_uncertainty(record.currents);
-  // While an external fault's current replaces the load in the phasor filter, the through current lacks its angle.
-  const bool has_external_fault =
-      record.direction == Direction::reverse && (record.currents.overcurrent_phases >> kPhaseCount & kAllPhases) != 0;
-  lead_margin_ = std::max(lead_margin_, has_external_fault ? get_transient_bound(record) : get_ripple_bound(record));
-  if (record.has_flag(TerminalFlag::bus_unbalanced)) {
-    saturated_phases_ |= record.currents.overcurrent_phases >> kPhaseCount;
-  }
+void Differential::add_terminal(const PhaseCurrents& currents) {
+  add_currents(currents);
+  add_uncertainty(currents);
 }
 
 void Differential::add_checkpoint(const Checkpoint& checkpoint) {
@@ -90,11 +88,15 @@ void Differential::add_checkpoint(const Checkpoint& checkpoint) {
 /// A clock error only rotates one end's current, so the magnitudes stay equal.
 /// A saturated CT's output leads, so the current that it loses lags the through current. A fault's current leads it.
 bool Differential::may_be_distorted(std::size_t phase) const {
+  if (core_restraint_) {
+    return (core_restraint_->blocked_phases >> phase & 1U) != 0;
+  }
   const auto& [sum, largest] = elements_[phase];
   const std::int64_t in_phase = compute_dot_product(sum, largest);
   const std::int64_t leading = compute_dot_product(sum, get_quadrature(largest));
-  const bool may_be_saturated = (through_fault_phases_ >> phase & 1U) != 0 &&
-                                leading < in_phase / kMinLeadCotangent + lead_margin_ * compute_magnitude(largest);
+  const bool may_be_saturated =
+      ((through_fault_phases_ & ~evidence_.unsaturated_phases) >> phase & 1U) != 0 &&
+      leading < in_phase / kMinLeadCotangent + evidence_.lead_margin * compute_magnitude(largest);
   const std::int64_t ratio_percent = compute_magnitude(sum) * 100 / (compute_magnitude(largest) + 1);
   const bool is_near_slope = ratio_percent >= kMinRotationPercent && ratio_percent < kMaxRotationPercent;
   const bool may_be_rotated = std::abs(in_phase - compute_norm(sum) / 2) <
@@ -103,8 +105,11 @@ bool Differential::may_be_distorted(std::size_t phase) const {
 }
 
 std::int64_t Differential::get_distorted_slope(std::size_t phase) const {
+  if (core_restraint_) {
+    return kBlockingSlopePercent;
+  }
   return std::max<std::int64_t>(settings_.slope2_percent,
-                                (saturated_phases_ >> phase & 1U) != 0 ? kSaturatedSlopePercent : 0);
+                                (evidence_.saturated_phases >> phase & 1U) != 0 ? kSaturatedSlopePercent : 0);
 }
 
 Differential::Thresholds Differential::compute_thresholds(int level_percent, bool allows_for_errors) const {
@@ -125,7 +130,10 @@ Differential::Thresholds Differential::compute_thresholds(int level_percent, boo
         compute_threshold(phase, phase_pickup, is_distorted ? get_distorted_slope(phase) : settings_.slope1_percent);
     const bool is_picked_up = operate > phase_pickup * level_percent / 100;
 
-    false_current_sum += compute_magnitude(elements_[phase].largest) * kCtErrorPercent / 100 +
+    const bool may_be_saturated = allows_for_errors && core_restraint_ && core_restraint_->is_external &&
+                                  (through_fault_phases_ >> phase & 1U) != 0;
+    false_current_sum += compute_magnitude(elements_[phase].largest) *
+                             (may_be_saturated ? kUnnoticedSaturationPercent : kCtErrorPercent) / 100 +
                          (is_distorted || !is_picked_up ? operate : 0);
   }
   // Load does not restrain the sequence elements, so only an undistorted phase that has picked up may operate them.
@@ -181,13 +189,14 @@ std::array<DifferentialValues, kDifferentialElementCount> Differential::get_valu
     return record->has_flag(TerminalFlag::bus_faulted);
   });
   for (const TerminalRecord* record : records) {
-    if (is_bus) {
-      differential.add_record({.currents = {record->currents.exponent, record->currents.mantissas}});
-    } else {
-      differential.add_record(*record);
-    }
+    differential.add_terminal(is_bus ? PhaseCurrents{record->currents.exponent, record->currents.mantissas}
+                                     : record->currents);
   }
-  differential.exclude_saturation(find_unsaturated_phases(records));
+  if (count_two_core_ends(records) == records.size()) {
+    differential.set_restraint(is_bus ? CoreRestraint{} : find_core_restraint(records, 0));
+  } else if (!is_bus) {
+    differential.set_evidence(collect_saturation_evidence(records));
+  }
   return differential;
 }
 

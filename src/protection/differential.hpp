@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "core/protection_settings.hpp"
@@ -27,15 +28,32 @@ BOOST_DESCRIBE_STRUCT(DifferentialValues, (), (element, operate_milli_pu, restra
 
 inline constexpr std::size_t kDifferentialElementCount = 5;
 
+/// What the records of CTs with one core show about their saturation. Phases are bit sets.
+struct SaturationEvidence {
+  /// How far the current that a saturated CT loses may appear to lead in a transient.
+  std::int64_t lead_margin = 0;
+  /// The phases that feed a fault behind a terminal whose bus is unbalanced, so that a CT of that bus is saturated.
+  unsigned saturated_phases = 0;
+  unsigned unsaturated_phases = 0;
+};
+
+/// What replaces the second slope if the CTs have two cores.
+struct CoreRestraint {
+  /// A current may pass through the zone that slightly saturates a CT.
+  bool is_external = false;
+  /// The bit set of the phases that cannot operate.
+  unsigned blocked_phases = 0;
+};
+
 /// The percentage differential of one zone at one tick.
 class Differential {
  public:
   explicit Differential(const ZoneSettings& settings) : settings_(settings) {}
 
-  void add_record(const TerminalRecord& record);
+  void add_terminal(const PhaseCurrents& currents);
   void add_checkpoint(const Checkpoint& checkpoint);
-  /// Call after the last record.
-  void exclude_saturation(unsigned phases) { through_fault_phases_ &= ~phases; }
+  void set_evidence(const SaturationEvidence& evidence) { evidence_ = evidence; }
+  void set_restraint(CoreRestraint restraint) { core_restraint_ = restraint; }
 
   /// Returns whether any element exceeds `level_percent` of its pickup and first slope.
   bool exceeds_characteristic(int level_percent) const;
@@ -67,13 +85,11 @@ class Differential {
   std::array<Element, kDifferentialElementCount> elements_{};
   std::int64_t error_bound_ = 0;
   std::int64_t charging_bound_ = 0;
-  /// How far the current that a saturated CT loses may appear to lead in a transient.
-  std::int64_t lead_margin_ = 0;
   /// Bit sets of the phases with overcurrent at one or more terminals, and at two or more.
   unsigned overcurrent_phases_ = 0;
   unsigned through_fault_phases_ = 0;
-  /// The phases that feed a fault behind a terminal whose bus is unbalanced, so that a CT of that bus is saturated.
-  unsigned saturated_phases_ = 0;
+  SaturationEvidence evidence_;
+  std::optional<CoreRestraint> core_restraint_;
 };
 
 /// Returns the differential of the present currents. No record may be missing.

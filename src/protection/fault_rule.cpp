@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "protection/alignment.hpp"
-#include "protection/ct_error_check.hpp"
+#include "protection/one_core/ct_error_check.hpp"
+#include "protection/two_core_check.hpp"
 
 namespace wabp {
 namespace {
@@ -119,17 +120,15 @@ class ZoneEvaluation {
     const bool is_operating =
         (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
          summary_.has_direction(Direction::open)) &&
-        differential.exceeds_threshold(kOperatePercent) &&
-        !may_be_ct_error(records_, differential.find_operating_phases());
+        differential.exceeds_threshold(kOperatePercent) && are_cts_cleared(differential);
     const std::optional<RefusalReason> alignment_defect =
         is_operating ? find_alignment_defect(tick_, records_) : std::nullopt;
     const bool is_faulted = is_operating && !alignment_defect;
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_same_fault =
           milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_) &&
-          !(may_have_reclosed() && std::ranges::any_of(records_, [](const TerminalRecord* record) {
-              return record->has_ct_evidence(kBreakerSwitchedBit);
-            }));
+          !(may_have_reclosed() &&
+            std::ranges::any_of(records_, [](const TerminalRecord* record) { return record->has_recently_closed(); }));
       return is_faulted && is_same_fault ? make_trip(get_since(*tripped)) : evaluate_reclosed_branch(is_faulted);
     }
     if (!is_faulted) {
@@ -137,6 +136,13 @@ class ZoneEvaluation {
     }
     const std::optional<Tick> start = find_fault_start();
     return start ? make_trip(*start) : make_candidate(find_pickup_start(), RefusalReason::window_closed);
+  }
+
+  /// A branch with ends of both kinds must pass both checks.
+  bool are_cts_cleared(const Differential& differential) const {
+    const std::size_t two_core_count = count_two_core_ends(records_);
+    return (two_core_count == 0 || operates_with_every_core(settings_, records_)) &&
+           (two_core_count == records_.size() || !may_be_ct_error(records_, differential.find_operating_phases()));
   }
 
   bool may_have_reclosed() const {

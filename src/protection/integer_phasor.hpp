@@ -10,6 +10,7 @@
 namespace wabp {
 
 inline constexpr std::size_t kPhaseCount = 3;
+inline constexpr unsigned kAllPhases = (1U << kPhaseCount) - 1;
 
 /// In current units.
 struct IntegerPhasor {

@@ -35,12 +35,31 @@ inline constexpr Duration kMaxEncodedTime{std::int64_t{1} << 62};
 template <std::size_t Capacity>
 using LengthPrefix = std::conditional_t<(Capacity < 256), std::uint8_t, std::uint16_t>;
 
-/// Visits the fields of a TerminalRecord in order; `voltages` and `current_step` only if earlier fields announce them.
+/// TerminalRecord::direction, in one byte whose high bit announces TerminalRecord::cores.
+struct EncodedDirection {
+  static constexpr std::uint8_t kHasCoresBit = 1U << 7U;
+
+  Direction direction = Direction::none;
+  bool has_cores = false;
+};
+
+/// Visits the fields of a TerminalRecord in order; the last three only if earlier fields announce them.
 template <class Record, class Visitor>
 void for_each_encoded_field(Record& record, Visitor visit_field) {
   boost::pfr::for_each_field(record, [&]<class Field>(Field& field) {
-    if ((!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
-        (!std::is_same_v<const Field, const CurrentStep> || record.has_voltage_angles())) {
+    if constexpr (std::is_same_v<const Field, const Direction>) {
+      EncodedDirection encoded{field, record.cores.has_value()};
+      visit_field(encoded);
+      if constexpr (!std::is_const_v<Record>) {
+        field = encoded.direction;
+        record.cores = encoded.has_cores ? std::optional(CoreEvidence{}) : std::nullopt;
+      }
+    } else if constexpr (std::is_same_v<const Field, const std::optional<CoreEvidence>>) {
+      if (field) {
+        visit_field(*field);
+      }
+    } else if ((!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
+               (!std::is_same_v<const Field, const CurrentStep> || record.has_voltage_angles())) {
       visit_field(field);
     }
   });
@@ -111,6 +130,11 @@ class Encoder {
     }
   }
 
+  void write(EncodedDirection encoded) {
+    write(static_cast<std::uint8_t>(to_underlying(encoded.direction) |
+                                    (encoded.has_cores ? EncodedDirection::kHasCoresBit : 0)));
+  }
+
   void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
 
   template <class T>
@@ -168,9 +192,7 @@ class Decoder {
   void read(T& value) {
     if constexpr (boost::describe::has_describe_enumerators<T>::value) {
       read_bytes(&value, sizeof value);
-      bool is_enumerator = false;
-      for_each_enumerator<T>([&](T enumerator) { is_enumerator |= enumerator == value; });
-      check_condition(is_enumerator);
+      check_enumerator(value);
     } else if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
       read_bytes(&value, sizeof value);
     } else {
@@ -236,6 +258,12 @@ class Decoder {
     }
   }
 
+  void read(EncodedDirection& encoded) {
+    const auto byte = read_value<std::uint8_t>();
+    encoded = {static_cast<Direction>(byte % EncodedDirection::kHasCoresBit), byte >= EncodedDirection::kHasCoresBit};
+    check_enumerator(encoded.direction);
+  }
+
   void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }
 
   template <class T>
@@ -260,6 +288,13 @@ class Decoder {
   }
 
  private:
+  template <class T>
+  void check_enumerator(T value) {
+    bool is_enumerator = false;
+    for_each_enumerator<T>([&](T enumerator) { is_enumerator |= enumerator == value; });
+    check_condition(is_enumerator);
+  }
+
   bool check_condition(bool condition) {
     if (!condition) {
       is_valid_ = false;

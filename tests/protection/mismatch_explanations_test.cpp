@@ -1,4 +1,4 @@
-#include "measurement/mismatch_explanations.hpp"
+#include "measurement/one_core/mismatch_explanations.hpp"
 
 #include <gtest/gtest.h>
 

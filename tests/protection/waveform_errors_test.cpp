@@ -1,4 +1,4 @@
-#include "measurement/waveform_errors.hpp"
+#include "measurement/one_core/waveform_errors.hpp"
 
 #include <gtest/gtest.h>
 

@@ -77,14 +77,16 @@ void AreaReplay::on_refusal(const Refusal& refusal) {
                      {"reason", get_name(refusal.reason)}});
 }
 
-/// Prints each terminal's direction, flags and overcurrent bits, then each element's operate, restraint and threshold.
+/// Prints each terminal's direction, flags, overcurrent bits and core bits (with * if the cores disagree),
+/// then each element's operate, restraint and threshold.
 void AreaReplay::print_trace() const {
   std::vector<const TerminalRecord*> records;
   std::string line = std::to_string((now_ - record_start_).count());
   for (const ZoneTerminal& member : traced_zone_->terminals) {
     const TerminalRecord* record = records.emplace_back(engine_->find_record(member.terminal, now_));
-    line += fmt::format(" {}/{:02x}/{:02x}", get_name(record->direction), record->flags,
-                        record->currents.overcurrent_phases);
+    const CoreEvidence cores = record->cores.value_or(CoreEvidence{});
+    line += fmt::format(" {}/{:02x}/{:02x}/{:02x}{}", get_name(record->direction), record->flags,
+                        record->currents.overcurrent_phases, cores.bits, cores.other_currents ? "*" : "");
   }
   for (const DifferentialValues& values : compute_differential(traced_zone_->settings, records)) {
     line += fmt::format(" | {} {} {}", values.operate_milli_pu, values.restraint_milli_pu, values.threshold_milli_pu);

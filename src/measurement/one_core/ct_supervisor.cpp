@@ -1,7 +1,7 @@
-#include "measurement/ct_supervisor.hpp"
+#include "measurement/one_core/ct_supervisor.hpp"
 
 #include "core/phasor_math.hpp"
-#include "measurement/mismatch_signatures.hpp"
+#include "measurement/one_core/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {

@@ -1,9 +1,9 @@
-#include "measurement/mismatch_onset.hpp"
+#include "measurement/one_core/mismatch_onset.hpp"
 
 #include <utility>
 
 #include "core/phasor_math.hpp"
-#include "measurement/mismatch_signatures.hpp"
+#include "measurement/one_core/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {

@@ -1,7 +1,7 @@
-#include "measurement/mismatch_decay.hpp"
+#include "measurement/one_core/mismatch_decay.hpp"
 
 #include "core/phasor_math.hpp"
-#include "measurement/mismatch_signatures.hpp"
+#include "measurement/one_core/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {

@@ -1,4 +1,4 @@
-#include "measurement/mismatch_signatures.hpp"
+#include "measurement/one_core/mismatch_signatures.hpp"
 
 #include <numeric>
 

@@ -1,10 +1,10 @@
-#include "measurement/mismatch_explanations.hpp"
+#include "measurement/one_core/mismatch_explanations.hpp"
 
 #include <boost/math/constants/constants.hpp>
 #include <limits>
 
 #include "core/phasor_math.hpp"
-#include "measurement/mismatch_signatures.hpp"
+#include "measurement/one_core/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {

@@ -1,19 +1,9 @@
 #pragma once
 
-#include <cstdint>
-
-#include "measurement/ct_supervisor.hpp"
-#include "measurement/mismatch_onset.hpp"
+#include "measurement/one_core/ct_supervisor.hpp"
+#include "measurement/one_core/mismatch_onset.hpp"
 
 namespace wabp {
-
-enum class BusState : std::uint8_t {
-  balanced,
-  /// The currents do not sum to zero, for a reason that is not yet known.
-  unbalanced,
-  faulted,
-  ct_failed,
-};
 
 /// Decides whether the mismatch of a bus section's currents is a bus fault or the error of a failed or saturated CT.
 /// It is a fault only once saturation and the failure of each single CT have been ruled out.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "measurement/mismatch_explanations.hpp"
+#include "measurement/one_core/mismatch_explanations.hpp"
 
 namespace wabp {
 

@@ -1,4 +1,4 @@
-#include "measurement/load_estimator.hpp"
+#include "measurement/one_core/load_estimator.hpp"
 
 #include "core/phasor_math.hpp"
 

@@ -1,8 +1,8 @@
-#include "measurement/waveform_errors.hpp"
+#include "measurement/one_core/waveform_errors.hpp"
 
 #include "core/phasor_math.hpp"
-#include "measurement/load_estimator.hpp"
-#include "measurement/mismatch_signatures.hpp"
+#include "measurement/one_core/load_estimator.hpp"
+#include "measurement/one_core/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {

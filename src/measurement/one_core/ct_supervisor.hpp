@@ -1,8 +1,21 @@
 #pragma once
 
-#include "measurement/ct_evidence_tracker.hpp"
+#include "measurement/one_core/ct_evidence_tracker.hpp"
 
 namespace wabp {
+
+enum class CtStatus : std::uint8_t {
+  verified,
+  /// The CT is not open and has not failed within the last cycle, but it may be reversed.
+  steady,
+  unknown,
+};
+
+struct CtAssessment {
+  CtStatus status = CtStatus::verified;
+  /// kExternalFaultBit, kBreakerSwitchedBit, and kCtSteadyBit as for a verified CT.
+  std::uint8_t evidence = 0;
+};
 
 /// Tracks which CTs of a bus section its current sum does not verify. A sum of zero is no proof after a mismatch,
 /// because a bus fault's current or a second CT's error can cancel a CT's error.

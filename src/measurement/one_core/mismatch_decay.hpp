@@ -1,6 +1,6 @@
 #pragma once
 
-#include "measurement/sample_history.hpp"
+#include "measurement/one_core/sample_history.hpp"
 
 // The current that a saturated CT loses decays with the fault's DC offset; a bus fault's current does not.
 

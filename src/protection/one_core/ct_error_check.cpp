@@ -1,4 +1,4 @@
-#include "protection/ct_error_check.hpp"
+#include "protection/one_core/ct_error_check.hpp"
 
 namespace wabp {
 namespace {
@@ -87,6 +87,17 @@ bool has_lagging_loss(IntegerPhasor reading, IntegerPhasor current) {
          compute_dot_product(current - reading, reading) / 2;
 }
 
+/// Returns a bound on the change of the end's currents in the last tick.
+std::int64_t get_current_step(const TerminalRecord& end) {
+  const int omitted_step = end.cores ? end.currents.error_bound : 0;
+  return std::abs(end.has_voltages() ? end.voltages.current_step : omitted_step) * get_scale(end.currents);
+}
+
+/// Returns how far a transient may have taken the end's currents from a straight ramp.
+std::int64_t get_ripple_bound(const TerminalRecord& end) {
+  return end.voltages.current_step < 0 ? kRippleStepMultiple * get_current_step(end) : 0;
+}
+
 class BranchCheck {
  public:
   /// Only `operating_phases` count as faulted, because a CT's error can operate one while saturation restrains a
@@ -95,7 +106,7 @@ class BranchCheck {
     for (const TerminalRecord* end : records) {
       differential_ =
           make_phases([&](std::size_t phase) { return differential_[phase] + decode_phase(end->currents, phase); });
-      current_step_ += end->has_voltages() ? std::abs(end->voltages.current_step * get_scale(end->currents)) : 0;
+      current_step_ += get_current_step(*end);
       ripple_ += get_ripple_bound(*end);
       has_failed_vt_ |= end->has_flag(TerminalFlag::instrument_failed) && end->has_flag(TerminalFlag::breaker_closed) &&
                         !end->is_ct_unverified();
@@ -107,6 +118,9 @@ class BranchCheck {
 
   /// Returns whether the currents alone leave doubt about the end's CT.
   bool is_suspect(const TerminalRecord& end) const {
+    if (end.cores) {
+      return false;
+    }
     if (end.is_ct_unverified() && !end.has_ct_evidence(kCtSteadyBit)) {
       return true;
     }
@@ -147,6 +161,9 @@ class BranchCheck {
 
   /// Returns whether saturation of the end's CT can explain the differential current of get_fault_phase().
   bool may_be_saturated(const TerminalRecord& end) const {
+    if (end.cores) {
+      return end.get_nonlinear_phases() != 0;
+    }
     return end.has_flag(TerminalFlag::bus_unbalanced) || end.is_ct_unverified() ||
            !((has_settled() && reads_most(end)) || excludes_saturation_by_angle(end) ||
              has_ramp_evidence(end, kSaturationVisibleBit) || is_cleared_by_voltages(end, kImpedanceErrorPerMille));
@@ -174,7 +191,7 @@ class BranchCheck {
   /// A closure at the end's bus points to a fault behind it only if the branch was already energized.
   bool may_have_external_fault(const TerminalRecord& end) const {
     return end.has_ct_evidence(kExternalFaultBit) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
-             return other != &end && other->has_ct_evidence(kBreakerSwitchedBit);
+             return other != &end && other->has_recently_closed();
            });
   }
 
@@ -303,14 +320,6 @@ class BranchCheck {
 
 }  // namespace
 
-std::int64_t get_transient_bound(const TerminalRecord& end) {
-  return end.has_voltages() ? kRippleStepMultiple * std::abs(end.voltages.current_step) * get_scale(end.currents) : 0;
-}
-
-std::int64_t get_ripple_bound(const TerminalRecord& end) {
-  return end.voltages.current_step < 0 ? get_transient_bound(end) : 0;
-}
-
 bool may_be_ct_error(ZoneRecords records, unsigned operating_phases) {
   const BranchCheck check(records, operating_phases);
   return std::ranges::any_of(records, [&](const TerminalRecord* end) {
@@ -318,11 +327,22 @@ bool may_be_ct_error(ZoneRecords records, unsigned operating_phases) {
   });
 }
 
-unsigned find_unsaturated_phases(ZoneRecords records) {
+SaturationEvidence collect_saturation_evidence(ZoneRecords records) {
+  SaturationEvidence evidence;
+  for (const TerminalRecord* end : records) {
+    const unsigned reverse_phases = end->get_reverse_fault_phases();
+    // While an external fault's current replaces the load in the phasor filter, the through current lacks its angle.
+    const bool has_external_fault = end->direction == Direction::reverse && reverse_phases != 0;
+    evidence.lead_margin =
+        std::max(evidence.lead_margin,
+                 has_external_fault ? kRippleStepMultiple * get_current_step(*end) : get_ripple_bound(*end));
+    evidence.saturated_phases |= end->has_flag(TerminalFlag::bus_unbalanced) ? reverse_phases : 0;
+  }
   const BranchCheck check(records, kAllPhases);
-  const bool may_be_saturated =
-      std::ranges::any_of(records, [&](const TerminalRecord* end) { return check.may_be_saturated(*end); });
-  return may_be_saturated ? 0U : 1U << check.get_fault_phase();
+  if (std::ranges::none_of(records, [&](const TerminalRecord* end) { return check.may_be_saturated(*end); })) {
+    evidence.unsaturated_phases = 1U << check.get_fault_phase();
+  }
+  return evidence;
 }
 
 }  // namespace wabp

@@ -1,8 +1,8 @@
-#include "measurement/ct_evidence_tracker.hpp"
+#include "measurement/one_core/ct_evidence_tracker.hpp"
 
 #include "core/phasor_math.hpp"
 #include "core/terminal_record.hpp"
-#include "measurement/mismatch_signatures.hpp"
+#include "measurement/one_core/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {

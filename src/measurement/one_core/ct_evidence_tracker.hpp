@@ -1,7 +1,7 @@
 #pragma once
 
-#include "measurement/load_estimator.hpp"
-#include "measurement/sample_history.hpp"
+#include "measurement/one_core/load_estimator.hpp"
+#include "measurement/one_core/sample_history.hpp"
 
 namespace wabp {
 

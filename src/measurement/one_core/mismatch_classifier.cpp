@@ -1,8 +1,8 @@
-#include "measurement/mismatch_classifier.hpp"
+#include "measurement/one_core/mismatch_classifier.hpp"
 
 #include "core/phasor_math.hpp"
-#include "measurement/mismatch_decay.hpp"
-#include "measurement/mismatch_signatures.hpp"
+#include "measurement/one_core/mismatch_decay.hpp"
+#include "measurement/one_core/mismatch_signatures.hpp"
 
 namespace wabp {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/static_vector.hpp"
-#include "measurement/load_estimator.hpp"
-#include "measurement/sample_history.hpp"
+#include "measurement/one_core/load_estimator.hpp"
+#include "measurement/one_core/sample_history.hpp"
 
 // Finds the CT errors that can cause a bus section's mismatch: saturation of any CTs, alone or with one failed CT.
 

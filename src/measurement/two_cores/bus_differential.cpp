@@ -1,0 +1,146 @@
+#include "measurement/two_cores/bus_differential.hpp"
+
+#include <utility>
+
+#include "core/phasor_math.hpp"
+
+namespace wabp {
+namespace {
+
+/// The errors of class 5P, as a share of the sum of the currents and of their steps.
+constexpr double kClassErrorRatio = 0.025;
+constexpr double kClassErrorStepRatio = 0.1;
+constexpr double kBalancedPickupRatio = 0.85;
+
+/// The increments of a bus fault all have one sign, so their sum equals that of their magnitudes.
+constexpr double kIncrementalSlope = 0.3;
+constexpr double kInternalRatio = 0.8;
+constexpr double kIncrementalPickupMultiple = 2;
+/// In each tick. It restrains the element through the zero crossings of a through current.
+constexpr double kPeakRetention = 0.85;
+constexpr int kIncrementalTickCount = 2;
+/// From an event to its last onset.
+constexpr std::chrono::milliseconds kMaxLinearAge = 3ms;
+
+constexpr int kPhasorTickCount = 4;
+constexpr int kSecureTickCount = kErrorHoldTime.count();
+/// The current that a saturated CT loses is at least at a right angle to its reading.
+constexpr double kMinInfeedCosine = 0.5;
+
+}  // namespace
+
+BusDifferential::BusDifferential(const ZoneSettings& settings, std::size_t core_index)
+    : pickup_pu_(settings.pickup_milli_pu / 1000.0), slope_(settings.slope1_percent / 100.0), core_index_(core_index) {}
+
+void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMonitor& voltage) {
+  tick_ = voltage.get_tick();
+  const std::array<Sums, 3> previous_sums = std::exchange(sums_, {});
+  for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
+    Sums& sums = sums_[phase];
+    for (const CtMonitor& ct : cts) {
+      const CoreMonitor& core = ct.get_core(core_index_);
+      const double current_pu = get_magnitude(core.get_reading().current[phase]);
+      sums.mismatch += core.get_reading().current[phase];
+      sums.largest_pu = std::max(sums.largest_pu, current_pu);
+      sums.restraint_pu += current_pu;
+      sums.step_pu += core.get_step(phase);
+      sums.increment_pu += core.get_reading().increment[phase];
+      sums.increment_restraint_pu += std::abs(core.get_reading().increment[phase]);
+    }
+    if (get_magnitude(sums.mismatch) >
+        std::max(kBalancedPickupRatio * pickup_pu_, kClassErrorRatio * sums.restraint_pu) +
+            kClassErrorStepRatio * sums.step_pu) {
+      last_unbalanced_ticks_[phase] = tick_;
+    }
+  }
+  update_external_latch(cts, voltage);
+  is_operating_ = update_incremental_element(previous_sums);
+  const bool is_resistive = voltage.is_resistive({-sums_[0].mismatch, -sums_[1].mismatch, -sums_[2].mismatch});
+  for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
+    is_operating_ |= update_phasor_element(cts, phase, is_resistive);
+  }
+}
+
+void BusDifferential::update_external_latch(std::span<const CtMonitor> cts, const VoltageMonitor& voltage) {
+  const Sums& sums = *std::ranges::max_element(sums_, {}, &Sums::increment_restraint_pu);
+  double threshold_pu = 0;
+  bool is_distorted = false;
+  bool are_cores_matching = true;
+  for (const CtMonitor& ct : cts) {
+    threshold_pu = std::max(threshold_pu, 2 * ct.get_core(core_index_).get_onset_threshold());
+    is_distorted |= !ct.find_undistorted_phases().all();
+    are_cores_matching &= ct.find_matching_phases().all();
+  }
+  bool is_external = voltage.follows_gap();
+  if (onsets_.detect_onset(tick_, sums.increment_restraint_pu, threshold_pu)) {
+    const double ratio = std::abs(sums.increment_pu) / sums.increment_restraint_pu;
+    is_external |= ratio < kIncrementalSlope;
+    if (ratio > kInternalRatio && are_cores_matching && tick_ <= last_linear_tick_ + kMaxLinearAge) {
+      external_until_ = {};
+    }
+  }
+  if (is_external || (may_be_external() && (is_distorted || sums.increment_restraint_pu > threshold_pu))) {
+    external_until_ = tick_ + kExternalHoldTime;
+  }
+  if (are_cores_matching && find_verified_phases().all()) {
+    last_linear_tick_ = tick_;
+  }
+}
+
+/// Compares the means of the last two ticks, which hold less of a line's oscillations than one tick does.
+bool BusDifferential::update_incremental_element(const std::array<Sums, 3>& previous_sums) {
+  double operate_pu = 0;
+  peak_restraint_pu_ *= kPeakRetention;
+  for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
+    const Sums& sums = sums_[phase];
+    const Sums& previous = previous_sums[phase];
+    operate_pu = std::max(operate_pu, std::abs(sums.increment_pu + previous.increment_pu) / 2);
+    peak_restraint_pu_ =
+        std::max(peak_restraint_pu_, (sums.increment_restraint_pu + previous.increment_restraint_pu) / 2);
+  }
+  const bool is_picked_up = !may_be_external() && operate_pu > kIncrementalPickupMultiple * pickup_pu_ +
+                                                                   kIncrementalSlope * peak_restraint_pu_;
+  incremental_count_ = is_picked_up ? incremental_count_ + 1 : 0;
+  return incremental_count_ >= kIncrementalTickCount;
+}
+
+bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase, bool is_resistive) {
+  const Sums& sums = sums_[phase];
+  const double mismatch_pu = get_magnitude(sums.mismatch);
+  bool is_picked_up =
+      last_unbalanced_ticks_[phase] == tick_ && mismatch_pu > std::max(pickup_pu_, slope_ * sums.largest_pu);
+  bool may_be_saturated = false;
+  if (is_picked_up && may_be_external()) {
+    for (const CtMonitor& ct : cts) {
+      const CoreMonitor& core = ct.get_core(core_index_);
+      if (core.is_distorted(phase)) {
+        const Phasor current = core.get_reading().current[phase];
+        may_be_saturated = true;
+        is_picked_up &=
+            project_phasor(current, sums.mismatch) > kMinInfeedCosine * get_magnitude(current) * mismatch_pu;
+      }
+    }
+    // Slight saturation has little distortion, but the current that it loses lags the voltage.
+    is_picked_up &= may_be_saturated || is_resistive;
+  }
+  phasor_counts_[phase] = is_picked_up ? std::min(phasor_counts_[phase] + 1, kSecureTickCount) : 0;
+  return phasor_counts_[phase] >= (may_be_saturated ? kSecureTickCount : kPhasorTickCount);
+}
+
+PhaseSet BusDifferential::find_verified_phases() const {
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = tick_ > last_unbalanced_ticks_[phase] + kErrorHoldTime;
+  }
+  return phases;
+}
+
+double BusDifferential::get_mismatch(PhaseSet phases) const {
+  double mismatch_pu = 0;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    mismatch_pu = phases[phase] ? std::max(mismatch_pu, get_magnitude(sums_[phase].mismatch)) : mismatch_pu;
+  }
+  return mismatch_pu;
+}
+
+}  // namespace wabp

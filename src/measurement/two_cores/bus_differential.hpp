@@ -1,0 +1,60 @@
+#pragma once
+
+#include <span>
+
+#include "core/protection_settings.hpp"
+#include "measurement/two_cores/ct_monitor.hpp"
+
+namespace wabp {
+
+/// The differential of one bus section on the first or the second core of each of its CTs.
+class BusDifferential {
+ public:
+  BusDifferential(const ZoneSettings& settings, std::size_t core_index);
+
+  void add_sample(std::span<const CtMonitor> cts, const VoltageMonitor& voltage);
+
+  /// Returns whether the currents sum to zero within the accuracy of the CTs.
+  bool is_balanced() const { return std::ranges::max(last_unbalanced_ticks_) < tick_; }
+  /// Returns the phases that have been balanced for a cycle.
+  PhaseSet find_verified_phases() const;
+  /// Returns the largest mismatch of `phases`.
+  double get_mismatch(PhaseSet phases) const;
+  /// Returns whether the bus section has passed the current of an external event, which may saturate its CTs.
+  bool may_be_external() const { return tick_ < external_until_; }
+  /// Returns whether the bus section is faulted, unless one of these cores has failed.
+  bool is_operating() const { return is_operating_; }
+
+ private:
+  /// Of one phase.
+  struct Sums {
+    Phasor mismatch{};
+    double largest_pu = 0;
+    double restraint_pu = 0;
+    double step_pu = 0;
+    double increment_pu = 0;
+    double increment_restraint_pu = 0;
+  };
+
+  void update_external_latch(std::span<const CtMonitor> cts, const VoltageMonitor& voltage);
+  bool update_incremental_element(const std::array<Sums, 3>& previous_sums);
+  bool update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase, bool is_resistive);
+
+  double pickup_pu_;
+  double slope_;
+  std::size_t core_index_;
+  Tick tick_;
+  std::array<Sums, 3> sums_{};
+  OnsetDetector onsets_;
+  Tick external_until_;
+  std::array<Tick, 3> last_unbalanced_ticks_{};
+  /// The last tick at which every CT was linear and had been for a cycle.
+  Tick last_linear_tick_;
+  double peak_restraint_pu_ = 0;
+  /// For how many consecutive ticks each element has picked up.
+  int incremental_count_ = 0;
+  std::array<int, 3> phasor_counts_{};
+  bool is_operating_ = false;
+};
+
+}  // namespace wabp

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "core/terminal_ratings.hpp"
+#include "measurement/two_cores/onset_detector.hpp"
+#include "measurement/two_cores/voltage_monitor.hpp"
+
+namespace wabp {
+
+/// After a through fault has ended, its CTs may stay saturated for this long.
+inline constexpr std::chrono::milliseconds kExternalHoldTime = 100ms;
+/// An error leaves the phasor filter, and its echo the increments, within this time.
+inline constexpr std::chrono::milliseconds kErrorHoldTime = 23ms;
+
+/// One core of a CT: its latest reading, and where the events that it measured may lie.
+class CoreMonitor {
+ public:
+  explicit CoreMonitor(const CurrentThresholds& thresholds_pu) : thresholds_pu_(thresholds_pu) {}
+
+  /// `has_overcurrent`: the terminal carried more than its load in the previous tick.
+  void add_reading(const CoreMeasurement& reading, const VoltageMonitor& voltage, bool has_overcurrent);
+
+  const CoreMeasurement& get_reading() const { return reading_; }
+  /// Returns the change of a phase's phasor in the latest tick.
+  double get_step(std::size_t phase) const { return steps_pu_[phase]; }
+  double get_max_step() const { return get_max_value(steps_pu_); }
+  /// Returns the least increment that counts as an event.
+  double get_onset_threshold() const;
+  /// Saturation distorts a reading by more than it changes its phasor. So does any change within the last cycle.
+  bool is_distorted(std::size_t phase) const { return tick_ < last_distorted_ticks_[phase] + kDistortionHoldTime; }
+
+  /// Returns whether the current of an event behind the terminal may be flowing, or may have saturated a CT.
+  bool may_be_external() const { return tick_ < external_until_; }
+  /// Returns whether an event in front of the terminal began in the last cycle, after an undistorted current.
+  bool has_forward_onset() const { return tick_ < forward_until_ && !may_be_external(); }
+
+ private:
+  /// The harmonics of a saturating CT can pass through zero within a cycle.
+  static constexpr std::chrono::milliseconds kDistortionHoldTime = 10ms;
+
+  void classify_onset(const VoltageMonitor& voltage);
+
+  CurrentThresholds thresholds_pu_;
+  CoreMeasurement reading_;
+  std::array<double, 3> steps_pu_{};
+  OnsetDetector onsets_;
+  Tick tick_;
+  Tick external_until_;
+  Tick forward_until_;
+  /// The last tick at which each pole carried no current, and at which the reading had no second harmonic.
+  std::array<Tick, 3> last_idle_ticks_{};
+  Tick last_sinusoidal_tick_;
+  std::array<Tick, 3> last_distorted_ticks_{};
+};
+
+}  // namespace wabp

@@ -1,0 +1,129 @@
+#include "measurement/two_cores/ct_monitor.hpp"
+
+#include "core/phasor_math.hpp"
+
+namespace wabp {
+namespace {
+
+/// Two cores of class 5P differ by up to 2% and 2 degrees. The angle is a delay of a tenth of a tick.
+constexpr double kAccuracyRatio = 0.05;
+constexpr double kAccuracyStepRatio = 0.25;
+/// Local relays clear any fault within this time, so a longer disagreement is a failure.
+constexpr std::chrono::milliseconds kMaxFaultDuration = 1s;
+/// A failed phase is in use again after this many ticks of agreement, at several times the noise.
+constexpr int kRecoveryTickCount = 100;
+constexpr double kRecoveryNoiseMultiple = 4;
+/// No instrument reads this much. The limit also rejects values that are not finite.
+constexpr double kMaxCoreReadingPu = 1e6;
+
+bool is_usable(const CoreMeasurement& core) {
+  double sum_pu = core.second_harmonic_pu + std::sqrt(sum_norms(core.current));
+  for (std::size_t phase = 0; phase < core.current.size(); ++phase) {
+    sum_pu += std::abs(core.increment[phase]) + core.distortion_pu[phase];
+  }
+  return core.is_valid && sum_pu < kMaxCoreReadingPu;
+}
+
+}  // namespace
+
+bool CtMonitor::add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage,
+                                bool has_overcurrent) {
+  tick_ = voltage.get_tick();
+  const std::array<const CoreMeasurement*, kCoreCount> readings{&measurement, &*measurement.second_core};  // NOLINT
+  std::bitset<kCoreCount> unusable_cores;
+  for (std::size_t index = 0; index < kCoreCount; ++index) {
+    unusable_cores[index] = !is_usable(*readings[index]);
+    cores_[index].add_reading(unusable_cores[index] ? CoreMeasurement{} : *readings[index], voltage, has_overcurrent);
+  }
+  has_disagreement_ = false;
+  if (unusable_cores.none()) {
+    compare_cores(voltage);
+  }
+  if (failed_core_) {
+    unusable_cores.set(*failed_core_);
+  }
+  excluded_core_ = unusable_cores.any() ? std::optional<std::size_t>(unusable_cores[0] ? 0 : 1) : std::nullopt;
+  if (excluded_core_) {
+    preferred_core_ = 1 - *excluded_core_;
+    has_disagreement_ = false;
+    last_unequal_ticks_.fill(tick_);
+  }
+  return !unusable_cores.all();
+}
+
+void CtMonitor::compare_cores(const VoltageMonitor& voltage) {
+  const auto& [first, second] = cores_;
+  difference_pu_ = get_max_magnitude(subtract_phasors(first.get_reading().current, second.get_reading().current));
+  for (std::size_t phase = 0; phase < failed_phases_.size(); ++phase) {
+    const Phasor first_current = first.get_reading().current[phase];
+    const Phasor second_current = second.get_reading().current[phase];
+    const auto [smaller_pu, larger_pu] = std::minmax({get_magnitude(first_current), get_magnitude(second_current)});
+    const double tolerance_pu = noise_pu_ + kAccuracyRatio * larger_pu +
+                                kAccuracyStepRatio * std::min(first.get_step(phase), second.get_step(phase));
+    const double difference_pu = get_magnitude(first_current - second_current);
+    if (std::min(difference_pu, get_magnitude(first_current + second_current)) > tolerance_pu) {
+      last_unequal_ticks_[phase] = tick_;
+    }
+    if (difference_pu > tolerance_pu) {
+      has_disagreement_ = true;
+      failed_phases_.set(phase);
+      agreement_counts_[phase] = 0;
+    } else if (failed_phases_[phase] && smaller_pu > kRecoveryNoiseMultiple * noise_pu_) {
+      failed_phases_[phase] = ++agreement_counts_[phase] < kRecoveryTickCount;
+    }
+  }
+  if (failed_phases_.none()) {
+    failed_core_.reset();
+  }
+  if (!has_disagreement_) {
+    return;
+  }
+  if (tick_ > last_disagreement_tick_ + kErrorHoldTime) {
+    disagreement_start_ = tick_;
+    was_voltage_disturbed_ = false;
+  }
+  last_disagreement_tick_ = tick_;
+  was_voltage_disturbed_ |= voltage.is_disturbed();
+}
+
+void CtMonitor::select_core(std::optional<std::size_t> balanced_core) {
+  if (!has_disagreement_) {
+    favored_since_ = Tick::max();
+    return;
+  }
+  favored_since_ = balanced_core == preferred_core_ ? std::min(favored_since_, tick_) : Tick::max();
+  if (balanced_core) {
+    preferred_core_ = *balanced_core;
+  } else if (std::ranges::max(last_unequal_ticks_) == tick_) {
+    // A core reads less while it opens, reverses or saturates.
+    preferred_core_ = sum_norms(cores_[0].get_reading().current) > sum_norms(cores_[1].get_reading().current) ? 0 : 1;
+  }
+  // A bus fault can balance the sum with the wrong core, so the sum decides only where there was no fault.
+  if (favored_since_ <= tick_ - kErrorHoldTime &&
+      (!was_voltage_disturbed_ || tick_ > disagreement_start_ + kMaxFaultDuration)) {
+    failed_core_ = 1 - preferred_core_;
+  }
+}
+
+std::optional<std::size_t> CtMonitor::find_failed_core() const {
+  const bool is_standing = has_disagreement_ && tick_ > disagreement_start_ + kMaxFaultDuration;
+  return is_standing ? std::optional(1 - preferred_core_) : excluded_core_;
+}
+
+PhaseSet CtMonitor::find_matching_phases() const {
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = tick_ > last_unequal_ticks_[phase] + kErrorHoldTime;
+  }
+  return phases;
+}
+
+PhaseSet CtMonitor::find_undistorted_phases() const {
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    phases[phase] = !get_core(0).is_distorted(phase) && !get_core(1).is_distorted(phase);
+  }
+  return phases;
+}
+
+}  // namespace wabp

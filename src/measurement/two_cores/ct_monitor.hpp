@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "measurement/bus_sample.hpp"
+#include "measurement/two_cores/core_monitor.hpp"
+
+namespace wabp {
+
+inline constexpr std::size_t kCoreCount = 2;
+
+/// Compares the two cores of one CT, and keeps the one out of use that has failed.
+class CtMonitor {
+ public:
+  explicit CtMonitor(const CurrentThresholds& thresholds_pu)
+      : cores_{CoreMonitor(thresholds_pu), CoreMonitor(thresholds_pu)}, noise_pu_(thresholds_pu.pickup) {}
+
+  /// `measurement` must have a second core. Returns false if neither core is usable.
+  bool add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage, bool has_overcurrent);
+  /// `balanced_core` is the only core with which the bus section's currents sum to zero, if there is one.
+  void select_core(std::optional<std::size_t> balanced_core);
+
+  /// Returns that core, or the other if it is out of use.
+  const CoreMonitor& get_core(std::size_t index) const { return cores_[index == excluded_core_ ? 1 - index : index]; }
+  const CoreMonitor& get_preferred_core() const { return get_core(preferred_core_); }
+  const CoreMonitor& get_other_core() const { return get_core(1 - preferred_core_); }
+  /// Returns whether both cores are in use and differ by more than their accuracy.
+  bool has_disagreement() const { return has_disagreement_; }
+  /// Returns how far the cores differ if that is within their accuracy, and otherwise 0.
+  double get_tolerated_difference() const { return has_disagreement_ || excluded_core_ ? 0 : difference_pu_; }
+  /// Returns a core that is out of use, or that has long disagreed with the preferred one.
+  std::optional<std::size_t> find_failed_core() const;
+
+  /// Returns the phases in which both cores have read the same current for a cycle, apart from its sign.
+  PhaseSet find_matching_phases() const;
+  PhaseSet find_undistorted_phases() const;
+
+ private:
+  void compare_cores(const VoltageMonitor& voltage);
+
+  std::array<CoreMonitor, kCoreCount> cores_;
+  double noise_pu_;
+  Tick tick_;
+  std::size_t preferred_core_ = 0;
+  /// The core that the bus sum has shown to be wrong.
+  std::optional<std::size_t> failed_core_;
+  /// `failed_core_`, or a core without a valid reading.
+  std::optional<std::size_t> excluded_core_;
+  double difference_pu_ = 0;
+  bool has_disagreement_ = false;
+  /// The present disagreement: its first and last tick, and whether a fault may have accompanied it.
+  Tick disagreement_start_;
+  Tick last_disagreement_tick_;
+  bool was_voltage_disturbed_ = false;
+  /// Since when the bus sum has favored the preferred core.
+  Tick favored_since_ = Tick::max();
+  /// Each phase's ticks of agreement under current since its last disagreement.
+  std::array<int, 3> agreement_counts_{};
+  PhaseSet failed_phases_;
+  std::array<Tick, 3> last_unequal_ticks_{};
+};
+
+}  // namespace wabp

@@ -1,0 +1,156 @@
+#include "measurement/two_cores/two_core_supervisor.hpp"
+
+#include "core/phasor_math.hpp"
+
+namespace wabp {
+namespace {
+
+/// A mismatch has ended once the bus section has been balanced for this long.
+constexpr std::chrono::milliseconds kMismatchResetTime = 10ms;
+constexpr double kErrorMargin = 1.25;
+
+ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const SubstationConfig& config) {
+  const auto zone = std::ranges::find_if(config.zones, [&](const ZoneConfig& candidate) {
+    return candidate.kind == ZoneKind::bus && !terminals.empty() &&
+           std::ranges::count(candidate.terminals, terminals.front().id, &ZoneTerminal::terminal) > 0;
+  });
+  return zone == config.zones.end() ? kDefaultBusSettings : zone->settings;
+}
+
+/// A saturated transformer still has its leakage reactance.
+double compute_max_inrush(const TerminalConfig& terminal) {
+  const double reactance_pu = std::abs(terminal.impedance.value_or(BranchImpedance{}).reactance_pu);
+  return terminal.kind == TerminalKind::transformer ? kMaxVoltagePu / std::max(reactance_pu, 1e-6) : 0;
+}
+
+}  // namespace
+
+TwoCoreSupervisor::TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config)
+    : differentials_{BusDifferential(find_bus_settings(terminals, config), 0),
+                     BusDifferential(find_bus_settings(terminals, config), 1)} {
+  for (const TerminalConfig& terminal : terminals) {
+    cts_.emplace_back(derive_thresholds_pu(terminal, get_base_kv(config, terminal)));
+    terminals_.push_back({.max_inrush_pu = compute_max_inrush(terminal)});
+  }
+}
+
+bool TwoCoreSupervisor::add_currents(std::span<const TerminalMeasurement* const> measurements) {
+  bool is_usable = true;
+  is_metered_ = true;
+  for (std::size_t position = 0; position < cts_.size(); ++position) {
+    is_usable &=
+        cts_[position].add_measurement(*measurements[position], voltage_, terminals_[position].has_overcurrent);
+    is_metered_ &= measurements[position]->is_metered;
+  }
+  if (!is_usable) {
+    return false;
+  }
+  std::optional<std::size_t> balanced_core;
+  if (is_metered_) {
+    auto& [first, second] = differentials_;
+    first.add_sample(cts_, voltage_);
+    second.add_sample(cts_, voltage_);
+    if (first.is_balanced() != second.is_balanced()) {
+      balanced_core = first.is_balanced() ? 0 : 1;
+    }
+    update_verdict();
+  }
+  for (std::size_t position = 0; position < cts_.size(); ++position) {
+    cts_[position].select_core(balanced_core);
+    terminals_[position].reading = {cts_[position].get_preferred_core().get_reading(),
+                                    measurements[position]->is_breaker_closed, measurements[position]->is_metered};
+  }
+  return true;
+}
+
+void TwoCoreSupervisor::update_verdict() {
+  const Tick tick = voltage_.get_tick();
+  // A failed core can balance its set in a bus fault, which must then be reported although it cannot trip.
+  const bool may_hide_fault =
+      voltage_.is_disturbed() && std::ranges::any_of(differentials_, [](const BusDifferential& set) {
+        return !set.is_balanced() && !set.may_be_external();
+      });
+  if (!may_hide_fault && std::ranges::any_of(differentials_, &BusDifferential::is_balanced)) {
+    if (tick >= last_unbalanced_tick_ + kMismatchResetTime ||
+        (verdict_.state == BusState::faulted && voltage_.is_dead())) {
+      verdict_.state = BusState::balanced;
+    }
+    return;
+  }
+  last_unbalanced_tick_ = tick;
+  if (verdict_.state == BusState::balanced) {
+    verdict_ = {BusState::unbalanced, tick};
+    may_be_faulted_ = false;
+  }
+  if (verdict_.state != BusState::unbalanced) {
+    return;
+  }
+  may_be_faulted_ |= voltage_.is_disturbed();
+  if (may_be_faulted_ && std::ranges::all_of(differentials_, &BusDifferential::is_operating)) {
+    verdict_.state = BusState::faulted;
+  } else if (!may_be_faulted_ && tick > verdict_.onset + kErrorHoldTime) {
+    verdict_.state = BusState::ct_failed;
+  }
+}
+
+std::optional<std::size_t> TwoCoreSupervisor::find_failed_core(std::size_t position) const {
+  return terminals_[position].reading.is_metered ? cts_[position].find_failed_core() : std::nullopt;
+}
+
+/// Each sign of linearity can mislead: equal cores saturate alike, the errors of two CTs can cancel in the bus sum, and
+/// an open core is undistorted. Two of the three must hold.
+PhaseSet TwoCoreSupervisor::find_linear_phases(const CtMonitor& ct) const {
+  const PhaseSet matching = ct.find_matching_phases();
+  const PhaseSet undistorted = ct.find_undistorted_phases();
+  const PhaseSet balanced =
+      is_metered_ ? differentials_[0].find_verified_phases() | differentials_[1].find_verified_phases() : PhaseSet{};
+  return (matching & undistorted) | (balanced & (matching | undistorted));
+}
+
+/// Returns the largest error that the tests of the cores and of the bus sum leave unnoticed.
+double TwoCoreSupervisor::bound_ct_error(const CtMonitor& ct) const {
+  if (!is_metered_) {
+    return ct.get_tolerated_difference();
+  }
+  // A mismatch without a fault is the error of a CT that has lost both cores.
+  const bool has_lost_ct = verdict_.state != BusState::balanced && !may_be_faulted_;
+  const PhaseSet phases = has_lost_ct
+                              ? PhaseSet{}.set()
+                              : find_linear_phases(ct) & ~(ct.find_matching_phases() & ct.find_undistorted_phases());
+  return ct.get_tolerated_difference() +
+         kErrorMargin * std::min(differentials_[0].get_mismatch(phases), differentials_[1].get_mismatch(phases));
+}
+
+void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor,
+                                      TerminalRecord& record) {
+  const CtMonitor& ct = cts_[position];
+  Terminal& terminal = terminals_[position];
+  const CoreMonitor& preferred = ct.get_preferred_core();
+  const CoreMonitor& other = ct.get_other_core();
+  const bool omits_inrush = terminal.max_inrush_pu > 0 && (preferred.has_forward_onset() || other.has_forward_onset());
+  const double inrush_pu = kInrushToSecondHarmonicRatio *
+                           std::max(preferred.get_reading().second_harmonic_pu, other.get_reading().second_harmonic_pu);
+  input.error_pu = std::max(preferred.get_max_step(), other.get_max_step()) + bound_ct_error(ct) +
+                   (omits_inrush ? 0 : std::min(inrush_pu, terminal.max_inrush_pu));
+  input.other_current = ct.has_disagreement() ? &other.get_reading().current : nullptr;
+  monitor.update_record(input, record);
+
+  const Tick tick = voltage_.get_tick();
+  terminal.has_overcurrent = PhaseSet(record.currents.overcurrent_phases).any();
+  terminal.last_open_tick = terminal.reading.is_breaker_closed ? terminal.last_open_tick : tick;
+  const auto get_bit = [](CoreFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
+  (record.cores ? *record.cores : record.cores.emplace()).bits =
+      monitor.encode_phases(~find_linear_phases(ct)) |
+      get_bit(CoreFlag::external, preferred.may_be_external() || (other.may_be_external() && !ct.has_disagreement())) |
+      get_bit(CoreFlag::other_core_external, other.may_be_external() && ct.has_disagreement()) |
+      get_bit(CoreFlag::omits_inrush, omits_inrush) |
+      get_bit(CoreFlag::recently_closed,
+              terminal.reading.is_breaker_closed && tick < terminal.last_open_tick + kMaxReferenceAge);
+  // A far end with one core may need the voltages to clear its CT, which only a heavy fault makes possible.
+  if (is_towards_element(record.direction) &&
+      (terminal.has_overcurrent || record.has_flag(TerminalFlag::undervoltage))) {
+    monitor.add_voltages(input.bus, 0, record);
+  }
+}
+
+}  // namespace wabp

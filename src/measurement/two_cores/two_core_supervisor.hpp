@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "measurement/terminal_monitor.hpp"
+#include "measurement/two_cores/bus_differential.hpp"
+
+namespace wabp {
+
+/// Protects a bus section whose CTs all have two cores, and tells the fault rule how far each reading can be trusted.
+/// A `position` counts the terminals of the bus section.
+class TwoCoreSupervisor {
+ public:
+  /// `terminals` are those of the bus section.
+  TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config);
+
+  /// Starts a tick. See VoltageMonitor::add_sample().
+  void add_voltage(Tick tick, const BusMeasurement& measurement, double superimposed_pu, bool has_failed_vt) {
+    voltage_.add_sample(tick, measurement, superimposed_pu, has_failed_vt);
+  }
+  /// Each of `measurements` must have a second core. Returns false if a CT has no usable core.
+  bool add_currents(std::span<const TerminalMeasurement* const> measurements);
+
+  BusVerdict get_verdict() const { return verdict_; }
+  /// Returns the measurement with the reading of the preferred core.
+  const TerminalMeasurement& get_reading(std::size_t position) const { return terminals_[position].reading; }
+  std::optional<std::size_t> find_failed_core(std::size_t position) const;
+  void update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor, TerminalRecord& record);
+
+ private:
+  struct Terminal {
+    /// 0 unless the terminal is a transformer's.
+    double max_inrush_pu = 0;
+    TerminalMeasurement reading;
+    bool has_overcurrent = false;
+    Tick last_open_tick;
+  };
+
+  void update_verdict();
+  PhaseSet find_linear_phases(const CtMonitor& ct) const;
+  double bound_ct_error(const CtMonitor& ct) const;
+
+  VoltageMonitor voltage_;
+  std::vector<CtMonitor> cts_;
+  std::vector<Terminal> terminals_;
+  std::array<BusDifferential, kCoreCount> differentials_;
+  bool is_metered_ = true;
+  BusVerdict verdict_;
+  Tick last_unbalanced_tick_;
+  /// The voltage has been disturbed during the present mismatch.
+  bool may_be_faulted_ = false;
+};
+
+}  // namespace wabp

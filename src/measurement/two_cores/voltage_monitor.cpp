@@ -1,0 +1,55 @@
+#include "measurement/two_cores/voltage_monitor.hpp"
+
+#include <numeric>
+#include <utility>
+
+#include "core/phasor_math.hpp"
+#include "measurement/two_cores/onset_detector.hpp"
+
+namespace wabp {
+namespace {
+
+/// A fault at the documented pickup changes the voltage of a 20,000 MVA bus by this much.
+constexpr double kDisturbancePu = 0.002;
+/// Above the increment that 0.5 Hz of frequency deviation causes.
+constexpr double kEventIncrementPu = 0.1;
+constexpr double kMinSettledVoltagePu = 0.8;
+constexpr double kMaxFaultTangent = 0.5;
+constexpr double kFaultVoltageErrorPu = 0.05;
+constexpr double kDeadBusVoltagePu = 0.1;
+constexpr std::chrono::milliseconds kVoltageSettlingTime = 10ms;
+
+}  // namespace
+
+void VoltageMonitor::add_sample(Tick tick, const BusMeasurement& measurement, double superimposed_pu,
+                                bool has_failed_vt) {
+  follows_gap_ = tick != std::exchange(tick_, tick) + 1ms;
+  voltage_ = has_failed_vt ? ThreePhase{} : measurement.voltage;
+  increment_ = measurement.increment;
+  const bool is_unsettled = has_failed_vt || get_max_value(increment_) > kEventIncrementPu ||
+                            get_min_magnitude(measurement.voltage) < kMinSettledVoltagePu;
+  is_disturbed_ = is_unsettled || superimposed_pu > kDisturbancePu;
+  is_dead_ = get_max_magnitude(measurement.voltage) < kDeadBusVoltagePu;
+  unsettled_ticks_ <<= 1;
+  unsettled_ticks_[0] = is_unsettled;
+  if (unsettled_ticks_[kOnsetDelay]) {
+    settled_from_ = tick + kVoltageSettlingTime;
+  }
+}
+
+bool VoltageMonitor::is_resistive(const ThreePhase& current) const {
+  const Phasor power = compute_complex_power(voltage_, current);
+  return std::abs(power.imag()) < kMaxFaultTangent * power.real() + kFaultVoltageErrorPu * get_max_magnitude(current);
+}
+
+/// The network behind a terminal is passive, so an event in front sends it energy.
+bool VoltageMonitor::proves_forward_event(const PhaseSamples& current_increment) const {
+  const auto* const largest =
+      std::ranges::max_element(current_increment, {}, [](double value) { return value * value; });
+  // The sum alone could rest on the other phases while the faulted phase's VT has failed.
+  return tick_ >= settled_from_ &&
+         increment_[largest - current_increment.begin()] * *largest < -kDisturbancePu * std::abs(*largest) &&
+         std::inner_product(increment_.begin(), increment_.end(), current_increment.begin(), 0.0) < 0;
+}
+
+}  // namespace wabp

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <bitset>
+
+#include "core/measurement.hpp"
+
+namespace wabp {
+
+/// What one bus section's voltage says about the latest tick.
+class VoltageMonitor {
+ public:
+  /// `superimposed_pu` is the largest change of a voltage phasor from its pre-fault reference.
+  void add_sample(Tick tick, const BusMeasurement& measurement, double superimposed_pu, bool has_failed_vt);
+
+  Tick get_tick() const { return tick_; }
+  /// Returns whether ticks are missing before the latest, so that an onset may have been missed.
+  bool follows_gap() const { return follows_gap_; }
+  /// Returns whether a fault may have begun. An instrument's failure alone leaves the voltage undisturbed.
+  bool is_disturbed() const { return is_disturbed_; }
+  bool is_dead() const { return is_dead_; }
+  /// Returns whether a fault's resistance can draw `current` from the bus section.
+  bool is_resistive(const ThreePhase& current) const;
+  /// Returns whether a current's increment at an onset is certainly that of an event in front of its terminal.
+  bool proves_forward_event(const PhaseSamples& current_increment) const;
+
+ private:
+  /// An onset follows its event by fewer ticks.
+  static constexpr std::size_t kOnsetDelay = 4;
+
+  Tick tick_;
+  /// 0 behind a failed VT.
+  ThreePhase voltage_{};
+  PhaseSamples increment_{};
+  /// Newest first: whether the voltage was low or had just changed.
+  std::bitset<kOnsetDelay + 1> unsettled_ticks_;
+  /// Before this tick, the increment may belong to an earlier event than an onset's.
+  Tick settled_from_;
+  bool follows_gap_ = false;
+  bool is_disturbed_ = false;
+  bool is_dead_ = false;
+};
+
+}  // namespace wabp

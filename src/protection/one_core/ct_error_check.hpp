@@ -1,0 +1,13 @@
+#pragma once
+
+#include "protection/differential.hpp"
+
+namespace wabp {
+
+/// Returns whether a branch's differential current may be the error of one end's CT that the record's error bound does
+/// not cover; see docs/fault-rule.md. No record may be missing.
+bool may_be_ct_error(ZoneRecords records, unsigned operating_phases);
+
+SaturationEvidence collect_saturation_evidence(ZoneRecords records);
+
+}  // namespace wabp
