@@ -46,15 +46,15 @@ struct VoltageAngle {
   constexpr int get_code() const { return bytes[1] / 4 % 32; }
 };
 
-/// The recent peak of a terminal current's change in one tick, as a float with 5 exponent and 3 mantissa bits.
-struct CurrentStep {
+/// The magnitude of a current in one byte, as a float with 5 exponent and 3 mantissa bits.
+struct CompactCurrent {
   std::uint8_t code = 0;
 
-  /// Rounds `step`, in current units, up. Saturates.
-  static constexpr CurrentStep encode(std::int64_t step) {
-    CurrentStep result;
-    while (result.code < kMaxCode && result.get_value() < step) {
-      result.code += CurrentStep{static_cast<std::uint8_t>(result.code + 8)}.get_value() < step ? 8 : 1;
+  /// Rounds `current`, in current units, up. Saturates.
+  static constexpr CompactCurrent encode(std::int64_t current) {
+    CompactCurrent result;
+    while (result.code < kMaxCode && result.get_value() < current) {
+      result.code += CompactCurrent{static_cast<std::uint8_t>(result.code + 8)}.get_value() < current ? 8 : 1;
     }
     return result;
   }
@@ -63,7 +63,7 @@ struct CurrentStep {
     const unsigned limited = code < kMaxCode ? code : kMaxCode;
     return limited == 0 ? 0 : std::int64_t{8 + limited % 8} << limited / 8;
   }
-  bool operator==(const CurrentStep&) const = default;
+  bool operator==(const CompactCurrent&) const = default;
 
  private:
   static constexpr unsigned kMaxCode = 160;

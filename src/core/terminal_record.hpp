@@ -141,17 +141,21 @@ enum class TerminalFlag : std::uint8_t {
 };
 
 enum class CoreFlag : std::uint8_t {
-  /// The current of an event behind the terminal may be flowing, according to the preferred core and to the other.
+  /// The current of an event behind the terminal may be flowing, or may have saturated a CT.
   external = 1U << 3U,
-  other_core_external = 1U << 4U,
   /// The error bound of a transformer's terminal omits inrush, because a fault in front of it has just begun.
-  omits_inrush = 1U << 5U,
-  recently_closed = 1U << 6U,
+  omits_inrush = 1U << 4U,
+  recently_closed = 1U << 5U,
 };
 
 struct CoreEvidence {
   /// Bits 0 to 2: a core may be saturated in that phase. The others are CoreFlag.
   std::uint8_t bits = 0;
+  /// Bits 0 to 2: the phase's waveform is distorted. Bits 3 to 5: `through_bound` applies to the phase.
+  std::uint8_t phases = 0;
+  /// The largest differential current that saturation can make out of the current that feeds an event behind the
+  /// terminal.
+  CompactCurrent through_bound;
   /// TerminalRecord::currents according to the other core, only while the cores disagree and either may be right.
   std::optional<PhaseCurrents> other_currents;
 
@@ -174,8 +178,8 @@ struct TerminalRecord {
   /// The latest checkpoints at or before the record's tick, newest first. A feeder terminal has none.
   StaticVector<Checkpoint, kMaxCheckpoints> checkpoints;
   BranchVoltages voltages;
-  /// Zero and not encoded unless has_voltage_angles().
-  CurrentStep current_step;
+  /// The recent peak of the current's change in one tick. Zero and not encoded unless has_voltage_angles().
+  CompactCurrent current_step;
   /// Present if every CT of the terminal's bus section has two cores.
   std::optional<CoreEvidence> cores;
 

@@ -103,8 +103,8 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
     history.current = current;
     history.tick = tick;
     record.current_step = history.peak_step_pu > kMinStepPu
-                              ? CurrentStep::encode(std::llround(history.peak_step_pu * kCurrentUnitsPerPu))
-                              : CurrentStep{};
+                              ? CompactCurrent::encode(std::llround(history.peak_step_pu * kCurrentUnitsPerPu))
+                              : CompactCurrent{};
   }
 }
 

@@ -10,8 +10,6 @@ namespace {
 
 constexpr double kCurrentPickupRatio = 0.03;
 
-constexpr double kUnboundedCurrentPu = 2000;
-
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;

@@ -9,6 +9,8 @@
 
 namespace wabp {
 
+inline constexpr double kUnboundedCurrentPu = 2000;
+
 /// What a terminal's record needs to know about its bus section at one tick.
 struct BusConditions {
   const BusSample& sample;

@@ -25,8 +25,6 @@ constexpr std::int64_t kCtErrorPercent = 2;
 constexpr std::int64_t kUnnoticedSaturationPercent = 20;
 /// Covers a CT that a second fault saturates before it has recovered from the first.
 constexpr std::int64_t kSaturatedSlopePercent = 95;
-/// No sum of a branch's currents reaches it.
-constexpr std::int64_t kBlockingSlopePercent = 500;
 /// A clock error of 0.55 to 1.2 ms gives a differential current between these shares of the through current. It shifts
 /// the phasor filter's ramp too, so the magnitudes may differ by kRampShiftPercent.
 constexpr std::int64_t kMinRotationPercent = 20;
@@ -88,9 +86,6 @@ void Differential::add_checkpoint(const Checkpoint& checkpoint) {
 /// A clock error only rotates one end's current, so the magnitudes stay equal.
 /// A saturated CT's output leads, so the current that it loses lags the through current. A fault's current leads it.
 bool Differential::may_be_distorted(std::size_t phase) const {
-  if (core_restraint_) {
-    return (core_restraint_->blocked_phases >> phase & 1U) != 0;
-  }
   const auto& [sum, largest] = elements_[phase];
   const std::int64_t in_phase = compute_dot_product(sum, largest);
   const std::int64_t leading = compute_dot_product(sum, get_quadrature(largest));
@@ -105,9 +100,6 @@ bool Differential::may_be_distorted(std::size_t phase) const {
 }
 
 std::int64_t Differential::get_distorted_slope(std::size_t phase) const {
-  if (core_restraint_) {
-    return kBlockingSlopePercent;
-  }
   return std::max<std::int64_t>(settings_.slope2_percent,
                                 (evidence_.saturated_phases >> phase & 1U) != 0 ? kSaturatedSlopePercent : 0);
 }
@@ -124,11 +116,13 @@ Differential::Thresholds Differential::compute_thresholds(int level_percent, boo
 
   std::int64_t false_current_sum = 0;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    const bool is_distorted = allows_for_errors && may_be_distorted(phase);
+    const bool is_distorted = allows_for_errors && !core_restraint_ && may_be_distorted(phase);
+    const std::int64_t minimum =
+        std::max(phase_pickup, allows_for_errors && core_restraint_ ? core_restraint_->bounds[phase] : 0);
     const std::int64_t operate = compute_magnitude(elements_[phase].sum);
     thresholds[phase] =
-        compute_threshold(phase, phase_pickup, is_distorted ? get_distorted_slope(phase) : settings_.slope1_percent);
-    const bool is_picked_up = operate > phase_pickup * level_percent / 100;
+        compute_threshold(phase, minimum, is_distorted ? get_distorted_slope(phase) : settings_.slope1_percent);
+    const bool is_picked_up = operate > minimum * level_percent / 100;
 
     const bool may_be_saturated = allows_for_errors && core_restraint_ && core_restraint_->is_external &&
                                   (through_fault_phases_ >> phase & 1U) != 0;
@@ -193,7 +187,7 @@ std::array<DifferentialValues, kDifferentialElementCount> Differential::get_valu
                                      : record->currents);
   }
   if (count_two_core_ends(records) == records.size()) {
-    differential.set_restraint(is_bus ? CoreRestraint{} : find_core_restraint(records, 0));
+    differential.set_restraint(is_bus ? CoreRestraint{} : find_core_restraint(records));
   } else if (!is_bus) {
     differential.set_evidence(collect_saturation_evidence(records));
   }

@@ -41,8 +41,8 @@ struct SaturationEvidence {
 struct CoreRestraint {
   /// A current may pass through the zone that slightly saturates a CT.
   bool is_external = false;
-  /// The bit set of the phases that cannot operate.
-  unsigned blocked_phases = 0;
+  /// Each phase's least threshold, in current units.
+  std::array<std::int64_t, kPhaseCount> bounds{};
 };
 
 /// The percentage differential of one zone at one tick.

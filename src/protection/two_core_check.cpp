@@ -5,53 +5,68 @@
 namespace wabp {
 namespace {
 
-bool has_two_cores(const TerminalRecord* end) { return end->cores.has_value(); }
+/// Above any sum of one zone's currents.
+constexpr std::int64_t kBlockingBound = std::int64_t{1} << 30;
 
-bool may_be_external(const TerminalRecord& end, bool uses_other_core) {
-  if (has_two_cores(&end)) {
-    return end.has_flag(uses_other_core ? CoreFlag::other_core_external : CoreFlag::external);
+bool may_be_external(const TerminalRecord* end) {
+  if (end->cores) {
+    return end->has_flag(CoreFlag::external);
   }
-  return end.direction == Direction::reverse || end.direction == Direction::unpolarized ||
-         end.has_ct_evidence(kExternalFaultBit) || end.get_reverse_fault_phases() != 0;
+  return end->direction == Direction::reverse || end->direction == Direction::unpolarized ||
+         end->has_ct_evidence(kExternalFaultBit) || end->get_reverse_fault_phases() != 0;
 }
 
 }  // namespace
 
-std::size_t count_two_core_ends(ZoneRecords records) { return std::ranges::count_if(records, has_two_cores); }
+std::size_t count_two_core_ends(ZoneRecords records) {
+  return std::ranges::count_if(records, [](const TerminalRecord* end) { return end->cores.has_value(); });
+}
 
-CoreRestraint find_core_restraint(ZoneRecords records, unsigned other_cores) {
-  bool is_external = false;
-  bool omits_inrush = false;
-  unsigned nonlinear_phases = 0;
-  std::size_t conducting_count = 0;
-  for (const TerminalRecord* end : records) {
-    is_external |= may_be_external(*end, (other_cores & 1U) != 0);
-    omits_inrush |= end->has_flag(CoreFlag::omits_inrush);
-    nonlinear_phases |= end->get_nonlinear_phases();
-    conducting_count += end->direction == Direction::open ? 0 : 1;
-    other_cores >>= 1U;
+CoreRestraint find_core_restraint(ZoneRecords records) {
+  if (std::ranges::none_of(records, may_be_external)) {
+    return {};
   }
-  if (is_external && omits_inrush) {
-    return {true, kAllPhases};
+  if (std::ranges::any_of(records, [](const TerminalRecord* end) { return end->has_flag(CoreFlag::omits_inrush); })) {
+    return {true, {kBlockingBound, kBlockingBound, kBlockingBound}};
   }
   // Saturation makes a false differential current only out of a current that passes through the branch.
-  return is_external && conducting_count > 1 ? CoreRestraint{true, nonlinear_phases} : CoreRestraint{};
+  if (std::ranges::count(records, Direction::open, &TerminalRecord::direction) + 1 >= std::ssize(records)) {
+    return {};
+  }
+  CoreRestraint restraint{.is_external = true};
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    bool is_nonlinear = false;
+    bool is_distorted = false;
+    std::int64_t through_bound = 0;
+    for (const TerminalRecord* end : records) {
+      if (const std::optional<CoreEvidence>& cores = end->cores) {
+        is_nonlinear |= (cores->bits >> phase & 1U) != 0;
+        is_distorted |= (cores->phases >> phase & 1U) != 0;
+        through_bound += (cores->phases >> (kPhaseCount + phase) & 1U) != 0 ? cores->through_bound.get_value() : 0;
+      }
+    }
+    // A new fault distorts the waveforms as saturation does, but only it can exceed the through current.
+    restraint.bounds[phase] = is_nonlinear ? kBlockingBound : (is_distorted ? through_bound : 0);
+  }
+  return restraint;
 }
 
 bool operates_with_every_core(const ZoneSettings& settings, ZoneRecords records) {
+  const CoreRestraint restraint = find_core_restraint(records);
   // A branch has at most four ends, so the limit only bounds the work for an invalid configuration.
-  const unsigned selection_count = 1U << std::min(records.size(), kMaxZoneSubstations);
-  for (unsigned selection = 0; selection < selection_count; ++selection) {
+  const std::size_t end_count = std::min(records.size(), kMaxZoneSubstations);
+  for (unsigned other_cores = 0; other_cores < 1U << end_count; ++other_cores) {
     Differential differential(settings);
-    unsigned other_cores = 0;
+    differential.set_restraint(restraint);
+    bool is_distinct = true;
     for (std::size_t index = 0; index < records.size(); ++index) {
-      const std::optional<PhaseCurrents> other_core = records[index]->cores.value_or(CoreEvidence{}).other_currents;
-      const bool uses_other_core = (std::uint64_t{selection} >> index & 1U) != 0 && other_core.has_value();
-      differential.add_terminal(uses_other_core ? *other_core : records[index]->currents);
-      other_cores |= uses_other_core ? 1U << index : 0;
+      const TerminalRecord& end = *records[index];
+      const bool uses_other_core = index < end_count && (other_cores >> index & 1U) != 0;
+      const bool has_other_core = end.cores && end.cores->other_currents;
+      is_distinct &= has_other_core || !uses_other_core;
+      differential.add_terminal(uses_other_core && has_other_core ? *end.cores->other_currents : end.currents);
     }
-    differential.set_restraint(find_core_restraint(records, other_cores));
-    if (other_cores == selection && !differential.exceeds_threshold(100)) {
+    if (is_distinct && !differential.exceeds_threshold(100)) {
       return false;
     }
   }

@@ -8,9 +8,8 @@ namespace wabp {
 
 std::size_t count_two_core_ends(ZoneRecords records);
 
-/// Blocks the phases whose differential current may be a saturated CT's error or inrush.
-/// Bit i of `other_cores` selects CoreEvidence::other_currents of end i.
-CoreRestraint find_core_restraint(ZoneRecords records, unsigned other_cores);
+/// Bounds the differential current that a saturated CT or inrush can cause.
+CoreRestraint find_core_restraint(ZoneRecords records);
 
 /// Returns whether the differential operates whichever core of each end is right.
 bool operates_with_every_core(const ZoneSettings& settings, ZoneRecords records);

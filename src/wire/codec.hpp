@@ -59,7 +59,7 @@ void for_each_encoded_field(Record& record, Visitor visit_field) {
         visit_field(*field);
       }
     } else if ((!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
-               (!std::is_same_v<const Field, const CurrentStep> || record.has_voltage_angles())) {
+               (!std::is_same_v<const Field, const CompactCurrent> || record.has_voltage_angles())) {
       visit_field(field);
     }
   });

@@ -207,7 +207,7 @@ TEST(UnverifiedLineTest, TripsOnceTheCurrentsHaveSettled) {
 
 TEST(AlignmentFieldsTest, RoundUpWithinTheirResolution) {
   for (std::int64_t step = 16; step < 1 << kCurrentBits; step += step / 7) {
-    EXPECT_THAT(CurrentStep::encode(step).get_value(), testing::AllOf(testing::Ge(step), testing::Le(step * 9 / 8)));
+    EXPECT_THAT(CompactCurrent::encode(step).get_value(), testing::AllOf(testing::Ge(step), testing::Le(step * 9 / 8)));
   }
   const VoltageAngle angle = VoltageAngle::encode(-3, 7, false);
   EXPECT_EQ(std::tuple(angle.get_angle(), angle.get_tolerance(), angle.get_frequency_hz()), std::tuple(1021, 8, 50));

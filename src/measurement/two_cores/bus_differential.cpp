@@ -22,6 +22,8 @@ constexpr int kIncrementalTickCount = 2;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxLinearAge = 3ms;
 
+constexpr std::size_t kMaxExchangedCores = 4;
+
 constexpr int kPhasorTickCount = 4;
 constexpr int kSecureTickCount = kErrorHoldTime.count();
 /// The current that a saturated CT loses is at least at a right angle to its reading.
@@ -47,9 +49,9 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
       sums.increment_pu += core.get_reading().increment[phase];
       sums.increment_restraint_pu += std::abs(core.get_reading().increment[phase]);
     }
-    if (get_magnitude(sums.mismatch) >
-        std::max(kBalancedPickupRatio * pickup_pu_, kClassErrorRatio * sums.restraint_pu) +
-            kClassErrorStepRatio * sums.step_pu) {
+    sums.tolerance_pu = std::max(kBalancedPickupRatio * pickup_pu_, kClassErrorRatio * sums.restraint_pu) +
+                        kClassErrorStepRatio * sums.step_pu;
+    if (get_magnitude(sums.mismatch) > sums.tolerance_pu) {
       last_unbalanced_ticks_[phase] = tick_;
     }
   }
@@ -125,6 +127,30 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   }
   phasor_counts_[phase] = is_picked_up ? std::min(phasor_counts_[phase] + 1, kSecureTickCount) : 0;
   return phasor_counts_[phase] >= (may_be_saturated ? kSecureTickCount : kPhasorTickCount);
+}
+
+bool BusDifferential::can_balance(std::span<const CtMonitor> cts) const {
+  StaticVector<ThreePhase, kMaxExchangedCores> changes;
+  for (const CtMonitor& ct : cts) {
+    if (ct.has_disagreement() && changes.size() < kMaxExchangedCores) {
+      changes.push_back(subtract_phasors(ct.get_core(1 - core_index_).get_reading().current,
+                                         ct.get_core(core_index_).get_reading().current));
+    }
+  }
+  for (unsigned selection = 0; selection < 1U << changes.size(); ++selection) {
+    bool is_balanced = true;
+    for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
+      Phasor mismatch = sums_[phase].mismatch;
+      for (std::size_t index = 0; index < changes.size(); ++index) {
+        mismatch += (selection >> index & 1U) != 0 ? changes[index][phase] : 0;
+      }
+      is_balanced &= get_magnitude(mismatch) <= sums_[phase].tolerance_pu;
+    }
+    if (is_balanced) {
+      return true;
+    }
+  }
+  return false;
 }
 
 PhaseSet BusDifferential::find_verified_phases() const {

@@ -16,6 +16,8 @@ class BusDifferential {
 
   /// Returns whether the currents sum to zero within the accuracy of the CTs.
   bool is_balanced() const { return std::ranges::max(last_unbalanced_ticks_) < tick_; }
+  /// Returns whether they would with the other core of some of the CTs whose cores disagree.
+  bool can_balance(std::span<const CtMonitor> cts) const;
   /// Returns the phases that have been balanced for a cycle.
   PhaseSet find_verified_phases() const;
   /// Returns the largest mismatch of `phases`.
@@ -32,6 +34,8 @@ class BusDifferential {
     double largest_pu = 0;
     double restraint_pu = 0;
     double step_pu = 0;
+    /// The largest mismatch that counts as balanced.
+    double tolerance_pu = 0;
     double increment_pu = 0;
     double increment_restraint_pu = 0;
   };

@@ -11,13 +11,19 @@ inline constexpr std::chrono::milliseconds kExternalHoldTime = 100ms;
 /// An error leaves the phasor filter, and its echo the increments, within this time.
 inline constexpr std::chrono::milliseconds kErrorHoldTime = 23ms;
 
+struct TerminalState {
+  /// The terminal carried more than its load in the previous tick.
+  bool has_overcurrent = false;
+  /// The breaker is open, or has just closed.
+  bool may_be_closing = false;
+};
+
 /// One core of a CT: its latest reading, and where the events that it measured may lie.
 class CoreMonitor {
  public:
   explicit CoreMonitor(const CurrentThresholds& thresholds_pu) : thresholds_pu_(thresholds_pu) {}
 
-  /// `has_overcurrent`: the terminal carried more than its load in the previous tick.
-  void add_reading(const CoreMeasurement& reading, const VoltageMonitor& voltage, bool has_overcurrent);
+  void add_reading(const CoreMeasurement& reading, const VoltageMonitor& voltage, TerminalState state);
 
   const CoreMeasurement& get_reading() const { return reading_; }
   /// Returns the change of a phase's phasor in the latest tick.
@@ -30,6 +36,8 @@ class CoreMonitor {
 
   /// Returns whether the current of an event behind the terminal may be flowing, or may have saturated a CT.
   bool may_be_external() const { return tick_ < external_until_; }
+  /// Returns the most that saturation can take from a current that feeds an event behind the terminal.
+  double get_through_bound(std::size_t phase) const { return through_bounds_pu_[phase]; }
   /// Returns whether an event in front of the terminal began in the last cycle, after an undistorted current.
   bool has_forward_onset() const { return tick_ < forward_until_ && !may_be_external(); }
 
@@ -37,7 +45,8 @@ class CoreMonitor {
   /// The harmonics of a saturating CT can pass through zero within a cycle.
   static constexpr std::chrono::milliseconds kDistortionHoldTime = 10ms;
 
-  void classify_onset(const VoltageMonitor& voltage);
+  void classify_onset(const VoltageMonitor& voltage, bool may_be_closing);
+  void update_through_bounds(bool is_active);
 
   CurrentThresholds thresholds_pu_;
   CoreMeasurement reading_;
@@ -46,6 +55,11 @@ class CoreMonitor {
   Tick tick_;
   Tick external_until_;
   Tick forward_until_;
+  std::array<double, 3> through_bounds_pu_{};
+  /// The largest phase current at the last onset behind the terminal, and until when that event's current rises.
+  double through_load_pu_ = 0;
+  Tick through_rise_end_;
+  Tick through_end_;
   /// The last tick at which each pole carried no current, and at which the reading had no second harmonic.
   std::array<Tick, 3> last_idle_ticks_{};
   Tick last_sinusoidal_tick_;

@@ -27,13 +27,13 @@ bool is_usable(const CoreMeasurement& core) {
 }  // namespace
 
 bool CtMonitor::add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage,
-                                bool has_overcurrent) {
+                                TerminalState state) {
   tick_ = voltage.get_tick();
   const std::array<const CoreMeasurement*, kCoreCount> readings{&measurement, &*measurement.second_core};  // NOLINT
   std::bitset<kCoreCount> unusable_cores;
   for (std::size_t index = 0; index < kCoreCount; ++index) {
     unusable_cores[index] = !is_usable(*readings[index]);
-    cores_[index].add_reading(unusable_cores[index] ? CoreMeasurement{} : *readings[index], voltage, has_overcurrent);
+    cores_[index].add_reading(unusable_cores[index] ? CoreMeasurement{} : *readings[index], voltage, state);
   }
   has_disagreement_ = false;
   if (unusable_cores.none()) {

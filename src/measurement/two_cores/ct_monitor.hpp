@@ -16,7 +16,7 @@ class CtMonitor {
       : cores_{CoreMonitor(thresholds_pu), CoreMonitor(thresholds_pu)}, noise_pu_(thresholds_pu.pickup) {}
 
   /// `measurement` must have a second core. Returns false if neither core is usable.
-  bool add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage, bool has_overcurrent);
+  bool add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage, TerminalState state);
   /// `balanced_core` is the only core with which the bus section's currents sum to zero, if there is one.
   void select_core(std::optional<std::size_t> balanced_core);
 

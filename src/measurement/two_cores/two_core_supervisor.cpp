@@ -7,6 +7,8 @@ namespace {
 
 /// A mismatch has ended once the bus section has been balanced for this long.
 constexpr std::chrono::milliseconds kMismatchResetTime = 10ms;
+/// From the closed status to the onset of the last pole.
+constexpr std::chrono::milliseconds kMaxPoleScatter = 15ms;
 constexpr double kErrorMargin = 1.25;
 
 ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const SubstationConfig& config) {
@@ -38,8 +40,11 @@ bool TwoCoreSupervisor::add_currents(std::span<const TerminalMeasurement* const>
   bool is_usable = true;
   is_metered_ = true;
   for (std::size_t position = 0; position < cts_.size(); ++position) {
-    is_usable &=
-        cts_[position].add_measurement(*measurements[position], voltage_, terminals_[position].has_overcurrent);
+    Terminal& terminal = terminals_[position];
+    terminal.last_open_tick = measurements[position]->is_breaker_closed ? terminal.last_open_tick : voltage_.get_tick();
+    const TerminalState state{terminal.has_overcurrent,
+                              voltage_.get_tick() < terminal.last_open_tick + kMaxPoleScatter};
+    is_usable &= cts_[position].add_measurement(*measurements[position], voltage_, state);
     is_metered_ &= measurements[position]->is_metered;
   }
   if (!is_usable) {
@@ -86,7 +91,8 @@ void TwoCoreSupervisor::update_verdict() {
     return;
   }
   may_be_faulted_ |= voltage_.is_disturbed();
-  if (may_be_faulted_ && std::ranges::all_of(differentials_, &BusDifferential::is_operating)) {
+  if (may_be_faulted_ && std::ranges::all_of(differentials_, &BusDifferential::is_operating) &&
+      !differentials_[0].can_balance(cts_)) {
     verdict_.state = BusState::faulted;
   } else if (!may_be_faulted_ && tick > verdict_.onset + kErrorHoldTime) {
     verdict_.state = BusState::ct_failed;
@@ -135,17 +141,26 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   input.other_current = ct.has_disagreement() ? &other.get_reading().current : nullptr;
   monitor.update_record(input, record);
 
-  const Tick tick = voltage_.get_tick();
   terminal.has_overcurrent = PhaseSet(record.currents.overcurrent_phases).any();
-  terminal.last_open_tick = terminal.reading.is_breaker_closed ? terminal.last_open_tick : tick;
+  CoreEvidence& evidence = record.cores ? *record.cores : record.cores.emplace();
   const auto get_bit = [](CoreFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
-  (record.cores ? *record.cores : record.cores.emplace()).bits =
+  evidence.bits =
       monitor.encode_phases(~find_linear_phases(ct)) |
-      get_bit(CoreFlag::external, preferred.may_be_external() || (other.may_be_external() && !ct.has_disagreement())) |
-      get_bit(CoreFlag::other_core_external, other.may_be_external() && ct.has_disagreement()) |
+      get_bit(CoreFlag::external, preferred.may_be_external() || other.may_be_external()) |
       get_bit(CoreFlag::omits_inrush, omits_inrush) |
       get_bit(CoreFlag::recently_closed,
-              terminal.reading.is_breaker_closed && tick < terminal.last_open_tick + kMaxReferenceAge);
+              terminal.reading.is_breaker_closed && voltage_.get_tick() < terminal.last_open_tick + kMaxReferenceAge);
+  PhaseSet through_phases;
+  double through_pu = 0;
+  for (std::size_t phase = 0; phase < through_phases.size(); ++phase) {
+    const double bound_pu = std::max(preferred.get_through_bound(phase), other.get_through_bound(phase));
+    through_phases[phase] = bound_pu > 0;
+    through_pu = std::max(through_pu, bound_pu);
+  }
+  evidence.phases = monitor.encode_phases(~ct.find_undistorted_phases()) | monitor.encode_phases(through_phases)
+                                                                               << through_phases.size();
+  evidence.through_bound =
+      CompactCurrent::encode(std::llround(std::min(through_pu, kUnboundedCurrentPu) * kCurrentUnitsPerPu));
   // A far end with one core may need the voltages to clear its CT, which only a heavy fault makes possible.
   if (is_towards_element(record.direction) &&
       (terminal.has_overcurrent || record.has_flag(TerminalFlag::undervoltage))) {

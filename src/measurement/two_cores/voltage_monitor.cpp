@@ -43,12 +43,11 @@ bool VoltageMonitor::is_resistive(const ThreePhase& current) const {
 }
 
 /// The network behind a terminal is passive, so an event in front sends it energy.
-bool VoltageMonitor::proves_forward_event(const PhaseSamples& current_increment) const {
+bool VoltageMonitor::is_forward(const PhaseSamples& current_increment) const {
   const auto* const largest =
       std::ranges::max_element(current_increment, {}, [](double value) { return value * value; });
   // The sum alone could rest on the other phases while the faulted phase's VT has failed.
-  return tick_ >= settled_from_ &&
-         increment_[largest - current_increment.begin()] * *largest < -kDisturbancePu * std::abs(*largest) &&
+  return increment_[largest - current_increment.begin()] * *largest < -kDisturbancePu * std::abs(*largest) &&
          std::inner_product(increment_.begin(), increment_.end(), current_increment.begin(), 0.0) < 0;
 }
 

@@ -20,8 +20,10 @@ class VoltageMonitor {
   bool is_dead() const { return is_dead_; }
   /// Returns whether a fault's resistance can draw `current` from the bus section.
   bool is_resistive(const ThreePhase& current) const;
-  /// Returns whether a current's increment at an onset is certainly that of an event in front of its terminal.
-  bool proves_forward_event(const PhaseSamples& current_increment) const;
+  /// Returns whether a current's increment at an onset points to an event in front of its terminal.
+  bool is_forward(const PhaseSamples& current_increment) const;
+  /// Returns false if an earlier event or a failed VT may have falsified is_forward().
+  bool was_settled() const { return tick_ >= settled_from_; }
 
  private:
   /// An onset follows its event by fewer ticks.

@@ -193,6 +193,10 @@ std::string format_zone_state(const ZoneConfig& zone, ZoneRecords records, const
   for (const TerminalRecord* record : records) {
     text += fmt::format(" {}:{:02x}:{:02x}", get_name(record->direction), record->flags,
                         record->currents.overcurrent_phases);
+    if (record->cores) {
+      text += fmt::format(":{:02x}:{:02x}{}", record->cores->bits, record->cores->phases,
+                          record->cores->other_currents ? "*" : "");
+    }
   }
   for (const DifferentialValues& values : compute_differential(zone.settings, records)) {
     text += fmt::format(" {}/{}/{}", values.operate_milli_pu, values.threshold_milli_pu, values.restraint_milli_pu);

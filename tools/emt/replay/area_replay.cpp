@@ -85,8 +85,8 @@ void AreaReplay::print_trace() const {
   for (const ZoneTerminal& member : traced_zone_->terminals) {
     const TerminalRecord* record = records.emplace_back(engine_->find_record(member.terminal, now_));
     const CoreEvidence cores = record->cores.value_or(CoreEvidence{});
-    line += fmt::format(" {}/{:02x}/{:02x}/{:02x}{}", get_name(record->direction), record->flags,
-                        record->currents.overcurrent_phases, cores.bits, cores.other_currents ? "*" : "");
+    line += fmt::format(" {}/{:02x}/{:02x}/{:02x}/{:02x}{}", get_name(record->direction), record->flags,
+                        record->currents.overcurrent_phases, cores.bits, cores.phases, cores.other_currents ? "*" : "");
   }
   for (const DifferentialValues& values : compute_differential(traced_zone_->settings, records)) {
     line += fmt::format(" | {} {} {}", values.operate_milli_pu, values.restraint_milli_pu, values.threshold_milli_pu);
