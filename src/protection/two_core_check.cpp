@@ -8,12 +8,43 @@ namespace {
 /// Above any sum of one zone's currents.
 constexpr std::int64_t kBlockingBound = std::int64_t{1} << 30;
 
+/// In a transient, the phasor of the lost current can exceed that of the whole.
+constexpr std::int64_t kMaxLossPercent = 150;
+
 bool may_be_external(const TerminalRecord* end) {
   if (end->cores) {
     return end->has_flag(CoreFlag::external);
   }
   return end->direction == Direction::reverse || end->direction == Direction::unpolarized ||
          end->has_ct_evidence(kExternalFaultBit) || end->get_reverse_fault_phases() != 0;
+}
+
+bool has_phase(unsigned bits, std::size_t phase) { return (bits >> phase & 1U) != 0; }
+
+/// Saturation makes a false differential current only out of a current that passes through the branch.
+std::int64_t bound_saturation_error(ZoneRecords records, std::size_t phase) {
+  std::int64_t through_bound = 0;
+  std::int64_t load_current = 0;
+  std::size_t doubtful_count = 0;
+  bool is_nonlinear = false;
+  bool is_distorted = false;
+  for (const TerminalRecord* end : records) {
+    const CoreEvidence cores = end->cores.value_or(CoreEvidence{});
+    is_nonlinear |= has_phase(cores.bits, phase);
+    through_bound =
+        std::max(through_bound, has_phase(cores.phases, kPhaseCount + phase) ? cores.through_bound.get_value() : 0);
+    is_distorted |= has_phase(cores.phases, phase);
+    const bool has_changed = is_disturbed(end->direction) && end->direction != Direction::weak_infeed;
+    if (has_phase(cores.bits | cores.phases, phase) || has_changed || !end->cores || cores.other_currents) {
+      ++doubtful_count;
+    } else {
+      load_current += compute_magnitude(decode_phase(end->currents, phase));
+    }
+  }
+  // A new fault distorts the waveforms as saturation does, but only it can exceed the through current.
+  const std::int64_t bound = is_nonlinear ? kBlockingBound : (is_distorted ? through_bound : 0);
+  // If only one end has measured a change, no more than the load passes through the branch.
+  return doubtful_count == 1 ? std::min(bound, load_current * kMaxLossPercent / 100) : bound;
 }
 
 }  // namespace
@@ -29,24 +60,9 @@ CoreRestraint find_core_restraint(ZoneRecords records) {
   if (std::ranges::any_of(records, [](const TerminalRecord* end) { return end->has_flag(CoreFlag::omits_inrush); })) {
     return {true, {kBlockingBound, kBlockingBound, kBlockingBound}};
   }
-  // Saturation makes a false differential current only out of a current that passes through the branch.
-  if (std::ranges::count(records, Direction::open, &TerminalRecord::direction) + 1 >= std::ssize(records)) {
-    return {};
-  }
   CoreRestraint restraint{.is_external = true};
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    bool is_nonlinear = false;
-    bool is_distorted = false;
-    std::int64_t through_bound = 0;
-    for (const TerminalRecord* end : records) {
-      if (const std::optional<CoreEvidence>& cores = end->cores) {
-        is_nonlinear |= (cores->bits >> phase & 1U) != 0;
-        is_distorted |= (cores->phases >> phase & 1U) != 0;
-        through_bound += (cores->phases >> (kPhaseCount + phase) & 1U) != 0 ? cores->through_bound.get_value() : 0;
-      }
-    }
-    // A new fault distorts the waveforms as saturation does, but only it can exceed the through current.
-    restraint.bounds[phase] = is_nonlinear ? kBlockingBound : (is_distorted ? through_bound : 0);
+    restraint.bounds[phase] = bound_saturation_error(records, phase);
   }
   return restraint;
 }

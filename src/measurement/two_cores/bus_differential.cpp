@@ -26,6 +26,8 @@ constexpr std::size_t kMaxExchangedCores = 4;
 
 constexpr int kPhasorTickCount = 4;
 constexpr int kSecureTickCount = kErrorHoldTime.count();
+constexpr double kSecureSlope = 0.8;
+constexpr double kBlockedPickupMultiple = 20;
 /// The current that a saturated CT loses is at least at a right angle to its reading.
 constexpr double kMinInfeedCosine = 0.5;
 
@@ -57,9 +59,9 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
   }
   update_external_latch(cts, voltage);
   is_operating_ = update_incremental_element(previous_sums);
-  const bool is_resistive = voltage.is_resistive({-sums_[0].mismatch, -sums_[1].mismatch, -sums_[2].mismatch});
+  is_resistive_ = voltage.is_resistive({-sums_[0].mismatch, -sums_[1].mismatch, -sums_[2].mismatch});
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
-    is_operating_ |= update_phasor_element(cts, phase, is_resistive);
+    is_operating_ |= update_phasor_element(cts, phase);
   }
 }
 
@@ -106,7 +108,7 @@ bool BusDifferential::update_incremental_element(const std::array<Sums, 3>& prev
   return incremental_count_ >= kIncrementalTickCount;
 }
 
-bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase, bool is_resistive) {
+bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase) {
   const Sums& sums = sums_[phase];
   const double mismatch_pu = get_magnitude(sums.mismatch);
   bool is_picked_up =
@@ -115,15 +117,17 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   if (is_picked_up && may_be_external()) {
     for (const CtMonitor& ct : cts) {
       const CoreMonitor& core = ct.get_core(core_index_);
-      if (core.is_distorted(phase)) {
+      const bool may_be_blocked = ct.get_preferred_core().may_be_blocked(phase, kBlockedPickupMultiple);
+      if (core.is_distorted(phase) || may_be_blocked) {
         const Phasor current = core.get_reading().current[phase];
-        may_be_saturated = true;
+        may_be_saturated |= core.is_distorted(phase);
         is_picked_up &=
+            get_magnitude(current) > pickup_pu_ &&
             project_phasor(current, sums.mismatch) > kMinInfeedCosine * get_magnitude(current) * mismatch_pu;
       }
     }
     // Slight saturation has little distortion, but the current that it loses lags the voltage.
-    is_picked_up &= may_be_saturated || is_resistive;
+    is_picked_up &= may_be_saturated ? mismatch_pu > kSecureSlope * sums.largest_pu : is_resistive_;
   }
   phasor_counts_[phase] = is_picked_up ? std::min(phasor_counts_[phase] + 1, kSecureTickCount) : 0;
   return phasor_counts_[phase] >= (may_be_saturated ? kSecureTickCount : kPhasorTickCount);

@@ -16,7 +16,9 @@ class BusDifferential {
 
   /// Returns whether the currents sum to zero within the accuracy of the CTs.
   bool is_balanced() const { return std::ranges::max(last_unbalanced_ticks_) < tick_; }
-  /// Returns whether they would with the other core of some of the CTs whose cores disagree.
+  /// Returns whether they do, or differ by a current that a fault can draw.
+  bool is_plausible() const { return is_balanced() || is_resistive_; }
+  /// Returns whether they would sum to zero with the other core of some of the CTs whose cores disagree.
   bool can_balance(std::span<const CtMonitor> cts) const;
   /// Returns the phases that have been balanced for a cycle.
   PhaseSet find_verified_phases() const;
@@ -42,7 +44,7 @@ class BusDifferential {
 
   void update_external_latch(std::span<const CtMonitor> cts, const VoltageMonitor& voltage);
   bool update_incremental_element(const std::array<Sums, 3>& previous_sums);
-  bool update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase, bool is_resistive);
+  bool update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase);
 
   double pickup_pu_;
   double slope_;
@@ -58,6 +60,7 @@ class BusDifferential {
   /// For how many consecutive ticks each element has picked up.
   int incremental_count_ = 0;
   std::array<int, 3> phasor_counts_{};
+  bool is_resistive_ = false;
   bool is_operating_ = false;
 };
 

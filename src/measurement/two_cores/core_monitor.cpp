@@ -12,6 +12,7 @@ constexpr double kOnsetLoadRatio = 0.1;
 constexpr double kMaxDistortionRatio = 0.04;
 /// A CT that saturates 2 ms after an inception loses at most this multiple of its largest increment in half a cycle.
 constexpr double kThroughPeakRatio = 1.5;
+constexpr std::chrono::milliseconds kMaxOffsetDuration = 200ms;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxOnsetDelay = 6ms;
 
@@ -30,29 +31,31 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
       last_distorted_ticks_[phase] = tick_;
     }
   }
+  const PhaseSamples previous_increment = reading_.increment;
   reading_ = reading;
   if (reading.second_harmonic_pu < thresholds_pu_.pickup) {
     last_sinusoidal_tick_ = tick_;
   }
   const double increment_pu = get_max_value(reading.increment);
   const double threshold_pu = get_onset_threshold();
+  // A pole that closes is an event in front of the terminal, but may pass the current of a fault behind it.
+  const bool is_forward = !state.may_be_closing && voltage.is_forward(reading.increment);
   if (onsets_.detect_onset(tick_, increment_pu, threshold_pu)) {
-    classify_onset(voltage, state.may_be_closing);
+    classify_onset(is_forward, voltage);
+  }
+  if (state.may_be_closing || state.has_overcurrent) {
+    offset_until_ = state.may_be_closing ? Tick{} : tick_ + kMaxOffsetDuration;
   }
   const bool is_active = state.has_overcurrent || increment_pu > threshold_pu;
   if (follows_gap || (may_be_external() && is_active)) {
     external_until_ = tick_ + kExternalHoldTime;
   }
-  update_through_bounds(is_active || std::ranges::max(last_distorted_ticks_) == tick_);
+  update_through_bounds(previous_increment, !is_forward && may_be_external() && tick_ >= forward_rise_end_,
+                        is_active || std::ranges::max(last_distorted_ticks_) == tick_);
 }
 
-void CoreMonitor::classify_onset(const VoltageMonitor& voltage, bool may_be_closing) {
-  // A pole that closes is an event in front of the terminal, but may pass the current of a fault behind it.
-  const bool is_forward = !may_be_closing && voltage.is_forward(reading_.increment);
-  if (!is_forward && tick_ >= through_rise_end_) {
-    through_load_pu_ = get_max_magnitude(reading_.current);
-  }
-  through_rise_end_ = is_forward ? Tick{} : tick_ + kErrorHoldTime;
+void CoreMonitor::classify_onset(bool is_forward, const VoltageMonitor& voltage) {
+  forward_rise_end_ = is_forward ? tick_ + kErrorHoldTime : Tick{};
   // The status stays closed while one pole is open.
   const bool had_idle_pole = tick_ < std::ranges::max(last_idle_ticks_) + kMaxOnsetDelay;
   if (!is_forward || had_idle_pole || !voltage.was_settled()) {
@@ -62,21 +65,26 @@ void CoreMonitor::classify_onset(const VoltageMonitor& voltage, bool may_be_clos
   }
 }
 
-void CoreMonitor::update_through_bounds(bool is_active) {
+/// The voltage's sign gives a direction only while the current rises.
+void CoreMonitor::update_through_bounds(const PhaseSamples& previous_increment, bool may_be_reverse, bool is_active) {
   if (tick_ >= through_end_) {
     through_bounds_pu_ = {};
-  }
-  const bool is_rising = tick_ < through_rise_end_;
-  if (is_rising || (is_active && tick_ < through_end_)) {
+    through_load_pu_ = get_max_magnitude(reading_.current);
+  } else if (is_active) {
     through_end_ = tick_ + kErrorHoldTime;
   }
-  for (std::size_t phase = 0; is_rising && phase < through_bounds_pu_.size(); ++phase) {
+  for (std::size_t phase = 0; may_be_reverse && phase < through_bounds_pu_.size(); ++phase) {
     const double increment_pu = std::abs(reading_.increment[phase]);
-    if (increment_pu > get_onset_threshold()) {
+    if (increment_pu > std::max(get_onset_threshold(), std::abs(previous_increment[phase]))) {
       through_bounds_pu_[phase] =
           std::max(through_bounds_pu_[phase], kThroughPeakRatio * increment_pu + through_load_pu_);
+      through_end_ = tick_ + kErrorHoldTime;
     }
   }
+}
+
+bool CoreMonitor::may_be_blocked(std::size_t phase, double pickup_multiple) const {
+  return tick_ < offset_until_ && get_magnitude(reading_.current[phase]) < pickup_multiple * thresholds_pu_.pickup;
 }
 
 double CoreMonitor::get_onset_threshold() const {

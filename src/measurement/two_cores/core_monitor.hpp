@@ -34,6 +34,10 @@ class CoreMonitor {
   /// Saturation distorts a reading by more than it changes its phasor. So does any change within the last cycle.
   bool is_distorted(std::size_t phase) const { return tick_ < last_distorted_ticks_[phase] + kDistortionHoldTime; }
 
+  /// Returns whether the DC offset of a recent overcurrent may hold the core in saturation. Its reading is then under
+  /// `pickup_multiple` times the least measurable current, and too small to show its distortion.
+  bool may_be_blocked(std::size_t phase, double pickup_multiple) const;
+
   /// Returns whether the current of an event behind the terminal may be flowing, or may have saturated a CT.
   bool may_be_external() const { return tick_ < external_until_; }
   /// Returns the most that saturation can take from a current that feeds an event behind the terminal.
@@ -45,8 +49,8 @@ class CoreMonitor {
   /// The harmonics of a saturating CT can pass through zero within a cycle.
   static constexpr std::chrono::milliseconds kDistortionHoldTime = 10ms;
 
-  void classify_onset(const VoltageMonitor& voltage, bool may_be_closing);
-  void update_through_bounds(bool is_active);
+  void classify_onset(bool is_forward, const VoltageMonitor& voltage);
+  void update_through_bounds(const PhaseSamples& previous_increment, bool may_be_reverse, bool is_active);
 
   CurrentThresholds thresholds_pu_;
   CoreMeasurement reading_;
@@ -55,11 +59,14 @@ class CoreMonitor {
   Tick tick_;
   Tick external_until_;
   Tick forward_until_;
+  /// Until when the DC offset of an overcurrent may flow.
+  Tick offset_until_;
   std::array<double, 3> through_bounds_pu_{};
-  /// The largest phase current at the last onset behind the terminal, and until when that event's current rises.
+  /// The largest phase current when `through_bounds_pu_` were last 0.
   double through_load_pu_ = 0;
-  Tick through_rise_end_;
   Tick through_end_;
+  /// Before this tick, the current is that of an event in front of the terminal.
+  Tick forward_rise_end_;
   /// The last tick at which each pole carried no current, and at which the reading had no second harmonic.
   std::array<Tick, 3> last_idle_ticks_{};
   Tick last_sinusoidal_tick_;

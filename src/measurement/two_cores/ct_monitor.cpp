@@ -13,6 +13,8 @@ constexpr std::chrono::milliseconds kMaxFaultDuration = 1s;
 /// A failed phase is in use again after this many ticks of agreement, at several times the noise.
 constexpr int kRecoveryTickCount = 100;
 constexpr double kRecoveryNoiseMultiple = 4;
+constexpr double kIdlePickupMultiple = 2;
+constexpr int kRefutationTickCount = 8;
 /// No instrument reads this much. The limit also rejects values that are not finite.
 constexpr double kMaxCoreReadingPu = 1e6;
 
@@ -42,10 +44,13 @@ bool CtMonitor::add_measurement(const TerminalMeasurement& measurement, const Vo
   if (failed_core_) {
     unusable_cores.set(*failed_core_);
   }
-  excluded_core_ = unusable_cores.any() ? std::optional<std::size_t>(unusable_cores[0] ? 0 : 1) : std::nullopt;
+  unusable_core_ = unusable_cores.any() ? std::optional<std::size_t>(unusable_cores[0] ? 0 : 1) : std::nullopt;
+  if (!has_disagreement_ && tick_ > last_disagreement_tick_ + kErrorHoldTime) {
+    refutation_count_ = 0;
+  }
+  excluded_core_ = unusable_core_ || refutation_count_ < kRefutationTickCount ? unusable_core_ : refuted_core_;
   if (excluded_core_) {
     preferred_core_ = 1 - *excluded_core_;
-    has_disagreement_ = false;
     last_unequal_ticks_.fill(tick_);
   }
   return !unusable_cores.all();
@@ -86,11 +91,36 @@ void CtMonitor::compare_cores(const VoltageMonitor& voltage) {
   was_voltage_disturbed_ |= voltage.is_disturbed();
 }
 
-void CtMonitor::select_core(std::optional<std::size_t> balanced_core) {
-  if (!has_disagreement_) {
+/// No failure makes a core read a steady current that does not flow.
+std::optional<std::size_t> CtMonitor::find_open_core() const {
+  for (std::size_t index = 0; index < kCoreCount; ++index) {
+    const CoreMonitor& other = cores_[1 - index];
+    for (std::size_t phase = 0; phase < failed_phases_.size(); ++phase) {
+      if (get_magnitude(cores_[index].get_reading().current[phase]) < noise_pu_ && !other.is_distorted(phase) &&
+          get_magnitude(other.get_reading().current[phase]) > kRecoveryNoiseMultiple * noise_pu_) {
+        return index;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void CtMonitor::select_core(std::optional<std::size_t> balanced_core, std::optional<std::size_t> plausible_core) {
+  if (!has_disagreement_ || unusable_core_) {
     favored_since_ = Tick::max();
     return;
   }
+  if (excluded_core_) {
+    failed_core_ =
+        tick_ > disagreement_start_ + kMaxFaultDuration || !was_voltage_disturbed_ ? excluded_core_ : std::nullopt;
+    return;
+  }
+  std::optional<std::size_t> refuted_core = find_open_core();
+  if (!refuted_core && plausible_core) {
+    refuted_core = 1 - *plausible_core;
+  }
+  refutation_count_ = refuted_core && refuted_core == refuted_core_ ? refutation_count_ + 1 : 0;
+  refuted_core_ = refuted_core;
   favored_since_ = balanced_core == preferred_core_ ? std::min(favored_since_, tick_) : Tick::max();
   if (balanced_core) {
     preferred_core_ = *balanced_core;
@@ -107,7 +137,7 @@ void CtMonitor::select_core(std::optional<std::size_t> balanced_core) {
 
 std::optional<std::size_t> CtMonitor::find_failed_core() const {
   const bool is_standing = has_disagreement_ && tick_ > disagreement_start_ + kMaxFaultDuration;
-  return is_standing ? std::optional(1 - preferred_core_) : excluded_core_;
+  return is_standing ? std::optional(1 - preferred_core_) : unusable_core_;
 }
 
 PhaseSet CtMonitor::find_matching_phases() const {
@@ -121,7 +151,8 @@ PhaseSet CtMonitor::find_matching_phases() const {
 PhaseSet CtMonitor::find_undistorted_phases() const {
   PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] = !get_core(0).is_distorted(phase) && !get_core(1).is_distorted(phase);
+    phases[phase] = !get_core(0).is_distorted(phase) && !get_core(1).is_distorted(phase) &&
+                    !get_preferred_core().may_be_blocked(phase, kIdlePickupMultiple);
   }
   return phases;
 }

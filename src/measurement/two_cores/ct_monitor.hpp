@@ -18,14 +18,15 @@ class CtMonitor {
   /// `measurement` must have a second core. Returns false if neither core is usable.
   bool add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage, TerminalState state);
   /// `balanced_core` is the only core with which the bus section's currents sum to zero, if there is one.
-  void select_core(std::optional<std::size_t> balanced_core);
+  /// `plausible_core` is the only one with which the settled currents fit a healthy or a faulted bus section.
+  void select_core(std::optional<std::size_t> balanced_core, std::optional<std::size_t> plausible_core);
 
   /// Returns that core, or the other if it is out of use.
   const CoreMonitor& get_core(std::size_t index) const { return cores_[index == excluded_core_ ? 1 - index : index]; }
   const CoreMonitor& get_preferred_core() const { return get_core(preferred_core_); }
   const CoreMonitor& get_other_core() const { return get_core(1 - preferred_core_); }
   /// Returns whether both cores are in use and differ by more than their accuracy.
-  bool has_disagreement() const { return has_disagreement_; }
+  bool has_disagreement() const { return has_disagreement_ && !excluded_core_; }
   /// Returns how far the cores differ if that is within their accuracy, and otherwise 0.
   double get_tolerated_difference() const { return has_disagreement_ || excluded_core_ ? 0 : difference_pu_; }
   /// Returns a core that is out of use, or that has long disagreed with the preferred one.
@@ -36,6 +37,7 @@ class CtMonitor {
   PhaseSet find_undistorted_phases() const;
 
  private:
+  std::optional<std::size_t> find_open_core() const;
   void compare_cores(const VoltageMonitor& voltage);
 
   std::array<CoreMonitor, kCoreCount> cores_;
@@ -45,6 +47,11 @@ class CtMonitor {
   /// The core that the bus sum has shown to be wrong.
   std::optional<std::size_t> failed_core_;
   /// `failed_core_`, or a core without a valid reading.
+  std::optional<std::size_t> unusable_core_;
+  /// The core whose reading in the present disagreement cannot be true, and for how many ticks that has been evident.
+  std::optional<std::size_t> refuted_core_;
+  int refutation_count_ = 0;
+  /// `unusable_core_`, or else `refuted_core_` once that is confirmed.
   std::optional<std::size_t> excluded_core_;
   double difference_pu_ = 0;
   bool has_disagreement_ = false;

@@ -51,6 +51,7 @@ bool TwoCoreSupervisor::add_currents(std::span<const TerminalMeasurement* const>
     return false;
   }
   std::optional<std::size_t> balanced_core;
+  std::optional<std::size_t> plausible_core;
   if (is_metered_) {
     auto& [first, second] = differentials_;
     first.add_sample(cts_, voltage_);
@@ -58,10 +59,14 @@ bool TwoCoreSupervisor::add_currents(std::span<const TerminalMeasurement* const>
     if (first.is_balanced() != second.is_balanced()) {
       balanced_core = first.is_balanced() ? 0 : 1;
     }
+    if (first.is_plausible() != second.is_plausible() &&
+        std::ranges::all_of(cts_, [](const CtMonitor& ct) { return ct.find_undistorted_phases().all(); })) {
+      plausible_core = first.is_plausible() ? 0 : 1;
+    }
     update_verdict();
   }
   for (std::size_t position = 0; position < cts_.size(); ++position) {
-    cts_[position].select_core(balanced_core);
+    cts_[position].select_core(balanced_core, plausible_core);
     terminals_[position].reading = {cts_[position].get_preferred_core().get_reading(),
                                     measurements[position]->is_breaker_closed, measurements[position]->is_metered};
   }
@@ -110,6 +115,10 @@ PhaseSet TwoCoreSupervisor::find_linear_phases(const CtMonitor& ct) const {
   const PhaseSet undistorted = ct.find_undistorted_phases();
   const PhaseSet balanced =
       is_metered_ ? differentials_[0].find_verified_phases() | differentials_[1].find_verified_phases() : PhaseSet{};
+  // A mismatch that came with a fault proves that some CT is wrong, unless the bus section is faulted.
+  if (is_metered_ && may_be_faulted_) {
+    return balanced & (matching | undistorted);
+  }
   return (matching & undistorted) | (balanced & (matching | undistorted));
 }
 

@@ -233,10 +233,10 @@ class GridSweep {
     if (count_failures(zone, Tick::min(), Tick::max()) > 1) {
       return;
     }
-    if (!case_.failures.empty()) {
-      ++result_.counts[has_tripped ? tripped_with_failure : missed_with_failure];
-    } else if (has_tripped) {
-      ++result_.counts[tripped];
+    if (has_tripped) {
+      ++result_.counts[case_.failures.empty() ? tripped : tripped_with_failure];
+    } else if (!case_.failures.empty()) {
+      add_finding(missed_with_failure, zone, measurements_.inception);
     } else {
       add_finding(zone.kind == ZoneKind::bus ? missed_bus_fault : missed_branch_fault, zone, measurements_.inception);
     }
