@@ -25,6 +25,8 @@ class CurrentCompensator {
   /// Returns the largest current that this terminal's share of the element's shunts draws for each pu of voltage:
   /// charging, unknown charging and reactors.
   double get_max_shunt_gain() const { return voltage_gain_ + shunt_uncertainty_; }
+  /// Returns the largest charging current that is compensated for a voltage of 1 pu.
+  double get_voltage_gain() const { return voltage_gain_; }
   /// Returns the largest shunt current that remains in the result if each phase of the element is within
   /// `voltage_error_pu` of the voltage that was compensated.
   double get_shunt_error_bound(double voltage_error_pu) const;

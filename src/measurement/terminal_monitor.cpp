@@ -10,6 +10,8 @@ namespace {
 
 constexpr double kCurrentPickupRatio = 0.03;
 
+/// Summed over a line's ends, this covers one that has 60% of the charging current.
+constexpr double kVtErrorMargin = 1.2;
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;
@@ -241,8 +243,11 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   // The bus VT does not measure the element behind an open pole, and a low reading may be a blown fuse.
   const double voltage_error_pu =
       std::max(kMaxVoltagePu - (breaker_.is_steadily_conducting(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
-  CurrentUncertainty uncertainty{compensator_.get_current_gain() * std::max(input.error_pu, thresholds_pu_.noise),
-                                 compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
+  // A VT that reads anything, up to the opposite voltage, falsifies the compensation by twice its end's share.
+  const double vt_error_pu = kVtErrorMargin * compensator_.get_voltage_gain() * get_max_magnitude(voltage);
+  CurrentUncertainty uncertainty{
+      compensator_.get_current_gain() * std::max(input.error_pu, thresholds_pu_.noise) + vt_error_pu,
+      compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
   record.currents = encode_currents<std::int16_t>(bus.is_faulted() ? input.measurement.current : current, uncertainty);
   record.cores.reset();
   if (input.other_current != nullptr && !bus.is_faulted()) {

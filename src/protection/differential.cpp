@@ -21,8 +21,8 @@ IntegerPhasor compute_zero_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPha
 
 /// Unequal CT errors turn at most this share of a balanced current into negative or zero sequence.
 constexpr std::int64_t kCtErrorPercent = 2;
-/// The same with saturation that is too slight for two cores to show.
-constexpr std::int64_t kUnnoticedSaturationPercent = 20;
+/// A DC offset can take a fifth of a current without distorting it, and a clock error of 0.6 ms as much again.
+constexpr std::int64_t kUnnoticedSaturationPercent = 45;
 /// Covers a CT that a second fault saturates before it has recovered from the first.
 constexpr std::int64_t kSaturatedSlopePercent = 95;
 /// A clock error of 0.55 to 1.2 ms gives a differential current between these shares of the through current. It shifts
@@ -104,6 +104,15 @@ std::int64_t Differential::get_distorted_slope(std::size_t phase) const {
                                 (evidence_.saturated_phases >> phase & 1U) != 0 ? kSaturatedSlopePercent : 0);
 }
 
+std::int64_t Differential::bound_saturation(std::size_t phase) const {
+  if (!core_restraint_ || !core_restraint_->is_external) {
+    return 0;
+  }
+  const std::int64_t through_current =
+      (through_fault_phases_ >> phase & 1U) != 0 ? compute_magnitude(elements_[phase].largest) : 0;
+  return std::max(core_restraint_->bounds[phase], through_current * kUnnoticedSaturationPercent / 100);
+}
+
 Differential::Thresholds Differential::compute_thresholds(int level_percent, bool allows_for_errors) const {
   const std::int64_t pickup = get_pickup(settings_);
   const std::int64_t phase_pickup =
@@ -116,18 +125,14 @@ Differential::Thresholds Differential::compute_thresholds(int level_percent, boo
 
   std::int64_t false_current_sum = 0;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    const bool is_distorted = allows_for_errors && !core_restraint_ && may_be_distorted(phase);
-    const std::int64_t minimum =
-        std::max(phase_pickup, allows_for_errors && core_restraint_ ? core_restraint_->bounds[phase] : 0);
     const std::int64_t operate = compute_magnitude(elements_[phase].sum);
+    const std::int64_t minimum = std::max(phase_pickup, allows_for_errors ? bound_saturation(phase) : 0);
+    const bool is_distorted = allows_for_errors && !core_restraint_ && may_be_distorted(phase);
     thresholds[phase] =
         compute_threshold(phase, minimum, is_distorted ? get_distorted_slope(phase) : settings_.slope1_percent);
     const bool is_picked_up = operate > minimum * level_percent / 100;
 
-    const bool may_be_saturated = allows_for_errors && core_restraint_ && core_restraint_->is_external &&
-                                  (through_fault_phases_ >> phase & 1U) != 0;
-    false_current_sum += compute_magnitude(elements_[phase].largest) *
-                             (may_be_saturated ? kUnnoticedSaturationPercent : kCtErrorPercent) / 100 +
+    false_current_sum += compute_magnitude(elements_[phase].largest) * kCtErrorPercent / 100 +
                          (is_distorted || !is_picked_up ? operate : 0);
   }
   // Load does not restrain the sequence elements, so only an undistorted phase that has picked up may operate them.

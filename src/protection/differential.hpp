@@ -78,6 +78,7 @@ class Differential {
   void add_uncertainty(const BlockCurrents<Mantissa>& currents);
   bool may_be_distorted(std::size_t phase) const;
   std::int64_t get_distorted_slope(std::size_t phase) const;
+  std::int64_t bound_saturation(std::size_t phase) const;
   Thresholds compute_thresholds(int level_percent, bool allows_for_errors) const;
   bool exceeds_level(int level_percent, bool allows_for_errors) const;
 

@@ -27,6 +27,8 @@ constexpr std::size_t kMaxExchangedCores = 4;
 constexpr int kPhasorTickCount = 4;
 constexpr int kSecureTickCount = kErrorHoldTime.count();
 constexpr double kSecureSlope = 0.8;
+/// A DC offset can take a fifth of the fundamental from a core with only 4% of distortion.
+constexpr double kUnnoticedLossRatio = 0.5;
 constexpr double kBlockedPickupMultiple = 20;
 /// The current that a saturated CT loses is at least at a right angle to its reading.
 constexpr double kMinInfeedCosine = 0.5;
@@ -59,7 +61,6 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
   }
   update_external_latch(cts, voltage);
   is_operating_ = update_incremental_element(previous_sums);
-  is_resistive_ = voltage.is_resistive({-sums_[0].mismatch, -sums_[1].mismatch, -sums_[2].mismatch});
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
     is_operating_ |= update_phasor_element(cts, phase);
   }
@@ -113,24 +114,20 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   const double mismatch_pu = get_magnitude(sums.mismatch);
   bool is_picked_up =
       last_unbalanced_ticks_[phase] == tick_ && mismatch_pu > std::max(pickup_pu_, slope_ * sums.largest_pu);
-  bool may_be_saturated = false;
-  if (is_picked_up && may_be_external()) {
-    for (const CtMonitor& ct : cts) {
-      const CoreMonitor& core = ct.get_core(core_index_);
-      const bool may_be_blocked = ct.get_preferred_core().may_be_blocked(phase, kBlockedPickupMultiple);
-      if (core.is_distorted(phase) || may_be_blocked) {
-        const Phasor current = core.get_reading().current[phase];
-        may_be_saturated |= core.is_distorted(phase);
-        is_picked_up &=
-            get_magnitude(current) > pickup_pu_ &&
-            project_phasor(current, sums.mismatch) > kMinInfeedCosine * get_magnitude(current) * mismatch_pu;
-      }
+  bool is_distorted = false;
+  for (const CtMonitor& ct : is_picked_up&& may_be_external() ? cts : std::span<const CtMonitor>{}) {
+    const CoreMonitor& core = ct.get_core(core_index_);
+    const Phasor current = core.get_reading().current[phase];
+    if (core.is_distorted(phase) || ct.get_preferred_core().may_be_blocked(phase, kBlockedPickupMultiple)) {
+      is_picked_up &= get_magnitude(current) > pickup_pu_ &&
+                      project_phasor(current, sums.mismatch) > kMinInfeedCosine * get_magnitude(current) * mismatch_pu;
     }
-    // Slight saturation has little distortion, but the current that it loses lags the voltage.
-    is_picked_up &= may_be_saturated ? mismatch_pu > kSecureSlope * sums.largest_pu : is_resistive_;
+    is_distorted |= core.is_distorted(phase);
+    is_picked_up &= !core.may_have_offset() || mismatch_pu > kUnnoticedLossRatio * get_magnitude(current);
   }
+  is_picked_up &= !is_distorted || mismatch_pu > kSecureSlope * sums.largest_pu;
   phasor_counts_[phase] = is_picked_up ? std::min(phasor_counts_[phase] + 1, kSecureTickCount) : 0;
-  return phasor_counts_[phase] >= (may_be_saturated ? kSecureTickCount : kPhasorTickCount);
+  return phasor_counts_[phase] >= (is_distorted ? kSecureTickCount : kPhasorTickCount);
 }
 
 bool BusDifferential::can_balance(std::span<const CtMonitor> cts) const {

@@ -16,9 +16,9 @@ class BusDifferential {
 
   /// Returns whether the currents sum to zero within the accuracy of the CTs.
   bool is_balanced() const { return std::ranges::max(last_unbalanced_ticks_) < tick_; }
-  /// Returns whether they do, or differ by a current that a fault can draw.
-  bool is_plausible() const { return is_balanced() || is_resistive_; }
-  /// Returns whether they would sum to zero with the other core of some of the CTs whose cores disagree.
+  /// Returns the current that a fault would have to draw from the bus section.
+  ThreePhase get_fault_current() const { return {-sums_[0].mismatch, -sums_[1].mismatch, -sums_[2].mismatch}; }
+  /// Returns whether the currents would sum to zero with the other core of some of the CTs whose cores disagree.
   bool can_balance(std::span<const CtMonitor> cts) const;
   /// Returns the phases that have been balanced for a cycle.
   PhaseSet find_verified_phases() const;
@@ -60,7 +60,6 @@ class BusDifferential {
   /// For how many consecutive ticks each element has picked up.
   int incremental_count_ = 0;
   std::array<int, 3> phasor_counts_{};
-  bool is_resistive_ = false;
   bool is_operating_ = false;
 };
 

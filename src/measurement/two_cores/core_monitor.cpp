@@ -13,6 +13,7 @@ constexpr double kMaxDistortionRatio = 0.04;
 /// A CT that saturates 2 ms after an inception loses at most this multiple of its largest increment in half a cycle.
 constexpr double kThroughPeakRatio = 1.5;
 constexpr std::chrono::milliseconds kMaxOffsetDuration = 200ms;
+constexpr double kSettledStepRatio = 0.01;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxOnsetDelay = 6ms;
 
@@ -84,7 +85,12 @@ void CoreMonitor::update_through_bounds(const PhaseSamples& previous_increment, 
 }
 
 bool CoreMonitor::may_be_blocked(std::size_t phase, double pickup_multiple) const {
-  return tick_ < offset_until_ && get_magnitude(reading_.current[phase]) < pickup_multiple * thresholds_pu_.pickup;
+  return may_have_offset() && get_magnitude(reading_.current[phase]) < pickup_multiple * thresholds_pu_.pickup;
+}
+
+bool CoreMonitor::is_settled() const {
+  return !is_distorted(0) && !is_distorted(1) && !is_distorted(2) &&
+         get_max_step() < thresholds_pu_.pickup / 2 + kSettledStepRatio * get_max_magnitude(reading_.current);
 }
 
 double CoreMonitor::get_onset_threshold() const {

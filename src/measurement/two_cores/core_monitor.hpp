@@ -29,12 +29,16 @@ class CoreMonitor {
   /// Returns the change of a phase's phasor in the latest tick.
   double get_step(std::size_t phase) const { return steps_pu_[phase]; }
   double get_max_step() const { return get_max_value(steps_pu_); }
+  /// Returns whether the reading is undistorted, and has stopped changing.
+  bool is_settled() const;
   /// Returns the least increment that counts as an event.
   double get_onset_threshold() const;
   /// Saturation distorts a reading by more than it changes its phasor. So does any change within the last cycle.
   bool is_distorted(std::size_t phase) const { return tick_ < last_distorted_ticks_[phase] + kDistortionHoldTime; }
 
-  /// Returns whether the DC offset of a recent overcurrent may hold the core in saturation. Its reading is then under
+  /// Returns whether the DC offset of an overcurrent may be flowing.
+  bool may_have_offset() const { return tick_ < offset_until_; }
+  /// Returns whether that offset may hold the core in saturation. Its reading is then under
   /// `pickup_multiple` times the least measurable current, and too small to show its distortion.
   bool may_be_blocked(std::size_t phase, double pickup_multiple) const;
 

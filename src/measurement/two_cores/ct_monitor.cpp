@@ -96,7 +96,7 @@ std::optional<std::size_t> CtMonitor::find_open_core() const {
   for (std::size_t index = 0; index < kCoreCount; ++index) {
     const CoreMonitor& other = cores_[1 - index];
     for (std::size_t phase = 0; phase < failed_phases_.size(); ++phase) {
-      if (get_magnitude(cores_[index].get_reading().current[phase]) < noise_pu_ && !other.is_distorted(phase) &&
+      if (get_magnitude(cores_[index].get_reading().current[phase]) < noise_pu_ && other.is_settled() &&
           get_magnitude(other.get_reading().current[phase]) > kRecoveryNoiseMultiple * noise_pu_) {
         return index;
       }
@@ -105,7 +105,7 @@ std::optional<std::size_t> CtMonitor::find_open_core() const {
   return std::nullopt;
 }
 
-void CtMonitor::select_core(std::optional<std::size_t> balanced_core, std::optional<std::size_t> plausible_core) {
+void CtMonitor::select_core(std::optional<std::size_t> balanced_core, bool is_conclusive) {
   if (!has_disagreement_ || unusable_core_) {
     favored_since_ = Tick::max();
     return;
@@ -116,8 +116,8 @@ void CtMonitor::select_core(std::optional<std::size_t> balanced_core, std::optio
     return;
   }
   std::optional<std::size_t> refuted_core = find_open_core();
-  if (!refuted_core && plausible_core) {
-    refuted_core = 1 - *plausible_core;
+  if (!refuted_core && balanced_core && is_conclusive) {
+    refuted_core = 1 - *balanced_core;
   }
   refutation_count_ = refuted_core && refuted_core == refuted_core_ ? refutation_count_ + 1 : 0;
   refuted_core_ = refuted_core;

@@ -18,8 +18,8 @@ class CtMonitor {
   /// `measurement` must have a second core. Returns false if neither core is usable.
   bool add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage, TerminalState state);
   /// `balanced_core` is the only core with which the bus section's currents sum to zero, if there is one.
-  /// `plausible_core` is the only one with which the settled currents fit a healthy or a faulted bus section.
-  void select_core(std::optional<std::size_t> balanced_core, std::optional<std::size_t> plausible_core);
+  /// `is_conclusive`: no bus fault can have caused the other core's mismatch.
+  void select_core(std::optional<std::size_t> balanced_core, bool is_conclusive);
 
   /// Returns that core, or the other if it is out of use.
   const CoreMonitor& get_core(std::size_t index) const { return cores_[index == excluded_core_ ? 1 - index : index]; }

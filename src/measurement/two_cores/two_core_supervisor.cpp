@@ -51,7 +51,6 @@ bool TwoCoreSupervisor::add_currents(std::span<const TerminalMeasurement* const>
     return false;
   }
   std::optional<std::size_t> balanced_core;
-  std::optional<std::size_t> plausible_core;
   if (is_metered_) {
     auto& [first, second] = differentials_;
     first.add_sample(cts_, voltage_);
@@ -59,18 +58,22 @@ bool TwoCoreSupervisor::add_currents(std::span<const TerminalMeasurement* const>
     if (first.is_balanced() != second.is_balanced()) {
       balanced_core = first.is_balanced() ? 0 : 1;
     }
-    if (first.is_plausible() != second.is_plausible() &&
-        std::ranges::all_of(cts_, [](const CtMonitor& ct) { return ct.find_undistorted_phases().all(); })) {
-      plausible_core = first.is_plausible() ? 0 : 1;
-    }
     update_verdict();
   }
+  const bool is_conclusive = balanced_core && excludes_bus_fault(1 - *balanced_core);
   for (std::size_t position = 0; position < cts_.size(); ++position) {
-    cts_[position].select_core(balanced_core, plausible_core);
+    cts_[position].select_core(balanced_core, is_conclusive);
     terminals_[position].reading = {cts_[position].get_preferred_core().get_reading(),
                                     measurements[position]->is_breaker_closed, measurements[position]->is_metered};
   }
   return true;
+}
+
+bool TwoCoreSupervisor::excludes_bus_fault(std::size_t core_index) const {
+  return std::ranges::count_if(cts_, &CtMonitor::has_disagreement) == 1 &&
+         std::ranges::all_of(
+             cts_, [](const CtMonitor& ct) { return ct.get_core(0).is_settled() && ct.get_core(1).is_settled(); }) &&
+         !voltage_.is_resistive(differentials_[core_index].get_fault_current());
 }
 
 void TwoCoreSupervisor::update_verdict() {

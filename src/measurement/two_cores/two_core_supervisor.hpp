@@ -36,6 +36,7 @@ class TwoCoreSupervisor {
     Tick last_open_tick;
   };
 
+  bool excludes_bus_fault(std::size_t core_index) const;
   void update_verdict();
   PhaseSet find_linear_phases(const CtMonitor& ct) const;
   double bound_ct_error(const CtMonitor& ct) const;
