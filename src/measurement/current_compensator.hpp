@@ -22,9 +22,6 @@ class CurrentCompensator {
 
   /// Returns the largest error of the result for an error of 1 pu in the current.
   double get_current_gain() const { return current_gain_; }
-  /// Returns the largest current that this terminal's share of the element's shunts draws for each pu of voltage:
-  /// charging, unknown charging and reactors.
-  double get_max_shunt_gain() const { return voltage_gain_ + shunt_uncertainty_; }
   /// Returns the largest charging current that is compensated for a voltage of 1 pu.
   double get_voltage_gain() const { return voltage_gain_; }
   /// Returns the largest shunt current that remains in the result if each phase of the element is within

@@ -10,8 +10,8 @@ namespace {
 
 constexpr double kCurrentPickupRatio = 0.03;
 
-/// Summed over a line's ends, this covers one that has 60% of the charging current.
-constexpr double kVtErrorMargin = 1.2;
+/// Outlasts a fault and the checkpoints that precede its end.
+constexpr std::chrono::milliseconds kVoltageLossHoldTime = 600ms;
 constexpr double kOvercurrentRatio = 1.25;
 constexpr double kOvercurrentMarginPu = 0.5;
 constexpr double kInfeedRatio = 0.25;
@@ -243,8 +243,11 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   // The bus VT does not measure the element behind an open pole, and a low reading may be a blown fuse.
   const double voltage_error_pu =
       std::max(kMaxVoltagePu - (breaker_.is_steadily_conducting(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
-  // A VT that reads anything, up to the opposite voltage, falsifies the compensation by twice its end's share.
-  const double vt_error_pu = kVtErrorMargin * compensator_.get_voltage_gain() * get_max_magnitude(voltage);
+  // A reversed VT falsifies the compensation by twice its end's share, which the bounds of two equal ends cover
+  // together. Its phasor passes through 0 as it reverses, and this end then covers all of it.
+  last_voltage_loss_ = bus.lowest_voltage_pu < kLostVoltagePu ? sample.tick : last_voltage_loss_;
+  const double vt_error_pu = (sample.tick < last_voltage_loss_ + kVoltageLossHoldTime ? 2 : 1) *
+                             compensator_.get_voltage_gain() * get_max_magnitude(voltage);
   CurrentUncertainty uncertainty{
       compensator_.get_current_gain() * std::max(input.error_pu, thresholds_pu_.noise) + vt_error_pu,
       compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};

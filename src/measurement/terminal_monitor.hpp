@@ -84,6 +84,7 @@ class TerminalMonitor {
   std::optional<ZoneId> element_zone_;
   std::size_t checkpoint_capacity_ = 0;
   Tick direction_since_;
+  Tick last_voltage_loss_;
   ThreePhase previous_current_{};
   bool is_reference_reverse_ = false;
   std::optional<double> load_pu_;

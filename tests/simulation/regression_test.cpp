@@ -133,11 +133,18 @@ TEST_P(BusRegression, FaultAtWhichACtOpensIsTrippedOrRefused) {
 }
 
 TEST(TwoCoreRegression, CtThatFailsAtTheInceptionTripsOnlyTheFaultedZone) {
-  for (const char* name : {"ct_opens_at_line_fault", "ct_reverses_at_bus_fault", "bus_fault_not_reported"}) {
+  for (const char* name : {"ct_opens_at_line_fault", "bus_fault_not_reported"}) {
     const Report report = simulate_regression(name, CtCores::two, {.is_strict = true});
     EXPECT_THAT(report.violations, testing::IsEmpty()) << name;
     EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time) << name;
   }
+}
+
+// The terminal feeds half of the fault, so its other core measures a fault just in front of it instead.
+TEST(TwoCoreRegression, BusFaultThatAReversedCoreMakesAmbiguousIsRefused) {
+  const Report report = simulate_regression("ct_reverses_at_bus_fault", CtCores::two, {.is_strict = true});
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::refused);
 }
 
 using DirectionRegression = CtCoresTest;
