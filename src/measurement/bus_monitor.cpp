@@ -162,6 +162,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   sample_.mismatch = {};
   sample_.restraint_pu = 0;
   sample_.is_from_waveforms = false;
+  sample_.distortion_pu = 0;
   sample_.has_unmetered_feeder = false;
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     const TerminalMeasurement& reading = get_reading(measurement, position);
@@ -172,6 +173,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
     sample_.tick_currents[position] = reading.tick_current;
     sample_.is_from_waveforms |= reading.second_harmonic_pu > 0;
     sample_.has_unmetered_feeder |= !reading.is_metered;
+    sample_.distortion_pu = std::max(sample_.distortion_pu, std::ranges::max(reading.distortion_pu));
     sample_.closed_breakers[position] = reading.is_breaker_closed;
     sample_.mismatch = subtract_phasors(sample_.mismatch, reading.current);
     sample_.restraint_pu = std::max(sample_.restraint_pu, get_max_magnitude(reading.current));

@@ -51,6 +51,8 @@ struct BusSample {
   bool has_unmetered_feeder = false;
   /// Otherwise the phasors follow each step with a straight ramp, and the tick currents have no ripple.
   bool is_from_waveforms = false;
+  /// The largest CoreMeasurement::distortion_pu.
+  double distortion_pu = 0;
   /// For each terminal and phase, the decaying peak of `currents`, which bounds the DC offset that a CT can keep
   /// reading after it has failed. 0 unless the phasors are estimated from waveforms.
   std::vector<std::array<double, 3>> offset_bounds_pu{currents.size()};

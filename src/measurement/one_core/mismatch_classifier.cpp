@@ -24,6 +24,8 @@ constexpr int kSteadySampleCount = 22;
 /// The difference of two parallel circuits' currents, in a bus fault and before it.
 constexpr double kEqualSourceTolerance = 0.04;
 constexpr double kEqualLoadTolerance = 0.1;
+/// Of the mismatch. With more harmonics a CT is saturated, which the steady tests cannot bound.
+constexpr double kMaxSteadyDistortionRatio = 0.01;
 constexpr double kMaxGrowthRatio = 1.5;
 constexpr double kResistanceTolerance = 0.12;
 /// The limit for any bus fault, and for one whose currents a failed CT explains as well.
@@ -135,7 +137,9 @@ BusState MismatchClassifier::classify_mismatch(const SampleHistory& history, boo
                             may_be_fault && is_last_cycle_unexplained(history, loads, candidates, Saturation::uniform));
   // The phasor filter holds the mismatch of a CT for a cycle after its recovery.
   const bool is_steady_fault =
-      steady_fault_count_ >= kSteadySampleCount && get_tick_mismatch(sample) > sample.mismatch_pu / 2 &&
+      steady_fault_count_ >= kSteadySampleCount &&
+      sample.distortion_pu < kMaxSteadyDistortionRatio * sample.mismatch_pu &&
+      get_tick_mismatch(sample) > sample.mismatch_pu / 2 &&
       (is_constant_fault(history) || is_last_cycle_unexplained(history, loads, candidates, Saturation::any));
   const bool is_recent_inception =
       onset_.get_voltage_step() > kSteepVoltageStepPu && sample.tick < onset_tick_ + kMaxOnsetAge;
