@@ -14,15 +14,22 @@ MODULE_BY_LIBRARY = {library: str(path.parent.relative_to(SOURCE_DIRECTORY))
                      for library in re.findall(r"wabp_add_library\((\w+)", path.read_text())}
 
 
+def find_module(directory: Path) -> str:
+    """A directory without a CMakeLists.txt belongs to its parent's target."""
+    owner = next(path for path in (directory, *directory.parents) if (path / "CMakeLists.txt").exists())
+    return str(owner.relative_to(SOURCE_DIRECTORY))
+
+
 def find_matches(module: str, file_glob: str, pattern: str) -> set[str]:
-    paths = list((SOURCE_DIRECTORY / module).glob(file_glob))
+    paths = [path for path in (SOURCE_DIRECTORY / module).rglob(file_glob) if find_module(path.parent) == module]
     assert paths, f"module {module} has no file matching {file_glob}"
     return {match for path in paths for match in re.findall(pattern, path.read_text())}
 
 
 def find_direct_dependencies(module: str) -> set[str]:
     libraries = find_matches(module, "CMakeLists.txt", r"\bwabp_(\w+)") & MODULE_BY_LIBRARY.keys()
-    return find_matches(module, "*.?pp", r'#include "(.+)/\w+\.hpp"') | {MODULE_BY_LIBRARY[name] for name in libraries}
+    directories = find_matches(module, "*.?pp", r'#include "(.+)/\w+\.hpp"')
+    return {find_module(SOURCE_DIRECTORY / name) for name in directories} | {MODULE_BY_LIBRARY[name] for name in libraries}
 
 
 def find_dependencies(root_module: str) -> set[str]:

@@ -184,7 +184,7 @@ TEST_P(LineEventTest, DeclaredReactorIsSwitchedAndTheLineStaysProtected) {
     EXPECT_THAT(replay_switching("594,300", 3, closing_ms, 0), IsEmpty());
   }
   EXPECT_THAT(replay_switching("594,100", 1, kEventMs, 3), ElementsAre("L"));
-  EXPECT_THAT(replay_switching("594", 1, kEventMs, 0), testing::Contains("L"))
+  EXPECT_THAT(replay_switching("594", 3, kEventMs, 0), testing::Contains("L"))
       << "an undeclared reactor must show the risk";
 }
 
