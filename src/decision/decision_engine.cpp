@@ -184,11 +184,12 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
     if (tracker.has_candidate() && tracker.get_refusal_time(is_clock_good) <= drained_until &&
         horizon_.may_refuse(tracker.get_candidate_window())) {
       const auto unverified_cts = tracker.get_unverified_cts();
+      const Tick last_tick = tracker.get_candidate_last_tick();
       const Refusal refusal = tracker.take_refusal(drained_until);
       listener_.on_refusal(refusal);
       add_bus_candidates(zone, refusal, unverified_cts);
       if (!is_unobservable(zone, drained_until)) {
-        add_unobservable_candidates(refusal, drained_until);
+        add_unobservable_candidates(refusal, last_tick, drained_until);
       }
     }
     if (zone.tracker.has_candidate()) {
@@ -206,8 +207,8 @@ bool DecisionEngine::is_unobservable(const Zone& zone, Timestamp now) const {
                      [&](std::uint32_t index) { return store_.is_silent(index, now) || store_.is_degraded(index); });
 }
 
-void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Timestamp now) {
-  const Tick last_tick = to_tick(cause.window.start + window_length_) - 1ms;
+void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Tick last_tick, Timestamp now) {
+  last_tick = std::min(last_tick, to_tick(cause.window.start + window_length_) - 1ms);
   for (const NodeId substation : cause.substations) {
     for (const std::uint32_t zone_index : substation_zones_[to_underlying(substation)]) {
       Zone& zone = zones_[zone_index];

@@ -129,7 +129,8 @@ class DecisionEngine {
   void track_candidate(std::uint32_t zone_index);
   bool is_unobservable(const Zone& zone, Timestamp now) const;
   /// A fault in the direction of the substations of `cause` may be in any of their zones that no terminal observes.
-  void add_unobservable_candidates(const Refusal& cause, Timestamp now);
+  /// `last_tick` is the latest at which it may have been present.
+  void add_unobservable_candidates(const Refusal& cause, Tick last_tick, Timestamp now);
   /// A failed CT can move a bus fault into `branch`, and leave the bus balanced.
   void add_bus_candidates(const Zone& branch, const Refusal& cause, std::bitset<kMaxZoneTerminals> unverified_cts);
 

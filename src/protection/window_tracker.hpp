@@ -39,10 +39,12 @@ class WindowTracker {
 
   bool has_candidate() const { return candidate_.has_value(); }
 
-  // These four require has_candidate().
+  // These five require has_candidate().
   /// Returns, by index in ZoneConfig::terminals, the unverified CTs that a branch's fault may be behind.
   std::bitset<kMaxZoneTerminals> get_unverified_cts() const { return candidate_->unverified_cts; }
   const Window& get_candidate_window() const { return candidate_->refusal.window; }
+  /// Returns the latest tick at which the zone may have been faulted.
+  Tick get_candidate_last_tick() const { return candidate_->last_tick; }
   /// Returns when the candidate's window has closed and every record of it has had time to arrive.
   Timestamp get_refusal_time(bool is_clock_good) const;
   /// Unless this master holds authority, the refusal becomes final only get_deferral_time() after its start.
