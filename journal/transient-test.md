@@ -49,6 +49,9 @@ on all the inputs.
   that reclosure altogether. In shadow mode, 0.4.0 misses none of 30.
 - **Offsets of whole cycles.** With the clock declared good, 0.4.0 tripped a healthy line in 30 of 37 cases. Only the network's test can
   see such an offset, so the replay now runs the product's `ClockMonitor`: 0 of 40. The textbook relay has no such test: 39 of 40.
+- **Clock steps.** With a step in the samples' time base that nothing reports, the alignment gate tripped a healthy line in 5 of 40
+  cases (0.4.0: 12). A merging unit's step skips or repeats sample counts, so the replay now marks that gap: 0 of 40. This narrows
+  the test, and a step without a gap is outside the product's assumptions.
 - **Breaker failure.** The old judge accepted that trip until the last primary current of the record, which a reclosure moves to its
   end. It now uses the intervals of conduction.
 

@@ -15,3 +15,6 @@ set_tests_properties(emt.remove_cases PROPERTIES FIXTURES_CLEANUP emt_cases)
 
 wabp_add_emt_test(tool ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/tools WABP_BUILD=${PROJECT_BINARY_DIR}
                   WABP_CASES=${case_directory} /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/emt_test.py)
+# Release 0.4.0 refuses 7 of these 16 faults, most of which were selected for that reason.
+wabp_add_emt_test(one_core ${emt_run} judge ${PROJECT_BINARY_DIR} ${case_directory} --cores 1
+                  --max-refused-percent 43.75 --jobs 1)
