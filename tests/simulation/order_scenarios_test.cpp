@@ -29,6 +29,13 @@ TEST(OrderScenarios, BlockSurvivesTheOnlyMasterThatAcceptedItAndTheSubstationsDi
   EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
 }
 
+TEST(OrderScenarios, MinorityWithEmptyDisksTripsNothingUntilTheOthersReturn) {
+  const SimulatedRun run = simulate_order_scenario("minority_returns");
+  EXPECT_EQ(run.report.faults.at(0).outcome, FaultOutcome::late);
+  EXPECT_THAT(run.report.faults.at(0).tripped_breakers, IsEmpty());
+  EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
+}
+
 TEST(OrderScenarios, BreakerOfATieLineIsBlockedInBothAreas) {
   const SimulatedRun run = simulate_order_scenario("tie_line_breaker");
   EXPECT_NE(run.record.orders.at(0).order.area, run.record.orders.at(1).order.area);
