@@ -58,6 +58,14 @@ class RunTest : public ProgramTest {
   }
 };
 
+TEST_F(RunTest, ScenarioGivesOrdersToBothMasters) {
+  const json report = run_scenario(3500, R"({at_ms = 0, action = "shadow_on"}, {at_ms = 3200, action = "fault"})");
+  const json& order = report["orders"].at(0);
+  EXPECT_FALSE(order["confirmed_ms"].is_null()) << order;
+  EXPECT_FALSE(order["masters"].at(1)["accepted_ms"].is_null()) << order;
+  EXPECT_EQ(report["trip_count"], 0);
+}
+
 TEST_F(RunTest, HandsOverWhenTheHolderIsKilledInMidDecision) {
   const json report = run_scenario(
       800, kFaults + std::string(R"({at_ms = 0, action = "kill", area = 0, target = "holder", on = "decision"})"));

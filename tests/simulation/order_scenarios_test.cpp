@@ -36,6 +36,12 @@ TEST(OrderScenarios, MinorityWithEmptyDisksTripsNothingUntilTheOthersReturn) {
   EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
 }
 
+TEST(OrderScenarios, BlockThatNoSubstationHasSyncedIsNotConfirmed) {
+  const SimulatedRun run = simulate_shipped_scenario("orders/unsynced_block");
+  EXPECT_EQ(run.report.confirmed_order_count, 0);
+  EXPECT_EQ(run.report.faults.at(0).outcome, FaultOutcome::on_time);
+}
+
 TEST(OrderScenarios, BreakerOfATieLineIsBlockedInBothAreas) {
   const SimulatedRun run = simulate_order_scenario("tie_line_breaker");
   EXPECT_NE(run.record.orders.at(0).order.area, run.record.orders.at(1).order.area);

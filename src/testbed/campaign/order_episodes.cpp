@@ -139,7 +139,7 @@ constexpr std::array<OrderEpisodeKind, 7> kOrderEpisodeKinds{{{add_order_at_faul
                                                               {add_order_during_cut, 0.5, 3},
                                                               {add_order_at_slow_standby, 0.3, 2},
                                                               {add_order_before_failover, 0.5, 2},
-                                                              {add_order_before_power_loss, 0.2, 1},
+                                                              {add_order_before_power_loss, 0.3, 1},
                                                               {add_order_before_partial_return, 0.3, 1},
                                                               {add_order_series, 0.8, 8}}};
 
