@@ -195,13 +195,23 @@ TEST_F(PlanRevision, RenamedSubstationKeepsItsIdsKeysLogAndEquipment) {
   EXPECT_FALSE(std::filesystem::exists(get_path("run/nodes/Bœrsch")));
 }
 
-TEST_F(PlanRevision, ACircuitNameThatMayHavePassedToAnotherNeedsADeclaration) {
+TEST_F(PlanRevision, ARenumberedCircuitIsTracedByItsImpedanceOrNeedsADeclaration) {
   plan_grid();
+  add_override("ELO-BOE 225");
   const std::uint32_t id = read_ids().at("zone ELO-BOE 225");
-  grid.insert_row("lines.csv", "ELO-BOE 225;Saint-Éloi;Bœrsch;;225;25;1,6;10;5;30;1;1500/1;;yes");
+  const std::string row = "ELO-BOE 225;Saint-Éloi;Bœrsch;;225;25;1,6;10;5;30;1;1500/1;;yes";
+  grid.insert_row("lines.csv", row);
+  plan_grid();
+  EXPECT_EQ(read_ids().at("zone ELO-BOE 225-2"), id);
+  EXPECT_EQ(read_trip_delay("ELO-BOE 225-2"), 40ms);
+  EXPECT_EQ(read_trip_delay("ELO-BOE 225"), 0ms);
+
+  add_override("ELO-BOE 225", 20);
+  grid.insert_row("lines.csv", row);
   EXPECT_THAT(plan_grid({}, 2), HasSubstr("may now be another circuit's"));
   plan_grid({"--rename", "ELO-BOE 225", "ELO-BOE 225-2"});
-  EXPECT_EQ(read_ids().at("zone ELO-BOE 225-2"), id);
+  EXPECT_EQ(read_ids().at("zone ELO-BOE 225-3"), id);
+  EXPECT_EQ(read_trip_delay("ELO-BOE 225-2"), 20ms);
 }
 
 TEST_F(PlanRevision, ReplacesARemovedHostAndWitness) {

@@ -120,6 +120,16 @@ std::map<CircuitGroup, std::vector<BranchIndex>> group_circuits(const Plan& plan
   return groups;
 }
 
+/// Calls `visit` with the branches in `previous` and in `plan` of each group whose size has changed.
+void for_each_resized_group(const Plan& previous, const Plan& plan, const auto& visit) {
+  const auto groups = group_circuits(plan);
+  for (const auto& [key, old_branches] : group_circuits(previous)) {
+    if (const auto group = groups.find(key); group != groups.end() && group->second.size() != old_branches.size()) {
+      visit(old_branches, group->second);
+    }
+  }
+}
+
 }  // namespace
 
 ElementMatching match_elements(const Plan& previous, const GridModel& grid, const Renames& renames) {
@@ -143,20 +153,36 @@ ElementMatching match_elements(const Plan& previous, const GridModel& grid, cons
   return matching;
 }
 
+Renames trace_renumbered_circuits(const Plan& previous, const Plan& plan) {
+  Renames renames;
+  for_each_resized_group(previous, plan, [&](const auto& old_branches, const auto& branches) {
+    for (const BranchIndex old_index : old_branches) {
+      const Branch& old_branch = previous.grid.branches[old_index];
+      const auto find_equals = [&](const Plan& owner, std::vector<BranchIndex> indices) {
+        std::erase_if(indices,
+                      [&](BranchIndex index) { return !has_same_impedance(owner.grid.branches[index], old_branch); });
+        return indices;
+      };
+      const std::vector<BranchIndex> matches = find_equals(plan, branches);
+      if (matches.size() == 1 && find_equals(previous, old_branches).size() == 1) {
+        renames[old_branch.name] = plan.grid.branches[matches[0]].name;
+      }
+    }
+  });
+  return renames;
+}
+
 std::vector<ZoneId> find_renumbered_circuits(const Plan& previous, const Plan& plan, const Renames& renames) {
-  const auto groups = group_circuits(plan);
   const auto zones = index_permanent_zones(plan);
   std::vector<ZoneId> renumbered;
-  for (const auto& [key, branches] : group_circuits(previous)) {
-    const auto group = groups.find(key);
-    for (const BranchIndex branch : branches) {
-      if (group != groups.end() && group->second.size() != branches.size() &&
-          zones.contains(previous.permanent_ids.zones[branch]) &&
+  for_each_resized_group(previous, plan, [&](const auto& old_branches, const auto& /*branches*/) {
+    for (const BranchIndex branch : old_branches) {
+      if (zones.contains(previous.permanent_ids.zones[branch]) &&
           !renames.contains(previous.grid.branches[branch].name)) {
         renumbered.push_back(ZoneId{branch});
       }
     }
-  }
+  });
   return renumbered;
 }
 

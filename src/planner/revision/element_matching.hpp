@@ -22,10 +22,17 @@ struct ElementMatching {
 /// Throws InputError for a rename whose old or new name does not exist.
 ElementMatching match_elements(const Plan& previous, const GridModel& grid, const Renames& renames);
 
+inline bool has_same_impedance(const Branch& first, const Branch& second) {
+  return first.sections[0].impedance_pu == second.sections[0].impedance_pu;
+}
+
 /// Circuits without names of their own are numbered in the order of their rows, as "A-B", "A-B-2" and so on, so when
 /// one is added or removed a name may pass to another. Returns the zones of `previous` that `plan` has kept although
 /// this may have happened, and that are not in `renames`.
 std::vector<ZoneId> find_renumbered_circuits(const Plan& previous, const Plan& plan, const Renames& renames);
+
+/// Returns the new name of each such circuit that its impedance identifies.
+Renames trace_renumbered_circuits(const Plan& previous, const Plan& plan);
 
 /// Returns the error message for such a circuit, which has `attachment`.
 std::string describe_renumbered_circuit(const std::string& name, std::string_view attachment);

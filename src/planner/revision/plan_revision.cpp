@@ -153,19 +153,16 @@ void check_zones(const Plan& previous, const Plan& plan, const Renames& renames)
   for (const ZoneId id : find_renumbered_circuits(previous, plan, renames)) {
     const ZoneConfig& zone = previous.zones[to_underlying(id)];
     const Branch& branch = plan.grid.branches[to_underlying(zones.at(previous.permanent_ids.get_id(id))->id)];
-    if (has_override(zone) ||
-        branch.sections[0].impedance_pu != previous.grid.branches[to_underlying(id)].sections[0].impedance_pu) {
+    if (has_override(zone) || !has_same_impedance(branch, previous.grid.branches[to_underlying(id)])) {
       throw InputError(
           describe_renumbered_circuit(zone.name, has_override(zone) ? "an override" : "another impedance"));
     }
   }
 }
 
-}  // namespace
-
-Plan revise_plan(const Plan& previous, GridInput input, const PlannerOptions& options,
-                 const RevisionOptions& revision) {
-  const PlanReviser reviser(previous, std::move(input), options, revision.renames);
+Plan make_revision(const Plan& previous, const GridInput& input, const PlannerOptions& options,
+                   const RevisionOptions& revision) {
+  const PlanReviser reviser(previous, input, options, revision.renames);
   const std::size_t tolerated_count = count_violations(previous);
   std::optional<Plan> plan;
   if (!revision.repartitions && options.area_count.value_or(previous.areas.size()) == previous.areas.size()) {
@@ -184,8 +181,21 @@ Plan revise_plan(const Plan& previous, GridInput input, const PlannerOptions& op
       mark_late_substations(previous, previous_area, *plan, plan->areas[id - plan->permanent_ids.areas.begin()]);
     }
   }
-  check_zones(previous, *plan, revision.renames);
   return std::move(*plan);
+}
+
+}  // namespace
+
+Plan revise_plan(const Plan& previous, const GridInput& input, const PlannerOptions& options,
+                 RevisionOptions revision) {
+  Plan plan = make_revision(previous, input, options, revision);
+  const std::size_t declared_count = revision.renames.size();
+  revision.renames.merge(trace_renumbered_circuits(previous, plan));
+  if (revision.renames.size() > declared_count) {
+    plan = make_revision(previous, input, options, revision);
+  }
+  check_zones(previous, plan, revision.renames);
+  return plan;
 }
 
 }  // namespace wabp

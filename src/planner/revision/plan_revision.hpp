@@ -13,6 +13,6 @@ struct RevisionOptions {
 
 /// Returns `previous` for the changed grid `input`, with as few changes as `options.constraints` allow. Throws
 /// InputError if a zone with an override is gone, or if a circuit's name may have passed to another.
-Plan revise_plan(const Plan& previous, GridInput input, const PlannerOptions& options, const RevisionOptions& revision);
+Plan revise_plan(const Plan& previous, const GridInput& input, const PlannerOptions& options, RevisionOptions revision);
 
 }  // namespace wabp

@@ -33,10 +33,10 @@ void remove_substation(GridModel& grid, SubstationIndex substation) {
 }
 
 /// No constraint binds, so nothing is moved to meet one.
-Plan revise_freely(const Plan& plan, GridInput input, const Renames& renames) {
+Plan revise_freely(const Plan& plan, const GridInput& input, const Renames& renames) {
   constexpr double kNoLimit = 1e9;
   const PlannerOptions options{.constraints = {2, kMaxAreaCount * kMaxAreaCount, 0, kNoLimit, kNoLimit, false, false}};
-  return revise_plan(plan, std::move(input), options, {renames});
+  return revise_plan(plan, input, options, {renames});
 }
 
 /// Returns whether each node and zone of `revised` has its role in `plan`, which the checker judges against.
@@ -75,7 +75,7 @@ std::optional<GridChangePlans> plan_removal(const Plan& plan, GridChangeElement 
   }
   const std::string old_name = input.grid.branches.front().name;
   const std::string new_name = input.grid.branches.front().name += " (renamed)";
-  GridChangePlans plans{revise_freely(plan, std::move(input), {{old_name, new_name}})};
+  GridChangePlans plans{revise_freely(plan, input, {{old_name, new_name}})};
   plans.restored = revise_freely(plans.reduced, {plan.grid, get_wide_area_graph(plan)}, {{new_name, old_name}});
   if (!keeps_roles(plan, plans.reduced) || !keeps_roles(plan, plans.restored)) {
     return std::nullopt;

@@ -143,14 +143,13 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
     throw InputError(fmt::format("--rename: {} has no plan.json", arguments.output_directory));
   }
   options.report_progress(arguments.grid_path.empty() ? "generating the grid" : "reading " + arguments.grid_path);
-  GridInput input = arguments.grid_path.empty() ? generate_grid(arguments.generator)
-                                                : import_grid(arguments.grid_path, arguments.import);
+  const GridInput input = arguments.grid_path.empty() ? generate_grid(arguments.generator)
+                                                      : import_grid(arguments.grid_path, arguments.import);
   if (!previous || options.area_count.value_or(previous->areas.size()) != previous->areas.size() ||
       parser.count("--min-area-size") + parser.count("--max-area-size") > 0) {
     resolve_size_limits(parser, input.grid.substations.size(), options);
   }
-  Plan plan =
-      previous ? revise_plan(*previous, std::move(input), options, arguments.revision) : find_best_plan(input, options);
+  Plan plan = previous ? revise_plan(*previous, input, options, arguments.revision) : find_best_plan(input, options);
   if (!previous) {
     plan.registry.plan_id = compute_plan_id(plan.registry);
   }
