@@ -35,8 +35,8 @@ class IdentityCheck {
         decided_zones.erase(zone);
       }
     }
-    // A record of release 0.4.0 has no catalogs, and a corrupt disk may have lost one that no other log had.
-    if (has_catalogs && !has_corrupt_disk() && (!used_hashes.empty() || !decided_zones.empty())) {
+    // A record of release 0.4.0 has no catalogs. A corrupt log regains its own when it is salvaged.
+    if (has_catalogs && !log.is_corrupt && (!used_hashes.empty() || !decided_zones.empty())) {
       add_violation(report_, Promise::p7,
                     "the log of {} lacks {} catalogs that masters used, and the names of {} zones",
                     analysis_.get_node_name(log.node), used_hashes.size(), decided_zones.size());
@@ -44,11 +44,6 @@ class IdentityCheck {
   }
 
  private:
-  bool has_corrupt_disk() const {
-    return std::ranges::any_of(analysis_.record.final_logs, &NodeLog::is_corrupt) ||
-           std::ranges::any_of(analysis_.record.events, &InjectedEvent::is_disk_replaced);
-  }
-
   /// Returns the catalog's zones.
   const std::vector<ZoneId>& check_catalog(NodeId node, CatalogHash hash, const ByteVector& bytes) {
     const auto [entry, is_new] = catalog_zones_.try_emplace(hash);

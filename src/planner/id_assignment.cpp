@@ -260,8 +260,12 @@ void reset_permanent_ids(Plan& plan) {
   assign_permanent_ids(plan, std::vector<std::optional<AreaId>>(plan.areas.size()));
 }
 
-std::string compute_plan_id(const IdRegistry& registry) {
-  const std::string text = encode_json(registry).dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
+std::string compute_plan_id(const Plan& plan) {
+  OrderedJson content = encode_json(plan.registry);
+  for (const ZoneConfig& zone : plan.zones) {
+    content["zone_areas"].push_back(zone.area);
+  }
+  const std::string text = content.dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()), text.size(),
                      nullptr, 0);

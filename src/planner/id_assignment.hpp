@@ -18,7 +18,7 @@ void assign_permanent_ids(Plan& plan, const std::vector<std::optional<AreaId>>& 
 /// Makes each permanent id equal to its index, as the testbed requires.
 void reset_permanent_ids(Plan& plan);
 
-/// Returns a plan_id for a new plan. It depends only on which element has which id.
-std::string compute_plan_id(const IdRegistry& registry);
+/// Returns a plan_id for a new plan. It depends only on which element has which id, and on each zone's area.
+std::string compute_plan_id(const Plan& plan);
 
 }  // namespace wabp

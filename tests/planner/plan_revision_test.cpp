@@ -267,6 +267,7 @@ TEST_F(PlanRevision, AnotherAreaCountKeepsIdsAndSettings) {
 TEST_F(PlanRevision, RefusesTheNodeFilesOfAnotherPlan) {
   plan_grid();
   std::filesystem::remove(get_path("run/plan.json"));
+  EXPECT_THAT(plan_grid({"--areas", "2"}, 2), HasSubstr("is from another plan"));
   grid.add_line();
   EXPECT_THAT(plan_grid({}, 2), HasSubstr("is from another plan"));
 }

@@ -96,8 +96,11 @@ bool Rollout::execute_step(const Step& step, Timestamp now, bool is_overdue, Con
 }
 
 void Rollout::record_event(InjectedAction action, NodeId node, Timestamp now) {
-  events_.push_back(
-      {.event_index = event_index_, .action = action, .area = change_.area, .targets = {node}, .at = now});
+  events_.push_back({.event_index = event_index_,
+                     .action = action,
+                     .area = get_node(plan_, node).area,
+                     .targets = {node},
+                     .at = now});
 }
 
 }  // namespace wabp

@@ -151,7 +151,7 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
   }
   Plan plan = previous ? revise_plan(*previous, input, options, arguments.revision) : find_best_plan(input, options);
   if (!previous) {
-    plan.registry.plan_id = compute_plan_id(plan.registry);
+    plan.registry.plan_id = compute_plan_id(plan);
   }
   options.report_progress("checking constraints and predicting latencies");
   PlanAssessment assessment = assess_plan(plan);
