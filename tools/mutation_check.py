@@ -14,6 +14,16 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 VIOLATION_STATUS = 1
 
 Edit = dict[str, str]
+# The arguments of `wabp simulate`, or none for the campaign.
+Simulation = tuple[str, ...]
+
+
+def get_simulation(edits: list[Edit]) -> Simulation:
+    """`strict_scenario` is for a mutant that only makes faults late or refused, which needs --strict."""
+    first = edits[0]
+    if "strict_scenario" in first:
+        return first["strict_scenario"], "--strict"
+    return (first["scenario"],) if "scenario" in first else ()
 
 
 def apply_edits(edits: list[Edit]) -> dict[str, str]:
@@ -34,21 +44,21 @@ def copy_source_tree(copy_directory: Path) -> None:
                     copy_function=shutil.copy)
 
 
-def find_violation(copy_directory: Path, name: str, scenario: str | None, options: argparse.Namespace) -> str | None:
-    """Builds the copy, and describes a violation in `scenario` or, without one, in the campaign."""
+def find_violation(copy_directory: Path, name: str, simulation: Simulation, options: argparse.Namespace) -> str | None:
+    """Builds the copy, and describes a violation in `simulation` or, without one, in the campaign."""
     subprocess.run(["cmake", "--build", "build", "--target", "wabp", "--parallel", str(options.jobs)],
                    cwd=copy_directory, check=True, stdout=sys.stderr)
     output_directory = copy_directory / "campaigns" / name
     shutil.rmtree(output_directory, ignore_errors=True)
-    if scenario is None:
+    if not simulation:
         return run_campaign(copy_directory, output_directory, options)
-    result = subprocess.run(["build/bin/wabp", "simulate", scenario, "--output", output_directory],
+    result = subprocess.run(["build/bin/wabp", "simulate", *simulation, "--output", output_directory],
                             cwd=copy_directory, check=False, stdout=sys.stderr)
     if result.returncode != VIOLATION_STATUS:
         result.check_returncode()
         return None
     violation = json.loads((output_directory / "report.json").read_text())["violations"][0]
-    return f"{violation['promise']} violated in {scenario}: {violation['detail']}"
+    return f"{violation['promise']} violated in {simulation[0]}: {violation['detail']}"
 
 
 def run_campaign(copy_directory: Path, output_directory: Path, options: argparse.Namespace) -> str | None:
@@ -73,8 +83,8 @@ def check_mutants(mutants: dict[str, list[Edit]], options: argparse.Namespace) -
     mutated_texts = {name: apply_edits(edits) for name, edits in mutants.items()}
     subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=OFF"],
                    cwd=copy_directory, check=True, stdout=sys.stderr)
-    for scenario in {edits[0].get("scenario") for edits in mutants.values()}:
-        if violation := find_violation(copy_directory, "unmodified", scenario, options):
+    for simulation in {get_simulation(edits) for edits in mutants.values()}:
+        if violation := find_violation(copy_directory, "unmodified", simulation, options):
             sys.exit(f"the unmodified code fails: {violation}")
     undetected_count = 0
     for name, edits in mutants.items():
@@ -82,7 +92,7 @@ def check_mutants(mutants: dict[str, list[Edit]], options: argparse.Namespace) -
         original_texts = {file: (copy_directory / file).read_text() for file in texts}
         for file, text in texts.items():
             (copy_directory / file).write_text(text)
-        violation = find_violation(copy_directory, name, edits[0].get("scenario"), options)
+        violation = find_violation(copy_directory, name, get_simulation(edits), options)
         print(f"{name}: {violation or 'NOT DETECTED'}", flush=True)
         undetected_count += violation is None
         for file, text in original_texts.items():
