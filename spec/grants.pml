@@ -3,7 +3,8 @@
  *
  * Time advances in rounds, and a grant lasts two of them. In the first FAILURE_ROUNDS rounds, up to FAILURE_BUDGET
  * failures occur: a lost bid or answer, a paused master, a needless timeout, a shortened grant, or a restart with no
- * state. Then the network heals, although one master and one witness may stay dead.
+ * state. Then the network heals, although one master may stay dead, and one witness may stay dead or report the
+ * largest epoch for ever.
  *
  * Each SKIP_ macro removes one rule and must make an assertion fail.
  */
@@ -18,8 +19,11 @@
 #define BID_TIMEOUT 2
 #define VACANCY_TIMEOUT 4
 #define NO_MASTER 2
+#define MAX_EPOCH 255
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+/* make_serial; the initial epochs are from the two rounds before the first. */
+#define MAKE_EPOCH(round, master) (2 * (round + 1) + master)
 #define HAS_MAJORITY(predicate) (predicate(0) + predicate(1) + predicate(2) >= 2)
 
 typedef Bid { byte epoch; bool holds_authority; byte time_to_live }
@@ -40,7 +44,7 @@ Master masters[2];
 byte now = 1;
 byte failure_budget = FAILURE_BUDGET;
 byte dead_master = NO_MASTER;
-bool is_witness_dead;
+bool is_witness_dead, is_witness_faulty;
 bool is_paused[2];
 byte highest_held_epoch;
 bool has_two_holders, has_epoch_fallen, has_holder;
@@ -81,7 +85,7 @@ inline restart_witness() {
 #else
   WITNESS.quarantined_until = now + GRANT_LENGTH - 1;
 #endif
-  SET_GRANT(WITNESS.grant, 0, 0, 0, 2 * WITNESS.quarantined_until);
+  SET_GRANT(WITNESS.grant, 0, 0, 0, MAKE_EPOCH(WITNESS.quarantined_until, 0));
 #if defined(SKIP_EPOCH_FLOOR) || defined(SKIP_QUARANTINE)
   WITNESS.grant.highest_epoch = 1;
 #endif
@@ -157,7 +161,7 @@ inline run_witness() {
        if
        :: d_step {
             SET_GRANT(MASTER.answers[w], WITNESS.grant.epoch, WITNESS.grant.from, WITNESS.grant.until,
-                      MAX(WITNESS.grant.highest_epoch, 1))
+                      (w == 0 && is_witness_faulty -> MAX_EPOCH : MAX(WITNESS.grant.highest_epoch, 1)))
           }
        :: inject_failure()
        fi
@@ -167,8 +171,8 @@ inline run_witness() {
   m = 0
 }
 
-/* Tenure::count_grants and MasterAuthority::update_epoch */
-inline update_master() {
+/* Tenure::count_grants and MasterAuthority::update_epoch. The timeout is kContestedEpochTimeout. */
+inline update_master(is_timeout_due) {
   if
   :: HAS_MAJORITY(STARTS) -> MASTER.granted_until = MAX(MASTER.granted_until, now + 1)
   :: else
@@ -181,10 +185,12 @@ inline update_master() {
   selected = MAX(MASTER.answers[0].highest_epoch, MAX(MASTER.answers[1].highest_epoch, MASTER.answers[2].highest_epoch));
   if
   :: MASTER.is_bidding && now >= MASTER.granted_until && selected > MASTER.epoch &&
-     (MASTER.epoch == 0 || !(IS_OWN(0) || IS_OWN(1) || IS_OWN(2)) ||
-      !(HAS_MAJORITY(CAN_START) || HAS_MAJORITY(CAN_CONTINUE))) ->
-     selected = MAX(selected, 2 * now) + 1;
-     MASTER.epoch = selected + (selected + m) % 2;
+     (MASTER.epoch == 0 || is_timeout_due || !(HAS_MAJORITY(CAN_START) || HAS_MAJORITY(CAN_CONTINUE))) ->
+#ifdef SKIP_EPOCH_FROM_CLOCK
+     MASTER.epoch = (selected + 1 + (selected + 1 + m) % 2) % (MAX_EPOCH + 1);
+#else
+     MASTER.epoch = MAKE_EPOCH(now, m);
+#endif
      MASTER.granted_until = 0
   :: else
   fi
@@ -246,6 +252,7 @@ inline inject_node_failures() {
   if
   :: skip
   :: now == FAILURE_ROUNDS -> is_witness_dead = true
+  :: now == FAILURE_ROUNDS -> is_witness_faulty = true
   fi
 }
 
@@ -281,7 +288,11 @@ init {
        }
        for (m : 0 .. 1) {
          if
-         :: d_step { IS_RUNNING(m) -> update_master() }
+         :: IS_RUNNING(m) ->
+            if
+            :: d_step { update_master(false) }
+            :: now <= FAILURE_ROUNDS -> d_step { update_master(true) }
+            fi
          :: else
          fi
        }

@@ -16,18 +16,25 @@ Timestamp GrantTally::compute_granted_until(Epoch epoch, Timestamp instant, Purp
     const bool is_eligible = entry.can_start_tenure || purpose == Purpose::continue_tenure;
     return entry.epoch == epoch && entry.from <= instant && is_eligible ? entry.until : Timestamp{};
   };
-  // The witness set of the longest grant is appointed for the whole result.
-  const auto longest = std::max_element(entries_.begin(), entries_.end(), [&](const Entry& left, const Entry& right) {
-    return get_until(left) < get_until(right);
-  });
-  if (longest == entries_.end() || get_until(*longest) <= instant) {
-    return Timestamp::min();
-  }
-  return compute_quorum_value(longest->witnesses, [&](NodeId witness) {
+  const auto get_witness_until = [&](NodeId witness) {
     const auto entry =
         std::find_if(entries_.begin(), entries_.end(), [&](const Entry& other) { return other.witness == witness; });
     return entry == entries_.end() ? Timestamp{} : get_until(*entry);
-  });
+  };
+  // A set is appointed until the end of a grant that names it. A faulty witness can name any set, so two must agree.
+  Timestamp granted_until = Timestamp::min();
+  for (const Entry& entry : entries_) {
+    const Timestamp until = get_until(entry);
+    const auto is_confirmation = [&](const Entry& other) {
+      return &other != &entry && get_until(other) >= until && other.witnesses == entry.witnesses;
+    };
+    if (until > std::max(instant, granted_until) &&
+        (entry.witnesses.members.size() == 1 || std::any_of(entries_.begin(), entries_.end(), is_confirmation))) {
+      granted_until =
+          std::max(granted_until, std::min(until, compute_quorum_value(entry.witnesses, get_witness_until)));
+    }
+  }
+  return granted_until;
 }
 
 std::optional<Epoch> GrantTally::find_granted_epoch(Timestamp from, Timestamp until) const {

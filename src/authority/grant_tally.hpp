@@ -10,6 +10,7 @@ class GrantTally {
   /// A tenure starts only on grants of witnesses that have granted no higher epoch; any grant can continue it.
   enum class Purpose : std::uint8_t { start_tenure, continue_tenure };
 
+  /// `grant.witnesses.members` must have the size of AreaConfig::witnesses.
   void add_grant(NodeId witness, const Grant& grant);
 
   /// Returns how long a quorum has granted `epoch` from `instant` on; the result is at most `instant` if none has.

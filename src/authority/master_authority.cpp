@@ -2,6 +2,8 @@
 
 #include <boost/range/join.hpp>
 
+#include "authority/serial.hpp"
+
 namespace wabp {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr std::size_t kMaxNominationBatchSize = 16;
 constexpr Duration kHandoverHoldTime = 50ms;
 /// In a dense storm, commands are always in flight.
 constexpr Duration kMaxHandoverHoldTime = 200ms;
+/// Long enough for a bid to be granted. Bounds how often, and how long, a minority of witnesses can affect an epoch.
+constexpr Duration kContestedEpochTimeout = 100ms;
 
 bool is_better_connected(const Connectivity& peer, const Connectivity& own) {
   return peer.substation_count == own.substation_count ? peer.mean_delay + kMinDelayAdvantage <= own.mean_delay
@@ -45,10 +49,8 @@ void MasterAuthority::on_message(const Envelope& envelope, const AuthorityMessag
       const WitnessLease& lease = membership_.answer_nomination(*nomination, now);
       sender_.send_message(envelope.sender, Appointment{area_.id, lease, is_holding(now)}, now);
     }
-  } else if (const auto* grant = std::get_if<Grant>(&message)) {
-    on_grant(envelope, *grant, now);
-  } else if (const auto* tags = std::get_if<GrantTags>(&message); tags != nullptr && tags->epoch == get_bid_epoch()) {
-    proofs_.add_tags(envelope.sender, *tags);
+  } else if (has_witness(membership_.get_witnesses(), envelope.sender)) {
+    on_witness_message(envelope, message, now);
   }
 }
 
@@ -61,8 +63,10 @@ void MasterAuthority::on_frame(const Envelope& envelope, Epoch reported_epoch) {
   link->reported_epoch = reported_epoch;
   link->frame_received_at = envelope.received_at;
   timers_.frames_arriving_until = envelope.received_at + kAllFramesTimeout;
-  // One faulty substation must not end a tenure, so an epoch counts only once a witness has reported it too.
-  if (reported_epoch > started_epoch_ && reported_epoch <= highest_epoch_) {
+  // One faulty substation must not end a tenure, so an epoch counts only once a quorum may have granted it.
+  if (reported_epoch > started_epoch_ &&
+      witness_links_.has_quorum(membership_.get_witnesses(), envelope.received_at,
+                                [&](const WitnessLink& link) { return link.answer.highest_epoch >= reported_epoch; })) {
     started_epoch_ = reported_epoch;
     update_epoch(envelope.received_at);
   }
@@ -82,6 +86,7 @@ void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Time
 void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
   if (is_fit && !membership_.is_voting()) {
     membership_.resume_at(now);
+    started_epoch_ = is_from_future(started_epoch_, area_, now) ? Epoch{} : started_epoch_;
   }
   if (now >= tenure_.get_next_deadline()) {
     tenure_.count_grants(now);
@@ -168,11 +173,14 @@ MasterAuthorityStatus MasterAuthority::get_status(Timestamp now) const {
   return status;
 }
 
-void MasterAuthority::on_grant(const Envelope& envelope, const Grant& grant, Timestamp now) {
-  if (has_witness(membership_.get_witnesses(), envelope.sender)) {
-    highest_epoch_ = std::max(highest_epoch_, grant.highest_epoch);
-    witness_links_.record_answer(envelope, grant);
-    tenure_.add_grant(envelope.sender, grant, now);
+void MasterAuthority::on_witness_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
+  if (const auto* grant = std::get_if<Grant>(&message)) {
+    witness_links_.record_answer(envelope, *grant);
+    if (grant->witnesses.members.size() == area_.witnesses.size()) {
+      tenure_.add_grant(envelope.sender, *grant, now);
+    }
+  } else if (const auto* tags = std::get_if<GrantTags>(&message); tags != nullptr && tags->epoch == get_bid_epoch()) {
+    proofs_.add_tags(envelope.sender, *tags);
   }
 }
 
@@ -202,12 +210,15 @@ void MasterAuthority::review_handover(Timestamp now) {
 }
 
 void MasterAuthority::update_epoch(Timestamp now) {
+  const bool is_pending = is_epoch_contested(now) && is_granted_by_any(now);
+  timers_.pending_since = is_pending ? std::min(timers_.pending_since, now) : kNever;
   if (get_bid_epoch() != Epoch{} && is_epoch_obsolete(now)) {
     abandon_epoch();
   }
   if (get_bid_epoch() == Epoch{} && is_bidding_) {
-    highest_epoch_ = compute_next_serial(highest_epoch_, now, get_master_index(area_, self_));
-    tenure_ = Tenure(highest_epoch_, area_.authority.clock_error_bound);
+    tenure_ = Tenure(make_serial<Epoch>(now, get_master_index(area_, self_)), area_.authority.clock_error_bound);
+    timers_.epoch_selected_at = now;
+    timers_.pending_since = kNever;
   }
   if (is_holding(now)) {
     started_epoch_ = get_bid_epoch();
@@ -303,23 +314,35 @@ bool MasterAuthority::is_granted_by_any(Timestamp now) const {
   });
 }
 
+bool MasterAuthority::is_epoch_contested(Timestamp now) const {
+  return !is_holding(now) && witness_links_.compute_max_value(now, [&](const WitnessLink& link) {
+    return link.answer.highest_epoch > get_bid_epoch();
+  });
+}
+
 bool MasterAuthority::is_epoch_obsolete(Timestamp now) const {
   const Epoch epoch = get_bid_epoch();
   if (started_epoch_ > epoch || now >= tenure_.get_planned_end()) {
     return true;
   }
-  const auto get_highest_epoch = [](const WitnessLink& link) { return link.answer.highest_epoch; };
-  if (is_holding(now) || witness_links_.compute_max_value(now, get_highest_epoch) <= epoch) {
+  if (!is_epoch_contested(now)) {
     return false;
   }
-  // A new epoch invalidates staged decisions and pending grants, so keep this one while a quorum can still grant it.
   const WitnessSet& witnesses = membership_.get_witnesses();
   const bool can_start = witness_links_.has_quorum(
-      witnesses, now, [&](const WitnessLink& link) { return get_highest_epoch(link) <= epoch; });
+      witnesses, now, [&](const WitnessLink& link) { return link.answer.highest_epoch <= epoch; });
   const bool can_continue = witness_links_.has_quorum(witnesses, now, [&](const WitnessLink& link) {
     return link.answer.epoch == epoch && link.answer.from <= tenure_.get_granted_until();
   });
-  return !is_granted_by_any(now) || !(can_start || can_continue);
+  if (!can_start && !can_continue) {
+    return true;
+  }
+  // A fresh epoch regains the minority, but invalidates staged decisions and pending grants. A faulty witness may
+  // contest every epoch, or complete a quorum that it never grants.
+  if (is_granted_by_any(now)) {
+    return now - kContestedEpochTimeout >= timers_.pending_since;
+  }
+  return staged_targets_.empty() && now - kContestedEpochTimeout >= timers_.epoch_selected_at;
 }
 
 }  // namespace wabp

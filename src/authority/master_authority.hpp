@@ -58,7 +58,7 @@ class MasterAuthority {
     Timestamp deadline;
   };
 
-  void on_grant(const Envelope& envelope, const Grant& grant, Timestamp now);
+  void on_witness_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void review_membership(Timestamp now);
   void review_handover(Timestamp now);
   void update_epoch(Timestamp now);
@@ -70,6 +70,8 @@ class MasterAuthority {
   bool is_holding(Timestamp now) const { return now < tenure_.get_held_until(); }
   bool is_peer_fit(Timestamp now) const;
   bool is_granted_by_any(Timestamp now) const;
+  /// Returns whether a witness would start no tenure of the bid epoch, which this master does not hold.
+  bool is_epoch_contested(Timestamp now) const;
   bool is_epoch_obsolete(Timestamp now) const;
 
   const AreaConfig& area_;
@@ -82,7 +84,6 @@ class MasterAuthority {
   ProofStore proofs_;
   Connectivity connectivity_;
   StaticVector<StagedTarget, kMaxStagedTargets> staged_targets_;
-  Epoch highest_epoch_{};
   Epoch started_epoch_{};
   bool is_fit_ = false;
   bool is_bidding_ = false;
@@ -101,6 +102,9 @@ class MasterAuthority {
     Timestamp next_nomination_at;
     Timestamp next_peer_nomination_at;
     Timestamp peer_better_since = kNever;
+    Timestamp epoch_selected_at;
+    /// Since this time the bid epoch has been both contested and granted by some witness.
+    Timestamp pending_since = kNever;
   } timers_;
 };
 

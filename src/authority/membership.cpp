@@ -1,5 +1,7 @@
 #include "authority/membership.hpp"
 
+#include "authority/serial.hpp"
+
 namespace wabp {
 namespace {
 
@@ -21,12 +23,18 @@ Membership::Membership(const AreaConfig& area, NodeId self, ConnectivityTable& s
 void Membership::suspend_voting() {
   voter_.reset_times();
   peer_lease_ = {};
-  appointed_until_ = peer_claimed_until_ = {};
+  appointed_until_ = {};
+  peer_claim_ = {};
   resumed_at_ = kNever;
   review_count_ = 0;
 }
 
-void Membership::resume_at(Timestamp now) { resumed_at_ = now; }
+void Membership::resume_at(Timestamp now) {
+  resumed_at_ = now;
+  if (const WitnessSet own_set = voter_.get_lease().witnesses; is_from_future(own_set.generation, area_, now)) {
+    voter_.adopt_witnesses(make_serial<Generation>(now, master_index_), own_set.members, now);
+  }
+}
 
 const WitnessLease& Membership::answer_nomination(const Nomination& nomination, Timestamp now) {
   voter_.adopt_witnesses(nomination.generation, nomination.members, now);
@@ -48,9 +56,35 @@ void Membership::on_appointment(const Envelope& envelope, const Appointment& app
     *lease = appointment.lease;
   }
   if (appointment.is_peer_holding) {
-    peer_claimed_until_ = now + 2 * kNominationInterval;
+    record_peer_claim(envelope.sender, now);
   }
-  voter_.adopt_witnesses(appointment.lease.witnesses.generation, appointment.lease.witnesses.members, now);
+  const WitnessSet& witnesses = appointment.lease.witnesses;
+  if (witnesses.generation > voter_.get_lease().witnesses.generation &&
+      (is_master(area_, envelope.sender) || is_credible(witnesses, now))) {
+    voter_.adopt_witnesses(witnesses.generation, witnesses.members, now);
+  }
+}
+
+void Membership::record_peer_claim(NodeId reporter, Timestamp now) {
+  const Timestamp until = now + 2 * kNominationInterval;
+  if (is_master(area_, reporter)) {
+    peer_claim_.confirmed_until = until;
+  } else if (reporter != peer_claim_.last_reporter) {
+    peer_claim_.confirmed_until = std::max(peer_claim_.confirmed_until, peer_claim_.reported_until);
+  }
+  peer_claim_.last_reporter = reporter;
+  peer_claim_.reported_until = until;
+}
+
+bool Membership::is_credible(const WitnessSet& witnesses, Timestamp now) const {
+  // Where the other voters are too few to appoint this master's set, it needs the vote of even a single one.
+  if (now >= appointed_until_ && now - resumed_at_ >= 2 * kWitnessLeaseLength) {
+    return true;
+  }
+  return std::ranges::count_if(substations_.get_links(), [&](const SubstationLink& link) {
+           return link.lease.witnesses.generation == witnesses.generation &&
+                  link.lease.witnesses.members == witnesses.members;
+         }) > 1;
 }
 
 void Membership::count_appointments(Timestamp now) {
@@ -69,8 +103,8 @@ void Membership::review_witnesses(const WitnessLinks& links, bool holds_authorit
   const WitnessList members = select_members(links, now);
   review_count_ = members == witnesses_.members ? 0 : review_count_ + 1;
   if (review_count_ >= kRequiredReviewCounts[holds_authority ? 0 : master_index_] &&
-      (holds_authority || now >= peer_claimed_until_)) {
-    voter_.adopt_witnesses(compute_next_serial(witnesses_.generation, now, master_index_), members, now);
+      (holds_authority || now >= peer_claim_.confirmed_until)) {
+    voter_.adopt_witnesses(make_serial<Generation>(now, master_index_), members, now);
     review_count_ = 0;
   }
 }

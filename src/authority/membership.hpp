@@ -27,6 +27,9 @@ class Membership {
   Timestamp get_appointed_until() const { return appointed_until_; }
 
  private:
+  void record_peer_claim(NodeId reporter, Timestamp now);
+  /// Returns whether to follow a substation that votes for `witnesses`. One faulty substation must not change the set.
+  bool is_credible(const WitnessSet& witnesses, Timestamp now) const;
   Timestamp compute_appointed_until(const WitnessSet& witnesses, Timestamp now);
   WitnessList select_members(const WitnessLinks& links, Timestamp now) const;
 
@@ -38,7 +41,12 @@ class Membership {
   WitnessSet witnesses_;
   Timestamp appointed_until_;
   Timestamp resumed_at_ = kNever;
-  Timestamp peer_claimed_until_;
+  /// Reports that the peer holds authority. They count if they come from the peer, or from two substations.
+  struct PeerClaim {
+    NodeId last_reporter{};
+    Timestamp reported_until;
+    Timestamp confirmed_until;
+  } peer_claim_;
   /// Consecutive reviews that found better members.
   std::size_t review_count_ = 0;
   /// Scratch space, one element for each voter.

@@ -1,6 +1,7 @@
 #include "authority/substation_authority.hpp"
 
 #include "authority/proof_store.hpp"
+#include "authority/serial.hpp"
 #include "authority/timing.hpp"
 
 namespace wabp {
@@ -116,7 +117,8 @@ void SubstationAuthority::on_nomination(const Envelope& envelope, const Nominati
 }
 
 void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp now) {
-  if (grant.epoch >= current_epoch_ && voter_.are_valid_members(grant.witnesses.members)) {
+  if (has_witness(voter_.get_lease().witnesses, witness) && grant.epoch >= current_epoch_ &&
+      !is_from_future(grant.epoch, area_, now) && voter_.are_valid_members(grant.witnesses.members)) {
     tallies_[get_master_index(grant.epoch)].add_grant(witness, grant);
     planned_epoch_ = grant.cause == HandoverCause::planned ? grant.epoch : planned_epoch_;
     adopt_granted_epoch(now);
@@ -125,6 +127,10 @@ void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp
 
 void SubstationAuthority::resume_at(Timestamp now) {
   is_clock_good_ = true;
+  // Only an area whose clocks were all ahead leaves such an epoch. It would make every command stale until its time.
+  if (is_from_future(current_epoch_, area_, now)) {
+    current_epoch_ = {};
+  }
   witness_.resume_at(now);
   voting_from_ = now + kWitnessLeaseLength + 2 * area_.authority.clock_error_bound;
 }

@@ -37,14 +37,6 @@ inline Duration get_release_allowance(const AuthoritySettings& settings) {
   return 2 * settings.clock_error_bound + 800us;
 }
 
-/// Returns an Epoch or Generation that exceeds `highest` and twice the current tick, with the parity `master_index`.
-template <class Serial>
-Serial compute_next_serial(Serial highest, Timestamp now, std::size_t master_index) {
-  const auto tick = static_cast<std::uint64_t>(to_tick(std::max(now, Timestamp{})).time_since_epoch().count());
-  const std::uint64_t lowest = std::max(to_underlying(highest), 2 * tick) + 1;
-  return Serial{lowest + (lowest + master_index) % 2};
-}
-
 /// Tracks the lower envelope of a path's one-way delay, so that one late datagram has little effect.
 class DelayEstimator {
  public:

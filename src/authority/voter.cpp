@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "authority/quorum.hpp"
+#include "authority/serial.hpp"
 #include "authority/timing.hpp"
 #include "core/errors.hpp"
 
@@ -19,7 +20,9 @@ Voter::Voter(const AreaConfig& area) : area_(area) {
 }
 
 void Voter::adopt_witnesses(Generation generation, const WitnessList& members, Timestamp now) {
-  if (generation <= lease_.witnesses.generation || !are_valid_members(members)) {
+  const Generation own_generation = lease_.witnesses.generation;
+  const bool is_newer = generation > own_generation || is_from_future(own_generation, area_, now);
+  if (!is_newer || is_from_future(generation, area_, now) || !are_valid_members(members)) {
     return;
   }
   if (have_same_members(members, lease_.witnesses.members)) {

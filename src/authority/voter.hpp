@@ -10,7 +10,8 @@ class Voter {
  public:
   explicit Voter(const AreaConfig& area);
 
-  /// Ignores an old `generation`, invalid `members`, and a change before the previous set's leases have ended.
+  /// Ignores an old or future `generation`, invalid `members`, and a change before the previous set's leases have
+  /// ended.
   void adopt_witnesses(Generation generation, const WitnessList& members, Timestamp now);
   const WitnessLease& extend_lease(Timestamp requested_until, Timestamp now);
   /// Forgets when the issued leases end. The caller must wait them out.

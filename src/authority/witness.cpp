@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "authority/quorum.hpp"
+#include "authority/serial.hpp"
 #include "authority/timing.hpp"
 
 namespace wabp {
@@ -33,7 +34,7 @@ Witness::Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& au
 }
 
 void Witness::suspend_granting() {
-  run_ = {{.highest_epoch = run_.grant.highest_epoch}};
+  run_ = {};
   arbiter_.clear_bids();
   quarantined_until_ = failure_deadline_ = next_repeat_at_ = next_broadcast_at_ = kNever;
   next_tags_at_ = lapse_ended_at_ = {};
@@ -43,11 +44,12 @@ void Witness::resume_at(Timestamp now) {
   quarantined_until_ = now + get_max_grant_length(area_) + 2 * area_.authority.clock_error_bound;
   run_.grant.area = area_.id;
   // Epochs follow the clock, so this one exceeds every forgotten epoch.
-  run_.grant.highest_epoch = compute_next_serial(run_.grant.highest_epoch, quarantined_until_, 0);
+  run_.grant.highest_epoch = make_serial<Epoch>(quarantined_until_, 0);
 }
 
 void Witness::on_bid(const Envelope& envelope, const Bid& bid) {
-  if (get_epoch_master(area_, bid.epoch) == envelope.sender && has_valid_delays(bid)) {
+  if (get_epoch_master(area_, bid.epoch) == envelope.sender && has_valid_delays(bid) &&
+      !is_from_future(bid.epoch, area_, envelope.received_at)) {
     arbiter_.record_bid(envelope, bid);
     on_probe(envelope.sender);
   }

@@ -37,8 +37,12 @@ struct TestArea::TestNode : MessageSender {
   template <class T>
   void send_alternative(NodeId destination, const T& message) {
     if constexpr (AlternativeOf<T, AuthorityMessage>) {
-      area.send_delivery(*this, to_underlying(destination), [message](TestNode& receiver, const Envelope& envelope) {
-        receiver.visit_role([&](auto& role) { role.on_message(envelope, message, receiver.read_clock()); });
+      AuthorityMessage sent = message;
+      if (area.alter_message) {
+        area.alter_message(index, sent);
+      }
+      area.send_delivery(*this, to_underlying(destination), [sent](TestNode& receiver, const Envelope& envelope) {
+        receiver.visit_role([&](auto& role) { role.on_message(envelope, sent, receiver.read_clock()); });
       });
     }
   }

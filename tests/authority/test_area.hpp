@@ -59,6 +59,9 @@ class TestArea {
   const std::vector<EpochStart>& get_epoch_starts() const { return epoch_starts_; }
   std::size_t get_message_count() const { return message_count_; }
 
+  /// May change each message that the node with the given index sends.
+  std::function<void(std::size_t, AuthorityMessage&)> alter_message;
+
  private:
   struct TestNode;
   using Delivery = std::function<void(TestNode&, const Envelope&)>;
