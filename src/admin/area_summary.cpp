@@ -52,6 +52,15 @@ OrderedJson collect_alarms(const Statuses& statuses) {
       }
     }
   }
+  // This alarm names the node that runs twice, not those that hear it.
+  const std::string duplicate_alarm(get_name(Alarm::duplicate_node));
+  std::set<std::string> duplicate_nodes;
+  for (const OrderedJson& status : statuses) {
+    if (const OrderedJson node = status.value(duplicate_alarm, OrderedJson()); node.is_string()) {
+      duplicate_nodes.insert(node.get<std::string>());
+      alarm_nodes[duplicate_alarm] = duplicate_nodes;
+    }
+  }
   OrderedJson alarms = OrderedJson::array();
   for (const auto& [alarm, nodes] : alarm_nodes) {
     alarms.push_back({{"alarm", alarm}, {"nodes", nodes}});

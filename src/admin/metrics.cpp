@@ -80,6 +80,10 @@ void add_node_metrics(MetricSet& metrics, const Status& status, Epoch epoch) {
   metrics.add_family("epoch", "Highest epoch known to have started.").add_value(to_underlying(epoch));
   const TrafficCounters& traffic = status.traffic;
   metrics.add_family("datagrams_sent_total", "Datagrams sent.").add_value(traffic.sent_datagrams);
+  metrics.add_family("send_failures_total", "Sends that the kernel refused, retries included.")
+      .add_value(traffic.send_failures.failed_sends);
+  metrics.add_family("datagrams_abandoned_total", "Datagrams that no retry could send.")
+      .add_value(traffic.send_failures.abandoned_datagrams);
   metrics.add_family("datagrams_accepted_total", "Datagrams accepted.").add_value(traffic.accepted_datagrams);
   metrics.add_family("datagrams_dropped_total", "Datagrams and messages dropped.")
       .add_counts<DropCause>("cause", traffic.drops);
@@ -137,6 +141,10 @@ HttpResponse make_metrics_response(const AreaCatalog& catalog, const MasterStatu
       .add_value(status.log.unsaved_decision_count);
   metrics.add_family("log_conflicts", "Logged windows with differing breaker sets.")
       .add_value(status.log.conflict_count);
+  metrics.add_family("duplicate_node", "Present while two processes run as the named node.");
+  if (status.duplicate_node) {
+    metrics.add_value(1, {{"duplicate", catalog.get_node_name(*status.duplicate_node)}});
+  }
   add_substation_links(metrics, catalog, status);
   return metrics.make_response();
 }

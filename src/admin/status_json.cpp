@@ -114,6 +114,8 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
   json.update({{"holds_authority", status.authority.holds_authority},
                {"fit", status.authority.is_fit},
                {"peer_fit", status.authority.is_peer_fit},
+               {"duplicate_node",
+                status.duplicate_node ? OrderedJson(catalog.get_node_name(*status.duplicate_node)) : OrderedJson()},
                {"unsaved_decisions", status.log.unsaved_decision_count},
                {"history_complete", is_stored_history_complete(status.log)},
                {"covered_until", format_time(status.covered_until)},
@@ -148,6 +150,8 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
 OrderedJson make_status_json(const SubstationConfig& config, const SubstationStatus& status) {
   OrderedJson json = describe_node(config.name, config.areas.front().id, status.epoch, status);
   json["witness"] = status.is_witness;
+  json["duplicate_node_id"] =
+      status.duplicate_node ? OrderedJson(to_underlying(*status.duplicate_node)) : OrderedJson();
   return json;
 }
 

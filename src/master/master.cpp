@@ -275,12 +275,17 @@ void Master::fill_status(MasterStatus& status) const {
   for (const WitnessStatus& witness : status.authority.witnesses) {
     alarms.raise_if(Alarm::witness_unreachable, !witness.is_heard);
   }
+  status.duplicate_node = endpoint_.find_duplicate_peer(now_);
   for (const SubstationLinkStatus& link : status.substations) {
+    if (link.is_reachable && link.duplicate_master && is_master(config_.area, *link.duplicate_master)) {
+      status.duplicate_node = link.duplicate_master;
+    }
     alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);
     alarms.raise_if(Alarm::config_mismatch, link.has_config_mismatch);
     alarms.raise_if(Alarm::no_holder, link.is_reachable && link.alarms.contains(Alarm::no_holder));
     alarms.raise_if(Alarm::bad_measurement, link.is_reachable && link.alarms.contains(Alarm::bad_measurement));
   }
+  alarms.raise_if(Alarm::duplicate_node, status.duplicate_node.has_value());
 }
 
 }  // namespace wabp

@@ -19,6 +19,7 @@ struct SubstationLinkStatus {
   /// The alarms that the substation last reported.
   AlarmSet alarms;
   CoreReport cores;
+  std::optional<NodeId> duplicate_master;
   std::optional<Duration> path_delay;
   /// The substation holds the same blocks and shadow orders as the master.
   bool has_current_orders = false;
@@ -57,6 +58,8 @@ struct MasterStatus {
   Timestamp time;
   AlarmSet alarms;
   MasterAuthorityStatus authority;
+  /// A node of which two processes run, as this master or a substation hears.
+  std::optional<NodeId> duplicate_node;
   LogStatus log;
   TrafficCounters traffic;
   DecisionCounters records;

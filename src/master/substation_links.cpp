@@ -65,6 +65,7 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
   }
   link.alarms = heartbeat.alarms;
   link.cores = heartbeat.cores;
+  link.duplicate_master = heartbeat.duplicate_master;
   link.has_config_mismatch = std::ranges::count(heartbeat.zone_digests, link.zone_digest) == 0;
 }
 
@@ -117,6 +118,7 @@ void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, T
                        .has_config_mismatch = link.has_config_mismatch,
                        .alarms = link.alarms,
                        .cores = link.cores,
+                       .duplicate_master = link.duplicate_master,
                        .path_delay = clock_monitor_.get_inbound_delay(index)};
   }
 }

@@ -63,6 +63,7 @@ class SubstationLinks {
     Timestamp no_refusal_until;
     AlarmSet alarms;
     CoreReport cores;
+    std::optional<NodeId> duplicate_master;
     bool has_config_mismatch = false;
   };
 

@@ -75,12 +75,15 @@ int run_daemon(const DaemonProgram& program, int argc, char** argv) noexcept {
 
 bool is_stop_requested() { return has_received_stop_signal.load(std::memory_order_relaxed); }
 
-void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
+void run_node(Node& node, UdpTransport& transport, std::vector<std::shared_ptr<Pollable>> pollables,
               const RuntimeConfig& config, bool prefers_busy_polling, const std::function<bool()>& is_finished) {
   // By default the kernel stops a real-time thread that never sleeps for 50 ms of every second.
   const bool can_busy_poll = config.realtime_priority == 0 && count_available_cores() >= kMinBusyPollingCores;
   const bool is_busy_polling = config.polling == PollingMode::automatic ? prefers_busy_polling && can_busy_poll
                                                                         : config.polling == PollingMode::busy;
+  // An aliasing pointer, which does not own `transport`.
+  pollables.emplace_back(std::shared_ptr<void>(), &transport);
+  UdpSocket& socket = transport.get_socket();
   std::optional<ReceiveRing> ring;
   EventLoop loop(node,
                  config.receive_ring.value_or(false) ? static_cast<DatagramReceiver&>(ring.emplace(socket)) : socket,

@@ -5,7 +5,7 @@
 
 #include "config/daemon_config.hpp"
 #include "runtime/pollable.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/udp_transport.hpp"
 
 namespace wabp {
 
@@ -32,7 +32,7 @@ bool is_stop_requested();
 
 /// Makes the calling thread the decision thread of `node` until SIGTERM or SIGINT, or until `is_finished`, if given,
 /// returns true between two iterations of the event loop.
-void run_node(Node& node, UdpSocket& socket, std::vector<std::shared_ptr<Pollable>> pollables,
+void run_node(Node& node, UdpTransport& transport, std::vector<std::shared_ptr<Pollable>> pollables,
               const RuntimeConfig& config, bool prefers_busy_polling, const std::function<bool()>& is_finished = {});
 
 }  // namespace wabp

@@ -68,10 +68,13 @@ void AreaMember::on_clock_fault(Timestamp now) {
 
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal(now));
-  const SubstationHeartbeat heartbeat{.alarms = alarms,
-                                      .zone_digests = compute_zone_digests(zones_),
-                                      .quiet_interval = coverage_reporter_.get_quiet_interval(),
-                                      .cores = station_.core_reporter.make_report(area_index_, station_.monitor)};
+  const std::optional<NodeId> duplicate = station_.endpoint.find_duplicate_peer(now);
+  const SubstationHeartbeat heartbeat{
+      .alarms = alarms,
+      .zone_digests = compute_zone_digests(zones_),
+      .quiet_interval = coverage_reporter_.get_quiet_interval(),
+      .cores = station_.core_reporter.make_report(area_index_, station_.monitor),
+      .duplicate_master = duplicate && is_master(area_, *duplicate) ? duplicate : std::nullopt};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     heartbeats[get_master_index(area_, master)].inbound_delay =
@@ -93,7 +96,7 @@ void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp 
   for (const SubstationSnapshot::AreaState& state : snapshot.areas) {
     if (state.area == area_.id) {
       authority_.adopt_epoch(state.epoch);
-      executor_.resume_execution(state.epoch);
+      executor_.resume_execution();
       order_receiver_.set_recovered(state.has_all_orders);
     }
   }

@@ -17,11 +17,6 @@ CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& are
   staged_decisions_.reserve(zones.size() * area.masters.size());
 }
 
-void CommandExecutor::resume_execution(Epoch epoch) {
-  started_at_ = {};
-  resumed_epoch_ = epoch;
-}
-
 bool CommandExecutor::has_executed_since(Timestamp time) const {
   return std::ranges::any_of(executions_,
                              [&](const ExecutionHistory& history) { return history.front().result.time >= time; });

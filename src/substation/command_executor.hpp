@@ -22,10 +22,10 @@ class CommandExecutor {
   /// Releases the staged decisions whose epoch is held at `now`, and drops those that are executed or expired.
   void process_staged_decisions(Timestamp now);
 
-  /// Continues from a process that had adopted `epoch` and had executed no window that is still open.
-  void resume_execution(Epoch epoch);
+  /// Continues from a process that had executed no window that is still open.
+  void resume_execution() { started_at_ = {}; }
 
-  Epoch get_current_epoch() const { return std::max(resumed_epoch_, authority_.get_current_epoch()); }
+  Epoch get_current_epoch() const { return authority_.get_current_epoch(); }
   bool has_executed_since(Timestamp time) const;
   /// Returns when the zone at `zone_index` last tripped.
   Timestamp get_last_execution_time(std::size_t zone_index) const {
@@ -61,7 +61,6 @@ class CommandExecutor {
   SubstationAuthority& authority_;
   const OrderReceiver& order_receiver_;
   Timestamp started_at_;
-  Epoch resumed_epoch_{};
   /// In the order of `zones_`.
   std::vector<ExecutionHistory> executions_;
   /// At most one for each zone and master.

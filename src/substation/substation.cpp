@@ -27,6 +27,8 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
       now_(start.time),
       last_read_tick_(to_tick(start.time)),
       last_recorded_tick_(last_read_tick_) {
+  // A replacement's first frames must displace those of its predecessor.
+  station_.endpoint.assume_reachable(start.time);
   for (std::size_t area_index = 0; area_index < config.areas.size(); ++area_index) {
     members_.push_back(std::make_unique<AreaMember>(station_, area_index, start.time));
   }
@@ -227,6 +229,8 @@ void Substation::fill_status(SubstationStatus& status) const {
                                                      station_.core_reporter.has_failed_core(station_.monitor) ||
                                                      measurement_source_.has_failed_input(now_) ||
                                                      now_ - last_recorded_tick_ > kHeartbeatInterval);
+  status.duplicate_node = station_.endpoint.find_duplicate_peer(now_);
+  status.alarms.raise_if(Alarm::duplicate_node, status.duplicate_node.has_value());
   status.alarms.raise_if(Alarm::datagrams_rejected,
                          now_ < station_.endpoint.get_last_rejection_time() + kAlarmHoldTime);
   for (const auto& member : members_) {

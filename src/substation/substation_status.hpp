@@ -15,6 +15,8 @@ struct SubstationStatus {
   /// In the substation's own area.
   Epoch epoch{};
   bool is_witness = false;
+  /// See Endpoint::find_duplicate_peer().
+  std::optional<NodeId> duplicate_node;
   LogStatus log;
   TrafficCounters traffic;
   VerdictCounts verdict_counts{};

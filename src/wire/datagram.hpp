@@ -13,14 +13,20 @@ inline constexpr std::size_t kHeaderSize = 22;
 inline constexpr std::size_t kMacSize = 16;
 inline constexpr std::size_t kMaxPayloadSize = kMaxDatagramSize - kHeaderSize - kMacSize;
 
+/// In DatagramHeader::flagged_sequence: no datagram has recently reached the sending process.
+inline constexpr std::uint64_t kIsolatedSenderFlag = std::uint64_t{1} << 63U;
+
 /// A datagram is this header, one or more messages, and a MAC of both.
 struct DatagramHeader {
   std::uint8_t magic = kWireMagic;
   std::uint8_t version = kWireVersion;
   NodeId sender{};
   NodeId receiver{};
-  std::uint64_t sequence = 0;
+  std::uint64_t flagged_sequence = 0;
   Timestamp sent_at;
+
+  std::uint64_t get_sequence() const { return flagged_sequence & ~kIsolatedSenderFlag; }
+  bool is_sender_isolated() const { return (flagged_sequence & kIsolatedSenderFlag) != 0; }
 };
 
 /// Does not authenticate. Returns nullopt if the size, the magic byte or the send time is invalid.

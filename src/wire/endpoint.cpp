@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "core/alarm.hpp"
 #include "wire/authenticator.hpp"
 
 namespace wabp {
 namespace {
+
+/// Four heartbeat intervals.
+constexpr Duration kIsolationTimeout = 200ms;
 
 TrafficClass get_traffic_class(const Message& message) {
   using BulkMessage =
@@ -33,8 +37,11 @@ Timestamp Endpoint::seal_and_send(NodeId destination, TrafficClass traffic_class
   const auto entry = peers_.find(destination);
   Encoder encoder({datagram_.data(), kHeaderSize + kMaxPayloadSize});
   if (entry != peers_.end()) {
-    encoder.write(DatagramHeader{
-        .sender = node_, .receiver = destination, .sequence = entry->second.next_sequence++, .sent_at = now});
+    const std::uint64_t flag = std::chrono::abs(now - last_accepted_at_) > kIsolationTimeout ? kIsolatedSenderFlag : 0;
+    encoder.write(DatagramHeader{.sender = node_,
+                                 .receiver = destination,
+                                 .flagged_sequence = entry->second.next_sequence++ | flag,
+                                 .sent_at = now});
     write_payload(encoder);
   }
   const ByteSpan content = encoder.get_bytes();
@@ -68,14 +75,19 @@ Timestamp Endpoint::send_payload(NodeId destination, ByteSpan payload, TrafficCl
     return std::nullopt;
   }
   ++counters_.accepted_datagrams;
+  last_accepted_at_ = received_at;
   return Envelope{.sender = header->sender, .sent_at = header->sent_at, .received_at = received_at};
 }
 
 void Endpoint::reject_datagram(DropCause cause, Timestamp received_at) {
   count_drop(cause);
-  if (cause != DropCause::replayed) {
+  if (cause != DropCause::replayed && cause != DropCause::duplicate_sender) {
     last_rejection_at_ = received_at;
   }
+}
+
+std::optional<NodeId> Endpoint::find_duplicate_peer(Timestamp now) const {
+  return std::chrono::abs(now - duplicate_heard_at_) < kAlarmHoldTime ? std::optional(duplicate_peer_) : std::nullopt;
 }
 
 std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header, ByteSpan datagram,
@@ -94,15 +106,21 @@ std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header,
   if (std::chrono::abs(received_at - header.sent_at) > kMaxDatagramAge) {
     return DropCause::stale;
   }
-  // All that the window remembers is stale by now, and the peer may have restarted with an earlier clock.
+  // All that the windows remember is stale by now, and the peer may have restarted with an earlier clock.
   if (std::chrono::abs(received_at - peer.last_accepted_at) > 2 * kMaxDatagramAge) {
-    peer.replay_window = {};
+    peer.processes = {};
     peer.rate_time = received_at;
   }
   // An earlier run of this node may have accepted a datagram that was sent before this run started.
-  const bool predates_start = header.sent_at < started_at_ && started_at_ <= received_at;
-  if (predates_start || !peer.replay_window.accept_sequence(header.sequence)) {
+  if (header.sent_at < started_at_ && started_at_ <= received_at) {
     return DropCause::replayed;
+  }
+  if (const std::optional<DropCause> cause = peer.processes.find_drop_cause(header, received_at)) {
+    if (cause == DropCause::duplicate_sender) {
+      duplicate_peer_ = header.sender;
+      duplicate_heard_at_ = received_at;
+    }
+    return cause;
   }
   // `rate_time` is a reading of the local clock, so it follows a backward step.
   peer.rate_time -= std::max(peer.last_accepted_at - received_at, Duration{});

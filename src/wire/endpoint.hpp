@@ -4,7 +4,7 @@
 
 #include "core/keys.hpp"
 #include "wire/datagram.hpp"
-#include "wire/replay_window.hpp"
+#include "wire/peer_processes.hpp"
 #include "wire/traffic_counters.hpp"
 
 namespace wabp {
@@ -49,6 +49,10 @@ class Endpoint final : public MessageSender {
   const TrafficCounters& get_counters() const { return counters_; }
   /// Receive time of the latest datagram that was dropped for a cause other than duplication.
   Timestamp get_last_rejection_time() const { return last_rejection_at_; }
+  /// Returns the latest peer from which two processes were heard at once, for kAlarmHoldTime.
+  std::optional<NodeId> find_duplicate_peer(Timestamp now) const;
+  /// Lets the first datagrams go without kIsolatedSenderFlag, as if one had arrived at `now`.
+  void assume_reachable(Timestamp now) { last_accepted_at_ = now; }
 
  private:
   struct Peer {
@@ -57,7 +61,7 @@ class Endpoint final : public MessageSender {
     Timestamp last_accepted_at;
     /// Theoretical arrival time of the generic cell rate algorithm.
     Timestamp rate_time;
-    ReplayWindow replay_window;
+    PeerProcesses processes;
   };
 
   template <class PayloadWriter>
@@ -70,6 +74,9 @@ class Endpoint final : public MessageSender {
   boost::unordered_flat_map<NodeId, Peer> peers_;
   TrafficCounters counters_;
   Timestamp last_rejection_at_;
+  Timestamp last_accepted_at_;
+  NodeId duplicate_peer_{};
+  Timestamp duplicate_heard_at_;
   Message message_;
   std::array<std::uint8_t, kMaxDatagramSize> datagram_{};
   std::size_t datagram_size_ = 0;

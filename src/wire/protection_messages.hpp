@@ -117,6 +117,8 @@ struct SubstationHeartbeat {
   /// Recent minimum of receive time minus send time of the master's datagrams.
   std::optional<Duration> inbound_delay;
   CoreReport cores;
+  /// A master of the receiver's area from which the sender hears two processes.
+  std::optional<NodeId> duplicate_master;
 };
 
 /// Periodic, from each master to its peer.

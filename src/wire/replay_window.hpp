@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <cstdint>
 
@@ -20,7 +21,16 @@ class ReplayWindow {
     return true;
   }
 
+  std::uint64_t get_highest_sequence() const { return highest_; }
+  /// Returns whether `sequence` is from the process that sent the highest one. Each starts at its time in nanoseconds.
+  bool is_near(std::uint64_t sequence) const {
+    return std::max(sequence, highest_) - std::min(sequence, highest_) < kMaxSequenceGap;
+  }
+
  private:
+  /// More than a peer may send in the time for which a window is kept, and less than the nanoseconds of a restart.
+  static constexpr std::uint64_t kMaxSequenceGap = 250'000;
+
   void advance_to(std::uint64_t sequence) {
     if (sequence - highest_ >= kSize) {
       seen_.reset();

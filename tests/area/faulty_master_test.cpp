@@ -99,6 +99,7 @@ TEST_F(FaultyMasterTest, RejectsOldRecordsUnderAFreshDeadline) {
   alter_datagram = nullptr;
   Host& holder = get_host(get_holder());
   Endpoint endpoint(holder.id, holder.keys, holder, now);
+  endpoint.assume_reachable(now);
   ASSERT_EQ(commands.size(), 2);
   for (auto& [target, command] : commands) {
     command.content.deadline = now + 15ms;

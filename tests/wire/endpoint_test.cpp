@@ -89,6 +89,42 @@ TEST_F(EndpointTest, AcceptsARestartedSenderAtOnceAndNotItsOldDatagrams) {
   EXPECT_FALSE(receiver.accept_datagram(old_datagram, kNow + 3ms));
 }
 
+TEST_F(EndpointTest, AcceptsARestartedSenderWhosePredecessorBootedWithItsClockAhead) {
+  Endpoint predecessor(kSender, {{kReceiver, kKey}}, transport, kNow + 1h);
+  const auto old_datagram = make_datagram(predecessor);
+  ASSERT_TRUE(receiver.accept_datagram(old_datagram, kNow));
+  EXPECT_TRUE(receiver.accept_datagram(make_datagram(sender, kNow + 200ms), kNow + 200ms));
+  EXPECT_FALSE(receiver.accept_datagram(old_datagram, kNow + 500ms));
+  EXPECT_FALSE(receiver.find_duplicate_peer(kNow + 500ms));
+}
+
+TEST_F(EndpointTest, RejectsAReplayFromAProcessTwoRestartsAgo) {
+  const auto old_datagram = make_datagram(sender);
+  ASSERT_TRUE(receiver.accept_datagram(old_datagram, kNow));
+  for (const Timestamp start : {kNow + 10ms, kNow + 20ms}) {
+    Endpoint restarted(kSender, {{kReceiver, kKey}}, transport, start);
+    ASSERT_TRUE(receiver.accept_datagram(make_datagram(restarted, start), start));
+  }
+  EXPECT_FALSE(receiver.accept_datagram(old_datagram, kNow + 500ms));
+}
+
+TEST_F(EndpointTest, FollowsWhicheverOfTwoProcessesReceivesDatagrams) {
+  Endpoint duplicate(kSender, {{kReceiver, kKey}}, transport, kNow);
+  Timestamp now = kNow;
+  for (const auto& [reached, isolated] : {std::pair(&sender, &duplicate), std::pair(&duplicate, &sender)}) {
+    for (int round = 0; round < 10; ++round, now += 50ms) {
+      ASSERT_TRUE(reached->accept_datagram(make_datagram(receiver, now, kSender), now));
+      const bool is_reached_accepted = receiver.accept_datagram(make_datagram(*reached, now), now).has_value();
+      const bool is_isolated_accepted = receiver.accept_datagram(make_datagram(*isolated, now), now).has_value();
+      EXPECT_TRUE(is_reached_accepted);
+      EXPECT_FALSE(is_isolated_accepted);
+    }
+  }
+  EXPECT_EQ(receiver.find_duplicate_peer(now), kSender);
+  EXPECT_GT(get_drop_count(DropCause::duplicate_sender), 0);
+  EXPECT_FALSE(receiver.find_duplicate_peer(now + 60s));
+}
+
 TEST_F(EndpointTest, AcceptsBothKeysDuringARotation) {
   Endpoint rotated(kSender, {{kReceiver, kOtherKey}}, transport, kStart + 1s);
   Endpoint rotating(kReceiver, {{kSender, kKey, kOtherKey}}, transport, kStart);

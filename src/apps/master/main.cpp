@@ -22,9 +22,13 @@ void serve_master(const DaemonOptions& options) {
   UdpTransport transport(config.runtime, kSocketOptions);
   Master master(config.master, keys, transport, *log, SystemClock().read_clock());
   const auto admin = start_admin_service(
-      config, *log, [&](MasterStatus& status) { master.fill_status(status); },
+      config, *log,
+      [&](MasterStatus& status) {
+        master.fill_status(status);
+        status.traffic.send_failures = transport.get_failure_counters();
+      },
       [&](const SignedOrder& order) { return master.submit_order(order); });
-  run_node(master, transport.get_socket(), admin, config.runtime, /*prefers_busy_polling=*/true);
+  run_node(master, transport, admin, config.runtime, /*prefers_busy_polling=*/true);
 }
 
 }  // namespace

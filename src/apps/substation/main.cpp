@@ -104,11 +104,15 @@ void serve_substation(const DaemonOptions& options) {
   source.reserve_buffers();
   if (config.admin) {
     pollables.push_back(start_admin_service(
-        config, [&](SubstationStatus& status) { substation.fill_status(status); },
+        config,
+        [&](SubstationStatus& status) {
+          substation.fill_status(status);
+          status.traffic.send_failures = transport->get_failure_counters();
+        },
         /*waits_for_address=*/options.is_replacement));
   }
   bool is_replaced = false;
-  run_node(substation, transport->get_socket(), pollables, config.runtime, /*prefers_busy_polling=*/false,
+  run_node(substation, *transport, pollables, config.runtime, /*prefers_busy_polling=*/false,
            [&] { return is_replaced = listener->poll_replacement() && substation.is_replaceable(); });
 
   if (is_replaced) {
