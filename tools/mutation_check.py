@@ -9,21 +9,26 @@ import subprocess
 import sys
 import tomllib
 from pathlib import Path
+from typing import NamedTuple
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 VIOLATION_STATUS = 1
 
 Edit = dict[str, str]
-# The arguments of `wabp simulate`, or none for the campaign.
-Simulation = tuple[str, ...]
 
 
-def get_simulation(edits: list[Edit]) -> Simulation:
+class Detector(NamedTuple):
+    """What must fail with a mutant: `wabp simulate` with these arguments, a test suite, or else the campaign."""
+    simulation: tuple[str, ...] = ()
+    suite: str | None = None
+
+
+def get_detector(edits: list[Edit]) -> Detector:
     """`strict_scenario` is for a mutant that only makes faults late or refused, which needs --strict."""
     first = edits[0]
     if "strict_scenario" in first:
-        return first["strict_scenario"], "--strict"
-    return (first["scenario"],) if "scenario" in first else ()
+        return Detector((first["strict_scenario"], "--strict"))
+    return Detector((first["scenario"],)) if "scenario" in first else Detector(suite=first.get("suite"))
 
 
 def apply_edits(edits: list[Edit]) -> dict[str, str]:
@@ -44,10 +49,24 @@ def copy_source_tree(copy_directory: Path) -> None:
                     copy_function=shutil.copy)
 
 
-def find_violation(copy_directory: Path, name: str, simulation: Simulation, options: argparse.Namespace) -> str | None:
-    """Builds the copy, and describes a violation in `simulation` or, without one, in the campaign."""
-    subprocess.run(["cmake", "--build", "build", "--target", "wabp", "--parallel", str(options.jobs)],
+def run_suite(copy_directory: Path, target: str) -> str | None:
+    """Names the first test that fails, if there is one."""
+    result = subprocess.run([f"build/tests/{target}", "--gtest_fail_fast"],
+                            cwd=copy_directory, check=False, stdout=subprocess.PIPE, text=True)
+    if failure := re.search(r"^\[  FAILED  \] ([^ ,]+)", result.stdout, re.MULTILINE):
+        return f"{failure[1]} failed"
+    result.check_returncode()
+    return None
+
+
+def find_violation(copy_directory: Path, name: str, detector: Detector, options: argparse.Namespace) -> str | None:
+    """Builds the copy, and describes a violation that `detector` finds."""
+    simulation, suite = detector
+    target = f"{suite}_tests" if suite else "wabp"
+    subprocess.run(["cmake", "--build", "build", "--target", target, "--parallel", str(options.jobs)],
                    cwd=copy_directory, check=True, stdout=sys.stderr)
+    if suite:
+        return run_suite(copy_directory, target)
     output_directory = copy_directory / "campaigns" / name
     shutil.rmtree(output_directory, ignore_errors=True)
     if not simulation:
@@ -81,10 +100,10 @@ def check_mutants(mutants: dict[str, list[Edit]], options: argparse.Namespace) -
     copy_directory = SOURCE_DIRECTORY / "build-mutation"
     copy_source_tree(copy_directory)
     mutated_texts = {name: apply_edits(edits) for name, edits in mutants.items()}
-    subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=OFF"],
+    subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=ON"],
                    cwd=copy_directory, check=True, stdout=sys.stderr)
-    for simulation in {get_simulation(edits) for edits in mutants.values()}:
-        if violation := find_violation(copy_directory, "unmodified", simulation, options):
+    for detector in {get_detector(edits) for edits in mutants.values()}:
+        if violation := find_violation(copy_directory, "unmodified", detector, options):
             sys.exit(f"the unmodified code fails: {violation}")
     undetected_count = 0
     for name, edits in mutants.items():
@@ -92,7 +111,7 @@ def check_mutants(mutants: dict[str, list[Edit]], options: argparse.Namespace) -
         original_texts = {file: (copy_directory / file).read_text() for file in texts}
         for file, text in texts.items():
             (copy_directory / file).write_text(text)
-        violation = find_violation(copy_directory, name, get_simulation(edits), options)
+        violation = find_violation(copy_directory, name, get_detector(edits), options)
         print(f"{name}: {violation or 'NOT DETECTED'}", flush=True)
         undetected_count += violation is None
         for file, text in original_texts.items():

@@ -18,6 +18,8 @@ void check_deadlines(const RunAnalysis& analysis, Report& report);
 void check_outcomes(const RunAnalysis& analysis, Report& report);
 /// P5.
 void check_authority(const RunAnalysis& analysis, Report& report);
+/// P5: an area's epochs only rise. P4: no command is stale unless a later epoch has started.
+void check_epochs(const RunAnalysis& analysis, Report& report);
 /// P6.
 void check_selectivity(const RunAnalysis& analysis, Report& report);
 /// P7: blocks and shadow mode. Also counts the orders.

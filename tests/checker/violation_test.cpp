@@ -1,3 +1,4 @@
+#include "authority/serial.hpp"
 #include "checker/scripted_run.hpp"
 
 namespace wabp {
@@ -281,6 +282,25 @@ TEST_F(Violations, P5ClaimWithoutThePreviousWitnessesDuringReplacement) {
   expect_violation(Promise::p5, "without the grants of a majority");
   send_message(kWest, kPrimary, grant, kEnd);
   expect_no_violation();
+}
+
+TEST_F(Violations, P5EpochThatFallsOrIsAheadOfTheClock) {
+  add_trip();
+  add_tenure(kStandbyEpoch, kEnd + 1ms, kEnd + 1s);
+  expect_no_violation();
+  add_tenure(Epoch{12}, kEnd + 2s, kEnd + 3s);
+  expect_violation(Promise::p5, "after the higher epoch 13");
+  add_tenure(make_serial<Epoch>(kEnd + 4s + 1ms, 1), kEnd + 4s, kEnd + 5s);
+  expect_violation(Promise::p5, "ahead of its clock");
+}
+
+TEST_F(Violations, P4RejectionAsStaleWithoutALaterEpoch) {
+  add_trip({.verdict = Verdict::stale_epoch});
+  get_command_entry(kWest).current_epoch = kStandbyEpoch;
+  get_command_entry(kMiddle).verdict = Verdict::past_deadline;
+  expect_violation(Promise::p4, "west rejected epoch 10");
+  add_tenure(kStandbyEpoch, kStart - 3s, kStart - 2s);
+  expect_violation(Promise::p4, "its epoch 13 did not start later");
 }
 
 TEST_F(Violations, P5ClaimWithoutGrants) {

@@ -81,6 +81,19 @@ TEST(FalseRefusalRegression, ImpairedDisksRestartsAndBackupClearingCauseNoRefusa
   }
 }
 
+TEST(EpochRegression, WitnessThatBootsAnHourAheadMakesNoTripStale) {
+  const Report report = simulate_regression("epoch_falls", CtCores::two);
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::on_time, &FaultReport::outcome), 9);
+}
+
+TEST(EpochRegression, AreaWhoseClocksWereAllAheadTripsAgainAndTheFallIsReported) {
+  const Report report = simulate_regression("whole_area_clocks_ahead", CtCores::two);
+  EXPECT_THAT(report.violations,
+              testing::Contains(testing::Field(&Violation::detail, testing::HasSubstr("after the higher epoch"))));
+  EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
+}
+
 // The campaign generated the next four scenarios, so some of their events have no valid target.
 using ErrorBoundRegression = CtCoresTest;
 

@@ -47,7 +47,8 @@ void add_restart(ScenarioBuilder& builder, int at_ms, int node_count) {
           {"target", "killed"}, {"disk", disk}, {"repeat", node_count}, {"every_ms", builder.draw_integer(0, 30)}});
 }
 
-void add_crash(ScenarioBuilder& builder, int at_ms) {
+/// Returns the number of killed nodes.
+int add_kill(ScenarioBuilder& builder, int at_ms) {
   const auto [target, node_count] = builder.draw_choice<std::pair<const char*, int>>({{"holder", 1},
                                                                                       {"standby", 1},
                                                                                       {"masters", 2},
@@ -55,6 +56,11 @@ void add_crash(ScenarioBuilder& builder, int at_ms) {
                                                                                       {"witnesses:2", 2},
                                                                                       {"witnesses:3", 3}});
   builder.add_event(at_ms, "kill", toml::table{{"target", target}});
+  return node_count;
+}
+
+void add_crash(ScenarioBuilder& builder, int at_ms) {
+  const int node_count = add_kill(builder, at_ms);
   add_restart(builder, at_ms + draw_duration_ms(builder), node_count);
 }
 
@@ -154,6 +160,19 @@ void add_clock_stress(ScenarioBuilder& builder, int storm_ms) {
                       toml::table{{"target", fmt::format("random_substations:{}", builder.draw_integer(1, 3))},
                                   {"drift_ppm", builder.draw_choice({-1, 1}) * drift_ppm},
                                   {"duration_ms", builder.draw_log_uniform(100, storm_ms - start_ms)}});
+  }
+}
+
+/// Nodes start with one wrong clock, from 0.1 ms to a day ahead or behind, which a step then corrects.
+void add_wrong_clock_at_boot(ScenarioBuilder& builder, int at_ms) {
+  const int node_count = add_kill(builder, at_ms);
+  const int boot_ms = at_ms + builder.draw_log_uniform(1, 100);
+  const double offset_ms = builder.draw_choice({-1, 1}) * builder.draw_log_uniform(1, 864'000'000) / 10.0;
+  for (int index = 0; index < node_count; ++index) {
+    builder.add_event(
+        boot_ms + index, "clock_step",
+        toml::table{{"target", "killed"}, {"offset_ms", offset_ms}, {"duration_ms", draw_duration_ms(builder)}});
+    add_restart(builder, boot_ms + index, 1);
   }
 }
 
@@ -279,6 +298,9 @@ void add_area_events(ScenarioBuilder& builder, int substation_count, int storm_m
   }
   if (builder.draw_bernoulli(0.5)) {
     add_clock_stress(builder, storm_ms);
+  }
+  for (int count = builder.draw_choice({0, 0, 1, 3}); count > 0; --count) {
+    add_wrong_clock_at_boot(builder, builder.draw_integer(0, storm_ms - kMaxEpisodeMs));
   }
   builder.add_event(storm_ms + 100, "restore_nodes");
   builder.add_event(storm_ms + kRecoveryMs, "fault", toml::table{{"name", kProbeFaultName}, {"type", "abc"}});

@@ -1,0 +1,64 @@
+#include <map>
+#include <utility>
+
+#include "authority/serial.hpp"
+#include "checker/promise_checks.hpp"
+
+namespace wabp {
+namespace {
+
+void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
+  std::multimap<Timestamp, const AuthorityClaim*> claims;
+  for (const AuthorityClaim& claim : analysis.record.traffic.claims) {
+    claims.emplace(analysis.get_timeline(claim.master).to_true_time(claim.from, claim.first_sent_at), &claim);
+  }
+  std::map<AreaId, const AuthorityClaim*> previous_claims;
+  for (const auto& entry : claims) {
+    const AuthorityClaim& claim = *entry.second;
+    const AuthorityClaim* previous = std::exchange(previous_claims[claim.area], &claim);
+    const auto report_violation = [&](std::string_view defect) {
+      report.violations.push_back(
+          {Promise::p5, fmt::format("{} claimed epoch {} at {}, {}", analysis.get_node_name(claim.master),
+                                    to_underlying(claim.epoch), analysis.format_time(claim.from), defect)});
+    };
+    // check_authority() judges claims that overlap.
+    if (previous != nullptr && claim.epoch < previous->epoch && entry.first > previous->last_sent_at) {
+      report_violation(fmt::format("after the higher epoch {}", to_underlying(previous->epoch)));
+    } else if (is_from_future(claim.epoch, analysis.get_area(claim.area), claim.from)) {
+      report_violation("which is ahead of its clock");
+    }
+  }
+}
+
+/// A command is stale only under an epoch that started after its own. Quorums intersect, so the times in their grants
+/// are ordered whatever the clocks' errors.
+void check_stale_rejections(const RunAnalysis& analysis, Report& report) {
+  for (const auto& [window, history] : analysis.windows) {
+    for (const CommandResult& rejection : history.rejections) {
+      if (rejection.result.verdict != Verdict::stale_epoch || !rejection.logged) {
+        continue;
+      }
+      const AreaConfig& area = analysis.get_area(window.zone);
+      const auto own = analysis.tenures.find({area.id, rejection.result.epoch});
+      const auto higher = analysis.tenures.find({area.id, rejection.logged->current_epoch});
+      if (own != analysis.tenures.end() && analysis.are_witnesses_observed(area) &&
+          (higher == analysis.tenures.end() ||
+           higher->second.granted.get_spans().back().until <= own->second.granted.get_spans().front().from)) {
+        report.violations.push_back(
+            {Promise::p4,
+             fmt::format("{} rejected epoch {} for {} as stale, although its epoch {} did not start later",
+                         analysis.get_node_name(rejection.result.substation), to_underlying(rejection.result.epoch),
+                         analysis.format_window(window), to_underlying(rejection.logged->current_epoch))});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void check_epochs(const RunAnalysis& analysis, Report& report) {
+  check_claimed_epochs(analysis, report);
+  check_stale_rejections(analysis, report);
+}
+
+}  // namespace wabp
