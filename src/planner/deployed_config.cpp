@@ -1,6 +1,7 @@
 #include "planner/deployed_config.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "config/toml_traits.hpp"
 
@@ -44,7 +45,18 @@ MasterConfig apply_permanent_ids(const Plan& plan, MasterConfig config) {
 
 SubstationConfig apply_permanent_ids(const Plan& plan, SubstationConfig config) {
   replace_ids(plan.permanent_ids, config);
-  std::ranges::sort(std::span(config.areas).subspan(1), {}, &AreaConfig::id);
+  return normalize_config(std::move(config));
+}
+
+SubstationConfig normalize_config(SubstationConfig config) {
+  for (ZoneConfig& zone : config.zones) {
+    if (zone.kind == ZoneKind::breaker_failure && !zone.terminals.empty() &&
+        zone.terminals[0].substation != config.id) {
+      std::erase_if(zone.breakers,
+                    [&](const ZoneTerminal& breaker) { return breaker.substation == zone.terminals[0].substation; });
+    }
+  }
+  std::ranges::sort(config.areas | std::views::drop(1), {}, &AreaConfig::id);
   for (AreaConfig& area : config.areas) {
     std::ranges::sort(area.tie_substations);
   }

@@ -73,16 +73,6 @@ AreaConfig make_area_config(const Plan& plan, AreaId id, NodeId node) {
   return config;
 }
 
-/// Removes the breakers of a remote bus from a breaker-failure zone, so that a change there leaves this file alone.
-ZoneConfig make_substation_zone(const Plan& plan, ZoneConfig zone, NodeId substation) {
-  if (zone.kind == ZoneKind::breaker_failure && zone.terminals[0].substation != substation) {
-    const std::optional<BranchIndex> branch = get_terminal(plan, zone.terminals[0].terminal).branch;
-    std::erase_if(zone.breakers,
-                  [&](const ZoneTerminal& breaker) { return get_terminal(plan, breaker.terminal).branch != branch; });
-  }
-  return zone;
-}
-
 Key derive_pair_key(const KeySecret& secret, NodeId first, NodeId second) {
   const std::uint64_t pair_id =
       std::uint64_t{to_underlying(std::min(first, second))} << 32U | to_underlying(std::max(first, second));
@@ -115,7 +105,7 @@ SubstationConfig make_substation_config(const Plan& plan, NodeId substation) {
     config.terminals.push_back(get_terminal(plan, terminal).config);
   }
   for (const ZoneId zone : get_substation_zones(plan, node.substation)) {
-    config.zones.push_back(make_substation_zone(plan, plan.zones[to_underlying(zone)], substation));
+    config.zones.push_back(plan.zones[to_underlying(zone)]);
   }
   return config;
 }

@@ -195,6 +195,15 @@ TEST_F(PlanRevision, RenamedSubstationKeepsItsIdsKeysLogAndEquipment) {
   EXPECT_FALSE(std::filesystem::exists(get_path("run/nodes/Bœrsch")));
 }
 
+TEST_F(PlanRevision, AnotherLetterCaseOrUnicodeFormIsTheSameElement) {
+  plan_grid();
+  const auto ids = read_ids();
+  grid.replace_text("Hôpital", "Ho\u0302pital");
+  grid.replace_text("ELO-BOE 225", "Elo-Boe 225");
+  EXPECT_THAT(plan_grid(), testing::Not(HasSubstr("added: ")));
+  EXPECT_EQ(read_ids().at("zone Elo-Boe 225"), ids.at("zone ELO-BOE 225"));
+}
+
 TEST_F(PlanRevision, ARenumberedCircuitIsTracedByItsImpedanceOrNeedsADeclaration) {
   plan_grid();
   add_override("ELO-BOE 225");

@@ -44,6 +44,16 @@ TEST_F(ReleasedPlan, KeepsItsIdsKeysAndHistoryThroughAGridChange) {
   expect_released_history();
 }
 
+TEST_F(ReleasedPlan, ItsNodeFilesAreStillCurrent) {
+  // The fixture has only some nodes' files, so the keys come from a first pass.
+  run_planner({"--verify", get_path("run")});
+  const std::string file = "nodes/Bœrsch/config.toml";
+  const std::string text = directory.read_file(WABP_SOURCE_DIRECTORY "/tests/planner/data/release-0.4.0/" + file);
+  directory.write_file("run/" + file, text);
+  EXPECT_THAT(run_planner({"--verify", get_path("run")}), HasSubstr("No node needs new files."));
+  EXPECT_EQ(directory.read_file("run/" + file), text);
+}
+
 TEST_F(ReleasedPlan, ABlockedElementNeedsADeclaredRename) {
   grid.replace_text("ELO-BOE 225", "ELO-BOE 1");
   EXPECT_THAT(plan_grid({}, 2), HasSubstr(R"(has the order block on breaker "Bœrsch/19")"));

@@ -49,6 +49,12 @@ TEST_P(GridChangeRollout, MissesNoFaultAndKeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Elements, GridChangeRollout, testing::Values("line", "substation"),
                          [](const auto& test) { return test.param; });
 
+TEST(GridChange, ReplacementWithOtherTerminalsProtectsTheRemainingOnesAtOnce) {
+  const Scenario scenario = read_grid_change("fault_after_replacement");
+  const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record, {.is_strict = true});
+  EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::on_time, &FaultReport::outcome), 8);
+}
+
 /// The checker knows only the whole grid. It therefore reports the changed bus's misses under P4, and its trips without
 /// the removed terminal under P1.
 TEST(GridChange, FaultsOfAChangedBusGetNoConflictingDecisionAndTripNothingHealthy) {

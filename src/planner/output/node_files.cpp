@@ -88,7 +88,7 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
                            [](const TerminalConfig& terminal) { return terminal.has_source.has_value(); })) {
     std::ranges::for_each(expected.terminals, [](TerminalConfig& terminal) { terminal.has_source.reset(); });
   }
-  check_equal(config.substation, expected);
+  check_equal(normalize_config(config.substation), expected);
   return read_peer_keys(config.runtime);
 }
 
@@ -153,8 +153,14 @@ bool NodeFileUpdate::has_changed(const PlanNode& node) const {
   if (existing != nullptr && std::holds_alternative<MasterDaemonConfig>(existing->config) != node.is_master) {
     throw InputError(fmt::format("the configuration of {} has the id of {}", existing->name, node.name));
   }
-  return existing == nullptr || existing->keys != apply_permanent_ids(plan_, key_rings_[to_underlying(node.id)]) ||
-         format_config(existing->config) != format_config(make_config(node));
+  if (existing == nullptr || existing->keys != apply_permanent_ids(plan_, key_rings_[to_underlying(node.id)])) {
+    return true;
+  }
+  DaemonConfig config = existing->config;
+  if (auto* substation = std::get_if<SubstationDaemonConfig>(&config)) {
+    substation->substation = normalize_config(std::move(substation->substation));
+  }
+  return format_config(config) != format_config(make_config(node));
 }
 
 void NodeFileUpdate::write_files() const {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/errors.hpp"
+#include "grid/name_folding.hpp"
 
 namespace wabp {
 namespace {
@@ -62,10 +63,16 @@ class ElementMatcher {
     for (const auto& [name, old_index] : old_indices) {
       claim_name(old_index, name);
     }
+    std::map<std::string, std::string> unclaimed_names;
+    for (const auto& [name, index] : indices) {
+      unclaimed_names.emplace(fold_name(name), name);
+    }
     for (const auto& [name, old_index] : old_indices) {
-      const std::string new_name = follow_substation_renames(name, substation_renames_);
-      if (!std::is_same_v<Element, GridSubstation> && claim_name(old_index, new_name)) {
-        rename_identity(old_index, new_name);
+      const bool follows_substations = !std::is_same_v<Element, GridSubstation>;
+      const auto new_name = unclaimed_names.find(
+          fold_name(follows_substations ? follow_substation_renames(name, substation_renames_) : name));
+      if (new_name != unclaimed_names.end() && claim_name(old_index, new_name->second)) {
+        rename_identity(old_index, new_name->second);
       }
     }
     return matches;

@@ -18,8 +18,8 @@ struct ElementMatching {
   std::vector<std::optional<BranchIndex>> branches;
 };
 
-/// Matches elements by name. A bus or branch whose name contains that of a renamed substation follows that rename.
-/// Throws InputError for a rename whose old or new name does not exist.
+/// Matches elements by name, in any letter case and Unicode form. A bus or branch whose name contains that of a renamed
+/// substation follows that rename. Throws InputError for a rename whose old or new name does not exist.
 ElementMatching match_elements(const Plan& previous, const GridModel& grid, const Renames& renames);
 
 inline bool has_same_impedance(const Branch& first, const Branch& second) {
