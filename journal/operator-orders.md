@@ -13,7 +13,7 @@ A block protects a crew, so it must survive any restart, failover or lost disk.
 The latest order on each setting wins, so merging needs no leader and no epoch. Heartbeats carry a 64-bit digest of the orders
 that concern the substation, and orders flow only while digests differ. Ed25519 is too slow for frames but orders are rare, and
 it lets every node verify an operator without holding a secret of theirs. The options were compared by reasoning; the restart
-cases are tests in `tests/area`.
+cases are tests in `tests/area`. This failed on detours and with one master down; [order-quorums.md](order-quorums.md) replaces it.
 
 ## Rejected orders
 

@@ -1,0 +1,88 @@
+# Orders: enforcement, confirmation and recovery
+
+## Problem
+
+Three aimed cases tripped a blocked breaker in 0.4.0, and the checker had no rule for any of them.
+
+| Case | Cause |
+|---|---|
+| The standby is down and the holder cannot send to one end; or a cut heals just before the fault | Only substations enforced blocks. Commands took a detour through the witnesses, and orders did not |
+| Block while the standby is down; the holder dies, the substation loses its disk, the standby returns | An order was "confirmed" on two nodes, and a restarted substation believed the first master whose digest equalled its own, or gave up after 40 heartbeats |
+| Shadow mode with a command past its deadline at one end | One inhibited answer outranked every other |
+
+[operator-orders.md](operator-orders.md) rejected enforcement in the masters because it fails alone. So does enforcement in the
+substations. Each now covers the other: the master acts at once and through any cut, and the substation against a master that is behind.
+
+## Who stores an order
+
+The options were compared by reasoning, except where a number is given. N is the number of the area's own substations.
+
+| Option | Why not |
+|---|---|
+| Both masters | No confirmation while one is down, which is when maintenance happens |
+| A majority of the five witnesses | Two majorities share one witness, so one replaced disk loses the order. Authority survives the loss of all five by appointing others; recovery would not, unless every change of the set moved the orders too |
+| A majority of all substations, for writes and for reads | The same single shared copy |
+| Count only nodes that have recovered, as diskless replication does | After an outage of the whole area nobody has, and a first start looks like N lost disks |
+| A timeout after which a node acts without a quorum | That is the defect |
+| **Write to floor(2N/3) + 1, read from floor(N/2) + 1** | Chosen. They share at least 2 substations for any N of 2 or more, 3 of 8, and 22 of 120 |
+
+The asymmetry is deliberate. A failed write costs an exit status of 1, while the masters still obey the order. A failed read
+costs protection. A majority is also what a lone master needs for authority, so recovery adds no condition there.
+
+Three shortcuts keep a smaller part of an area protected:
+
+- N - W + 2 substations that have recovered suffice, where W is the write quorum.
+- Both masters suffice if both have recovered, because one of them confirmed each order.
+- A master with no quorum may command a substation that has recovered, once it has read its orders: a confirmation includes
+  every concerned substation.
+
+What remains unprotected, unlike in 0.4.0, is a restarted substation while fewer than about a third of the area has kept
+running, no majority is back, and a master has restarted too. A block may then really be unknown.
+
+## Why a confirmation has two phases
+
+A substation can acknowledge an order, restart, and recover through the other master from a quorum that does not have the order
+yet. So its acknowledgement counts only if it answers a message that was sent after the write quorum was complete. For the
+same reason a recovery counts only answers to messages sent after the recovering process was first heard. Both use sequence
+numbers, because P7 must hold with any clock.
+
+## Transfer
+
+Equal digests cannot be the test of a complete transfer. After an operator's key has been removed, a node with an empty disk
+cannot verify that operator's old unblocks, and its digest never matches again; 0.4.0 escaped through its timeout. Each table
+now numbers its changes, and the other side pulls pages after a cursor and reports the last order that it rejected. The digest
+only skips the transfer. It left the heartbeats, which are 8 bytes shorter.
+
+Wrong guess: that any message from a substation shows that the direct path to it works. Behind a one-way cut its own requests
+kept arriving, the master never took the detour, and the block was enforced but not confirmed. Only an acknowledged sequence
+number counts now, and answers take the detour too.
+
+## Commands
+
+Dropping a blocked breaker from the decision would give one window two breaker sets, against P2 and P3. Not sending to a blocked
+substation would leave no breaker log, and shadow mode exists to exercise that path. So the decision is sent unchanged with a mask.
+A first version listed the breakers, which took the largest command from under 1,152 to 1,284 bytes and out of a relay request.
+
+A command in flight, or a staged decision, can execute up to a deadline after the master has applied a block. The master therefore
+answers `accepted` 16 ms later. Without that delay the campaign found a trip after the acceptance in its 8th run.
+
+## Measurements
+
+In virtual time, with 120 substations, paths of 2 to 9 ms and 0.1% loss. The first table is the earliest bus fault after a restart
+that trips within 25 ms of its inception, by bisection to 20 ms.
+
+| Restart | 0.4.0 | Now |
+|---|---|---|
+| The fault's substation, empty disk, with both masters or with one | 40 ms | 40 ms |
+| A lone master, empty disk | 300 ms | 300 ms |
+| Every node | 140 ms | 140 ms |
+
+Of 50 orders, the median was confirmed after 64 ms and the slowest after 80 ms. Each cost about 2,400 datagrams, ten for each pair of
+a master and a substation, or 50 ms of the idle area's traffic.
+
+## What the campaign reaches
+
+The defences mask each other, and a restarted node hears a copy of an order long before it has authority. Ten of 13 mutants
+violated P7 within 50 mixed runs of 7 to 24 substations. The other three survived 60 runs, and have scenarios: a substation that trips before its recovery and a
+master that vouches without its peer both need a standby that is behind, holds authority and hears no copy; counting an unsynced copy
+needs every copy to vanish at once. The second phase of a confirmation has only a scripted test.
