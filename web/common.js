@@ -53,7 +53,7 @@ function createLegend(entries) {
     entries.map(({label, color}) => [createElement("span", {class: color}, `\u25cf ${label}`), " "]));
 }
 
-/** `columns` holds {label, getValue(row), decimalCount}; a column with `decimalCount` is numeric. */
+/** `columns` holds {label, getValue(row), decimalCount, format}; a column with `decimalCount` is numeric. */
 function createTable(columns, rows) {
   if (rows.length === 0) {
     return createElement("div", {class: "muted"}, "None.");
@@ -66,7 +66,7 @@ function createTable(columns, rows) {
   button.onclick = () => {
     for (const row of rows.slice(body.rows.length, body.rows.length + TABLE_PAGE_SIZE)) {
       body.append(createRow("td", (column) =>
-        isNumeric(column) ? formatNumber(column.getValue(row), column.decimalCount) : column.getValue(row)));
+        isNumeric(column) ? (column.format ?? formatNumber)(column.getValue(row), column.decimalCount) : column.getValue(row)));
     }
     button.textContent = `Show more (${formatNumber(rows.length - body.rows.length)} remain)`;
     button.hidden = body.rows.length === rows.length;

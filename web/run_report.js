@@ -4,6 +4,13 @@ const LATENCY_ORIGINS = [
   {key: "first_evidence_latency_ms", label: "from the first master with the evidence", color: "accent"},
   {key: "inception_latency_ms", label: "from fault inception", color: "secondary"},
 ];
+// kMissedLatency of src/checker/latency_samples.hpp.
+const MISSED_LATENCY = 1e9;
+const VERDICT_COLORS = {kept: "good", violated: "bad"};
+
+function formatLatency(value, decimalCount) {
+  return value >= MISSED_LATENCY ? "miss" : formatNumber(value, decimalCount);
+}
 
 function formatName(name) {
   return name.replaceAll("_", " ");
@@ -21,7 +28,8 @@ function createHeader(report) {
     createTiles([
       {label: "verdict", value: verdict, color},
       {label: "faults on time", value: `${formatNumber(summary.on_time)} / ${formatNumber(summary.fault_count)}`},
-      {label: "highest latency, ms", value: formatNumber(summary.latency_ms?.max, 2)},
+      {label: "highest latency, ms", value: formatLatency(summary.latency_ms?.max, 2),
+        color: summary.latency_ms?.miss_count > 0 ? "bad" : ""},
       {label: "handovers", value: formatNumber(summary.handover_count)},
       {label: "masters and substations", value: formatNumber(report.process_count)},
       {label: "peak frames/s at a master", value: formatNumber(report.peak_frames_per_second)},
@@ -38,8 +46,8 @@ function createPromiseSection(report) {
   return [
     createSection("Promises", createTable([
       {label: "Promise", getValue: (row) => `${row.promise}: ${row.title}`},
-      {label: "Verdict",
-        getValue: (row) => row.violation_count ? createBadge("violated", "bad") : createBadge("kept", "good")},
+      {label: "Verdict", getValue: ({verdict}) =>
+        verdict in VERDICT_COLORS ? createBadge(verdict, VERDICT_COLORS[verdict]) : formatName(verdict)},
     ], report.promises)),
     findings.length === 0 ? null : createSection("Findings",
       createTable([{label: "Kind", getValue: (row) => row[0]}, {label: "Detail", getValue: (row) => row[1]}], findings)),
@@ -47,7 +55,7 @@ function createPromiseSection(report) {
 }
 
 function createTimelineSection(report) {
-  const maxLatency = 1.15 * Math.max(report.deadline_ms, report.summary.latency_ms?.max ?? 0);
+  const maxLatency = 1.15 * report.deadline_ms;
   const chart = createChart(
     {xRange: [0, report.duration_ms / 1000], yRange: [0, maxLatency], xLabel: "scenario time, s", yLabel: "latency, ms"});
   const deadline = {label: `${report.deadline_ms} ms deadline`, color: "bad"};
@@ -58,7 +66,7 @@ function createTimelineSection(report) {
   for (const fault of report.faults) {
     chart.svg.append(createSvg("circle",
       {class: OUTCOME_COLORS[fault.outcome], fill: "currentColor", r: report.faults.length > 500 ? 1.5 : 4,
-        cx: chart.scaleX(fault.at_ms / 1000), cy: chart.scaleY(fault.latency_ms ?? maxLatency)},
+        cx: chart.scaleX(fault.at_ms / 1000), cy: chart.scaleY(fault.outcome === "on_time" ? fault.latency_ms : maxLatency)},
       createSvg("title", {}, `${fault.element}: ${formatName(fault.outcome)}`)));
   }
   const outcomes = Object.entries(OUTCOME_COLORS).filter(([outcome]) => report.summary[outcome] > 0).map(
@@ -73,23 +81,25 @@ function createDistributionSection(report) {
     return null;
   }
   const chart = createChart({
-    xRange: [0, 1.05 * Math.max(report.deadline_ms, summary.inception_latency_ms.max)], yRange: [0, 100],
+    xRange: [0, 1.05 * Math.max(report.deadline_ms, summary.inception_latency_ms?.on_time_max ?? 0)], yRange: [0, 100],
     xLabel: "latency to the last necessary breaker, ms", yLabel: "share of all faults, %",
   });
   chart.addLimit({x: report.deadline_ms, label: "deadline"});
   for (const {key, color} of [...LATENCY_ORIGINS].reverse()) {
-    const latencies = Float64Array.from(report.faults.map((fault) => fault[key]).filter((value) => value !== null)).sort();
+    const latencies = Float64Array.from(
+      report.faults.filter((fault) => fault.outcome === "on_time" && fault[key] !== null), (fault) => fault[key]).sort();
     const steps = Array.from(latencies,
       (latency, index) => `H${chart.scaleX(latency)}V${chart.scaleY(100 * (index + 1) / report.faults.length)}`);
     chart.svg.append(createSvg("path", {class: color, fill: "none", stroke: "currentColor", "stroke-width": 2,
-      d: `M${chart.scaleX(latencies[0])} ${chart.scaleY(0)}${steps.join("")}`}));
+      d: `M${chart.scaleX(latencies[0] ?? 0)} ${chart.scaleY(0)}${steps.join("")}`}));
   }
   const rows = [...LATENCY_ORIGINS, {key: "latency_above_path_ms", label: "above the command path's delay"}];
   return createSection("Latency distribution", chart.svg, createLegend(LATENCY_ORIGINS), createTable([
     {label: "Latency, ms", getValue: (row) => row.label},
-    ...["mean", "p50", "p99", "p99.9", "max"].map(
-      (label) => ({label, decimalCount: 3, getValue: (row) => summary[row.key][label]})),
-  ], rows));
+    ...[["p50"], ["p99"], ["p99.9"], ["max"], ["mean", "on-time mean"], ["on_time_max", "on-time max"]].map(
+      ([key, label = key]) => ({label, decimalCount: 3, format: formatLatency, getValue: (row) => summary[row.key]?.[key]})),
+  ], rows), createElement("p", {class: "muted"},
+    `Percentiles are of all ${formatNumber(summary.fault_count)} faults. A miss is over the deadline, and ranks last.`));
 }
 
 function formatFaultRemarks(fault) {
@@ -97,8 +107,10 @@ function formatFaultRemarks(fault) {
   return [
     fault.staged && "staged decision",
     fault.refusal_reason && [formatName(fault.refusal_reason), ...fault.missing_substations].join(" "),
+    fault.late_reason && formatName(fault.late_reason),
     isMissed && fault.tripped_breakers.length > 0 && `accepted by ${fault.tripped_breakers.join(", ")}`,
     fault.miss_cause,
+    fault.stuck_breaker && `stuck breaker ${fault.stuck_breaker}`,
     ...fault.later_stages.map((stage) => `${formatName(stage.kind)}: ${formatName(stage.outcome)}`),
     fault.epoch !== null && !fault.saved && "not saved on both masters",
   ].filter(Boolean).join("; ");
@@ -134,7 +146,7 @@ function createAreaSection(report) {
     ...["area", "fault_count", ...Object.keys(OUTCOME_COLORS), "handover_count"].map(
       (key) => ({label: formatName(key), decimalCount: 0, getValue: (area) => area[key]})),
     ...["p50", "p99.9", "max"].map(
-      (key) => ({label: `latency ${key}, ms`, decimalCount: 2, getValue: (area) => area.latency_ms?.[key]})),
+      (key) => ({label: `latency ${key}, ms`, decimalCount: 2, format: formatLatency, getValue: (area) => area.latency_ms?.[key]})),
   ], report.areas));
 }
 
@@ -152,11 +164,11 @@ function createEventSections(report) {
       {label: "Without a holder, ms", decimalCount: 2, getValue: (handover) => handover.gap_ms},
     ], report.handovers)),
     createSection("Injected failures", createTable([...commonColumns,
-      {label: "Action", getValue: (event) => event.action},
-      {label: "Target", getValue: (event) => formatNodes(event.targets)},
+      {label: "Action", getValue: (event) => formatName(event.action) + (event.kind ? `: ${event.kind}` : "")},
+      {label: "Target", getValue: (event) => event.terminal ?? formatNodes(event.targets)},
       {label: "Peer", getValue: (event) => formatNodes(event.peers)},
       {label: "Until, ms", decimalCount: 1, getValue: (event) => event.until_ms},
-    ], report.events)),
+    ], [...report.events].sort((first, second) => first.at_ms - second.at_ms))),
   ];
 }
 

@@ -112,7 +112,8 @@ def measure_restart(run_directory: Path, restarted_at: float, decision_count: in
         "restart_to_fit_seconds": round(fit_at - restarted_at, 2),
         "restart_to_equal_seconds": round(equal_at - restarted_at, 1),
         "outcomes_during_transfer": collections.Counter(trip["outcome"] for trip in trips),
-        "max_latency_ms": max(trip["latency_ms"] or 0 for trip in trips),
+        "max_latency_ms": max(trip["latency_ms"] or 0 for trip in trips)
+        if all(trip["outcome"] == "on_time" for trip in trips) else "miss",
         "explain_seconds": round(run_wabp("explain", old_trip["id"], run_directory)[1], 3),
         "peak_memory_mb": {node.name: round(read_peak_memory_mb(node), 1)
                            for node in (sender, receiver, run_directory / "nodes" / "s0000")},

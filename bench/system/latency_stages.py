@@ -10,7 +10,7 @@ STAGES = ("master", "network", "emulator", "substation")
 
 
 def read_stage_times(run_directory: Path, report: Json) -> list[Json]:
-    """Returns, for each fault with a latency, its last command's entry of command_timing.json without the path delay.
+    """Returns, for each on-time fault, its last command's entry of command_timing.json without the path delay.
 
     The result is empty for a run without that file: a simulation, or a run on several machines."""
     timing_file = run_directory / "command_timing.json"
@@ -19,7 +19,7 @@ def read_stage_times(run_directory: Path, report: Json) -> list[Json]:
         commands[command["element"]].append(command)
     entries = []
     for fault in report["faults"]:
-        if fault["latency_ms"] is not None and commands[fault["element"]]:
+        if fault["outcome"] == "on_time" and commands[fault["element"]]:
             accepted_ms = fault["at_ms"] + fault["inception_latency_ms"]
             last = min(commands[fault["element"]], key=lambda entry: float(abs(entry["executed_at_ms"] - accepted_ms)))
             entries.append(last | {"network_ms": last["network_ms"] - fault["path_delay_ms"],

@@ -43,20 +43,24 @@ def get_faults(runs: Runs) -> list[Json]:
     return [fault for run in runs for fault in run.report["faults"]]
 
 
-def get_values(runs: Runs, key: str) -> list[float]:
-    return [fault[key] for fault in get_faults(runs) if fault[key] is not None]
+def get_latency(fault: Json, key: str) -> float:
+    """Returns infinity for a fault that was not on time, and 0 if the trip preceded the origin of `key`."""
+    return float(fault[key] or 0) if fault["outcome"] == "on_time" else math.inf
+
+
+def get_latencies(runs: Runs, key: str) -> list[float]:
+    return [get_latency(fault, key) for fault in get_faults(runs)]
 
 
 def get_latencies_above_path_ms(runs: Runs) -> list[float]:
-    return [fault["latency_ms"] - fault["path_delay_ms"] for fault in get_faults(runs)
-            if fault["latency_ms"] is not None]
+    return [get_latency(fault, "latency_ms") - (fault["path_delay_ms"] or 0) for fault in get_faults(runs)]
 
 
 def get_bolted_latencies_ms(runs: Runs, max_path_sum_ms: float) -> list[float]:
     """Returns the latencies from inception where the frame's and the command's path sum to at most `max_path_sum_ms`.
 
     A fault without a command has no path delays, and counts as a miss in every group."""
-    return [fault["inception_latency_ms"] or math.inf for fault in get_faults(runs) if fault["resistance_ohm"] == 0
+    return [get_latency(fault, "inception_latency_ms") for fault in get_faults(runs) if fault["resistance_ohm"] == 0
             and (fault["frame_path_delay_ms"] or 0) + (fault["path_delay_ms"] or 0) <= max_path_sum_ms]
 
 
@@ -81,7 +85,7 @@ def get_kill_to_command_times_ms(runs: Runs) -> list[float]:
     """For each kill, takes the fault whose evidence was nearest to it. A kill with a missed fault gives infinity."""
     times_ms: dict[float, tuple[float, float]] = {}
     for kill_ms, fault in find_interrupted_faults(runs):
-        if fault["latency_ms"] is None:
+        if fault["outcome"] != "on_time":
             times_ms[kill_ms] = (-math.inf, math.inf)
             continue
         accepted_ms = fault["at_ms"] + fault["inception_latency_ms"]
@@ -115,11 +119,12 @@ def compute_bandwidth_metrics(runs: Runs) -> list[Metric]:
 
 def compute_stage_metrics(runs: Runs) -> list[Metric]:
     entries = [entry for run in runs for entry in read_stage_times(run.directory, run.report)]
+    misses = [math.inf for fault in get_faults(runs) if fault["outcome"] != "on_time"] if entries else []
     metrics = []
     for stage in STAGES:
         times_ms = [entry[f"{stage}_ms"] for entry in entries]
-        metrics += [Metric(f"of that in the {stage}, mean, ms", compute_mean(times_ms)),
-                    Metric(f"of that in the {stage}, p99.9, ms", compute_percentile(times_ms, 99.9))]
+        metrics += [Metric(f"of that in the {stage}, on-time mean, ms", compute_mean(times_ms)),
+                    Metric(f"of that in the {stage}, p99.9, ms", compute_percentile(times_ms + misses, 99.9))]
     return metrics
 
 
@@ -127,10 +132,11 @@ def compute_storm_metrics(runs: Runs) -> list[Metric]:
     faults = get_faults(runs)
     outcomes = [fault["outcome"] for fault in faults]
     above_path_ms = get_latencies_above_path_ms(runs)
-    master_latencies_us = get_values(runs, "master_latency_us")
+    master_latencies_us = get_latencies(runs, "master_latency_us")
     bolted_latencies_ms = get_bolted_latencies_ms(runs, 11)
     return [
-        Metric("latency above path delay, mean, ms", compute_mean(above_path_ms), ("<=", 0.35)),
+        Metric("latency above path delay, on-time mean, ms", compute_mean(list(filter(math.isfinite, above_path_ms))),
+               ("<=", 0.35)),
         Metric("latency above path delay, p99, ms", compute_percentile(above_path_ms, 99)),
         Metric("latency above path delay, p99.9, ms", compute_percentile(above_path_ms, 99.9), ("<=", 1)),
         *compute_stage_metrics(runs),
@@ -167,15 +173,16 @@ def compute_monitored_metrics(runs: Runs) -> list[Metric]:
     for name in sorted({name for run in runs for name in run.request_timings}):
         times_ms = [time_ms for run in runs for time_ms in run.request_timings.get(name, [])]
         answer_times_ms = [time_ms for time_ms in times_ms if not math.isnan(time_ms)]
+        failures = [math.inf] * (len(times_ms) - len(answer_times_ms))
         metrics += [Metric(f"{name}: successes", len(answer_times_ms), (">=", len(times_ms))),
-                    Metric(f"{name}: p50, ms", compute_percentile(answer_times_ms, 50))]
+                    Metric(f"{name}: p50, ms", compute_percentile(answer_times_ms + failures, 50))]
     return metrics
 
 
 def compute_on_time_metrics(runs: Runs, min_percent: float) -> list[Metric]:
     return [Metric("on time, %", compute_on_time_percent(get_faults(runs)), (">=", min_percent)),
             Metric("undetectable faults", sum(run.report["summary"]["undetectable"] for run in runs)),
-            Metric("latency p99.9, ms", compute_percentile(get_values(runs, "latency_ms"), 99.9))]
+            Metric("latency p99.9, ms", compute_percentile(get_latencies(runs, "latency_ms"), 99.9))]
 
 
 def compute_kill_metrics(runs: Runs) -> list[Metric]:

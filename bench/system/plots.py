@@ -1,11 +1,10 @@
 """Plots the benchmarks' distributions."""
 
-import math
 from pathlib import Path
 
 from matplotlib.figure import Figure
 
-from metrics import DEADLINE_MS, Runs, get_faults, get_latencies_above_path_ms, get_values
+from metrics import DEADLINE_MS, Runs, get_latencies, get_latencies_above_path_ms
 
 # Title, label of the horizontal axis, the samples of each curve, and a limit to mark.
 Panel = tuple[str, str, dict[str, list[float]], float]
@@ -27,14 +26,13 @@ def plot_distributions(panels: list[Panel], image_file: Path) -> None:
 def plot_latencies(runs: Runs, image_file: Path) -> None:
     origins = {"last required frame": "latency_ms", "first evidence": "first_evidence_latency_ms",
                "inception": "inception_latency_ms"}
-    latencies = {f"from {label}": [fault[key] or math.inf for fault in get_faults(runs)]
-                 for label, key in origins.items()}
+    latencies = {f"from {label}": get_latencies(runs, key) for label, key in origins.items()}
     plot_distributions([
         ("Latency to the last necessary breaker", "ms", latencies, DEADLINE_MS),
         ("Latency above the path delay", "ms",
          {f"seed {run.report['seed']}": get_latencies_above_path_ms([run]) for run in runs}, 1),
         ("Last required frame to command sent", "us",
-         {f"seed {run.report['seed']}": get_values([run], "master_latency_us") for run in runs}, 200),
+         {f"seed {run.report['seed']}": get_latencies([run], "master_latency_us") for run in runs}, 200),
     ], image_file)
 
 

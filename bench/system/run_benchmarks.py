@@ -93,6 +93,8 @@ def parse_arguments() -> argparse.Namespace:
 def format_value(value: float) -> str:
     if math.isnan(value):
         return "-"
+    if value == math.inf:
+        return "miss"
     return f"{value:,.0f}" if value >= 1000 else f"{value:.3f}".rstrip("0").rstrip(".")
 
 
@@ -120,7 +122,7 @@ def format_results(title: str, benchmark: Benchmark, runs: Runs) -> str:
 
 def compare_with_etcd(program: Path, runs: Runs, output_directory: Path) -> str:
     wabp_times_ms = metrics.get_kill_to_command_times_ms(runs)
-    series = {"wabp": (metrics.get_values(runs, "latency_ms"), wabp_times_ms)}
+    series = {"wabp": (metrics.get_latencies(runs, "latency_ms"), wabp_times_ms)}
     etcd_results = measure_etcd(program, COMPARISON_DELAY_MS, len(wabp_times_ms))
     for result in etcd_results:
         label = "etcd, heartbeat {} ms, election {} ms".format(*result.tuning_ms)

@@ -13,10 +13,14 @@ OUTCOMES = ("late", "refused", "undetectable", "unreported")
 # A stall counts as concurrent with a fault if it overlaps this interval after inception.
 DECISION_INTERVAL_MS = 40
 TAIL_THRESHOLD_MS = 1
+# In report.json, the value of a percentile or maximum that falls on a miss.
+MISSED_LATENCY = 1e9
 
 
 def format_statistics(distribution: Json | None, *keys: str) -> str:
-    return "/".join(f"{distribution[key]:.3g}" for key in keys) if distribution else "-"
+    if not distribution:
+        return "-"
+    return "/".join("miss" if distribution[key] >= MISSED_LATENCY else f"{distribution[key]:.3g}" for key in keys)
 
 
 def format_miss(fault: Json, stalls: list[Json]) -> str:
@@ -24,8 +28,8 @@ def format_miss(fault: Json, stalls: list[Json]) -> str:
                     if -stall["duration_ms"] < stall["at_ms"] - fault["at_ms"] < DECISION_INTERVAL_MS), default=None)
     times_ms = {"at": fault["at_ms"], "latency": fault["latency_ms"], "path": fault["path_delay_ms"], "stall": stall_ms}
     fields = [fault["outcome"], *(f"{name} {value:.1f}" for name, value in times_ms.items() if value is not None)]
-    return " ".join(filter(None, [*fields, fault["refusal_reason"], *fault["missing_substations"],
-                                  fault["miss_cause"]]))
+    return " ".join(filter(None, [*fields, fault["refusal_reason"], fault.get("late_reason"),
+                                  *fault["missing_substations"], fault["miss_cause"]]))
 
 
 def format_tail(run_directory: Path, report: Json) -> str:

@@ -178,7 +178,10 @@ class OutcomeCheck {
       result.miss_cause = "an operator inhibited the trip";
       return result;
     }
-    add_refusal(demand, result);
+    // A refusal beside a decision, such as of the currents that remain once one end is open, did not cause the miss.
+    if (result.outcome != FaultOutcome::late) {
+      add_refusal(demand, result);
+    }
     if (result.outcome != FaultOutcome::late && !is_detectable(demand)) {
       result.outcome = FaultOutcome::undetectable;
     } else {
@@ -195,9 +198,7 @@ class OutcomeCheck {
     }
     result.refusal_reason = entry->refusal.reason;
     result.missing_substations.assign(entry->refusal.substations.begin(), entry->refusal.substations.end());
-    if (result.outcome == FaultOutcome::unreported) {
-      result.outcome = FaultOutcome::refused;
-    }
+    result.outcome = FaultOutcome::refused;
   }
 
   /// An inhibition at one substation does not excuse another that did not accept its command.
@@ -226,6 +227,11 @@ class OutcomeCheck {
     result.outcome = FaultOutcome::late;
     result.is_saved = history.is_in_final_log[0] && history.is_in_final_log[1];
     result.inhibition = find_inhibition(demand, history);
+    for (const CommandResult& command : history.rejections) {
+      if (!is_inhibited(command.result.verdict) && history.find_execution(command.result.substation) == nullptr) {
+        result.rejection = result.rejection.value_or(command.result.verdict);
+      }
+    }
     const CommandResult* last_execution = nullptr;
     std::size_t accepted_count = 0;
     for (const ZoneTerminal& breaker : analysis_.get_zone(demand.zone).breakers) {

@@ -110,10 +110,13 @@ std::string FeasibilityJudge::find_miss_cause(const Demand& demand) const {
   const AreaConfig& area = analysis_.get_area(zone.area);
   const TimeSpan span = get_decision_span(analysis_, demand);
   std::vector<std::string> causes;
+  std::string instrument_failure;
   for (const auto* terminals : {&zone.terminals, &zone.breakers}) {
     for (const NodeId substation : get_substations(*terminals)) {
       causes.push_back(find_node_failure(substation, area, span));
-      causes.push_back(find_instrument_failure(zone, substation, span));
+      if (instrument_failure.empty()) {
+        instrument_failure = find_instrument_failure(zone, substation, span);
+      }
     }
   }
   const std::string primary_obstacle = find_master_obstacle(area.masters[0], demand, span);
@@ -126,7 +129,9 @@ std::string FeasibilityJudge::find_miss_cause(const Demand& demand) const {
   }
   causes.push_back(find_command_obstacle(demand));
   std::erase(causes, "");
-  return causes.empty() ? "" : causes.front();
+  // A second CT core can make up for a failed instrument, so that failure must not hide another cause.
+  return causes.empty() ? instrument_failure
+                        : causes.front() + (instrument_failure.empty() ? "" : "; " + instrument_failure);
 }
 
 std::vector<NodeId> FeasibilityJudge::find_silent_substations(const Demand& demand) const {

@@ -60,9 +60,14 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
     return analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time) >= demand.span.from &&
            (!entry.is_interval() || is_unreportable(analysis_, demand));
   };
+  // The cause is in a refusal of the fault's beginning. Later windows, and nodes that started during the fault, see
+  // only its remaining currents.
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
-    return std::tuple(is_report(*entry.second), entry.first >= to_tick(demand.span.from),
-                      !entry.second->refusal.substations.empty(), is_master(area, entry.second->reporter));
+    return std::tuple(is_report(*entry.second),
+                      !analysis_.get_timeline(entry.second->reporter).is_down({demand.span.from, demand.span.from}),
+                      entry.first < demand.span.from + area.timing.window_length,
+                      entry.first >= to_tick(demand.span.from), !entry.second->refusal.substations.empty(),
+                      is_master(area, entry.second->reporter));
   };
   const auto end = refusals.upper_bound(demand.span.until + kFilterMemory);
   const auto best =

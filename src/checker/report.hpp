@@ -47,6 +47,8 @@ struct FaultReport {
   bool was_staged = false;
   bool is_saved = false;
   std::optional<RefusalReason> refusal_reason;
+  /// The verdict of a substation that rejected the command and did not execute another copy.
+  std::optional<Verdict> rejection;
   /// Set if an operator's block or shadow mode kept a breaker closed.
   std::optional<Verdict> inhibition;
   std::vector<NodeId> missing_substations;

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <numeric>
 
 #include "checker/checker.hpp"
 
@@ -37,6 +36,16 @@ ReportJson convert_items(const Items& items, Convert convert) {
 
 ReportJson to_json_ms(const std::optional<Duration>& duration) { return convert_optional(duration, to_milliseconds); }
 
+ReportJson find_late_reason(const FaultReport& fault) {
+  if (fault.outcome != FaultOutcome::late) {
+    return nullptr;
+  }
+  if (fault.latency) {
+    return "accepted_late";
+  }
+  return fault.rejection ? get_name(*fault.rejection) : "not_received";
+}
+
 ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, const FaultReport& result) {
   const auto get_node_name = [&](NodeId node) { return facts.get_node_name(node); };
   const auto get_terminal_name = [&](TerminalId terminal) { return facts.get_terminal_name(terminal); };
@@ -67,6 +76,7 @@ ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, co
           {"resistance_ohm", fault.resistance_ohm},
           {"refusal_reason", result.inhibition ? ReportJson(get_name(*result.inhibition))
                                                : convert_optional(result.refusal_reason, get_name<RefusalReason>)},
+          {"late_reason", find_late_reason(result)},
           {"missing_substations", convert_items(result.missing_substations, get_node_name)},
           {"miss_cause", result.miss_cause.empty() ? ReportJson() : ReportJson(result.miss_cause)},
           {"necessary_breakers", convert_items(fault.necessary_breakers, get_terminal_name)},
@@ -95,7 +105,11 @@ ReportJson make_handover_json(const RunFacts& facts, const Handover& handover) {
 /// Summarizes the faults and handovers of `area`, or of all areas.
 ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
   std::map<FaultOutcome, std::size_t> outcome_counts;
-  std::map<std::string_view, std::vector<double>> samples;
+  LatencySamples latencies;
+  LatencySamples first_evidence_latencies;
+  LatencySamples inception_latencies;
+  LatencySamples latencies_above_path;
+  LatencySamples master_latencies(1us);
   std::size_t fault_count = 0;
   for (const FaultReport& fault : report.faults) {
     if (fault.area != area.value_or(fault.area)) {
@@ -103,15 +117,11 @@ ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
     }
     ++fault_count;
     ++outcome_counts[fault.outcome];
-    if (fault.latency) {
-      samples["latency_ms"].push_back(to_milliseconds(*fault.latency));
-      samples["first_evidence_latency_ms"].push_back(to_milliseconds(*fault.first_evidence_latency));
-      samples["inception_latency_ms"].push_back(to_milliseconds(*fault.inception_latency));
-      samples["latency_above_path_ms"].push_back(to_milliseconds(*fault.latency - fault.path_delay.value_or(0s)));
-    }
-    if (fault.master_latency) {
-      samples["master_latency_us"].push_back(to_milliseconds(*fault.master_latency * 1000));
-    }
+    latencies.add_fault(fault.outcome, fault.latency);
+    first_evidence_latencies.add_fault(fault.outcome, fault.first_evidence_latency);
+    inception_latencies.add_fault(fault.outcome, fault.inception_latency);
+    latencies_above_path.add_fault(fault.outcome, fault.latency.value_or(0s) - fault.path_delay.value_or(0s));
+    master_latencies.add_fault(fault.outcome, fault.master_latency);
   }
   ReportJson summary;
   if (area) {
@@ -124,10 +134,11 @@ ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
       fault_count == 0
           ? ReportJson()
           : ReportJson(static_cast<double>(outcome_counts[FaultOutcome::on_time]) / static_cast<double>(fault_count));
-  for (const char* key : {"latency_ms", "first_evidence_latency_ms", "inception_latency_ms", "latency_above_path_ms",
-                          "master_latency_us"}) {
-    summary[key] = summarize_values(std::move(samples[key]));
-  }
+  summary["latency_ms"] = latencies.summarize();
+  summary["first_evidence_latency_ms"] = first_evidence_latencies.summarize();
+  summary["inception_latency_ms"] = inception_latencies.summarize();
+  summary["latency_above_path_ms"] = latencies_above_path.summarize();
+  summary["master_latency_us"] = master_latencies.summarize();
   const auto is_in_area = [&](const Handover& handover) { return handover.area == area.value_or(handover.area); };
   summary["handover_count"] = std::ranges::count_if(report.handovers, is_in_area);
   summary["needless_handover_count"] = std::ranges::count_if(
@@ -138,9 +149,13 @@ ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
 ReportJson make_promises_json(const Report& report) {
   ReportJson promises = ReportJson::array();
   for_each_enumerator<Promise>([&](Promise promise) {
+    const auto violation_count = std::ranges::count(report.violations, promise, &Violation::promise);
+    // An invalid run can show that a promise was violated, but not that it was kept.
+    const char* verdict_without_violation = report.invalid_reasons.empty() ? "kept" : "not_judged";
     promises.push_back({{"promise", format_promise(promise)},
                         {"title", kPromiseTitles.at(to_underlying(promise) - 1)},
-                        {"violation_count", std::ranges::count(report.violations, promise, &Violation::promise)}});
+                        {"violation_count", violation_count},
+                        {"verdict", violation_count > 0 ? "violated" : verdict_without_violation}});
   });
   return promises;
 }
@@ -164,36 +179,35 @@ ReportJson make_order_json(const RunFacts& facts, const OrderRecord& record) {
 
 ReportJson make_events_json(const RunFacts& facts) {
   const auto get_node_name = [&](NodeId node) { return facts.get_node_name(node); };
-  return convert_items(facts.record.events, [&](const InjectedEvent& event) {
-    return ReportJson{
-        {"event_index", event.event_index},
-        {"action", get_name(event.action)},
-        {"area", to_underlying(event.area)},
-        {"at_ms", facts.to_scenario_ms(event.at)},
-        {"until_ms", convert_optional(event.until, [&](Timestamp time) { return facts.to_scenario_ms(time); })},
-        {"targets", convert_items(event.targets, get_node_name)},
-        {"peers", convert_items(event.peers, get_node_name)}};
-  });
+  const auto get_time = [&](Timestamp time) { return facts.to_scenario_ms(time); };
+  const auto make_event_json = [&](const InjectedEvent& event) {
+    return ReportJson{{"event_index", event.event_index},
+                      {"action", get_name(event.action)},
+                      {"area", to_underlying(event.area)},
+                      {"at_ms", get_time(event.at)},
+                      {"until_ms", convert_optional(event.until, get_time)},
+                      {"targets", convert_items(event.targets, get_node_name)},
+                      {"peers", convert_items(event.peers, get_node_name)}};
+  };
+  ReportJson events = convert_items(facts.record.events, make_event_json);
+  const std::vector<AreaConfig>& areas = facts.description.topology.areas;
+  for (const InstrumentFailure& failure : facts.record.grid.instrument_failures) {
+    const NodeId substation = facts.get_substation(failure.terminal);
+    const auto area = std::ranges::find_if(
+        areas, [&](const AreaConfig& candidate) { return std::ranges::count(candidate.substations, substation) > 0; });
+    events.push_back(make_event_json({.area = area == areas.end() ? AreaId{} : area->id,
+                                      .targets = {substation},
+                                      .at = failure.from,
+                                      .until = failure.until}));
+    events.back().update({{"event_index", nullptr},
+                          {"action", "instrument_failure"},
+                          {"kind", failure.kind},
+                          {"terminal", facts.get_terminal_name(failure.terminal)}});
+  }
+  return events;
 }
 
 }  // namespace
-
-ReportJson summarize_values(std::vector<double> values) {
-  if (values.empty()) {
-    return nullptr;
-  }
-  std::ranges::sort(values);
-  const auto get_percentile = [&](std::size_t per_mille) {
-    return values[(values.size() * per_mille + 999) / 1000 - 1];
-  };
-  return {{"count", values.size()},
-          {"mean", std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size())},
-          {"min", values.front()},
-          {"p50", get_percentile(500)},
-          {"p99", get_percentile(990)},
-          {"p99.9", get_percentile(999)},
-          {"max", values.back()}};
-}
 
 ReportJson make_report_json(const RunRecord& record, const Report& report) {
   const RunFacts facts(record);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "checker/latency_samples.hpp"
 #include "checker/report.hpp"
 #include "checker/run_facts.hpp"
 
@@ -11,9 +12,6 @@ using ReportJson = nlohmann::ordered_json;
 
 /// Returns the content of report.json; see docs/reports.md.
 ReportJson make_report_json(const RunRecord& record, const Report& report);
-
-/// Returns the count, mean, nearest-rank percentiles and extremes of `values`; null if there are none.
-ReportJson summarize_values(std::vector<double> values);
 
 /// Returns the keys `testbed` and `bandwidth` of report.json.
 ReportJson make_testbed_json(const RunFacts& facts);

@@ -37,8 +37,11 @@ std::string format_fault_remarks(const ReportJson& fault) {
     const auto missing = fault["missing_substations"].get<std::vector<std::string>>();
     remarks.push_back(fmt::format("{}{}{}", get_text(fault["refusal_reason"]), missing.empty() ? "" : ": ",
                                   fmt::join(missing, ", ")));
-  } else if (!fault["miss_cause"].is_null()) {
-    remarks.push_back(get_text(fault["miss_cause"]));
+  }
+  for (const char* key : {"late_reason", "miss_cause"}) {
+    if (!fault[key].is_null()) {
+      remarks.push_back(get_text(fault[key]));
+    }
   }
   for (const ReportJson& stage : fault["later_stages"]) {
     remarks.push_back(get_text(stage["kind"]) + " " + get_text(stage["outcome"]));
@@ -83,15 +86,17 @@ std::string format_statistics(const ReportJson& summary) {
   if (summary["latency_ms"].is_null()) {
     return text;
   }
-  constexpr std::string_view kRow = "{:<42}{:>8}{:>8}{:>8}\n";
-  text += fmt::format(kRow, "Latency to the last breaker, ms", "p50", "p99.9", "max");
+  constexpr std::string_view kRow = "{:<42}{:>8}{:>8}{:>8}{:>14}\n";
+  text += fmt::format(kRow, "Latency to the last breaker, ms", "p50", "p99.9", "max", "on-time max");
   for (const auto& [key, label] : {std::pair("latency_ms", "  from the last required frame"),
                                    std::pair("first_evidence_latency_ms", "  from the first master with the evidence"),
                                    std::pair("inception_latency_ms", "  from fault inception"),
                                    std::pair("latency_above_path_ms", "  above the command path's delay")}) {
     const ReportJson& values = summary[key];
-    text += fmt::format(kRow, label, format_number(values["p50"]), format_number(values["p99.9"]),
-                        format_number(values["max"]));
+    if (!values.is_null()) {
+      text += fmt::format(kRow, label, format_latency(values["p50"]), format_latency(values["p99.9"]),
+                          format_latency(values["max"]), format_number(values["on_time_max"]));
+    }
   }
   return text;
 }
@@ -126,7 +131,7 @@ std::string format_verdicts(const ReportJson& report) {
          format_list(report["promises"],
                      [](const ReportJson& promise) {
                        return fmt::format("{}  {:<8}  {}", get_text(promise["promise"]),
-                                          promise["violation_count"] == 0 ? "kept" : "VIOLATED",
+                                          promise["verdict"] == "violated" ? "VIOLATED" : get_text(promise["verdict"]),
                                           get_text(promise["title"]));
                      }) +
          format_list(report["violations"],

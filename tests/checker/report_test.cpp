@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "checker/report_json.hpp"
 #include "checker/scripted_run.hpp"
 #include "checker/zone_trace.hpp"
 #include "support/browser.hpp"
@@ -16,6 +17,8 @@ class Reports : public ScriptedRun {
     write_reports(directory.get_path(), record, expect_no_violation());
     return json::parse(directory.read_file("report.json"));
   }
+
+  std::string render_report() const { return render_page("file://" + (directory.get_path() / "report.html").string()); }
 
   /// Compares the keys that `expected` has.
   static void expect_fields(const json& actual, std::string_view expected) {
@@ -128,6 +131,72 @@ TEST_F(Reports, RunIsInvalidIfItEndedEarlyOrLacksASubstation) {
   EXPECT_EQ(get_exit_status(report), 3);
 }
 
+TEST_F(Reports, PercentilesCountAMissAsOverTheDeadline) {
+  add_tenure();
+  add_trip();
+  Report report = expect_no_violation();
+  report.faults.resize(991, report.faults[0]);
+  for (const FaultOutcome outcome : {FaultOutcome::late, FaultOutcome::refused, FaultOutcome::undetectable}) {
+    report.faults.insert(report.faults.begin(), 3, {.outcome = outcome, .master_latency = 20us});
+  }
+  record.grid.faults.resize(1000, record.grid.faults[0]);
+  write_reports(directory.get_path(), record, report);
+  const json content = json::parse(directory.read_file("report.json"));
+  for (const json& summary : {content["summary"], content["areas"][0]}) {
+    expect_fields(summary["latency_ms"], R"({"p99": 4.02, "on_time_max": 4.02})");
+    EXPECT_NEAR(summary["latency_ms"]["mean"], 4.02, 1e-9);
+    for (const char* key : {"latency_ms", "first_evidence_latency_ms", "inception_latency_ms", "latency_above_path_ms",
+                            "master_latency_us"}) {
+      expect_fields(summary[key], R"({"count": 1000, "miss_count": 9, "p99.9": 1e9, "max": 1e9})");
+    }
+  }
+  EXPECT_THAT(format_summary(record, report), testing::ContainsRegex("required frame +4.02 +miss +miss +4.02"));
+  if (is_browser_installed()) {
+    EXPECT_THAT(render_report(), HasSubstr(R"(>4.020</td><td class="number">miss</td><td class="number">miss<)"));
+  }
+}
+
+TEST_F(Reports, LateFaultHasTheBreakersVerdictAndNotTheReasonOfALaterRefusal) {
+  add_tenure();
+  add_trip({.targets = {kWest}});
+  add_trip({.targets = {kMiddle}, .command_delay = 20ms, .verdict = Verdict::past_deadline});
+  add_refusal(kPrimary, {{kWestLine, 1, kInception + 95ms}, RefusalReason::contradictory_evidence}, kInception + 190ms);
+  expect_fields(make_report_json(record, check_record())["faults"][0],
+                R"({"outcome": "late", "late_reason": "past_deadline", "refusal_reason": null})");
+}
+
+TEST_F(Reports, FaultWithoutMastersHasTheReasonOfItsBeginning) {
+  add_event(InjectedAction::kill, kStandby, kStart);
+  add_event(InjectedAction::kill, kPrimary, kStart);
+  add_event(InjectedAction::restart, kPrimary, kInception + 20ms);
+  record.grid.instrument_failures.push_back({TerminalId{0}, "ct_open", kStart});
+  add_refusal(kWest, {{kWestLine, 1, kInception - 30ms}, RefusalReason::no_holder}, kInception + 470ms);
+  add_refusal(kPrimary, {{kWestLine, 1, kInception + 30ms}, RefusalReason::contradictory_evidence}, kInception + 120ms);
+  const json report = make_report_json(record, check_record());
+  expect_fields(report["faults"][0], R"({"outcome": "refused", "refusal_reason": "no_holder",
+      "miss_cause": "primary was down or starting, and standby was down or starting; ct_open at t0"})");
+  EXPECT_THAT(format_summary(record, check_record()), HasSubstr("no_holder; primary was down"));
+}
+
+TEST_F(Reports, InvalidRunListsItsInstrumentFailureAndHasNoVerdicts) {
+  add_tenure();
+  add_trip();
+  record.grid.instrument_failures.push_back({TerminalId{0}, "ct_open", kStart + 5s});
+  EXPECT_EQ(read_report_json()["promises"][0]["verdict"], "kept");
+  record.invalid_reasons.emplace_back("event 3 never fired");
+  const json report = read_report_json();
+  expect_fields(report["events"].at(0), R"({"action": "instrument_failure", "kind": "ct_open", "terminal": "t0",
+      "targets": ["west"], "area": 0, "at_ms": 5000, "until_ms": null})");
+  EXPECT_EQ(report["promises"][0]["verdict"], "not_judged");
+  EXPECT_THAT(format_summary(record, check_record()), testing::Not(HasSubstr(" kept ")));
+  if (is_browser_installed()) {
+    const std::string document = render_report();
+    EXPECT_THAT(document, HasSubstr(">instrument failure: ct_open<"));
+    EXPECT_THAT(document, HasSubstr(">not judged<"));
+    EXPECT_THAT(document, testing::Not(HasSubstr(">kept<")));
+  }
+}
+
 TEST_F(Reports, PageShowsUsersTextAsText) {
   if (!is_browser_installed()) {
     GTEST_SKIP() << "chromium is not on PATH";
@@ -136,7 +205,7 @@ TEST_F(Reports, PageShowsUsersTextAsText) {
   add_trip();
   record.grid.faults[0].name = "</script><img src=x>\xff";
   read_report_json();
-  const std::string document = render_page("file://" + (directory.get_path() / "report.html").string());
+  const std::string document = render_report();
   EXPECT_THAT(document, HasSubstr("(&lt;/script&gt;&lt;img src=x&gt;"));
   EXPECT_THAT(document, HasSubstr(">No violation<"));
   EXPECT_THAT(document, testing::Not(HasSubstr("<img")));

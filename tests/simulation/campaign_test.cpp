@@ -30,6 +30,18 @@ TEST(Campaign, ClassicScenariosKeepEveryPromise) {
   EXPECT_GE(statistics.fault_count, options.min_run_count);
 }
 
+TEST(Campaign, PercentilesCountAMissAsOverTheDeadline) {
+  CampaignRun run;
+  run.report.faults.resize(9, {.outcome = FaultOutcome::refused});
+  run.report.faults.resize(1000, {.outcome = FaultOutcome::on_time, .latency = 14ms});
+  CampaignStatistics statistics;
+  add_campaign_run(statistics, run);
+  const auto latencies = make_campaign_json(statistics)["latency_ms"];
+  EXPECT_EQ(latencies["count"], 1000);
+  EXPECT_EQ(latencies["p99"], 14);
+  EXPECT_EQ(latencies["p99.9"], kMissedLatency);
+}
+
 TEST(Campaign, GeneratesEveryAction) {
   std::set<std::size_t> grid_actions;
   std::set<InjectedAction> node_actions;

@@ -5,6 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "checker/checker.hpp"
+#include "checker/latency_samples.hpp"
 #include "testbed/campaign/campaign_scenarios.hpp"
 
 namespace wabp {
@@ -58,9 +59,9 @@ struct CampaignStatistics {
   std::size_t eligible_on_time_count = 0;
   /// The lowest share of on-time faults among all faults of one area in one run.
   double worst_area_on_time_percent = 100;
-  std::vector<double> latencies_ms;
-  std::vector<double> first_evidence_latencies_ms;
-  std::vector<double> inception_latencies_ms;
+  LatencySamples latencies;
+  LatencySamples first_evidence_latencies;
+  LatencySamples inception_latencies;
   std::vector<std::uint64_t> failed_seeds;
 };
 

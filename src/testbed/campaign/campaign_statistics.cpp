@@ -1,4 +1,3 @@
-#include "checker/report_json.hpp"
 #include "testbed/campaign/campaign.hpp"
 
 namespace wabp {
@@ -10,12 +9,6 @@ double compute_percent(std::size_t part, std::size_t total) {
   return 100.0 * static_cast<double>(part) / static_cast<double>(total);
 }
 
-void add_latency(std::vector<double>& latencies_ms, std::optional<Duration> latency) {
-  if (latency) {
-    latencies_ms.push_back(to_milliseconds(*latency));
-  }
-}
-
 void add_fault(CampaignStatistics& statistics, const FaultReport& fault) {
   ++statistics.fault_count;
   ++statistics.outcome_counts[fault.outcome];
@@ -24,9 +17,9 @@ void add_fault(CampaignStatistics& statistics, const FaultReport& fault) {
     ++statistics.eligible_count;
     statistics.eligible_on_time_count += fault.outcome == FaultOutcome::on_time ? 1 : 0;
   }
-  add_latency(statistics.latencies_ms, fault.latency);
-  add_latency(statistics.first_evidence_latencies_ms, fault.first_evidence_latency);
-  add_latency(statistics.inception_latencies_ms, fault.inception_latency);
+  statistics.latencies.add_fault(fault.outcome, fault.latency);
+  statistics.first_evidence_latencies.add_fault(fault.outcome, fault.first_evidence_latency);
+  statistics.inception_latencies.add_fault(fault.outcome, fault.inception_latency);
 }
 
 }  // namespace
@@ -85,9 +78,9 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           {"eligible_on_time_count", statistics.eligible_on_time_count},
           {"eligible_on_time_percent", compute_percent(statistics.eligible_on_time_count, statistics.eligible_count)},
           {"worst_area_on_time_percent", statistics.worst_area_on_time_percent},
-          {"latency_ms", summarize_values(statistics.latencies_ms)},
-          {"first_evidence_latency_ms", summarize_values(statistics.first_evidence_latencies_ms)},
-          {"inception_latency_ms", summarize_values(statistics.inception_latencies_ms)}};
+          {"latency_ms", statistics.latencies.summarize()},
+          {"first_evidence_latency_ms", statistics.first_evidence_latencies.summarize()},
+          {"inception_latency_ms", statistics.inception_latencies.summarize()}};
 }
 
 }  // namespace wabp

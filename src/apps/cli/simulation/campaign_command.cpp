@@ -34,10 +34,10 @@ void report_run(const CampaignCommandOptions& options, FailureClass failure_clas
   fmt::print("{}: {} (1 of {})\n", file, findings.front(), findings.size());
 }
 
-std::string format_latency(const nlohmann::ordered_json& summary) {
+std::string format_percentiles(const nlohmann::ordered_json& summary) {
   return summary.is_null() ? "none"
-                           : fmt::format("{:.2f} / {:.2f} / {:.2f}", summary["p50"].get<double>(),
-                                         summary["p99"].get<double>(), summary["max"].get<double>());
+                           : fmt::format("{} / {} / {}", format_latency(summary["p50"]), format_latency(summary["p99"]),
+                                         format_latency(summary["max"]));
 }
 
 void print_summary(std::string_view class_name, const CampaignStatistics& statistics,
@@ -52,7 +52,7 @@ void print_summary(std::string_view class_name, const CampaignStatistics& statis
   fmt::print("  orders: {}, of which {} were confirmed; {} faults were inhibited\n", statistics.order_count,
              statistics.confirmed_order_count, statistics.inhibited_fault_count);
   for (const char* key : {"latency_ms", "first_evidence_latency_ms", "inception_latency_ms"}) {
-    fmt::print("  {} p50 / p99 / max: {}\n", key, format_latency(json[key]));
+    fmt::print("  {} p50 / p99 / max: {}\n", key, format_percentiles(json[key]));
   }
 }
 
