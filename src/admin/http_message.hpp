@@ -46,6 +46,7 @@ struct HttpRoute {
   /// An InputError becomes status 400, and any other exception status 503.
   std::function<HttpResponse(const HttpRequest&)> handle_request;
   /// A route that may block runs on a second thread, so that a stalled disk does not delay the other routes.
+  /// Equal requests that wait for that thread get one answer.
   bool may_block = false;
   std::string_view method = "GET";
 };

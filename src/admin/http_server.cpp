@@ -7,6 +7,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <mutex>
 #include <thread>
 
 #include "admin/access_control.hpp"
@@ -23,14 +24,24 @@ using ErrorCode = boost::system::error_code;
 
 constexpr Duration kTransferTimeout = 5s;
 constexpr Duration kAcceptRetryInterval = 100ms;
-constexpr long kMaxConnectionCount = 64;
+/// Half of the usual limit of file descriptors.
+constexpr std::size_t kMaxConnectionCount = 512;
+/// Requests that wait for the blocking thread cannot be evicted, so they may use only a part of the connections.
+constexpr std::ptrdiff_t kMaxQueuedRequestCount = kMaxConnectionCount / 2;
 constexpr std::size_t kMaxRequestSize = 8192;
+
+class Connection;
 
 /// Shared by the listener and each open connection.
 struct Site {
   HttpRoutes routes;
   std::string token;
-  asio::thread_pool::executor_type blocking_executor;
+  /// Oldest first. Only the listener's thread uses it.
+  std::vector<std::weak_ptr<Connection>> connections;
+  std::mutex queue_mutex;
+  /// The connections whose blocking request has not started, by request target and body.
+  std::map<std::pair<std::string, std::string>, std::vector<std::shared_ptr<Connection>>> queued_requests;
+  asio::thread_pool blocking_pool{1};
 };
 
 HttpResponse call_route(const HttpRoute& route, const HttpRequest& request) {
@@ -46,8 +57,15 @@ HttpResponse call_route(const HttpRoute& route, const HttpRequest& request) {
 /// Answers one request.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, std::shared_ptr<const Site> site)
-      : stream_(std::move(socket)), site_(std::move(site)) {}
+  Connection(tcp::socket socket, Site& site) : stream_(std::move(socket)), site_(site) {}
+
+  /// Returns whether `connection` is open and waits for the blocking thread.
+  static bool is_queued(const std::weak_ptr<Connection>& connection) {
+    const auto self = connection.lock();
+    return self && self->is_queued_;
+  }
+
+  void close() { stream_.close(); }
 
   void read_request() {
     stream_.expires_after(kTransferTimeout);
@@ -66,26 +84,49 @@ class Connection : public std::enable_shared_from_this<Connection> {
     request.body = message.body();
     ErrorCode ignored;
     request.client_host = stream_.socket().remote_endpoint(ignored).address().to_v4().to_uint();
-    const auto route = site_->routes.find(request.path);
-    if (auto rejection = check_access(site_->token, message[http::field::authorization], message[http::field::host])) {
+    const auto route = site_.routes.find(request.path);
+    if (auto rejection = check_access(site_.token, message[http::field::authorization], message[http::field::host])) {
       write_response(std::move(*rejection));
-    } else if (route == site_->routes.end()) {
+    } else if (route == site_.routes.end()) {
       write_response(make_error_response(HttpStatus::not_found, "unknown path " + request.path));
     } else if (message.method_string() != route->second.method) {
       response_.set(http::field::allow, route->second.method);
       write_response(make_error_response(HttpStatus::method_not_allowed, fmt::format("use {}", route->second.method)));
     } else if (!route->second.may_block) {
       write_response(call_route(route->second, request));
+    } else if (std::ranges::count_if(site_.connections, is_queued) >= kMaxQueuedRequestCount) {
+      write_response(make_error_response(HttpStatus::service_unavailable,
+                                         fmt::format("{} requests are waiting already", kMaxQueuedRequestCount)));
     } else {
-      asio::post(site_->blocking_executor, [self = shared_from_this(), route, request]() mutable {
-        const auto executor = self->stream_.get_executor();
-        asio::post(executor,
-                   std::bind_front(&Connection::write_response, std::move(self), call_route(route->second, request)));
-      });
+      queue_request(route->second, std::move(request));
     }
   }
 
+  /// Equal requests share one call of `route`, so its load does not grow with the number of clients. None joins a call
+  /// that has started, whose answer could be older than the request.
+  void queue_request(const HttpRoute& route, HttpRequest request) {
+    is_queued_ = true;
+    const std::scoped_lock lock(site_.queue_mutex);
+    const auto [entry, is_first] =
+        site_.queued_requests.try_emplace({std::string(parser_.get().target()), request.body});
+    entry->second.push_back(shared_from_this());
+    if (!is_first) {
+      return;
+    }
+    asio::post(site_.blocking_pool, [&site = site_, &route, entry = entry, request = std::move(request)] {
+      std::unique_lock queue_lock(site.queue_mutex);
+      const auto node = site.queued_requests.extract(entry);
+      queue_lock.unlock();
+      const HttpResponse response = call_route(route, request);
+      for (std::shared_ptr<Connection>& connection : node.mapped()) {
+        const auto executor = connection->stream_.get_executor();
+        asio::post(executor, std::bind_front(&Connection::write_response, std::move(connection), response));
+      }
+    });
+  }
+
   void write_response(HttpResponse response) {
+    is_queued_ = false;
     response_.result(to_underlying(response.status));
     response_.set(http::field::content_type, response.content_type);
     response_.set(http::field::cache_control, "no-store");
@@ -102,7 +143,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   boost::beast::tcp_stream stream_;
-  std::shared_ptr<const Site> site_;
+  Site& site_;
+  bool is_queued_ = false;
   boost::beast::flat_buffer buffer_{kMaxRequestSize};
   http::request_parser<http::string_body> parser_;
   http::response<http::string_body> response_;
@@ -113,9 +155,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 class HttpServer::Listener {
  public:
   Listener(const tcp::endpoint& endpoint, std::string token, HttpRoutes routes, bool waits_for_address)
-      : acceptor_(context_),
-        local_endpoint_(endpoint),
-        site_(std::make_shared<Site>(Site{std::move(routes), std::move(token), blocking_pool_.get_executor()})) {
+      : acceptor_(context_), local_endpoint_(endpoint), site_{.routes = std::move(routes), .token = std::move(token)} {
     start_listening(waits_for_address);
     if (acceptor_.is_open()) {
       local_endpoint_ = acceptor_.local_endpoint();
@@ -131,7 +171,7 @@ class HttpServer::Listener {
   const tcp::endpoint& get_local_endpoint() const { return local_endpoint_; }
 
   void retry_blocking_task(Duration interval, std::function<bool()> task) {
-    asio::post(blocking_pool_, [this, interval, task = std::move(task)] {
+    asio::post(site_.blocking_pool, [this, interval, task = std::move(task)] {
       if (!task()) {
         schedule_task(interval, [this, interval, task] { retry_blocking_task(interval, task); });
       }
@@ -163,28 +203,41 @@ class HttpServer::Listener {
     }
   }
 
+  /// Accepts at any load: a new connection evicts an old one instead of waiting for its timeout.
   void accept_connection() {
     acceptor_.async_accept([this](ErrorCode error, tcp::socket socket) {
+      std::erase_if(site_.connections, std::mem_fn(&std::weak_ptr<Connection>::expired));
+      const bool lacks_descriptors = error == asio::error::no_descriptors;
+      const bool has_evicted =
+          (lacks_descriptors || site_.connections.size() >= kMaxConnectionCount) && evict_oldest_connection();
       if (!error) {
-        std::make_shared<Connection>(std::move(socket), site_)->read_request();
+        const auto connection = std::make_shared<Connection>(std::move(socket), site_);
+        site_.connections.push_back(connection);
+        connection->read_request();
       }
-      accept_when_ready(error.failed());
+      if (error && !has_evicted) {
+        schedule_task(kAcceptRetryInterval, [this] { accept_connection(); });
+      } else {
+        accept_connection();
+      }
     });
   }
 
-  void accept_when_ready(bool has_failed) {
-    if (has_failed || site_.use_count() > kMaxConnectionCount) {
-      schedule_task(kAcceptRetryInterval, [this] { accept_when_ready(false); });
-    } else {
-      accept_connection();
+  /// Closes the oldest connection that waits for its client. Returns false if there is none.
+  bool evict_oldest_connection() {
+    const auto oldest = std::ranges::find_if_not(site_.connections, Connection::is_queued);
+    if (oldest == site_.connections.end()) {
+      return false;
     }
+    oldest->lock()->close();
+    site_.connections.erase(oldest);
+    return true;
   }
 
   asio::io_context context_;
   tcp::acceptor acceptor_;
   tcp::endpoint local_endpoint_;
-  asio::thread_pool blocking_pool_{1};
-  std::shared_ptr<const Site> site_;
+  Site site_;
   std::thread thread_;
 };
 
