@@ -1,5 +1,6 @@
 const MAP_SIZE = 600;
 const MAP_MARGIN = 16;
+const PARALLEL_LINE_SPACING = 5;
 
 function getAreaColor(area) {
   return `hsl(${40 + (140 + 107 * area) % 280} 45% 55%)`;
@@ -18,18 +19,44 @@ function projectSubstations(substations) {
   };
 }
 
-/** Draws substations as dots, witnesses as rings and masters as squares. Both callbacks may return a color class. */
-function createGridMap({substations, lines, masters}, {getLineClass, getMasterClass, witnesses = new Set()} = {}) {
+/** Returns each line's sideways offset, which separates the lines between the same substations. */
+function computeLineOffsets(lines) {
+  const groups = new Map();
+  for (const line of lines) {
+    const key = [...line.substations].sort().join();
+    groups.set(key, [...groups.get(key) ?? [], line]);
+  }
+  return new Map([...groups.values()].flatMap((group) =>
+    group.map((line, index) => [line, PARALLEL_LINE_SPACING * (index - (group.length - 1) / 2)])));
+}
+
+/**
+ * Draws substations as dots, witnesses as rings and masters as squares. Both callbacks may return a color class.
+ * `markers` holds {substation, color, title}; each is a diamond around its substation.
+ */
+function createGridMap({substations, lines, masters},
+  {getLineClass, getMasterClass, witnesses = new Set(), markers = [], unknownAreas = []} = {}) {
   const {points, height} = projectSubstations(substations);
   const radius = Math.min(4, Math.max(1, 40 / Math.sqrt(substations.length)));
+  const lineOffsets = computeLineOffsets(lines);
   const createShape = (tag, attributes, colorClass, area, title) => createSvg(tag,
-    {...attributes, ...(colorClass ? {class: colorClass} : {color: getAreaColor(area)})}, createSvg("title", {}, title));
+    {...attributes, ...(colorClass ? {class: colorClass} : {color: unknownAreas.includes(area) ? "gray" : getAreaColor(area)})},
+    createSvg("title", {}, title));
   const createLine = (line) => {
-    const ends = line.substations.map((index) => points[index]);
+    const ends = [...line.substations].sort().map((index) => points[index]);
     const getMean = (key) => ends.reduce((sum, end) => sum + end[key], 0) / ends.length;
+    const angle = Math.atan2(ends.at(-1).y - ends[0].y, ends.at(-1).x - ends[0].x);
+    const offset = lineOffsets.get(line) * radius / 4;
+    const middle = `${getMean("x") - offset * Math.sin(angle)} ${getMean("y") + offset * Math.cos(angle)}`;
     const colorClass = getLineClass?.(line);
-    return createShape("path", {d: ends.map(({x, y}) => `M${getMean("x")} ${getMean("y")}L${x} ${y}`).join(""),
-      stroke: "currentColor", "stroke-width": colorClass ? 3 : 0.8}, colorClass, substations[line.substations[0]].area, line.name);
+    return createShape("path", {d: ends.map(({x, y}) => `M${middle}L${x} ${y}`).join(""), stroke: "currentColor",
+      "stroke-width": colorClass ? 3 : 0.8}, colorClass, substations[line.substations[0]].area, line.name);
+  };
+  const createMarker = ({substation, color, title}) => {
+    const {x, y} = points[substation];
+    const size = radius + 6;
+    return createShape("polygon", {points: `${x - size},${y} ${x},${y - size} ${x + size},${y} ${x},${y + size}`,
+      fill: "none", stroke: "currentColor", "stroke-width": 2.5, "pointer-events": "all"}, color, null, title);
   };
   const createSubstation = ({name, area}, index) => {
     const isWitness = witnesses.has(name);
@@ -42,6 +69,8 @@ function createGridMap({substations, lines, masters}, {getLineClass, getMasterCl
     return createShape("rect", {x: x + radius, y: y - radius - 10, width: 10, height: 10, fill: "currentColor", stroke: "var(--text)"},
       getMasterClass?.(master), master.area, master.name);
   };
+  // Marked lines come last, so that no other line covers them.
+  const linePaths = lines.map(createLine).sort((first, second) => first.classList.length - second.classList.length);
   return createSvg("svg", {viewBox: `0 0 ${MAP_SIZE} ${height}`, role: "img", "aria-label": "Grid map"},
-    lines.map(createLine), substations.map(createSubstation), masters.map(createMaster));
+    linePaths, substations.map(createSubstation), masters.map(createMaster), markers.map(createMarker));
 }

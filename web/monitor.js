@@ -1,14 +1,27 @@
-const REFRESH_INTERVAL_MS = 1000;
+const AREA_REFRESH_INTERVAL_MS = 500;
+const HISTORY_REFRESH_INTERVAL_MS = 1000;
+const RENDER_INTERVAL_MS = 250;
+// AreaPoller::kMaxAge.
+const MAX_AGE_MS = 3000;
 const REQUEST_TIMEOUT_MS = 5000;
 const STATE_COLORS = {protected: "good", degraded: "warning", unprotected: "bad", unknown: "bad"};
 const OUTCOME_COLORS = {on_time: "good", late: "bad", unconfirmed: "warning", refused: "secondary"};
 const STEP_COLORS = {last_required_frame: "muted", command_sent: "accent", decision_staged: "secondary", executed: "good"};
+// In ascending priority.
+const ZONE_MARKS = {
+  faulted: {label: "listed fault", color: "accent"},
+  unprotected: {label: "unprotected", color: "bad"},
+  blocked: {label: "blocked", color: "warning"},
+};
 
-const gridMap = readPageData();
 const panels = Object.fromEntries(
-  ["connection", "tiles", "map", "areas", "alarms", "zones", "orders", "latency", "decisions", "timeline"].map(
-    (id) => [id, createElement("div", {id})]));
+  ["connection", "tiles", "map", "areas", "alarms", "zones", "orders", "latency", "history-age", "decisions", "timeline"]
+    .map((id) => [id, createElement("div", {id})]));
 const shownPanelData = new Map();
+const ageElements = new Map();
+const areaFeed = createFeed("areas", AREA_REFRESH_INTERVAL_MS);
+const historyFeed = createFeed("decisions", HISTORY_REFRESH_INTERVAL_MS);
+let gridMap = null;
 let selectedDecisionId = null;
 
 const makeColumn = (label, key, decimalCount) =>
@@ -31,6 +44,54 @@ async function fetchJson(path) {
   return body;
 }
 
+/** A feed holds the latest answer of `path`, and the error of the latest request. */
+function createFeed(path, intervalMs) {
+  return {path, intervalMs, answer: null, error: null, getAgeMs: () => Infinity};
+}
+
+/** Returns a function that gives the time since this call. performance.now() may stop while the computer sleeps. */
+function startStopwatch() {
+  const [monotonicStart, wallStart] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - monotonicStart, Date.now() - wallStart);
+}
+
+/** Each feed has its own loop, so a slow one delays no other. `fetchDetails` runs after each answer. */
+async function pollFeed(feed, fetchDetails) {
+  const getAgeMs = startStopwatch();
+  try {
+    Object.assign(feed, {answer: await fetchJson(feed.path), error: null, getAgeMs});
+  } catch (error) {
+    feed.error = error.message;
+  }
+  setTimeout(pollFeed, feed.intervalMs - getAgeMs(), feed, fetchDetails);
+  renderPage();
+  if (feed.error === null) {
+    fetchDetails(feed.answer);
+  }
+}
+
+const isCurrent = (feed) => feed.error === null && feed.getAgeMs() <= MAX_AGE_MS;
+const formatAge = (ageMs) => Number.isFinite(ageMs) ? `${formatNumber(Math.floor(ageMs / 1000))} s` : "no data";
+/** A master's own answer has no `age_ms`. */
+const getAreaAgeMs = (area) => area.age_ms === null ? Infinity : (area.age_ms ?? 0) + areaFeed.getAgeMs();
+
+/** Returns the areas without their age. Of one whose data is out of date, only the number remains. */
+function getCurrentAreas() {
+  return areaFeed.answer.areas.map((answer) => {
+    const {age_ms: _, ...area} = answer;
+    return isCurrent(areaFeed) && (area.state === "unknown" || getAreaAgeMs(answer) <= MAX_AGE_MS) ? area :
+      {area: area.area, state: "unknown", witnesses: [], active_orders: [], alarms: [], unprotected_zones: [], errors: []};
+  });
+}
+
+/** The element outlives the rebuilds of the area table. */
+function getAgeElement(areaId) {
+  if (!ageElements.has(areaId)) {
+    ageElements.set(areaId, createElement("time", {class: "name"}));
+  }
+  return ageElements.get(areaId);
+}
+
 /** Rebuilds a panel only if `data` has changed, which keeps selections and tooltips. */
 function updatePanel(id, data, createContent) {
   const serializedData = JSON.stringify(data);
@@ -45,21 +106,23 @@ function createSummaryTiles(areas) {
     {label, value: "unknown", color: "muted"} : {label, value, color: value > 0 ? color : "good"};
   const heldCount = areas.filter((area) => area.holder).length;
   return createTiles([
-    {label: "areas with a holder", value: `${heldCount} / ${areas.length}`, color: heldCount < areas.length ? "bad" : "good"},
+    {label: "areas with a holder", color: heldCount < areas.length ? "bad" : "good",
+      value: findUnknownAreas(areas).length === areas.length ? "unknown" : `${heldCount} / ${areas.length}`},
     createCountTile("masters not answering", collectRows(areas, "errors").length, "bad"),
     createCountTile("unprotected zones", collectRows(areas, "unprotected_zones").length, "bad"),
     createCountTile("alarms", collectRows(areas, "alarms").length, "warning"),
-    createCountTile("unsaved decisions", areas.reduce((sum, area) => sum + area.unsaved_decisions, 0), "warning"),
+    createCountTile("unsaved decisions", areas.reduce((sum, area) => sum + (area.unsaved_decisions ?? 0), 0), "warning"),
   ]);
 }
 
 function createAreaTable(areas) {
-  const createWitnessCount = ({witnesses}) => createElement("span",
+  const createWitnessCount = ({witnesses}) => witnesses.length === 0 ? null : createElement("span",
     {title: witnesses.map(({name, reachable}) => name + (reachable ? "" : " (unreachable)")).join(", ")},
     `${witnesses.filter((witness) => witness.reachable).length} / ${witnesses.length}`);
   return createTable([
     makeColumn("Area", "area"),
     {label: "State", getValue: (area) => createBadge(area.state, STATE_COLORS[area.state])},
+    {label: "Age", getValue: (area) => getAgeElement(area.area)},
     makeColumn("Holder", "holder"),
     makeColumn("Epoch", "epoch"),
     {label: "Standby", getValue: (area) =>
@@ -68,17 +131,44 @@ function createAreaTable(areas) {
   ], areas);
 }
 
-function createMapPanel({holders, witnesses, unprotectedZoneIds, faultedZoneIds}) {
-  const zoneColors = new Map([...faultedZoneIds.map((id) => [id, "accent"]), ...unprotectedZoneIds.map((id) => [id, "bad"])]);
+/** The masters and the logs may have another plan than the map, in which an id means another zone. */
+const getZoneKey = (id, name) => `${id} ${name}`;
+
+function createMapPanel({holders, witnesses, unknownAreas, markedZones}) {
+  const zoneMarks = new Map(markedZones);
+  const getMark = (zone) => zoneMarks.get(getZoneKey(zone.zone_id, zone.name));
+  const markers = new Map();
+  for (const [mark, {label, color}] of Object.entries(ZONE_MARKS)) {
+    for (const {name, substations: [substation]} of gridMap.substation_zones.filter((zone) => getMark(zone) === mark)) {
+      markers.set(substation, {substation, color, title: `${name}: ${label}\n${markers.get(substation)?.title ?? ""}`.trim()});
+    }
+  }
   return [
     createGridMap(gridMap, {
-      getLineClass: (line) => zoneColors.get(line.zone_id),
+      getLineClass: (line) => ZONE_MARKS[getMark(line)]?.color,
       getMasterClass: (master) => holders.includes(master.name) ? "good" : "muted",
       witnesses: new Set(witnesses),
+      markers: [...markers.values()],
+      unknownAreas,
     }),
-    createLegend([{label: "holder", color: "good"}, {label: "other master", color: "muted"},
-      {label: "line with a listed fault", color: "accent"}, {label: "unprotected line", color: "bad"}]),
+    createLegend([{label: "holder", color: "good"}, {label: "other master", color: "muted"}, ...Object.values(ZONE_MARKS)]),
+    createElement("div", {class: "muted"}, "A diamond marks a bus, transformer or breaker. An unknown area is gray."),
   ];
+}
+
+function showMap(areas) {
+  const markZone = (row, mark) => [getZoneKey(row.zone_id, row.zone), mark];
+  updatePanel("map", {
+    mapId: gridMap.id,
+    holders: areas.map((area) => area.holder),
+    witnesses: collectRows(areas, "witnesses").map((witness) => witness.name),
+    unknownAreas: findUnknownAreas(areas),
+    markedZones: [
+      ...(historyFeed.answer?.decisions ?? []).map((decision) => markZone(decision, "faulted")),
+      ...collectRows(areas, "unprotected_zones").map(
+        (zone) => markZone(zone, zone.reason === "operator_block" ? "blocked" : "unprotected")),
+    ],
+  }, createMapPanel);
 }
 
 function createLatencyChart({decisions, deadline}) {
@@ -103,7 +193,7 @@ function createDecisionLink(decision) {
   const link = createElement("a", {href: "#", class: "accent", title: decision.id}, decision.time.slice(5, -1).replace("T", " "));
   link.onclick = () => {
     selectedDecisionId = selectedDecisionId === decision.id ? null : decision.id;
-    refreshTimeline(decision.id).catch(showFailure);
+    refreshTimeline(historyFeed.answer);
     return false;
   };
   return link;
@@ -140,6 +230,7 @@ function createDecisionTable(history) {
   return [
     history.logs_merged ? null :
       createElement("p", {}, createBadge("incomplete: the masters have not merged their logs", "warning")),
+    history.errors.map((error) => createElement("p", {class: "warning"}, error)),
     history.gaps.length > 0 ? createGapList(history.gaps) : null,
     createTable([
       {label: "UTC", getValue: createDecisionLink},
@@ -163,13 +254,34 @@ function createTimeline(decision) {
   ];
 }
 
-async function refreshTimeline(id) {
-  updatePanel("timeline", await fetchJson(`explain?id=${id}`), createTimeline);
+/** Returns a version of the asynchronous `task` that does nothing while an earlier call is pending. */
+function makeExclusive(task) {
+  let pendingCall = null;
+  return (argument) => pendingCall ??= task(argument).finally(() => pendingCall = null);
 }
 
+const refreshTimeline = makeExclusive(async ({decisions}) => {
+  const id = selectedDecisionId ?? decisions[0]?.id;
+  try {
+    updatePanel("timeline", id && await fetchJson(`explain?id=${id}`), (decision) => decision && createTimeline(decision));
+  } catch (error) {
+    updatePanel("timeline", error.message, (message) => createBadge(message, "bad"));
+  }
+});
+
+/** After a failure there is no map until the next answer of areaFeed. */
+const refreshMap = makeExclusive(async ({map_id: mapId = null}) => {
+  if (mapId !== (gridMap?.id ?? null)) {
+    gridMap = await fetchJson("map").catch(() => null);
+    renderPage();
+  }
+});
+
 /** An area whose masters do not answer must not look as if it had no rows. */
-function updateAreaPanel(id, areas, key, columns) {
-  updatePanel(id, {rows: collectRows(areas, key), unknownAreas: findUnknownAreas(areas)}, ({rows, unknownAreas}) => [
+function updateAreaPanel(id, areas, rows, labels) {
+  const columns = labels.map((label) => makeColumn(label, label.toLowerCase()));
+  const unknownAreas = findUnknownAreas(areas);
+  updatePanel(id, {rows, unknownAreas}, () => [
     unknownAreas.length > 0 ? createBadge(`unknown for area ${formatList(unknownAreas)}`, "bad") : null,
     rows.length > 0 || unknownAreas.length === 0 ? createTable(columns, rows) : null,
   ]);
@@ -178,43 +290,53 @@ function updateAreaPanel(id, areas, key, columns) {
 function showAreas(areas) {
   updatePanel("tiles", areas, createSummaryTiles);
   updatePanel("areas", areas, createAreaTable);
+  for (const area of areaFeed.answer.areas) {
+    const element = getAgeElement(area.area);
+    element.textContent = formatAge(getAreaAgeMs(area));
+    element.dateTime = area.age_ms === null ? "" : new Date(Date.parse(areaFeed.answer.time) - (area.age_ms ?? 0)).toISOString();
+  }
   const errors = collectRows(areas, "errors").map(({area, name}) => ({area, alarm: "no HTTP answer", nodes: [name]}));
-  updatePanel("alarms", [...errors, ...collectRows(areas, "alarms")], (rows) =>
-    createTable([makeColumn("Area", "area"), makeColumn("Alarm", "alarm"), makeColumn("Nodes", "nodes")], rows));
-  const makeColumns = (...labels) => labels.map((label) => makeColumn(label, label.toLowerCase()));
-  updateAreaPanel("zones", areas, "unprotected_zones", makeColumns("Zone", "Reason", "Substations"));
-  updateAreaPanel("orders", areas, "active_orders", makeColumns("Area", "Action", "Scope", "Target", "Operator", "Reason"));
+  updateAreaPanel("alarms", areas, [...errors, ...collectRows(areas, "alarms")], ["Area", "Alarm", "Nodes"]);
+  updateAreaPanel("zones", areas, collectRows(areas, "unprotected_zones"), ["Zone", "Reason", "Substations"]);
+  updateAreaPanel("orders", areas, collectRows(areas, "active_orders"), ["Area", "Action", "Scope", "Target", "Operator", "Reason"]);
 }
 
-function showFailure(error) {
-  document.querySelector("main").style.opacity = 0.4;
-  updatePanel("connection", error.message, (message) => createBadge(`Out of date: ${message}`, "bad"));
+/** Returns null while `feed` is current, or awaits its first answer. */
+function describeStaleness(feed) {
+  if (isCurrent(feed) || (feed.answer === null && feed.error === null)) {
+    return null;
+  }
+  return (feed.answer === null ? "No data" : `Out of date: the last answer is ${formatAge(feed.getAgeMs())} old`) +
+    (feed.error === null ? "" : ` (${feed.error})`);
 }
 
-async function refreshPage() {
-  const {areas, time} = await fetchJson("areas");
+function createConnectionStatus({staleness, time, reloadError}) {
+  return [
+    staleness ? createBadge(staleness, "bad") : createElement("span", {class: "muted"}, time ? `Read-only. Updated ${time}` : "Loading"),
+    reloadError ? createElement("p", {class: "bad"}, `The changed plan is unreadable, so the earlier one is shown: ${reloadError}`) : null,
+  ];
+}
+
+/** Runs on a timer too, because data goes out of date without any answer or error. */
+function renderPage() {
+  updatePanel("connection", {staleness: describeStaleness(areaFeed), time: areaFeed.answer?.time,
+    reloadError: areaFeed.answer?.reload_error}, createConnectionStatus);
+  updatePanel("history-age", describeStaleness(historyFeed), (staleness) => staleness && createBadge(staleness, "bad"));
+  if (areaFeed.answer === null) {
+    return;
+  }
+  const areas = getCurrentAreas();
   showAreas(areas);
-  const history = await fetchJson("decisions");
-  const {decisions} = history;
-  updatePanel("decisions", {logs_merged: history.logs_merged, gaps: history.gaps, decisions}, createDecisionTable);
-  updatePanel("latency", {decisions, deadline: areas[0].command_deadline_ms}, createLatencyChart);
   if (gridMap) {
-    updatePanel("map", {
-      holders: areas.map((area) => area.holder),
-      witnesses: collectRows(areas, "witnesses").map((witness) => witness.name),
-      unprotectedZoneIds: collectRows(areas, "unprotected_zones").map((zone) => zone.zone_id),
-      faultedZoneIds: decisions.map((decision) => decision.zone_id),
-    }, createMapPanel);
+    showMap(areas);
+  } else {
+    updatePanel("map", null, () => "`wabp monitor` draws the map from a plan directory.");
   }
-  if (decisions.length > 0) {
-    await refreshTimeline(selectedDecisionId ?? decisions[0].id);
+  if (historyFeed.answer !== null) {
+    const {logs_merged, errors, gaps, decisions} = historyFeed.answer;
+    updatePanel("decisions", {logs_merged, errors, gaps, decisions}, createDecisionTable);
+    updatePanel("latency", {decisions, deadline: areaFeed.answer.areas[0].command_deadline_ms}, createLatencyChart);
   }
-  document.querySelector("main").style.opacity = 1;
-  updatePanel("connection", time, () => createElement("span", {class: "muted"}, `Read-only. Updated ${time}`));
-}
-
-function refreshPeriodically() {
-  refreshPage().catch(showFailure).finally(() => setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS));
 }
 
 function createLayout() {
@@ -222,15 +344,18 @@ function createLayout() {
     {style: "display: grid; gap: 0 14px; grid-template-columns: repeat(auto-fit, minmax(min(520px, 100%), 1fr))"}, columns);
   const createScrollingSection = (title, panel, maxHeight) =>
     createSection(title, createElement("div", {style: `max-height: ${maxHeight}px; overflow-y: auto`}, panel));
-  panels.map.append("`wabp monitor` draws the map from a plan directory.");
   return createElement("main", {}, panels.tiles,
     createColumns(createSection("Grid", panels.map), createElement("div", {style: "display: grid"},
       createScrollingSection("Authority", panels.areas, 520), createScrollingSection("Alarms", panels.alarms, 150),
       createScrollingSection("Unprotected zones", panels.zones, 150))),
     createSection("Latency from the last required frame", panels.latency),
-    createColumns(createScrollingSection("Latest decisions", panels.decisions, 280), createSection("Timeline", panels.timeline)),
+    createColumns(createScrollingSection("Latest decisions", [panels["history-age"], panels.decisions], 280), createSection("Timeline", panels.timeline)),
     createScrollingSection("Orders in force", panels.orders, 200));
 }
 
 document.body.append(createElement("h1", {}, "Wide-area backup protection"), panels.connection, createLayout());
-refreshPeriodically();
+pollFeed(areaFeed, refreshMap);
+pollFeed(historyFeed, refreshTimeline);
+setInterval(renderPage, RENDER_INTERVAL_MS);
+// A hidden page's timers are throttled.
+document.addEventListener("visibilitychange", renderPage);

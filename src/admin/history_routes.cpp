@@ -22,8 +22,9 @@ PageQuery parse_tick_range(const HttpRequest& request) {
           .order = SortOrder::descending};
 }
 
-HttpResponse list_decisions(const std::vector<HistorySource>& sources, const HttpRequest& request) {
+HttpResponse list_decisions(const HistorySourceProvider& get_sources, const HttpRequest& request) {
   const auto limit = static_cast<std::size_t>(request.get_integer("limit", kDefaultLimit, 1, kMaxLimit));
+  const std::vector<HistorySource> sources = get_sources(std::nullopt);
   MergedHistory history(sources, parse_tick_range(request));
   OrderedJson decisions = OrderedJson::array();
   for (std::optional<FaultHistory> fault; decisions.size() < limit && (fault = history.read_fault());) {
@@ -34,8 +35,9 @@ HttpResponse list_decisions(const std::vector<HistorySource>& sources, const Htt
   return make_json_response(answer);
 }
 
-HttpResponse explain_decision(const std::vector<HistorySource>& sources, HttpRequest request) {
+HttpResponse explain_decision(const HistorySourceProvider& get_sources, HttpRequest request) {
   const Window window = parse_decision_id(request.parameters["id"]);
+  const std::vector<HistorySource> sources = get_sources(window.zone);
   MergedHistory history(sources, window);
   const auto fault = find_fault(history, window);
   if (!fault) {
@@ -48,9 +50,9 @@ HttpResponse explain_decision(const std::vector<HistorySource>& sources, HttpReq
 
 }  // namespace
 
-HttpRoutes make_history_routes(const std::vector<HistorySource>& sources) {
-  return {{"/api/v1/decisions", {std::bind_front(list_decisions, sources), /*may_block=*/true}},
-          {"/api/v1/explain", {std::bind_front(explain_decision, sources), /*may_block=*/true}}};
+HttpRoutes make_history_routes(const HistorySourceProvider& get_sources) {
+  return {{"/api/v1/decisions", {std::bind_front(list_decisions, get_sources), /*may_block=*/true}},
+          {"/api/v1/explain", {std::bind_front(explain_decision, get_sources), /*may_block=*/true}}};
 }
 
 HttpRoute make_log_route(const HistorySource& source) {

@@ -36,8 +36,8 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
   const auto gateway = std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order));
   const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {
     const auto get_status = [catalog, &sampler] { return make_status_json(*catalog, sampler.get_current_status()); };
-    HttpRoutes routes = make_history_routes({log});
-    routes["/"] = make_page_route(nullptr);
+    HttpRoutes routes = make_history_routes([log](std::optional<ZoneId>) { return std::vector{log}; });
+    routes["/"] = make_page_route();
     routes[kLogPath] = make_log_route(log);
     routes[kStatusPath] = {[get_status](const HttpRequest&) { return make_json_response(get_status()); }};
     routes[kAreasPath] = {[catalog, get_status](const HttpRequest&) {

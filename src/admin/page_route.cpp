@@ -14,10 +14,9 @@ constexpr const char* kScript =
 
 }  // namespace
 
-HttpRoute make_page_route(const nlohmann::ordered_json& grid_map) {
-  const HttpResponse page{
-      .content_type = "text/html; charset=utf-8",
-      .body = make_html_page("wabp", std::string(kMapScript) + kScript, make_json_response(grid_map).body)};
+HttpRoute make_page_route() {
+  const HttpResponse page{.content_type = "text/html; charset=utf-8",
+                          .body = make_html_page("wabp", std::string(kMapScript) + kScript, "null")};
   return {[page](const HttpRequest&) { return HttpResponse(page); }};
 }
 

@@ -4,7 +4,7 @@
 
 namespace wabp {
 
-/// Returns the route of the live page. `grid_map` may be null.
-HttpRoute make_page_route(const nlohmann::ordered_json& grid_map);
+/// Serves the live page, which fetches all of its data.
+HttpRoute make_page_route();
 
 }  // namespace wabp

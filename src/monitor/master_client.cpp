@@ -65,9 +65,8 @@ OrderedJson MasterClient::fetch_status() const {
   }
 }
 
-std::optional<MasterProgress> MasterClient::query_progress() const {
+std::optional<MasterProgress> MasterClient::read_progress(const OrderedJson& status) const {
   const bool is_running_here = read_published_address(config_.runtime.data_directory).has_value();
-  const OrderedJson status = fetch_status();
   is_running_elsewhere_ = !is_running_here && !status.contains("error");
   if (!status.contains("history_complete")) {
     return std::nullopt;
@@ -76,8 +75,12 @@ std::optional<MasterProgress> MasterClient::query_progress() const {
   return MasterProgress{status["history_complete"] == OrderedJson(true), read_tick("time"), read_tick("covered_until")};
 }
 
+bool MasterClient::is_log_local() const {
+  return !is_running_elsewhere_ && ::access((config_.runtime.data_directory / kLogFileNames[0]).c_str(), R_OK) == 0;
+}
+
 LogPage MasterClient::read_page(const PageQuery& query) const {
-  if (!is_running_elsewhere_ && ::access((config_.runtime.data_directory / kLogFileNames[0]).c_str(), R_OK) == 0) {
+  if (is_log_local()) {
     return read_log_page(config_.runtime.data_directory, query);
   }
   fetch_verified_status();
@@ -118,26 +121,33 @@ std::string MasterClient::fetch_body(const std::string& target, const std::strin
   return std::move(result->body);
 }
 
+bool lacks_holder(const OrderedJson& area) { return area["holder"].is_null() && area["state"] != "unknown"; }
+
 OrderedJson fetch_areas(const MasterClients& masters, std::optional<AreaId> selected_area) {
   std::vector<OrderedJson> summaries = fetch_summaries(masters, selected_area);
   // If a handover lies between the two masters' snapshots, neither may show a holder.
-  if (std::ranges::any_of(
-          summaries, [](const OrderedJson& area) { return area["holder"].is_null() && area["state"] != "unknown"; })) {
+  if (std::ranges::any_of(summaries, lacks_holder)) {
     std::this_thread::sleep_for(2 * kStatusInterval);
     summaries = fetch_summaries(masters, selected_area);
   }
   return make_areas_json(summaries);
 }
 
+std::vector<HistorySource> select_zone_sources(std::vector<HistorySource> sources, std::optional<ZoneId> zone) {
+  const auto lacks_zone = [&](const HistorySource& source) { return source.catalog->find_zone(*zone) == nullptr; };
+  if (zone && !std::ranges::all_of(sources, lacks_zone)) {
+    std::erase_if(sources, lacks_zone);
+  }
+  return sources;
+}
+
 std::vector<HistorySource> get_history_sources(const MasterClients& masters, std::optional<ZoneId> zone) {
   std::vector<HistorySource> sources;
   for (const MasterClient& master : masters) {
-    if (!zone || master.get_catalog().find_zone(*zone) != nullptr) {
-      sources.push_back({&master.get_catalog(), std::bind_front(&MasterClient::read_page, &master),
-                         std::bind_front(&MasterClient::query_progress, &master)});
-    }
+    sources.push_back({&master.get_catalog(), std::bind_front(&MasterClient::read_page, &master),
+                       [&master] { return master.read_progress(master.fetch_status()); }});
   }
-  return zone && sources.empty() ? get_history_sources(masters) : sources;
+  return select_zone_sources(std::move(sources), zone);
 }
 
 std::vector<HistorySource> get_area_sources(const MasterClients& masters, std::optional<std::uint16_t> area) {

@@ -21,8 +21,11 @@ class MasterClient {
   /// Returns an element for summarize_area().
   OrderedJson fetch_status() const;
 
-  /// Returns nullopt if the master does not answer.
-  std::optional<MasterProgress> query_progress() const;
+  /// `status` is a result of fetch_status(). Returns nullopt if the master did not answer.
+  std::optional<MasterProgress> read_progress(const OrderedJson& status) const;
+
+  /// Returns whether read_page() reads files instead of asking the master.
+  bool is_log_local() const;
 
   /// Reads the log's files, unless this machine lacks them or the master last answered from another one.
   /// Throws std::runtime_error.
@@ -36,7 +39,7 @@ class MasterClient {
   /// Uses POST if there is a `request_body`.
   std::string fetch_body(const std::string& target, const std::string& request_body = "") const;
 
-  /// Set by query_progress(). If true, a log on this machine is an outdated copy.
+  /// Set by read_progress(). If true, a log on this machine is an outdated copy.
   mutable std::atomic<bool> is_running_elsewhere_ = false;
   MasterDaemonConfig config_;
   AreaCatalog catalog_{config_};
@@ -44,10 +47,16 @@ class MasterClient {
 
 using MasterClients = std::list<MasterClient>;
 
+/// Returns whether a master of the area answered and none holds authority. `area` is a result of summarize_area().
+bool lacks_holder(const OrderedJson& area);
+
 /// Queries all masters concurrently and returns the result of make_areas_json().
 OrderedJson fetch_areas(const MasterClients& masters, std::optional<AreaId> selected_area = std::nullopt);
 
 /// With `zone`, selects only the masters of the area that owns it, unless no area does.
+std::vector<HistorySource> select_zone_sources(std::vector<HistorySource> sources, std::optional<ZoneId> zone);
+
+/// `zone` is as for select_zone_sources().
 std::vector<HistorySource> get_history_sources(const MasterClients& masters, std::optional<ZoneId> zone = std::nullopt);
 
 /// Throws InputError if `area` is given and has no master.

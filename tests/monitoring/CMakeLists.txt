@@ -1,2 +1,1 @@
 wabp_add_tests(monitoring wabp_monitor)
-target_compile_definitions(monitoring_tests PRIVATE BOOST_PROCESS_USE_STD_FS)

@@ -1,17 +1,22 @@
 #include "admin/admin_service.hpp"
 
 #include <httplib.h>
-#include <boost/process.hpp>
 #include <thread>
 
 #include "admin/address_file.hpp"
+#include "admin/history_routes.hpp"
+#include "admin/http_server.hpp"
+#include "admin/status_json.hpp"
 #include "control/order_table.hpp"
 #include "core/errors.hpp"
+#include "monitor/area_poller.hpp"
 #include "monitor/order_client.hpp"
 #include "monitor/order_targets.hpp"
 #include "monitor/text_output.hpp"
 #include "monitoring/logged_area.hpp"
+#include "monitoring/open_connections.hpp"
 #include "monitoring/recording_log_service.hpp"
+#include "support/browser.hpp"
 
 namespace wabp {
 namespace {
@@ -209,31 +214,92 @@ TEST_F(AdminService, BlockNeedsAKnownKeyAndTheSubstationsConfirmation) {
   EXPECT_EQ(order_count, 3);
 }
 
+TEST_F(AdminService, IdleConnectionsDelayNoOrderAndNoQuery) {
+  const OperatorKey key = generate_operator_key("ada");
+  primary.master.area.operators = {make_operator_config(key)};
+  write_log(primary.runtime.data_directory, {.entries = {make_command_entry(5)}});
+  httplib::Client client(start_master(primary, make_status(true)));
+  const MasterClients clients = make_clients();
+  OperatorOrder order = resolve_targets(clients, {.breaker = std::string("alder/") + kZoneName}).at(0);
+  for (const std::size_t count : {70U, 2000U}) {
+    for (const char* text : {"", "GET / HT"}) {
+      OpenConnections idle_clients(*read_published_address(primary.runtime.data_directory), count, text);
+      order.issued_at = std::chrono::system_clock::now();
+      EXPECT_NO_THROW(clients.front().post_order(sign_order(order, key)));
+      EXPECT_THAT(client.Get("/api/v1/decisions")->body, HasSubstr("7-1-5"));
+      // The answers did not have to wait for the idle connections' timeout.
+      EXPECT_GE(idle_clients.count_pending(), 70);
+    }
+  }
+  EXPECT_EQ(order_count, 4);
+}
+
+TEST_F(AdminService, PollerAsksAHungMasterForNoLogAndForgetsAnAreaThatStopsAnswering) {
+  boost::asio::io_context context;
+  const boost::asio::ip::tcp::acceptor hung_master(context, {boost::asio::ip::address_v4::loopback(), 0});
+  standby.admin.listen_address = "127.0.0.1:" + std::to_string(hung_master.local_endpoint().port());
+  write_log(primary.runtime.data_directory, {.entries = {make_command_entry(5)}});
+  start_master(primary, make_status(true));
+  const MasterClients clients = make_clients();
+  const AreaPoller poller({&clients.front(), &clients.back()});
+  poller.wait_for_first_poll();
+  const auto wait_for_state = [&](const char* state) {
+    OrderedJson summary;
+    while ((summary = poller.get_summary())["state"] != state) {
+      std::this_thread::sleep_for(10ms);
+    }
+    return summary;
+  };
+  EXPECT_EQ(wait_for_state("protected")["errors"][0]["name"], "standby");
+  MergedHistory history(poller.make_history_sources(), PageQuery{});
+  EXPECT_TRUE(history.read_fault());
+  EXPECT_THAT(history.get_errors(), testing::ElementsAre(HasSubstr("standby: no answer within 750 ms")));
+
+  event_loops.clear();
+  const OrderedJson summary = wait_for_state("unknown");
+  EXPECT_TRUE(summary["holder"].is_null());
+  EXPECT_GT(summary["age_ms"].get<int>(), 0);
+}
+
+TEST_F(AdminService, PollerWaitsOnlyOnceForAStalledRemoteLog) {
+  write_log(directory.get_path() / "remote", {.entries = {make_command_entry(5)}});
+  const AreaCatalog catalog(primary);
+  std::atomic<bool> is_stalled = true;
+  const auto read_page = [&](const PageQuery& query) {
+    is_stalled.wait(true);
+    return read_log_page(directory.get_path() / "remote", query);
+  };
+  const auto get_status = [&](const HttpRequest&) {
+    return make_json_response(make_status_json(catalog, make_status(true)));
+  };
+  const HttpServer master({.listen_address = "127.0.0.1:0"},
+                          {{kStatusPath, {get_status}}, {kLogPath, make_log_route({&catalog, read_page})}});
+  primary.admin.listen_address = to_string(master.get_local_address());
+  const MasterClients clients = make_clients();
+  const AreaPoller poller({&clients.front()});
+  poller.wait_for_first_poll();
+  const auto read_fault = [&] { return MergedHistory(poller.make_history_sources(), PageQuery{}).read_fault(); };
+  EXPECT_FALSE(read_fault());
+  // Each would take the request timeout of 2 s if it asked the master.
+  const auto started_at = std::chrono::steady_clock::now();
+  for (int query_index = 0; query_index < 10; ++query_index) {
+    EXPECT_FALSE(read_fault());
+  }
+  EXPECT_LT(std::chrono::steady_clock::now() - started_at, 20s);
+
+  is_stalled = false;
+  is_stalled.notify_all();
+  while (!read_fault()) {
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 TEST_F(AdminService, PageShowsLiveDataAsTextInChromium) {
-  const auto chromium = boost::process::search_path("chromium");
-  if (chromium.empty()) {
+  if (!is_browser_installed()) {
     GTEST_SKIP() << "chromium is not installed";
   }
   write_log(primary.runtime.data_directory, {.entries = {make_decision_entry(kPrimary, 5), make_command_entry(5)}});
-  std::vector<std::string> arguments = {"--headless",
-                                        "--disable-gpu",
-                                        "--disable-quic",
-                                        "--no-first-run",
-                                        "--disable-background-networking",
-                                        "--disable-component-update",
-                                        "--disable-sync",
-                                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                                        "--user-data-dir=" + (directory.get_path() / "profile").string(),
-                                        "--virtual-time-budget=900",
-                                        "--dump-dom",
-                                        start_master(primary, make_status(true))};
-  if (::geteuid() == 0) {
-    arguments.emplace_back("--no-sandbox");
-  }
-  boost::process::system(chromium, boost::process::args(arguments),
-                         boost::process::std_out > (directory.get_path() / "page.html").string(),
-                         boost::process::std_err > boost::process::null);
-  const std::string page = directory.read_file("page.html");
+  const std::string page = render_page(start_master(primary, make_status(true)));
   const std::string body = page.substr(page.find("<h1>"));
   for (const char* text :
        {">protected<", ">primary<", "&lt;b&gt;Alder", "15 ms deadline", "wabp explain 7-1-5", "incomplete"}) {

@@ -15,9 +15,6 @@ struct StatusOptions {
 /// The zones are most of a configuration file, and are needed only to list those of an area without a holder.
 OrderedJson fetch_deployment_status(const std::string& path) {
   OrderedJson document = fetch_areas(find_masters(path, kNoZone));
-  const auto lacks_holder = [](const OrderedJson& area) {
-    return area["holder"].is_null() && area["state"] != "unknown";
-  };
   return std::any_of(document["areas"].begin(), document["areas"].end(), lacks_holder) ? fetch_areas(find_masters(path))
                                                                                        : document;
 }
