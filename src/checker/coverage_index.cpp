@@ -59,17 +59,24 @@ TimeSet CoverageIndex::find_gaps(AreaId area, NodeId substation) const {
 std::vector<NodeId> CoverageIndex::find_uncovered_substations(const Demand& demand) const {
   const ZoneConfig& zone = analysis_.get_zone(demand.zone);
   std::vector<NodeId> substations;
-  std::ranges::copy_if(get_substations(zone.terminals), std::back_inserter(substations),
-                       [&](NodeId substation) { return find_gaps(zone.area, substation).intersects(demand.span); });
+  std::ranges::copy_if(get_substations(zone.terminals), std::back_inserter(substations), [&](NodeId substation) {
+    const TimeSet gaps = find_gaps(zone.area, substation);
+    const NodeTimeline& timeline = analysis_.get_timeline(substation);
+    // No tick repeats, so the time that a backward step makes a substation skip belongs after its last tick.
+    const Timestamp last_tick = timeline.get_highest_reading(demand.span.from);
+    return gaps.intersects(demand.span) ||
+           (timeline.is_not_measuring({demand.span.from, demand.span.from}) && gaps.intersects({last_tick, last_tick}));
+  });
   return substations;
 }
 
 bool CoverageIndex::is_covered(const Demand& demand) const {
   const ZoneConfig& zone = analysis_.get_zone(demand.zone);
-  return std::ranges::all_of(zone.terminals, [&](const ZoneTerminal& member) {
-    const auto covered = covered_times_.find({zone.area, member.substation});
-    return covered != covered_times_.end() && covered->second.covers(demand.span);
-  });
+  return find_uncovered_substations(demand).empty() &&
+         std::ranges::all_of(zone.terminals, [&](const ZoneTerminal& member) {
+           const auto covered = covered_times_.find({zone.area, member.substation});
+           return covered != covered_times_.end() && covered->second.covers(demand.span);
+         });
 }
 
 bool may_lie_in_gap(const RunAnalysis& analysis, const Demand& demand, NodeId substation) {

@@ -63,6 +63,22 @@ Duration select_majority_duration(std::vector<Duration> durations, std::size_t w
   return witness_count / 2 < durations.size() ? durations[witness_count / 2] : Duration::max();
 }
 
+bool is_open_throughout(const GridRecord& grid, TerminalId breaker, TimeSpan span) {
+  if (!grid.disturbances) {
+    return false;
+  }
+  bool is_open = false;
+  for (const GridDisturbance& movement : *grid.disturbances) {
+    if (movement.breaker == breaker && movement.from <= span.until) {
+      if (movement.from > span.from) {
+        return false;
+      }
+      is_open = !is_open;
+    }
+  }
+  return is_open;
+}
+
 }  // namespace
 
 bool is_usable(const InjectedConditions& conditions) {
@@ -73,9 +89,14 @@ bool are_all_observers(const RunAnalysis& analysis, const Demand& demand,
                        const std::function<bool(NodeId)>& predicate) {
   const SubstationSet own_substations = get_substations(analysis.get_zone(demand.zone).terminals);
   const auto is_own = [&](NodeId node) { return std::ranges::count(as_span(own_substations), node) > 0; };
+  const auto is_open = [&](TerminalId breaker) {
+    return is_open_throughout(analysis.record.grid, breaker, demand.span);
+  };
   return std::ranges::all_of(analysis.description.topology.zones, [&](const ZoneConfig& zone) {
+    const auto is_excluded = [&](const ZoneTerminal& end) { return !is_own(end.substation) && is_open(end.terminal); };
     return std::ranges::none_of(zone.terminals, is_own, &ZoneTerminal::substation) ||
-           std::ranges::all_of(zone.terminals, predicate, &ZoneTerminal::substation);
+           std::ranges::all_of(zone.terminals,
+                               [&](const ZoneTerminal& end) { return predicate(end.substation) || is_excluded(end); });
   });
 }
 

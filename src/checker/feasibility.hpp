@@ -10,7 +10,8 @@ inline constexpr Duration kRecoveryTime = 1s;
 /// Returns whether the zone's substations and all their neighbors were down from inception until clearance.
 bool is_unmeasured(const RunAnalysis& analysis, const Demand& demand);
 
-/// Returns whether `predicate` holds for each substation of the demand's zone, and for each of their neighbors.
+/// Returns whether `predicate` holds for each substation of the demand's zone, and for each neighbor whose breaker
+/// toward them was closed at some time of the demand.
 bool are_all_observers(const RunAnalysis& analysis, const Demand& demand, const std::function<bool(NodeId)>& predicate);
 
 /// Returns whether two nodes exchange messages under `conditions`.

@@ -89,6 +89,16 @@ Duration NodeTimeline::get_clock_offset(Timestamp time) const {
   return offset;
 }
 
+Timestamp NodeTimeline::get_highest_reading(Timestamp time) const {
+  Timestamp reading = time + get_clock_offset(time);
+  for (const InjectedEvent* event : clock_events_) {
+    if (event->at <= time) {
+      reading = std::max(reading, event->at + get_clock_offset(event->at - 1ns));
+    }
+  }
+  return reading;
+}
+
 Duration NodeTimeline::get_clock_error(TimeSpan span) const {
   Duration error =
       std::max(std::chrono::abs(get_clock_offset(span.from)), std::chrono::abs(get_clock_offset(span.until)));

@@ -28,6 +28,8 @@ class NodeTimeline {
 
   /// Returns the node's clock minus true time.
   Duration get_clock_offset(Timestamp time) const;
+  /// Returns the highest reading of the clock up to `time`.
+  Timestamp get_highest_reading(Timestamp time) const;
   /// Returns the largest magnitude of the offset in `span`.
   Duration get_clock_error(TimeSpan span) const;
   bool has_clock_step(TimeSpan span) const;

@@ -76,6 +76,8 @@ struct StuckBreakerGap {
 struct GridDisturbance {
   Timestamp from;
   Timestamp until;
+  /// The breaker that moved. Every breaker is closed at first.
+  std::optional<TerminalId> breaker;
 };
 
 /// The grid simulator's part of a run record.

@@ -65,6 +65,17 @@ TEST_F(CoverageCheck, LaterCrashOfAllSubstationsExcusesOnlyAMasterThatWasCutOff)
   expect_no_violation({});
 }
 
+TEST_F(CoverageCheck, RunningNeighborObservesAFaultUnlessItsBreakerIsOpenThroughout) {
+  add_gap(kPrimary, {kWest, kMiddle}, kInception - 10ms, kInception + 1s);
+  add_outage({kWest, kMiddle}, kInception - 10ms, kInception + 1s);
+  expect_violation(Promise::p4, "neither decided nor refused");
+  const TerminalId breaker = topology.zones[to_underlying(kEastLine)].terminals.back().terminal;
+  record.grid.disturbances->push_back({kStart, kStart, breaker});
+  expect_no_violation();
+  record.grid.disturbances->push_back({kInception + 300ms, kInception + 300ms, breaker});
+  expect_violation(Promise::p4, "neither decided nor refused");
+}
+
 TEST_F(CoverageCheck, LostFaultMustLieInAGapOfItsZone) {
   add_outage({kPrimary, kStandby, kWest, kMiddle, kEast}, kInception, kInception + 1s);
   add_gap(kPrimary, {kEast}, kInception, kInception + 1s);

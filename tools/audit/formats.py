@@ -49,6 +49,7 @@ SCHEMAS = {
     "Fault": "event_index:Q zone:I _:str _:str _:16s periods:*Period breakers:*I stuck_breaker:?I is_detectable:B",
     "Trip": "breaker:I origin:B time:q _:?q",
     "Instrument": "_:I _:str _:q _:?q",
+    "Disturbance": "_:16s _:?I",
     "Event": "_:Q action:B area:H targets:*H _:*H time:q end:?q clock_offset:q drift_ppm:d is_disk_replaced:B",
     "Path": "_:36s _:*41s",
     "CommandTraffic": "_:17s _:*I _:49s _:?q _:I",
@@ -60,7 +61,7 @@ SCHEMAS = {
     "Log": "node:H _:9s entries:*B",
     "Archive": "time:q log:Log",
     "Run": "_:12s description:?Description _:*Host faults:*Fault trips:*Trip instrument_failures:*Instrument "
-           "_:*20s _:?*16s events:*Event _:Traffic _:*Log archives:*Archive _:*str unexpected_exits:*str",
+           "_:*20s _:?*Disturbance events:*Event _:Traffic _:*Log archives:*Archive _:*str unexpected_exits:*str",
     "OutcomeEntry": "_:H _:Window _:B _:*Result",
     "EpochEntry": "_:20s",
     "OrderEntry": "_:16s _:*B _:*B _:64s",

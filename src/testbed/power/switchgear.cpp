@@ -72,7 +72,7 @@ void Switchgear::close_breaker(TerminalId terminal) {
 void Switchgear::move_breaker(TerminalId terminal, bool is_closed) {
   Breaker& breaker = breakers_[to_underlying(terminal)];
   breaker.changed_at = timeline_.get_present();
-  disturbances_.push_back({breaker.changed_at, breaker.changed_at});
+  disturbances_.push_back({breaker.changed_at, breaker.changed_at, terminal});
   breaker.is_opening = false;
   ++breaker.change_count;
   solver_.set_breaker_closed(terminal, is_closed);
