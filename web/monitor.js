@@ -121,8 +121,7 @@ function createAreaTable(areas) {
     `${witnesses.filter((witness) => witness.reachable).length} / ${witnesses.length}`);
   return createTable([
     makeColumn("Area", "area"),
-    {label: "State", getValue: (area) => createBadge(area.state, STATE_COLORS[area.state])},
-    {label: "Age", getValue: (area) => getAgeElement(area.area)},
+    {label: "State, age", getValue: (area) => [createBadge(area.state, STATE_COLORS[area.state]), " ", getAgeElement(area.area)]},
     makeColumn("Holder", "holder"),
     makeColumn("Epoch", "epoch"),
     {label: "Standby", getValue: (area) =>
