@@ -16,13 +16,13 @@ constexpr Duration kSubstationInterval = 100ms;
 
 }  // namespace
 
-Rollout::Rollout(const Scenario& scenario, const Plan& plan)
+Rollout::Rollout(Scenario& scenario, const Plan& plan)
     : plan_(plan),
       change_(scenario.grid_change.value()),
       event_index_(scenario.events.size()),
       key_rings_(make_key_rings(plan, scenario.seed)) {
   const GridChangePlans plans = plan_grid_change(change_, plan, scenario.seed);
-  terminals_ = plans.terminals;
+  add_outages(plans, scenario.events);
   const Duration middle = change_.at + change_.duration / 2;
   add_steps(plan, plans.reduced, change_.at + kSettlingTime, middle - kSettlingTime);
   add_steps(plans.reduced, plans.restored, middle, change_.at + change_.duration - kSettlingTime);
@@ -54,11 +54,28 @@ void Rollout::add_steps(const Plan& from, const Plan& to, Duration not_before, D
   }
 }
 
-void Rollout::add_grid_events(std::vector<GridEvent>& events) const {
-  for (const TerminalId terminal : terminals_) {
-    events.insert(std::ranges::lower_bound(events, change_.at, {}, &GridEvent::at),
-                  {event_index_, change_.at, change_.area,
-                   OpenEndAction{get_terminal(plan_, terminal).config.name, change_.duration}});
+void Rollout::add_outages(const GridChangePlans& plans, std::vector<ScenarioEvent>& events) const {
+  for (const TerminalId terminal : plans.terminals) {
+    events.push_back({.location = "grid_change",
+                      .at = change_.at,
+                      .area = change_.area,
+                      .action = OpenEndAction{get_terminal(plan_, terminal).config.name, change_.duration}});
+  }
+  for (const AreaConfig& area : plan_.areas) {
+    std::set<NodeId> far_ends(area.tie_substations.begin(), area.tie_substations.end());
+    for (const NodeId remaining : get_area(plans.reduced, area.id).tie_substations) {
+      far_ends.erase(plans.reduced.permanent_ids.get_id(remaining));
+    }
+    for (const NodeId far_end : far_ends) {
+      events.push_back(
+          {.location = "grid_change",
+           .at = change_.at,
+           .area = area.id,
+           .action = NodeAction{.kind = InjectedAction::cut,
+                                .target = {.kind = NodeSelector::Kind::node, .name = get_node(plan_, far_end).name},
+                                .peer = {.kind = NodeSelector::Kind::masters},
+                                .duration = change_.duration - kSettlingTime}});
+    }
   }
 }
 

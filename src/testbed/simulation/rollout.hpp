@@ -23,11 +23,9 @@ class Rollout {
     virtual bool replace_process(NodeId node) = 0;
   };
 
-  /// `scenario` must have a grid change. `plan` must outlive the rollout.
-  Rollout(const Scenario& scenario, const Plan& plan);
+  /// `scenario` must have a grid change, and gets the events of the element's outage. `plan` must outlive the rollout.
+  Rollout(Scenario& scenario, const Plan& plan);
 
-  /// Adds the opening and closing of the element's breakers to `events`, which is in order of time.
-  void add_grid_events(std::vector<GridEvent>& events) const;
   bool has_step(NodeId node) const { return std::ranges::count(steps_, node, &Step::node) > 0; }
   void start_scenario(Timestamp time_zero) { time_zero_ = time_zero; }
   void advance_to(Timestamp now, Controls& controls);
@@ -44,6 +42,8 @@ class Rollout {
     Duration deadline{};
   };
 
+  /// Opens the element's breakers, and cuts an area's masters from each substation that only the element tied to it.
+  void add_outages(const GridChangePlans& plans, std::vector<ScenarioEvent>& events) const;
   void add_steps(const Plan& from, const Plan& to, Duration not_before, Duration deadline);
   /// Returns false if the step must be tried again.
   bool execute_step(const Step& step, Timestamp now, bool is_overdue, Controls& controls);
@@ -53,7 +53,6 @@ class Rollout {
   GridChangeSpecification change_;
   std::size_t event_index_;
   std::vector<KeyRing> key_rings_;
-  std::vector<TerminalId> terminals_;
   std::deque<Step> steps_;
   std::optional<Timestamp> time_zero_;
   Timestamp next_step_at_;

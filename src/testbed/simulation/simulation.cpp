@@ -31,8 +31,8 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
         topology_(make_topology(plan)),
         recorder_(topology_),
         network_(plan, scenario.network, scenario.seed),
-        rollout_(scenario.grid_change ? std::make_optional<Rollout>(scenario, plan) : std::nullopt),
-        grid_(plan, list_grid_events(), scenario.seed),
+        rollout_(scenario.grid_change ? std::make_optional<Rollout>(scenario_, plan) : std::nullopt),
+        grid_(plan, make_grid_events(scenario_), scenario.seed),
         equipment_(plan, grid_, scenario.seed, scenario.one_core_percent),
         schedule_(plan.nodes.size()),
         min_path_delay_(from_milliseconds(plan.delay_range.value_or(DelayRange{}).min_ms)),
@@ -71,14 +71,6 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   }
 
  private:
-  std::vector<GridEvent> list_grid_events() const {
-    std::vector<GridEvent> events = make_grid_events(scenario_);
-    if (rollout_) {
-      rollout_->add_grid_events(events);
-    }
-    return events;
-  }
-
   bool start_nodes() {
     for (const PlanNode& node : plan_.nodes) {
       start_process(node.id, now_ + from_milliseconds(random_.draw_uniform(0, 5)));
@@ -330,7 +322,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   void arm_trigger(const DecisionTrigger& trigger) override { detectors_.emplace_back(trigger); }
   void send_order(OrderRecord order) override { operator_.send_order(std::move(order), now_); }
 
-  const Scenario& scenario_;
+  Scenario scenario_;
   const Plan& plan_;
   Random random_;
   Timestamp now_;
