@@ -100,6 +100,18 @@ const AreaCatalog& CatalogHistory::find_fault_catalog(const Window& window, cons
                       [&](const AreaCatalog& catalog) { return catalog.find_zone(window.zone) != nullptr; });
 }
 
+std::vector<std::pair<TickInterval, const AreaCatalog*>> CatalogHistory::list_periods(TickInterval range) const {
+  const auto accept_any = [](const AreaCatalog& /*catalog*/) { return true; };
+  std::vector<std::pair<TickInterval, const AreaCatalog*>> periods{{range, &find_catalog(range.from, accept_any)}};
+  for (auto use = uses_.upper_bound(range.from); use != uses_.end() && to_tick(use->first) < range.until; ++use) {
+    if (const AreaCatalog* catalog = &find_catalog(use->first, accept_any); catalog != periods.back().second) {
+      periods.back().first.until = to_tick(use->first);
+      periods.push_back({{to_tick(use->first), range.until}, catalog});
+    }
+  }
+  return periods;
+}
+
 std::set<const AreaCatalog*> CatalogHistory::list_catalogs() const {
   std::set<const AreaCatalog*> catalogs{configured_};
   for (const auto& [hash, bytes] : catalogs_) {

@@ -25,6 +25,9 @@ class CatalogHistory {
   /// Returns the catalog for the fault with `window` and the encoded log `entries`.
   const AreaCatalog& find_fault_catalog(const Window& window, const std::set<ByteVector>& entries) const;
 
+  /// Divides `range` at each change of the catalog in use.
+  std::vector<std::pair<TickInterval, const AreaCatalog*>> list_periods(TickInterval range) const;
+
   /// Returns the configured catalog and each logged one.
   std::set<const AreaCatalog*> list_catalogs() const;
 

@@ -163,16 +163,19 @@ std::optional<Tick> MergedHistory::find_checked_until() const {
 std::vector<AreaGap> MergedHistory::find_gaps() const {
   std::vector<AreaGap> gaps;
   for (const auto& [id, area] : areas_) {
-    std::set<NodeId> substations;
-    for (const ZoneConfig& zone : area.catalog->get_master().zones) {
-      if (is_zone_selected_(zone)) {
-        std::ranges::transform(zone.terminals, std::inserter(substations, substations.end()),
-                               &ZoneTerminal::substation);
-      }
-    }
     const TickInterval range{query_.first, find_range_end(area).value_or(query_.last + 1ms)};
-    for (CoverageGap& gap : area.coverage.find_gaps(substations, range)) {
-      gaps.push_back({area.catalog, std::move(gap)});
+    const CatalogHistory configured(*area.catalog);
+    for (const auto& [ticks, catalog] : (catalogs_.contains(id) ? catalogs_.at(id) : configured).list_periods(range)) {
+      std::set<NodeId> substations;
+      for (const ZoneConfig& zone : catalog->get_master().zones) {
+        if (is_zone_selected_(zone)) {
+          std::ranges::transform(zone.terminals, std::inserter(substations, substations.end()),
+                                 &ZoneTerminal::substation);
+        }
+      }
+      for (CoverageGap& gap : area.coverage.find_gaps(substations, ticks)) {
+        gaps.push_back({catalog, std::move(gap)});
+      }
     }
   }
   std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.from; });

@@ -117,6 +117,35 @@ TEST_F(CatalogTest, ADecisionOfTheMasterThatStillHasTheOldSettingsShowsThose) {
   EXPECT_EQ(explain_faults().at(0)["rule"].at(0)["threshold_pu"], first_zone.settings.pickup_milli_pu / 1000.0);
 }
 
+TEST_F(CatalogTest, ASubstationHasGapsOnlyWhileItHadZones) {
+  const Tick start = to_tick(kCatalogTestStart);
+  const NodeId added = first_zone.terminals.at(0).substation;
+  const std::string added_name = AreaCatalog(config).get_node_name(added);
+  CoverageEntry coverage{.reporter = config.master.id, .until = start + 30s};
+  for (const NodeId substation : config.master.area.substations) {
+    if (substation != added) {
+      coverage.substations.push_back({substation, start});
+    }
+  }
+  const MasterDaemonConfig whole = config;
+  std::erase_if(config.master.zones, [&](const ZoneConfig& zone) {
+    return std::ranges::count(zone.terminals, added, &ZoneTerminal::substation) > 0;
+  });
+  const MasterDaemonConfig reduced = config;
+  run_master(0s);
+  config = whole;
+  run_master(10s);
+  config = reduced;
+  run_master(20s, {coverage});
+
+  const AreaCatalog catalog(config);
+  const std::vector<AreaGap> gaps = MergedHistory(make_sources(catalog), PageQuery{}).find_gaps();
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_EQ(gaps[0].gap.ticks.from, start + 10s);
+  EXPECT_EQ(gaps[0].gap.ticks.until, start + 20s);
+  EXPECT_THAT(gaps[0].catalog->get_node_names(gaps[0].gap.substations), testing::ElementsAre(added_name));
+}
+
 TEST_F(CatalogTest, AnUnchangedCatalogIsStoredOnce) {
   run_master(0s);
   const std::size_t entry_count = count_entries();
