@@ -9,6 +9,9 @@ namespace wabp {
 /// After a longer gap in its measurements, the direction elements of a substation have no reference from before it.
 inline constexpr Duration kMaxBridgedGap = 2 * kCheckpointInterval;
 
+/// A drift, or a clock step up to this size, does not matter to the bounds of a gap, and so ends no covered interval.
+inline constexpr Duration kMaxBridgedStep = 10ms;
+
 /// The ticks from `from` up to, but not including, `until`.
 struct TickInterval {
   Tick from;

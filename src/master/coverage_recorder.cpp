@@ -64,7 +64,7 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   }
 }
 
-void CoverageRecorder::on_clock_fault() {
+void CoverageRecorder::on_clock_step() {
   if (settled_until_ > logged_until_ && log_.get_status().get_loss_count() == log_loss_count_) {
     log_intervals();
   }

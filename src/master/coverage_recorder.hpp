@@ -14,7 +14,7 @@ class CoverageRecorder {
   void on_quiet_interval(std::size_t link_index, TickInterval interval) { add_interval(links_[link_index], interval); }
   /// Every window that starts before `reported_until` has been appended to the log, if it is to be reported.
   void on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick, bool is_clock_good);
-  void on_clock_fault();
+  void on_clock_step();
 
   /// Returns until when this master's latest entries hold, although they name an earlier end; Tick{} if it has none.
   Tick get_covered_until() const { return covered_until_; }

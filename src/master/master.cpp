@@ -44,9 +44,12 @@ void Master::update_clock(const ClockReading& clock) {
     dispatcher_.on_clock_fault();
     engine_.on_clock_fault(now_);
     links_.on_clock_fault();
-    coverage_.on_clock_fault();
-    reported_until_ = checkpoint_time_ = durable_until_ = {};
     refusals_.on_clock_fault();
+    if (std::chrono::abs(clock_monitor_.get_last_step()) > kMaxBridgedStep) {
+      links_.end_frame_runs();
+      coverage_.on_clock_step();
+      reported_until_ = checkpoint_time_ = durable_until_ = {};
+    }
   }
 }
 

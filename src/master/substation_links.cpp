@@ -72,8 +72,13 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
 void SubstationLinks::on_clock_fault() {
   next_send_at_ = {};
   for (Link& link : links_) {
-    link.first_tick = link.last_tick = {};
     link.no_refusal_until = {};
+  }
+}
+
+void SubstationLinks::end_frame_runs() {
+  for (Link& link : links_) {
+    link.first_tick = link.last_tick = {};
   }
 }
 

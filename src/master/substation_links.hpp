@@ -35,6 +35,7 @@ class SubstationLinks {
   void on_frame(std::size_t index, Tick tick);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
   void on_clock_fault();
+  void end_frame_runs();
   /// Notes that no breaker log may hold the report of `window` of `zone`, so that it depends on this master's disk.
   void on_sole_report(const ZoneConfig& zone, const Window& window);
 

@@ -197,6 +197,10 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   const ZoneRecords records = summary.get_records();
   const std::optional<RefusalReason> obstacle = find_trip_obstacle(window, tick, records, received_at);
   if (!obstacle) {
+    // The candidate of an earlier disturbance may overlap this fault, so it must not become final before the trip.
+    if (candidate_) {
+      candidate_->opened_at = std::max(candidate_->opened_at, received_at + timing_.command_deadline);
+    }
     return window;
   }
   if (!candidate_) {

@@ -55,7 +55,7 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
   authority_.on_timer(now, drained_until, station_.clock_monitor.is_good());
   executor_.process_staged_decisions(now);
   refusal_reporter_.on_timer(now, drained_until);
-  coverage_reporter_.on_timer(now, refusal_reporter_.get_first_pending_start());
+  coverage_reporter_.on_timer(refusal_reporter_.get_first_pending_start());
   order_receiver_.on_timer(now);
 }
 
@@ -63,7 +63,7 @@ void AreaMember::on_clock_fault(Timestamp now) {
   heartbeat_expected_by_ = {};
   authority_.on_clock_fault(now);
   refusal_reporter_.on_clock_fault(now);
-  coverage_reporter_.on_clock_fault(now);
+  coverage_reporter_.on_clock_fault();
 }
 
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {

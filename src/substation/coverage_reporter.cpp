@@ -5,8 +5,6 @@ namespace {
 
 /// Longer than a master without authority defers a refusal.
 constexpr Duration kMaxMasterLag = 1s;
-/// A smaller clock step, or a drift, does not matter to the bounds of a gap.
-constexpr Duration kMaxIgnoredStep = 10ms;
 
 }  // namespace
 
@@ -32,8 +30,7 @@ void CoverageReporter::on_delegated_report(Tick until) {
   own_interval_.from = std::max(own_interval_.from, until);
 }
 
-void CoverageReporter::on_timer(Timestamp now, Tick first_pending_start) {
-  clock_origin_ = now - station_.clock_monitor.get_monotonic_time();
+void CoverageReporter::on_timer(Tick first_pending_start) {
   was_clock_trusted_ |= station_.clock_monitor.is_good();
   own_interval_.until = std::min(last_measured_tick_.value_or(Tick{}), first_pending_start);
   if (own_interval_.until > master_covered_until_ + kMaxMasterLag) {
@@ -44,8 +41,8 @@ void CoverageReporter::on_timer(Timestamp now, Tick first_pending_start) {
   }
 }
 
-void CoverageReporter::on_clock_fault(Timestamp now) {
-  if (std::chrono::abs(now - station_.clock_monitor.get_monotonic_time() - clock_origin_) <= kMaxIgnoredStep) {
+void CoverageReporter::on_clock_fault() {
+  if (std::chrono::abs(station_.clock_monitor.get_last_step()) <= kMaxBridgedStep) {
     return;
   }
   log_own_interval();

@@ -20,8 +20,8 @@ class CoverageReporter {
   /// A master has received this substation's frames and reported on them until `until`.
   void on_master_coverage(Tick until) { master_covered_until_ = std::max(master_covered_until_, until); }
   /// `first_pending_start` is the start of the earliest unresolved suspect, or Tick::max().
-  void on_timer(Timestamp now, Tick first_pending_start);
-  void on_clock_fault(Timestamp now);
+  void on_timer(Tick first_pending_start);
+  void on_clock_fault();
 
   /// Returns SubstationHeartbeat::quiet_interval.
   TickInterval get_quiet_interval() const;
@@ -42,8 +42,6 @@ class CoverageReporter {
   /// The own interval must be logged up to this tick. The first entry shows when the substation entered service.
   Tick required_until_ = Tick{1ms};
   Tick master_covered_until_;
-  /// The clock minus the monotonic clock, at the latest timer.
-  Timestamp clock_origin_;
   /// The clock has been trusted since its last large step, so it is exact enough for an entry.
   bool was_clock_trusted_ = false;
   std::uint64_t log_loss_count_ = 0;

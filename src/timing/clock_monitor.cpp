@@ -37,7 +37,7 @@ ClockMonitor::ClockMonitor(const AreaConfig& area, std::size_t peer_count, const
 
 bool ClockMonitor::detect_fault(const ClockReading& clock) {
   const ClockReading previous = std::exchange(last_reading_, clock);
-  const Duration step = (clock.time - previous.time) - (clock.monotonic - previous.monotonic);
+  const Duration step = last_step_ = (clock.time - previous.time) - (clock.monotonic - previous.monotonic);
   const bool has_stepped = std::chrono::abs(step) > std::min(error_bound_ / 2, kMaxUnnoticedStep);
   const bool was_good = is_good_;
   if (has_stepped || !clock.is_synchronized) {

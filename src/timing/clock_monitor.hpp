@@ -23,6 +23,8 @@ class ClockMonitor {
 
   /// Returns true if the clock stepped or turned bad since the previous call.
   bool detect_fault(const ClockReading& clock);
+  /// Returns the step that the latest call of detect_fault() saw.
+  Duration get_last_step() const { return last_step_; }
   bool is_good() const { return is_good_; }
   Duration get_monotonic_time() const { return last_reading_.monotonic; }
   /// For a process that replaces one whose clock was good.
@@ -55,6 +57,7 @@ class ClockMonitor {
   /// Storage for find_majority_offset().
   std::vector<Duration> offsets_;
   ClockReading last_reading_;
+  Duration last_step_{};
   bool is_good_ = false;
   /// Sum of the steps since the clock was last good.
   Duration net_step_{};

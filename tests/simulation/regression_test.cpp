@@ -94,6 +94,11 @@ TEST(EpochRegression, AreaWhoseClocksWereAllAheadTripsAgainAndTheFallIsReported)
   EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
 }
 
+TEST(FinalRefusalRegression, PendingRefusalOfAnEarlierDisturbanceWaitsForTheTrip) {
+  const Scenario scenario = read_regression("bus_trip_during_an_earlier_candidate");
+  EXPECT_THAT(check_run(simulate_scenario(scenario, make_plan(scenario)).record, {}).violations, testing::IsEmpty());
+}
+
 // The campaign generated the next four scenarios, so some of their events have no valid target.
 using ErrorBoundRegression = CtCoresTest;
 

@@ -1,0 +1,83 @@
+# Gaps instead of outage refusals
+
+## Problem
+
+In 0.4.0 the only way to say "no node may have seen this" was to refuse every zone. The history therefore listed faults that never
+occurred, and it could still lose a true one silently.
+
+| Scenario (tests/simulation/regressions) | Faults | Refused rows, 0.4.0 | Now |
+|---|---|---|---|
+| `both_disks_full` | 300, all tripped | 1,270 | 0 |
+| `both_disks_stalled` | 120, all tripped | 267 | 0 |
+| `restarts_around_two_faults` | 2, both tripped | 441 | 0, and gaps |
+| `backup_relays_clear_late_faults` | 4, all late | one more for each fault | 0 |
+| `lone_master_loses_its_disk` | 1, lost | 0, under `complete: true` | a gap |
+
+There were three causes. Outages were refused, which took three notices and five rules. Substations waited 2 s for a master's disk and then
+refused each pickup, nearly all of them through-faults. And the end of a fault that lasted past its window opened a new candidate.
+
+## What a log can vouch for
+
+A coverage entry says that every report of an interval precedes it in the same log. Logs are synced and replicated in order, so the
+entry needs no acknowledgement and no wait for a sync: a copy that has it has the reports. Two things break the order, a full queue and a
+salvage. Both end the interval, and a salvage drops the coverage entries.
+
+| Option for the unit of coverage, on paper | Why not |
+|---|---|
+| The area | One dead substation would be either invisible or a gap of everything |
+| A substation, covered also by all its neighbors, as the old notice had it | Fewer gaps, but a resistive bus fault can split so that no neighbor picks up. `complete` would then be wrong |
+| A substation alone (chosen) | Every restart of one is a gap, and an unbounded query stays incomplete. `logs_merged` keeps the old meaning |
+
+| Option for when to write, on paper | Why not |
+|---|---|
+| Each node, each second | A sync and a transfer a second for each substation, forever |
+| Masters each second | 1 KB an entry with 120 substations: 60 GB a year in each log |
+| Only at a start and an end | A crash has no end, so the gap would reach back to the start |
+| Each second in a disturbance, else an eighth of the quiet time, up to 5 minutes (chosen) | 0.2 GB a year. A crash of every node can date its gap 5 minutes early |
+
+Backing off works because of the quiet interval in the substation's heartbeat, 12 bytes. Any master can vouch for a time in which the
+substation had nothing to report, even from before its own start. It also bridges lost frames: by calculation, 0.1% loss in bursts breaks
+about one run of idle frames a second in an area of 120, and each would have been a gap or an entry.
+
+Entries are cumulative, and those of one series share an index key, so a query reads one for each change of the covered set, not all.
+
+## What stayed
+
+`OutageNotice`, `RestartNotice` and `CoverageNotice` are gone, with the restart gap and the refusal of a silent area. A gap is not a refusal,
+so it needs no finality. `RefusalNotice` stays: it promises what a master will not refuse in the next 50 ms, which a command must know
+without waiting for a disk. No log of the past can say that.
+
+Substations still refuse their pickups when no master can answer, so one fault with both masters down gives 34 rows among 8 substations.
+A terminal cannot tell a through-fault from its own, and dropping these rows would turn reported faults into gaps.
+
+For full disks the simple option was to confirm without the disk and call a later loss a gap. That weakens P4, since a running
+substation could have kept the report. The master instead withholds only the windows whose sole report is in its memory.
+
+## The checker
+
+It derives the gaps with its own code. A gap accounts for a fault only under conditions in which 0.4.0 wrote an accepted outage
+refusal, with one addition: a neighbor behind an open breaker is no observer. Three checks are new; docs/promises.md has them. "A
+disturbance behind each refusal" alone would have passed the 1,270, because a storm always has one. So a substation's refusal of a healthy
+zone also needs a reason why no master answered.
+
+The mixed campaign has few of the needed combinations, such as both disks full for over 2 s beside sound masters, so each of the nine mutants names
+a scenario. Two first went undetected through their scenarios: one ended before a master had to log, and in one the substations refused for another reason.
+
+## What the checks found
+
+| Found by | Finding | Change |
+|---|---|---|
+| Seed 5100037 | All clocks 760 ms ahead; I had allowed a gap only for dead or paused substations | The checker allows what the old notice covered |
+| 5100177, 5100477 | A peer's drift made a node distrust its clock and discard its unlogged coverage | Only a step over 10 ms ends an interval |
+| 5100274; 11 of 300 aimed crashes | My bounds on a disturbance's memory were guesses: a pickup lasts four checkpoints, not three, and a corrected clock stays distrusted | Derived from the settings |
+| 6 of 300 aimed crashes | A dead substation's bus was refused for one window after the last pickup, also in 0.4.0 | The derived candidate ends with the pickup |
+| 5100357 | A salvage, delayed by a stall, dropped coverage entries after a restart that replaced no disk | The check of restarts omits them in a corrupt log |
+| 5100296 | The only surviving master had been cut off | It counts as unable to report |
+| 5100385 (P2) | A pending refusal of an earlier disturbance became final between a decision and its execution | A decision postpones it past the deadline |
+| A common step back of 1 s | The skipped second has no ticks, so the checker looked for its gap at the wrong time | It looks at the last tick before the step |
+
+## Left alone
+
+- Without `--until`, a query of stopped masters ends at their last entry, so it cannot tell a finished run from two dead masters. It states `checked_until`.
+- A log that is found corrupt while its node runs may still receive a coverage entry that was already queued.
+- A query reads the last entry of every series, whatever its range. That grows with the number of outages, not with time; it was not measured on a log of years.
