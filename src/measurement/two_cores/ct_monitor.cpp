@@ -13,7 +13,6 @@ constexpr std::chrono::milliseconds kMaxFaultDuration = 1s;
 /// A failed phase is in use again after this many ticks of agreement, at several times the noise.
 constexpr int kRecoveryTickCount = 100;
 constexpr double kRecoveryNoiseMultiple = 4;
-constexpr double kIdlePickupMultiple = 2;
 constexpr int kRefutationTickCount = 8;
 /// No instrument reads this much. The limit also rejects values that are not finite.
 constexpr double kMaxCoreReadingPu = 1e6;
@@ -151,8 +150,7 @@ PhaseSet CtMonitor::find_matching_phases() const {
 PhaseSet CtMonitor::find_undistorted_phases() const {
   PhaseSet phases;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] = !get_core(0).is_distorted(phase) && !get_core(1).is_distorted(phase) &&
-                    !get_preferred_core().may_be_blocked(phase, kIdlePickupMultiple);
+    phases[phase] = !get_core(0).is_distorted(phase) && !get_core(1).is_distorted(phase);
   }
   return phases;
 }

@@ -9,6 +9,7 @@ namespace {
 constexpr std::chrono::milliseconds kMismatchResetTime = 10ms;
 /// From the closed status to the onset of the last pole.
 constexpr std::chrono::milliseconds kMaxPoleScatter = 15ms;
+constexpr double kIdlePickupMultiple = 2;
 constexpr double kErrorMargin = 1.25;
 
 ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const SubstationConfig& config) {
@@ -115,14 +116,16 @@ std::optional<std::size_t> TwoCoreSupervisor::find_failed_core(std::size_t posit
 /// an open core is undistorted. Two of the three must hold.
 PhaseSet TwoCoreSupervisor::find_linear_phases(const CtMonitor& ct) const {
   const PhaseSet matching = ct.find_matching_phases();
-  const PhaseSet undistorted = ct.find_undistorted_phases();
-  const PhaseSet balanced =
-      is_metered_ ? differentials_[0].find_verified_phases() | differentials_[1].find_verified_phases() : PhaseSet{};
-  // A mismatch that came with a fault proves that some CT is wrong, unless the bus section is faulted.
-  if (is_metered_ && may_be_faulted_) {
-    return balanced & (matching | undistorted);
+  PhaseSet undistorted = ct.find_undistorted_phases();
+  if (!is_metered_) {
+    for (std::size_t phase = 0; phase < undistorted.size(); ++phase) {
+      undistorted[phase] = undistorted[phase] && !ct.get_preferred_core().may_be_blocked(phase, kIdlePickupMultiple);
+    }
+    return matching & undistorted;
   }
-  return (matching & undistorted) | (balanced & (matching | undistorted));
+  const PhaseSet balanced = differentials_[0].find_verified_phases() | differentials_[1].find_verified_phases();
+  // A mismatch that came with a fault proves that some CT is wrong, unless the bus section is faulted.
+  return (balanced & (matching | undistorted)) | (may_be_faulted_ ? PhaseSet{} : matching & undistorted);
 }
 
 /// Returns the largest error that the tests of the cores and of the bus sum leave unnoticed.
