@@ -158,6 +158,8 @@ struct CoreEvidence {
   CompactCurrent through_bound;
   /// TerminalRecord::currents according to the other core, only while the cores disagree and either may be right.
   std::optional<PhaseCurrents> other_currents;
+  /// The uncompensated currents, only with TerminalFlag::bus_faulted.
+  std::optional<PhaseCurrents> bus_currents;
 
   bool operator==(const CoreEvidence&) const = default;
 };
@@ -173,7 +175,7 @@ struct TerminalRecord {
   /// With TerminalFlag::bus_unbalanced, the record's tick minus the start of the bus section's window.
   std::uint16_t bus_age_ms = 0;
   /// Into the element, after compensation of charging current, ratio and phase shift. Uncompensated with
-  /// TerminalFlag::bus_faulted.
+  /// TerminalFlag::bus_faulted and one core.
   PhaseCurrents currents;
   /// The latest checkpoints at or before the record's tick, newest first. A feeder terminal has none.
   StaticVector<Checkpoint, kMaxCheckpoints> checkpoints;
@@ -190,6 +192,8 @@ struct TerminalRecord {
   }
   unsigned get_reverse_fault_phases() const { return currents.overcurrent_phases >> 3U & 7U; }
   bool has_flag(CoreFlag flag) const { return cores && (cores->bits & to_underlying(flag)) != 0; }
+  /// Returns whether the terminal's branch cannot be judged until its bus section has cleared.
+  bool awaits_bus_clearance() const { return has_flag(TerminalFlag::bus_faulted) && !cores; }
   unsigned get_nonlinear_phases() const { return cores ? cores->bits & 7U : 0; }
   bool has_recently_closed() const {
     return has_flag(CoreFlag::recently_closed) || has_ct_evidence(kBreakerSwitchedBit);

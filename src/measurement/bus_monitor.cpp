@@ -196,6 +196,7 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
           .lowest_voltage_pu = lowest_voltage_pu,
           .is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu,
           .has_failed_vt = has_failed_vt_,
+          .has_two_cores = has_two_cores_,
           .verdict = has_two_cores_ ? two_cores_.get_verdict() : one_core_.assess_bus(sample_, has_failed_vt_)};
 }
 

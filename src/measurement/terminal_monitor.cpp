@@ -251,16 +251,24 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   CurrentUncertainty uncertainty{
       compensator_.get_current_gain() * std::max(input.error_pu, thresholds_pu_.noise) + vt_error_pu,
       compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
-  record.currents = encode_currents<std::int16_t>(bus.is_faulted() ? input.measurement.current : current, uncertainty);
   record.cores.reset();
-  if (input.other_current != nullptr && !bus.is_faulted()) {
-    record.cores.emplace().other_currents =
-        encode_currents<std::int16_t>(compensator_.compensate_current(*input.other_current, voltage), uncertainty);
+  if (bus.has_two_cores) {
+    CoreEvidence& cores = record.cores.emplace();
+    if (input.other_current != nullptr) {
+      cores.other_currents =
+          encode_currents<std::int16_t>(compensator_.compensate_current(*input.other_current, voltage), uncertainty);
+    }
+    if (bus.is_faulted()) {
+      cores.bus_currents = encode_currents<std::int16_t>(input.measurement.current, {});
+    }
   }
+  const bool is_suspended = record.awaits_bus_clearance();
+  record.currents = encode_currents<std::int16_t>(is_suspended ? input.measurement.current : current, uncertainty);
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
-    // No branch trips while its bus is faulted, so this checkpoint must let a window start after the bus has cleared.
-    uncertainty.charging_bound_pu += bus.is_faulted() ? kUnboundedCurrentPu : 0;
-    record.checkpoints.front() = {static_cast<std::uint8_t>(bus.is_faulted() ? 1 : kCheckpointInterval.count()),
+    // With one core, no branch trips while its bus is faulted, so this checkpoint must let a window start after the bus
+    // has cleared.
+    uncertainty.charging_bound_pu += is_suspended ? kUnboundedCurrentPu : 0;
+    record.checkpoints.front() = {static_cast<std::uint8_t>(is_suspended ? 1 : kCheckpointInterval.count()),
                                   encode_currents<std::int8_t>(current, uncertainty)};
   }
 }

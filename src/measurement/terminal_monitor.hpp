@@ -20,6 +20,7 @@ struct BusConditions {
   double lowest_voltage_pu = 0;
   bool is_voltage_disturbed = false;
   bool has_failed_vt = false;
+  bool has_two_cores = false;
   BusVerdict verdict;
 
   bool is_faulted() const { return verdict.state == BusState::faulted; }

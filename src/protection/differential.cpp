@@ -188,8 +188,8 @@ std::array<DifferentialValues, kDifferentialElementCount> Differential::get_valu
     return record->has_flag(TerminalFlag::bus_faulted);
   });
   for (const TerminalRecord* record : records) {
-    differential.add_terminal(is_bus ? PhaseCurrents{record->currents.exponent, record->currents.mantissas}
-                                     : record->currents);
+    const PhaseCurrents measured = record->cores.value_or(CoreEvidence{}).bus_currents.value_or(record->currents);
+    differential.add_terminal(is_bus ? PhaseCurrents{measured.exponent, measured.mantissas} : record->currents);
   }
   if (count_two_core_ends(records) == records.size()) {
     differential.set_restraint(is_bus ? CoreRestraint{} : find_core_restraint(records));

@@ -41,8 +41,7 @@ bool has_current_changed(const TerminalRecord& record, Tick tick, Tick from, Tic
 
 bool awaits_bus_clearance(ZoneRecords records) {
   return std::ranges::any_of(records, [](const TerminalRecord* record) {
-    return record->has_flag(TerminalFlag::bus_faulted) &&
-           std::chrono::milliseconds{record->bus_age_ms} < kMaxBusClearingTime;
+    return record->awaits_bus_clearance() && std::chrono::milliseconds{record->bus_age_ms} < kMaxBusClearingTime;
   });
 }
 

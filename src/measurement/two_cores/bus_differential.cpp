@@ -29,7 +29,6 @@ constexpr int kSecureTickCount = kErrorHoldTime.count();
 constexpr double kSecureSlope = 0.8;
 /// A DC offset can take a fifth of the fundamental from a core with only 4% of distortion.
 constexpr double kUnnoticedLossRatio = 0.5;
-constexpr double kBlockedPickupMultiple = 20;
 /// The current that a saturated CT loses is at least at a right angle to its reading.
 constexpr double kMinInfeedCosine = 0.5;
 
@@ -71,9 +70,11 @@ void BusDifferential::update_external_latch(std::span<const CtMonitor> cts, cons
   double threshold_pu = 0;
   bool is_distorted = false;
   bool are_cores_matching = true;
+  bool has_overcurrent = false;
   for (const CtMonitor& ct : cts) {
     threshold_pu = std::max(threshold_pu, 2 * ct.get_core(core_index_).get_onset_threshold());
     is_distorted |= !ct.find_undistorted_phases().all();
+    has_overcurrent |= ct.get_core(core_index_).has_overcurrent();
     are_cores_matching &= ct.find_matching_phases().all();
   }
   bool is_external = voltage.follows_gap();
@@ -87,7 +88,8 @@ void BusDifferential::update_external_latch(std::span<const CtMonitor> cts, cons
   if (is_external || (may_be_external() && (is_distorted || sums.increment_restraint_pu > threshold_pu))) {
     external_until_ = tick_ + kExternalHoldTime;
   }
-  if (are_cores_matching && find_verified_phases().all()) {
+  // A core that an overcurrent holds at its knee saturates as soon as a second event begins.
+  if (are_cores_matching && !has_overcurrent && find_verified_phases().all()) {
     last_linear_tick_ = tick_;
   }
 }
@@ -118,7 +120,7 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   for (const CtMonitor& ct : is_picked_up&& may_be_external() ? cts : std::span<const CtMonitor>{}) {
     const CoreMonitor& core = ct.get_core(core_index_);
     const Phasor current = core.get_reading().current[phase];
-    if (core.is_distorted(phase) || ct.get_preferred_core().may_be_blocked(phase, kBlockedPickupMultiple)) {
+    if (core.is_distorted(phase) || ct.get_preferred_core().may_be_blocked(phase)) {
       is_picked_up &= get_magnitude(current) > pickup_pu_ &&
                       project_phasor(current, sums.mismatch) > kMinInfeedCosine * get_magnitude(current) * mismatch_pu;
     }

@@ -54,7 +54,7 @@ class BusDifferential {
   OnsetDetector onsets_;
   Tick external_until_;
   std::array<Tick, 3> last_unbalanced_ticks_{};
-  /// The last tick at which every CT was linear and had been for a cycle.
+  /// The last tick at which every CT had been linear for a cycle, and carried no more than its load.
   Tick last_linear_tick_;
   double peak_restraint_pu_ = 0;
   /// For how many consecutive ticks each element has picked up.

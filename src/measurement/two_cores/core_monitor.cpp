@@ -10,9 +10,11 @@ constexpr double kOnsetPickupMultiple = 6;
 /// Above the increment that 0.5 Hz of frequency deviation causes in a load current.
 constexpr double kOnsetLoadRatio = 0.1;
 constexpr double kMaxDistortionRatio = 0.04;
+/// Above what a slip of 3 Hz leaks into the harmonics.
+constexpr double kHeavyDistortionRatio = 0.1;
 /// A CT that saturates 2 ms after an inception loses at most this multiple of its largest increment in half a cycle.
 constexpr double kThroughPeakRatio = 1.5;
-constexpr std::chrono::milliseconds kMaxOffsetDuration = 200ms;
+constexpr double kBlockedPickupMultiple = 4;
 constexpr double kSettledStepRatio = 0.01;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxOnsetDelay = 6ms;
@@ -30,6 +32,9 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
     }
     if (reading.distortion_pu[phase] > thresholds_pu_.pickup + kMaxDistortionRatio * current_pu) {
       last_distorted_ticks_[phase] = tick_;
+    }
+    if (reading.distortion_pu[phase] > thresholds_pu_.pickup + kHeavyDistortionRatio * current_pu) {
+      last_heavily_distorted_ticks_[phase] = tick_;
     }
   }
   const PhaseSamples previous_increment = reading_.increment;
@@ -84,8 +89,8 @@ void CoreMonitor::update_through_bounds(const PhaseSamples& previous_increment, 
   }
 }
 
-bool CoreMonitor::may_be_blocked(std::size_t phase, double pickup_multiple) const {
-  return may_have_offset() && get_magnitude(reading_.current[phase]) < pickup_multiple * thresholds_pu_.pickup;
+bool CoreMonitor::may_be_blocked(std::size_t phase) const {
+  return may_have_offset() && get_magnitude(reading_.current[phase]) < kBlockedPickupMultiple * thresholds_pu_.pickup;
 }
 
 bool CoreMonitor::is_settled() const {

@@ -36,11 +36,15 @@ class CoreMonitor {
   /// Saturation distorts a reading by more than it changes its phasor. So does any change within the last cycle.
   bool is_distorted(std::size_t phase) const { return tick_ < last_distorted_ticks_[phase] + kDistortionHoldTime; }
 
+  /// Returns whether saturation may have taken more than a third of the current.
+  bool is_heavily_distorted(std::size_t phase) const {
+    return tick_ < last_heavily_distorted_ticks_[phase] + kDistortionHoldTime;
+  }
+  bool has_overcurrent() const { return offset_until_ == tick_ + kMaxOffsetDuration; }
   /// Returns whether the DC offset of an overcurrent may be flowing.
   bool may_have_offset() const { return tick_ < offset_until_; }
-  /// Returns whether that offset may hold the core in saturation. Its reading is then under
-  /// `pickup_multiple` times the least measurable current, and too small to show its distortion.
-  bool may_be_blocked(std::size_t phase, double pickup_multiple) const;
+  /// Returns whether that offset may hold the core in saturation, with too small a reading to show its distortion.
+  bool may_be_blocked(std::size_t phase) const;
 
   /// Returns whether the current of an event behind the terminal may be flowing, or may have saturated a CT.
   bool may_be_external() const { return tick_ < external_until_; }
@@ -50,6 +54,7 @@ class CoreMonitor {
   bool has_forward_onset() const { return tick_ < forward_until_ && !may_be_external(); }
 
  private:
+  static constexpr std::chrono::milliseconds kMaxOffsetDuration = 200ms;
   /// The harmonics of a saturating CT can pass through zero within a cycle.
   static constexpr std::chrono::milliseconds kDistortionHoldTime = 10ms;
 
@@ -75,6 +80,7 @@ class CoreMonitor {
   std::array<Tick, 3> last_idle_ticks_{};
   Tick last_sinusoidal_tick_;
   std::array<Tick, 3> last_distorted_ticks_{};
+  std::array<Tick, 3> last_heavily_distorted_ticks_{};
 };
 
 }  // namespace wabp

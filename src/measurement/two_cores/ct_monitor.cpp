@@ -30,7 +30,7 @@ bool is_usable(const CoreMeasurement& core) {
 bool CtMonitor::add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage,
                                 TerminalState state) {
   tick_ = voltage.get_tick();
-  const std::array<const CoreMeasurement*, kCoreCount> readings{&measurement, &*measurement.second_core};  // NOLINT
+  const std::array<const CoreMeasurement*, kCoreCount> readings{&measurement, &*measurement.second_core};
   std::bitset<kCoreCount> unusable_cores;
   for (std::size_t index = 0; index < kCoreCount; ++index) {
     unusable_cores[index] = !is_usable(*readings[index]);

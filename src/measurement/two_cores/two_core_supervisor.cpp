@@ -9,7 +9,6 @@ namespace {
 constexpr std::chrono::milliseconds kMismatchResetTime = 10ms;
 /// From the closed status to the onset of the last pole.
 constexpr std::chrono::milliseconds kMaxPoleScatter = 15ms;
-constexpr double kIdlePickupMultiple = 2;
 constexpr double kErrorMargin = 1.25;
 
 ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const SubstationConfig& config) {
@@ -117,20 +116,20 @@ std::optional<std::size_t> TwoCoreSupervisor::find_failed_core(std::size_t posit
 PhaseSet TwoCoreSupervisor::find_linear_phases(const CtMonitor& ct) const {
   const PhaseSet matching = ct.find_matching_phases();
   PhaseSet undistorted = ct.find_undistorted_phases();
-  if (!is_metered_) {
+  if (!is_metered_ || verdict_.state == BusState::faulted) {
     for (std::size_t phase = 0; phase < undistorted.size(); ++phase) {
-      undistorted[phase] = undistorted[phase] && !ct.get_preferred_core().may_be_blocked(phase, kIdlePickupMultiple);
+      undistorted[phase] = undistorted[phase] && !ct.get_preferred_core().may_be_blocked(phase);
     }
     return matching & undistorted;
   }
   const PhaseSet balanced = differentials_[0].find_verified_phases() | differentials_[1].find_verified_phases();
-  // A mismatch that came with a fault proves that some CT is wrong, unless the bus section is faulted.
+  // A mismatch that came with a fault proves that some CT is wrong.
   return (balanced & (matching | undistorted)) | (may_be_faulted_ ? PhaseSet{} : matching & undistorted);
 }
 
 /// Returns the largest error that the tests of the cores and of the bus sum leave unnoticed.
 double TwoCoreSupervisor::bound_ct_error(const CtMonitor& ct) const {
-  if (!is_metered_) {
+  if (!is_metered_ || verdict_.state == BusState::faulted) {
     return ct.get_tolerated_difference();
   }
   // A mismatch without a fault is the error of a CT that has lost both cores.
@@ -157,7 +156,7 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   monitor.update_record(input, record);
 
   terminal.has_overcurrent = PhaseSet(record.currents.overcurrent_phases).any();
-  CoreEvidence& evidence = record.cores ? *record.cores : record.cores.emplace();
+  CoreEvidence& evidence = *record.cores;
   const auto get_bit = [](CoreFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
   evidence.bits =
       monitor.encode_phases(~find_linear_phases(ct)) |
@@ -165,15 +164,17 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
       get_bit(CoreFlag::omits_inrush, omits_inrush) |
       get_bit(CoreFlag::recently_closed,
               terminal.reading.is_breaker_closed && voltage_.get_tick() < terminal.last_open_tick + kMaxReferenceAge);
+  PhaseSet distorted_phases;
   PhaseSet through_phases;
   double through_pu = 0;
   for (std::size_t phase = 0; phase < through_phases.size(); ++phase) {
     const double bound_pu = std::max(preferred.get_through_bound(phase), other.get_through_bound(phase));
+    distorted_phases[phase] = preferred.is_heavily_distorted(phase) || other.is_heavily_distorted(phase);
     through_phases[phase] = bound_pu > 0;
     through_pu = std::max(through_pu, bound_pu);
   }
-  evidence.phases = monitor.encode_phases(~ct.find_undistorted_phases()) | monitor.encode_phases(through_phases)
-                                                                               << through_phases.size();
+  evidence.phases = monitor.encode_phases(distorted_phases) | monitor.encode_phases(through_phases)
+                                                                  << through_phases.size();
   evidence.through_bound =
       CompactCurrent::encode(std::llround(std::min(through_pu, kUnboundedCurrentPu) * kCurrentUnitsPerPu));
   // A far end with one core may need the voltages to clear its CT, which only a heavy fault makes possible.
