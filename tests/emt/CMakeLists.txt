@@ -18,3 +18,5 @@ wabp_add_emt_test(tool ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/
 # Release 0.4.0 refuses 7 of these 16 faults, most of which were selected for that reason.
 wabp_add_emt_test(one_core ${emt_run} judge ${PROJECT_BINARY_DIR} ${case_directory} --cores 1
                   --max-refused-percent 43.75 --jobs 1)
+wabp_add_emt_test(two_cores ${emt_run} judge ${PROJECT_BINARY_DIR} ${case_directory} --jobs 1)
+wabp_add_emt_test(instrument_failures ${emt_run} inject ${PROJECT_BINARY_DIR} ${case_directory} --count 400 --jobs 1)
