@@ -22,6 +22,8 @@ looks them up in its own history, and a command carries at most three remote rec
 
 ## Clock supervision
 
+This describes 0.4.0; [clock-supervision.md](clock-supervision.md) replaced it.
+
 A step is visible locally, as a change of realtime minus monotonic. Drift, and a clock that was wrong at the start, are visible
 only to peers, as a difference between the least delays of the two directions.
 

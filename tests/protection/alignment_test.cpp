@@ -15,6 +15,7 @@ constexpr double kInceptionMs = 300;
 
 /// The ends of a line meet at a junction. End 0 feeds the through current, and the others share it.
 struct StarLine {
+  bool has_two_cores = false;
   std::size_t end_count = 2;
   double frequency_hz = 60;
   double frequency_deviation_hz = 0;
@@ -90,6 +91,9 @@ Measurement measure_end(const StarLine& line, std::size_t end, int time_ms) {
       {{{currents, true, 0, currents}}, {{opposite, true, 0, opposite}}}};
   measurement.terminals[0].is_breaker_closed = end == 0 || true_ms > line.closing_ms;
   measurement.buses[0].is_valid = !is_last || time_ms < line.step_ms || time_ms > line.step_ms + 17;
+  for (TerminalMeasurement& terminal : measurement.terminals) {
+    terminal.second_core = line.has_two_cores ? std::optional<CoreMeasurement>(terminal) : std::nullopt;
+  }
   return measurement;
 }
 
@@ -122,10 +126,14 @@ Outcome run_line(const StarLine& line) {
   return outcome;
 }
 
-class AlignmentTest : public testing::TestWithParam<StarLine> {};
+class AlignmentTest : public testing::TestWithParam<std::tuple<StarLine, bool>> {
+ protected:
+  AlignmentTest() { line.has_two_cores = std::get<bool>(GetParam()); }
+
+  StarLine line = std::get<StarLine>(GetParam());
+};
 
 TEST_P(AlignmentTest, NoOffsetUpTo14MsTripsAHealthyLine) {
-  StarLine line = GetParam();
   for (const Phasor fault_pu : {Phasor{0.5, -5}, Phasor{-3, 1}}) {
     line.external_fault_pu = fault_pu;
     for (int index = -46; index <= 46; ++index) {
@@ -137,7 +145,6 @@ TEST_P(AlignmentTest, NoOffsetUpTo14MsTripsAHealthyLine) {
 }
 
 TEST_P(AlignmentTest, NoDriftTripsAHealthyLine) {
-  StarLine line = GetParam();
   line.external_fault_pu = {0.5, -5};
   for (const double drift_ppm : {-10'000, -3000, 3000, 10'000}) {
     line.drift_ppm = drift_ppm;
@@ -149,7 +156,6 @@ TEST_P(AlignmentTest, NoDriftTripsAHealthyLine) {
 }
 
 TEST_P(AlignmentTest, CheckpointsFromBeforeAGapProveNothing) {
-  StarLine line = GetParam();
   line.external_fault_pu = {0.5, -5};
   for (int lead_ms = -10; lead_ms < 60; ++lead_ms) {
     line.step_ms = kInceptionMs - lead_ms;
@@ -159,7 +165,6 @@ TEST_P(AlignmentTest, CheckpointsFromBeforeAGapProveNothing) {
 }
 
 TEST_P(AlignmentTest, ClosingAHealthyLineNeverTrips) {
-  StarLine line = GetParam();
   line.closing_ms = kInceptionMs;
   line.load_pu = {4, -1};
   for (int index = -46; index <= 46; ++index) {
@@ -169,7 +174,6 @@ TEST_P(AlignmentTest, ClosingAHealthyLineNeverTrips) {
 }
 
 TEST_P(AlignmentTest, AlignedLineIsArmedFromTheSecondTickOfAFault) {
-  StarLine line = GetParam();
   line.internal_fault_pu = {0.5, -5};
   for (int delay_ms = 0; delay_ms < kCheckpointInterval.count(); ++delay_ms) {
     line.inception_ms = kInceptionMs + delay_ms;
@@ -180,12 +184,15 @@ TEST_P(AlignmentTest, AlignedLineIsArmedFromTheSecondTickOfAFault) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Lines, AlignmentTest,
-    testing::Values(StarLine{}, StarLine{.frequency_hz = 50}, StarLine{.frequency_deviation_hz = -1.5},
-                    StarLine{.end_count = 3}, StarLine{.has_impedance = false},
-                    StarLine{.has_impedance = false, .load_pu = 0.1}, StarLine{.load_pu = 0}, StarLine{.vt_gain = 0},
-                    StarLine{.vt_gain = std::polar(1.06, 4 * kDegree), .ct_gain = std::polar(0.98, -2 * kDegree)}));
+INSTANTIATE_TEST_SUITE_P(Lines, AlignmentTest,
+                         testing::Combine(testing::Values(StarLine{}, StarLine{.frequency_hz = 50},
+                                                          StarLine{.frequency_deviation_hz = -1.5},
+                                                          StarLine{.end_count = 3}, StarLine{.has_impedance = false},
+                                                          StarLine{.has_impedance = false, .load_pu = 0.1},
+                                                          StarLine{.load_pu = 0}, StarLine{.vt_gain = 0},
+                                                          StarLine{.vt_gain = std::polar(1.06, 4 * kDegree),
+                                                                   .ct_gain = std::polar(0.98, -2 * kDegree)}),
+                                          testing::Bool()));
 
 TEST(MisalignedLineTest, RefusesItsFaultsAndNamesTheCause) {
   for (const double offset_ms : {-5.0, 1.2, 8.0}) {

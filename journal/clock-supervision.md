@@ -1,0 +1,42 @@
+# Clock supervision by proof
+
+## Problem
+
+0.4.0 distrusted a clock whose offset from its peers exceeded 0.5 ms. Half of a path's asymmetry is in that offset, so 1.2 ms of asymmetry
+left no fault on time after 1.3 s, and queues on 10 Mbit/s paths cost 8 of 100. Once [lines measure their own alignment](line-alignment.md),
+the network has two jobs left: whole cycles, and the masters' clocks.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Only negative delays | Misses a cycle: two ends 8.3 ms off in opposite directions on 9 ms paths, or one on a 17 ms path. It also lets a holder drift by 2 to 3 ms, where 0.4.0 handed over at 0.5 ms |
+| Put the proven interval into each record, and wait a cycle where it is too wide | Sound, but delays the faults of distant lines by a cycle with good clocks |
+| Keep the old test as a preference between the masters | Asymmetry on one master would remove the hot standby, and two suspect masters need a tie-break |
+| Negative delays, plus a limit of 8 ms on a route's own asymmetry | Chosen. Growth of the round trip counts as queueing, so later asymmetry has no limit |
+| Drift: one delay falls gradually while the other rises | Chosen for masters only. With two peers and 7 samples a minimum, 5 ms of jitter would condemn substations; a master has a majority of many paths |
+
+Witnesses need no more than that. A witness never grants overlapping intervals on its own clock, and after a restart it waits about 0.1 s
+plus 38 ms, far longer than any error that passes. The old test survives as the alarm `clock_offset`.
+
+A proof shows only that one of two clocks is wrong. A majority of proofs would need a master to be off by the median path delay. Any three
+proofs would let three drifting substations condemn both masters. So three proofs count only if the offset from most peers is as large.
+
+## What failed
+
+- When a minority of substations stepped back together, both masters gave up authority for 0.3 s (7 of about 300 campaign runs). Minima from before
+  and after the step added up to a negative round trip, so every offset was "proof". The limit now uses the least round trip seen, and a
+  trusted master ignores substations that distrust themselves.
+- With asymmetry, a correcting step can move the offset away from zero. A step therefore also counts as a correction if it restores the
+  earlier offset, and any step is accepted after 60 s.
+- The thresholds for steps and cycles no longer follow `clock_error_bound_ms`: a large value would have hidden both.
+- Still true: if most substations drift together, the masters take the blame.
+
+## Time scale and synchronization
+
+Plain TAI would move every stored and displayed time by 37 s, and need a leap-second table to show them. Absorbing steps of exactly 1 s in
+the process fails at the first restart. TAI minus 37 s needs neither, and costs 1 s in displayed times after each future leap second.
+
+An unsynchronized host raises an alarm but keeps protecting: its lines and peers still check it, and test machines and containers
+report `TIME_ERROR` with a shared, exact clock. The kernel adds 0.5 ms a second to `maxerror` between updates, so a plain comparison with
+0.1 ms would always fail; the alarm looks at the best value of a minute. `systemd-time-wait-sync` has no timeout, so the units use `wabp wait-clock`.

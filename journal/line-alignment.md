@@ -1,0 +1,46 @@
+# Line alignment
+
+## Problem
+
+0.4.0 judged a substation's clock from path delays alone. 24 of the 25 healthy trips in its million-fault campaign were one
+drifting clock, in the 0.65 s before the network noticed; 3 ms of asymmetry hid a 1.5 ms error for good. The checker excused all of them.
+
+## The argument
+
+Security has to hold only if the line is healthy, and a healthy line measures its ends' time difference at every checkpoint. Any
+checkpoint therefore gives a valid bound, and the gate takes the least. On a faulted line the bounds mean nothing, which does no harm.
+That is why the rule needs no "armed" state and stays a pure function.
+
+| Option | Result |
+|---|---|
+| Test only the present tick for a pure rotation | Rejected by reasoning: with a 5 ms offset one end has seen an external fault and the other has not, which is no rotation. Kept as a second check, for drift faster than assumed |
+| Refuse whenever the bound exceeds 0.6 ms | Rejected by arithmetic: two class 3P VTs take 0.2 ms and the age of a checkpoint up to 0.32 ms, so any fault decided 10 to 40 ms late would be refused |
+| Angle from the currents only | Blind without load, and the 8-bit checkpoints resolve about 6 degrees. Kept as the second witness, for a failed VT or a wrong impedance |
+| Above 0.6 ms, demand a residual over bound × current step | Chosen. It costs one byte, and also covers a line with no reference (bound 16 ms) |
+
+## What failed
+
+- A reclose onto a fault took 7 ticks instead of 3: open ends give only the buses' angles. Currents that rise from zero cannot reverse, so
+  for 8 ms the time shift is limited to the larger current. The two ends' 39 degrees are also capped at 45 together.
+- The one-core error bound already holds one step. Counted twice, it moved the median of switching onto a fault, on waveforms, from 4.0 to
+  18.8 ms. Counted once, it is about 7 ms. The rest is real: the open far end may be about to close, 2.4 ms late.
+- Wrong guess: that the host sees every clock step. Waveform cases that step only the merging unit tripped healthy lines in 5 of 40, mostly
+  20 ms later, on checkpoints from before the step. Such a step leaves a gap in the sample counts, and a gap now expires the checkpoints:
+  0 of 40. A step with no gap, in the milliseconds after an external fault begins, looks like an internal fault; it is an assumption.
+- Offsets from 14.4 ms trip a closing line at 60 Hz, because they look like -2.3 ms. The network's limit went from 5 to 4 ms a clock.
+
+## Cost
+
+`protection_study WORKLOAD --seeds 8 --seconds 10 --cores 1`, with `find_alignment_defect` disabled and enabled. The median and p99 of
+the time to the deciding frame were equal in all five.
+
+| Workload | Faults | Refused without | With |
+|---|---|---|---|
+| `dense_storm` | 16,000 | 3 | 5 |
+| `complications` | 2,218 | 25 | 27 |
+| `adjacent_faults` | 320 | 13 | 13 |
+| `instrument_failures_in_storm` | 1,720 | 47 | 47 |
+| `bus_faults_in_storm` | 1,872 | 19 | 19 |
+
+Without the gate, `clock_error_hidden_by_asymmetry.toml` has 27 violations of P6 with one core. A record grows by 2 bytes a checkpoint
+and 1 for the step. Both are announced by a spare bit, so stored records decode unchanged.
