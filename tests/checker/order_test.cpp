@@ -10,7 +10,7 @@ class Orders : public ScriptedRun {
  protected:
   Orders() { add_tenure(); }
 
-  OrderRecord& add_order(OperatorOrder order, NodeId master, bool is_confirmed) {
+  OrderRecord& add_order(const OperatorOrder& order, NodeId master, bool is_confirmed) {
     return record.orders.emplace_back(
         OrderRecord{.order = order,
                     .answers = {{master, order.issued_at + 20ms}},

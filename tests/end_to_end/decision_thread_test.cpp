@@ -10,6 +10,7 @@ TEST_F(DecisionThreadTest, NeverAllocatesLocksOrWritesFiles) {
   const auto scenario = write_scenario(2500, R"(
       {at_ms = 100, action = "fault", repeat = 9, every_ms = 200},
       {at_ms = 200, action = "fault", element = "bus", stuck_breaker = true},
+      {at_ms = 300, action = "block", repeat = 8, every_ms = 200, duration_ms = 500},
       {at_ms = 400, action = "cut", target = "random_substations:1", duration_ms = 500},
       {at_ms = 800, action = "kill", target = "holder"},
       {at_ms = 1300, action = "restart", target = "killed", disk = "empty"})");
