@@ -96,7 +96,9 @@ TEST_F(LivePage, HungMastersDelayNoOtherAreaForTenViewers) {
       << json(viewer_intervals_ms);
   ASSERT_EQ(viewer_intervals_ms.size(), 10);
   std::vector<double> intervals_ms;
-  std::ranges::copy(viewer_intervals_ms | std::views::join, std::back_inserter(intervals_ms));
+  for (const std::vector<double>& viewer : viewer_intervals_ms) {
+    intervals_ms.insert(intervals_ms.end(), viewer.begin(), viewer.end());
+  }
   std::ranges::sort(intervals_ms);
   fmt::print("{} update intervals: median {:.0f} ms, maximum {:.0f} ms\n", intervals_ms.size(),
              intervals_ms[intervals_ms.size() / 2], intervals_ms.back());
