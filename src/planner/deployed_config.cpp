@@ -1,7 +1,6 @@
 #include "planner/deployed_config.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "config/toml_traits.hpp"
 
@@ -56,7 +55,7 @@ SubstationConfig normalize_config(SubstationConfig config) {
                     [&](const ZoneTerminal& breaker) { return breaker.substation == zone.terminals[0].substation; });
     }
   }
-  std::ranges::sort(config.areas | std::views::drop(1), {}, &AreaConfig::id);
+  std::ranges::sort(std::span(config.areas).subspan(config.areas.empty() ? 0 : 1), {}, &AreaConfig::id);
   for (AreaConfig& area : config.areas) {
     std::ranges::sort(area.tie_substations);
   }

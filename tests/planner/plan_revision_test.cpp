@@ -24,7 +24,7 @@ class PlanRevision : public RevisionTest {
   std::string write_addresses() const {
     std::string table = "node,address\n";
     for (const auto& [name, content] : read_node_files()) {
-      table += name + "," + name + ".invalid:7000\n";
+      table += fmt::format("{0},{0}.invalid:7000\n", name);
     }
     return directory.write_file("addresses.csv", table);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <boost/algorithm/string/replace.hpp>
 
@@ -10,9 +11,6 @@ namespace wabp {
 /// A copy of the tables of a grid of 25 substations, which a test changes as a user does.
 class EditableGrid {
  public:
-  static constexpr std::string_view kNewLine = "GRO-ELO 400";
-  static constexpr std::string_view kNewSubstation = "Neudorf";
-
   static std::filesystem::path get_original_path() { return WABP_SOURCE_DIRECTORY "/tests/planner/data/regional-grid"; }
 
   EditableGrid() { std::filesystem::copy(get_original_path(), get_path()); }
@@ -46,9 +44,9 @@ class EditableGrid {
   /// Adds a substation with two lines and two links.
   void add_substation() const {
     insert_row("substations.csv", "Neudorf;48,40;6,85;110;50;10;0");
-    for (const std::string neighbor : {"Bärenthal", "Füssing"}) {
-      insert_row("lines.csv", "NEU-" + neighbor + ";Neudorf;" + neighbor + ";;110;12;1,4;4,8;4;14;1;800/1;;yes");
-      insert_row("links.csv", "OPGW " + neighbor + ";Neudorf;" + neighbor + ";fiber;0,3;155;");
+    for (const char* neighbor : {"Bärenthal", "Füssing"}) {
+      insert_row("lines.csv", fmt::format("NEU-{0};Neudorf;{0};;110;12;1,4;4,8;4;14;1;800/1;;yes", neighbor));
+      insert_row("links.csv", fmt::format("OPGW {0};Neudorf;{0};fiber;0,3;155;", neighbor));
     }
   }
 

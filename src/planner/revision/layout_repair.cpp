@@ -49,8 +49,8 @@ class PlanRepair {
       }
     }
     for (const bool moves_masters : {false, true}) {
-      for (std::size_t index = 0; index < plan_.areas.size(); ++index) {
-        const AreaId area = plan_.areas[index].id;
+      for (const AreaConfig& config : plan_.areas) {
+        const AreaId area = config.id;
         const auto may_be_repaired = [&](const ConstraintViolation& violation) {
           return violation.area.value_or(area) == area && violation.constraint != PlanConstraint::area_size &&
                  (moves_masters || violation.constraint == PlanConstraint::witnesses);
