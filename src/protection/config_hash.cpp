@@ -6,7 +6,7 @@ namespace wabp {
 namespace {
 
 /// Increment it when evaluate_zone() changes its result for any input.
-constexpr std::uint8_t kRuleVersion = 1;
+constexpr std::uint8_t kRuleVersion = 2;
 
 /// Replaces `digest` with the MAC of `values` under `digest`.
 template <class... Values>
@@ -17,9 +17,10 @@ void update_digest(Mac& digest, const Values&... values) {
   digest = compute_mac(digest, encoder.get_bytes());
 }
 
-ConfigHash compute_hash(const ZoneConfig& zone, const ZoneSettings& settings, bool includes_breakers) {
+ConfigHash compute_hash(const ZoneConfig& zone, const ZoneSettings& settings, std::uint8_t rule_version) {
+  const bool includes_breakers = rule_version == 1 || zone.kind != ZoneKind::breaker_failure;
   Mac digest{};
-  update_digest(digest, kRuleVersion, zone.id, zone.kind, zone.area, settings,
+  update_digest(digest, rule_version, zone.id, zone.kind, zone.area, settings,
                 static_cast<std::uint32_t>(zone.terminals.size()));
   for (const auto terminals :
        {std::span(zone.terminals), std::span(zone.breakers).first(includes_breakers ? zone.breakers.size() : 0)}) {
@@ -33,13 +34,12 @@ ConfigHash compute_hash(const ZoneConfig& zone, const ZoneSettings& settings, bo
 }  // namespace
 
 ConfigHash compute_config_hash(const ZoneConfig& zone, const ZoneSettings& settings) {
-  return compute_hash(zone, settings, /*includes_breakers=*/zone.kind != ZoneKind::breaker_failure);
+  return compute_hash(zone, settings, kRuleVersion);
 }
 
 bool is_logged_config_hash(const ZoneConfig& zone, const ZoneSettings& settings, ConfigHash hash) {
-  // Releases up to 0.4.0 hashed the breakers of every zone.
-  return hash == compute_config_hash(zone, settings) ||
-         hash == compute_hash(zone, settings, /*includes_breakers=*/true);
+  // Releases up to 0.4.0 logged the hash of rule version 1.
+  return hash == compute_config_hash(zone, settings) || hash == compute_hash(zone, settings, /*rule_version=*/1);
 }
 
 }  // namespace wabp

@@ -15,7 +15,7 @@ constexpr double kBalancedPickupRatio = 0.85;
 /// The increments of a bus fault all have one sign, so their sum equals that of their magnitudes.
 constexpr double kIncrementalSlope = 0.3;
 constexpr double kInternalRatio = 0.8;
-constexpr double kIncrementalPickupMultiple = 2;
+constexpr double kDocumentedPickupMultiple = 2;
 /// In each tick. It restrains the element through the zero crossings of a through current.
 constexpr double kPeakRetention = 0.85;
 constexpr int kIncrementalTickCount = 2;
@@ -29,6 +29,8 @@ constexpr int kSecureTickCount = kErrorHoldTime.count();
 constexpr double kSecureSlope = 0.8;
 /// A DC offset can take a fifth of the fundamental from a core with only 4% of distortion.
 constexpr double kUnnoticedLossRatio = 0.5;
+/// Between its saturations, a CT reads at least the inverse share of its current.
+constexpr double kMaxLossPeakMultiple = 5;
 /// The current that a saturated CT loses is at least at a right angle to its reading.
 constexpr double kMinInfeedCosine = 0.5;
 
@@ -59,9 +61,9 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
     }
   }
   update_external_latch(cts, voltage);
-  is_operating_ = update_incremental_element(previous_sums);
+  operating_phases_ = update_incremental_element(previous_sums);
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
-    is_operating_ |= update_phasor_element(cts, phase);
+    operating_phases_[phase] = update_phasor_element(cts, phase) || operating_phases_[phase];
   }
 }
 
@@ -95,20 +97,19 @@ void BusDifferential::update_external_latch(std::span<const CtMonitor> cts, cons
 }
 
 /// Compares the means of the last two ticks, which hold less of a line's oscillations than one tick does.
-bool BusDifferential::update_incremental_element(const std::array<Sums, 3>& previous_sums) {
-  double operate_pu = 0;
+PhaseSet BusDifferential::update_incremental_element(const std::array<Sums, 3>& previous_sums) {
   peak_restraint_pu_ *= kPeakRetention;
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
-    const Sums& sums = sums_[phase];
-    const Sums& previous = previous_sums[phase];
-    operate_pu = std::max(operate_pu, std::abs(sums.increment_pu + previous.increment_pu) / 2);
-    peak_restraint_pu_ =
-        std::max(peak_restraint_pu_, (sums.increment_restraint_pu + previous.increment_restraint_pu) / 2);
+    peak_restraint_pu_ = std::max(
+        peak_restraint_pu_, (sums_[phase].increment_restraint_pu + previous_sums[phase].increment_restraint_pu) / 2);
   }
-  const bool is_picked_up = !may_be_external() && operate_pu > kIncrementalPickupMultiple * pickup_pu_ +
-                                                                   kIncrementalSlope * peak_restraint_pu_;
-  incremental_count_ = is_picked_up ? incremental_count_ + 1 : 0;
-  return incremental_count_ >= kIncrementalTickCount;
+  PhaseSet phases;
+  for (std::size_t phase = 0; phase < sums_.size() && !may_be_external(); ++phase) {
+    phases[phase] = std::abs(sums_[phase].increment_pu + previous_sums[phase].increment_pu) / 2 >
+                    kDocumentedPickupMultiple * pickup_pu_ + kIncrementalSlope * peak_restraint_pu_;
+  }
+  incremental_count_ = phases.any() ? incremental_count_ + 1 : 0;
+  return incremental_count_ >= kIncrementalTickCount ? phases : PhaseSet{};
 }
 
 bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase) {
@@ -120,19 +121,22 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   for (const CtMonitor& ct : is_picked_up&& may_be_external() ? cts : std::span<const CtMonitor>{}) {
     const CoreMonitor& core = ct.get_core(core_index_);
     const Phasor current = core.get_reading().current[phase];
-    if (core.is_distorted(phase) || ct.get_preferred_core().may_be_blocked(phase)) {
+    const bool may_be_blocked = ct.get_preferred_core().may_be_blocked(phase);
+    if (may_be_blocked ||
+        (core.is_distorted(phase) && mismatch_pu < kMaxLossPeakMultiple * core.get_recent_peak(phase))) {
       is_picked_up &= get_magnitude(current) > pickup_pu_ &&
                       project_phasor(current, sums.mismatch) > kMinInfeedCosine * get_magnitude(current) * mismatch_pu;
     }
     is_distorted |= core.is_distorted(phase);
-    is_picked_up &= !core.may_have_offset() || mismatch_pu > kUnnoticedLossRatio * get_magnitude(current);
+    is_picked_up &= !core.may_have_offset() || mismatch_pu > std::max(kDocumentedPickupMultiple * pickup_pu_,
+                                                                      kUnnoticedLossRatio * get_magnitude(current));
   }
   is_picked_up &= !is_distorted || mismatch_pu > kSecureSlope * sums.largest_pu;
   phasor_counts_[phase] = is_picked_up ? std::min(phasor_counts_[phase] + 1, kSecureTickCount) : 0;
   return phasor_counts_[phase] >= (is_distorted ? kSecureTickCount : kPhasorTickCount);
 }
 
-bool BusDifferential::can_balance(std::span<const CtMonitor> cts) const {
+PhaseSet BusDifferential::find_balanceable_phases(std::span<const CtMonitor> cts) const {
   StaticVector<ThreePhase, kMaxExchangedCores> changes;
   for (const CtMonitor& ct : cts) {
     if (ct.has_disagreement() && changes.size() < kMaxExchangedCores) {
@@ -140,20 +144,17 @@ bool BusDifferential::can_balance(std::span<const CtMonitor> cts) const {
                                          ct.get_core(core_index_).get_reading().current));
     }
   }
+  PhaseSet phases;
   for (unsigned selection = 0; selection < 1U << changes.size(); ++selection) {
-    bool is_balanced = true;
     for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
       Phasor mismatch = sums_[phase].mismatch;
       for (std::size_t index = 0; index < changes.size(); ++index) {
         mismatch += (selection >> index & 1U) != 0 ? changes[index][phase] : 0;
       }
-      is_balanced &= get_magnitude(mismatch) <= sums_[phase].tolerance_pu;
-    }
-    if (is_balanced) {
-      return true;
+      phases[phase] = phases[phase] || get_magnitude(mismatch) <= sums_[phase].tolerance_pu;
     }
   }
-  return false;
+  return phases;
 }
 
 PhaseSet BusDifferential::find_verified_phases() const {

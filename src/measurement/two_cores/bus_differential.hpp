@@ -18,16 +18,16 @@ class BusDifferential {
   bool is_balanced() const { return std::ranges::max(last_unbalanced_ticks_) < tick_; }
   /// Returns the current that a fault would have to draw from the bus section.
   ThreePhase get_fault_current() const { return {-sums_[0].mismatch, -sums_[1].mismatch, -sums_[2].mismatch}; }
-  /// Returns whether the currents would sum to zero with the other core of some of the CTs whose cores disagree.
-  bool can_balance(std::span<const CtMonitor> cts) const;
+  /// Returns the phases whose currents would sum to zero with the other core of some CTs whose cores disagree.
+  PhaseSet find_balanceable_phases(std::span<const CtMonitor> cts) const;
   /// Returns the phases that have been balanced for a cycle.
   PhaseSet find_verified_phases() const;
   /// Returns the largest mismatch of `phases`.
   double get_mismatch(PhaseSet phases) const;
   /// Returns whether the bus section has passed the current of an external event, which may saturate its CTs.
   bool may_be_external() const { return tick_ < external_until_; }
-  /// Returns whether the bus section is faulted, unless one of these cores has failed.
-  bool is_operating() const { return is_operating_; }
+  /// Returns the phases that are faulted, unless one of these cores has failed.
+  PhaseSet get_operating_phases() const { return operating_phases_; }
 
  private:
   /// Of one phase.
@@ -43,7 +43,7 @@ class BusDifferential {
   };
 
   void update_external_latch(std::span<const CtMonitor> cts, const VoltageMonitor& voltage);
-  bool update_incremental_element(const std::array<Sums, 3>& previous_sums);
+  PhaseSet update_incremental_element(const std::array<Sums, 3>& previous_sums);
   bool update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase);
 
   double pickup_pu_;
@@ -60,7 +60,7 @@ class BusDifferential {
   /// For how many consecutive ticks each element has picked up.
   int incremental_count_ = 0;
   std::array<int, 3> phasor_counts_{};
-  bool is_operating_ = false;
+  PhaseSet operating_phases_;
 };
 
 }  // namespace wabp

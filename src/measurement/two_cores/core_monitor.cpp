@@ -16,6 +16,8 @@ constexpr double kHeavyDistortionRatio = 0.1;
 constexpr double kThroughPeakRatio = 1.5;
 constexpr double kBlockedPickupMultiple = 4;
 constexpr double kSettledStepRatio = 0.01;
+/// In each tick: as slow as a DC offset decays.
+constexpr double kRecentPeakRetention = 0.99;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxOnsetDelay = 6ms;
 
@@ -27,6 +29,8 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   for (std::size_t phase = 0; phase < steps_pu_.size(); ++phase) {
     steps_pu_[phase] = get_magnitude(reading.current[phase] - reading_.current[phase]);
     const double current_pu = get_magnitude(reading.current[phase]);
+    peaks_pu_[phase] =
+        std::max({kRecentPeakRetention * peaks_pu_[phase], current_pu, std::abs(reading.increment[phase])});
     if (current_pu < thresholds_pu_.pickup) {
       last_idle_ticks_[phase] = tick_;
     }
@@ -46,7 +50,10 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   const double threshold_pu = get_onset_threshold();
   // A pole that closes is an event in front of the terminal, but may pass the current of a fault behind it.
   const bool is_forward = !state.may_be_closing && voltage.is_forward(reading.increment);
-  if (onsets_.detect_onset(tick_, increment_pu, threshold_pu)) {
+  // A current that has ended, or the reading of a core that has opened, saturates nothing.
+  const bool has_ended = get_magnitude(reading.tick_current[find_largest_phase(reading.increment)]) <
+                         kBlockedPickupMultiple * thresholds_pu_.pickup;
+  if (onsets_.detect_onset(tick_, has_ended ? 0 : increment_pu, threshold_pu)) {
     classify_onset(is_forward, voltage);
   }
   if (state.may_be_closing || state.has_overcurrent) {
@@ -56,7 +63,8 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   if (follows_gap || (may_be_external() && is_active)) {
     external_until_ = tick_ + kExternalHoldTime;
   }
-  update_through_bounds(previous_increment, !is_forward && may_be_external() && tick_ >= forward_rise_end_,
+  update_through_bounds(previous_increment,
+                        !is_forward && !has_ended && may_be_external() && tick_ >= forward_rise_end_,
                         is_active || std::ranges::max(last_distorted_ticks_) == tick_);
 }
 

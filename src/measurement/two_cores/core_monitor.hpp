@@ -31,6 +31,8 @@ class CoreMonitor {
   double get_max_step() const { return get_max_value(steps_pu_); }
   /// Returns whether the reading is undistorted, and has stopped changing.
   bool is_settled() const;
+  /// Returns the largest recent increment or phasor of a phase.
+  double get_recent_peak(std::size_t phase) const { return peaks_pu_[phase]; }
   /// Returns the least increment that counts as an event.
   double get_onset_threshold() const;
   /// Saturation distorts a reading by more than it changes its phasor. So does any change within the last cycle.
@@ -64,6 +66,7 @@ class CoreMonitor {
   CurrentThresholds thresholds_pu_;
   CoreMeasurement reading_;
   std::array<double, 3> steps_pu_{};
+  std::array<double, 3> peaks_pu_{};
   OnsetDetector onsets_;
   Tick tick_;
   Tick external_until_;

@@ -10,6 +10,10 @@ inline double get_max_value(const PhaseSamples& values) {
   return std::max({std::abs(values[0]), std::abs(values[1]), std::abs(values[2])});
 }
 
+inline std::size_t find_largest_phase(const PhaseSamples& values) {
+  return std::ranges::max_element(values, {}, [](double value) { return std::abs(value); }) - values.begin();
+}
+
 /// Finds the ticks at which an increment rises to twice what earlier events have left. A CT is still linear at such a
 /// tick: its flux has only begun to rise, and saturation can only lower a reading.
 class OnsetDetector {

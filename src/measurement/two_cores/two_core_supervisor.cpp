@@ -99,8 +99,9 @@ void TwoCoreSupervisor::update_verdict() {
     return;
   }
   may_be_faulted_ |= voltage_.is_disturbed();
-  if (may_be_faulted_ && std::ranges::all_of(differentials_, &BusDifferential::is_operating) &&
-      !differentials_[0].can_balance(cts_)) {
+  const auto& [first, second] = differentials_;
+  if (may_be_faulted_ &&
+      (first.get_operating_phases() & second.get_operating_phases() & ~first.find_balanceable_phases(cts_)).any()) {
     verdict_.state = BusState::faulted;
   } else if (!may_be_faulted_ && tick > verdict_.onset + kErrorHoldTime) {
     verdict_.state = BusState::ct_failed;

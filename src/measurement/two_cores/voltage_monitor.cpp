@@ -44,10 +44,9 @@ bool VoltageMonitor::is_resistive(const ThreePhase& current) const {
 
 /// The network behind a terminal is passive, so an event in front sends it energy.
 bool VoltageMonitor::is_forward(const PhaseSamples& current_increment) const {
-  const auto* const largest =
-      std::ranges::max_element(current_increment, {}, [](double value) { return value * value; });
+  const std::size_t phase = find_largest_phase(current_increment);
   // The sum alone could rest on the other phases while the faulted phase's VT has failed.
-  return increment_[largest - current_increment.begin()] * *largest < -kDisturbancePu * std::abs(*largest) &&
+  return increment_[phase] * current_increment[phase] < -kDisturbancePu * std::abs(current_increment[phase]) &&
          std::inner_product(increment_.begin(), increment_.end(), current_increment.begin(), 0.0) < 0;
 }
 
