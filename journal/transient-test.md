@@ -60,3 +60,7 @@ on all the inputs.
 The overhead lines' earth return is a coupled loop. For the cable that matrix is not positive definite, because its zero-sequence
 reactance is below the positive one, so the sheath is a shared resistance. The arms of the three-ended line are 35, 55 and 20 km,
 although the plan's input divides a tapped line equally: real arms are unequal.
+
+It found what the first network did not. On seed 9001, the first two-core rule had no healthy trip in 6,580 cases at 230 kV, and 19 in
+6,576 at 400 kV. All were breaker-failure trips: 30 ms after the interruption, a saturated CT still delivered a decaying direct
+current, of 240 to 1,400 A in the three cases that I examined. Release 0.4.0 had 20 and 137 healthy trips without a clock or VT failure.
