@@ -57,6 +57,9 @@ Wrong guess: that any message from a substation shows that the direct path to it
 kept arriving, the master never took the detour, and the block was enforced but not confirmed. Only an acknowledged sequence
 number counts now, and answers take the detour too.
 
+A master pulls from one node at a time. Its first rule renewed that turn with every answer, so one faulty substation that announced
+orders and sent none could have kept a restarted master from recovering, and from authority. Only a new, valid order renews it now.
+
 ## Commands
 
 Dropping a blocked breaker from the decision would give one window two breaker sets, against P2 and P3. Not sending to a blocked
@@ -86,3 +89,7 @@ The defences mask each other, and a restarted node hears a copy of an order long
 violated P7 within 50 mixed runs of 7 to 24 substations. The other three survived 60 runs, and have scenarios: a substation that trips before its recovery and a
 master that vouches without its peer both need a standby that is behind, holds authority and hears no copy; counting an unsynced copy
 needs every copy to vanish at once. The second phase of a confirmation has only a scripted test.
+
+`wabp campaign --orders 100000 --seed 1000` at 73cc5f8 took 767 runs for 100,242 orders, of which 71,718 were confirmed.
+They inhibited 5,504 of 136,332 faults, with no violation
+of P7. `wabp run scenarios/orders/orders_amid_failures.toml` confirmed all 300 orders twice, with none either, at a load average of 50 on 32 cores.

@@ -73,12 +73,17 @@ bool OrderReplicator::submit_order(const SignedOrder& signed_order) {
 void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timestamp now) {
   const std::optional<std::size_t> index = indices_.find_index(sender);
   Link& link = index ? links_[*index] : links_.back();
+  const std::uint32_t previous_version = replica_.table.get_version();
   if (link.exchange.on_message(message)) {
     link.recovery_round = 0;
     if (index && !message.state.has_recovered) {
       link.recovery_round = latest_recovery_round_ = start_round();
       links_.back().exchange.reset_backoff();
     }
+  }
+  if (replica_.table.get_version() != previous_version) {
+    received_order_at_ = now;
+    pull_turn_renewed_at_ = &link == pulling_link_ ? now : pull_turn_renewed_at_;
   }
   link.exchange.answer_message(message, acquire_pull(link, now), now);
   has_news_ = true;
@@ -206,11 +211,12 @@ bool OrderReplicator::is_settled(const Link& link) const {
 
 bool OrderReplicator::acquire_pull(const Link& link, Timestamp now) {
   if (link.exchange.has_merged_state() ||
-      (&link != pulling_link_ && std::chrono::abs(now - pulled_at_) < OrderLink::kRetryInterval)) {
+      (&link != pulling_link_ && std::chrono::abs(now - pull_turn_renewed_at_) < OrderLink::kRetryInterval)) {
     return false;
   }
-  pulling_link_ = &link;
-  pulled_at_ = now;
+  if (std::exchange(pulling_link_, &link) != &link) {
+    pull_turn_renewed_at_ = now;
+  }
   return true;
 }
 
@@ -235,7 +241,7 @@ bool OrderReplicator::knows_orders_of(NodeId substation) const {
 
 bool OrderReplicator::is_catching_up(Timestamp now) const {
   return !replica_.has_awaited_log ||
-         (!replica_.has_recovered && std::chrono::abs(now - pulled_at_) < OrderLink::kRetryInterval);
+         (!replica_.has_recovered && std::chrono::abs(now - received_order_at_) < OrderLink::kRetryInterval);
 }
 
 void OrderReplicator::add_status(MasterStatus& status) const {

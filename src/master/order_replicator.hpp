@@ -27,7 +27,7 @@ class OrderReplicator final : private MessageSender {
   const OrderTable& get_table() const { return replica_.table; }
   /// Returns whether the table is known to hold every confirmed order that concerns `substation`.
   bool knows_orders_of(NodeId substation) const;
-  /// True while the master reads its log, or pulls orders that it has yet to recover.
+  /// True while the master reads its log, or is receiving orders that it has yet to recover.
   bool is_catching_up(Timestamp now) const;
   /// `status.substations` must already be filled.
   void add_status(MasterStatus& status) const;
@@ -68,7 +68,8 @@ class OrderReplicator final : private MessageSender {
   void reset_backoffs();
   bool is_awaited_for_recovery(const Link& link, Timestamp now) const;
   bool is_settled(const Link& link) const;
-  /// Lets one link at a time pull, because all of them offer the same orders.
+  /// Lets one link at a time pull, because all of them offer the same orders. Only a new order prolongs a link's
+  /// turn, so a faulty substation that announces orders and sends none cannot keep it.
   bool acquire_pull(const Link& link, Timestamp now);
   void send_due_requests(Timestamp now);
 
@@ -92,7 +93,9 @@ class OrderReplicator final : private MessageSender {
   /// A message has arrived, or the table has changed, since the progress was last updated.
   bool has_news_ = false;
   const Link* pulling_link_ = nullptr;
-  Timestamp pulled_at_;
+  Timestamp pull_turn_renewed_at_;
+  /// When a message last added an order to the table.
+  Timestamp received_order_at_;
   std::size_t next_link_index_ = 0;
   Timestamp last_scan_at_;
 };

@@ -198,6 +198,26 @@ TEST_F(OrderRecoveryTest, WholeTableReachesAnEmptyNodeThroughLoss) {
   EXPECT_EQ(message_count, 0) << "equal tables need no message";
 }
 
+TEST_F(OrderRecoveryTest, SubstationThatAnnouncesOrdersAndSendsNoneDoesNotDelayAMaster) {
+  const NodeId holder = get_holder();
+  for (const ZoneConfig& zone : plan.zones) {
+    submit_order(holder, {.scope = OrderScope::zone, .target = to_underlying(zone.id)});
+  }
+  run_for(300ms);
+  const NodeId faulty = list_other_substations(1).front();
+  kill_node(faulty);
+  kill_node(get_peer_master(area, holder));
+  restart_with_empty_disk(holder);
+  Endpoint endpoint(faulty, get_host(faulty).keys, get_host(faulty), now);
+  for (std::uint64_t sequence = 1; sequence <= 600; ++sequence) {
+    const OrderSyncState state{.process_id = 1, .sequence = sequence, .digest = 1, .version = UINT32_MAX};
+    endpoint.send_message(holder, OrderSync{.state = state, .expects_answer = true}, now);
+    run_for(1ms);
+  }
+  EXPECT_EQ(get_status(holder).active_orders.size(), plan.zones.size());
+  EXPECT_TRUE(get_status(holder).authority.holds_authority);
+}
+
 TEST_F(OrderRecoveryTest, OrderThatAFullLogQueueDroppedIsStoredLater) {
   const NodeId substation = get_faulted_substation();
   Host& host = get_host(substation);
