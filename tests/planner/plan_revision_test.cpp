@@ -294,7 +294,7 @@ TEST_F(PlanRevision, PublicGridGainsALineAndASubstationLocally) {
   const auto add_row = [&](const std::string& table, const std::string& row) {
     boost::replace_first(text, "mpc." + table + " = [\n", "mpc." + table + " = [\n" + row + ";\n");
   };
-  const auto expect_local_change = [&] {
+  const auto expect_local_change = [&](std::size_t max_file_count) {
     const auto ids = read_ids();
     const FileContents files = read_node_files();
     directory.write_file("case.m", text);
@@ -303,14 +303,15 @@ TEST_F(PlanRevision, PublicGridGainsALineAndASubstationLocally) {
     EXPECT_TRUE(std::ranges::includes(new_ids, ids));
     EXPECT_GT(new_ids.size(), ids.size());
     EXPECT_EQ(read_master_sites(), sites);
-    EXPECT_LE(find_changed_substations(files).size(), 10);
+    EXPECT_LE(find_changed_substations(files).size(), max_file_count);
   };
   add_row("branch", "3 4 0.002 0.02 0 500 0 0 0 0 1 -360 360");
-  expect_local_change();
+  expect_local_change(10);
   add_row("bus", "99999 1 20 5 0 0 0 1 0 220 5 1.1 0.9");
   add_row("branch", "99999 10 0.002 0.02 0 500 0 0 0 0 1 -360 360");
   add_row("branch", "99999 21 0.002 0.02 0 500 0 0 0 0 1 -360 360");
-  expect_local_change();
+  // These lines close two radial chains, along which four more substations' terminals gain a source.
+  expect_local_change(9 + 4);
 }
 
 TEST_F(PlanRevision, DerivedPositionsAndLinksStay) {
