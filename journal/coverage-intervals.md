@@ -73,6 +73,7 @@ a scenario. Two first went undetected through their scenarios: one ended before 
 | 6 of 300 aimed crashes | A dead substation's bus was refused for one window after the last pickup, also in 0.4.0 | The derived candidate ends with the pickup |
 | 5100357 | A salvage, delayed by a stall, dropped coverage entries after a restart that replaced no disk | The check of restarts omits them in a corrupt log |
 | 5100296 | The only surviving master had been cut off | It counts as unable to report |
+| 5100647 | A later pickup was confirmed while an earlier one was pending, which cut 60 ms from the substation's own interval | The interval ends only once the earlier ones are resolved |
 | 5100385 (P2) | A pending refusal of an earlier disturbance became final between a decision and its execution | A decision postpones it past the deadline |
 | A common step back of 1 s | The skipped second has no ticks, so the checker looked for its gap at the wrong time | It looks at the last tick before the step |
 

@@ -25,14 +25,19 @@ void CoverageReporter::on_suspect(TickInterval window) {
   quiet_from_ = std::max(quiet_from_, window.until);
 }
 
-void CoverageReporter::on_delegated_report(Tick until) {
-  log_own_interval();
-  own_interval_.from = std::max(own_interval_.from, until);
+void CoverageReporter::on_delegated_report(TickInterval window) {
+  const TickInterval earlier = delegated_.value_or(window);
+  delegated_ = {std::min(earlier.from, window.from), std::max(earlier.until, window.until)};
 }
 
 void CoverageReporter::on_timer(Tick first_pending_start) {
   was_clock_trusted_ |= station_.clock_monitor.is_good();
   own_interval_.until = std::min(last_measured_tick_.value_or(Tick{}), first_pending_start);
+  if (delegated_ && delegated_->from <= first_pending_start) {
+    own_interval_.until = std::min(own_interval_.until, delegated_->from);
+    log_own_interval();
+    own_interval_.from = std::max(own_interval_.from, std::exchange(delegated_, std::nullopt)->until);
+  }
   if (own_interval_.until > master_covered_until_ + kMaxMasterLag) {
     required_until_ = std::max(required_until_, own_interval_.until);
   }
@@ -48,6 +53,7 @@ void CoverageReporter::on_clock_fault() {
   log_own_interval();
   was_clock_trusted_ = false;
   last_measured_tick_.reset();
+  delegated_.reset();
   previous_quiet_interval_ = own_interval_ = {};
   logged_until_ = master_covered_until_ = {};
   required_until_ = Tick{1ms};

@@ -15,8 +15,8 @@ class CoverageReporter {
   void on_suspect(TickInterval window);
   /// The report of a suspect that ends at `until` is in this substation's log.
   void on_own_report(Tick until) { required_until_ = std::max(required_until_, until); }
-  /// The report of a suspect that ends at `until`, if it needs one, is left to a master.
-  void on_delegated_report(Tick until);
+  /// The report of the suspect `window`, if it needs one, is left to a master.
+  void on_delegated_report(TickInterval window);
   /// A master has received this substation's frames and reported on them until `until`.
   void on_master_coverage(Tick until) { master_covered_until_ = std::max(master_covered_until_, until); }
   /// `first_pending_start` is the start of the earliest unresolved suspect, or Tick::max().
@@ -38,6 +38,8 @@ class CoverageReporter {
   TickInterval previous_quiet_interval_;
   /// The substation measured throughout, and its own log has every report.
   TickInterval own_interval_;
+  /// Encloses the delegated suspects that end the own interval once every earlier suspect is resolved.
+  std::optional<TickInterval> delegated_;
   Tick logged_until_;
   /// The own interval must be logged up to this tick. The first entry shows when the substation entered service.
   Tick required_until_ = Tick{1ms};

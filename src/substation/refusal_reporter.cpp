@@ -85,7 +85,7 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
     const bool is_confirmed = is_observed(suspect) && has_holder(suspect) &&
                               heartbeat.reported_until >= suspect.close_at + kMasterReportDelay;
     if (is_confirmed) {
-      coverage_.on_delegated_report(to_tick(suspect.close_at));
+      coverage_.on_delegated_report({suspect.window.start, to_tick(suspect.close_at)});
     }
     return is_confirmed;
   });

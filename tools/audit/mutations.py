@@ -46,7 +46,8 @@ def generate_answer_mutations(history: History) -> Iterator[Mutation]:
         yield answers.check_exports, query, "stdout", query["stdout"].replace('"outcome"', '"altered"')
         yield answers.check_exports, history.exports, "csv", ""
     if any(row["saved"] for row in history.final_rows):
-        yield answers.check_saved_answers, [item for item in history.answers if item["logs_merged"]][-1], "decisions", []
+        merged_answers = [item for item in history.answers if item["logs_merged"]]
+        yield answers.check_saved_answers, merged_answers[-1], "decisions", []
     if history.final_rows and any(fault.is_detectable for fault in history.faults):
         yield answers.check_operator_outcomes, vars(history), "final_rows", []
     if any(entry.window.stage == 2 for entry in history.executions):
