@@ -73,9 +73,20 @@ a scenario. Two first went undetected through their scenarios: one ended before 
 | 6 of 300 aimed crashes | A dead substation's bus was refused for one window after the last pickup, also in 0.4.0 | The derived candidate ends with the pickup |
 | 5100357 | A salvage, delayed by a stall, dropped coverage entries after a restart that replaced no disk | The check of restarts omits them in a corrupt log |
 | 5100296 | The only surviving master had been cut off | It counts as unable to report |
-| 5100647 | A later pickup was confirmed while an earlier one was pending, which cut 60 ms from the substation's own interval | The interval ends only once the earlier ones are resolved |
+| 5100647 | Both masters were down for 150 ms, too briefly for a substation to log its interval, and a pickup soon ended that | It logs an ending interval that contains unconfirmed time. My first guess, pickups resolved out of order, was a real defect but not this one; both are fixed |
 | 5100385 (P2) | A pending refusal of an earlier disturbance became final between a decision and its execution | A decision postpones it past the deadline |
 | A common step back of 1 s | The skipped second has no ticks, so the checker looked for its gap at the wrong time | It looks at the last tick before the step |
+
+## Before and after
+
+| Runs | 0.4.0 | With gaps |
+|---|---|---|
+| Mixed campaign from seed 5100000, on one generator: runs, and faults on time | 300, 93.0% | 600, 93.3% |
+| Unreported faults in those runs | 0 of 50,678 | 0 of 102,475; three runs failed a new check, see above |
+| 300 aimed crashes of the masters and substations around a fault, with every kind of disk: refused rows | 21,714 | 3,014 |
+| Runs among those with a violation | 1, an unreported fault | 0 |
+
+On real processes, on a loaded machine, the first three scenarios above also gave no refusal, and all of 764 queries were answered while 11 disks were replaced.
 
 ## Left alone
 

@@ -30,11 +30,22 @@ void CoverageReporter::on_delegated_report(TickInterval window) {
   delegated_ = {std::min(earlier.from, window.from), std::max(earlier.until, window.until)};
 }
 
+void CoverageReporter::on_master_coverage(TickInterval interval) {
+  if (interval.is_empty()) {
+    return;
+  }
+  if (interval.from > master_covered_until_) {
+    unconfirmed_until_ = interval.from + kCheckpointInterval;
+  }
+  master_covered_until_ = std::max(master_covered_until_, interval.until);
+}
+
 void CoverageReporter::on_timer(Tick first_pending_start) {
   was_clock_trusted_ |= station_.clock_monitor.is_good();
   own_interval_.until = std::min(last_measured_tick_.value_or(Tick{}), first_pending_start);
   if (delegated_ && delegated_->from <= first_pending_start) {
     own_interval_.until = std::min(own_interval_.until, delegated_->from);
+    required_until_ = std::max(required_until_, unconfirmed_until_);
     log_own_interval();
     own_interval_.from = std::max(own_interval_.from, std::exchange(delegated_, std::nullopt)->until);
   }
@@ -55,7 +66,7 @@ void CoverageReporter::on_clock_fault() {
   last_measured_tick_.reset();
   delegated_.reset();
   previous_quiet_interval_ = own_interval_ = {};
-  logged_until_ = master_covered_until_ = {};
+  logged_until_ = master_covered_until_ = unconfirmed_until_ = {};
   required_until_ = Tick{1ms};
 }
 

@@ -17,8 +17,8 @@ class CoverageReporter {
   void on_own_report(Tick until) { required_until_ = std::max(required_until_, until); }
   /// The report of the suspect `window`, if it needs one, is left to a master.
   void on_delegated_report(TickInterval window);
-  /// A master has received this substation's frames and reported on them until `until`.
-  void on_master_coverage(Tick until) { master_covered_until_ = std::max(master_covered_until_, until); }
+  /// A master has received this substation's frames throughout `interval`, and reported on them.
+  void on_master_coverage(TickInterval interval);
   /// `first_pending_start` is the start of the earliest unresolved suspect, or Tick::max().
   void on_timer(Tick first_pending_start);
   void on_clock_fault();
@@ -44,6 +44,8 @@ class CoverageReporter {
   /// The own interval must be logged up to this tick. The first entry shows when the substation entered service.
   Tick required_until_ = Tick{1ms};
   Tick master_covered_until_;
+  /// The end of the latest time that no master confirmed. A quiet interval normally bridges it.
+  Tick unconfirmed_until_;
   /// The clock has been trusted since its last large step, so it is exact enough for an entry.
   bool was_clock_trusted_ = false;
   std::uint64_t log_loss_count_ = 0;

@@ -80,7 +80,7 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
   confirmed_until_[master_index] = heartbeat.reported_until;
   const auto is_observed = [&](const Suspect& suspect) { return heartbeat.reported_from <= suspect.window.start; };
   const auto has_holder = [&](const Suspect& suspect) { return holder_heard_at_ >= suspect.window.start; };
-  coverage_.on_master_coverage(heartbeat.reported_until);
+  coverage_.on_master_coverage({heartbeat.reported_from, heartbeat.reported_until});
   std::erase_if(suspects_, [&](const Suspect& suspect) {
     const bool is_confirmed = is_observed(suspect) && has_holder(suspect) &&
                               heartbeat.reported_until >= suspect.close_at + kMasterReportDelay;
