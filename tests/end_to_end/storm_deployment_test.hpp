@@ -129,6 +129,7 @@ class StormDeploymentTest : public OperatorTest {
     wait_for_both_masters();
   }
 
+  void kill_daemon(NodeId id) { daemons_[to_underlying(id)].send_signal(SIGKILL); }
   void stop_daemons() { daemons_.clear(); }
 
   const Scenario scenario;

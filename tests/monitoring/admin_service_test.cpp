@@ -136,7 +136,10 @@ TEST_F(AdminService, MetricsHaveLabelsAndCumulativeBuckets) {
   MasterStatus status = make_status(true);
   status.outcomes.latency_counts = {1, 2};
   status.alarms.raise_if(Alarm::clock_fault, true);
+  status.traffic.send_failures = {.failed_sends = 5, .abandoned_datagrams = 1};
   const std::string metrics = httplib::Client(start_master(primary, status)).Get("/metrics")->body;
+  EXPECT_THAT(metrics, HasSubstr(R"(wabp_send_failures_total{node="primary",area="0"} 5)"));
+  EXPECT_THAT(metrics, HasSubstr(R"(wabp_datagrams_abandoned_total{node="primary",area="0"} 1)"));
   EXPECT_THAT(metrics, HasSubstr(R"(wabp_alarm{node="primary",area="0",alarm="clock_fault"} 1)"));
   EXPECT_THAT(metrics, HasSubstr(R"(wabp_decision_latency_seconds_bucket{node="primary",area="0",le="+Inf"} 3)"));
 }
