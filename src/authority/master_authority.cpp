@@ -64,9 +64,9 @@ void MasterAuthority::on_frame(const Envelope& envelope, Epoch reported_epoch) {
   link->frame_received_at = envelope.received_at;
   timers_.frames_arriving_until = envelope.received_at + kAllFramesTimeout;
   // One faulty substation must not end a tenure, so an epoch counts only once a quorum may have granted it.
+  const auto may_have_granted = [&](const WitnessLink& other) { return other.answer.highest_epoch >= reported_epoch; };
   if (reported_epoch > started_epoch_ &&
-      witness_links_.has_quorum(membership_.get_witnesses(), envelope.received_at,
-                                [&](const WitnessLink& link) { return link.answer.highest_epoch >= reported_epoch; })) {
+      witness_links_.has_quorum(membership_.get_witnesses(), envelope.received_at, may_have_granted)) {
     started_epoch_ = reported_epoch;
     update_epoch(envelope.received_at);
   }
