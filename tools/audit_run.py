@@ -27,11 +27,12 @@ CHECKS: dict[str, list[Check]] = {
     "P3": [answers.check_restarts, answers.check_reissues, answers.check_saved_answers,
            answers.check_recovery_answers],
     "P4": [answers.check_deadlines, answers.check_exits, answers.check_operator_outcomes,
-           answers.check_breaker_failures],
-    "P5": [safety.check_issuers, safety.check_witnesses, safety.check_exclusion],
+           answers.check_breaker_failures, answers.check_gaps],
+    "P5": [safety.check_issuers, safety.check_witnesses, safety.check_exclusion, safety.check_rising_epochs],
     "P6": [safety.check_selectivity],
-    "orders": [operation.check_order_results, operation.check_inhibited_trips, operation.check_inhibited_verdicts,
-               operation.check_audit_trail],
+    "P7": [operation.check_inhibited_commands, operation.check_inhibited_trips, operation.check_inhibited_verdicts,
+           operation.check_zone_names],
+    "orders": [operation.check_order_results, operation.check_audit_trail],
     "queries": [answers.check_queries, answers.check_listed_executions, operation.check_status_holders,
                 operation.check_status_orders, operation.check_alarms, operation.check_unprotected_zones,
                 answers.check_exports],
@@ -50,8 +51,7 @@ def check_run(directory: Path) -> int:
           f"{len(history.executions)} executions, {len(history.report['handovers'])} handovers, "
           f"{len(history.instrument_failures)} instrument failures, {len(history.orders)} orders, "
           f"{len(history.answers) + len(history.statuses)} answers, "
-          f"{len(list(generate_mutations(history)))} mutations, "
-          f"{safety.count_excused_trips(history)} healthy trips under undetectable clock drift")
+          f"{len(list(generate_mutations(history)))} mutations")
     exit_status = 0
     for name, checks in CHECKS.items():
         violations = [violation for check in checks for violation in check(history)]

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import (CLEAN_EXIT_TEXT, EXECUTED, KILL, NEVER, PAUSE, RESTART, WINDOW_LENGTH, History,
+from .history import (CLEAN_EXIT_TEXT, EXECUTED, FILTER_MEMORY, KILL, NEVER, PAUSE, RESTART, WINDOW_LENGTH, History,
                       is_in_period, is_window_of_period, parse_time, parse_window)
 from .safety import find_evidence_delivery
 
@@ -19,6 +19,7 @@ RESTART_TIME = 100 * MILLISECOND
 STARTUP_TIME = 500 * MILLISECOND
 PICKUP_TIME = 3 * MILLISECOND
 BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
+MIN_OUTAGE = 200 * MILLISECOND
 # A running node has logged its report of a fault after this time.
 REPORT_TIME = 1000 * MILLISECOND
 
@@ -42,6 +43,14 @@ def check_reissues(history: History) -> Iterator[str]:
 
 def were_both_disks_replaced(history: History, window: Window) -> bool:
     return history.were_both_disks_replaced(history.get_masters(window.zone), window.start)
+
+
+def is_proof_lost(history: History, window: Window) -> bool:
+    """Returns whether no master kept the acknowledgements for `window`, and a target lost its disk too."""
+    return ((were_both_disks_replaced(history, window)
+             or history.was_only_copy_lost(history.get_masters(window.zone), window.start))
+            and any(history.is_disk_replaced(item.substation, window.start, NEVER)
+                    for item in history.zones[window.zone].breakers))
 
 
 def check_saved_answers(history: History) -> Iterator[str]:
@@ -120,15 +129,38 @@ def find_rows(history: History, period: Any) -> Iterator[dict[str, Any]]:
 
 
 def is_in_gap(history: History, zone: int, period: Any) -> bool:
-    """A gap counts only if each substation of `zone` was down, or the one with the gap was paused."""
+    """A gap counts only if each substation of `zone` was down, or the one with the gap was paused at inception."""
     substations = {item.substation for item in history.zones[zone].terminals}
     if not all(history.is_down(node, period.start, period.start + REPORT_TIME) for node in substations):
         substations = {node for event in history.events for node in substations.intersection(event.targets)
-                       if event.action == PAUSE and event.time <= (period.end or NEVER)
+                       if event.action == PAUSE and event.time <= period.start + FILTER_MEMORY
                        and period.start <= (event.end or NEVER)}
     names = {history.description.node_names[node] for node in substations}
     return any(names.intersection(gap["substations"]) and parse_time(gap["from"]) <= (period.end or NEVER)
                and period.start <= parse_time(gap["until"]) for gap in history.final_gaps)
+
+
+def find_outages(history: History) -> Iterator[tuple[int, int]]:
+    """Yields each substation that a kill or a pause kept from measuring for MIN_OUTAGE, and an instant of that time."""
+    substations = {item.substation for zone in history.zones for item in zone.terminals}
+    for event in history.events:
+        end = event.time + MIN_OUTAGE
+        for node in substations.intersection(event.targets):
+            if (event.action == PAUSE and end <= (event.end or NEVER)
+                    or event.action == KILL and history.find_last_event_time(node, RESTART, end) < event.time):
+                yield node, event.time + MIN_OUTAGE // 2
+
+
+def check_gaps(history: History) -> Iterator[str]:
+    """The final answer shows each outage as a gap, and no answer with a gap is complete."""
+    for node, time in find_outages(history):
+        name = history.description.node_names[node]
+        if not any(name in gap["substations"] and parse_time(gap["from"]) <= time <= parse_time(gap["until"])
+                   for gap in history.final_gaps):
+            yield f"the history has no gap for {name} at {history.format_time(time)}"
+    for answer in history.answers:
+        if answer["complete"] and answer["gaps"]:
+            yield f"the answer at {history.format_time(answer['started_at'])} is complete and has gaps"
 
 
 def may_stay_unconfirmed(history: History, zone: int, period: Any) -> bool:
@@ -153,6 +185,7 @@ def check_operator_outcomes(history: History) -> Iterator[str]:
             is_reported = outcomes - {"unconfirmed"} or outcomes and may_stay_unconfirmed(history, fault.zone, period)
             is_reported = is_reported or is_in_gap(history, fault.zone, period)
             is_wrong = ("on_time" in outcomes) != is_executed or is_detectable and not is_reported
+            is_wrong = is_wrong and not ("unconfirmed" in outcomes and is_proof_lost(history, window))
             if is_wrong and not were_both_disks_replaced(history, window):
                 yield f"{history.format_window(window)}: is_executed is {is_executed}, and the outcomes are {outcomes}"
 
@@ -201,7 +234,7 @@ def check_exports(history: History) -> Iterator[str]:
         differences = {key: explanation.get(key) for key, value in row.items() if explanation.get(key) != value}
         if differences:
             yield f"the explanation of {row['id']} differs from its row in {differences}"
-        may_be_lost = row["outcome"] == "unconfirmed" and were_both_disks_replaced(history, parse_window(row))
+        may_be_lost = row["outcome"] == "unconfirmed" and is_proof_lost(history, parse_window(row))
         if (omitted_names := expected_names - executed_names) and not may_be_lost:
             yield f"{row['id']} is explained as {row['outcome']}, without the executions at {omitted_names}"
 

@@ -11,11 +11,12 @@ from typing import Any, Iterator
 from .formats import MILLISECOND, Decoder, decode_messages
 
 NANOSECOND_PCAP_MAGIC = b"\x4d\x3c\xb2\xa1"
-DATAGRAM_PREFIX = b"\xb7\x01"
+DATAGRAM_PREFIX = b"\xb7\x02"
 HEADER = struct.Struct("<2xHH8xq")
 MAC_SIZE = 16
 FRAME_TYPE = 1
 MAX_PACKED_FRAMES = 16
+DECISION_SCHEMAS = ("Command", "StagedDecision")
 
 
 def pack_address(address: str) -> bytes:
@@ -47,6 +48,8 @@ class Capture:
         self.datagram_count = 0
         self.sent: dict[str, list[Any]] = defaultdict(list)
         self.delivered: dict[str, list[Any]] = defaultdict(list)
+        # Each command and staged decision with the node that sent or relayed it.
+        self.transmitted_decisions: list[tuple[int, Any]] = []
         # By receiver and epoch.
         self.delivered_grants: dict[tuple[int, int], list[Any]] = defaultdict(list)
         # First delivery time by sender, receiver, tick and terminal record.
@@ -75,7 +78,10 @@ class Capture:
                 message.captured_at = captured_at
                 if destination in nodes:
                     self.add_delivered_message(message)
-                elif nodes[source] == message.sender:
+                    continue
+                if message.schema in DECISION_SCHEMAS:
+                    self.transmitted_decisions.append((nodes[source], message))
+                if nodes[source] == message.sender:
                     self.add_sent_message(message)
         for grants in self.delivered_grants.values():
             grants.sort(key=attrgetter("captured_at"))
@@ -94,5 +100,5 @@ class Capture:
                 self.record_deliveries.setdefault(key, message.captured_at)
         elif message.schema == "Grant":
             self.delivered_grants[message.receiver, message.epoch].append(message)
-        elif message.schema in ("Command", "StagedDecision"):
+        elif message.schema in DECISION_SCHEMAS:
             self.delivered[message.schema].append(message)

@@ -12,8 +12,10 @@ from typing import Any, NamedTuple
 MILLISECOND = 1_000_000
 SCHEMAS = {
     "Tagged": "record:record _:*Q",
+    "CoreEvidence": "_:3s _:?18s _:?18s",
     "Window": "zone:I stage:B start:tick",
-    "Proven": "window:Window breakers:*I epoch:Q _:Q deadline:q tick:tick records:*Tagged is_shadow:B _:?9s",
+    "Proven": "window:Window breakers:*I epoch:Q _:Q deadline:q tick:tick records:*Tagged is_shadow:B "
+              "blocked_mask:?9s",
     "Result": "substation:H verdict:B epoch:Q time:q",
     "Witnesses": "_:Q members:*H previous_members:*H",
     "FrameHeader": "_:B tick:tick _:B epoch:Q",
@@ -24,7 +26,7 @@ SCHEMAS = {
     "ForwardedEvidence": "tick:tick records:*Tagged",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q",
-    "SubstationHeartbeat": "_:32s _:?q _:*B",
+    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H",
     "RefusalNotice": "_:384s _:*Window",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:28s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?26s",
@@ -81,6 +83,8 @@ FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
                               "OrderEntry", "TripTestEntry", "TraceEntry", "RejectedOrderEntry"], 1))
 ENTRY_TYPES.update({12: "CoverageEntry", 16: "CatalogEntry", 17: "CatalogUseEntry"})
+TERMINAL_ID_SIZE = 4
+HAS_CORES_BIT = 0x80
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
 VOLTAGE_ANGLE_SIZE = 2
@@ -103,10 +107,6 @@ def get_fields(schema: str) -> list[list[str]]:
 @cache
 def get_struct(kind: str) -> struct.Struct | None:
     return struct.Struct("<" + kind) if len(kind) == 1 or kind[0].isdigit() else None
-
-
-def get_voltages_size(record: bytes) -> int:
-    return VOLTAGES_SIZE if record[RECORD_PREFIX_SIZE - 1] & HAS_VOLTAGES_BIT else 0
 
 
 class Decoder:
@@ -136,6 +136,14 @@ class Decoder:
                 step_size = 1
         return self.data[start:self.offset], step_size
 
+    def read_record_suffix(self, prefix: bytes, step_size: int) -> bytes:
+        """Returns the fields after the checkpoints, which bits of `prefix` announce."""
+        start = self.offset
+        self.read_bytes((VOLTAGES_SIZE if prefix[-1] & HAS_VOLTAGES_BIT else 0) + step_size)
+        if prefix[TERMINAL_ID_SIZE] & HAS_CORES_BIT:
+            self.read_value("CoreEvidence")
+        return self.data[start:self.offset]
+
     def read_value(self, kind: str) -> Any:
         if layout := get_struct(kind):
             self.offset += layout.size
@@ -153,7 +161,7 @@ class Decoder:
         if kind == "record":
             prefix = self.read_bytes(RECORD_PREFIX_SIZE)
             checkpoints, step_size = self.read_checkpoints()
-            return prefix + checkpoints + self.read_bytes(get_voltages_size(prefix) + step_size)
+            return prefix + checkpoints + self.read_record_suffix(prefix, step_size)
         return self.read_bytes(self.read_value("I")).decode()
 
 
@@ -162,8 +170,8 @@ def read_continuation(decoder: Decoder, previous: Any) -> Any:
     records = []
     for tagged in previous.records:
         checkpoints, step_size = Decoder(tagged.record[RECORD_PREFIX_SIZE:]).read_checkpoints()
-        prefix = tagged.record[:4] + decoder.read_bytes(RECORD_PREFIX_SIZE - 4)
-        record = prefix + checkpoints + decoder.read_bytes(get_voltages_size(prefix) + step_size)
+        prefix = tagged.record[:TERMINAL_ID_SIZE] + decoder.read_bytes(RECORD_PREFIX_SIZE - TERMINAL_ID_SIZE)
+        record = prefix + checkpoints + decoder.read_record_suffix(prefix, step_size)
         records.append(SimpleNamespace(record=record, tags=decoder.read_value("*Q")))
     return SimpleNamespace(schema="Frame", tick=previous.tick + MILLISECOND, epoch=previous.epoch, records=records)
 

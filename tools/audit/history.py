@@ -137,6 +137,17 @@ class History:
         return any(event.is_disk_replaced and set(masters) <= set(event.targets) and event.time > start
                    for event in self.events)
 
+    def was_only_copy_lost(self, masters: tuple[int, int], time: int) -> bool:
+        """Returns whether a master ran alone from `time` until it failed, and returned without its disk."""
+        def find_next_time(node: int, *actions: int) -> int:
+            return min((event.time for event in self.events
+                        if event.action in actions and node in event.targets and event.time > time), default=NEVER)
+
+        return any(self.is_down(peer, time, time)
+                   and find_next_time(master, KILL, RESTART) <= find_next_time(peer, RESTART)
+                   and self.is_disk_replaced(master, time, find_next_time(master, RESTART))
+                   for master, peer in (masters, masters[::-1]))
+
     def is_disk_replaced(self, node: int, start: int, end: int) -> bool:
         return any(event.is_disk_replaced and node in event.targets and start <= event.time <= end
                    for event in self.events)

@@ -46,8 +46,12 @@ def generate_answer_mutations(history: History) -> Iterator[Mutation]:
         yield answers.check_exports, query, "stdout", query["stdout"].replace('"outcome"', '"altered"')
         yield answers.check_exports, history.exports, "csv", ""
     if any(row["saved"] for row in history.final_rows):
-        merged_answers = [item for item in history.answers if item["logs_merged"]]
-        yield answers.check_saved_answers, merged_answers[-1], "decisions", []
+        merged_answer = [answer for answer in history.answers if answer["logs_merged"]][-1]
+        yield answers.check_saved_answers, merged_answer, "decisions", []
+    for row in history.final_rows[:1]:
+        yield operation.check_zone_names, row, "zone", "altered"
+    if any(answers.find_outages(history)):
+        yield answers.check_gaps, vars(history), "final_gaps", []
     if history.final_rows and any(fault.is_detectable for fault in history.faults):
         yield answers.check_operator_outcomes, vars(history), "final_rows", []
     if any(entry.window.stage == 2 for entry in history.executions):
@@ -61,6 +65,9 @@ def generate_answer_mutations(history: History) -> Iterator[Mutation]:
 def generate_operation_mutations(history: History) -> Iterator[Mutation]:
     for area in [area for status in history.statuses for area in status["areas"] if area["holder"]][:1]:
         yield operation.check_status_holders, area, "epoch", area["epoch"] + 1
+        yield safety.check_rising_epochs, area, "epoch", NEVER
+    for bid in islice((bid for bid in history.capture.sent["Bid"] if bid.holds_authority), 1):
+        yield safety.check_rising_epochs, vars(bid), "epoch", NEVER
     if any(operation.find_alarm_events(history)):
         yield operation.check_alarms, vars(history), "statuses", []
     for area, _ in islice(operation.find_dead_zones(history), 1):
@@ -76,7 +83,9 @@ def generate_operation_mutations(history: History) -> Iterator[Mutation]:
         yield operation.check_inhibited_verdicts, vars(history), "orders", other_orders
         if inhibition.reversal["started_at"] != NEVER:
             yield operation.check_status_orders, inhibition.reversal, "ended_at", NEVER
-            yield operation.check_inhibited_trips, inhibition.reversal, "started_at", NEVER
+            if inhibition.order["exit_status"] == 0:
+                yield operation.check_inhibited_trips, inhibition.reversal, "started_at", NEVER
+            yield operation.check_inhibited_commands, inhibition.reversal, "started_at", NEVER
 
 
 def generate_coverage_mutations(history: History) -> Iterator[Mutation]:

@@ -13,6 +13,7 @@ from .history import CLOCK_STEP, DISK_FULL, DISK_STALL, INHIBITED_VERDICTS, KILL
 MAX_STATUS_AGE = 500 * MILLISECOND
 # The time until the next write, the detection time of a stalled disk, and the snapshot and polling intervals.
 ALARM_TIME = 1200 * MILLISECOND
+MAX_DATAGRAM_AGE = 1000 * MILLISECOND
 EVENT_ALARMS = {CLOCK_STEP: "clock_fault", DISK_STALL: "disk_stalled", DISK_FULL: "disk_failed"}
 
 
@@ -27,7 +28,14 @@ class Inhibition:
         return bool(self.order["exit_status"] == 0 and self.order["ended_at"] < time < self.reversal["started_at"])
 
     def may_be_in_force(self, time: int) -> bool:
-        return bool(self.order["started_at"] <= time <= self.reversal["ended_at"])
+        is_reversed = self.reversal["exit_status"] == 0 and self.reversal["ended_at"] < time
+        return bool(self.order["started_at"] <= time) and not is_reversed
+
+    def binds_master(self, history: History, master: int, time: int) -> bool:
+        """Returns whether the order is confirmed, or the process of `master` at `time` has accepted it."""
+        has_accepted = f"{history.description.node_names[master]}: accepted" in self.order["stdout"]
+        return self.is_confirmed(time) or (has_accepted and self.order["ended_at"] < time < self.reversal["started_at"]
+                                           and not history.is_down(master, self.order["started_at"], time))
 
     def covers_breaker(self, breaker: int, zone: int | None = None) -> bool:
         command, option, *values = self.order["arguments"]
@@ -42,17 +50,52 @@ def find_inhibitions(history: History) -> Iterator[Inhibition]:
         if arguments[0] == "block" or arguments[:2] == ["shadow", "on"]:
             prefix = ["unblock", *arguments[1:3]] if arguments[0] == "block" else ["shadow", "off"]
             reversals = (later for later in history.orders[index:] if later["arguments"][:len(prefix)] == prefix)
-            yield Inhibition(order, next(reversals, {"started_at": NEVER, "ended_at": NEVER}))
+            yield Inhibition(order, next(reversals, {"started_at": NEVER, "ended_at": NEVER, "exit_status": 1}))
 
 
 def check_order_results(history: History) -> Iterator[str]:
+    """A scenario gives an order `--timeout-ms` if it prevents the confirmation. A master must still accept it."""
     for order in history.orders:
-        if order["exit_status"] != 0:
+        is_unconfirmed = "--timeout-ms" in order["arguments"]
+        if order["exit_status"] != is_unconfirmed or ": accepted" not in order["stdout"]:
             yield (f"{order['arguments'][0]} at {history.format_time(order['started_at'])} ended with status "
                    f"{order['exit_status']}: {order['stdout']}{order['stderr']}")
     for order in history.unauthorized_orders:
         if order["exit_status"] == 0:
             yield f"{order['arguments'][0]} succeeded with an unknown key"
+
+
+def list_commanded_breakers(history: History, message: Any) -> list[int]:
+    """Returns the breakers of the receiver that a command or a staged decision does not mark as inhibited."""
+    content = message.content
+    blocked_mask = int.from_bytes(content.blocked_mask or b"", "little")
+    local_breakers = {item.terminal for item in history.zones[content.window.zone].breakers
+                      if item.substation == message.receiver}
+    return [breaker for index, breaker in enumerate(content.breakers)
+            if breaker in local_breakers and not content.is_shadow and not blocked_mask >> index & 1]
+
+
+def check_inhibited_commands(history: History) -> Iterator[str]:
+    """No master sends, stages or relays the trip of a breaker after the operator saw it accept the block."""
+    violations = set()
+    for inhibition in find_inhibitions(history):
+        for source, message in history.capture.transmitted_decisions:
+            window = message.content.window
+            if (source in history.get_masters(window.zone)
+                    and any(inhibition.covers_breaker(breaker, window.zone)
+                            for breaker in list_commanded_breakers(history, message))
+                    and inhibition.binds_master(history, source, message.captured_at)):
+                violations.add(f"node {source} commanded {history.format_window(window)} despite the order at "
+                               f"{history.format_time(inhibition.order['started_at'])}")
+    yield from sorted(violations)
+
+
+def check_zone_names(history: History) -> Iterator[str]:
+    """Each answer gives a zone's id the name that it was planned with, whichever disks were lost."""
+    names = {(row["zone_id"], row["zone"]) for answer in history.answers for row in answer["decisions"]}
+    for zone, name in sorted(names):
+        if name != history.zones[zone].name:
+            yield f"an answer gives zone {zone} the name {name}; expected {history.zones[zone].name}"
 
 
 def check_inhibited_trips(history: History) -> Iterator[str]:
@@ -137,6 +180,9 @@ def find_alarm_events(history: History) -> Iterator[tuple[Any, int]]:
 def check_alarms(history: History) -> Iterator[str]:
     for event, node in find_alarm_events(history):
         name, expected_alarm = history.description.node_names[node], EVENT_ALARMS[event.action]
+        if abs(event.clock_offset) > MAX_DATAGRAM_AGE and "master" not in history.configs[node]:
+            # The masters drop its heartbeats, and with them its alarm.
+            name, expected_alarm = history.description.node_names[history.get_masters(0)[0]], "datagrams_rejected"
         if not any(alarm["alarm"] == expected_alarm and name in alarm["nodes"] for status in history.statuses
                    if event.time <= status["ended_at"] and status["started_at"] <= event.time + ALARM_TIME
                    for area in status["areas"] for alarm in area["alarms"]):

@@ -10,10 +10,6 @@ from .history import NEVER, TRIPPING_VERDICTS, History, is_in_period, is_window_
 
 TRIP_TRANSFER_TIME = 100 * MILLISECOND
 MAX_GRANT_AGE = 600 * MILLISECOND
-MAX_MISALIGNMENT = MILLISECOND // 10
-CLOCK_OFFSET_TOLERANCE = MILLISECOND // 2
-# The lifetime of an offset measurement, and three heartbeats with an allowance for loss.
-DRIFT_DETECTION_TIME = 650 * MILLISECOND
 
 
 def find_evidence_delivery(history: History, execution: Any, masters: tuple[int, ...]) -> int:
@@ -156,6 +152,19 @@ def check_exclusion(history: History) -> Iterator[str]:
         held_until[master] = max(held_until[master], end)
 
 
+def check_rising_epochs(history: History) -> Iterator[str]:
+    """Each new epoch that a master claims, and each that `wabp status` shows, is above the area's earlier ones."""
+    claims = dict.fromkeys((bid.area, bid.epoch) for bid in history.capture.sent["Bid"] if bid.holds_authority)
+    shown = [(index, area["epoch"]) for status in history.statuses for index, area in enumerate(status["areas"])
+             if area["holder"]]
+    for source, epochs in (("a bid", claims), ("a status", shown)):
+        highest_epochs: dict[int, int] = defaultdict(int)
+        for area_index, epoch in epochs:
+            if epoch < highest_epochs[area_index]:
+                yield f"{source} of area {area_index} has the epoch {epoch} after {highest_epochs[area_index]}"
+            highest_epochs[area_index] = max(highest_epochs[area_index], epoch)
+
+
 def is_healthy(history: History, execution: Any) -> bool:
     zone = history.zones[execution.window.zone]
     faults = [fault for fault in history.faults if (
@@ -163,27 +172,11 @@ def is_healthy(history: History, execution: Any) -> bool:
     return not any(is_in_period(period, execution.tick) for fault in faults for period in fault.periods)
 
 
-def has_undetectable_drift(history: History, execution: Any) -> bool:
-    """Returns whether the zone's clocks were misaligned, and no substation had had the time to notice it."""
-    nodes = {item.substation for item in history.zones[execution.window.zone].terminals}
-    offsets = [history.get_clock_offset(node, execution.tick) for node in nodes]
-    earlier = execution.tick - DRIFT_DETECTION_TIME
-    return (max(offsets) - min(offsets) > MAX_MISALIGNMENT
-            and all(abs(history.get_clock_offset(node, earlier)) <= CLOCK_OFFSET_TOLERANCE for node in nodes)
-            and not any(event.clock_offset and nodes.intersection(event.targets)
-                        and earlier <= event.time <= execution.tick for event in history.clock_events))
-
-
-def count_excused_trips(history: History) -> int:
-    return len({entry.window for entry in history.executions
-                if is_healthy(history, entry) and has_undetectable_drift(history, entry)})
-
-
 def check_selectivity(history: History) -> Iterator[str]:
     for execution in history.executions:
         zone = history.zones[execution.window.zone]
         is_first_stage = execution.window.stage == 1
-        if is_healthy(history, execution) and not has_undetectable_drift(history, execution):
+        if is_healthy(history, execution):
             yield f"{history.format_window(execution.window)} was healthy"
         if set(execution.breakers) != {item.terminal for item in (zone.terminals if is_first_stage else zone.breakers)}:
             yield f"{history.format_window(execution.window)} has the unexpected breakers {execution.breakers}"
