@@ -10,6 +10,9 @@ constexpr std::chrono::milliseconds kSettlingTime = 30ms;
 constexpr std::chrono::milliseconds kInterruptionTime = 3ms;
 /// A pole whose current has stayed below this share of another pole's carries only load.
 constexpr double kMinFaultedPoleShare = 0.2;
+/// After an interruption, a saturated CT delivers a small unipolar current. Its harmonics are 0.6 of its fundamental.
+constexpr double kMaxSubsidenceShare = 0.2;
+constexpr double kMinSubsidenceDistortion = 0.3;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
@@ -39,7 +42,7 @@ void BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
   }
   update_poles(tick, measurement);
   // The current of an unmetered feeder is that of the other terminals, whatever its own breaker does.
-  update_timer(tick, measurement.is_metered && detect_fault_current(measurement.current), has_undervoltage);
+  update_timer(tick, measurement.is_metered && detect_fault_current(measurement), has_undervoltage);
 }
 
 void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement) {
@@ -58,7 +61,8 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
 }
 
 /// A healthy pole that stays closed once the faulted one has opened is no reason to trip a bus.
-bool BreakerMonitor::detect_fault_current(const ThreePhase& current) {
+bool BreakerMonitor::detect_fault_current(const CoreMeasurement& reading) {
+  const ThreePhase& current = reading.current;
   if (!timer_expiry_) {
     return false;
   }
@@ -68,7 +72,10 @@ bool BreakerMonitor::detect_fault_current(const ThreePhase& current) {
   const double min_peak_pu = kMinFaultedPoleShare * std::ranges::max(peak_currents_pu_);
   bool has_current = false;
   for (std::size_t pole = 0; pole < current.size(); ++pole) {
-    has_current |= peak_currents_pu_[pole] >= min_peak_pu && get_magnitude(current[pole]) > thresholds_pu_.detector;
+    const double current_pu = get_magnitude(current[pole]);
+    const bool is_subsidence = current_pu < kMaxSubsidenceShare * peak_currents_pu_[pole] &&
+                               reading.distortion_pu[pole] > kMinSubsidenceDistortion * current_pu;
+    has_current |= peak_currents_pu_[pole] >= min_peak_pu && current_pu > thresholds_pu_.detector && !is_subsidence;
   }
   return has_current;
 }

@@ -36,7 +36,7 @@ class BreakerMonitor {
  private:
   void update_poles(Tick tick, const TerminalMeasurement& measurement);
   /// Returns whether a pole that the fault involves carries current.
-  bool detect_fault_current(const ThreePhase& current);
+  bool detect_fault_current(const CoreMeasurement& reading);
   void update_timer(Tick tick, bool has_current, bool has_undervoltage);
 
   Duration failure_timeout_;

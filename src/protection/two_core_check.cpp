@@ -35,8 +35,10 @@ std::int64_t bound_saturation_error(ZoneRecords records, std::size_t phase) {
         std::max(through_bound, has_phase(cores.phases, kPhaseCount + phase) ? cores.through_bound.get_value() : 0);
     is_distorted |= has_phase(cores.phases, phase);
     const bool has_changed = is_disturbed(end->direction) && end->direction != Direction::weak_infeed;
-    if (has_phase(cores.bits | cores.phases | end->currents.overcurrent_phases, phase) || has_changed || !end->cores ||
-        cores.other_currents) {
+    if (has_phase(cores.bits | cores.phases | cores.phases >> kPhaseCount | end->currents.overcurrent_phases |
+                      end->get_reverse_fault_phases(),
+                  phase) ||
+        has_changed || !end->cores || cores.other_currents) {
       ++doubtful_count;
     } else {
       load_current += compute_magnitude(decode_phase(end->currents, phase));

@@ -29,6 +29,8 @@ constexpr int kSecureTickCount = kErrorHoldTime.count();
 constexpr double kSecureSlope = 0.8;
 /// A DC offset can take a fifth of the fundamental from a core with only 4% of distortion.
 constexpr double kUnnoticedLossRatio = 0.5;
+/// A core that chops or is blocked by a DC offset errs by about that offset, which is at most half of the peak.
+constexpr double kOffsetErrorRatio = 0.5;
 /// Between its saturations, a CT reads at least the inverse share of its current.
 constexpr double kMaxLossPeakMultiple = 5;
 /// The current that a saturated CT loses is at least at a right angle to its reading.
@@ -54,6 +56,9 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
       sums.increment_pu += core.get_reading().increment[phase];
       sums.increment_restraint_pu += std::abs(core.get_reading().increment[phase]);
     }
+    const bool is_through = std::abs(sums.increment_pu) < kIncrementalSlope * sums.increment_restraint_pu;
+    through_peaks_pu_[phase] =
+        std::max(kOffsetRetention * through_peaks_pu_[phase], is_through ? sums.increment_restraint_pu / 2 : 0);
     sums.tolerance_pu = std::max(kBalancedPickupRatio * pickup_pu_, kClassErrorRatio * sums.restraint_pu) +
                         kClassErrorStepRatio * sums.step_pu;
     if (get_magnitude(sums.mismatch) > sums.tolerance_pu) {
@@ -117,19 +122,18 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   const double mismatch_pu = get_magnitude(sums.mismatch);
   bool is_picked_up =
       last_unbalanced_ticks_[phase] == tick_ && mismatch_pu > std::max(pickup_pu_, slope_ * sums.largest_pu);
+  is_picked_up &= !may_be_external() ||
+                  mismatch_pu > kDocumentedPickupMultiple * pickup_pu_ + kOffsetErrorRatio * through_peaks_pu_[phase];
   bool is_distorted = false;
   for (const CtMonitor& ct : is_picked_up&& may_be_external() ? cts : std::span<const CtMonitor>{}) {
     const CoreMonitor& core = ct.get_core(core_index_);
     const Phasor current = core.get_reading().current[phase];
-    const bool may_be_blocked = ct.get_preferred_core().may_be_blocked(phase);
-    if (may_be_blocked ||
-        (core.is_distorted(phase) && mismatch_pu < kMaxLossPeakMultiple * core.get_recent_peak(phase))) {
+    if (core.is_distorted(phase) && mismatch_pu < kMaxLossPeakMultiple * core.get_recent_peak(phase)) {
       is_picked_up &= get_magnitude(current) > pickup_pu_ &&
                       project_phasor(current, sums.mismatch) > kMinInfeedCosine * get_magnitude(current) * mismatch_pu;
     }
     is_distorted |= core.is_distorted(phase);
-    is_picked_up &= !core.may_have_offset() || mismatch_pu > std::max(kDocumentedPickupMultiple * pickup_pu_,
-                                                                      kUnnoticedLossRatio * get_magnitude(current));
+    is_picked_up &= !core.may_have_offset() || mismatch_pu > kUnnoticedLossRatio * get_magnitude(current);
   }
   is_picked_up &= !is_distorted || mismatch_pu > kSecureSlope * sums.largest_pu;
   phasor_counts_[phase] = is_picked_up ? std::min(phasor_counts_[phase] + 1, kSecureTickCount) : 0;

@@ -56,6 +56,8 @@ class BusDifferential {
   std::array<Tick, 3> last_unbalanced_ticks_{};
   /// The last tick at which every CT had been linear for a cycle, and carried no more than its load.
   Tick last_linear_tick_;
+  /// The decaying peak of the increments that passed through the bus section.
+  std::array<double, 3> through_peaks_pu_{};
   double peak_restraint_pu_ = 0;
   /// For how many consecutive ticks each element has picked up.
   int incremental_count_ = 0;

@@ -16,8 +16,6 @@ constexpr double kHeavyDistortionRatio = 0.1;
 constexpr double kThroughPeakRatio = 1.5;
 constexpr double kBlockedPickupMultiple = 4;
 constexpr double kSettledStepRatio = 0.01;
-/// In each tick: as slow as a DC offset decays.
-constexpr double kRecentPeakRetention = 0.99;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxOnsetDelay = 6ms;
 
@@ -29,8 +27,7 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   for (std::size_t phase = 0; phase < steps_pu_.size(); ++phase) {
     steps_pu_[phase] = get_magnitude(reading.current[phase] - reading_.current[phase]);
     const double current_pu = get_magnitude(reading.current[phase]);
-    peaks_pu_[phase] =
-        std::max({kRecentPeakRetention * peaks_pu_[phase], current_pu, std::abs(reading.increment[phase])});
+    peaks_pu_[phase] = std::max({kOffsetRetention * peaks_pu_[phase], current_pu, std::abs(reading.increment[phase])});
     if (current_pu < thresholds_pu_.pickup) {
       last_idle_ticks_[phase] = tick_;
     }
@@ -69,6 +66,13 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
 }
 
 void CoreMonitor::classify_onset(bool is_forward, const VoltageMonitor& voltage) {
+  // An event's first tick may hold too little of it for a direction, so an onset in the next tick overrules it.
+  if (is_forward && tick_ == last_reverse_onset_.tick + 1ms) {
+    external_until_ = last_reverse_onset_.external_until;
+    through_end_ = last_reverse_onset_.through_end;
+  } else if (!is_forward) {
+    last_reverse_onset_ = {tick_, external_until_, through_end_};
+  }
   forward_rise_end_ = is_forward ? tick_ + kErrorHoldTime : Tick{};
   // The status stays closed while one pole is open.
   const bool had_idle_pole = tick_ < std::ranges::max(last_idle_ticks_) + kMaxOnsetDelay;

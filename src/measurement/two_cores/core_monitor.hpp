@@ -10,6 +10,8 @@ namespace wabp {
 inline constexpr std::chrono::milliseconds kExternalHoldTime = 100ms;
 /// An error leaves the phasor filter, and its echo the increments, within this time.
 inline constexpr std::chrono::milliseconds kErrorHoldTime = 23ms;
+/// The share of a DC offset that remains after a tick, at the longest time constant of 100 ms.
+inline constexpr double kOffsetRetention = 0.99;
 
 struct TerminalState {
   /// The terminal carried more than its load in the previous tick.
@@ -79,6 +81,12 @@ class CoreMonitor {
   Tick through_end_;
   /// Before this tick, the current is that of an event in front of the terminal.
   Tick forward_rise_end_;
+  /// The latest onset that did not point forward, and the two limits that it replaced.
+  struct {
+    Tick tick;
+    Tick external_until;
+    Tick through_end;
+  } last_reverse_onset_;
   /// The last tick at which each pole carried no current, and at which the reading had no second harmonic.
   std::array<Tick, 3> last_idle_ticks_{};
   Tick last_sinusoidal_tick_;

@@ -9,6 +9,7 @@ namespace {
 constexpr std::chrono::milliseconds kMismatchResetTime = 10ms;
 /// From the closed status to the onset of the last pole.
 constexpr std::chrono::milliseconds kMaxPoleScatter = 15ms;
+constexpr double kBlockedPeakRatio = 0.75;
 constexpr double kErrorMargin = 1.25;
 
 ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const SubstationConfig& config) {
@@ -23,6 +24,17 @@ ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const 
 double compute_max_inrush(const TerminalConfig& terminal) {
   const double reactance_pu = std::abs(terminal.impedance.value_or(BranchImpedance{}).reactance_pu);
   return terminal.kind == TerminalKind::transformer ? kMaxVoltagePu / std::max(reactance_pu, 1e-6) : 0;
+}
+
+/// An offset can block a core only against a current that is smaller than the offset.
+double bound_blocked_current(const CtMonitor& ct) {
+  double bound_pu = 0;
+  for (std::size_t phase = 0; phase < PhaseSet{}.size(); ++phase) {
+    if (ct.get_preferred_core().may_be_blocked(phase)) {
+      bound_pu = std::max({bound_pu, ct.get_core(0).get_recent_peak(phase), ct.get_core(1).get_recent_peak(phase)});
+    }
+  }
+  return kBlockedPeakRatio * bound_pu;
 }
 
 }  // namespace
@@ -152,7 +164,7 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   const double inrush_pu = kInrushToSecondHarmonicRatio *
                            std::max(preferred.get_reading().second_harmonic_pu, other.get_reading().second_harmonic_pu);
   input.error_pu = std::max(preferred.get_max_step(), other.get_max_step()) + bound_ct_error(ct) +
-                   (omits_inrush ? 0 : std::min(inrush_pu, terminal.max_inrush_pu));
+                   bound_blocked_current(ct) + (omits_inrush ? 0 : std::min(inrush_pu, terminal.max_inrush_pu));
   input.other_current = ct.has_disagreement() ? &other.get_reading().current : nullptr;
   monitor.update_record(input, record);
 
@@ -161,7 +173,8 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   const auto get_bit = [](CoreFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
   evidence.bits =
       monitor.encode_phases(~find_linear_phases(ct)) |
-      get_bit(CoreFlag::external, preferred.may_be_external() || other.may_be_external()) |
+      get_bit(CoreFlag::external,
+              preferred.may_be_external() || other.may_be_external() || verdict_.state == BusState::faulted) |
       get_bit(CoreFlag::omits_inrush, omits_inrush) |
       get_bit(CoreFlag::recently_closed,
               terminal.reading.is_breaker_closed && voltage_.get_tick() < terminal.last_open_tick + kMaxReferenceAge);
