@@ -151,11 +151,11 @@ enum class CoreFlag : std::uint8_t {
 struct CoreEvidence {
   /// Bits 0 to 2: a core may be saturated in that phase. The others are CoreFlag.
   std::uint8_t bits = 0;
-  /// Bits 0 to 2: the phase's waveform is distorted. Bits 3 to 5: `through_bound` applies to the phase.
-  std::uint8_t phases = 0;
-  /// The largest differential current that saturation can make out of the current that feeds an event behind the
-  /// terminal.
-  CompactCurrent through_bound;
+  /// The bit set of the phases whose waveform is distorted, or that no bus sum checks during a bus fault.
+  std::uint8_t distorted_phases = 0;
+  /// For each phase, the largest differential current that saturation can make out of the current that feeds an event
+  /// behind the terminal.
+  std::array<CompactCurrent, 3> through_bounds{};
   /// TerminalRecord::currents according to the other core, only while the cores disagree and either may be right.
   std::optional<PhaseCurrents> other_currents;
   /// The uncompensated currents, only with TerminalFlag::bus_faulted.

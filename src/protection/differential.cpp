@@ -23,6 +23,8 @@ IntegerPhasor compute_zero_sequence(IntegerPhasor a, IntegerPhasor b, IntegerPha
 constexpr std::int64_t kCtErrorPercent = 2;
 /// A DC offset can take a fifth of a current without distorting it, and a clock error of 0.6 ms as much again.
 constexpr std::int64_t kUnnoticedSaturationPercent = 45;
+/// The bus sum tolerates a mismatch of nearly the pickup.
+constexpr std::int64_t kExternalPickupPercent = 150;
 /// Covers a CT that a second fault saturates before it has recovered from the first.
 constexpr std::int64_t kSaturatedSlopePercent = 95;
 /// A clock error of 0.55 to 1.2 ms gives a differential current between these shares of the through current. It shifts
@@ -110,7 +112,8 @@ std::int64_t Differential::bound_saturation(std::size_t phase) const {
   }
   const std::int64_t through_current =
       (through_fault_phases_ >> phase & 1U) != 0 ? compute_magnitude(elements_[phase].largest) : 0;
-  return std::max(core_restraint_->bounds[phase], through_current * kUnnoticedSaturationPercent / 100);
+  return std::max({core_restraint_->bounds[phase], through_current * kUnnoticedSaturationPercent / 100,
+                   get_pickup(settings_) * kExternalPickupPercent / 100});
 }
 
 Differential::Thresholds Differential::compute_thresholds(int level_percent, bool allows_for_errors) const {

@@ -31,14 +31,13 @@ std::int64_t bound_saturation_error(ZoneRecords records, std::size_t phase) {
   for (const TerminalRecord* end : records) {
     const CoreEvidence cores = end->cores.value_or(CoreEvidence{});
     is_nonlinear |= has_phase(cores.bits, phase);
-    through_bound =
-        std::max(through_bound, has_phase(cores.phases, kPhaseCount + phase) ? cores.through_bound.get_value() : 0);
-    is_distorted |= has_phase(cores.phases, phase);
+    through_bound = std::max(through_bound, cores.through_bounds[phase].get_value());
+    is_distorted |= has_phase(cores.distorted_phases, phase);
     const bool has_changed = is_disturbed(end->direction) && end->direction != Direction::weak_infeed;
-    if (has_phase(cores.bits | cores.phases | cores.phases >> kPhaseCount | end->currents.overcurrent_phases |
-                      end->get_reverse_fault_phases(),
-                  phase) ||
-        has_changed || !end->cores || cores.other_currents) {
+    if (has_phase(
+            cores.bits | cores.distorted_phases | end->currents.overcurrent_phases | end->get_reverse_fault_phases(),
+            phase) ||
+        cores.through_bounds[phase].code != 0 || has_changed || !end->cores || cores.other_currents) {
       ++doubtful_count;
     } else {
       load_current += compute_magnitude(decode_phase(end->currents, phase));
@@ -60,7 +59,11 @@ CoreRestraint find_core_restraint(ZoneRecords records) {
   if (std::ranges::none_of(records, may_be_external)) {
     return {};
   }
-  if (std::ranges::any_of(records, [](const TerminalRecord* end) { return end->has_flag(CoreFlag::omits_inrush); })) {
+  // The change of voltage by an external event can drive a transformer into saturation.
+  if (std::ranges::any_of(records, [](const TerminalRecord* end) { return end->has_flag(CoreFlag::omits_inrush); }) &&
+      std::ranges::any_of(records, [](const TerminalRecord* end) {
+        return !end->cores || end->cores->through_bounds != CoreEvidence{}.through_bounds;
+      })) {
     return {true, {kBlockingBound, kBlockingBound, kBlockingBound}};
   }
   CoreRestraint restraint{.is_external = true};

@@ -76,7 +76,9 @@ void CoreMonitor::classify_onset(bool is_forward, const VoltageMonitor& voltage)
   forward_rise_end_ = is_forward ? tick_ + kErrorHoldTime : Tick{};
   // The status stays closed while one pole is open.
   const bool had_idle_pole = tick_ < std::ranges::max(last_idle_ticks_) + kMaxOnsetDelay;
-  if (!is_forward || had_idle_pole || !voltage.was_settled()) {
+  // A current that rises slowly has further onsets after its own event has changed the voltage.
+  const bool is_same_event = has_forward_onset() && tick_ < forward_until_ - kErrorHoldTime + kMaxOnsetDelay;
+  if (!is_forward || (!is_same_event && (had_idle_pole || !voltage.was_settled()))) {
     external_until_ = tick_ + kExternalHoldTime;
   } else if (tick_ < last_sinusoidal_tick_ + kMaxOnsetDelay) {
     forward_until_ = tick_ + kErrorHoldTime;

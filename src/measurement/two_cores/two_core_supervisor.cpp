@@ -178,19 +178,21 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
       get_bit(CoreFlag::omits_inrush, omits_inrush) |
       get_bit(CoreFlag::recently_closed,
               terminal.reading.is_breaker_closed && voltage_.get_tick() < terminal.last_open_tick + kMaxReferenceAge);
-  PhaseSet distorted_phases;
-  PhaseSet through_phases;
-  double through_pu = 0;
-  for (std::size_t phase = 0; phase < through_phases.size(); ++phase) {
-    const double bound_pu = std::max(preferred.get_through_bound(phase), other.get_through_bound(phase));
-    distorted_phases[phase] = preferred.is_heavily_distorted(phase) || other.is_heavily_distorted(phase);
-    through_phases[phase] = bound_pu > 0;
-    through_pu = std::max(through_pu, bound_pu);
+  // Without the bus sum, the absence of distortion does not rule out the errors of a DC offset.
+  PhaseSet distorted_phases = verdict_.state == BusState::faulted ? PhaseSet{}.set() : PhaseSet{};
+  for (std::size_t phase = 0; phase < distorted_phases.size(); ++phase) {
+    distorted_phases[phase] =
+        distorted_phases[phase] || preferred.is_heavily_distorted(phase) || other.is_heavily_distorted(phase);
+    const PhaseSet affected_phases = monitor.encode_phases(1U << phase);
+    const double bound_pu =
+        std::min(std::max(preferred.get_through_bound(phase), other.get_through_bound(phase)), kUnboundedCurrentPu);
+    const CompactCurrent bound = CompactCurrent::encode(std::llround(bound_pu * kCurrentUnitsPerPu));
+    for (std::size_t index = 0; index < affected_phases.size(); ++index) {
+      std::uint8_t& code = evidence.through_bounds[index].code;
+      code = affected_phases[index] ? std::max(code, bound.code) : code;
+    }
   }
-  evidence.phases = monitor.encode_phases(distorted_phases) | monitor.encode_phases(through_phases)
-                                                                  << through_phases.size();
-  evidence.through_bound =
-      CompactCurrent::encode(std::llround(std::min(through_pu, kUnboundedCurrentPu) * kCurrentUnitsPerPu));
+  evidence.distorted_phases = monitor.encode_phases(distorted_phases);
   // A far end with one core may need the voltages to clear its CT, which only a heavy fault makes possible.
   if (is_towards_element(record.direction) &&
       (terminal.has_overcurrent || record.has_flag(TerminalFlag::undervoltage))) {

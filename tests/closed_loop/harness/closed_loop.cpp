@@ -194,7 +194,7 @@ std::string format_zone_state(const ZoneConfig& zone, ZoneRecords records, const
     text += fmt::format(" {}:{:02x}:{:02x}", get_name(record->direction), record->flags,
                         record->currents.overcurrent_phases);
     if (record->cores) {
-      text += fmt::format(":{:02x}:{:02x}{}", record->cores->bits, record->cores->phases,
+      text += fmt::format(":{:02x}:{:02x}{}", record->cores->bits, record->cores->distorted_phases,
                           record->cores->other_currents ? "*" : "");
     }
   }

@@ -86,7 +86,8 @@ void AreaReplay::print_trace() const {
     const TerminalRecord* record = records.emplace_back(engine_->find_record(member.terminal, now_));
     const CoreEvidence cores = record->cores.value_or(CoreEvidence{});
     line += fmt::format(" {}/{:02x}/{:02x}/{:02x}/{:02x}{}", get_name(record->direction), record->flags,
-                        record->currents.overcurrent_phases, cores.bits, cores.phases, cores.other_currents ? "*" : "");
+                        record->currents.overcurrent_phases, cores.bits, cores.distorted_phases,
+                        cores.other_currents ? "*" : "");
   }
   for (const DifferentialValues& values : compute_differential(traced_zone_->settings, records)) {
     line += fmt::format(" | {} {} {}", values.operate_milli_pu, values.restraint_milli_pu, values.threshold_milli_pu);
