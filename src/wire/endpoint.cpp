@@ -111,8 +111,10 @@ std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header,
     peer.processes = {};
     peer.rate_time = received_at;
   }
-  // An earlier run of this node may have accepted a datagram that was sent before this run started.
-  if (header.sent_at < started_at_ && started_at_ <= received_at) {
+  // An earlier run of this node may have accepted a datagram that was sent before this run started. A clock that was
+  // ahead at the start must not pass that reading again after its correction.
+  started_at_ = std::min(started_at_, received_at);
+  if (header.sent_at < started_at_) {
     return DropCause::replayed;
   }
   if (const std::optional<DropCause> cause = peer.processes.find_drop_cause(header, received_at)) {

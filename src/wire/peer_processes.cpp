@@ -40,7 +40,9 @@ std::optional<DropCause> PeerProcesses::find_drop_cause(const DatagramHeader& he
   const auto get_rank = [](const Process& process) {
     return std::pair(!process.is_isolated, process.window.get_highest_sequence());
   };
-  if (get_rank(other_) > get_rank(selected_) ||
+  // A successor has the lower sequence numbers if its predecessor started with its clock ahead.
+  const bool is_successor = !other_.is_isolated && other_.first_sent_at > selected_.last_sent_at;
+  if (is_successor || get_rank(other_) > get_rank(selected_) ||
       std::chrono::abs(received_at - selected_.last_received_at) > kSilenceTimeout) {
     std::swap(selected_, other_);
     return std::nullopt;

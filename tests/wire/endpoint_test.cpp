@@ -81,6 +81,15 @@ TEST_F(EndpointTest, RejectsAReplayToARestartedReceiver) {
   EXPECT_FALSE(restarted.accept_datagram(datagram, kNow + 200ms));
 }
 
+TEST_F(EndpointTest, AcceptsDatagramsInFlightWhenACorrectedClockPassesItsReadingAtTheStart) {
+  const auto old_datagram = make_datagram(sender, kNow - 100ms);
+  Endpoint restarted(kReceiver, {{kSender, kKey}}, transport, kNow + 500ms);
+  EXPECT_FALSE(restarted.accept_datagram(old_datagram, kNow));
+  for (Timestamp now = kNow; now < kNow + 600ms; now += 1ms) {
+    ASSERT_TRUE(restarted.accept_datagram(make_datagram(sender, now), now + 5ms)) << (now - kNow).count();
+  }
+}
+
 TEST_F(EndpointTest, AcceptsARestartedSenderAtOnceAndNotItsOldDatagrams) {
   const auto old_datagram = make_datagram(sender);
   ASSERT_TRUE(receiver.accept_datagram(old_datagram, kNow));
@@ -96,6 +105,15 @@ TEST_F(EndpointTest, AcceptsARestartedSenderWhosePredecessorBootedWithItsClockAh
   EXPECT_TRUE(receiver.accept_datagram(make_datagram(sender, kNow + 200ms), kNow + 200ms));
   EXPECT_FALSE(receiver.accept_datagram(old_datagram, kNow + 500ms));
   EXPECT_FALSE(receiver.find_duplicate_peer(kNow + 500ms));
+}
+
+TEST_F(EndpointTest, AcceptsASuccessorWithLowerSequenceNumbersOnceItReceivesDatagrams) {
+  Endpoint predecessor(kSender, {{kReceiver, kKey}}, transport, kNow + 1h);
+  predecessor.assume_reachable(kNow);
+  ASSERT_TRUE(receiver.accept_datagram(make_datagram(predecessor), kNow));
+  EXPECT_FALSE(receiver.accept_datagram(make_datagram(sender, kNow + 1ms), kNow + 1ms));
+  ASSERT_TRUE(sender.accept_datagram(make_datagram(receiver, kNow + 2ms, kSender), kNow + 2ms));
+  EXPECT_TRUE(receiver.accept_datagram(make_datagram(sender, kNow + 3ms), kNow + 3ms));
 }
 
 TEST_F(EndpointTest, RejectsAReplayFromAProcessTwoRestartsAgo) {
