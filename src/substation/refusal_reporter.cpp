@@ -78,7 +78,9 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
   const std::size_t master_index = get_master_index(area_, envelope.sender);
   masters_heard_at_[master_index] = envelope.received_at;
   confirmed_until_[master_index] = heartbeat.reported_until;
-  const auto is_observed = [&](const Suspect& suspect) { return heartbeat.reported_from <= suspect.window.start; };
+  // A master's coverage begins one checkpoint into a run of frames.
+  const Tick observed_from = heartbeat.reported_from + kCheckpointInterval;
+  const auto is_observed = [&](const Suspect& suspect) { return observed_from <= suspect.window.start; };
   const auto has_holder = [&](const Suspect& suspect) { return holder_heard_at_ >= suspect.window.start; };
   coverage_.on_master_coverage({heartbeat.reported_from, heartbeat.reported_until});
   std::erase_if(suspects_, [&](const Suspect& suspect) {
