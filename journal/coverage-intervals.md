@@ -74,7 +74,8 @@ a scenario. Two first went undetected through their scenarios: one ended before 
 | 5100357 | A salvage, delayed by a stall, dropped coverage entries after a restart that replaced no disk | The check of restarts omits them in a corrupt log |
 | 5100296 | The only surviving master had been cut off | It counts as unable to report |
 | 5100647 | Both masters were down for 150 ms, too briefly for a substation to log its interval, and a pickup soon ended that | It logs an ending interval that contains unconfirmed time. My first guess, pickups resolved out of order, was a real defect but not this one; both are fixed |
-| 3078, 3286, 1283 | A restarted master confirmed a pickup in the first 32 ms of its frames, which its coverage omits | Such a pickup stays with the substation |
+| 1283 | Frames were lost just before a pickup, and the new run's first 32 ms were a gap | A run that starts inside a quiet interval needs no margin |
+| 3078, 3286 | A restarted master confirmed a pickup in the first 32 ms of its frames, which its coverage omits | Such a pickup stays with the substation |
 | 5100385 (P2) | A pending refusal of an earlier disturbance became final between a decision and its execution | A decision postpones it past the deadline |
 | A common step back of 1 s | The skipped second has no ticks, so the checker looked for its gap at the wrong time | It looks at the last tick before the step |
 

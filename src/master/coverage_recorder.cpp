@@ -47,7 +47,11 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   for (std::size_t index = 0; index < links_.size(); ++index) {
     // The first checkpoint after a substation's start gives its direction elements their reference.
     const TickInterval run = substation_links_.get_frame_run(index);
-    add_interval(links_[index], {std::max(run.from + kCheckpointInterval, intact_from_), run.until});
+    const bool had_reference = std::ranges::any_of(links_[index].intervals, [&](const Interval& interval) {
+      return interval.ticks.from <= run.from && run.from <= interval.ticks.until;
+    });
+    const Tick from = had_reference ? run.from : run.from + kCheckpointInterval;
+    add_interval(links_[index], {std::max(from, intact_from_), run.until});
   }
   if (!is_clock_good) {
     return;
