@@ -15,8 +15,10 @@ repeated the recordings after a fix in `src/measurement`, and a third extended t
 | A returning node catches up before it answers | A master that restarted while its peer was down never answers `complete: true`. |
 | P4: on time, or reported | No execution past its deadline. The deadline starts at most 50 us after the captured delivery of the evidence, also during pauses. `wabp decisions` lists every fault, reclose and due breaker-failure stage, as `on_time` only if every necessary breaker accepted, as `late` only if one did not, and finally as `unconfirmed` only after a crash of a target or of both masters. |
 | P5: one holder | Every command and release follows the delivery, to that node, of a quorum's grants for that instant. The masters' claims never overlap, nor do one witness's grants to the two. |
-| P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. No failed instrument is an excuse. Drift is one for 0.65 s after it exceeds 0.5 ms, and those trips are counted. |
-| Blocks and shadow mode survive failover and lost disks | No trip of the area, zone or breaker between a confirmed order and its reversal, and no inhibited command at any other time or target. |
+| P6: no healthy element trips | Each execution has an injected fault or stuck breaker, and exactly its zone's breakers. No failed instrument and no clock error is an excuse. |
+| P7: blocks and shadow mode survive failover and lost disks | No trip of the area, zone or breaker between a confirmed order and its reversal, and no inhibited command at any other time or target. No master sends, stages or relays an unmarked command for it then, nor after `wabp block` has printed that this process accepted an unconfirmed order. Every answer gives a zone's id its planned name. |
+| Epochs only rise | Each new epoch that a master claims on the wire, and each that `wabp status` shows, is above the area's earlier ones. |
+| Gaps are shown | A killed or paused substation with no frame within 64 ms of an instant has a gap there. No answer with a gap is `complete`. |
 | Orders need an operator's key and are audited | An order with an unknown key fails and has no effect. `wabp audit` lists it and each confirmed order, unless both disks were replaced at once. |
 | `wabp status` and `wabp decisions` are true | The named holder claimed that epoch within 0.5 s. The last status lists the orders in force. A clock step and a master's stalled disk raise their alarm within 1.2 s. Every listed execution took place. A dead substation's zones are listed as unprotected within 0.5 s. The CSV export, and `wabp explain` for up to 30 rows, agree with the JSON rows. |
 | A saturated master sheds frames and says so | Its metrics count `overload` drops and a status shows `datagrams_rejected`. All other checks apply meanwhile. |
@@ -426,3 +428,47 @@ The saturated masters shed 129,870 datagrams. Dense pauses saturate them, not a 
 - [promises.md](../docs/promises.md#assumptions-about-faults-and-instruments) excludes three cases from P2, four from P4 and
   four from P6. The original requirements make P2 unconditional and let P6 tolerate any one failed instrument, so most
   of these are gaps against them. The audit's scenarios did not exercise them.
+
+## Fifth review of the checker
+
+Every removed or changed line since `080f8a4` (release 0.4.0) in the checker, the tests, the mutants and the scenarios, and each commit
+that changed an assertion of a test that is new since then. No line of `scenarios/` or of an existing mutant was removed.
+
+| Change to the checker | Verdict |
+|---|---|
+| P6 loses its exemptions for clocks and for two failed instruments | Stricter. A healthy trip passes in no case; after a trip signal that the testbed delayed, the run is invalid as before. |
+| P2 | Unchanged. A gap does not bind a master as an outage refusal did, but it tells the operator nothing that a trip could contradict. |
+| P4: a gap stands in for an outage refusal | As strict. Each accepted case matches a refusal that 0.4.0 wrote and accepted, and now also needs an injected cause. As before, one end's long pause that begins up to 21 ms after inception accounts for a fault that the other end saw. |
+| A neighbor whose breaker is open throughout is no observer | Not as strict, but sound: its CT carries none of the fault's current. |
+| P3 ignores the coverage entries of a corrupt log | Sound. Keeping them would vouch for lost entries, and no entry type of 0.4.0 is affected. |
+| An inhibition at one end no longer hides a miss at another; a late fault takes no refusal's reason | Stricter, and the same outcome. |
+| Causes of refusals and gaps, epochs, P7, identity | New. They leave two things to other checks: a run without any coverage entry passes, and a real run's orders are judged only if the scenario gave some. |
+
+| Change to a test | Verdict |
+|---|---|
+| The tests of outage refusals become `coverage_test.cpp` | As strict: the same failures, and both ends of the gap are bounded. |
+| CT tests and regression scenarios run with one core and with two | Stricter, except in the next row. |
+| `FailureSweepTest` with two cores | Too wide: it inherited the allowance of 3 indistinguishable healthy trips, and its seeds ignored that class. It has none in the 3,000 cases. |
+| Saturation follows a magnetizing curve, a CT failure multiplies the waveform, and every DC offset ends when any breaker opens | Not comparable. The limits and seeds are the same, but a seed no longer reproduces the case that it was kept for. Three seeds failed on the new model, so it is harder in places. An opening used to start an offset, so `CtThatOpensWithItsBreakerTripsNoBus` is easier. |
+| `BusFaultsTripOnPhasorsFromWaveforms` runs without sample noise for one core | As strict, because it had no noise. With noise it fails: 10 of 49 bus faults are missed. |
+| `ClockMonitorTest` runs as a master; the test of a wrong clock at the start uses a shorter path | Not as strict for substations, which now trust a small drift by design. The alignment tests and P6 without an exemption replace that. |
+| `b8a6fc3` deletes `SteppedClocks.ProtectAgainAfterTheRepeatedSecond` | Weaker, and not listed. Its scenario returned without the demand of 16 faults on time. |
+| `0f82b0a` replaces "trips within four ticks" by "the gate is open from the second tick, and the line trips" | Weaker about the trip's time, and not listed. |
+| The transient test marks a cycle invalid after a clock step of over 0.75 ms, which removed 5 healthy trips in 40 cases | Sound. The review sent 18 steps from -20 to 10 ms through `SampledValuesSource`. After each of over 0.75 ms, the first 24 ticks or more were invalid. |
+| `ct_reverses_at_bus_fault` expects a refusal instead of a trip | Accepted: the case demands only that the healthy line stays in. |
+| The negative control of `LineEventTest` uses a reactor of 3 pu, not 1 pu | Sound: it is the reactor of the assertion that it controls. |
+| `ADecidedFaultGetsNoSecondWindowAfterAnInterruption` expects no refusal | Its final assertion is unchanged, but nothing shows any longer that the interruption took effect. |
+| `OperatorTest` drops warnings before it parses an answer; the live page's test no longer blocks other hosts' names | Slightly weaker, and not listed. Neither is a fault test. |
+| Snapshots, COMTRADE rates, frame packing, layering, `FaultyMasterTest`, `GridSimulatorTest`, `PlanCommand` | As strict, or they follow a changed interface. |
+
+## Ninth pass
+
+The script now decodes wire version 2, excuses no clock drift, and checks P7's commands, rising epochs and gaps. Three scenarios were
+added: `orders_in_partitions`, `wrong_boot_clocks` and `one_core`; the others now have two CT cores. Trial recordings of all but
+`full_area` at `14de95c` raised three alarms. All were the audit's errors, and it was corrected after them.
+
+| Alarm | Cause |
+|---|---|
+| 9 executed trips were `unconfirmed` | A lone master and one end both lost their disks, so no log had the proof. The audit had allowed that only if both masters' disks were replaced at once. |
+| No `clock_fault` for a substation that was an hour ahead | The masters drop its heartbeats, and raise `datagrams_rejected` as the runbook says. The audit now demands that alarm. |
+| No gap for pauses of 200 and 300 ms | The substations sent the frames of their buffered measurements afterwards. The audit now takes an outage from the captured frames. |

@@ -19,7 +19,7 @@ RESTART_TIME = 100 * MILLISECOND
 STARTUP_TIME = 500 * MILLISECOND
 PICKUP_TIME = 3 * MILLISECOND
 BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
-MIN_OUTAGE = 200 * MILLISECOND
+MAX_BRIDGED_GAP = 64 * MILLISECOND
 # A running node has logged its report of a fault after this time.
 REPORT_TIME = 1000 * MILLISECOND
 
@@ -141,14 +141,16 @@ def is_in_gap(history: History, zone: int, period: Any) -> bool:
 
 
 def find_outages(history: History) -> Iterator[tuple[int, int]]:
-    """Yields each substation that a kill or a pause kept from measuring for MIN_OUTAGE, and an instant of that time."""
-    substations = {item.substation for zone in history.zones for item in zone.terminals}
+    """Yields each killed or paused substation with an instant that is over MAX_BRIDGED_GAP from each of its frames.
+
+    After a short pause, a substation sends the frames of its buffered measurements, and has had no outage.
+    """
     for event in history.events:
-        end = event.time + MIN_OUTAGE
-        for node in substations.intersection(event.targets):
-            if (event.action == PAUSE and end <= (event.end or NEVER)
-                    or event.action == KILL and history.find_last_event_time(node, RESTART, end) < event.time):
-                yield node, event.time + MIN_OUTAGE // 2
+        time = event.time + MAX_BRIDGED_GAP + PICKUP_TIME
+        for node in history.capture.frame_ticks.keys() & event.targets:
+            if event.action in (KILL, PAUSE) and all(abs(tick - time) > MAX_BRIDGED_GAP
+                                                     for tick in history.capture.frame_ticks[node]):
+                yield node, time
 
 
 def check_gaps(history: History) -> Iterator[str]:

@@ -56,6 +56,8 @@ class Capture:
         self.record_deliveries: dict[tuple[int, int, int, bytes], int] = {}
         # First send time of a frame by substation, master and reported epoch.
         self.epoch_reports: dict[tuple[int, int, int], int] = {}
+        # By substation: the tick of the first frame in each datagram that it sent.
+        self.frame_ticks: dict[int, set[int]] = defaultdict(set)
         self.evidence_ticks = evidence_ticks
         sorted_ticks = sorted(evidence_ticks)
         for captured_at, source, destination, payload in read_datagrams(path):
@@ -69,6 +71,7 @@ class Capture:
                 sender, receiver, sent_at = HEADER.unpack_from(payload)
                 if source in nodes:
                     self.epoch_reports.setdefault((sender, receiver, frame.epoch), captured_at)
+                    self.frame_ticks[sender].add(frame.tick)
                 # The ticks of packed frames can have gaps, and can follow `sent_at` after a clock step.
                 last_tick = max(sent_at, frame.tick + MAX_PACKED_FRAMES * MILLISECOND)
                 if source in nodes or bisect_left(sorted_ticks, frame.tick) == bisect_right(sorted_ticks, last_tick):
