@@ -4,30 +4,39 @@
 
 namespace wabp {
 
+Timestamp to_true_evidence_time(const RunAnalysis& analysis, ZoneId zone, NodeId master, Tick tick,
+                                Timestamp stated_time) {
+  Timestamp measured_at;
+  for (const NodeId substation : get_substations(analysis.get_zone(zone).terminals)) {
+    measured_at = std::max(measured_at, std::ranges::min(analysis.get_timeline(substation).find_true_times(tick)));
+  }
+  // A clock that was set back shows a time twice, but no master holds a record before it is measured.
+  return std::ranges::min(analysis.get_timeline(master).find_true_times(stated_time), {}, [&](Timestamp time) {
+    return std::pair(time + analysis.get_host_clock_tolerance() < measured_at, std::chrono::abs(time - tick));
+  });
+}
+
 std::optional<Timestamp> find_stated_evidence_time(const RunAnalysis& analysis, const IndexedWindow& window,
                                                    NodeId master) {
-  const NodeTimeline& timeline = analysis.get_timeline(master);
   const Duration command_deadline = analysis.get_area(window.first.zone).timing.command_deadline;
   Timestamp time = kNever;
-  for (const CommandTraffic* command : window.second.commands) {
-    if (command->master == master) {
-      time = std::min(time, command->deadline - command_deadline);
+  const auto add_statement = [&](NodeId author, Tick tick, Timestamp stated_time) {
+    if (author == master) {
+      time = std::min(time, to_true_evidence_time(analysis, window.first.zone, master, tick, stated_time));
     }
+  };
+  for (const CommandTraffic* command : window.second.commands) {
+    add_statement(command->master, command->evidence_tick, command->deadline - command_deadline);
   }
   for (const LoggedDecision& decision : window.second.decisions) {
-    if (decision.master == master) {
-      time = std::min(time, decision.evidence_at);
-    }
+    add_statement(decision.master, decision.evidence_tick, decision.evidence_at);
   }
   for (const CommandResult& execution : window.second.executions) {
-    if (execution.logged && execution.logged->master == master) {
-      time = std::min(time, execution.logged->deadline - command_deadline);
+    if (const std::optional<LoggedCommand>& command = execution.logged) {
+      add_statement(command->master, command->evidence_tick, command->deadline - command_deadline);
     }
   }
-  if (time == kNever) {
-    return std::nullopt;
-  }
-  return timeline.to_true_time(time, *window.second.get_first_evidence_tick());
+  return time == kNever ? std::nullopt : std::optional(time);
 }
 
 std::optional<Timestamp> find_evidence_delivery(const RunAnalysis& analysis, ZoneId zone, NodeId master, Tick tick) {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <boost/range/join.hpp>
 
-#include "checker/run_analysis.hpp"
+#include "checker/evidence_times.hpp"
 #include "core/errors.hpp"
 
 namespace wabp {
@@ -41,9 +41,10 @@ class ZoneTrace {
   void add_window(const Window& window, const WindowHistory& history) {
     const std::string name = analysis_.format_window(window);
     for (const LoggedDecision& decision : history.decisions) {
-      add_line(analysis_.get_timeline(decision.master).to_true_time(decision.evidence_at),
-               "{}: {} decides on the tick at {}", name, analysis_.get_node_name(decision.master),
-               analysis_.format_time(decision.evidence_tick));
+      add_line(
+          to_true_evidence_time(analysis_, window.zone, decision.master, decision.evidence_tick, decision.evidence_at),
+          "{}: {} decides on the tick at {}", name, analysis_.get_node_name(decision.master),
+          analysis_.format_time(decision.evidence_tick));
     }
     for (const CommandTraffic* command : history.commands) {
       add_line(command->first_sent_at, "{}: {} sends a {} to {}, {}", name, analysis_.get_node_name(command->master),

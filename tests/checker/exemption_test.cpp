@@ -186,6 +186,21 @@ TEST_F(ExemptionLimits, WindowThatClosedAtInceptionDoesNotReportTheFault) {
   expect_violation(Promise::p4, "neither decided nor refused");
 }
 
+TEST_F(ExemptionLimits, DecisionOfARestartedMasterWithASlowClockIsNotItsFirstEvidence) {
+  add_trip();
+  add_event(InjectedAction::clock_step, kPrimary, kInception + 20ms).clock_offset = -40ms;
+  add_event(InjectedAction::restart, kPrimary, kInception + 20ms);
+  DecisionEntry repeated = std::get<DecisionEntry>(*std::ranges::find_if(
+      logs[kPrimary].entries, [](const auto& entry) { return std::holds_alternative<DecisionEntry>(entry); }));
+  repeated.evidence_at = repeated.sent_at = kInception - 15ms;
+  logs[kPrimary].entries.emplace_back(repeated);
+  EXPECT_EQ(expect_no_violation().faults[0].outcome, FaultOutcome::on_time);
+  // The clock showed this time before the restart too, after the measurement and before the deadline's start.
+  repeated.evidence_at = repeated.sent_at = kEvidenceTime - 1ms;
+  logs[kPrimary].entries.emplace_back(repeated);
+  expect_violation(Promise::p4, "counted the deadline");
+}
+
 TEST_F(ExemptionLimits, OnlyAStallAtTheDeliveryExcusesALaterDeadline) {
   record.description->is_virtual_time = false;
   add_trip({.evidence_time_error = 20ms});
