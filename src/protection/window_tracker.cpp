@@ -156,7 +156,10 @@ void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, const
   }
   if (!result.is_healthy && tick > fault_free_tick_) {
     first_unhealthy_tick_ = std::min(first_unhealthy_tick_, tick);
-    if (last_fault_tick_ > fault_free_tick_ && tick < last_fault_tick_ + kMaxClearingTime) {
+    // A current that returns after an interruption, or that misaligned clocks may explain, can belong to another fault.
+    const bool is_continuous =
+        tick < get_last_fault_tick() + timing_.window_length && result.reason != RefusalReason::misaligned;
+    if (is_continuous && last_fault_tick_ > fault_free_tick_ && tick < last_fault_tick_ + kMaxClearingTime) {
       last_uncleared_tick_ = std::max(last_uncleared_tick_, tick);
     }
   }

@@ -349,6 +349,25 @@ TEST_F(DecisionEngineTest, ADecidedFaultGetsNoSecondWindowAfterAnInterruption) {
   EXPECT_THAT(decisions, ElementsAre(window));
 }
 
+TEST_F(DecisionEngineTest, RefusesASecondFaultDuringAnUndervoltageThatOutlastedADecidedOne) {
+  model.state.load_angle_radians = 0.6;
+  run_engine(200ms);
+  const Window window = apply_line_fault();
+  run_engine(40ms);
+  model.state.line_fault_pu = {};
+  model.state.external_fault_pu = {100, 0, 0};
+  run_engine(250ms);
+  ASSERT_THAT(refusals, IsEmpty());
+  // This fault is under the slope, and evolves into a second phase.
+  model.state.line_fault_pu = {0, 0.45, 0};
+  run_engine(150ms);
+  const Tick evolution = model.get_next_tick();
+  model.state.line_fault_pu = {0, 0.45, 0.45};
+  run_engine(150ms);
+  EXPECT_THAT(decisions, ElementsAre(window));
+  EXPECT_TRUE(has_refusal(kLineZone, evolution - 32ms));
+}
+
 TEST_F(DecisionEngineTest, RefusesARestrainedFaultThatEndsWithoutAnOpenBreaker) {
   run_engine(10ms);
   model.state.feeder_ct_gain = 0.2;
