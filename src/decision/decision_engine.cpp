@@ -1,7 +1,9 @@
 #include "decision/decision_engine.hpp"
 
 #include <algorithm>
+#include <memory>
 
+#include "core/equipment_ports.hpp"
 #include "core/prefetch.hpp"
 #include "protection/alignment.hpp"
 
@@ -22,7 +24,7 @@ DecisionEngine::DecisionEngine(const MasterConfig& config, Timestamp started_at,
                                const ConflictHorizon& horizon)
     : listener_(listener),
       horizon_(horizon),
-      window_length_(config.area.timing.window_length),
+      timing_(config.area.timing),
       zone_configs_(config.zones),
       store_(config.zones),
       terminal_zones_(store_.get_terminal_count(), TerminalZones(config.zones.size())),
@@ -55,7 +57,7 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
       substation_zones_[to_underlying(substation)].push_back(zones_.size());
     }
   }
-  zones_.push_back({zone, terminal_indexes, false, tracker});
+  zones_.push_back({zone, terminal_indexes, false, Tick{}, tracker});
 }
 
 [[gnu::flatten]] void DecisionEngine::on_records(std::optional<NodeId> source, Tick tick,
@@ -151,7 +153,10 @@ bool DecisionEngine::find_newer_evidence(const ZoneConfig& zone, const Window& w
 }
 
 void DecisionEngine::track_zone(std::uint32_t zone_index, Tick tick) {
-  if (!zones_[zone_index].tracker.is_idle()) {
+  Zone& zone = zones_[zone_index];
+  zone.newest_tick = std::max(zone.newest_tick, tick);
+  newest_tick_ = std::max(newest_tick_, tick);
+  if (!zone.tracker.is_idle()) {
     Tick& active_until = activities_[zone_index].active_until;
     active_until = std::max(active_until, to_tick(tick + kMaxTickAge));
   }
@@ -172,16 +177,41 @@ void DecisionEngine::on_clock_fault(Timestamp now) {
   }
 }
 
+void DecisionEngine::discard_future_state(Timestamp now) {
+  const Tick limit = to_tick(now + kMaxTickRegression);
+  if (newest_tick_ <= limit) {
+    return;
+  }
+  const Tick tick = to_tick(now);
+  store_.discard_records_after(limit);
+  last_fault_tick_ = std::min(last_fault_tick_, tick);
+  last_disturbance_tick_ = std::min(last_disturbance_tick_, tick);
+  newest_tick_ = tick;
+  for (std::uint32_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
+    Zone& zone = zones_[zone_index];
+    if (zone.newest_tick > limit && !zone.tracker.has_candidate()) {
+      std::construct_at(&zone.tracker, zone.config, timing_, now, horizon_);
+      zone.newest_tick = activities_[zone_index].active_until = tick;
+      track_zone(zone_index, tick);
+    }
+    newest_tick_ = std::max(newest_tick_, zone.newest_tick);
+  }
+}
+
 void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
   // The absolute value keeps the scan running after the clock has stepped back.
   if (std::chrono::abs(drained_until - last_refusal_scan_at_) < kRefusalScanInterval) {
     return;
   }
   last_refusal_scan_at_ = drained_until;
+  if (is_clock_good) {
+    discard_future_state(drained_until);
+  }
   for (std::size_t position = 0; position < pending_zones_.size();) {
     Zone& zone = zones_[pending_zones_[position]];
     WindowTracker& tracker = zone.tracker;
-    if (tracker.has_candidate() && tracker.get_refusal_time(is_clock_good) <= drained_until &&
+    const bool are_ticks_comparable = is_clock_good && zone.newest_tick <= drained_until + kMaxTickRegression;
+    if (tracker.has_candidate() && tracker.get_refusal_time(are_ticks_comparable) <= drained_until &&
         horizon_.may_refuse(tracker.get_candidate_window())) {
       const auto unverified_cts = tracker.get_unverified_cts();
       const Tick last_tick = tracker.get_candidate_last_tick();
@@ -208,7 +238,7 @@ bool DecisionEngine::is_unobservable(const Zone& zone, Timestamp now) const {
 }
 
 void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Tick last_tick, Timestamp now) {
-  last_tick = std::min(last_tick, to_tick(cause.window.start + window_length_) - 1ms);
+  last_tick = std::min(last_tick, to_tick(cause.window.start + timing_.window_length) - 1ms);
   for (const NodeId substation : cause.substations) {
     for (const std::uint32_t zone_index : substation_zones_[to_underlying(substation)]) {
       Zone& zone = zones_[zone_index];
@@ -224,7 +254,7 @@ void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Tick last
 
 void DecisionEngine::add_bus_candidates(const Zone& branch, const Refusal& cause,
                                         std::bitset<kMaxZoneTerminals> unverified_cts) {
-  const Tick last_tick = to_tick(cause.window.start + window_length_) - 1ms;
+  const Tick last_tick = to_tick(cause.window.start + timing_.window_length) - 1ms;
   for (std::size_t index = 0; index < branch.terminal_indexes.size(); ++index) {
     const std::uint32_t bus_index = terminal_zones_[branch.terminal_indexes[index]].bus;
     if (unverified_cts[index] && bus_index < zones_.size()) {

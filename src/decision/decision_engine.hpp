@@ -94,6 +94,8 @@ class DecisionEngine {
     /// Indexes in `store_`, in the order of ZoneConfig::terminals.
     TerminalIndexes terminal_indexes;
     bool is_pending = false;
+    /// The latest tick that `tracker` has seen.
+    Tick newest_tick;
     WindowTracker tracker;
   };
 
@@ -127,6 +129,8 @@ class DecisionEngine {
   /// Keeps evaluating a zone that is not idle at `tick`, and supervises its candidate.
   void track_zone(std::uint32_t zone_index, Tick tick);
   void track_candidate(std::uint32_t zone_index);
+  /// Restarts the trackers that saw ticks far ahead of a trusted clock, each once its candidate has been refused.
+  void discard_future_state(Timestamp now);
   bool is_unobservable(const Zone& zone, Timestamp now) const;
   /// A fault in the direction of the substations of `cause` may be in any of their zones that no terminal observes.
   /// `last_tick` is the latest at which it may have been present.
@@ -136,7 +140,7 @@ class DecisionEngine {
 
   DecisionListener& listener_;
   const ConflictHorizon& horizon_;
-  Duration window_length_;
+  const TimingSettings& timing_;
   std::span<const ZoneConfig> zone_configs_;
   RecordStore store_;
   std::vector<Zone> zones_;
@@ -151,6 +155,8 @@ class DecisionEngine {
   /// The zones that may have a candidate.
   std::vector<std::uint32_t> pending_zones_;
   Timestamp last_refusal_scan_at_;
+  /// The maximum of Zone::newest_tick.
+  Tick newest_tick_;
   Tick last_fault_tick_;
   Tick last_disturbance_tick_;
   Evidence evidence_;

@@ -69,6 +69,14 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
   return true;
 }
 
+void RecordStore::discard_records_after(Tick limit) {
+  for (Terminal& terminal : terminals_) {
+    if (terminal.newest_tick > limit) {
+      terminal.newest_tick = {};
+    }
+  }
+}
+
 bool RecordStore::is_silent(std::uint32_t index, Timestamp now) const {
   return std::chrono::abs(now - terminals_[index].last_received_at) > kSilenceTimeout;
 }

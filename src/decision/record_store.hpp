@@ -28,6 +28,9 @@ class RecordStore {
   /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
   bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
 
+  /// Empties each terminal that has a record after `limit`.
+  void discard_records_after(Tick limit);
+
   const TaggedRecord* find_record(std::uint32_t index, Tick tick) const {
     const Slot& slot = slots_[get_slot_index(index, tick)];
     return tick <= terminals_[index].newest_tick && slot.tick == tick ? &slot.record : nullptr;

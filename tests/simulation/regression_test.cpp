@@ -94,6 +94,11 @@ TEST(EpochRegression, AreaWhoseClocksWereAllAheadTripsAgainAndTheFallIsReported)
   EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
 }
 
+TEST(EpochRegression, AreaWhoseClocksWereAllAheadTripsAgainWithoutARestart) {
+  const Report report = simulate_regression("whole_area_clocks_ahead_without_restart", CtCores::two);
+  EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
+}
+
 TEST(FinalRefusalRegression, PendingRefusalOfAnEarlierDisturbanceWaitsForTheTrip) {
   const Scenario scenario = read_regression("bus_trip_during_an_earlier_candidate");
   EXPECT_THAT(check_run(simulate_scenario(scenario, make_plan(scenario)).record, {}).violations, testing::IsEmpty());
