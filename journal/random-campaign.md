@@ -159,3 +159,26 @@ the correction, where a fault happened to begin. The refused interval had ended 
 
 That campaign excused 25 healthy trips, against 4 at 8a6ed22 and 2 in 500,000 faults at commits in between. They were not traced. In
 `failure_sweep`, trips with two failed instruments stayed level: 240 against 234 in 102,000 cases.
+
+## Wrong clocks at boot
+
+At 14de95c, 13 of 2,880 mixed runs failed, all on P4. Seven reported a deadline that was counted too late. The suspects were the new drifts, the
+alignment gate and the two-core rule, and none was involved. `wabp check --trace` separated the first row from the next two, and printing the
+endpoint's drop causes found those.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 513085, 514001, 515109, 519025 | The checker. A master restarted with a slow clock and logged the decision again. The minimum of the two processes' clock readings was converted to a time before the fault. | Each stated time is converted by itself, and not to a time before its tick was measured. |
+| 506006, 511111 | A master booted with its clock about 1 s ahead. When the corrected clock passed that reading, it dropped every datagram in flight as sent before its start, and decided 4 ms late from its peer's evidence. | The start time follows the clock back. |
+| 518080 | A substation had booted with its clock ahead, so its next process had lower sequence numbers and was dropped for 150 ms. | A process that began sending after the other stopped, and is not isolated, replaces it at once. |
+| 515059, 506019 | Unreported. A tripped fault ended during an undervoltage, in which no record proves a zone fault-free. For 1 s any differential current then counted as that fault, including a second fault that the rule did not trip. | The current must not have been interrupted for a window length, and the line must not be proven misaligned. |
+| 504068 | No breaker-failure stage. After the trip an external fault drove 6.7 pu through one pole of the stuck breaker, so the 0.33 pu of the two faulted poles counted as load. | Diagnosed only. |
+| 523001 | Unreported. A bolted line fault left a bus 0.04 pu of voltage, and its own fault drew 0.85 pu under 31 pu of through current, which is within the CTs' class error. | Diagnosed only. |
+
+506019 and 523001 passed a few commits later, although nothing had fixed them. Both were traced on a build of 14de95c. The change for 506019 alters
+that run before its fault, so the evidence for it is the trace, which has the same suppressed candidates as 515059.
+
+After all clocks of an area had been an hour ahead, the window trackers kept those ticks until the masters restarted. Restarting a tracker at each
+clock step was rejected: a master whose own clock steps back and is corrected would forget the refusals of a fault in progress. A tracker now restarts
+once the clock is trusted and it has seen a tick more than 2 s ahead, the regression at which substations restart their ticks too. After a smaller
+step its zone waits up to 2 s for the clock.
