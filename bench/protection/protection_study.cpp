@@ -31,6 +31,14 @@ void print_evidence_times(std::string_view group, std::vector<double> times_ms) 
              times_ms.size(), group, get_percentile(50), get_percentile(99), times_ms.back());
 }
 
+void print_record_counts(const RecordCounts& counts) {
+  const auto get_mean = [&](std::size_t sum) { return static_cast<double>(sum) / static_cast<double>(counts.records); };
+  fmt::print(
+      "records of the first run: {:.1f} bytes; with voltages {:.2f}%, through bounds {:.2f}%, another core {:.2f}%\n",
+      get_mean(counts.bytes), 100 * get_mean(counts.with_voltages), 100 * get_mean(counts.with_through_bounds),
+      100 * get_mean(counts.with_other_currents));
+}
+
 void run_study(const StudyOptions& options) {
   const std::optional<WorkloadKind> kind = parse_enum<WorkloadKind>(options.workload_name);
   if (!kind) {
@@ -42,7 +50,11 @@ void run_study(const StudyOptions& options) {
     Workload workload = make_workload(*kind, plan, 1s * options.duration_s, seed);
     workload.cores = options.cores;
     workload.traced_zone = options.traced_zone;
-    assessment.add_history(plan, run_closed_loop(plan, workload, seed));
+    const LoopHistory history = run_closed_loop(plan, workload, seed);
+    assessment.add_history(plan, history);
+    if (seed == options.first_seed) {
+      print_record_counts(history.sent_records);
+    }
     if (!assessment.details.empty()) {
       fmt::print("seed {}\n{}", seed, std::exchange(assessment.details, {}));
     }

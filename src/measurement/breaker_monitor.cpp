@@ -8,8 +8,10 @@ namespace {
 constexpr std::chrono::milliseconds kSettlingTime = 30ms;
 /// Longer than a zero crossing of a tick current's ripple.
 constexpr std::chrono::milliseconds kInterruptionTime = 3ms;
-/// A pole whose current has stayed below this share of another pole's carries only load.
+/// A pole whose current has stayed below this share of another pole's, and is under this multiple of the load,
+/// carries only load.
 constexpr double kMinFaultedPoleShare = 0.2;
+constexpr double kMaxLoadRatio = 2;
 /// After an interruption, a saturated CT delivers a small unipolar current. Its harmonics are 0.6 of its fundamental.
 constexpr double kMaxSubsidenceShare = 0.2;
 constexpr double kMinSubsidenceDistortion = 0.3;
@@ -29,7 +31,8 @@ void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time) {
   }
 }
 
-void BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement, bool has_undervoltage) {
+void BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement, bool has_undervoltage,
+                               double load_pu) {
   const bool has_reclosed = measurement.is_breaker_closed && !is_closed_;
   is_closed_ = measurement.is_breaker_closed;
   if (has_reclosed) {
@@ -42,7 +45,7 @@ void BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
   }
   update_poles(tick, measurement);
   // The current of an unmetered feeder is that of the other terminals, whatever its own breaker does.
-  update_timer(tick, measurement.is_metered && detect_fault_current(measurement), has_undervoltage);
+  update_timer(tick, measurement.is_metered && detect_fault_current(measurement, load_pu), has_undervoltage);
 }
 
 void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement) {
@@ -61,7 +64,7 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
 }
 
 /// A healthy pole that stays closed once the faulted one has opened is no reason to trip a bus.
-bool BreakerMonitor::detect_fault_current(const CoreMeasurement& reading) {
+bool BreakerMonitor::detect_fault_current(const CoreMeasurement& reading, double load_pu) {
   const ThreePhase& current = reading.current;
   if (!timer_expiry_) {
     return false;
@@ -75,7 +78,9 @@ bool BreakerMonitor::detect_fault_current(const CoreMeasurement& reading) {
     const double current_pu = get_magnitude(current[pole]);
     const bool is_subsidence = current_pu < kMaxSubsidenceShare * peak_currents_pu_[pole] &&
                                reading.distortion_pu[pole] > kMinSubsidenceDistortion * current_pu;
-    has_current |= peak_currents_pu_[pole] >= min_peak_pu && current_pu > thresholds_pu_.detector && !is_subsidence;
+    const bool is_load =
+        peak_currents_pu_[pole] < min_peak_pu && current_pu < kMaxLoadRatio * load_pu + thresholds_pu_.detector;
+    has_current |= !is_load && current_pu > thresholds_pu_.detector && !is_subsidence;
   }
   return has_current;
 }

@@ -17,7 +17,8 @@ class BreakerMonitor {
 
   /// `window_start` is set if the trip is for a fault on the terminal's own element.
   void on_trip(std::optional<Tick> window_start, Timestamp time);
-  void on_sample(Tick tick, const TerminalMeasurement& measurement, bool has_undervoltage);
+  /// `load_pu` is the terminal's current before the fault.
+  void on_sample(Tick tick, const TerminalMeasurement& measurement, bool has_undervoltage, double load_pu);
 
   /// Returns whether the status is closed, and has been for longer than the phasor filter's length.
   bool is_steadily_closed(Tick tick) const { return is_closed_ && tick >= steady_from_; }
@@ -36,7 +37,7 @@ class BreakerMonitor {
  private:
   void update_poles(Tick tick, const TerminalMeasurement& measurement);
   /// Returns whether a pole that the fault involves carries current.
-  bool detect_fault_current(const CoreMeasurement& reading);
+  bool detect_fault_current(const CoreMeasurement& reading, double load_pu);
   void update_timer(Tick tick, bool has_current, bool has_undervoltage);
 
   Duration failure_timeout_;

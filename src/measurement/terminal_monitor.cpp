@@ -111,7 +111,7 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
   if (breaker_.is_open_after_trip() && measurement.is_breaker_closed) {
     discard_cleared_fault(thresholds_pu_.pickup, record);
   }
-  breaker_.on_sample(bus.sample.tick, measurement, bus.lowest_voltage_pu < kMinLoadVoltagePu);
+  breaker_.on_sample(bus.sample.tick, measurement, bus.lowest_voltage_pu < kMinLoadVoltagePu, load_pu_.value_or(0));
   const Direction direction = compute_direction(measurement, superimposed_current, current_pu, bus);
   // The superimposed quantities are wrong while an earlier fault is in their reference. One tick's changes are not.
   const ThreePhase current_step =

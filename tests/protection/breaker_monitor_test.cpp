@@ -21,7 +21,7 @@ class BreakerMonitorTest : public testing::Test {
                               bool has_undervoltage = true) {
     std::set<Tick> starts;
     for (const Tick end_tick = tick + duration; tick < end_tick; tick += 1ms) {
-      monitor.on_sample(tick, measurement, has_undervoltage);
+      monitor.on_sample(tick, measurement, has_undervoltage, load_pu);
       if (const std::optional<Tick> start = monitor.get_failure_start()) {
         starts.insert(*start);
       }
@@ -31,7 +31,26 @@ class BreakerMonitorTest : public testing::Test {
 
   BreakerMonitor monitor{120ms, {.pickup = 0.05, .detector = 0.1}};
   Tick tick = kTripTick;
+  double load_pu = 1;
 };
+
+TEST_F(BreakerMonitorTest, WeakPolesOfAnUnloadedBreakerFailAfterAnotherFaultHasEnded) {
+  load_pu = 0;
+  TerminalMeasurement measurement = make_measurement(0.33);
+  measurement.current[0] = 6.7;
+  monitor.on_trip(kTripTick, kTripTick);
+  advance_time(40ms, measurement);
+  measurement.current[0] = 0;
+  EXPECT_EQ(advance_time(100ms, measurement), std::set{kTripTick + 120ms});
+}
+
+TEST_F(BreakerMonitorTest, IgnoresTheSubsidenceCurrentOfASaturatedCt) {
+  monitor.on_trip(kTripTick, kTripTick);
+  advance_time(90ms, make_measurement(100));
+  TerminalMeasurement subsidence = make_measurement(2);
+  subsidence.distortion_pu = {1.2, 1.2, 1.2};
+  EXPECT_TRUE(advance_time(100ms, subsidence, false).empty());
+}
 
 TEST_F(BreakerMonitorTest, ReportsAFailureWhenCurrentReturnsAfterTheTimeout) {
   monitor.on_trip(kTripTick, kTripTick);
@@ -58,7 +77,7 @@ TEST_F(BreakerMonitorTest, IntermittentCurrentGivesOneFailure) {
 TEST_F(BreakerMonitorTest, HealthyPoleFailsOnlyIfTheFaultSpreadsToIt) {
   for (const double later_current_pu : {1.0, 8.0}) {
     tick += 1s;
-    monitor.on_sample(tick, make_measurement(1), false);
+    monitor.on_sample(tick, make_measurement(1), false, load_pu);
     monitor.on_trip(tick, tick);
     advance_time(50ms, {{.current = {20, 1, 1}}});
     EXPECT_EQ(advance_time(200ms, {{.current = {0, later_current_pu, 1}}}).size(), later_current_pu > 1 ? 1 : 0);

@@ -128,7 +128,8 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   for (const CtMonitor& ct : is_picked_up&& may_be_external() ? cts : std::span<const CtMonitor>{}) {
     const CoreMonitor& core = ct.get_core(core_index_);
     const Phasor current = core.get_reading().current[phase];
-    if (core.is_distorted(phase) && mismatch_pu < kMaxLossPeakMultiple * core.get_recent_peak(phase)) {
+    if ((core.is_distorted(phase) || ct.get_preferred_core().may_be_blocked(phase)) &&
+        mismatch_pu < kMaxLossPeakMultiple * core.get_recent_peak(phase)) {
       is_picked_up &= get_magnitude(current) > pickup_pu_ &&
                       project_phasor(current, sums.mismatch) > kMinInfeedCosine * get_magnitude(current) * mismatch_pu;
     }

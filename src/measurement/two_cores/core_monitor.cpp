@@ -12,10 +12,12 @@ constexpr double kOnsetLoadRatio = 0.1;
 constexpr double kMaxDistortionRatio = 0.04;
 /// Above what a slip of 3 Hz leaks into the harmonics.
 constexpr double kHeavyDistortionRatio = 0.1;
-/// A CT that saturates 2 ms after an inception loses at most this multiple of its largest increment in half a cycle.
-constexpr double kThroughPeakRatio = 1.5;
+/// A CT that saturates 1.5 ms after an inception loses at most this multiple of its largest increment in half a cycle.
+constexpr double kThroughPeakRatio = 2;
 constexpr double kBlockedPickupMultiple = 4;
 constexpr double kSettledStepRatio = 0.01;
+/// In each tick.
+constexpr double kEnergyRetention = 0.85;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxOnsetDelay = 6ms;
 
@@ -60,8 +62,11 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   if (follows_gap || (may_be_external() && is_active)) {
     external_until_ = tick_ + kExternalHoldTime;
   }
-  update_through_bounds(previous_increment,
-                        !is_forward && !has_ended && may_be_external() && tick_ >= forward_rise_end_,
+  // An onset's direction may be that of an earlier event or of a failing VT. The energy since then corrects it.
+  energy_ = kEnergyRetention * energy_ + voltage.compute_power(reading.increment);
+  const bool may_be_reverse =
+      !is_forward && !has_ended && (energy_ > 0 || (may_be_external() && tick_ >= forward_rise_end_));
+  update_through_bounds(previous_increment, may_be_reverse,
                         is_active || std::ranges::max(last_distorted_ticks_) == tick_);
 }
 
@@ -99,6 +104,7 @@ void CoreMonitor::update_through_bounds(const PhaseSamples& previous_increment, 
       through_bounds_pu_[phase] =
           std::max(through_bounds_pu_[phase], kThroughPeakRatio * increment_pu + through_load_pu_);
       through_end_ = tick_ + kErrorHoldTime;
+      external_until_ = tick_ + kExternalHoldTime;
     }
   }
 }

@@ -69,6 +69,8 @@ class CoreMonitor {
   CoreMeasurement reading_;
   std::array<double, 3> steps_pu_{};
   std::array<double, 3> peaks_pu_{};
+  /// A decaying sum of the power that the increments took into the element. It is positive for an event behind.
+  double energy_ = 0;
   OnsetDetector onsets_;
   Tick tick_;
   Tick external_until_;

@@ -42,12 +42,16 @@ bool VoltageMonitor::is_resistive(const ThreePhase& current) const {
   return std::abs(power.imag()) < kMaxFaultTangent * power.real() + kFaultVoltageErrorPu * get_max_magnitude(current);
 }
 
+double VoltageMonitor::compute_power(const PhaseSamples& current_increment) const {
+  return std::inner_product(increment_.begin(), increment_.end(), current_increment.begin(), 0.0);
+}
+
 /// The network behind a terminal is passive, so an event in front sends it energy.
 bool VoltageMonitor::is_forward(const PhaseSamples& current_increment) const {
   const std::size_t phase = find_largest_phase(current_increment);
   // The sum alone could rest on the other phases while the faulted phase's VT has failed.
   return increment_[phase] * current_increment[phase] < -kDisturbancePu * std::abs(current_increment[phase]) &&
-         std::inner_product(increment_.begin(), increment_.end(), current_increment.begin(), 0.0) < 0;
+         compute_power(current_increment) < 0;
 }
 
 }  // namespace wabp

@@ -20,6 +20,8 @@ class VoltageMonitor {
   bool is_dead() const { return is_dead_; }
   /// Returns whether a fault's resistance can draw `current` from the bus section.
   bool is_resistive(const ThreePhase& current) const;
+  /// Returns the power that a current's increment takes into its terminal's element.
+  double compute_power(const PhaseSamples& current_increment) const;
   /// Returns whether a current's increment at an onset points to an event in front of its terminal.
   bool is_forward(const PhaseSamples& current_increment) const;
   /// Returns false if an earlier event or a failed VT may have falsified is_forward().

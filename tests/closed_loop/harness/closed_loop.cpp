@@ -11,6 +11,7 @@
 #include "planner/node_config.hpp"
 #include "support/sole_master_horizon.hpp"
 #include "testbed/power/virtual_equipment.hpp"
+#include "wire/codec.hpp"
 
 namespace wabp {
 namespace {
@@ -129,6 +130,9 @@ class ClosedLoop final : public DecisionListener {
       history_.degraded_tick_count += static_cast<std::size_t>(now_ >= kTimeZero && station.monitor.has_bad_quality());
       frame.is_sent = !station.is_dead && (station.monitor.is_picked_up() || is_area_streaming(station.areas[0]) ||
                                            now_.time_since_epoch() % kIdleFrameInterval == 0ms);
+      for (std::size_t index = 0; frame.is_sent && index < frame.records.size(); ++index) {
+        history_.sent_records.add_record(frame.records[index].record);
+      }
     }
   }
 
@@ -186,6 +190,15 @@ class ClosedLoop final : public DecisionListener {
 };
 
 }  // namespace
+
+void RecordCounts::add_record(const TerminalRecord& record) {
+  const CoreEvidence cores = record.cores.value_or(CoreEvidence{});
+  ++records;
+  bytes += get_encoded_size(record);
+  with_voltages += record.has_voltages() ? 1 : 0;
+  with_through_bounds += cores.through_bounds != CoreEvidence{}.through_bounds ? 1 : 0;
+  with_other_currents += cores.other_currents ? 1 : 0;
+}
 
 std::string format_zone_state(const ZoneConfig& zone, ZoneRecords records, const RuleResult& result) {
   std::string text = fmt::format("trip={:d} start={}", result.is_trip,

@@ -44,6 +44,18 @@ struct TimedRefusal {
   Tick tick;
 };
 
+/// The records of the frames that were sent.
+struct RecordCounts {
+  std::size_t records = 0;
+  std::size_t bytes = 0;
+  /// Those with each optional or seldom nonzero part.
+  std::size_t with_voltages = 0;
+  std::size_t with_through_bounds = 0;
+  std::size_t with_other_currents = 0;
+
+  void add_record(const TerminalRecord& record);
+};
+
 struct LoopHistory {
   GridRecord grid;
   /// Of both masters, with the evidence tick.
@@ -54,6 +66,7 @@ struct LoopHistory {
   std::vector<TimedWindow> rule_windows;
   /// Ticks of any substation with bad quality or a failed instrument, from time 0.
   std::size_t degraded_tick_count = 0;
+  RecordCounts sent_records;
 };
 
 /// Returns each terminal's direction and flags, and each differential element's current, threshold and restraint.

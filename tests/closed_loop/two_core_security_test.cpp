@@ -1,0 +1,54 @@
+#include <gtest/gtest.h>
+
+#include "closed_loop/harness/failure_sweep.hpp"
+
+// Each case tripped a healthy zone under an earlier form of the two-core rule; see journal/two-core-rule.md.
+
+namespace wabp {
+namespace {
+
+const SweepOptions kEarlySaturation{.has_single_failures = true, .min_time_to_saturate_ms = 0};
+
+void expect_secure_cases(std::initializer_list<std::uint64_t> cases, SweepOptions options) {
+  using enum SweepFinding;
+  options.case_count = 1;
+  options.cores = CtCores::two;
+  for (const std::uint64_t seed : cases) {
+    options.first_case = seed;
+    SweepResult result = run_failure_sweep(options);
+    EXPECT_EQ(
+        result.counts[healthy_branch_trip] + result.counts[healthy_bus_trip] + result.counts[indistinguishable_trip], 0)
+        << result.details;
+  }
+}
+
+TEST(TwoCoreSecurityTest, IgnoresCoresInSeriesThatSaturateAlike) { expect_secure_cases({5748, 5924, 6017, 13133}, {}); }
+
+TEST(TwoCoreSecurityTest, IgnoresSaturationAtTheOnsetOfASecondFault) {
+  expect_secure_cases({101341}, kEarlySaturation);
+}
+
+TEST(TwoCoreSecurityTest, IgnoresSaturationWhileAThroughFaultClears) {
+  expect_secure_cases({107202, 111609, 112255}, kEarlySaturation);
+}
+
+TEST(TwoCoreSecurityTest, DoesNotCombineErrorsOfDifferentPhases) { expect_secure_cases({110825}, kEarlySaturation); }
+
+TEST(TwoCoreSecurityTest, IgnoresTheErrorsOfADcOffset) {
+  expect_secure_cases({1014325, 1200344, 1374155, 1398295, 1521183}, {.has_coincident_cases = true});
+}
+
+TEST(TwoCoreSecurityTest, IgnoresSaturationDuringABusFault) {
+  expect_secure_cases({1066181, 1211398}, kEarlySaturation);
+}
+
+TEST(TwoCoreSecurityTest, CorrectsTheDirectionOfAnOnset) {
+  expect_secure_cases({3054168, 3152799, 3390255, 3574127}, kEarlySaturation);
+}
+
+TEST(TwoCoreSecurityTest, IgnoresACoreThatAnOffsetBlocks) { expect_secure_cases({3051059, 3153905}, kEarlySaturation); }
+
+TEST(TwoCoreSecurityTest, RefutesNoCoreBeforeTheCurrentsHaveSettled) { expect_secure_cases({1246, 4837, 14070}, {}); }
+
+}  // namespace
+}  // namespace wabp
