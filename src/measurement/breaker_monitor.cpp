@@ -45,7 +45,8 @@ void BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
   }
   update_poles(tick, measurement);
   // The current of an unmetered feeder is that of the other terminals, whatever its own breaker does.
-  update_timer(tick, measurement.is_metered && detect_fault_current(measurement, load_pu), has_undervoltage);
+  update_timer(tick, measurement.is_metered ? classify_current(measurement, load_pu) : PoleCurrent::none,
+               has_undervoltage);
 }
 
 void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement) {
@@ -64,31 +65,33 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
 }
 
 /// A healthy pole that stays closed once the faulted one has opened is no reason to trip a bus.
-bool BreakerMonitor::detect_fault_current(const CoreMeasurement& reading, double load_pu) {
+BreakerMonitor::PoleCurrent BreakerMonitor::classify_current(const CoreMeasurement& reading, double load_pu) {
   const ThreePhase& current = reading.current;
   if (!timer_expiry_) {
-    return false;
+    return PoleCurrent::none;
   }
   for (std::size_t pole = 0; pole < current.size(); ++pole) {
     peak_currents_pu_[pole] = std::max(peak_currents_pu_[pole], get_magnitude(current[pole]));
   }
   const double min_peak_pu = kMinFaultedPoleShare * std::ranges::max(peak_currents_pu_);
-  bool has_current = false;
+  PoleCurrent result = PoleCurrent::none;
   for (std::size_t pole = 0; pole < current.size(); ++pole) {
     const double current_pu = get_magnitude(current[pole]);
     const bool is_subsidence = current_pu < kMaxSubsidenceShare * peak_currents_pu_[pole] &&
                                reading.distortion_pu[pole] > kMinSubsidenceDistortion * current_pu;
     const bool is_load =
         peak_currents_pu_[pole] < min_peak_pu && current_pu < kMaxLoadRatio * load_pu + thresholds_pu_.detector;
-    has_current |= !is_load && current_pu > thresholds_pu_.detector && !is_subsidence;
+    if (!is_load && current_pu > thresholds_pu_.detector) {
+      result = std::max(result, is_subsidence ? PoleCurrent::distorted : PoleCurrent::alternating);
+    }
   }
-  return has_current;
+  return result;
 }
 
-void BreakerMonitor::update_timer(Tick tick, bool has_current, bool has_undervoltage) {
-  has_failure_current_ = has_current && timer_expiry_ && tick >= *timer_expiry_;
+void BreakerMonitor::update_timer(Tick tick, PoleCurrent current, bool has_undervoltage) {
+  has_failure_current_ = current == PoleCurrent::alternating && timer_expiry_ && tick >= *timer_expiry_;
   has_failed_ |= has_failure_current_;
-  if (!timer_expiry_ || has_current) {
+  if (!timer_expiry_ || current != PoleCurrent::none) {
     return;
   }
   // Another fault can take the current from a breaker that is still closed, which only postpones the expiry.

@@ -35,10 +35,13 @@ class BreakerMonitor {
   std::optional<Tick> get_failure_start() const { return has_failure_current_ ? timer_expiry_ : std::nullopt; }
 
  private:
+  /// In rising order of evidence. A `distorted` current may be the subsidence current of a saturated CT.
+  enum class PoleCurrent : std::uint8_t { none, distorted, alternating };
+
   void update_poles(Tick tick, const TerminalMeasurement& measurement);
   /// Returns whether a pole that the fault involves carries current.
-  bool detect_fault_current(const CoreMeasurement& reading, double load_pu);
-  void update_timer(Tick tick, bool has_current, bool has_undervoltage);
+  PoleCurrent classify_current(const CoreMeasurement& reading, double load_pu);
+  void update_timer(Tick tick, PoleCurrent current, bool has_undervoltage);
 
   Duration failure_timeout_;
   CurrentThresholds thresholds_pu_;

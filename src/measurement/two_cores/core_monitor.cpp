@@ -14,7 +14,7 @@ constexpr double kMaxDistortionRatio = 0.04;
 constexpr double kHeavyDistortionRatio = 0.1;
 /// A CT that saturates 1.5 ms after an inception loses at most this multiple of its largest increment in half a cycle.
 constexpr double kThroughPeakRatio = 2;
-constexpr double kBlockedPickupMultiple = 4;
+constexpr double kNegligiblePickupMultiple = 4;
 constexpr double kSettledStepRatio = 0.01;
 /// In each tick.
 constexpr double kEnergyRetention = 0.85;
@@ -51,7 +51,7 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   const bool is_forward = !state.may_be_closing && voltage.is_forward(reading.increment);
   // A current that has ended, or the reading of a core that has opened, saturates nothing.
   const bool has_ended = get_magnitude(reading.tick_current[find_largest_phase(reading.increment)]) <
-                         kBlockedPickupMultiple * thresholds_pu_.pickup;
+                         kNegligiblePickupMultiple * thresholds_pu_.pickup;
   if (onsets_.detect_onset(tick_, has_ended ? 0 : increment_pu, threshold_pu)) {
     classify_onset(is_forward, voltage);
   }
@@ -109,8 +109,8 @@ void CoreMonitor::update_through_bounds(const PhaseSamples& previous_increment, 
   }
 }
 
-bool CoreMonitor::may_be_blocked(std::size_t phase) const {
-  return may_have_offset() && get_magnitude(reading_.current[phase]) < kBlockedPickupMultiple * thresholds_pu_.pickup;
+bool CoreMonitor::is_negligible(std::size_t phase) const {
+  return get_magnitude(reading_.current[phase]) < kNegligiblePickupMultiple * thresholds_pu_.pickup;
 }
 
 bool CoreMonitor::is_settled() const {

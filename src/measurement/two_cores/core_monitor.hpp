@@ -10,6 +10,7 @@ namespace wabp {
 inline constexpr std::chrono::milliseconds kExternalHoldTime = 100ms;
 /// An error leaves the phasor filter, and its echo the increments, within this time.
 inline constexpr std::chrono::milliseconds kErrorHoldTime = 23ms;
+inline constexpr std::chrono::milliseconds kMaxOffsetDuration = 200ms;
 /// The share of a DC offset that remains after a tick, at the longest time constant of 100 ms.
 inline constexpr double kOffsetRetention = 0.99;
 
@@ -47,8 +48,10 @@ class CoreMonitor {
   bool has_overcurrent() const { return offset_until_ == tick_ + kMaxOffsetDuration; }
   /// Returns whether the DC offset of an overcurrent may be flowing.
   bool may_have_offset() const { return tick_ < offset_until_; }
-  /// Returns whether that offset may hold the core in saturation, with too small a reading to show its distortion.
-  bool may_be_blocked(std::size_t phase) const;
+  /// Returns whether a reading is too small to show its distortion.
+  bool is_negligible(std::size_t phase) const;
+  /// Returns whether the offset may hold the core in saturation.
+  bool may_be_blocked(std::size_t phase) const { return may_have_offset() && is_negligible(phase); }
 
   /// Returns whether the current of an event behind the terminal may be flowing, or may have saturated a CT.
   bool may_be_external() const { return tick_ < external_until_; }
@@ -58,7 +61,6 @@ class CoreMonitor {
   bool has_forward_onset() const { return tick_ < forward_until_ && !may_be_external(); }
 
  private:
-  static constexpr std::chrono::milliseconds kMaxOffsetDuration = 200ms;
   /// The harmonics of a saturating CT can pass through zero within a cycle.
   static constexpr std::chrono::milliseconds kDistortionHoldTime = 10ms;
 

@@ -26,17 +26,6 @@ double compute_max_inrush(const TerminalConfig& terminal) {
   return terminal.kind == TerminalKind::transformer ? kMaxVoltagePu / std::max(reactance_pu, 1e-6) : 0;
 }
 
-/// An offset can block a core only against a current that is smaller than the offset.
-double bound_blocked_current(const CtMonitor& ct) {
-  double bound_pu = 0;
-  for (std::size_t phase = 0; phase < PhaseSet{}.size(); ++phase) {
-    if (ct.get_preferred_core().may_be_blocked(phase)) {
-      bound_pu = std::max({bound_pu, ct.get_core(0).get_recent_peak(phase), ct.get_core(1).get_recent_peak(phase)});
-    }
-  }
-  return kBlockedPeakRatio * bound_pu;
-}
-
 }  // namespace
 
 TwoCoreSupervisor::TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config)
@@ -154,17 +143,37 @@ double TwoCoreSupervisor::bound_ct_error(const CtMonitor& ct) const {
          kErrorMargin * std::min(differentials_[0].get_mismatch(phases), differentials_[1].get_mismatch(phases));
 }
 
+/// A core that has saturated may stay blocked by a DC offset, but only against a current that is smaller than the
+/// offset.
+double TwoCoreSupervisor::bound_blocked_current(const CtMonitor& ct, const Terminal& terminal) const {
+  double bound_pu = 0;
+  for (std::size_t phase = 0; phase < terminal.last_nonlinear_ticks.size(); ++phase) {
+    const Tick saturated_at = terminal.last_nonlinear_ticks[phase];
+    if (saturated_at > terminal.last_open_tick && voltage_.get_tick() < saturated_at + kMaxOffsetDuration &&
+        ct.get_preferred_core().is_negligible(phase)) {
+      bound_pu = std::max({bound_pu, ct.get_core(0).get_recent_peak(phase), ct.get_core(1).get_recent_peak(phase)});
+    }
+  }
+  return kBlockedPeakRatio * bound_pu;
+}
+
 void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor,
                                       TerminalRecord& record) {
   const CtMonitor& ct = cts_[position];
   Terminal& terminal = terminals_[position];
   const CoreMonitor& preferred = ct.get_preferred_core();
   const CoreMonitor& other = ct.get_other_core();
+  const PhaseSet nonlinear_phases = ~find_linear_phases(ct);
+  for (std::size_t phase = 0; phase < nonlinear_phases.size(); ++phase) {
+    terminal.last_nonlinear_ticks[phase] =
+        nonlinear_phases[phase] ? voltage_.get_tick() : terminal.last_nonlinear_ticks[phase];
+  }
   const bool omits_inrush = terminal.max_inrush_pu > 0 && (preferred.has_forward_onset() || other.has_forward_onset());
   const double inrush_pu = kInrushToSecondHarmonicRatio *
                            std::max(preferred.get_reading().second_harmonic_pu, other.get_reading().second_harmonic_pu);
   input.error_pu = std::max(preferred.get_max_step(), other.get_max_step()) + bound_ct_error(ct) +
-                   bound_blocked_current(ct) + (omits_inrush ? 0 : std::min(inrush_pu, terminal.max_inrush_pu));
+                   bound_blocked_current(ct, terminal) +
+                   (omits_inrush ? 0 : std::min(inrush_pu, terminal.max_inrush_pu));
   input.other_current = ct.has_disagreement() ? &other.get_reading().current : nullptr;
   monitor.update_record(input, record);
 
@@ -172,7 +181,7 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   CoreEvidence& evidence = *record.cores;
   const auto get_bit = [](CoreFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
   evidence.bits =
-      monitor.encode_phases(~find_linear_phases(ct)) |
+      monitor.encode_phases(nonlinear_phases) |
       get_bit(CoreFlag::external,
               preferred.may_be_external() || other.may_be_external() || verdict_.state == BusState::faulted) |
       get_bit(CoreFlag::omits_inrush, omits_inrush) |

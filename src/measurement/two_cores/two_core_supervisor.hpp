@@ -34,12 +34,14 @@ class TwoCoreSupervisor {
     TerminalMeasurement reading;
     bool has_overcurrent = false;
     Tick last_open_tick;
+    std::array<Tick, 3> last_nonlinear_ticks{};
   };
 
   bool excludes_bus_fault(std::size_t core_index) const;
   void update_verdict();
   PhaseSet find_linear_phases(const CtMonitor& ct) const;
   double bound_ct_error(const CtMonitor& ct) const;
+  double bound_blocked_current(const CtMonitor& ct, const Terminal& terminal) const;
 
   VoltageMonitor voltage_;
   std::vector<CtMonitor> cts_;

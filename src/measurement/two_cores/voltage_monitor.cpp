@@ -13,6 +13,8 @@ namespace {
 constexpr double kDisturbancePu = 0.002;
 /// Above the increment that 0.5 Hz of frequency deviation causes.
 constexpr double kEventIncrementPu = 0.1;
+/// Half of what one reversed phase of a VT gives.
+constexpr double kMaxSettledResidualPu = 1;
 constexpr double kMinSettledVoltagePu = 0.8;
 constexpr double kMaxFaultTangent = 0.5;
 constexpr double kFaultVoltageErrorPu = 0.05;
@@ -26,7 +28,9 @@ void VoltageMonitor::add_sample(Tick tick, const BusMeasurement& measurement, do
   follows_gap_ = tick != std::exchange(tick_, tick) + 1ms;
   voltage_ = has_failed_vt ? ThreePhase{} : measurement.voltage;
   increment_ = measurement.increment;
-  const bool is_unsettled = has_failed_vt || get_max_value(increment_) > kEventIncrementPu ||
+  const auto& [a, b, c] = measurement.voltage;
+  const bool is_unsettled = has_failed_vt || get_magnitude(a + b + c) > kMaxSettledResidualPu ||
+                            get_max_value(increment_) > kEventIncrementPu ||
                             get_min_magnitude(measurement.voltage) < kMinSettledVoltagePu;
   is_disturbed_ = is_unsettled || superimposed_pu > kDisturbancePu;
   is_dead_ = get_max_magnitude(measurement.voltage) < kDeadBusVoltagePu;
