@@ -147,8 +147,8 @@ double TwoCoreSupervisor::bound_ct_error(const CtMonitor& ct) const {
 /// offset.
 double TwoCoreSupervisor::bound_blocked_current(const CtMonitor& ct, const Terminal& terminal) const {
   double bound_pu = 0;
-  for (std::size_t phase = 0; phase < terminal.last_nonlinear_ticks.size(); ++phase) {
-    const Tick saturated_at = terminal.last_nonlinear_ticks[phase];
+  for (std::size_t phase = 0; phase < terminal.last_saturated_ticks.size(); ++phase) {
+    const Tick saturated_at = terminal.last_saturated_ticks[phase];
     if (saturated_at > terminal.last_open_tick && voltage_.get_tick() < saturated_at + kMaxOffsetDuration &&
         ct.get_preferred_core().is_negligible(phase)) {
       bound_pu = std::max({bound_pu, ct.get_core(0).get_recent_peak(phase), ct.get_core(1).get_recent_peak(phase)});
@@ -165,8 +165,9 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   const CoreMonitor& other = ct.get_other_core();
   const PhaseSet nonlinear_phases = ~find_linear_phases(ct);
   for (std::size_t phase = 0; phase < nonlinear_phases.size(); ++phase) {
-    terminal.last_nonlinear_ticks[phase] =
-        nonlinear_phases[phase] ? voltage_.get_tick() : terminal.last_nonlinear_ticks[phase];
+    if (nonlinear_phases[phase] || (preferred.may_have_offset() && preferred.is_distorted(phase))) {
+      terminal.last_saturated_ticks[phase] = voltage_.get_tick();
+    }
   }
   const bool omits_inrush = terminal.max_inrush_pu > 0 && (preferred.has_forward_onset() || other.has_forward_onset());
   const double inrush_pu = kInrushToSecondHarmonicRatio *

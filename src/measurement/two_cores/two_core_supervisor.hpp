@@ -34,7 +34,8 @@ class TwoCoreSupervisor {
     TerminalMeasurement reading;
     bool has_overcurrent = false;
     Tick last_open_tick;
-    std::array<Tick, 3> last_nonlinear_ticks{};
+    /// The last tick at which each phase may have been saturated.
+    std::array<Tick, 3> last_saturated_ticks{};
   };
 
   bool excludes_bus_fault(std::size_t core_index) const;

@@ -18,6 +18,7 @@ constexpr double kMaxSettledResidualPu = 1;
 constexpr double kMinSettledVoltagePu = 0.8;
 constexpr double kMaxFaultTangent = 0.5;
 constexpr double kFaultVoltageErrorPu = 0.05;
+constexpr std::chrono::milliseconds kVtDistrustTime = 60s;
 constexpr double kDeadBusVoltagePu = 0.1;
 constexpr std::chrono::milliseconds kVoltageSettlingTime = 10ms;
 
@@ -37,7 +38,11 @@ void VoltageMonitor::add_sample(Tick tick, const BusMeasurement& measurement, do
   unsettled_ticks_ <<= 1;
   unsettled_ticks_[0] = is_unsettled;
   if (unsettled_ticks_[kOnsetDelay]) {
-    settled_from_ = tick + kVoltageSettlingTime;
+    settled_from_ = std::max(settled_from_, tick + kVoltageSettlingTime);
+  }
+  // A VT that reverses passes through 0, and then reads a normal magnitude.
+  if (has_failed_vt) {
+    settled_from_ = tick + kVtDistrustTime;
   }
 }
 
