@@ -246,7 +246,9 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   // A reversed VT falsifies the compensation by twice its end's share, which the bounds of two equal ends cover
   // together. Its phasor passes through 0 as it reverses, and this end then covers all of it.
   last_voltage_loss_ = bus.lowest_voltage_pu < kLostVoltagePu ? sample.tick : last_voltage_loss_;
-  const double vt_error_pu = (sample.tick < last_voltage_loss_ + kVoltageLossHoldTime ? 2 : 1) *
+  // A pole that recloses onto a trapped charge doubles the charging current in the same way.
+  const bool may_be_reclosing = input.measurement.is_breaker_closed && !breaker_.is_steadily_conducting(sample.tick);
+  const double vt_error_pu = (may_be_reclosing || sample.tick < last_voltage_loss_ + kVoltageLossHoldTime ? 2 : 1) *
                              compensator_.get_voltage_gain() * get_max_magnitude(voltage);
   CurrentUncertainty uncertainty{
       compensator_.get_current_gain() * std::max(input.error_pu, thresholds_pu_.noise) + vt_error_pu,
