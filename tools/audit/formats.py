@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 MILLISECOND = 1_000_000
 SCHEMAS = {
     "Tagged": "record:record _:*Q",
-    "CoreEvidence": "_:3s _:?18s _:?18s",
+    "CoreEvidence": "_:5s _:?18s _:?18s",
     "Window": "zone:I stage:B start:tick",
     "Proven": "window:Window breakers:*I epoch:Q _:Q deadline:q tick:tick records:*Tagged is_shadow:B "
               "blocked_mask:?9s",
