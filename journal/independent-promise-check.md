@@ -442,6 +442,7 @@ that changed an assertion of a test that is new since then. No line of `scenario
 | A neighbor whose breaker is open throughout is no observer | Not as strict, but sound: its CT carries none of the fault's current. |
 | P3 ignores the coverage entries of a corrupt log | Sound. Keeping them would vouch for lost entries, and no entry type of 0.4.0 is affected. |
 | An inhibition at one end no longer hides a miss at another; a late fault takes no refusal's reason | Stricter, and the same outcome. |
+| `4c21849` converts each stated evidence time by itself | Sound. It rules out only a reading from before the tick was measured. |
 | Causes of refusals and gaps, epochs, P7, identity | New. They leave two things to other checks: a run without any coverage entry passes, and a real run's orders are judged only if the scenario gave some. |
 
 | Change to a test | Verdict |
@@ -454,6 +455,7 @@ that changed an assertion of a test that is new since then. No line of `scenario
 | `ClockMonitorTest` runs as a master; the test of a wrong clock at the start uses a shorter path | Not as strict for substations, which now trust a small drift by design. The alignment tests and P6 without an exemption replace that. |
 | `b8a6fc3` deletes `SteppedClocks.ProtectAgainAfterTheRepeatedSecond` | Weaker, and not listed. Its scenario returned without the demand of 16 faults on time. |
 | `0f82b0a` replaces "trips within four ticks" by "the gate is open from the second tick, and the line trips" | Weaker about the trip's time, and not listed. |
+| `c1e797e` lets an added substation change 13 nodes' files, not 10 | Weaker, and not listed. The target is 10, so that placement misses it. |
 | The transient test marks a cycle invalid after a clock step of over 0.75 ms, which removed 5 healthy trips in 40 cases | Sound. The review sent 18 steps from -20 to 10 ms through `SampledValuesSource`. After each of over 0.75 ms, the first 24 ticks or more were invalid. |
 | `ct_reverses_at_bus_fault` expects a refusal instead of a trip | Accepted: the case demands only that the healthy line stays in. |
 | The negative control of `LineEventTest` uses a reactor of 3 pu, not 1 pu | Sound: it is the reactor of the assertion that it controls. |
@@ -472,3 +474,15 @@ added: `orders_in_partitions`, `wrong_boot_clocks` and `one_core`; the others no
 | 9 executed trips were `unconfirmed` | A lone master and one end both lost their disks, so no log had the proof. The audit had allowed that only if both masters' disks were replaced at once. |
 | No `clock_fault` for a substation that was an hour ahead | The masters drop its heartbeats, and raise `datagrams_rejected` as the runbook says. The audit now demands that alarm. |
 | No gap for pauses of 200 and 300 ms | The substations sent the frames of their buffered measurements afterwards. The audit now takes an outage from the captured frames. |
+
+All 21 scenarios were then recorded once at `e904d56`, in 7 minutes on a 32-core VM that other builds and tests shared. Every run was valid,
+and the script found no violation. The product's checker lists only the 16 planned exits of `replacements`. The decoder first failed on
+a field that had grown since the trials; the same recordings were checked after its correction.
+
+| Scenarios | Datagrams | Answers | Faults | On time | Late | Refused or inhibited | Mutations caught |
+|---|---|---|---|---|---|---|---|
+| All 21 | 16,124,765 | 5,276 | 2,056 | 1,801 | 43 | 212 | all 671 |
+| Of those, `full_area` | 1,081,122 | 134 | 120 | 111 | 8 | 1 | all 32 |
+
+The audit changes no grid, so it tests P7's identity only across lost disks. It does not see when a master answered an order, only when
+the client ended.
