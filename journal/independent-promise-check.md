@@ -486,3 +486,7 @@ a field that had grown since the trials; the same recordings were checked after 
 
 The audit changes no grid, so it tests P7's identity only across lost disks. It does not see when a master answered an order, only when
 the client ended.
+
+After the last changes to the fault rule, the 10 scenarios with failed instruments, drift, wrong boot clocks, targeted or partitioned orders,
+crashes and area outages were recorded again at `566de52`: 1,041 faults, every run valid, no violation. The review of changed tests ends
+at that commit, where its findings marked weaker or too wide were still open.
