@@ -14,7 +14,7 @@ TEST_P(FailureSweepTest, NoHealthyZoneTripsUnlessItsMeasurementsEqualThoseOfAnOr
   using enum SweepFinding;
   SweepResult result = run_failure_sweep({.case_count = 3'000, .cores = GetParam()});
   EXPECT_EQ(result.counts[healthy_bus_trip] + result.counts[healthy_branch_trip], 0) << result.details;
-  EXPECT_LE(result.counts[indistinguishable_trip], 3) << result.details;
+  EXPECT_LE(result.counts[indistinguishable_trip], GetParam() == CtCores::two ? 0 : 3) << result.details;
   EXPECT_GT(result.counts[tripped], 30 * (result.counts[missed_bus_fault] + result.counts[missed_branch_fault]));
   EXPECT_GT(result.counts[tripped_with_failure], result.counts[missed_with_failure]);
 }

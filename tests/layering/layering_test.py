@@ -29,7 +29,8 @@ def find_matches(module: str, file_glob: str, pattern: str) -> set[str]:
 def find_direct_dependencies(module: str) -> set[str]:
     libraries = find_matches(module, "CMakeLists.txt", r"\bwabp_(\w+)") & MODULE_BY_LIBRARY.keys()
     directories = find_matches(module, "*.?pp", r'#include "(.+)/\w+\.hpp"')
-    return {find_module(SOURCE_DIRECTORY / name) for name in directories} | {MODULE_BY_LIBRARY[name] for name in libraries}
+    included_modules = {find_module(SOURCE_DIRECTORY / name) for name in directories}
+    return included_modules | {MODULE_BY_LIBRARY[name] for name in libraries}
 
 
 def find_dependencies(root_module: str) -> set[str]:

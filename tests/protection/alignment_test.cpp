@@ -179,7 +179,7 @@ TEST_P(AlignmentTest, AlignedLineIsArmedFromTheSecondTickOfAFault) {
     line.inception_ms = kInceptionMs + delay_ms;
     const Outcome outcome = run_line(line);
     EXPECT_LT(outcome.last_defect_ms, 2) << "inception at " << line.inception_ms << " ms";
-    EXPECT_NE(outcome.trip_ms, std::nullopt);
+    EXPECT_THAT(outcome.trip_ms, testing::Optional(testing::Le(4))) << "inception at " << line.inception_ms << " ms";
     EXPECT_FALSE(outcome.is_misaligned);
   }
 }

@@ -38,6 +38,10 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, WrongClock,
                                                           "clock_tolerance_raised"),
                                           testing::Values(0, 100)));
 
+TEST(SteppedClocks, ProtectAgainAfterTheRepeatedSecond) {
+  EXPECT_GE(simulate_clock_case("all_clocks_step_back").count_outcomes(FaultOutcome::on_time), 16);
+}
+
 TEST(GoodClocks, AsymmetryAndQueueingDelayNoFault) {
   for (const char* name : {"asymmetry_with_good_clocks", "narrow_paths"}) {
     EXPECT_EQ(simulate_clock_case(name).count_outcomes(FaultOutcome::on_time), 100) << name;

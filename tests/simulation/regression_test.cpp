@@ -56,7 +56,7 @@ INSTANTIATE_TEST_SUITE_P(
 INSTANTIATE_TEST_SUITE_P(CoverageGaps, ProtectionRegression,
                          testing::Combine(testing::Values("masters_down_during_a_fault", "lone_master_loses_its_disk",
                                                           "lone_master_has_a_corrupt_disk", "full_disks_lose_a_refusal",
-                                                          "all_clocks_step_back", "reclose_beside_a_dead_substation"),
+                                                          "reclose_beside_a_dead_substation"),
                                           list_core_counts()),
                          get_regression_name);
 
