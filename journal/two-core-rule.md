@@ -82,8 +82,8 @@ Closing onto a fault takes 7 ms instead of 3.6, because an open line cannot meas
 A merging unit whose time base steps by just under 0.75 ms, or by nearly a cycle, can still trip a line; a test that the terminal's admittance is unchanged would catch the first.
 
 The last campaign (docs/simulation.md) left five failures. The two of P2 have one cause: with a stuck breaker and a dead bus,
-`TwoCoreSupervisor::update_verdict` leaves `faulted` as soon as the remaining mismatch (0.27 pu) dips under the tolerance, and starts a second window 78 ms later.
-The verdict needs hysteresis. Seeds 746016 and 732306 are saturation during overlapping faults, which the model-based test above should address instead of another bound.
+`TwoCoreSupervisor::update_verdict` left `faulted` as soon as the remaining mismatch (0.27 pu) dipped under the tolerance, and started a second window 78 ms later.
+A dead bus takes no load, so its fault now lasts until no breaker carries current. The full campaign was not repeated after that. Seeds 746016 and 732306 are saturation during overlapping faults, which the model-based test above should address instead of another bound.
 
 With Sampled Values on real processes (one machine, 335 host stalls), 99.25% of faults were on time from the last frame. From inception, 70.9% of bolted
 faults met 15 ms on paths of up to 11 ms (goal 95%), and 85.4% on paths of up to 9.5 ms (goal 99%).

@@ -67,8 +67,10 @@ Timestamp NodeTimeline::get_restart_time(Timestamp time) const {
 }
 
 bool NodeTimeline::is_disk_replaced_near(Timestamp time) const {
-  const auto restart = std::ranges::min_element(
-      restarts_, {}, [&](const InjectedEvent* event) { return std::chrono::abs(event->at - time); });
+  // Of simultaneous restarts, one with a new disk determines what the node reads.
+  const auto restart = std::ranges::min_element(restarts_, {}, [&](const InjectedEvent* event) {
+    return std::pair(std::chrono::abs(event->at - time), !event->is_disk_replaced);
+  });
   return restart != restarts_.end() && (*restart)->is_disk_replaced;
 }
 

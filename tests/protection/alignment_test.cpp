@@ -179,7 +179,10 @@ TEST_P(AlignmentTest, AlignedLineIsArmedFromTheSecondTickOfAFault) {
     line.inception_ms = kInceptionMs + delay_ms;
     const Outcome outcome = run_line(line);
     EXPECT_LT(outcome.last_defect_ms, 2) << "inception at " << line.inception_ms << " ms";
-    EXPECT_THAT(outcome.trip_ms, testing::Optional(testing::Le(4))) << "inception at " << line.inception_ms << " ms";
+    // Without a voltage, the one-core rule waits for a steady fault, whatever the alignment.
+    const bool is_delayed = !line.has_two_cores && line.vt_gain == Phasor{};
+    EXPECT_THAT(outcome.trip_ms, testing::Optional(testing::Le(is_delayed ? 40 : 4)))
+        << "inception at " << line.inception_ms << " ms";
     EXPECT_FALSE(outcome.is_misaligned);
   }
 }

@@ -53,6 +53,15 @@ INSTANTIATE_TEST_SUITE_P(
                      list_core_counts()),
     get_regression_name);
 
+// These scenarios are a campaign's, so some of their events find no target.
+TEST(CampaignRegression, StuckBreakerThatFeedsADeadBusGivesOneWindow) {
+  EXPECT_TRUE(simulate_regression("stuck_breaker_feeds_dead_bus", CtCores::two).violations.empty());
+}
+
+TEST(CampaignRegression, SimultaneousRestartsWithANewDiskLoseNoDurableEntry) {
+  EXPECT_TRUE(simulate_regression("simultaneous_restarts_replace_a_disk", CtCores::one).violations.empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(CoverageGaps, ProtectionRegression,
                          testing::Combine(testing::Values("masters_down_during_a_fault", "lone_master_loses_its_disk",
                                                           "lone_master_has_a_corrupt_disk", "full_disks_lose_a_refusal",

@@ -113,6 +113,8 @@ bool CoreMonitor::is_negligible(std::size_t phase) const {
   return get_magnitude(reading_.current[phase]) < kNegligiblePickupMultiple * thresholds_pu_.pickup;
 }
 
+bool CoreMonitor::carries_current() const { return get_max_magnitude(reading_.current) > thresholds_pu_.detector; }
+
 bool CoreMonitor::is_settled() const {
   return !is_distorted(0) && !is_distorted(1) && !is_distorted(2) &&
          get_max_step() < thresholds_pu_.pickup / 2 + kSettledStepRatio * get_max_magnitude(reading_.current);

@@ -50,6 +50,8 @@ class CoreMonitor {
   bool may_have_offset() const { return tick_ < offset_until_; }
   /// Returns whether a reading is too small to show its distortion.
   bool is_negligible(std::size_t phase) const;
+  /// Returns whether some pole is certainly closed.
+  bool carries_current() const;
   /// Returns whether the offset may hold the core in saturation.
   bool may_be_blocked(std::size_t phase) const { return may_have_offset() && is_negligible(phase); }
 

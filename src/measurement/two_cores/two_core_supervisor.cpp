@@ -85,8 +85,11 @@ void TwoCoreSupervisor::update_verdict() {
         return !set.is_balanced() && !set.may_be_external();
       });
   if (!may_hide_fault && std::ranges::any_of(differentials_, &BusDifferential::is_balanced)) {
-    if (tick >= last_unbalanced_tick_ + kMismatchResetTime ||
-        (verdict_.state == BusState::faulted && voltage_.is_dead())) {
+    // A dead bus takes no load, so its fault lasts while a breaker feeds it, even with less than the tolerance.
+    const auto carries_current = [](const CtMonitor& ct) { return ct.get_preferred_core().carries_current(); };
+    if (verdict_.state == BusState::faulted && voltage_.is_dead()
+            ? std::ranges::none_of(cts_, carries_current)
+            : tick >= last_unbalanced_tick_ + kMismatchResetTime) {
       verdict_.state = BusState::balanced;
     }
     return;
