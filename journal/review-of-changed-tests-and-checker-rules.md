@@ -3,14 +3,10 @@
 An independent reviewer (a model) read the diffs. No mutant or campaign was run.
 
 ## One-core rule
-- `FlashoverAfterAnImpulseTrips` and `CurrentInTheCtOfAnOpenBreakerDoesNotTripTheBus` had their check against a healthy
-  trip inside an expected failure. `ConstantBusFaultTrips...` and `TripsALineFaultThatWaited...` accepted silence. Each
-  now has an assertion outside the expected failure, except `CurrentInTheCt...`, which is open.
-- Open: with one core, no assertion demands a refusal in `TripsBoltedAndResistiveBusFaults`,
-  `LineFaultMaskedByABusFault...`, `TripsOnceTheCurrentsHaveSettled` and the three wrapped replay tests.
-- Open: the test that replaced `RefusesALineFault{While,Once}ItsBus...` checks neither the refusal's exact window, nor
-  its reason, nor that it is the only one.
-- Open: the one-core bound of 2 trips per missed bus fault was deleted; only the bound of 5 is an expected failure.
+- Repaired: several expected failures accepted silence or held the only check against a healthy trip, most were edited
+  in place, a weaker test replaced `RefusesALineFault{While,Once}ItsBus...`, and the bound of 2 trips per missed bus
+  fault was deleted. Each old test has its assertions again, inside the expected failure. A test beside it demands
+  that nothing trips, and the exact list of refusals with their windows and reasons.
 - Accepted: the sweep, workload, regression, shipped-scenario and `emt.one_core_switching` changes. Their safety
   assertions also run outside the expected failure.
 

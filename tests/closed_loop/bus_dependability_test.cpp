@@ -11,12 +11,27 @@ using BusDependabilityTest = CtCoresTest;
 
 INSTANTIATE_TEST_SUITE_P(Cores, BusDependabilityTest, list_core_counts(), get_cores_name);
 
+constexpr std::array<std::uint64_t, 4> kHiddenOnsetSeeds{111001289, 111002749, 111008328, 111016696};
+
+SweepResult run_coincident_bus_case(std::uint64_t seed, CtCores cores) {
+  return run_failure_sweep(
+      {.first_case = seed, .case_count = 1, .cores = cores, .has_coincident_cases = true, .is_bus_only = true});
+}
+
 TEST_P(BusDependabilityTest, ConstantBusFaultTripsAlthoughAnotherFaultHidesItsOnset) {
-  for (const std::uint64_t seed : {111002749, 111008328}) {
-    SweepResult result = run_failure_sweep(
-        {.first_case = seed, .case_count = 1, .cores = GetParam(), .has_coincident_cases = true, .is_bus_only = true});
-    EXPECT_EQ(result.counts[SweepFinding::unreported_fault], 0) << result.details;
+  for (const std::uint64_t seed : kHiddenOnsetSeeds) {
+    SweepResult result = run_coincident_bus_case(seed, GetParam());
     expect_with_two_cores(GetParam(), [&] { EXPECT_EQ(result.counts[SweepFinding::tripped], 1) << result.details; });
+  }
+}
+
+TEST_P(BusDependabilityTest, ConstantBusFaultWithAHiddenOnsetIsTrippedOrRefused) {
+  using enum SweepFinding;
+  for (const std::uint64_t seed : kHiddenOnsetSeeds) {
+    SweepResult result = run_coincident_bus_case(seed, GetParam());
+    EXPECT_EQ(result.counts[tripped] + result.counts[missed_bus_fault], 1) << seed;
+    EXPECT_EQ(result.counts[unreported_fault], 0) << result.details;
+    EXPECT_EQ(result.cases[0].healthy_trip_count, 0) << result.details;
   }
 }
 

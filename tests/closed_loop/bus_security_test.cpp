@@ -93,9 +93,25 @@ TEST_P(BusSecurityTest, CtThatOpensWithItsBreakerTripsNoBus) {
 
 TEST_P(BusSecurityTest, BusFaultsTripOnPhasorsFromWaveforms) {
   using enum SweepFinding;
+  SweepResult result = run_failure_sweep({.case_count = 500,
+                                          .cores = GetParam(),
+                                          .has_fourier_filter = true,
+                                          .has_sample_noise = GetParam() == CtCores::two,
+                                          .is_bus_only = true});
+  EXPECT_EQ(result.counts[healthy_bus_trip], 0) << result.details;
+  EXPECT_EQ(result.counts[unreported_fault], 0) << result.details;
+  expect_with_two_cores(
+      GetParam(), [&] { EXPECT_GT(result.counts[tripped], 5 * result.counts[missed_bus_fault]) << result.details; });
+}
+
+TEST_P(BusSecurityTest, BusFaultsOnNoisyWaveformsTripOrAreRefused) {
+  using enum SweepFinding;
   SweepResult result =
       run_failure_sweep({.case_count = 500, .cores = GetParam(), .has_fourier_filter = true, .is_bus_only = true});
   EXPECT_EQ(result.counts[healthy_bus_trip] + result.counts[unreported_fault], 0) << result.details;
+  EXPECT_GT(result.counts[tripped] + result.counts[missed_bus_fault], 20);
+  expect_with_two_cores(
+      GetParam(), [&] { EXPECT_GT(result.counts[tripped], 2 * result.counts[missed_bus_fault]) << result.details; });
   expect_with_two_cores(
       GetParam(), [&] { EXPECT_GT(result.counts[tripped], 5 * result.counts[missed_bus_fault]) << result.details; });
 }

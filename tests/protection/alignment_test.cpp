@@ -53,6 +53,8 @@ struct Outcome {
   double last_defect_ms = 0;
   /// Of the last tick with a candidate window.
   std::optional<RefusalReason> reason;
+  /// The start of that window, counted from the inception.
+  std::optional<double> candidate_start_ms;
   bool is_misaligned = false;
 };
 
@@ -140,6 +142,7 @@ Outcome run_line(const StarLine& line) {
       outcome.trip_ms = time_ms - line.inception_ms;
     } else if (!result.is_trip && result.window) {
       outcome.reason = result.reason;
+      outcome.candidate_start_ms = time_ms - line.inception_ms - to_milliseconds(tick - result.window->start);
     }
     if (time_ms < line.inception_ms + 20 && find_alignment_defect(kDefaultLineSettings, tick, records)) {
       outcome.last_defect_ms = time_ms - line.inception_ms;
@@ -262,11 +265,20 @@ TEST(MisalignedLineTest, IsRecognizedWithoutLoad) {
 }
 
 TEST(UnverifiedLineTest, TripsOnceTheCurrentsHaveSettled) {
+  expect_known_failure(kOneCoreRefusalIssue, [&] {
+    const StarLine line{.load_pu = 0, .external_fault_pu = {0.2, -2}, .internal_fault_pu = {0.2, -2}, .vt_gain = 0};
+    EXPECT_THAT(run_line(line).trip_ms, testing::Optional(testing::Le(25)));
+  });
+}
+
+TEST(UnverifiedLineTest, SettledCurrentsTripWithTwoCoresAndAreRefusedWithOne) {
   StarLine line{.load_pu = 0, .external_fault_pu = {0.2, -2}, .internal_fault_pu = {0.2, -2}, .vt_gain = 0};
-  for (const CtCores cores : {CtCores::one, CtCores::two}) {
-    line.has_two_cores = cores == CtCores::two;
-    expect_with_two_cores(cores, [&] { EXPECT_THAT(run_line(line).trip_ms, testing::Optional(testing::Le(25))); });
-  }
+  const Outcome outcome = run_line(line);
+  EXPECT_EQ(outcome.trip_ms, std::nullopt);
+  EXPECT_EQ(outcome.candidate_start_ms, 1);
+  EXPECT_EQ(outcome.reason, RefusalReason::contradictory_evidence);
+  line.has_two_cores = true;
+  EXPECT_THAT(run_line(line).trip_ms, testing::Optional(testing::Le(25)));
 }
 
 TEST(UnverifiedLineTest, ClosingOntoAFaultTripsOnceItsCurrentIsOlderThanTheBound) {

@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "protection/line_model.hpp"
+#include "protection/refusal_format.hpp"
 #include "support/ct_cores_test.hpp"
 
 namespace wabp {
@@ -41,6 +42,21 @@ class DecisionEngineTest : public testing::Test, public DecisionListener, public
       }
       engine.on_timer(records.tick + 2500us);
     }
+  }
+
+  void expect_line_refusal_during_bus_fault(std::chrono::milliseconds line_fault_delay,
+                                            std::chrono::milliseconds refusal_timeout) {
+    run_engine(10ms);
+    model.state.bus_fault_pu = kBoltedGroundFault;
+    run_engine(line_fault_delay);
+    EXPECT_THAT(refusals, IsEmpty());
+    const Window window{kLineZone, 1, model.get_next_tick()};
+    model.state.line_fault_pu = kBoltedThreePhaseFault;
+    run_engine(refusal_timeout);
+    EXPECT_THAT(refusals, ElementsAre(Refusal{window, RefusalReason::contradictory_evidence}));
+    model.state.bus_fault_pu = {};
+    run_engine(200ms);
+    EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBusZones[0])));
   }
 
   Window apply_line_fault() {
@@ -244,24 +260,66 @@ TEST_F(DecisionEngineTest, ForwardedEvidenceAfterARefusalTripsOnlyANewFault) {
   EXPECT_THAT(decisions, ElementsAre(window));
 }
 
+TEST_F(DecisionEngineTest, RefusesALineFaultWhileItsBusStaysFaulted) {
+  expect_known_failure(kOneCoreRefusalIssue, [&] { expect_line_refusal_during_bus_fault(300ms, 95ms); });
+}
+
+TEST_F(DecisionEngineTest, RefusesALineFaultOnceItsBusIsOverdueToClear) {
+  expect_known_failure(kOneCoreRefusalIssue, [&] { expect_line_refusal_during_bus_fault(200ms, 145ms); });
+}
+
 TEST_F(DecisionEngineTest, RefusesABusFaultAndTheLineFaultThatItMasksWithOneCore) {
-  for (const auto line_fault_delay : {15ms, 200ms, 300ms}) {
+  for (const auto line_fault_delay : {200ms, 300ms}) {
     run_engine(10ms);
     const Tick inception = model.get_next_tick();
     model.state.bus_fault_pu = kBoltedGroundFault;
     run_engine(line_fault_delay);
+    std::vector<std::string> expected{"bus 0 contradictory_evidence", "bus 90 contradictory_evidence"};
+    EXPECT_EQ(format_refusals(refusals, inception), expected);
     model.state.line_fault_pu = kBoltedThreePhaseFault;
     run_engine(95ms);
-    EXPECT_TRUE(has_refusal(kBusZones[0], inception));
-    EXPECT_TRUE(has_refusal(kLineZone, inception + line_fault_delay - 90ms));
+    expected.push_back(fmt::format("line {} bad_quality", line_fault_delay.count()));
+    expected.push_back(fmt::format("bus {} bad_quality", line_fault_delay.count()));
+    EXPECT_EQ(format_refusals(refusals, inception), expected);
+    model.state.bus_fault_pu = {};
+    run_engine(200ms);
     model.state = {};
     run_engine(1s);
+    refusals.clear();
   }
   EXPECT_THAT(decisions, IsEmpty());
 }
 
-TEST_F(DecisionEngineTest, TripsALineFaultThatWaitedForItsBusToClear) {
+TEST_F(DecisionEngineTest, RefusesALineFaultInTheFirstCycleOfABusFaultWithOneCore) {
   run_engine(10ms);
+  const Tick inception = model.get_next_tick();
+  model.state.bus_fault_pu = kBoltedGroundFault;
+  run_engine(15ms);
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  run_engine(95ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_THAT(format_refusals(refusals, inception),
+              ElementsAre("bus 0 contradictory_evidence", "line 15 contradictory_evidence"));
+}
+
+TEST_F(DecisionEngineTest, TripsALineFaultThatWaitedForItsBusToClear) {
+  expect_known_failure(kOneCoreRefusalIssue, [&] {
+    run_engine(10ms);
+    model.state.bus_fault_pu = kBoltedGroundFault;
+    run_engine(15ms);
+    model.state.line_fault_pu = {50, 0, 0};
+    run_engine(85ms);
+    model.state.bus_fault_pu = {};
+    model.state.line_fault_pu = kBoltedThreePhaseFault;
+    run_engine(100ms);
+    EXPECT_THAT(decisions, testing::Contains(testing::Field(&Window::zone, kLineZone)));
+    EXPECT_FALSE(has_refusal(kLineZone));
+  });
+}
+
+TEST_F(DecisionEngineTest, RefusesALineFaultThatOutlastsABusFaultWithOneCore) {
+  run_engine(10ms);
+  const Tick inception = model.get_next_tick();
   model.state.bus_fault_pu = kBoltedGroundFault;
   run_engine(15ms);
   model.state.line_fault_pu = {50, 0, 0};
@@ -269,11 +327,10 @@ TEST_F(DecisionEngineTest, TripsALineFaultThatWaitedForItsBusToClear) {
   model.state.bus_fault_pu = {};
   model.state.line_fault_pu = kBoltedThreePhaseFault;
   run_engine(100ms);
-  EXPECT_EQ(std::ranges::count(decisions, kLineZone, &Window::zone), has_refusal(kLineZone) ? 0 : 1);
-  expect_known_failure(kOneCoreRefusalIssue, [&] {
-    EXPECT_THAT(decisions, testing::Contains(testing::Field(&Window::zone, kLineZone)));
-    EXPECT_FALSE(has_refusal(kLineZone));
-  });
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_THAT(format_refusals(refusals, inception),
+              ElementsAre("bus 0 contradictory_evidence", "line 16 contradictory_evidence",
+                          "bus 90 contradictory_evidence", "line 106 window_closed"));
 }
 
 TEST_F(DecisionEngineTest, TripsAfterASilenceIfTheCheckpointsProveThatTheFaultIsNew) {

@@ -2,13 +2,17 @@
 
 #include "protection/config_hash.hpp"
 #include "protection/line_model.hpp"
+#include "protection/refusal_format.hpp"
+#include "protection/window_tracker.hpp"
 #include "support/ct_cores_test.hpp"
+#include "support/sole_master_horizon.hpp"
 
 namespace wabp {
 namespace {
 
 using testing::AllOf;
 using testing::Each;
+using testing::ElementsAre;
 using testing::Ge;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -29,7 +33,33 @@ class FaultRuleTest : public testing::Test {
     trip_line(model.collect_trips(kLineZone, 10ms).at(0));
   }
 
+  void record_history(std::chrono::milliseconds duration) {
+    std::ranges::copy(model.advance_time(duration), std::back_inserter(history));
+  }
+
+  /// Expects that no zone trips in `history`, and clears it. Returns format_refusals() for the zone and start of
+  /// `window`.
+  std::vector<std::string> collect_refusals(const Window& window) {
+    const ZoneConfig& zone = model.get_config().zones[to_underlying(window.zone)];
+    const TimingSettings timing;
+    WindowTracker tracker(zone, timing, Timestamp{}, kSoleMasterHorizon);
+    std::vector<Refusal> refusals;
+    for (const LineRecords& records : std::exchange(history, {})) {
+      for (const ZoneConfig& any_zone : model.get_config().zones) {
+        EXPECT_FALSE(model.evaluate_rule(any_zone.id, records).is_trip);
+      }
+      const std::array zone_records{&records.records[to_underlying(zone.terminals[0].terminal)],
+                                    &records.records[to_underlying(zone.terminals[1].terminal)]};
+      tracker.on_records(records.tick, zone_records, records.tick);
+      if (tracker.has_candidate() && tracker.get_refusal_time(true) <= records.tick) {
+        refusals.push_back(tracker.take_refusal(records.tick));
+      }
+    }
+    return format_refusals(refusals, window.start);
+  }
+
   LineModel model;
+  std::vector<LineRecords> history;
 };
 
 TEST_F(FaultRuleTest, TripsBoltedLineFaultFromItsSecondTickToAtLeastIts64th) {
@@ -167,18 +197,33 @@ TEST_F(FaultRuleTest, TripsALineFaultThatItsVoltagesLocateWhileAnotherCtOfTheBus
   EXPECT_THAT(close_in.collect_trips(kLineZone, 40ms), IsEmpty());
 }
 
-bool trips_equally_fed_fault(double position) {
-  const Phasor far_impedance = Phasor{0.005, 0.05} + (2 * position - 1) * Phasor{0.01, 0.1};
-  LineModel model(kDefaultLineSettings,
-                  {.fault_position = position, .load_angle_radians = 0, .far_source_impedance = far_impedance});
-  model.state.line_fault_pu = kBoltedThreePhaseFault;
-  return !model.collect_trips(kLineZone, 60ms).empty();
+TEST_F(FaultRuleTest, RefusesAFaultThatBothEndsFeedEquallyOnlyAtTheVeryEnd) {
+  expect_known_failure(kOneCoreRefusalIssue, [&] {
+    for (const double position : {0.98, 1.0}) {
+      const Phasor far_impedance = Phasor{0.005, 0.05} + (2 * position - 1) * Phasor{0.01, 0.1};
+      model = LineModel(kDefaultLineSettings,
+                        {.fault_position = position, .load_angle_radians = 0, .far_source_impedance = far_impedance});
+      model.state.line_fault_pu = kBoltedThreePhaseFault;
+      EXPECT_EQ(model.collect_trips(kLineZone, 60ms).empty(), position == 1) << "position " << position;
+    }
+  });
 }
 
-TEST_F(FaultRuleTest, RefusesAFaultThatBothEndsFeedEquallyOnlyAtTheVeryEnd) {
-  EXPECT_FALSE(trips_equally_fed_fault(1));
-  EXPECT_TRUE(trips_equally_fed_fault(0.96));
-  expect_known_failure(kOneCoreRefusalIssue, [] { EXPECT_TRUE(trips_equally_fed_fault(0.98)); });
+TEST_F(FaultRuleTest, RefusesAFaultThatBothEndsFeedEquallyOnlyInTheLastFourPercent) {
+  for (const double position : {0.96, 0.98, 1.0}) {
+    SCOPED_TRACE(position);
+    const Phasor far_impedance = Phasor{0.005, 0.05} + (2 * position - 1) * Phasor{0.01, 0.1};
+    model = LineModel(kDefaultLineSettings,
+                      {.fault_position = position, .load_angle_radians = 0, .far_source_impedance = far_impedance});
+    const Window expected = make_next_window(kLineZone);
+    model.state.line_fault_pu = kBoltedThreePhaseFault;
+    if (position < 0.97) {
+      EXPECT_THAT(model.collect_trips(kLineZone, 60ms), repeats_window(expected, 1));
+    } else {
+      record_history(150ms);
+      EXPECT_THAT(collect_refusals(expected), ElementsAre("line 0 contradictory_evidence"));
+    }
+  }
 }
 
 TEST_F(FaultRuleTest, FailedVtRaisesAnAlarmAndLeavesTheLineProtected) {
@@ -191,27 +236,50 @@ TEST_F(FaultRuleTest, FailedVtRaisesAnAlarmAndLeavesTheLineProtected) {
 }
 
 TEST_F(FaultRuleTest, TripsBoltedAndResistiveBusFaults) {
+  expect_known_failure(kOneCoreRefusalIssue, [&] {
+    for (const double conductance_pu : {1e4, 2.0}) {
+      const Window expected = make_next_window(kBusZones[0]);
+      model.state.bus_fault_pu = {conductance_pu, 0, 0};
+      EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 60ms), IsEmpty());
+      EXPECT_THAT(model.collect_trips(kBusZones[0], 90ms), repeats_window(expected, 50));
+      model.state = {};
+      model.advance_time(200ms);
+    }
+  });
+}
+
+TEST_F(FaultRuleTest, RefusesBoltedAndResistiveBusFaultsWithOneCore) {
   for (const double conductance_pu : {1e4, 2.0}) {
     const Window expected = make_next_window(kBusZones[0]);
     model.state.bus_fault_pu = {conductance_pu, 0, 0};
-    EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 60ms), IsEmpty());
-    expect_known_failure(kOneCoreRefusalIssue,
-                         [&] { EXPECT_THAT(model.collect_trips(kBusZones[0], 90ms), repeats_window(expected, 50)); });
+    record_history(150ms);
     model.state = {};
-    model.advance_time(200ms);
+    record_history(200ms);
+    EXPECT_THAT(collect_refusals(expected), ElementsAre("bus 0 contradictory_evidence", "bus 90 bad_quality"));
   }
 }
 
 TEST_F(FaultRuleTest, LineFaultMaskedByABusFaultGetsItsWindowWhenTheBusClears) {
-  model.state.bus_fault_pu = kBoltedThreePhaseFault;
-  model.state.line_fault_pu = {20, 20, 20};
-  EXPECT_THAT(model.collect_trips(kLineZone, 110ms), IsEmpty());
-  model.state.bus_fault_pu = {};
-  const std::vector<Window> windows = model.collect_trips(kLineZone, 200ms);
   expect_known_failure(kOneCoreRefusalIssue, [&] {
+    model.state.bus_fault_pu = kBoltedThreePhaseFault;
+    model.state.line_fault_pu = {20, 20, 20};
+    EXPECT_THAT(model.collect_trips(kLineZone, 110ms), IsEmpty());
+    model.state.bus_fault_pu = {};
+    const std::vector<Window> windows = model.collect_trips(kLineZone, 200ms);
     ASSERT_FALSE(windows.empty());
     EXPECT_THAT(windows, repeats_window(windows.at(0), 30));
   });
+}
+
+TEST_F(FaultRuleTest, RefusesALineFaultMaskedByABusFaultWithOneCore) {
+  const Window expected = make_next_window(kLineZone);
+  model.state.bus_fault_pu = kBoltedThreePhaseFault;
+  model.state.line_fault_pu = {20, 20, 20};
+  record_history(110ms);
+  model.state.bus_fault_pu = {};
+  record_history(200ms);
+  EXPECT_THAT(collect_refusals(expected),
+              ElementsAre("line 1 contradictory_evidence", "line 91 window_closed", "line 181 window_closed"));
 }
 
 TEST_F(FaultRuleTest, BadClockGivesACandidateWindowAndNoTrip) {

@@ -30,7 +30,9 @@ class ImpulseTest : public testing::TestWithParam<std::size_t> {
             peaks.at(instrument) * std::pow(ringing_ratio, std::floor(age)) * std::sin(std::numbers::pi * age);
       }
     };
-    return replay_radial_grid(grid).trips;
+    const RadialGridOutcome outcome = replay_radial_grid(grid);
+    refusals = outcome.refusals;
+    return outcome.trips;
   }
 
   void expect_no_trip(const PulsePeaks& peaks, double width_ms, double ringing_ratio = 0) {
@@ -43,6 +45,8 @@ class ImpulseTest : public testing::TestWithParam<std::size_t> {
 
   RadialGridCase grid{
       .core_count = GetParam(), .loads_pu = {1, 1}, .faulted_phase_count = 0, .inception_ms = 204, .duration_ms = 300};
+  /// Of the last replay_pulse().
+  std::vector<ZoneEvent> refusals;
   const PulsePeaks bus_arrester{{"feeder@A", -12}, {"AB@A", 12}, {"AB@B", -12}, {"A", 0.5}, {"B", 1.5}};
 };
 
@@ -83,9 +87,22 @@ TEST_P(ImpulseTest, FlashoverAfterAnImpulseTrips) {
   EXPECT_THAT(replay_pulse(make_lightning_peaks(6, 1.3), 199.5, 1), ElementsAre("AB"));
   grid.fault_position = 1;
   grid.inception_ms = 200;
-  EXPECT_THAT(replay_pulse(bus_arrester, 199, 1), testing::Each("B 220kV"));
   expect_with_two_cores(GetParam() == 1 ? CtCores::one : CtCores::two,
                         [&] { EXPECT_THAT(replay_pulse(bus_arrester, 199, 1), ElementsAre("B 220kV")); });
+}
+
+TEST_P(ImpulseTest, BusFlashoverAfterAnImpulseIsRefusedOnlyWithOneCore) {
+  grid.faulted_phase_count = 1;
+  grid.fault_position = 1;
+  grid.inception_ms = 200;
+  const bool has_one_core = GetParam() == 1;
+  EXPECT_THAT(replay_pulse(bus_arrester, 199, 1), testing::SizeIs(has_one_core ? 0 : 1));
+  EXPECT_THAT(refusals, testing::SizeIs(has_one_core ? 1 : 0));
+  for (const ZoneEvent& refusal : refusals) {
+    EXPECT_EQ(refusal.zone, "B 220kV");
+    EXPECT_EQ(refusal.delay_ms, 0);
+    EXPECT_EQ(refusal.refusal_reason, RefusalReason::contradictory_evidence);
+  }
 }
 
 TEST_P(ImpulseTest, GroundFaultThatRaisesTheSoundPhasesTrips) {

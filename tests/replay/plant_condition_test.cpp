@@ -28,11 +28,14 @@ class PlantConditionTest : public testing::TestWithParam<bool> {
   static constexpr Phasor kSourcePu{0.001, 0.01};
   using Waveform = std::function<Phasor(double time_ms)>;
 
-  static std::vector<ReplayedTrip> replay_stations(const Plan& plan, std::vector<StationRecord> stations) {
+  /// Also sets `refusals`.
+  std::vector<ReplayedTrip> replay_stations(const Plan& plan, std::vector<StationRecord> stations) {
     for (StationRecord& station : stations) {
       station.has_second_cores = GetParam();
     }
-    return replay_records(plan, stations);
+    const ReplayOutcome outcome = collect_replay_outcome(plan, stations);
+    refusals = outcome.refusals;
+    return outcome.trips;
   }
 
   static Plan make_line_plan() {
@@ -42,7 +45,7 @@ class PlantConditionTest : public testing::TestWithParam<bool> {
   }
 
   /// Transformer T is planned with a ratio of 1 and a reactance of 0.02 pu. Its first bus has the source.
-  std::vector<ReplayedTrip> replay_transformer(const Waveform& get_tap, const Waveform& get_load) const {
+  std::vector<ReplayedTrip> replay_transformer(const Waveform& get_tap, const Waveform& get_load) {
     const Plan plan =
         make_plan(import_files({{"substations.csv", "name,frequency_hz\nA,50\nB,50\n"},
                                 {"buses.csv", "name,substation,kv,load_mw\nA1,A,220,100\nA2,A,220,100\nB1,B,220,100\n"},
@@ -64,11 +67,36 @@ class PlantConditionTest : public testing::TestWithParam<bool> {
     return replay_stations(plan, {synthesize_record(fault_ms * 1ms + 80ms, compute_phasors)});
   }
 
-  void expect_only_the_fault_to_trip(const Waveform& get_tap, const Waveform& get_load) const {
+  void expect_only_the_fault_to_trip(const Waveform& get_tap, const Waveform& get_load) {
     EXPECT_THAT(replay_transformer(get_tap, get_load), ElementsAre(is_trip_after("T", fault_ms)))
         << "tap " << get_tap(fault_ms) << ", load " << get_load(0) << ", reactance " << reactance_pu;
   }
 
+  /// Ignores the zones of substation B, which has no record.
+  void expect_one_core_refusals(const std::vector<ReplayedRefusal>& expected) {
+    std::erase_if(refusals,
+                  [](const ReplayedRefusal& refusal) { return refusal.reason == RefusalReason::missing_frames; });
+    EXPECT_EQ(refusals, GetParam() ? std::vector<ReplayedRefusal>{} : expected);
+  }
+
+  /// Line L is open and earthed at A. A ground fault on A's feeder induces a current in it; a bus fault follows.
+  std::vector<ReplayedTrip> replay_open_line(double load_pu, double induced_pu, bool is_bus_faulted) {
+    StationRecord station = synthesize_record(400ms, [=](double time_ms) {
+      const Phasor fault = time_ms < 300 ? 0 : 1.0 / (kSourcePu + 0.02);
+      const Phasor induced = time_ms < 300 ? 0 : -induced_pu * fault / std::abs(fault);
+      const Phasor infeed = is_bus_faulted ? -fault : 0;
+      // With a load, the position is wrong, and the line is the only source.
+      return StationPhasors{
+          {make_phasors(1, -kSourcePu * fault)},
+          load_pu > 0 ? std::vector{make_phasors(-load_pu, infeed), make_phasors(load_pu, -load_pu * kSourcePu * fault)}
+                      : std::vector{ThreePhase{induced, induced, induced}, make_phasors(0, infeed)}};
+    });
+    station.closed_channel = 1;
+    station.record.status_channels.emplace_back().values.resize(station.record.sample_offsets.size());
+    return replay_stations(make_line_plan(), {station});
+  }
+
+  std::vector<ReplayedRefusal> refusals;
   int fault_ms = 1200;
   double fault_resistance_pu = 0.03;
   double reactance_pu = 0.02;
@@ -137,25 +165,19 @@ TEST_P(PlantConditionTest, NeitherAFailedVtNorAWeakFaultIsTakenForATapChange) {
   }
 }
 
-/// Line L is open and earthed at A. A ground fault on A's feeder induces a current in it; a bus fault follows.
+TEST_P(PlantConditionTest, WeakTransformerFaultIsRefusedOnlyWithOneCore) {
+  fault_resistance_pu = 0.7;
+  for (const Phasor gain : {Phasor(1), Phasor(0.85), make_shift(30)}) {
+    failed_vt_gain = gain;
+    EXPECT_THAT(replay_transformer([](double) { return 1; }, [](double time_ms) { return time_ms < 500 ? 0 : 3; }),
+                testing::SizeIs(GetParam() ? 1 : 0));
+    const auto window_start = fault_ms * 1ms + (gain == 1.0 ? 6ms : 2ms);
+    expect_one_core_refusals({{"T", window_start, RefusalReason::contradictory_evidence}});
+  }
+}
+
 TEST_P(PlantConditionTest, CurrentInTheCtOfAnOpenBreakerDoesNotTripTheBus) {
-  const auto replay_open_line = [](double load_pu, double induced_pu, bool is_bus_faulted) {
-    StationRecord station = synthesize_record(400ms, [=](double time_ms) {
-      const Phasor fault = time_ms < 300 ? 0 : 1.0 / (kSourcePu + 0.02);
-      const Phasor induced = time_ms < 300 ? 0 : -induced_pu * fault / std::abs(fault);
-      const Phasor infeed = is_bus_faulted ? -fault : 0;
-      // With a load, the position is wrong, and the line is the only source.
-      return StationPhasors{
-          {make_phasors(1, -kSourcePu * fault)},
-          load_pu > 0 ? std::vector{make_phasors(-load_pu, infeed), make_phasors(load_pu, -load_pu * kSourcePu * fault)}
-                      : std::vector{ThreePhase{induced, induced, induced}, make_phasors(0, infeed)}};
-    });
-    station.closed_channel = 1;
-    station.record.status_channels.emplace_back().values.resize(station.record.sample_offsets.size());
-    return replay_stations(make_line_plan(), {station});
-  };
   EXPECT_THAT(replay_open_line(0, 2, false), IsEmpty());
-  EXPECT_THAT(replay_open_line(1, 0, true), testing::Each("A 220kV"));
   expect_with_two_cores(GetParam() ? CtCores::two : CtCores::one,
                         [&] { EXPECT_THAT(replay_open_line(1, 0, true), ElementsAre("A 220kV")); });
   if (GetParam()) {
@@ -163,8 +185,14 @@ TEST_P(PlantConditionTest, CurrentInTheCtOfAnOpenBreakerDoesNotTripTheBus) {
   }
 }
 
+TEST_P(PlantConditionTest, BusFaultFedThroughABreakerThatReadsOpenIsRefusedOnlyWithOneCore) {
+  EXPECT_THAT(replay_open_line(1, 0, true), testing::SizeIs(GetParam() ? 1 : 0));
+  expect_one_core_refusals({{"A 220kV", 300ms, RefusalReason::contradictory_evidence},
+                            {"A 220kV", 390ms, RefusalReason::contradictory_evidence}});
+}
+
 TEST_P(PlantConditionTest, ReplayTripsNothingBeforeARecordHasStarted) {
-  const auto replay_fault = [](std::chrono::milliseconds second_start, bool is_internal) {
+  const auto replay_fault = [this](std::chrono::milliseconds second_start, bool is_internal) {
     const auto compute_phasors = [is_internal](double end, double time_ms) {
       const Phasor fault = time_ms > 100 && time_ms < 165 ? 5 : 0;
       const ThreePhase current = end == 0 ? make_phasors(1, fault) : make_phasors(-1, is_internal ? 0 : -fault);

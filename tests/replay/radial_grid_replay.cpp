@@ -215,7 +215,7 @@ class RadialGridReplay final : public DecisionListener {
 
   void on_refusal(const Refusal& refusal) override {
     const ZoneConfig& zone = *std::ranges::find(master_.zones, refusal.window.zone, &ZoneConfig::id);
-    outcome_.refusals.push_back(make_event(zone, refusal.window.start));
+    outcome_.refusals.emplace_back(make_event(zone, refusal.window.start)).refusal_reason = refusal.reason;
   }
 
  private:

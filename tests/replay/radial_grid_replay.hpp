@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/measurement.hpp"
+#include "core/refusal.hpp"
 
 namespace wabp {
 
@@ -52,6 +53,7 @@ struct ZoneEvent {
   std::string zone;
   /// From the inception to the deciding tick, or to the start of the refused window.
   double delay_ms = 0;
+  std::optional<RefusalReason> refusal_reason{};
 
   bool operator==(std::string_view name) const { return zone == name; }
   friend std::ostream& operator<<(std::ostream& stream, const ZoneEvent& event) {

@@ -54,7 +54,7 @@ class RecordReplay final : public DecisionListener {
     }
   }
 
-  std::vector<ReplayedTrip> collect_trips() {
+  ReplayOutcome collect_outcome() {
     DecisionEngine engine(master_, kFirstTick, *this, kSoleMasterHorizon);
     for (now_ = kFirstTick; now_ < end_time_ + 200ms; now_ += 1ms) {
       for (std::size_t index = 0; index < sources_.size(); ++index) {
@@ -67,25 +67,28 @@ class RecordReplay final : public DecisionListener {
       }
       engine.on_timer(now_);
     }
-    return trips_;
+    return outcome_;
   }
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                    Timestamp /*evidence_at*/) override {
-    trips_.push_back({zone.name, now_ - kRecordStart});
+    outcome_.trips.push_back({zone.name, now_ - kRecordStart});
     for (const ZoneTerminal& breaker : zone.breakers) {
       monitors_.at(to_underlying(breaker.substation))
           .on_trip(breaker.terminal, window, now_, find_faulted_phases(zone, evidence));
     }
   }
 
-  void on_refusal(const Refusal& /*refusal*/) override {}
+  void on_refusal(const Refusal& refusal) override {
+    const ZoneConfig& zone = *std::ranges::find(master_.zones, refusal.window.zone, &ZoneConfig::id);
+    outcome_.refusals.push_back({zone.name, refusal.window.start - kRecordStart, refusal.reason});
+  }
 
  private:
   MasterConfig master_;
   std::vector<ReplaySource> sources_;
   std::vector<StationMonitor> monitors_;
-  std::vector<ReplayedTrip> trips_;
+  ReplayOutcome outcome_;
   Timestamp end_time_;
   Tick now_;
 };
@@ -120,8 +123,8 @@ StationRecord synthesize_record(Duration duration,
   return station;
 }
 
-std::vector<ReplayedTrip> replay_records(const Plan& plan, const std::vector<StationRecord>& records) {
-  return RecordReplay(plan, records).collect_trips();
+ReplayOutcome collect_replay_outcome(const Plan& plan, const std::vector<StationRecord>& records) {
+  return RecordReplay(plan, records).collect_outcome();
 }
 
 }  // namespace wabp

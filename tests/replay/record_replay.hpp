@@ -7,6 +7,7 @@
 #include "adapters/comtrade/comtrade_record.hpp"
 #include "config/equipment_config.hpp"
 #include "core/measurement.hpp"
+#include "core/refusal.hpp"
 #include "planner/plan.hpp"
 
 namespace wabp {
@@ -43,7 +44,28 @@ struct ReplayedTrip {
   }
 };
 
+struct ReplayedRefusal {
+  std::string zone;
+  /// From the start of the records.
+  std::chrono::milliseconds window_start;
+  RefusalReason reason;
+
+  bool operator==(const ReplayedRefusal&) const = default;
+  friend std::ostream& operator<<(std::ostream& stream, const ReplayedRefusal& refusal) {
+    return stream << refusal.zone << " from " << refusal.window_start.count() << " ms: " << get_name(refusal.reason);
+  }
+};
+
+struct ReplayOutcome {
+  std::vector<ReplayedTrip> trips;
+  std::vector<ReplayedRefusal> refusals;
+};
+
 /// Replays one record for each substation of a plan with one area, in virtual time and to the records' end.
-std::vector<ReplayedTrip> replay_records(const Plan& plan, const std::vector<StationRecord>& records);
+ReplayOutcome collect_replay_outcome(const Plan& plan, const std::vector<StationRecord>& records);
+
+inline std::vector<ReplayedTrip> replay_records(const Plan& plan, const std::vector<StationRecord>& records) {
+  return collect_replay_outcome(plan, records).trips;
+}
 
 }  // namespace wabp
