@@ -176,7 +176,8 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"recent_orders", describe_recent_orders(catalog, status.recent_orders)},
                {"substations", OrderedJson::array()},
                {"unprotected_zones", OrderedJson::array()}});
-  for (const OperatorOrder& order : status.active_orders) {
+  for (OperatorOrder order : status.active_orders) {
+    order.area = catalog.get_area().id;  // A block may have come with its plant from another area.
     json["active_orders"].push_back(describe_order(catalog, order));
   }
   json["postdated_orders"] = OrderedJson::array();

@@ -43,6 +43,8 @@ class OrderLink {
   bool has_merged_state() const { return progress_.merged_version >= remote_.version; }
   /// Both tables hold everything of the other.
   bool is_synchronized() const;
+  /// Returns whether the other node holds an order that this one has not applied, because it cannot verify it.
+  bool has_rejected_order() const { return progress_.rejected_version != 0; }
   /// Each returns the highest own sequence number after whose receipt the other node, having read its log or having
   /// recovered, held nothing that this table lacks.
   std::uint64_t get_log_read_sequence() const { return log_read_sequence_; }

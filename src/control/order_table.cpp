@@ -73,7 +73,8 @@ std::size_t OrderTable::find_setting_index(const OperatorOrder& order) const {
 bool OrderTable::is_area_setting(const OperatorOrder& order) const {
   const bool sets_shadow_mode = (order.action == OrderAction::shadow_on || order.action == OrderAction::shadow_off) &&
                                 order.scope == OrderScope::area;
-  return order.area == area_.id && (sets_block(order) || sets_shadow_mode);
+  return order.area == area_.id ? sets_block(order) || sets_shadow_mode
+                                : sets_block(order) && order.scope != OrderScope::area;
 }
 
 const SignedOrder* OrderTable::find_setting_order(const OperatorOrder& order) const {

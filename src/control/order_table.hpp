@@ -37,7 +37,8 @@ std::uint64_t get_order_id(const SignedOrder& signed_order);
 /// The blocks and the shadow mode of one area, as one node knows them: the latest order on each setting.
 ///
 /// Every node of the area holds all settings, also those of zones that it does not know. Tables merge in any order to
-/// the same result. Each change raises the table's version, which is local to the process.
+/// the same result. Each change raises the table's version, which is local to the process. A zone's or
+/// breaker's order may have been given to another area; see transfer_blocks().
 class OrderTable {
  public:
   /// All arguments must outlive the table. `zones` are those that the node knows.

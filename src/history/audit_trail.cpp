@@ -120,7 +120,10 @@ std::vector<OperatorOrder> read_latest_orders(MergedHistory& history) {
   std::map<std::tuple<AreaId, OrderScope, std::uint32_t, bool>, OperatorOrder> settings;
   for (const HistorySource& source : history.get_readable_sources()) {
     for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {
-      const OperatorOrder& order = entry.signed_order.order;
+      OperatorOrder order = entry.signed_order.order;
+      if (order.scope != OrderScope::area) {
+        order.area = source.catalog->get_area().id;  // It may have come with its plant from another area.
+      }
       const bool is_block_setting = order.action == OrderAction::block || order.action == OrderAction::unblock;
       if (is_block_setting || order.action == OrderAction::shadow_on || order.action == OrderAction::shadow_off) {
         OperatorOrder& latest =

@@ -243,7 +243,8 @@ void OrderReplicator::add_status(MasterStatus& status) const {
     const OrderLink& exchange = get_link(link.substation);
     link.has_current_orders = exchange.is_synchronized() && exchange.get_state().receiver.rejected_version == 0;
     link.are_orders_unknown = !knows_orders_of(link.substation) || !exchange.get_state().has_recovered ||
-                              exchange.get_state().receiver.has_rejected_reversal;
+                              exchange.get_state().receiver.has_rejected_reversal ||
+                              (exchange.has_rejected_order() && link.alarms.contains(Alarm::operator_block));
     link.areas = exchange.get_state().areas;
   }
   status.recent_orders.resize(kTrackedOrderCount);

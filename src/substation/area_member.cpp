@@ -101,7 +101,9 @@ void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) {
 void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now) {
   heartbeat_expected_by_ = now + 5 * kHeartbeatInterval;
   for (const SignedOrder& order : snapshot.orders) {
-    order_receiver_.get_orders().restore_order(order, false);
+    if (order.order.area == area_.id) {
+      order_receiver_.get_orders().restore_order(order, false);
+    }
   }
   for (const SubstationSnapshot::AreaState& state : snapshot.areas) {
     if (state.area == area_.id) {

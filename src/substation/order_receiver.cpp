@@ -1,6 +1,7 @@
 #include "substation/order_receiver.hpp"
 
 #include "control/order_signature.hpp"
+#include "substation/block_transfer.hpp"
 
 namespace wabp {
 
@@ -26,16 +27,21 @@ bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
 }
 
 bool OrderReceiver::is_latest_order_block(OrderScope scope, std::uint32_t target) const {
-  return std::ranges::any_of(station_.order_tables, [&](const OrderTable* table) {
-    if (!table->has_block(scope, target)) {
-      return false;
-    }
-    const OperatorOrder& block = table->find_setting_order({.scope = scope, .target = target})->order;
-    return std::ranges::none_of(station_.order_tables, [&](const OrderTable* other) {
-      const SignedOrder* latest = other->find_setting_order(block);
-      return latest != nullptr && latest->order.issued_at > block.issued_at;
-    });
-  });
+  const SignedOrder* latest = find_latest_order(station_.order_tables, scope, target);
+  return latest != nullptr && is_inhibiting(latest->order.action);
+}
+
+void OrderReceiver::replay_order(const SignedOrder& signed_order) {
+  // The log does not say into which area's table an order was transferred.
+  if (signed_order.order.area == area_.id || replica_.table.find_version(signed_order)) {
+    replica_.replay_order(signed_order);
+  }
+}
+
+void OrderReceiver::adopt_blocks(Timestamp now) {
+  for (const LocalZone& zone : zones_) {
+    transfer_blocks(station_.order_tables, *zone.config, replica_.table, now);
+  }
 }
 
 void OrderReceiver::on_message(NodeId master, const OrderSync& message, Timestamp now) {

@@ -14,7 +14,9 @@ class OrderReceiver {
   OrderReceiver(const OrderReceiver&) = delete;
 
   void on_message(NodeId master, const OrderSync& message, Timestamp now);
-  void replay_order(const SignedOrder& signed_order) { replica_.replay_order(signed_order); }
+  void replay_order(const SignedOrder& signed_order);
+  /// Takes over the blocks that other areas hold for plant which this area can trip.
+  void adopt_blocks(Timestamp now);
   void on_timer(Timestamp now);
   /// `epoch_error` is the verdict on the test's epoch proof, if that failed.
   void on_trip_test(const Envelope& envelope, const TripTest& test, std::optional<Verdict> epoch_error, Timestamp now);

@@ -23,7 +23,7 @@ struct StationServices {
   StationMonitor monitor;
   CoreReporter core_reporter;
   RecordHistory history;
-  /// One for each area.
+  /// One for each area, and one for the areas that the substation has left.
   std::vector<const OrderTable*> order_tables;
 };
 

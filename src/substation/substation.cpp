@@ -1,5 +1,6 @@
 #include "substation/substation.hpp"
 
+#include "control/target_location.hpp"
 #include "replication/log_alarms.hpp"
 
 namespace wabp {
@@ -29,6 +30,7 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
       last_recorded_tick_(last_read_tick_) {
   // A replacement's first frames must displace those of its predecessor.
   station_.endpoint.assume_reachable(start.time);
+  station_.order_tables.push_back(&former_area_orders_);
   for (std::size_t area_index = 0; area_index < config.areas.size(); ++area_index) {
     members_.push_back(std::make_unique<AreaMember>(station_, area_index, start.time));
   }
@@ -117,11 +119,31 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
       member->send_heartbeats(status.alarms, now_);
     }
     log_epoch();
+    adopt_blocks();
   }
   station_.log.on_timer(now_, station_.endpoint);
   while (const auto* entry = std::get_if<OrderEntry>(station_.log.read_replayed_entry())) {
     for (const auto& member : members_) {
       member->replay_order(entry->signed_order);
+    }
+    restore_former_area_order(entry->signed_order);
+  }
+}
+
+void Substation::restore_former_area_order(const SignedOrder& signed_order) {
+  const OperatorOrder& order = signed_order.order;
+  if (std::ranges::count(station_.config.areas, order.area, &AreaConfig::id) == 0 &&
+      find_target_location(order, station_.config.zones)) {
+    former_area_orders_.restore_order(signed_order, true);
+  }
+}
+
+void Substation::adopt_blocks() {
+  // A table that has not recovered may hold a block that was lifted.
+  if (std::ranges::any_of(station_.order_tables, &OrderTable::has_inhibition) &&
+      std::ranges::all_of(members_, &AreaMember::has_recovered_orders)) {
+    for (const auto& member : members_) {
+      member->adopt_blocks(now_);
     }
   }
 }
@@ -202,6 +224,7 @@ SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> meas
   for (const auto& member : members_) {
     member->add_to_snapshot(snapshot);
   }
+  former_area_orders_.append_orders(snapshot.orders);
   for (int age_ms = RecordHistory::kTickCount - 1; age_ms >= 0; --age_ms) {
     const Tick tick = last_recorded_tick_ - age_ms * 1ms;
     if (const auto records = station_.history.find_records(tick); !records.empty()) {
@@ -217,6 +240,9 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
   }
   for (const auto& member : members_) {
     member->restore_snapshot(snapshot, now_);
+  }
+  for (const SignedOrder& order : snapshot.orders) {
+    restore_former_area_order(order);
   }
   if (snapshot.layout != get_layout(station_.config)) {
     return;

@@ -8,8 +8,10 @@ namespace {
 /// The far end of a faulted tie line has a breaker that both the line's owner and its own area can trip.
 class TieBreakerBlockTest : public testing::Test, protected AreaHarness {
  protected:
-  TieBreakerBlockTest()
-      : AreaHarness("[[event]]\nat_ms = 1000\naction = 'fault'\nname = 'f'\nelement = 'tie_line'\ntype = 'abc'\n", 2) {}
+  explicit TieBreakerBlockTest(int fault_time_ms = 1000)
+      : AreaHarness("[[event]]\naction = 'fault'\nname = 'f'\nelement = 'tie_line'\ntype = 'abc'\nat_ms = " +
+                        std::to_string(fault_time_ms),
+                    2) {}
 
   void apply_order(AreaId order_area, OrderAction action, OrderScope scope = OrderScope::breaker) {
     const OperatorOrder order{order_area, action, scope, to_underlying(far_end.terminal)};
@@ -44,6 +46,76 @@ TEST_F(TieBreakerBlockTest, AreaBlockAndShadowModeDoNotStopTheOtherArea) {
   apply_order(far_area, OrderAction::shadow_on, OrderScope::area);
   run_for(1s);
   EXPECT_EQ(count_remote_trips(), 2);
+}
+
+/// The far area alone is given the block, as before a rollout that lets the line's owner trip the breaker.
+class BlockTransferTest : public TieBreakerBlockTest {
+ protected:
+  BlockTransferTest() : TieBreakerBlockTest(22'000) {}
+
+  void block_in_far_area() {
+    apply_order(far_area, OrderAction::block);
+    run_for(kOrderLifetime + 300ms);
+  }
+
+  MasterStatus get_owner_status() { return get_status(get_area(plan, line.area).masters[0]); }
+
+  std::size_t count_trips_for_fault() {
+    run_for(started_at + 22'100ms - now);
+    return count_remote_trips();
+  }
+
+  Timestamp started_at = now;
+};
+
+TEST_F(BlockTransferTest, BlockHoldsAtANewDiskWhileTheMastersOfItsAreaAreDown) {
+  block_in_far_area();
+  EXPECT_EQ(get_owner_status().active_orders.size(), 1);
+  for (const NodeId master : get_area(plan, far_area).masters) {
+    kill_node(master);
+  }
+  kill_node(far_end.substation);
+  get_host(far_end.substation).disk = {};
+  start_node(far_end.substation);
+  ASSERT_EQ(count_trips_for_fault(), 1);
+  EXPECT_NE(grid.get_record().breaker_operations.front().breaker, far_end.terminal);
+}
+
+TEST_F(BlockTransferTest, UnblockFollowsTheBlock) {
+  block_in_far_area();
+  apply_order(far_area, OrderAction::unblock);
+  EXPECT_EQ(count_trips_for_fault(), 2);
+  EXPECT_THAT(get_owner_status().active_orders, testing::IsEmpty());
+}
+
+TEST_F(BlockTransferTest, UnblockDoesNotLiftTheOtherAreasOwnBlock) {
+  apply_order(line.area, OrderAction::block);
+  apply_order(far_area, OrderAction::unblock);
+  EXPECT_EQ(count_trips_for_fault(), 1);
+}
+
+TEST_F(BlockTransferTest, BlockOfAnOperatorWhomTheAreaDoesNotListShowsAsUnknownOrdersUntilItIsLifted) {
+  const OperatorKey owner_key{.name = "neighbor", .seed = {8}};
+  for (const auto& host : hosts) {
+    const auto set_operators = [&](AreaConfig& config) {
+      if (config.id == line.area) {
+        config.operators = {make_operator_config(owner_key)};
+      }
+    };
+    set_operators(host->master_config.area);
+    std::ranges::for_each(host->substation_config.areas, set_operators);
+  }
+  const auto are_orders_unknown = [&] {
+    const MasterStatus status = get_owner_status();
+    return std::ranges::find(status.substations, far_end.substation, &SubstationLinkStatus::substation)
+        ->are_orders_unknown;
+  };
+  block_in_far_area();
+  EXPECT_TRUE(are_orders_unknown());
+  operator_key = owner_key;
+  apply_order(line.area, OrderAction::unblock);
+  EXPECT_EQ(count_trips_for_fault(), 2);
+  EXPECT_FALSE(are_orders_unknown());
 }
 
 }  // namespace

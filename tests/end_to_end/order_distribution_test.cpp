@@ -3,7 +3,6 @@
 
 #include "end_to_end/operator_test.hpp"
 #include "runtime/udp_socket.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -177,9 +176,9 @@ TEST_F(OrderDistributionTest, ZoneBlockThroughOutdatedFilesSurvivesThePendingRol
   run_order("run", {"block", "--zone", "L4"}, 0);
   install_configs_from_copy();
   restart_nodes();
-  const std::string orders = query_run({"status"}).at("areas").at(1).at("active_orders").dump();
-  expect_known_failure("a rollout drops a zone block that was given through outdated files",
-                       [&] { EXPECT_THAT(orders, HasSubstr("L4")); });
+  expect_blocks(ElementsAre(testing::StartsWith("0 "), "1 L4"));
+  run_order("run", {"unblock", "--zone", "L4"}, 0);
+  expect_blocks(IsEmpty());
 }
 
 TEST_F(OrderDistributionTest, SubstationThatWasRenamedInThePlanMustStillConfirm) {
