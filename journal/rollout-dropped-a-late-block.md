@@ -8,8 +8,8 @@ the new owner listed no block. A breaker's block could be lost likewise, if its 
 **Cause:** Only the planner looked for blocks of plant that changes its area, and the order came later. Orders never passed between areas.
 
 **Fix:** A substation adds each block of its plant to the table of every area that can trip that plant, from where it spreads like any order. It also
-reads the orders of areas that it has left from its log. It waits for the order's 10 s of lifetime, so that it does not race with the command that
-gives the order to each area; meanwhile it obeys the block itself. Refusing outdated files cannot work: the running nodes do not know of the revision.
+reads the orders of areas that it has left from its log. Of two orders with one time an area prefers its own,
+so the transfer never displaces the order that the same command gives to it. Refusing outdated files cannot work: the running nodes do not know of the revision.
 
 **Cost:** A substation that misses an unblock and then leaves the area brings the block back, unless a neighbor holds the unblock. The status lists it.
 

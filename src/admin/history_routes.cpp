@@ -43,9 +43,7 @@ HttpResponse list_decisions(const HistorySourceProvider& get_sources, const Http
 
 HttpResponse explain_decision(const HistorySourceProvider& get_sources, HttpRequest request) {
   const Window window = parse_decision_id(request.parameters["id"]);
-  const std::vector<HistorySource> sources = get_sources(window.zone);
-  MergedHistory history(sources, window);
-  const auto fault = find_fault(history, window);
+  const auto [history, fault] = search_fault(get_sources, window);
   if (!fault) {
     return make_error_response(HttpStatus::not_found, describe_missing_fault(history, window));
   }

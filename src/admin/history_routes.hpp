@@ -7,9 +7,6 @@ namespace wabp {
 
 inline constexpr const char* kLogPath = "/api/v1/log";
 
-/// Returns the sources for one request: all of them, or at least those that may hold the given zone.
-using HistorySourceProvider = std::function<std::vector<HistorySource>(std::optional<ZoneId>)>;
-
 /// Returns the routes that list and explain the merged decisions.
 HttpRoutes make_history_routes(const HistorySourceProvider& get_sources);
 

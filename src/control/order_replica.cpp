@@ -17,7 +17,7 @@ OrderReplica::OrderReplica(const AreaConfig& area, const std::vector<ZoneConfig>
       log(log_service),
       process_id(started_at.time_since_epoch().count()),
       majority_count_(OrderQuorums(area).log_read_count),
-      unverified_orders_(role == OrderRole::master ? table.get_capacity() : kSubstationUnverifiedCapacity) {}
+      unverified_orders_(area.id, role == OrderRole::master ? table.get_capacity() : kSubstationUnverifiedCapacity) {}
 
 bool OrderReplica::merge_order(const SignedOrder& signed_order, std::optional<std::size_t> holder_index) {
   return table.merge_order(signed_order) ||

@@ -50,8 +50,11 @@ bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second) 
   return get_setting_key(first) == get_setting_key(second);
 }
 
-bool is_later_order(const SignedOrder& first, const SignedOrder& second) {
-  return std::tie(first.order.issued_at, first.signature) > std::tie(second.order.issued_at, second.signature);
+bool is_later_order(const SignedOrder& first, const SignedOrder& second, AreaId area) {
+  const auto get_rank = [&](const SignedOrder& candidate) {
+    return std::tuple(candidate.order.issued_at, candidate.order.area == area, candidate.signature);
+  };
+  return get_rank(first) > get_rank(second);
 }
 
 std::uint64_t get_order_id(const SignedOrder& signed_order) {
@@ -84,7 +87,8 @@ const SignedOrder* OrderTable::find_setting_order(const OperatorOrder& order) co
 
 bool OrderTable::is_newer(const SignedOrder& signed_order) const {
   const SignedOrder* current = find_setting_order(signed_order.order);
-  return is_area_setting(signed_order.order) && (current == nullptr || is_later_order(signed_order, *current));
+  return is_area_setting(signed_order.order) &&
+         (current == nullptr || is_later_order(signed_order, *current, area_.id));
 }
 
 bool OrderTable::is_verifiable(const SignedOrder& signed_order) const {
@@ -104,7 +108,10 @@ void OrderTable::store_order(const SignedOrder& signed_order) {
   }
   Setting& setting = settings_[index];
   digest_ ^= get_order_id(setting.latest.signed_order) ^ get_order_id(signed_order);
-  volatile_count_ += std::exchange(setting.is_durable, false) ? 1 : 0;
+  // The quorum of another area stores that area's order. The log may have it already, and would not read it back.
+  volatile_count_ -= setting.is_durable ? 0 : 1;
+  setting.is_durable = order.area != area_.id;
+  volatile_count_ += setting.is_durable ? 0 : 1;
   log_idle_since_.reset();
   setting.latest = {++version_, signed_order};
   std::erase(change_order_, index);

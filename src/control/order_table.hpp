@@ -28,8 +28,9 @@ void for_each_concerned_breaker(const OperatorOrder& order, const std::vector<Zo
 
 bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second);
 
-/// Returns whether `first` takes precedence over `second`.
-bool is_later_order(const SignedOrder& first, const SignedOrder& second);
+/// Returns whether `first` takes precedence over `second` in `area`. One command gives its orders to several areas with
+/// one time, and each area prefers its own.
+bool is_later_order(const SignedOrder& first, const SignedOrder& second, AreaId area);
 
 /// Returns the first 8 bytes of the signature.
 std::uint64_t get_order_id(const SignedOrder& signed_order);

@@ -15,7 +15,7 @@ UnverifiedOrders::Entry* UnverifiedOrders::add_holder(const SignedOrder& signed_
     return entry.holders[holder_index] && have_same_setting(entry.signed_order.order, signed_order.order);
   });
   if (previous != entries_.end()) {
-    if (!is_later_order(signed_order, previous->signed_order)) {
+    if (!is_later_order(signed_order, previous->signed_order, area_)) {
       return previous->signed_order == signed_order ? &*previous : nullptr;
     }
     if (previous->holders.reset(holder_index).none()) {
@@ -36,7 +36,7 @@ UnverifiedOrders::Entry* UnverifiedOrders::add_holder(const SignedOrder& signed_
 void UnverifiedOrders::remove_orders_until(const SignedOrder& signed_order) {
   std::erase_if(entries_, [&](const Entry& entry) {
     return have_same_setting(entry.signed_order.order, signed_order.order) &&
-           !is_later_order(entry.signed_order, signed_order);
+           !is_later_order(entry.signed_order, signed_order, area_);
   });
 }
 

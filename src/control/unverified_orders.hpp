@@ -22,7 +22,7 @@ class UnverifiedOrders {
     std::bitset<kMaxHolderCount> holders;
   };
 
-  explicit UnverifiedOrders(std::size_t capacity) { entries_.reserve(capacity); }
+  UnverifiedOrders(AreaId area, std::size_t capacity) : area_(area) { entries_.reserve(capacity); }
 
   /// Each holder counts for its latest order on a setting. Returns nullptr if it has offered a later one, or if there
   /// is no room. Does not allocate.
@@ -31,6 +31,7 @@ class UnverifiedOrders {
   void remove_orders_until(const SignedOrder& signed_order);
 
  private:
+  AreaId area_;
   std::vector<Entry> entries_;
 };
 

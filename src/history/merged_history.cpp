@@ -93,6 +93,7 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Wi
 }
 
 void MergedHistory::open_source(const HistorySource& source) {
+  requires_zone_records_ |= source.has_retired_area;
   Area& area = areas_.try_emplace(source.catalog->get_area().id, Area{source.catalog}).first->second;
   // Asked first, because a merge that ends after the page is read says nothing about the page.
   const std::optional<MasterProgress> progress = source.query_progress();
@@ -383,6 +384,16 @@ std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& win
     }
   }
   return std::nullopt;
+}
+
+FaultSearch search_fault(const HistorySourceProvider& get_sources, const Window& window) {
+  FaultSearch search{MergedHistory(get_sources(window.zone), window)};
+  search.fault = find_fault(search.history, window);
+  if (!search.fault) {
+    search.history = MergedHistory(get_sources(std::nullopt), window);
+    search.fault = find_fault(search.history, window);
+  }
+  return search;
 }
 
 std::string describe_missing_fault(const MergedHistory& history, const Window& window) {

@@ -23,6 +23,8 @@ struct HistorySource {
   std::function<LogPage(const PageQuery&)> read_page;
   /// Returns nullopt if the master does not answer.
   std::function<std::optional<MasterProgress>()> query_progress;
+  /// The deployment has a retired area, whose log is no source although it may have owned this area's zones.
+  bool has_retired_area = false;
 };
 
 struct AreaGap {
@@ -129,6 +131,17 @@ class MergedHistory {
 
 /// Returns the first remaining fault of `history` that has an entry for `window`.
 std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& window);
+
+/// Returns the sources for one request: all of them, or at least those that may hold the given zone.
+using HistorySourceProvider = std::function<std::vector<HistorySource>(std::optional<ZoneId>)>;
+
+struct FaultSearch {
+  MergedHistory history;
+  std::optional<FaultHistory> fault;
+};
+
+/// Searches the logs of the zone's area for `window`, and then all logs, because another area may have owned the zone.
+FaultSearch search_fault(const HistorySourceProvider& get_sources, const Window& window);
 
 /// Returns the error message for a `window` that find_fault() did not find.
 std::string describe_missing_fault(const MergedHistory& history, const Window& window);

@@ -61,8 +61,9 @@ std::vector<HistorySource> AreaPoller::make_history_sources() const {
       }
       return error.empty() ? read_remote_page(index, query) : throw std::runtime_error(error);
     };
-    sources.push_back(
-        {&master->get_catalog(), read_page, [progress = master->read_progress(statuses[index])] { return progress; }});
+    sources.push_back({&master->get_catalog(), read_page,
+                       [progress = master->read_progress(statuses[index])] { return progress; },
+                       master->has_retired_area});
   }
   return sources;
 }

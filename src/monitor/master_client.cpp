@@ -193,7 +193,7 @@ std::vector<HistorySource> get_history_sources(const MasterClients& masters, std
   std::vector<HistorySource> sources;
   for (const MasterClient& master : masters) {
     sources.push_back({&master.get_catalog(), std::bind_front(&MasterClient::read_page, &master),
-                       [&master] { return master.read_progress(master.fetch_status()); }});
+                       [&master] { return master.read_progress(master.fetch_status()); }, master.has_retired_area});
   }
   return select_zone_sources(std::move(sources), zone);
 }

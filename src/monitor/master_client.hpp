@@ -50,6 +50,9 @@ class MasterClient {
   /// Returns the answer of kOrdersPath. Throws std::runtime_error unless the master accepts the order.
   OrderedJson post_order(const SignedOrder& signed_order) const;
 
+  /// See HistorySource.
+  bool has_retired_area = false;
+
  private:
   OrderedJson fetch_verified_status() const;
   /// Uses POST if there is a `request_body`.

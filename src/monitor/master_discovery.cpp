@@ -90,6 +90,14 @@ MasterClients derive_master_configs(const fs::path& directory, const std::set<Ar
   return masters;
 }
 
+/// Returns whether a revision of the plan in `path` has removed an area, whose logs no query of `path` reads.
+bool has_retired_area(const fs::path& path) {
+  std::error_code ignored_error;
+  return std::any_of(fs::directory_iterator(path / "retired", ignored_error), {}, [](const auto& node) {
+    return node.path().filename().string().find("-primary") != std::string::npos;
+  });
+}
+
 }  // namespace
 
 MasterClients find_masters(const fs::path& path, std::optional<ZoneId> zone) {
@@ -108,6 +116,9 @@ MasterClients find_masters(const fs::path& path, std::optional<ZoneId> zone) {
   if (masters.empty()) {
     throw InputError(fmt::format(
         "{}: found no plan.json, config.toml, <master>/config.toml or nodes/<master>/config.toml", path.string()));
+  }
+  if (has_retired_area(path)) {
+    std::ranges::for_each(masters, [](MasterClient& master) { master.has_retired_area = true; });
   }
   return masters;
 }

@@ -24,8 +24,7 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
   void replay_order(const SignedOrder& signed_order) { order_receiver_.replay_order(signed_order); }
-  bool has_recovered_orders() const { return order_receiver_.has_recovered(); }
-  void adopt_blocks(Timestamp now) { order_receiver_.adopt_blocks(now); }
+  void adopt_blocks() { order_receiver_.adopt_blocks(); }
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now);
   void on_disturbance(Timestamp now) { authority_.on_disturbance(now); }

@@ -18,13 +18,10 @@ const SignedOrder* find_latest_order(std::span<const OrderTable* const> tables, 
   return latest;
 }
 
-void transfer_blocks(std::span<const OrderTable* const> tables, const ZoneConfig& zone, OrderTable& destination,
-                     Timestamp now) {
+void transfer_blocks(std::span<const OrderTable* const> tables, const ZoneConfig& zone, OrderTable& destination) {
   const auto transfer_order = [&](OrderScope scope, std::uint32_t target) {
     const SignedOrder* latest = find_latest_order(tables, scope, target);
-    // Within its lifetime, the operator's command may still give the order to this area.
-    if (latest == nullptr || std::chrono::abs(now - latest->order.issued_at) <= kOrderLifetime ||
-        !destination.is_newer(*latest)) {
+    if (latest == nullptr || !destination.is_newer(*latest)) {
       return;
     }
     if (is_inhibiting(latest->order.action) && !destination.has_block(scope, target)) {

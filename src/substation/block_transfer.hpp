@@ -10,7 +10,6 @@ const SignedOrder* find_latest_order(std::span<const OrderTable* const> tables, 
 
 /// Adds to `destination` the blocks of `zone` and of its breakers that only others of `tables` hold, and the unblocks
 /// that end those. A block thus follows its plant into an area that a rollout lets trip it. Does not allocate.
-void transfer_blocks(std::span<const OrderTable* const> tables, const ZoneConfig& zone, OrderTable& destination,
-                     Timestamp now);
+void transfer_blocks(std::span<const OrderTable* const> tables, const ZoneConfig& zone, OrderTable& destination);
 
 }  // namespace wabp

@@ -32,15 +32,18 @@ bool OrderReceiver::is_latest_order_block(OrderScope scope, std::uint32_t target
 }
 
 void OrderReceiver::replay_order(const SignedOrder& signed_order) {
-  // The log does not say into which area's table an order was transferred.
-  if (signed_order.order.area == area_.id || replica_.table.find_version(signed_order)) {
+  // The log does not say into which area's table an order was transferred. The masters supply those.
+  if (signed_order.order.area == area_.id) {
     replica_.replay_order(signed_order);
   }
 }
 
-void OrderReceiver::adopt_blocks(Timestamp now) {
+void OrderReceiver::adopt_blocks() {
+  if (!has_recovered()) {
+    return;
+  }
   for (const LocalZone& zone : zones_) {
-    transfer_blocks(station_.order_tables, *zone.config, replica_.table, now);
+    transfer_blocks(station_.order_tables, *zone.config, replica_.table);
   }
 }
 

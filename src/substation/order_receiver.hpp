@@ -16,7 +16,7 @@ class OrderReceiver {
   void on_message(NodeId master, const OrderSync& message, Timestamp now);
   void replay_order(const SignedOrder& signed_order);
   /// Takes over the blocks that other areas hold for plant which this area can trip.
-  void adopt_blocks(Timestamp now);
+  void adopt_blocks();
   void on_timer(Timestamp now);
   /// `epoch_error` is the verdict on the test's epoch proof, if that failed.
   void on_trip_test(const Envelope& envelope, const TripTest& test, std::optional<Verdict> epoch_error, Timestamp now);

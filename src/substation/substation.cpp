@@ -139,11 +139,9 @@ void Substation::restore_former_area_order(const SignedOrder& signed_order) {
 }
 
 void Substation::adopt_blocks() {
-  // A table that has not recovered may hold a block that was lifted.
-  if (std::ranges::any_of(station_.order_tables, &OrderTable::has_inhibition) &&
-      std::ranges::all_of(members_, &AreaMember::has_recovered_orders)) {
+  if (std::ranges::any_of(station_.order_tables, &OrderTable::has_inhibition)) {
     for (const auto& member : members_) {
-      member->adopt_blocks(now_);
+      member->adopt_blocks();
     }
   }
 }

@@ -51,17 +51,17 @@ TEST_F(TieBreakerBlockTest, AreaBlockAndShadowModeDoNotStopTheOtherArea) {
 /// The far area alone is given the block, as before a rollout that lets the line's owner trip the breaker.
 class BlockTransferTest : public TieBreakerBlockTest {
  protected:
-  BlockTransferTest() : TieBreakerBlockTest(22'000) {}
+  BlockTransferTest() : TieBreakerBlockTest(2000) {}
 
   void block_in_far_area() {
     apply_order(far_area, OrderAction::block);
-    run_for(kOrderLifetime + 300ms);
+    run_for(100ms);
   }
 
   MasterStatus get_owner_status() { return get_status(get_area(plan, line.area).masters[0]); }
 
   std::size_t count_trips_for_fault() {
-    run_for(started_at + 22'100ms - now);
+    run_for(started_at + 2100ms - now);
     return count_remote_trips();
   }
 
@@ -79,6 +79,36 @@ TEST_F(BlockTransferTest, BlockHoldsAtANewDiskWhileTheMastersOfItsAreaAreDown) {
   start_node(far_end.substation);
   ASSERT_EQ(count_trips_for_fault(), 1);
   EXPECT_NE(grid.get_record().breaker_operations.front().breaker, far_end.terminal);
+}
+
+TEST_F(BlockTransferTest, OrderOfTheSameCommandIsAcceptedAfterTheTransfer) {
+  for (const OrderAction action :
+       {OrderAction::block, OrderAction::unblock, OrderAction::block, OrderAction::unblock}) {
+    OperatorOrder order{far_area, action, OrderScope::breaker, to_underlying(far_end.terminal), now};
+    for (const AreaId order_area : {far_area, line.area}) {
+      order.area = order_area;
+      EXPECT_EQ(get_master(get_area(plan, order_area).masters[0]).submit_order(sign_order(order, operator_key)),
+                OrderResult::accepted);
+      run_for(200ms);
+    }
+  }
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_F(BlockTransferTest, SubstationWithATransferredBlockCountsTowardsTheQuorum) {
+  apply_order(line.area, OrderAction::block);
+  run_for(100ms);
+  const AreaConfig& config = get_area(plan, far_area);
+  std::size_t spare_count = config.substations.size() - OrderQuorums(config).write_count;
+  for (const NodeId substation : config.substations) {
+    if (substation != far_end.substation && spare_count > 0) {
+      kill_node(substation);
+      --spare_count;
+    }
+  }
+  apply_order(far_area, OrderAction::shadow_on, OrderScope::area);
+  const OrderProgress progress = get_status(config.masters[0]).recent_orders.front();
+  EXPECT_EQ(progress.copy_count, progress.required_copy_count);
 }
 
 TEST_F(BlockTransferTest, UnblockFollowsTheBlock) {

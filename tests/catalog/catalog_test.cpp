@@ -165,6 +165,21 @@ TEST_F(CatalogTest, ASubstationHasGapsOnlyWhileItHadZones) {
   EXPECT_THAT(history.find_gaps(), testing::IsEmpty());
   history.require_zone_records();
   EXPECT_THAT(history.find_gaps().at(0).gap.substations, testing::Contains(added));
+
+  std::vector<HistorySource> sources = make_sources(whole_catalog);
+  sources.front().has_retired_area = true;
+  EXPECT_THAT(MergedHistory(sources, {.first = start + 1s, .last = start + 2s}).find_gaps(), testing::SizeIs(1));
+}
+
+TEST_F(CatalogTest, AFaultIsFoundInTheLogOfTheZonesFormerArea) {
+  const DecisionEntry decision = make_decision(1s);
+  run_master(0s, {decision});
+  const AreaCatalog catalog(config);
+  const auto get_sources = [&](std::optional<ZoneId> zone) {
+    return zone ? std::vector<HistorySource>() : make_sources(catalog);
+  };
+  EXPECT_EQ(explain_fault(search_fault(get_sources, decision.decision.window).fault.value())["zone"], first_zone.name);
+  EXPECT_FALSE(search_fault(get_sources, make_decision(5s).decision.window).fault);
 }
 
 TEST_F(CatalogTest, AnUnchangedCatalogIsStoredOnce) {

@@ -1,2 +1,2 @@
-wabp_add_tests(planner wabp_plan_output wabp_simulation wabp_checker wabp_process)
+wabp_add_tests(planner wabp_plan_output wabp_simulation wabp_checker wabp_process wabp_monitor)
 add_dependencies(planner_tests wabp)

@@ -1,5 +1,6 @@
 #include <span>
 
+#include "monitor/master_discovery.hpp"
 #include "planner/node_config.hpp"
 #include "planner/output/source_flags.hpp"
 #include "planner/revision_fixture.hpp"
@@ -349,7 +350,12 @@ TEST_F(PlanRevision, AnotherAreaCountKeepsIdsAndSettings) {
     std::ranges::for_each(plan["areas"], [](Json& area) { area["starts_in_shadow_mode"] = true; });
   });
   const auto ids = read_ids();
+  const auto has_retired_area = [&] {
+    return get_history_sources(find_masters(get_path("run"))).at(0).has_retired_area;
+  };
+  EXPECT_FALSE(has_retired_area());
   run_planner({"--generate", "60", "--areas", "2"});
+  EXPECT_TRUE(has_retired_area());
   EXPECT_THAT(ids, IsSupersetOf(read_ids()));
   run_planner({"--generate", "60", "--areas", "3"});
   EXPECT_TRUE(read_master_sites().contains("3")) << "the id of the area that ended is not used again";

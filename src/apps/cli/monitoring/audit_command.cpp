@@ -14,9 +14,6 @@ ExitStatus print_audit_trail(const AuditOptions& options) {
   const MasterClients masters = find_masters(options.path);
   MergedHistory history(get_history_sources(masters), PageQuery{});
   history.select_orders();
-  if (has_retired_area(options.path)) {
-    history.require_zone_records();
-  }
   OrderedJson orders = read_audit_trail(history);
   const OrderedJson rejections = read_rejected_orders(history);
   print_history_warnings(history);

@@ -18,14 +18,6 @@ inline std::string format_json(const OrderedJson& json, int indent) {
   return json.dump(indent, ' ', false, OrderedJson::error_handler_t::replace);
 }
 
-/// Returns whether a revision of the plan in `path` has removed an area, whose logs no query of `path` reads.
-inline bool has_retired_area(const std::filesystem::path& path) {
-  std::error_code ignored_error;
-  return std::any_of(std::filesystem::directory_iterator(path / "retired", ignored_error), {}, [](const auto& node) {
-    return node.path().filename().string().find("-primary") != std::string::npos;
-  });
-}
-
 inline void print_checked_range(const MergedHistory& history) {
   if (const std::optional<TickInterval> checked = history.find_checked_range()) {
     fmt::print(stderr, "wabp: the logs' coverage was checked until {}, from {}\n", format_time(checked->until),

@@ -102,7 +102,7 @@ ExitStatus print_decisions(DecisionsOptions options) {
     MergedHistory history(sources, query);
     history.resume_after(before);
     history.select_zones([&](const ZoneConfig& zone) { return is_zone_selected(options, zone.id); });
-    if (has_retired_area(options.path) || (!options.zone.empty() && !options.from.empty())) {
+    if (!options.zone.empty() && !options.from.empty()) {
       history.require_zone_records();
     }
     return history;

@@ -36,13 +36,8 @@ void export_frames(const FaultHistory& fault, const ExplainOptions& options) {
 ExitStatus print_explanation(const ExplainOptions& options) {
   const Window window = parse_decision_id(options.id);
   const MasterClients masters = find_masters(options.path, window.zone);
-  MergedHistory history(get_history_sources(masters, window.zone), window);
-  std::optional<FaultHistory> fault = find_fault(history, window);
-  if (!fault) {
-    // Another area may have owned the zone at the time.
-    history = MergedHistory(get_history_sources(masters), window);
-    fault = find_fault(history, window);
-  }
+  const auto [history, fault] =
+      search_fault([&](std::optional<ZoneId> zone) { return get_history_sources(masters, zone); }, window);
   print_history_warnings(history);
   if (!fault) {
     throw InputError(describe_missing_fault(history, window));
