@@ -10,6 +10,6 @@ yet, exited with status 2, which the units never restart. So did an unresolved h
 **Fix.** They are now `UnavailableResourceError`, for which a daemon exits with status 1. `wabp` keeps status 2. A daemon
 whose HTTP address is unassigned does not exit: it warns, protects, and listens once the address exists.
 
-**Cost.** A misspelled interface or host name makes systemd restart the daemon again and again, each time with the message.
+**Cost.** A misspelled interface or listen address makes systemd restart the daemon again and again, each time with the message.
 
 **Tests.** `UnreadyNetworkTest.OnlyInvalidFilesGiveTheStatusThatPreventsARestart` and `UnreadyNetworkTest.MasterRunsWithout*`.

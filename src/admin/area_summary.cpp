@@ -103,6 +103,21 @@ OrderedJson intersect_unprotected_zones(const Statuses& statuses) {
   return zones;
 }
 
+/// Adds the zones that `catalog` gives to the area and its running master lacks, as before a rollout.
+void add_unconfigured_zones(const AreaCatalog& catalog, const OrderedJson& status, OrderedJson& summary) {
+  // Masters up to release 0.5.0 do not list their zones.
+  if (!status.contains("zone_ids")) {
+    return;
+  }
+  const std::set<ZoneId> running_zones = status["zone_ids"];
+  for (const ZoneConfig& zone : catalog.get_master().zones) {
+    if (!running_zones.contains(zone.id)) {
+      summary["unprotected_zones"].push_back(describe_unprotected_zone(catalog, {&zone, "not_rolled_out"}));
+      summary["zone_count"] = summary["zone_count"].get<std::size_t>() + 1;
+    }
+  }
+}
+
 std::string_view classify_area(const OrderedJson& summary) {
   if (summary["holder"].is_null() || summary["unprotected_zones"].size() == summary["zone_count"]) {
     return "unprotected";
@@ -151,6 +166,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
   summary["alarms"] = collect_alarms(statuses);
   summary["unreachable_substations"] = collect_unreachable_substations(statuses);
   summary["unprotected_zones"] = intersect_unprotected_zones(statuses);
+  add_unconfigured_zones(catalog, statuses.front(), summary);
   if (summary["holder"].is_null()) {
     summary["unprotected_zones"].clear();
     for (const ZoneConfig& zone : catalog.get_master().zones) {

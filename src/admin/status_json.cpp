@@ -180,6 +180,8 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
     order.area = catalog.get_area().id;  // A block may have come with its plant from another area.
     json["active_orders"].push_back(describe_order(catalog, order));
   }
+  std::ranges::transform(catalog.get_master().zones, std::back_inserter(json["zone_ids"] = OrderedJson::array()),
+                         [](const ZoneConfig& zone) { return to_underlying(zone.id); });
   json["postdated_orders"] = OrderedJson::array();
   for (const OperatorOrder& order : status.postdated_orders) {
     json["postdated_orders"].emplace_back(describe_order(catalog, order))["target_id"] = order.target;

@@ -29,30 +29,48 @@ std::string decompress_text(const ByteVector& bytes) {
   return text;
 }
 
-/// Returns nullopt for the catalog of a substation.
-std::optional<AreaId> get_master_area(const Catalog& catalog) {
-  return catalog.area ? std::optional(catalog.area->id) : std::nullopt;
-}
-
-std::string describe_log_owner(std::optional<AreaId> master_area) {
-  return master_area ? fmt::format("a master of area {}", to_underlying(*master_area)) : "a substation";
+/// Both masters of an area may use one log.
+std::string describe_log_owner(const Catalog& catalog) {
+  if (catalog.area) {
+    return fmt::format("a master of area {}", to_underlying(catalog.area->id));
+  }
+  for (const ZoneConfig& zone : catalog.zones) {
+    const auto own =
+        std::ranges::find_first_of(zone.terminals, catalog.terminals, {}, &ZoneTerminal::terminal, &TerminalConfig::id);
+    if (own != zone.terminals.end()) {
+      return fmt::format("a substation with id {}", to_underlying(own->substation));
+    }
+  }
+  return "a substation";
 }
 
 std::optional<std::string> find_log_conflict(const Catalog& current, const std::vector<CatalogEntry>& stored_parts) {
   if (stored_parts.empty()) {
     return find_uncataloged_log_conflict(current.plan_id);
   }
-  std::set<std::optional<AreaId>> stored_areas;
+  std::vector<Catalog> catalogs;
   for (const auto& [hash, bytes] : join_catalog_parts(stored_parts)) {
-    const Catalog stored = decode_catalog(bytes);
-    if (std::optional<std::string> conflict = find_identity_conflict(stored, current)) {
+    catalogs.push_back(decode_catalog(bytes));
+  }
+  for (const Catalog& stored : catalogs) {
+    // Once a log has been accepted under the current plan, that plan's revisions keep the meaning of its ids.
+    const auto has_accepted = [&](const Catalog& other) {
+      return stored.plan_id != current.plan_id && other.plan_id == current.plan_id &&
+             !find_identity_conflict(stored, other);
+    };
+    if (auto conflict = find_identity_conflict(stored, current);
+        conflict && std::ranges::none_of(catalogs, has_accepted)) {
       return conflict;
     }
-    stored_areas.insert(get_master_area(stored));
   }
-  if (!stored_areas.empty() && !stored_areas.contains(get_master_area(current))) {
-    return fmt::format("this log is from {}, but the configuration is that of {}",
-                       describe_log_owner(*stored_areas.begin()), describe_log_owner(get_master_area(current)));
+  const std::string owner = describe_log_owner(current);
+  const auto has_same_owner = [&](const Catalog& stored) {
+    const bool lacks_substation_id = !stored.area && !current.area && (stored.zones.empty() || current.zones.empty());
+    return lacks_substation_id || describe_log_owner(stored) == owner;
+  };
+  if (!catalogs.empty() && std::ranges::none_of(catalogs, has_same_owner)) {
+    return fmt::format("this log is from {}, but the configuration is that of {}", describe_log_owner(catalogs.front()),
+                       owner);
   }
   return std::nullopt;
 }

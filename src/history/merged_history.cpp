@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <unordered_map>
 
 #include "history/text_formats.hpp"
 
@@ -251,27 +252,61 @@ std::optional<TickInterval> MergedHistory::find_checked_range() const {
   return areas_.empty() ? std::nullopt : std::optional(checked);
 }
 
-std::vector<AreaGap> MergedHistory::find_unrecorded_zones(const Area& area) const {
-  std::vector<AreaGap> gaps;
-  for (const auto& period : list_periods(area, find_range(area))) {
-    std::set<ZoneId> recorded_zones;
-    for (const auto& [id, other_area] : areas_) {
-      for (const auto& [ticks, catalog] : list_periods(other_area, period.first)) {
-        std::ranges::transform(catalog->get_master().zones, std::inserter(recorded_zones, recorded_zones.end()),
-                               &ZoneConfig::id);
+std::map<ZoneId, Tick> MergedHistory::find_moved_zones() const {
+  std::map<ZoneId, Tick> moved_zones;
+  if (areas_.size() < 2 || selects_orders_) {
+    return moved_zones;
+  }
+  std::unordered_map<ZoneId, std::pair<AreaId, Tick>> first_records;
+  for (const auto& [id, area] : areas_) {
+    auto periods = list_periods(area, {PageQuery{}.first, PageQuery{}.last});
+    periods.push_back({{Tick::max(), Tick::max()}, area.catalog});
+    for (const auto& [ticks, catalog] : periods) {
+      for (const ZoneConfig& zone : catalog->get_master().zones) {
+        auto& [first_area, first_tick] = first_records.try_emplace(zone.id, id, ticks.from).first->second;
+        first_tick = std::min(first_tick, ticks.from);
+        if (first_area != id) {
+          moved_zones[zone.id] = first_tick;
+        }
       }
     }
+  }
+  return moved_zones;
+}
+
+std::vector<AreaGap> MergedHistory::find_unrecorded_zones(const Area& area,
+                                                          const std::map<ZoneId, Tick>& moved_zones) const {
+  const TickInterval range = find_range(area);
+  std::set<Tick> ends;
+  for (const auto& [id, other_area] : areas_) {
+    for (const auto& [ticks, catalog] : list_periods(other_area, range)) {
+      ends.insert(ticks.until);
+    }
+  }
+  std::vector<AreaGap> gaps;
+  Tick start = range.from;
+  for (const Tick end : ends) {
+    const TickInterval period{std::exchange(start, end), end};
+    std::vector<const AreaCatalog*> used_catalogs;
+    for (const auto& [id, other_area] : areas_) {
+      used_catalogs.push_back(list_periods(other_area, period).back().second);
+    }
     std::set<NodeId> substations = list_zone_substations(*area.catalog, [&](const ZoneConfig& zone) {
-      return is_zone_selected_(zone) && !recorded_zones.contains(zone.id);
+      const auto moved = moved_zones.find(zone.id);
+      return (requires_zone_records_ || (moved != moved_zones.end() && moved->second <= period.from)) &&
+             is_zone_selected_(zone) && std::ranges::none_of(used_catalogs, [&](const AreaCatalog* catalog) {
+               return catalog->find_zone(zone.id) != nullptr;
+             });
     });
-    if (!period.first.is_empty() && !substations.empty()) {
-      gaps.push_back({area.catalog, {period.first, std::move(substations)}});
+    if (!period.is_empty() && !substations.empty()) {
+      gaps.push_back({area.catalog, {period, std::move(substations)}});
     }
   }
   return gaps;
 }
 
 std::vector<AreaGap> MergedHistory::find_gaps() const {
+  const std::map<ZoneId, Tick> moved_zones = find_moved_zones();
   std::vector<AreaGap> gaps;
   for (const auto& [id, area] : areas_) {
     for (const auto& [ticks, catalog] : list_periods(area, find_range(area))) {
@@ -282,8 +317,8 @@ std::vector<AreaGap> MergedHistory::find_gaps() const {
         gaps.push_back({catalog, std::move(gap)});
       }
     }
-    if (requires_zone_records_) {
-      std::ranges::move(find_unrecorded_zones(area), std::back_inserter(gaps));
+    if (requires_zone_records_ || !moved_zones.empty()) {
+      std::ranges::move(find_unrecorded_zones(area, moved_zones), std::back_inserter(gaps));
     }
   }
   std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.from; });

@@ -104,7 +104,9 @@ class MergedHistory {
   std::optional<Tick> find_history_start(const Area& area) const;
   /// The result is empty if the logs have no record of the queried time.
   TickInterval find_range(const Area& area) const;
-  std::vector<AreaGap> find_unrecorded_zones(const Area& area) const;
+  /// Returns each zone that several areas have or had, with the time from which a master first ran with it.
+  std::map<ZoneId, Tick> find_moved_zones() const;
+  std::vector<AreaGap> find_unrecorded_zones(const Area& area, const std::map<ZoneId, Tick>& moved_zones) const;
   bool is_before(const Window& first, const Window& second) const;
   void load_page(Cursor& cursor, const LogPage& page);
   /// Returns the union of the cursors' entries for the next window, or nullopt if there is none.

@@ -22,20 +22,17 @@ bool attempt_send(UdpSocket& socket, const SocketAddress& destination, ByteSpan 
 }  // namespace
 
 UdpTransport::UdpTransport(const RuntimeConfig& config, const UdpSocketOptions& options)
-    : socket_(resolve_address(config.listen_address), options) {
-  for (const PeerAddress& peer : config.peers) {
-    addresses_.emplace(peer.id, resolve_address(peer.address));
-  }
+    : socket_(resolve_address(config.listen_address), options), addresses_(config.peers) {
   retries_.reserve(kMaxRetryCount);
 }
 
 Timestamp UdpTransport::read_time(Timestamp now) const { return std::max(now, read_system_time()); }
 
 Timestamp UdpTransport::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) {
-  const auto entry = addresses_.find(destination);
-  if (entry != addresses_.end() && !attempt_send(socket_, entry->second, datagram, traffic_class)) {
+  const SocketAddress* address = addresses_.find_address(destination);
+  if (address != nullptr && !attempt_send(socket_, *address, datagram, traffic_class)) {
     ++counters_.failed_sends;
-    queue_retry(entry->second, datagram, traffic_class);
+    queue_retry(*address, datagram, traffic_class);
   }
   return read_system_time();
 }

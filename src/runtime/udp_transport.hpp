@@ -1,9 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "config/daemon_config.hpp"
 #include "core/static_vector.hpp"
+#include "runtime/peer_resolver.hpp"
 #include "runtime/pollable.hpp"
 #include "runtime/udp_socket.hpp"
 #include "wire/traffic_counters.hpp"
@@ -42,7 +41,7 @@ class UdpTransport final : public Transport, public Pollable {
   bool attempt_retry(Retry& retry, Duration monotonic_now);
 
   UdpSocket socket_;
-  boost::unordered_flat_map<NodeId, SocketAddress> addresses_;
+  PeerResolver addresses_;
   /// Oldest first.
   std::vector<Retry> retries_;
   SendFailureCounters counters_;

@@ -85,6 +85,17 @@ class ProtectedStatus : public testing::Test, protected AreaHarness {
   const AreaCatalog catalog{config};
 };
 
+TEST_F(ProtectedStatus, ZoneThatTheRunningMastersLackIsUnprotected) {
+  const std::vector statuses{get_status_json(primary), get_status_json(standby)};
+  const std::size_t unprotected_count = summarize_area(catalog, statuses)["unprotected_zones"].size();
+  MasterDaemonConfig revised_config = config;
+  revised_config.master.zones.emplace_back(config.master.zones.back()).id = ZoneId{100'000};
+  const OrderedJson zones = summarize_area(AreaCatalog(revised_config), statuses)["unprotected_zones"];
+  ASSERT_EQ(zones.size(), unprotected_count + 1);
+  EXPECT_EQ(zones.back()["zone_id"], 100'000);
+  EXPECT_EQ(zones.back()["reason"], "not_rolled_out");
+}
+
 TEST_F(ProtectedStatus, HealthyAreaIsProtectedAtEveryInstantAroundAHandover) {
   ASSERT_EQ(submit_order(primary, {.action = OrderAction::handover, .target = to_underlying(primary)}),
             OrderResult::accepted);

@@ -5,6 +5,7 @@
 #include "history/audit_trail.hpp"
 #include "history/zone_selection.hpp"
 #include "planner/deployment.hpp"
+#include "planner/node_config.hpp"
 #include "planner/scenario_plan.hpp"
 #include "protection/config_hash.hpp"
 #include "replication/deterministic_log_service.hpp"
@@ -180,6 +181,65 @@ TEST_F(CatalogTest, AFaultIsFoundInTheLogOfTheZonesFormerArea) {
   };
   EXPECT_EQ(explain_fault(search_fault(get_sources, decision.decision.window).fault.value())["zone"], first_zone.name);
   EXPECT_FALSE(search_fault(get_sources, make_decision(5s).decision.window).fault);
+}
+
+TEST_F(CatalogTest, TheTimeBetweenTheTwoAreasOfAZoneIsAGap) {
+  const Tick start = to_tick(kCatalogTestStart);
+  const auto make_coverage = [&] {
+    CoverageEntry coverage{.reporter = config.master.id, .area = config.master.area.id, .until = start + 30s};
+    for (const NodeId substation : config.master.area.substations) {
+      coverage.substations.push_back({substation, start});
+    }
+    return coverage;
+  };
+  run_master(0s);
+  config.master.zones.erase(config.master.zones.begin());
+  run_master(10s, {make_coverage()});
+  const MasterDaemonConfig former_config = config;
+  const AreaCatalog former_catalog(former_config);
+  const TemporaryDirectory former_directory;
+  std::filesystem::rename(directory.get_path(), former_directory.get_path());
+  std::filesystem::create_directory(directory.get_path());
+
+  config.master.area.id = AreaId{1};
+  config.master.zones = {first_zone};
+  config.master.zones.front().id = ZoneId{100'000};
+  run_master(0s, {make_coverage()});
+  config.master.zones.insert(config.master.zones.begin(), first_zone);
+  const AreaCatalog catalog(config);
+  std::vector<HistorySource> sources = make_sources(catalog);
+  sources.push_back(
+      {&former_catalog, std::bind_front(read_log_page, former_directory.get_path()), sources[0].query_progress});
+  const auto expect_gap_until = [&](Tick end) {
+    const std::vector<AreaGap> gaps =
+        MergedHistory(sources, {.first = start + 1s, .last = start + 25s - 1ms}).find_gaps();
+    ASSERT_EQ(gaps.size(), 1);
+    EXPECT_EQ(gaps[0].gap.ticks.from, start + 10s);
+    EXPECT_EQ(gaps[0].gap.ticks.until, end);
+  };
+  expect_gap_until(start + 25s);
+  run_master(20s);
+  expect_gap_until(start + 20s);
+}
+
+TEST_F(CatalogTest, ALogThatAnotherPlanAcceptedSurvivesThatPlansRevisions) {
+  run_master(0s);
+  config.runtime.plan_id = "second";
+  run_master(1s);
+  config.master.zones.pop_back();
+  EXPECT_NO_THROW(run_master(2s));
+  config.runtime.plan_id = "third";
+  expect_refusal("missing");
+}
+
+TEST_F(CatalogTest, TheLogOfAnotherSubstationIsRefused) {
+  const auto make_substation_catalog = [&](std::size_t index) {
+    return make_log_catalog(
+        make_catalog(SubstationDaemonConfig{make_substation_config(plan, plan.areas[0].substations[index])}), "data");
+  };
+  const LogCatalog own = make_substation_catalog(0);
+  EXPECT_NO_THROW(own.check_log(own.parts));
+  EXPECT_THROW(own.check_log(make_substation_catalog(1).parts), ForeignLogError);
 }
 
 TEST_F(CatalogTest, AnUnchangedCatalogIsStoredOnce) {

@@ -67,11 +67,22 @@ TEST_F(UnreadyNetworkTest, OnlyInvalidFilesGiveTheStatusThatPreventsARestart) {
     ASSERT_TRUE(wait_until([&] { return read_output().find("listening on") != std::string::npos; }));
     run_program({"wabp-master", master_file}, 1);
   }
-  for (const auto& [address, exit_status] : {std::pair{"peer.invalid:4700", 1}, std::pair{"192.0.2.2:port", 2}}) {
-    master.runtime.peers[0].address = address;
-    write_config_file(master_file, master);
-    run_program({"wabp-master", master_file}, exit_status);
-  }
+  master.runtime.peers[0].address = "192.0.2.2:port";
+  write_config_file(master_file, master);
+  run_program({"wabp-master", master_file}, 2);
+}
+
+TEST_F(UnreadyNetworkTest, MasterServesItsOtherPeersWhileOneNameDoesNotResolve) {
+  MasterDaemonConfig config = read_master_config(master_file);
+  std::ranges::find(config.runtime.peers, "Aldwick", &PeerAddress::name)->address = "peer.invalid:4700";
+  write_config_file(master_file, config);
+  ChildProcess master = start_program({"wabp-master", master_file});
+  UdpSocket standby_socket(
+      resolve_address(std::ranges::find(config.runtime.peers, "area0-standby", &PeerAddress::name)->address));
+  EXPECT_TRUE(wait_until([&] { return !standby_socket.receive_batch().empty(); }));
+  EXPECT_TRUE(wait_until([&] { return read_output().find("peer Aldwick is unreachable") != std::string::npos; }));
+  master.send_signal(SIGTERM);
+  expect_exit_status(master, 0);
 }
 
 TEST_F(UnreadyNetworkTest, MasterRunsWithoutItsHttpAddressAndStandardErrorAndServesOnceItHasTheAddress) {
