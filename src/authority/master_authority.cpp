@@ -36,13 +36,16 @@ bool is_better_connected(const PeerBid& peer, const Connectivity& own) {
 
 }  // namespace
 
-MasterAuthority::MasterAuthority(const AreaConfig& area, NodeId self, MessageSender& sender, Timestamp start)
+MasterAuthority::MasterAuthority(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator,
+                                 MessageSender& sender, Timestamp start)
     : area_(area),
       self_(self),
       sender_(sender),
       substations_(area),
       membership_(area, self, substations_),
       proofs_(area),
+      granter_(area, self, authenticator, sender, start),
+      peer_grants_(area),
       next_bid_at_(start) {}
 
 void MasterAuthority::on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
@@ -65,6 +68,10 @@ void MasterAuthority::on_message(const Envelope& envelope, const AuthorityMessag
       const WitnessLease& lease = membership_.answer_nomination(*nomination, now);
       const bool selects_witnesses = is_holding(now) && !nomination->overrides_holder(majority_delay_.has_value());
       sender_.send_message(envelope.sender, Appointment{area_.id, lease, selects_witnesses, peer_delay_}, now);
+    } else if (const auto* request = std::get_if<PeerGrantRequest>(&message)) {
+      on_peer_grant_request(envelope, *request, now);
+    } else if (const auto* grant = std::get_if<PeerGrant>(&message)) {
+      on_peer_grant(envelope, *grant, now);
     }
   } else if (has_witness(membership_.get_witnesses(), envelope.sender)) {
     on_witness_message(envelope, message, now);
@@ -99,6 +106,7 @@ void MasterAuthority::set_config_mismatch(NodeId substation, bool has_mismatch) 
 }
 
 void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Timestamp now) {
+  granter_.commit_until(deadline);
   const auto entry = std::find_if(staged_targets_.begin(), staged_targets_.end(),
                                   [&](const StagedTarget& other) { return other.node == target; });
   if (entry != staged_targets_.end()) {
@@ -112,12 +120,14 @@ void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Time
 void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
   if (is_fit && !membership_.is_voting()) {
     membership_.resume_at(now);
+    timers_.voting_since = now;
     started_epoch_ = is_from_future(started_epoch_, area_, now) ? Epoch{} : started_epoch_;
   }
   if (now >= tenure_.get_next_deadline()) {
     tenure_.count_grants(now);
   }
   const bool was_fit = std::exchange(is_fit_, is_fit && now < timers_.frames_arriving_until);
+  timers_.fit_at = is_fit_ ? now : timers_.fit_at;
   if (now < next_bid_at_ && (is_bidding_ || was_fit || !is_fit_)) {
     return;
   }
@@ -139,14 +149,18 @@ void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
       witness_links_.has_quorum(membership_.get_witnesses(), now, [&](const WitnessLink& link) {
         return substations_.get_outbound_delay(link.witness) <= kMaxBidDelay;
       });
-  is_bidding_ = is_fit_ && is_quorum_heard && now < membership_.get_appointed_until();
+  is_bidding_ = is_fit_ && !granter_.is_abstaining(now) &&
+                ((is_quorum_heard && now < membership_.get_appointed_until()) || has_peer_grant(now));
   update_epoch(now);
   send_bids(now);
+  request_peer_grant(now);
   send_nominations(now);
 }
 
 void MasterAuthority::on_clock_fault(Timestamp now) {
   abandon_epoch();
+  granter_.start_quarantine(now);
+  peer_grants_.clear_grants();
   membership_.suspend_voting();
   substations_.reset_links();
   witness_links_ = {};
@@ -181,7 +195,12 @@ std::optional<Epoch> MasterAuthority::get_held_epoch(Timestamp now) const {
 }
 
 EpochProof MasterAuthority::get_proof(NodeId target, Timestamp now) const {
-  return is_holding(now) ? proofs_.get_proof(target) : EpochProof{};
+  if (!is_holding(now)) {
+    return {};
+  }
+  EpochProof proof = proofs_.get_proof(target);
+  peer_grants_.append_tag(target, now, proof);
+  return proof;
 }
 
 WitnessList MasterAuthority::list_relay_witnesses(NodeId target, Timestamp now) const {
@@ -273,7 +292,7 @@ void MasterAuthority::update_majority_delay(Timestamp now) {
 void MasterAuthority::update_epoch(Timestamp now) {
   const bool is_pending = is_epoch_contested(now) && is_granted_by_any(now);
   timers_.pending_since = is_pending ? std::min(timers_.pending_since, now) : kNever;
-  if (get_bid_epoch() != Epoch{} && is_epoch_obsolete(now)) {
+  if (get_bid_epoch() != Epoch{} && (is_epoch_obsolete(now) || needs_epoch_for_peer_grant(now))) {
     abandon_epoch();
   }
   if (get_bid_epoch() == Epoch{} && is_bidding_) {
@@ -281,6 +300,7 @@ void MasterAuthority::update_epoch(Timestamp now) {
     timers_.epoch_selected_at = now;
     timers_.pending_since = kNever;
   }
+  tenure_.add_peer_lease(peer_grants_.get_lease(), now);
   if (is_holding(now)) {
     started_epoch_ = get_bid_epoch();
     if (yielded_epoch_ != started_epoch_) {
@@ -331,7 +351,7 @@ void MasterAuthority::send_nominations(Timestamp now) {
     Nomination nomination = make_nomination(now);
     nomination.obstacle = link.find_obstacle(area_.timing, now);
     if (link.reported_epoch < nomination.held_epoch) {
-      nomination.proof = proofs_.get_proof(link.node);
+      nomination.proof = get_proof(link.node, now);
     }
     // A late path is measured in each round, so that the start and the end of its delay show soon.
     const bool was_late = link.outbound_delay.get_last_sample() > area_.timing.command_deadline;

@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "authority/membership.hpp"
+#include "authority/peer_grant_store.hpp"
+#include "authority/peer_granter.hpp"
 #include "authority/proof_store.hpp"
 #include "authority/tenure.hpp"
 
@@ -22,10 +24,11 @@ struct MasterAuthorityStatus {
   StaticVector<WitnessStatus, kMaxWitnesses> witnesses;
 };
 
-/// A master's side of the authority protocol. `area` and `sender` must outlive it.
+/// A master's side of the authority protocol. `area`, `authenticator` and `sender` must outlive it.
 class MasterAuthority {
  public:
-  MasterAuthority(const AreaConfig& area, NodeId self, MessageSender& sender, Timestamp start);
+  MasterAuthority(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator, MessageSender& sender,
+                  Timestamp start);
   MasterAuthority(const MasterAuthority&) = delete;
 
   /// Takes messages from substations and from the peer master.
@@ -85,6 +88,17 @@ class MasterAuthority {
   bool is_epoch_contested(Timestamp now) const;
   bool is_epoch_obsolete(Timestamp now) const;
 
+  // Defined in master_authority_peer.cpp.
+  /// Returns whether no quorum has answered for `bid_count` idle bid intervals plus the failure timeout.
+  bool is_quorum_silent(Timestamp now, int bid_count) const;
+  PeerGrantRequest make_peer_grant_request() const;
+  void request_peer_grant(Timestamp now);
+  void on_peer_grant_request(const Envelope& envelope, const PeerGrantRequest& request, Timestamp now);
+  void on_peer_grant(const Envelope& envelope, const PeerGrant& grant, Timestamp now);
+  bool has_peer_grant(Timestamp now) const;
+  /// Returns whether only a fresh epoch would give this master authority under its peer's grant.
+  bool needs_epoch_for_peer_grant(Timestamp now) const;
+
   const AreaConfig& area_;
   NodeId self_;
   MessageSender& sender_;
@@ -93,6 +107,8 @@ class MasterAuthority {
   Membership membership_;
   Tenure tenure_;
   ProofStore proofs_;
+  PeerGranter granter_;
+  PeerGrantStore peer_grants_;
   Connectivity connectivity_;
   StaticVector<StagedTarget, kMaxStagedTargets> staged_targets_;
   Epoch started_epoch_{};
@@ -111,6 +127,8 @@ class MasterAuthority {
 
   struct Timers {
     Timestamp frames_arriving_until;
+    Timestamp voting_since;
+    Timestamp fit_at;
     Timestamp bid_sent_at;
     Timestamp commanding_until;
     Timestamp peer_heard_until;

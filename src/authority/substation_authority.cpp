@@ -1,5 +1,6 @@
 #include "authority/substation_authority.hpp"
 
+#include "authority/peer_grant.hpp"
 #include "authority/proof_store.hpp"
 #include "authority/serial.hpp"
 #include "authority/timing.hpp"
@@ -74,12 +75,18 @@ bool SubstationAuthority::verify_proof(Epoch epoch, const EpochProof& proof, Tim
     }
   }
   const Timestamp latest_start = std::min(issued_at, now + area_.authority.clock_error_bound);
-  const bool has_started = std::any_of(grants.begin(), grants.end(), [&](const TaggedGrant& last) {
+  const auto completes_majority = [&](const TaggedGrant& last) {
     const auto covering_count = std::count_if(grants.begin(), grants.end(), [&](const TaggedGrant& grant) {
       return grant.from <= last.from && last.from < grant.until;
     });
     return last.from <= latest_start && 2 * covering_count > std::ssize(area_.witnesses);
-  });
+  };
+  const auto is_from_peer = [&](const TaggedGrant& grant) {
+    return grant.from <= latest_start && grant.until + kMaxProofAge > now && !is_from_future(epoch, area_, now) &&
+           is_authentic_peer_grant(area_, epoch, grant, authenticator_);
+  };
+  const bool has_started = std::any_of(grants.begin(), grants.end(), completes_majority) ||
+                           std::any_of(proof.grants.begin(), proof.grants.end(), is_from_peer);
   if (has_started) {
     adopt_epoch(epoch);
   }
@@ -106,8 +113,8 @@ bool SubstationAuthority::is_witness() const { return any_of_equal(voter_.get_le
 
 void SubstationAuthority::on_nomination(const Envelope& envelope, const Nomination& nomination, Timestamp now) {
   const std::size_t master_index = get_master_index(area_, envelope.sender);
-  const bool is_holding = verify_proof(nomination.held_epoch, nomination.proof, envelope.sent_at, now) &&
-                          get_master_index(nomination.held_epoch) == master_index;
+  const bool is_holding = get_master_index(nomination.held_epoch) == master_index &&
+                          verify_proof(nomination.held_epoch, nomination.proof, envelope.sent_at, now);
   claimed_until_[master_index] = is_holding ? now + 2 * kNominationInterval : Timestamp{};
   master_reports_[master_index] = {nomination.majority_delay.has_value(), nomination.obstacle,
                                    envelope.received_at + kWitnessLeaseLength};

@@ -9,14 +9,26 @@ void Tenure::add_grant(NodeId witness, const Grant& grant, Timestamp now) {
   }
 }
 
+void Tenure::add_peer_lease(const PeerLease& lease, Timestamp now) {
+  if (epoch_ > lease.retired_epoch && lease.until > std::max(peer_lease_.until, now)) {
+    peer_lease_ = lease;
+    count_grants(now);
+  }
+}
+
 void Tenure::count_grants(Timestamp now) {
+  const Timestamp peer_lease_start = peer_lease_.from + clock_error_bound_;
+  if (now >= peer_lease_start) {
+    granted_until_ = std::max(granted_until_, peer_lease_.until);
+  }
   Timestamp until = std::max(granted_until_, tally_.compute_granted_until(epoch_, now - clock_error_bound_,
                                                                           GrantTally::Purpose::start_tenure));
   do {
     granted_until_ = until;
     until = tally_.compute_granted_until(epoch_, granted_until_, GrantTally::Purpose::continue_tenure);
   } while (until > granted_until_);
-  next_grant_start_ = tally_.find_next_start(now, clock_error_bound_);
+  next_grant_start_ =
+      std::min(tally_.find_next_start(now, clock_error_bound_), now < peer_lease_start ? peer_lease_start : kNever);
 }
 
 }  // namespace wabp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "authority/grant_tally.hpp"
+#include "authority/peer_grant.hpp"
 
 namespace wabp {
 
@@ -11,12 +12,14 @@ class Tenure {
   Tenure(Epoch epoch, Duration clock_error_bound) : epoch_(epoch), clock_error_bound_(clock_error_bound) {}
 
   void add_grant(NodeId witness, const Grant& grant, Timestamp now);
+  /// Ignores a lease that excludes the epoch.
+  void add_peer_lease(const PeerLease& lease, Timestamp now);
   void count_grants(Timestamp now);
   /// Ends the tenure at `instant` at the latest.
   void plan_end(Timestamp instant) { planned_end_ = std::min(planned_end_, std::max(instant, granted_until_)); }
 
   Epoch get_epoch() const { return epoch_; }
-  /// The end of the unbroken interval that quorums have granted; zero before the tenure starts.
+  /// The end of the unbroken interval that quorums or the peer have granted; zero before the tenure starts.
   Timestamp get_granted_until() const { return granted_until_; }
   /// The end of authority on this master's clock.
   Timestamp get_held_until() const { return std::min(granted_until_, planned_end_) - clock_error_bound_; }
@@ -28,6 +31,7 @@ class Tenure {
   Epoch epoch_{};
   Duration clock_error_bound_{};
   GrantTally tally_;
+  PeerLease peer_lease_;
   Timestamp granted_until_;
   Timestamp planned_end_ = kNever;
   Timestamp next_grant_start_ = kNever;

@@ -16,6 +16,7 @@ void WitnessLinks::record_answer(const Envelope& envelope, const Grant& answer) 
   link.answer = answer;
   link.delay.add_sample(envelope);
   link.answer_sent_at = envelope.sent_at;
+  link.answer_received_at = envelope.received_at;
   link.until = envelope.received_at + kAnswerTimeout;
 }
 

@@ -11,6 +11,7 @@ struct WitnessLink {
   Grant answer;
   DelayEstimator delay;
   Timestamp answer_sent_at;
+  Timestamp answer_received_at;
   /// The witness counts as heard before this time.
   Timestamp until;
 };

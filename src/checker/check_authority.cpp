@@ -30,7 +30,8 @@ class AuthorityCheck {
     }
     for (const AreaConfig& area : analysis_.description.topology.areas) {
       const auto get_spans = [&](NodeId master) { return analysis_.held_times.at(master).get_spans(); };
-      check_exclusive(area.id, {get_spans(area.masters[0]), get_spans(area.masters[1])}, "majorities granted");
+      check_exclusive(area.id, {get_spans(area.masters[0]), get_spans(area.masters[1])},
+                      "a peer or majorities granted");
     }
   }
 
@@ -45,7 +46,7 @@ class AuthorityCheck {
       area_spans[claim.area][is_primary ? 0 : 1].push_back({claim.from - offset, claim.until - end_offset});
       if (!is_held(claim.area, claim.master, claim.epoch, {claim.from, claim.until})) {
         report_breach(claim.area, {claim.first_sent_at, claim.last_sent_at},
-                      fmt::format("{} claimed epoch {} from {} to {} without the grants of a majority",
+                      fmt::format("{} claimed epoch {} from {} to {} without the grants of a majority or its peer",
                                   analysis_.get_node_name(claim.master), to_underlying(claim.epoch),
                                   analysis_.format_time(claim.from), analysis_.format_time(claim.until)));
       }
@@ -74,7 +75,7 @@ class AuthorityCheck {
   bool is_held(AreaId area, NodeId master, Epoch epoch, TimeSpan span) const {
     const AreaConfig& config = analysis_.get_area(area);
     const auto tenure = analysis_.tenures.find({area, epoch});
-    const bool is_granted = tenure != analysis_.tenures.end() && tenure->second.granted.covers(span);
+    const bool is_granted = tenure != analysis_.tenures.end() && tenure->second.held.covers(span);
     return get_epoch_master(config, epoch) == master && (is_granted || !analysis_.are_witnesses_observed(config));
   }
 

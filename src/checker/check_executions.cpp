@@ -19,7 +19,7 @@ Defect find_epoch_defect(const RunAnalysis& analysis, const AreaConfig& area, co
                        to_underlying(execution.logged->current_epoch));
   }
   if (!analysis.tenures.contains({area.id, epoch}) && analysis.are_witnesses_observed(area)) {
-    return fmt::format("under epoch {}, which no majority of witnesses granted", to_underlying(epoch));
+    return fmt::format("under epoch {}, which no majority of witnesses granted, nor the peer", to_underlying(epoch));
   }
   return std::nullopt;
 }

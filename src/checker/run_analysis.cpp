@@ -138,7 +138,7 @@ RunAnalysis::RunAnalysis(const RunRecord& run_record)
     : RunFacts(run_record),
       windows(build_window_index(*this)),
       frames(record.traffic),
-      tenures(build_tenure_index(record.traffic)),
+      tenures(build_tenure_index(record.traffic, description.topology.areas)),
       held_times(compute_held_times(*this, tenures)),
       demands(make_demands(*this)) {
   match_windows(*this);

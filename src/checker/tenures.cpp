@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "checker/peer_tenures.hpp"
+
 namespace wabp {
 namespace {
 
@@ -82,7 +84,7 @@ std::map<AreaId, TimeSet> find_event_effects(const RunRecord& record) {
 
 }  // namespace
 
-TenureIndex build_tenure_index(const TrafficRecord& traffic) {
+TenureIndex build_tenure_index(const TrafficRecord& traffic, std::span<const AreaConfig> areas) {
   std::map<std::pair<AreaId, Epoch>, std::vector<const GrantInterval*>> epoch_grants;
   for (const GrantInterval& grant : traffic.grants) {
     epoch_grants[{grant.area, grant.epoch}].push_back(&grant);
@@ -93,6 +95,7 @@ TenureIndex build_tenure_index(const TrafficRecord& traffic) {
       tenures.emplace(key, std::move(*tenure));
     }
   }
+  apply_peer_grants(traffic, areas, tenures);
   for (const AuthorityClaim& claim : traffic.claims) {
     if (const auto tenure = tenures.find({claim.area, claim.epoch}); tenure != tenures.end()) {
       tenure->second.is_claimed = true;
@@ -104,7 +107,7 @@ TenureIndex build_tenure_index(const TrafficRecord& traffic) {
 std::map<NodeId, TimeSet> compute_held_times(const RunFacts& facts, const TenureIndex& tenures) {
   std::map<NodeId, std::vector<TimeSpan>> master_spans;
   for (const auto& [key, tenure] : tenures) {
-    tenure.granted.append_spans_to(master_spans[get_epoch_master(facts.get_area(key.first), key.second)]);
+    tenure.held.append_spans_to(master_spans[get_epoch_master(facts.get_area(key.first), key.second)]);
   }
   std::map<NodeId, TimeSet> held_times;
   for (const AreaConfig& area : facts.description.topology.areas) {
@@ -123,7 +126,7 @@ std::vector<Handover> find_handovers(const RunFacts& facts, const TenureIndex& t
   for (const auto& [key, tenure] : tenures) {
     const auto [area, epoch] = key;
     const NodeId master = get_epoch_master(facts.get_area(area), epoch);
-    if (!tenure.is_claimed && facts.is_observed(master)) {
+    if ((!tenure.is_claimed && facts.is_observed(master)) || tenure.held.get_spans().empty()) {
       continue;
     }
     const Timestamp at = tenure.started_at;
@@ -132,7 +135,7 @@ std::vector<Handover> find_handovers(const RunFacts& facts, const TenureIndex& t
                            !event_effects[area].intersects({at, at})});
     }
     // A killed master holds nothing, although its grants have not expired.
-    const TimeSpan granted{at, std::max(at, tenure.granted.get_spans().back().until)};
+    const TimeSpan granted{at, std::max(at, tenure.held.get_spans().back().until)};
     held_until[area] = facts.get_timeline(master).find_kill(granted).value_or(granted.until);
   }
   std::ranges::sort(handovers, {}, [](const Handover& handover) { return std::pair(handover.at, handover.area); });

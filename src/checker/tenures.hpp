@@ -5,10 +5,12 @@
 
 namespace wabp {
 
-/// The instants that a quorum of witnesses granted for one epoch.
+/// The instants that a quorum of witnesses, or the other master, granted for one epoch.
 struct Tenure {
   TimeSet granted;
-  /// The first granted instant at which the grants of a majority had been sent.
+  /// The part of `granted` before a peer grant of its own master retired the epoch.
+  TimeSet held;
+  /// The first granted instant at which the grants of a majority, or the peer's, had been sent.
   Timestamp started_at = kNever;
   HandoverCause cause = HandoverCause::startup;
   /// False if its master never learned of it.
@@ -17,8 +19,8 @@ struct Tenure {
 
 using TenureIndex = std::map<std::pair<AreaId, Epoch>, Tenure>;
 
-/// Holds the epochs that a majority granted.
-TenureIndex build_tenure_index(const TrafficRecord& traffic);
+/// Holds the epochs that a majority or the peer granted.
+TenureIndex build_tenure_index(const TrafficRecord& traffic, std::span<const AreaConfig> areas);
 
 /// Returns the union of each master's tenures.
 std::map<NodeId, TimeSet> compute_held_times(const RunFacts& facts, const TenureIndex& tenures);

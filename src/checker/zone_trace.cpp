@@ -25,7 +25,7 @@ class ZoneTrace {
     }
     for (const auto& [key, tenure] : analysis_.tenures) {
       const NodeId master = get_epoch_master(analysis_.get_area(key.first), key.second);
-      for (const TimeSpan& span : tenure.granted.get_spans()) {
+      for (const TimeSpan& span : tenure.held.get_spans()) {
         add_line(span.from, "{} is granted epoch {}{}", analysis_.get_node_name(master), to_underlying(key.second),
                  format_end(span.until));
       }

@@ -56,6 +56,7 @@ class Master final : public Node, private DecisionListener {
   Transport& transport_;
   LogService& log_;
   Endpoint endpoint_;
+  TagAuthenticator authenticator_;
   LoadShedder load_shedder_;
   ClockMonitor clock_monitor_;
   MasterAuthority authority_;

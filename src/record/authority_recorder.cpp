@@ -43,6 +43,16 @@ void AuthorityRecorder::record_grant(const DatagramHeader& header, Timestamp sen
   interval->until = std::max(interval->until, grant.until);
 }
 
+void AuthorityRecorder::record_peer_grant(const DatagramHeader& header, Timestamp sent_at, const PeerGrant& grant) {
+  PeerGrantInterval*& interval = masters_[header.sender].open_peer_grant;
+  if (interval == nullptr || grant.retired_epoch != interval->retired_epoch || grant.from != interval->from) {
+    interval = &record_.peer_grants.emplace_back(PeerGrantInterval{
+        grant.area, header.sender, grant.retired_epoch, grant.from, grant.until, sent_at, sent_at, grant.cause});
+  }
+  interval->until = std::max(interval->until, grant.until);
+  interval->last_sent_at = sent_at;
+}
+
 AreaActivity::MasterActivity AuthorityRecorder::get_activity(NodeId master) const {
   const auto state = masters_.find(master);
   return state == masters_.end() ? AreaActivity::MasterActivity{} : state->second.activity;

@@ -14,6 +14,7 @@ class AuthorityRecorder {
 
   void record_bid(const DatagramHeader& header, Timestamp sent_at, const Bid& bid);
   void record_grant(const DatagramHeader& header, Timestamp sent_at, const Grant& grant);
+  void record_peer_grant(const DatagramHeader& header, Timestamp sent_at, const PeerGrant& grant);
 
   AreaActivity::MasterActivity get_activity(NodeId master) const;
 
@@ -21,6 +22,7 @@ class AuthorityRecorder {
   struct MasterState {
     AreaActivity::MasterActivity activity;
     AuthorityClaim* open_claim = nullptr;
+    PeerGrantInterval* open_peer_grant = nullptr;
   };
 
   TrafficRecord& record_;

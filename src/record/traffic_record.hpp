@@ -119,6 +119,19 @@ struct GrantInterval {
   HandoverCause cause = HandoverCause::startup;
 };
 
+/// A PeerGrant with all its renewals.
+struct PeerGrantInterval {
+  AreaId area{};
+  NodeId granter{};
+  Epoch retired_epoch{};
+  /// These two are the values in the grants.
+  Timestamp from;
+  Timestamp until;
+  Timestamp first_sent_at;
+  Timestamp last_sent_at;
+  HandoverCause cause = HandoverCause::witnesses_lost;
+};
+
 /// `master` stated that it had synced every replicated entry up to `position` of the log of `peer`.
 struct ReplicationConfirmation {
   NodeId master{};
@@ -147,6 +160,7 @@ struct TrafficRecord {
   std::deque<ReplicationConfirmation> confirmations;
   std::deque<FrameCounts> frame_counts;
   std::deque<BreakerCommand> breaker_commands;
+  std::deque<PeerGrantInterval> peer_grants;
 };
 
 }  // namespace wabp

@@ -131,6 +131,8 @@ struct TrafficRecorder::Parts {
       authority.record_bid(header, datagram.sent_at, *bid);
     } else if (const auto* grant = std::get_if<Grant>(&message)) {
       authority.record_grant(header, datagram.sent_at, *grant);
+    } else if (const auto* peer_grant = std::get_if<PeerGrant>(&message)) {
+      authority.record_peer_grant(header, datagram.sent_at, *peer_grant);
     } else if (const auto* command = std::get_if<Command>(&message)) {
       record_command(datagram, header, command->content, false);
     } else if (const auto* staged = std::get_if<StagedDecision>(&message)) {

@@ -10,7 +10,7 @@ namespace wabp {
 using Mac = std::array<std::uint8_t, kMacSize>;
 
 /// First byte of the input of each tag. It differs from kWireMagic, so that no tag is valid for another purpose.
-enum class TagDomain : std::uint8_t { terminal_record = 1, grant = 2, witness_appointment = 3 };
+enum class TagDomain : std::uint8_t { terminal_record = 1, grant = 2, witness_appointment = 3, peer_grant = 4 };
 
 /// SipHash-2-4 with a 128-bit result.
 Mac compute_mac(const Key& key, ByteSpan data);

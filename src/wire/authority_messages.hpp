@@ -32,8 +32,8 @@ struct WitnessSet {
 };
 
 /// Why an epoch started.
-enum class HandoverCause : std::uint8_t { startup, holder_silent, no_holder, planned, lease_lapsed };
-BOOST_DESCRIBE_ENUM(HandoverCause, startup, holder_silent, no_holder, planned, lease_lapsed)
+enum class HandoverCause : std::uint8_t { startup, holder_silent, no_holder, planned, lease_lapsed, witnesses_lost };
+BOOST_DESCRIBE_ENUM(HandoverCause, startup, holder_silent, no_holder, planned, lease_lapsed, witnesses_lost)
 
 /// The substations that exchange messages with one master, and their one-way delays.
 struct Connectivity {
@@ -122,6 +122,7 @@ struct GrantTags {
 };
 
 struct TaggedGrant {
+  /// For a PeerGrant, the granting master.
   NodeId witness{};
   Timestamp from;
   Timestamp until;
@@ -178,7 +179,32 @@ struct Appointment {
   CommandObstacle peer_obstacle = CommandObstacle::no_timely_path;
 };
 
+/// From a fit master that hears no quorum of witnesses to its peer, which may answer with a PeerGrant.
+struct PeerGrantRequest {
+  static constexpr std::uint8_t kTypeCode = 38;
+  AreaId area{};
+  /// The highest epoch that the sender knows to have started.
+  Epoch started_epoch{};
+  /// The sender's commands reach most of the area's own substations within the deadline.
+  bool reaches_majority = false;
+};
+
+/// A master's promise that none of its commands is issued in [from, until). In that interval its peer may hold any
+/// epoch above `retired_epoch` without a witness.
+struct PeerGrant {
+  static constexpr std::uint8_t kTypeCode = 39;
+  AreaId area{};
+  /// The sender has used no higher epoch, and from `from` on uses only higher ones.
+  Epoch retired_epoch{};
+  Timestamp from;
+  Timestamp until;
+  HandoverCause cause = HandoverCause::witnesses_lost;
+  /// For the peer's proofs: tags on (area, from, until). A large area needs several messages.
+  StaticVector<VerifierTag, kMaxTagsPerMessage> tags;
+};
+
 /// Every alternative has the field `area`.
-using AuthorityMessage = std::variant<Bid, Grant, Probe, GrantTags, Nomination, Appointment>;
+using AuthorityMessage =
+    std::variant<Bid, Grant, Probe, GrantTags, Nomination, Appointment, PeerGrantRequest, PeerGrant>;
 
 }  // namespace wabp

@@ -83,6 +83,25 @@ TEST_P(RandomFailures, NeverGiveTwoHoldersAndEndWithFullProtection) {
   EXPECT_TRUE(area.run_decision(0));
 }
 
+TEST_P(RandomFailures, NeverGiveTwoHoldersAroundPeerGrants) {
+  Random random(GetParam(), GTEST_FLAG_GET(random_seed) + 1);
+  TestArea area(3 + random.draw_index(11), draw_duration(random, 9), random.draw_bits());
+  area.run_for(500ms);
+  for (int round = 0; round < 15; ++round) {
+    area.set_paths({0, 1, 2}, {area.get_primary(), area.get_secondary()}, kCutPath);
+    for (int index = 0; index < 3; ++index) {
+      area.run_for(draw_duration(random, 30));
+      area.run_decision(random.draw_index(area.get_primary()));
+      inject_failure(area, random);
+      area.set_both_directions({area.get_primary() + random.draw_index(2)}, draw_nodes(area, random), {1ms});
+    }
+    heal_area(area);
+    area.run_for(draw_duration(random, 500));
+  }
+  area.run_for(1s);
+  EXPECT_TRUE(area.run_decision(0));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFailures, testing::Range(0, 40));
 
 }  // namespace

@@ -29,6 +29,8 @@ struct TestArea::TestNode : MessageSender {
       area.causes_.emplace(grant->epoch, grant->cause);
     } else if (const auto* bid = std::get_if<Bid>(&message); bid != nullptr && bid->holds_authority) {
       area.claim_ends_[bid->epoch] = bid->held_until - clock_error;
+    } else if (const auto* peer_grant = std::get_if<PeerGrant>(&message)) {
+      area.retirements_.emplace(peer_grant->retired_epoch, peer_grant->from);
     }
     std::visit([&](const auto& alternative) { send_alternative(destination, alternative); }, message);
     return now;
@@ -58,11 +60,20 @@ struct TestArea::TestNode : MessageSender {
 
   Timestamp read_clock() const { return area.now_ + clock_error + clock_offset; }
 
+  /// Returns whether a peer grant has ended `epoch`, so that witnesses' grants for it can release no decision of the
+  /// granter at this substation.
+  bool is_superseded(Epoch epoch) const {
+    return std::any_of(area.retirements_.lower_bound(epoch), area.retirements_.end(), [&](const auto& retirement) {
+      const auto staged = staged_epochs.find(get_epoch_master(area.config_, retirement.first));
+      return area.now_ >= retirement.second && (staged == staged_epochs.end() || staged->second != epoch);
+    });
+  }
+
   std::optional<Epoch> find_held_epoch() const {
     if (substation) {
       for (auto granted = area.causes_.lower_bound(substation->get_current_epoch()); granted != area.causes_.end();
            ++granted) {
-        if (substation->is_epoch_held(granted->first, read_clock())) {
+        if (substation->is_epoch_held(granted->first, read_clock()) && !is_superseded(granted->first)) {
           return granted->first;
         }
       }
@@ -120,7 +131,7 @@ void TestArea::restart_node(std::size_t node) {
   if (node < get_primary()) {
     target.substation.emplace(config_, to_node_id(node), target.authenticator, target, target.read_clock());
   } else {
-    target.master.emplace(config_, to_node_id(node), target, target.read_clock());
+    target.master.emplace(config_, to_node_id(node), target.authenticator, target, target.read_clock());
   }
   pause_node(node, {});
 }

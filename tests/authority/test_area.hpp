@@ -83,6 +83,8 @@ class TestArea {
   std::vector<EpochStart> epoch_starts_;
   std::map<Epoch, HandoverCause> causes_;
   std::map<Epoch, Timestamp> claim_ends_;
+  /// PeerGrant::from by PeerGrant::retired_epoch.
+  std::map<Epoch, Timestamp> retirements_;
   std::optional<Timestamp> executed_at_;
   std::size_t message_count_ = 0;
 };

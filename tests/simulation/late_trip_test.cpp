@@ -40,8 +40,8 @@ void expect_late_failover(std::string_view issue, std::string_view network, std:
   expect_known_failure(issue, [&] { EXPECT_GE(share, min_share); });
 }
 
-TEST(KnownLateTrips, MostWitnessesAreCutOffFromBothMasters) {
-  const double share = compute_on_time_share(R"(
+TEST(PeerGrant, MostWitnessesAreCutOffFromBothMasters) {
+  const SimulatedRun run = simulate_late_trips(R"(
 seed = 3
 duration_ms = 1200
 grid.substations = 60
@@ -50,7 +50,10 @@ event = [{at_ms = 500, action = "cut", target = "witnesses:3", peer = "masters"}
          {at_ms = 500, action = "storm", count = 20, duration_ms = 500}]
 )");
   // The rest allows for the lines that end at those three substations.
-  expect_known_failure("lost witnesses", [&] { EXPECT_GE(share, 0.7); });
+  EXPECT_GE(run.count_outcomes(FaultOutcome::on_time), 14);
+  ASSERT_EQ(run.report.handovers.size(), 1);
+  EXPECT_EQ(run.report.handovers[0].cause, HandoverCause::witnesses_lost);
+  EXPECT_LT(run.report.handovers[0].gap, 20ms);
 }
 
 TEST(KnownLateTrips, HolderCrashesOnLongPaths) {

@@ -1,9 +1,10 @@
 set(spec_directory ${PROJECT_SOURCE_DIR}/spec)
 
 # Removes one rule from `model` by defining `macro`, and expects Spin to violate the assertion on `variable`.
+# Further arguments are options for Spin.
 function(add_negative_control model macro variable)
   string(TOLOWER spec.${model}.${macro} name)
-  add_test(NAME ${name} COMMAND ${spec_directory}/check.sh ${spec_directory}/${model}.pml -D${macro})
+  add_test(NAME ${name} COMMAND ${spec_directory}/check.sh ${spec_directory}/${model}.pml -D${macro} ${ARGN})
   set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "assertion violated[^\n]*${variable}")
 endfunction()
 
@@ -18,3 +19,20 @@ add_negative_control(grants SKIP_EPOCH_FROM_CLOCK has_holder)
 add_negative_control(grants SKIP_VACANCY_TIMEOUT has_holder)
 add_negative_control(membership SKIP_JOINT_QUORUM are_sets_disjoint)
 add_negative_control(membership SKIP_MASTER_QUARANTINE are_sets_disjoint)
+
+# The default bounds take 40 s. These still reach a counterexample for each rule.
+add_test(NAME spec.peer_grant COMMAND ${spec_directory}/check.sh ${spec_directory}/peer_grant.pml -DEPOCH_BUDGET=1)
+add_test(NAME spec.peer_grant.two_epochs
+         COMMAND ${spec_directory}/check.sh ${spec_directory}/peer_grant.pml -DRESTART_BUDGET=0)
+foreach(rule STAGED_HORIZON FIXED_INTERVAL RESTART_HORIZON RENEWAL_OWNER)
+  add_negative_control(peer_grant SKIP_${rule} has_two_holders -DEPOCH_BUDGET=1 -DONLY_EXCLUSION)
+endforeach()
+add_negative_control(peer_grant SKIP_RENEWAL_WAIT has_two_holders -DRESTART_BUDGET=0)
+add_negative_control(peer_grant SKIP_EPOCH_DELAY has_epoch_fallen -DRESTART_BUDGET=0)
+add_negative_control(peer_grant SKIP_CLOCK_GUARD has_two_holders -DCLOCK_SKEW=1)
+foreach(rule EPOCH_RETIREMENT EPOCH_FLOOR CLOCK_FLOOR)
+  add_negative_control(peer_grant SKIP_${rule} has_epoch_fallen -DEPOCH_BUDGET=1)
+endforeach()
+foreach(state FAST_RELEASE RENEWAL RETURN)
+  add_negative_control(peer_grant REACH_${state} is_reached -DEPOCH_BUDGET=1)
+endforeach()

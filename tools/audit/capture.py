@@ -11,7 +11,7 @@ from typing import Any, Iterator
 from .formats import MILLISECOND, Decoder, decode_messages
 
 NANOSECOND_PCAP_MAGIC = b"\x4d\x3c\xb2\xa1"
-DATAGRAM_PREFIX = b"\xb7\x02"
+DATAGRAM_PREFIX = b"\xb7\x03"
 HEADER = struct.Struct("<2xHH8xq")
 MAC_SIZE = 16
 FRAME_TYPE = 1
@@ -103,5 +103,5 @@ class Capture:
                 self.record_deliveries.setdefault(key, message.captured_at)
         elif message.schema == "Grant":
             self.delivered_grants[message.receiver, message.epoch].append(message)
-        elif message.schema in DECISION_SCHEMAS:
+        elif message.schema in (*DECISION_SCHEMAS, "PeerGrant"):
             self.delivered[message.schema].append(message)

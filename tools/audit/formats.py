@@ -34,6 +34,8 @@ SCHEMAS = {
     "GrantTags": "_:28s _:*10s",
     "Nomination": "_:10s _:*H _:16s _:*26s _:?q _:B",
     "Appointment": "_:H _:Witnesses _:26s",
+    "PeerGrantRequest": "_:11s",
+    "PeerGrant": "area:H retired_epoch:Q start:q end:q _:B _:*10s",
     "DecisionEntry": "master:H window:Window breakers:*I tick:tick records:*Tagged epoch:Q _:9s evidence_at:q _:q",
     "RefusalEntry": "reporter:H window:Window reason:B substations:*H time:q",
     "CommandEntry": "substation:H master:H area:H window:Window breakers:*I tick:tick records:*Tagged epoch:Q "
@@ -59,7 +61,7 @@ SCHEMAS = {
     "GrantInterval": "_:4s _:Witnesses _:33s",
     "FrameCounts": "_:10s _:*I",
     "Traffic": "_:*Path _:*CommandTraffic _:*40s _:*Trace _:*44s _:*GrantInterval _:*28s _:*FrameCounts "
-               "_:*35s",
+               "_:*35s _:*45s",
     "Log": "node:H _:9s entries:*B",
     "Archive": "time:q log:Log",
     "Run": "_:12s description:?Description _:*Host faults:*Fault trips:*Trip instrument_failures:*Instrument "
@@ -78,7 +80,8 @@ SCHEMAS = {
 }
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
-MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment"], 32))
+MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment",
+                                "PeerGrantRequest", "PeerGrant"], 32))
 MESSAGE_TYPES[10] = "RefusalNotice"
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64

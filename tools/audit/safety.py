@@ -116,13 +116,29 @@ def has_quorum(history: History, receiver: int, epoch: int, instant: int, receiv
     return False
 
 
+def has_peer_grant(history: History, receiver: int, master: int, epoch: int, instant: int, received_by: int) -> bool:
+    for grant in history.capture.delivered["PeerGrant"]:
+        if grant.receiver == receiver and grant.start <= instant < grant.end and grant.captured_at <= received_by:
+            area = history.description.areas[grant.area]
+            if {grant.sender, master} == {area.primary, area.standby} and epoch > grant.retired_epoch:
+                return True
+    return False
+
+
+def has_authority(history: History, receiver: int, master: int, epoch: int, instant: int, received_by: int) -> bool:
+    return (has_quorum(history, receiver, epoch, instant, received_by)
+            or has_peer_grant(history, receiver, master, epoch, instant, received_by))
+
+
 def check_issuers(history: History) -> Iterator[str]:
     for command in history.capture.sent["Command"]:
-        if not has_quorum(history, command.sender, command.content.epoch, command.sent_at, command.captured_at):
+        if not has_authority(history, command.sender, command.sender, command.content.epoch, command.sent_at,
+                             command.captured_at):
             yield f"node {command.sender} commanded at {history.format_time(command.sent_at)} without a quorum"
     for entry in history.executions:
         time = history.get_true_time(entry)
-        if entry.was_staged and not has_quorum(history, entry.substation, entry.epoch, entry.issued_at, time):
+        if entry.was_staged and not has_authority(history, entry.substation, entry.master, entry.epoch,
+                                                  entry.issued_at, time):
             yield f"node {entry.substation} released {history.format_window(entry.window)} without a quorum"
 
 

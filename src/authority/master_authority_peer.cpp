@@ -1,0 +1,74 @@
+// The part of MasterAuthority that decides when to request, give and use a peer grant.
+
+#include "authority/master_authority.hpp"
+
+namespace wabp {
+namespace {
+
+/// A master that has been unfit for this time grants even to a peer with the lower priority.
+constexpr Duration kUnfitTimeout = 100ms;
+
+/// Returns whether the sender of `request`, with the index `sender_index`, should hold authority rather than the
+/// master that would send `own_request`.
+bool has_priority(const PeerGrantRequest& request, std::size_t sender_index, const PeerGrantRequest& own_request) {
+  return request.reaches_majority == own_request.reaches_majority
+             ? get_master_index(std::max(request.started_epoch, own_request.started_epoch)) == sender_index
+             : request.reaches_majority;
+}
+
+}  // namespace
+
+bool MasterAuthority::is_quorum_silent(Timestamp now, int bid_count) const {
+  const Duration timeout = bid_count * get_idle_bid_interval(area_.authority) + area_.authority.failure_timeout;
+  return !witness_links_.has_quorum(membership_.get_witnesses(), now,
+                                    [&](const WitnessLink& link) { return now < link.answer_received_at + timeout; });
+}
+
+PeerGrantRequest MasterAuthority::make_peer_grant_request() const {
+  return {area_.id, started_epoch_, majority_delay_.has_value()};
+}
+
+void MasterAuthority::request_peer_grant(Timestamp now) {
+  // In an area that is starting, the witnesses trust their clocks later than the masters.
+  const bool is_starting = started_epoch_ == Epoch{} && now < timers_.voting_since + kWitnessLeaseLength;
+  if (is_fit_ && !is_starting && !granter_.is_abstaining(now) && is_quorum_silent(now, 1)) {
+    sender_.send_message(get_peer_master(area_, self_), make_peer_grant_request(), now);
+  }
+  if (const Timestamp start = peer_grants_.get_lease().from + area_.authority.clock_error_bound; start > now) {
+    next_bid_at_ = std::min(next_bid_at_, start);
+  }
+}
+
+void MasterAuthority::on_peer_grant_request(const Envelope& envelope, const PeerGrantRequest& request, Timestamp now) {
+  const Timestamp received_at = envelope.received_at;
+  const bool was_paused = received_at < timers_.answers_excused_until ||
+                          received_at > timers_.bid_sent_at + 2 * get_idle_bid_interval(area_.authority);
+  // A master that hears the witnesses can take over, and its peer may have lost the substations too.
+  if (is_holding(now) || was_paused || now > envelope.sent_at + kPeerGrantLength || !is_quorum_silent(received_at, 2)) {
+    return;
+  }
+  if (now >= timers_.fit_at + kUnfitTimeout ||
+      has_priority(request, get_master_index(area_, envelope.sender), make_peer_grant_request())) {
+    abandon_epoch();
+    is_bidding_ = false;
+    granter_.send_grant(now);
+  }
+}
+
+void MasterAuthority::on_peer_grant(const Envelope& envelope, const PeerGrant& grant, Timestamp now) {
+  if (!is_holding(now)) {
+    next_bid_at_ = now;
+  }
+  peer_grants_.add_grant(envelope, grant);
+  tenure_.add_peer_lease(peer_grants_.get_lease(), now);
+}
+
+bool MasterAuthority::has_peer_grant(Timestamp now) const {
+  return peer_grants_.get_lease().covers_instant(now, area_.authority.clock_error_bound);
+}
+
+bool MasterAuthority::needs_epoch_for_peer_grant(Timestamp now) const {
+  return !is_holding(now) && has_peer_grant(now) && get_bid_epoch() <= peer_grants_.get_lease().retired_epoch;
+}
+
+}  // namespace wabp

@@ -1,0 +1,40 @@
+#include "authority/peer_granter.hpp"
+
+#include "authority/serial.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kMinRenewalInterval = 3ms;
+
+}  // namespace
+
+PeerGranter::PeerGranter(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator,
+                         MessageSender& sender, Timestamp start)
+    : area_(area), master_index_(get_master_index(area, self)), authenticator_(authenticator), sender_(sender) {
+  start_quarantine(start);
+}
+
+void PeerGranter::start_quarantine(Timestamp now) {
+  committed_until_ = {};
+  abstaining_until_ = now + get_peer_grant_horizon(area_);
+  renewable_grant_.reset();
+}
+
+void PeerGranter::send_grant(Timestamp now) {
+  const Duration error_bound = area_.authority.clock_error_bound;
+  if (!is_abstaining(now)) {
+    // Epochs follow the clock, so this one also exceeds those from before a restart.
+    renewable_grant_ = PeerGrant{.area = area_.id,
+                                 .retired_epoch = make_serial<Epoch>(now, master_index_),
+                                 .from = std::max(committed_until_, now) + error_bound};
+  } else if (!renewable_grant_ || now < next_renewal_at_) {
+    return;
+  }
+  renewable_grant_->until = std::max(renewable_grant_->from, now) + kPeerGrantLength;
+  abstaining_until_ = renewable_grant_->until + error_bound;
+  next_renewal_at_ = now + kMinRenewalInterval;
+  send_tagged_peer_grant(area_, *renewable_grant_, authenticator_, sender_, now);
+}
+
+}  // namespace wabp

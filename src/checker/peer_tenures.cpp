@@ -1,0 +1,78 @@
+#include "checker/peer_tenures.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+/// A peer grant does not apply to an epoch that first appears this much later. That matters only if epochs have fallen.
+constexpr Duration kMaxEpochAppearanceDelay = 500ms;
+constexpr std::uint64_t kMaxMicroseconds = Duration::max() / 1us;
+
+struct EpochUse {
+  /// True time.
+  Timestamp first_seen_at = kNever;
+  /// Its master claimed it, or sent a decision under it.
+  bool is_used = false;
+};
+
+std::map<std::pair<AreaId, Epoch>, EpochUse> find_epoch_uses(const TrafficRecord& traffic,
+                                                             std::span<const AreaConfig> areas) {
+  std::map<std::pair<AreaId, Epoch>, EpochUse> uses;
+  const auto add_use = [&](AreaId area, Epoch epoch, Timestamp time, bool is_used) {
+    EpochUse& use = uses[{area, epoch}];
+    use = {std::min(use.first_seen_at, time), use.is_used || is_used};
+  };
+  for (const GrantInterval& grant : traffic.grants) {
+    add_use(grant.area, grant.epoch, grant.first_sent_at, false);
+  }
+  for (const AuthorityClaim& claim : traffic.claims) {
+    add_use(claim.area, claim.epoch, claim.first_sent_at, true);
+  }
+  for (const CommandTraffic& command : traffic.commands) {
+    for (const AreaConfig& area : areas) {
+      if (is_master(area, command.master)) {
+        add_use(area.id, command.epoch, command.first_sent_at, true);
+      }
+    }
+  }
+  return uses;
+}
+
+void extend_tenure(Tenure& tenure, TimeSpan span, const PeerGrantInterval& grant) {
+  std::vector spans{span};
+  tenure.granted.append_spans_to(spans);
+  tenure.granted = TimeSet(spans);
+  if (const Timestamp start = std::max(span.from, grant.first_sent_at); start < tenure.started_at) {
+    tenure.started_at = start;
+    tenure.cause = grant.cause;
+  }
+}
+
+}  // namespace
+
+void apply_peer_grants(const TrafficRecord& traffic, std::span<const AreaConfig> areas, TenureIndex& tenures) {
+  for (const auto& [key, use] : find_epoch_uses(traffic, areas)) {
+    const auto [area, epoch] = key;
+    const Timestamp selected_at{static_cast<std::int64_t>(std::min(to_underlying(epoch) / 2, kMaxMicroseconds)) * 1us};
+    Timestamp retired_at = kNever;
+    for (const PeerGrantInterval& grant : traffic.peer_grants) {
+      if (grant.area != area || use.first_seen_at > grant.last_sent_at + kMaxEpochAppearanceDelay) {
+        continue;
+      }
+      const AreaConfig& config = areas[to_underlying(area)];
+      const NodeId master = get_epoch_master(config, epoch);
+      if (grant.granter == master && epoch <= grant.retired_epoch) {
+        retired_at = std::min(retired_at, grant.from);
+      } else if (grant.granter == get_peer_master(config, master) && epoch > grant.retired_epoch && use.is_used &&
+                 std::max(grant.from, selected_at) < grant.until) {
+        extend_tenure(tenures[key], {std::max(grant.from, selected_at), grant.until}, grant);
+      }
+    }
+    if (const auto tenure = tenures.find(key); tenure != tenures.end()) {
+      tenure->second.held = tenure->second.granted.compute_intersection(TimeSet({{Timestamp::min(), retired_at}}));
+    }
+  }
+}
+
+}  // namespace wabp

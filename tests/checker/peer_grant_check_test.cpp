@@ -1,0 +1,68 @@
+#include "checker/scripted_run.hpp"
+
+namespace wabp {
+namespace {
+
+/// The witnesses grant the primary up to kWitnessEnd. From kPeerStart on it grants the standby.
+class PeerGrantCheck : public ScriptedRun {
+ protected:
+  static constexpr Timestamp kPeerStart = kEnd - 10ms;
+  static constexpr Timestamp kWitnessEnd = kEnd;
+  static constexpr Timestamp kPeerEnd = kPeerStart + 40ms;
+
+  PeerGrantCheck() {
+    add_tenure();
+    add_trip();
+    send_message(kPrimary, kWest, Bid{.epoch = kPrimaryEpoch}, kPeerStart);
+  }
+
+  void send_peer_grant(NodeId granter = kPrimary, Epoch retired_epoch = kPrimaryEpoch, Timestamp until = kPeerEnd) {
+    send_message(granter, kStandby, PeerGrant{.retired_epoch = retired_epoch, .from = kPeerStart, .until = until},
+                 kPeerStart);
+  }
+
+  void send_standby_claim(Timestamp until = kPeerEnd) { send_claim(kStandby, kStandbyEpoch, kPeerStart + 1ms, until); }
+};
+
+TEST_F(PeerGrantCheck, ClaimNeedsAGrantOfThePeerThatPermitsItsEpoch) {
+  send_standby_claim();
+  send_peer_grant(kWest);
+  expect_violation(Promise::p5, "without the grants of a majority or its peer");
+  send_peer_grant(kPrimary, Epoch{14});
+  expect_violation(Promise::p5, "without the grants of a majority or its peer");
+  send_peer_grant();
+  expect_no_violation();
+}
+
+TEST_F(PeerGrantCheck, ClaimPastTheEndNeedsARenewal) {
+  send_peer_grant();
+  send_standby_claim(kPeerEnd + 1ms);
+  expect_violation(Promise::p5, "without the grants of a majority or its peer");
+  send_peer_grant(kPrimary, kPrimaryEpoch, kPeerEnd + 3ms);
+  expect_no_violation();
+}
+
+TEST_F(PeerGrantCheck, GranterMustNotUseItsRetiredEpoch) {
+  send_peer_grant();
+  expect_no_violation();
+  send_claim(kPrimary, kPrimaryEpoch, kPeerStart + 2ms, kWitnessEnd);
+  expect_violation(Promise::p5, "primary claimed epoch 10");
+}
+
+TEST_F(PeerGrantCheck, GranterMustNotStartAnEpochBeforeTheEnd) {
+  send_peer_grant();
+  send_standby_claim(kPeerStart + 2ms);
+  add_tenure(Epoch{16}, kPeerEnd, kPeerEnd + 1s);
+  expect_no_violation();
+  add_tenure(Epoch{14}, kPeerEnd - 1ms, kPeerEnd);
+  expect_violation(Promise::p5, "granted authority for both masters");
+}
+
+TEST_F(PeerGrantCheck, GranterMustNotCommandAfterTheStart) {
+  send_message(kPrimary, kStandby,
+               PeerGrant{.retired_epoch = kPrimaryEpoch, .from = kInception, .until = kInception + 40ms}, kInception);
+  expect_violation(Promise::p5, "when it did not hold epoch 10");
+}
+
+}  // namespace
+}  // namespace wabp
