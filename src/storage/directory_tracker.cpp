@@ -25,6 +25,12 @@ void DirectoryTracker::track_directory(int descriptor) {
   descriptor_ = std::move(directory);
 }
 
+FileDescriptor DirectoryTracker::open_directory() {
+  const std::scoped_lock lock(mutex_);
+  return FileDescriptor(descriptor_.get() >= 0 ? ::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)
+                                               : ::open(path_.c_str(), O_PATH | O_CLOEXEC));
+}
+
 std::filesystem::path DirectoryTracker::find_path() {
   const std::scoped_lock lock(mutex_);
   std::filesystem::path candidate = path_;

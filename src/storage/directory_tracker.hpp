@@ -19,6 +19,8 @@ class DirectoryTracker {
   void track_directory(int descriptor);
   /// Returns the current path, or the last known one if the directory is not tracked or was deleted.
   std::filesystem::path find_path();
+  /// The result is invalid if the directory cannot be opened.
+  FileDescriptor open_directory();
 
  private:
   std::mutex mutex_;

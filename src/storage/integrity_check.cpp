@@ -27,8 +27,7 @@ void check_integrity(SqliteDatabase database, std::atomic<bool>* is_cancelled) {
 
 }  // namespace
 
-IntegrityCheck::IntegrityCheck(const std::filesystem::path& file, int cache_size_kib) {
-  SqliteDatabase database(file, AccessMode::read_with_locks);
+IntegrityCheck::IntegrityCheck(SqliteDatabase database, int cache_size_kib) {
   database.set_cache_size(cache_size_kib);
   result_ = std::async(std::launch::async, check_integrity, std::move(database), &is_cancelled_);
 }

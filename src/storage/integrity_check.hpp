@@ -10,8 +10,8 @@ namespace wabp {
 /// Runs SQLite's integrity check in a thread of its own, because it cannot be divided and would delay commits.
 class IntegrityCheck {
  public:
-  /// This process must have `file` open for writing during the object's lifetime.
-  IntegrityCheck(const std::filesystem::path& file, int cache_size_kib);
+  /// This process must have the file of `database` open for writing during the object's lifetime.
+  IntegrityCheck(SqliteDatabase database, int cache_size_kib);
   ~IntegrityCheck() { is_cancelled_ = true; }
 
   /// Returns whether the check has ended. Throws CorruptionError if it found damage, and StoreError if it failed.

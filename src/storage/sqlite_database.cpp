@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 #include <algorithm>
+#include <mutex>
 
 #include "replication/log_store.hpp"
 
@@ -51,6 +52,23 @@ std::string make_uri(const std::filesystem::path& file, std::string_view query) 
   return fmt::format("{}?{}", uri, query);
 }
 
+/// Returns the name of a VFS that, unlike the default one, does not resolve the links in a path such as
+/// /proc/self/fd/3.
+const char* get_literal_path_vfs() {
+  static sqlite3_vfs vfs;
+  static std::once_flag registration;
+  std::call_once(registration, [] {
+    vfs = *sqlite3_vfs_find("unix");
+    vfs.zName = "literal-path";
+    vfs.xFullPathname = [](sqlite3_vfs* /*vfs*/, const char* path, int size, char* output) {
+      sqlite3_snprintf(size, output, "%s", path);
+      return SQLITE_OK;
+    };
+    sqlite3_vfs_register(&vfs, 0);
+  });
+  return vfs.zName;
+}
+
 }  // namespace
 
 SqliteDatabase::SqliteDatabase(const std::filesystem::path& file, AccessMode mode) {
@@ -66,7 +84,7 @@ SqliteDatabase::SqliteDatabase(const std::filesystem::path& file, AccessMode mod
     return;
   }
   if (needs_locks || has_side_file(file, "-shm")) {
-    open_handle(file, "mode=ro&readonly_shm=1");
+    open_handle(file, fmt::format("mode=ro&readonly_shm=1&vfs={}", needs_locks ? get_literal_path_vfs() : "unix"));
     const int result = sqlite3_exec(handle_.get(), kBeginSnapshotSql, nullptr, nullptr, nullptr);
     // SQLITE_READONLY means that the shared index needs a recovery, which only a writer can do.
     if (needs_locks || (result != SQLITE_READONLY && result != SQLITE_CANTOPEN)) {

@@ -195,6 +195,12 @@ LogFileVersions SqliteLogStore::check_file_identities() {
   return versions;
 }
 
+SqliteDatabase SqliteLogStore::open_beside_writer() {
+  // By the time SQLite opens each file, the directory's path may name another node's directory.
+  const FileDescriptor directory = access_->directory.open_directory();
+  return {fs::path(fmt::format("/proc/self/fd/{}", directory.get())) / kLogFileNames[0], AccessMode::read_with_locks};
+}
+
 void SqliteLogStore::report_read_error(const StoreError& error) {
   if (access_->writer_versions && dynamic_cast<const CorruptionError*>(&error) != nullptr) {
     access_->has_reader_found_damage = true;
@@ -214,7 +220,7 @@ void SqliteLogStore::start_structure_check() {
   // The check of the records that follows must read the files too.
   connection_->database.execute_sql("PRAGMA shrink_memory");
   try {
-    connection_->integrity_check.emplace(data_directory_ / kLogFileNames[0], cache_size_kib_);
+    connection_->integrity_check.emplace(open_beside_writer(), cache_size_kib_);
   } catch (const std::system_error& error) {
     throw StoreError(fmt::format("cannot start the integrity check: {}", error.what()));
   }
@@ -233,7 +239,9 @@ LogState SqliteLogStore::open_connection(AccessMode mode) {
   }
   const fs::path file = data_directory_ / kLogFileNames[0];
   const bool is_writable = mode == AccessMode::read_write;
-  SqliteDatabase database(is_writable || fs::exists(file) ? file : ":memory:", mode);
+  SqliteDatabase database = mode == AccessMode::read_with_locks
+                                ? open_beside_writer()
+                                : SqliteDatabase(is_writable || fs::exists(file) ? file : ":memory:", mode);
   database.set_checkpoint_on_close(false);
   database.set_cache_size(cache_size_kib_);
   if (is_writable) {

@@ -9,6 +9,8 @@
 
 namespace wabp {
 
+class SqliteDatabase;
+
 enum class SortOrder : std::uint8_t { ascending, descending };
 
 /// The log in a data directory. Its commits block until they are durable.
@@ -48,6 +50,8 @@ class SqliteLogStore : public LogStore {
 
   LogState open_connection(AccessMode mode);
   LogState open_readable_log();
+  /// Opens, for reading, the log that this process has open for writing.
+  SqliteDatabase open_beside_writer();
   LogState open_writable_log();
   /// Requires the exclusive lock of `access_`. The connection stays open if this throws.
   void close_writable_log();

@@ -12,15 +12,8 @@ struct StatusOptions {
   bool lists_all = false;
 };
 
-/// The zones are most of a configuration file, and are needed only to list those of an area without a holder.
-OrderedJson fetch_deployment_status(const std::string& path) {
-  OrderedJson document = fetch_areas(find_masters(path, kNoZone));
-  return std::any_of(document["areas"].begin(), document["areas"].end(), lacks_holder) ? fetch_areas(find_masters(path))
-                                                                                       : document;
-}
-
 ExitStatus print_status(const StatusOptions& options) {
-  const OrderedJson document = fetch_deployment_status(options.path);
+  const OrderedJson document = fetch_areas(find_masters(options.path));
   fmt::print("{}", options.is_json ? format_json(document, 2) + "\n"
                                    : format_areas(document, options.lists_all ? SIZE_MAX : kDefaultRowLimit));
   const bool has_holders = std::none_of(document["areas"].begin(), document["areas"].end(),
