@@ -134,7 +134,7 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
 }  // namespace
 
 OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_limit) {
-  const std::vector<AreaGap> gaps = history.find_gaps();
+  std::vector<AreaGap> gaps = history.find_gaps();
   const std::optional<TickInterval> checked = history.find_checked_range();
   OrderedJson description = {{"complete", history.are_logs_merged() && checked && gaps.empty()},
                              {"logs_merged", history.are_logs_merged()},
@@ -143,7 +143,13 @@ OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_
                              {"checked_from", checked ? OrderedJson(format_time(checked->from)) : OrderedJson()},
                              {"checked_until", checked ? OrderedJson(format_time(checked->until)) : OrderedJson()},
                              {"gaps", OrderedJson::array()}};
-  for (const auto& [catalog, gap] : std::span(gaps).first(std::min(gap_limit, gaps.size()))) {
+  if (gaps.size() > gap_limit) {
+    // A gap that still lasts is kept, however early it began.
+    std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.until; });
+    gaps.resize(gap_limit);
+    std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.from; });
+  }
+  for (const auto& [catalog, gap] : gaps) {
     description["gaps"].push_back({{"area", to_underlying(catalog->get_area().id)},
                                    {"from", format_time(gap.ticks.from)},
                                    {"until", format_time(gap.ticks.until)},

@@ -305,6 +305,28 @@ std::vector<AreaGap> MergedHistory::find_unrecorded_zones(const Area& area,
   return gaps;
 }
 
+std::vector<AreaGap> MergedHistory::find_gaps_before_catalog_changes(const Area& area) const {
+  const TickInterval range = find_range(area);
+  const auto periods = list_periods(area, {range.from, PageQuery{}.last});
+  std::vector<AreaGap> gaps;
+  for (std::size_t index = 1; index < periods.size() && periods[index - 1].first.from < range.until; ++index) {
+    const auto& [ticks, catalog] = periods[index - 1];
+    const std::vector<CoverageGap> outages = area.coverage.find_gaps({kMasterServiceId}, ticks);
+    if (outages.empty() || outages.front().ticks.until < ticks.until || outages.front().ticks.from >= range.until) {
+      continue;
+    }
+    std::set<NodeId> added_substations = list_zone_substations(*periods[index].second, is_zone_selected_);
+    for (const NodeId substation : list_zone_substations(*catalog, is_zone_selected_)) {
+      added_substations.erase(substation);
+    }
+    const TickInterval outage{outages.front().ticks.from, std::min(ticks.until, range.until)};
+    for (CoverageGap& gap : area.coverage.find_gaps(added_substations, outage)) {
+      gaps.push_back({periods[index].second, std::move(gap)});
+    }
+  }
+  return gaps;
+}
+
 std::vector<AreaGap> MergedHistory::find_gaps() const {
   const std::map<ZoneId, Tick> moved_zones = find_moved_zones();
   std::vector<AreaGap> gaps;
@@ -316,6 +338,9 @@ std::vector<AreaGap> MergedHistory::find_gaps() const {
         gap.substations.erase(kMasterServiceId);
         gaps.push_back({catalog, std::move(gap)});
       }
+    }
+    if (!selects_orders_) {
+      std::ranges::move(find_gaps_before_catalog_changes(area), std::back_inserter(gaps));
     }
     if (requires_zone_records_ || !moved_zones.empty()) {
       std::ranges::move(find_unrecorded_zones(area, moved_zones), std::back_inserter(gaps));
@@ -401,6 +426,10 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
   FaultHistory merged{next->catalog, next->window};
   for (Cursor& cursor : cursors_) {
     if (!cursor.windows.empty() && cursor.windows.front().window == merged.window) {
+      // Every area of a substation gets the refusals of a zone that has been removed.
+      if (merged.catalog->find_zone(merged.window.zone) == nullptr) {
+        merged.catalog = cursor.windows.front().catalog;
+      }
       merged.add_entries(cursor.windows.front());
       cursor.windows.pop_front();
     }

@@ -104,6 +104,9 @@ class MergedHistory {
   std::optional<Tick> find_history_start(const Area& area) const;
   /// The result is empty if the logs have no record of the queried time.
   TickInterval find_range(const Area& area) const;
+  /// A catalog may have come into use at any time since the last one of which a master's log has survived. Returns the
+  /// gaps of the substations that it adds.
+  std::vector<AreaGap> find_gaps_before_catalog_changes(const Area& area) const;
   /// Returns each zone that several areas have or had, with the time from which a master first ran with it.
   std::map<ZoneId, Tick> find_moved_zones() const;
   std::vector<AreaGap> find_unrecorded_zones(const Area& area, const std::map<ZoneId, Tick>& moved_zones) const;

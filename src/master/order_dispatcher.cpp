@@ -82,9 +82,10 @@ OrderResult OrderDispatcher::run_action(const SignedOrder& signed_order, Timesta
     for_each_concerned_breaker(order, config_.zones, [&](const ZoneTerminal& breaker) {
       action.awaits_result[*links_.find_index(breaker.substation)] = true;
     });
-  } else if (order.target != to_underlying(config_.id) || !authority_.get_held_epoch(now)) {
+  } else if (!authority_.get_held_epoch(now) || !is_master(config_.area, static_cast<NodeId>(order.target))) {
     return OrderResult::not_holder;
-  } else if (!authority_.request_handover(now)) {
+  } else if (order.target == to_underlying(config_.id) && !authority_.request_handover(now)) {
+    // A handover from the peer has already taken effect, and is only logged.
     return OrderResult::standby_unavailable;
   }
   log_.append_entry(OrderEntry{signed_order});

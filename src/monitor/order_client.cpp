@@ -202,11 +202,26 @@ OrderReport check_effect(const MasterClients& masters, const Acceptances& accept
                                                 : check_setting(acceptances, substations, signed_order);
 }
 
+/// Gives a completed handover to the new holder, because the disk of the former one may never store it.
+void record_handover(const MasterClients& masters, const SignedOrder& signed_order, Acceptances& acceptances) {
+  for (const auto& [master, running, error] : fetch_recipients(masters, {signed_order.order.area})) {
+    // Releases up to 0.5.0 would log it as rejected.
+    if (master != acceptances.front().master && running && running->status.contains("plan_id")) {
+      try {
+        acceptances.push_back({master, running, master->post_order(signed_order).at("time")});
+      } catch (const std::runtime_error&) {
+        // The report says that the audit entry is not synced.
+      }
+    }
+  }
+}
+
 OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptances, const SignedOrder& signed_order,
                             Duration timeout, const OrderObserver& observer) {
   const OperatorOrder& order = signed_order.order;
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   OrderReport report;
+  bool may_record_handover = order.action == OrderAction::handover;
   do {
     std::this_thread::sleep_for(kStatusPollInterval);
     for (Acceptance& acceptance : acceptances) {
@@ -223,6 +238,9 @@ OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptance
       if (report.is_confirmed) {
         observer.on_confirmed();
       }
+    }
+    if (report.is_confirmed && !acceptances.front().is_audited() && std::exchange(may_record_handover, false)) {
+      record_handover(masters, signed_order, acceptances);
     }
   } while (!(report.is_confirmed && std::ranges::all_of(acceptances, &Acceptance::is_audited)) &&
            std::chrono::steady_clock::now() < deadline);

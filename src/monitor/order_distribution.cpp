@@ -51,6 +51,7 @@ class OrderDistribution {
       blocking_query = std::async(std::launch::async, fetch_blocking_areas, std::cref(masters_), order_);
     }
     add_recipients(target_.areas);
+    const std::set<AreaId> areas = find_running_areas();
     for (const std::optional<std::string>& conflict : {find_location_conflict(), find_name_conflict()}) {
       if (conflict) {
         return {false, *conflict};
@@ -58,7 +59,10 @@ class OrderDistribution {
     }
     // With one time of issue, all areas put two concurrent commands in the same sequence.
     order_.issued_at = read_system_time();
-    execute_in_areas(target_.areas);
+    execute_in_areas(areas);
+    if (order_.scope == OrderScope::area && is_inhibiting(order_.action)) {
+      check_moving_zones();
+    }
     const std::set<AreaId> blocking_areas = blocking_query.valid() ? blocking_query.get() : std::set<AreaId>();
     if (target_.areas.empty() && blocking_areas.empty()) {
       throw InputError(fmt::format("--{0}: no such {0}, and no master that answers has a block of {0} id {1}",
@@ -81,6 +85,63 @@ class OrderDistribution {
     std::erase_if(areas, [&](AreaId area) { return !queried_areas_.insert(area).second; });
     std::ranges::copy(fetch_recipients(masters_, areas), std::back_inserter(recipients_));
     return areas;
+  }
+
+  /// Returns the target's areas. Before a rollout that moves a zone, its block goes to the area that still runs it.
+  std::set<AreaId> find_running_areas() {
+    const auto runs_zone = [&](const OrderRecipient& recipient) {
+      return recipient.running && recipient.running->catalog.find_zone(ZoneId{order_.target}) != nullptr;
+    };
+    if (order_.scope != OrderScope::zone || order_.action != OrderAction::block ||
+        std::ranges::any_of(recipients_, runs_zone)) {
+      return target_.areas;
+    }
+    add_recipients(list_all_areas());
+    const auto owner = std::ranges::find_if(recipients_, runs_zone);
+    return owner != recipients_.end() ? std::set{owner->master->get_catalog().get_area().id} : target_.areas;
+  }
+
+  std::set<AreaId> list_all_areas() const {
+    std::set<AreaId> areas;
+    for (const MasterClient& master : masters_) {
+      areas.insert(master.get_catalog().get_area().id);
+    }
+    return areas;
+  }
+
+  /// An order on an area covers a zone only while that area runs it.
+  void check_moving_zones() {
+    std::map<ZoneId, AreaId> planned_areas;
+    for (const MasterClient& master : masters_) {
+      for (const ZoneConfig& zone : master.get_catalog().get_master().zones) {
+        planned_areas[zone.id] = zone.area;
+      }
+    }
+    const auto lacks_planned_zone = [](const OrderRecipient& recipient) {
+      return recipient.running &&
+             std::ranges::any_of(recipient.master->get_catalog().get_master().zones, [&](const ZoneConfig& zone) {
+               return recipient.running->catalog.find_zone(zone.id) == nullptr;
+             });
+    };
+    if (std::ranges::any_of(recipients_, lacks_planned_zone)) {
+      add_recipients(list_all_areas());
+    }
+    const auto is_moving = [&](const ZoneConfig& zone) {
+      const auto planned = planned_areas.find(zone.id);
+      return planned != planned_areas.end() &&
+             target_.areas.contains(planned->second) != target_.areas.contains(zone.area);
+    };
+    for (const OrderRecipient& recipient : recipients_) {
+      const auto zones =
+          recipient.running ? std::span(recipient.running->config.master.zones) : std::span<const ZoneConfig>();
+      if (const auto zone = std::ranges::find_if(zones, is_moving); zone != zones.end()) {
+        add_failure(fmt::format(
+            R"(zone "{}" runs in area {}, but the given files have it in area {}, so the order does not cover it both )"
+            "before and after their rollout. Block each zone that moves, or give the order to both areas",
+            zone->name, to_underlying(zone->area), to_underlying(planned_areas.at(zone->id))));
+        return;
+      }
+    }
   }
 
   OperatorOrder make_area_order(AreaId area) const {
@@ -143,9 +204,7 @@ class OrderDistribution {
     const bool are_areas_reported = !report_.commanding_areas.empty();
     std::set<AreaId> areas = report_.commanding_areas;
     if (!are_areas_reported && !is_complete()) {
-      for (const MasterClient& master : masters_) {
-        areas.insert(master.get_catalog().get_area().id);
-      }
+      areas = list_all_areas();
     }
     areas = add_recipients(areas);
     std::set<AreaId> tripping_areas;

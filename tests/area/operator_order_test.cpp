@@ -131,6 +131,18 @@ TEST_F(OperatorOrderTest, HandoverMovesAuthority) {
   EXPECT_EQ(get_holder(), standby);
 }
 
+TEST_F(OperatorOrderTest, NewHolderLogsTheHandoverFromItsPeer) {
+  const NodeId holder = get_holder();
+  const NodeId standby = get_peer_master(area, holder);
+  const OperatorOrder order{.action = OrderAction::handover, .target = to_underlying(holder)};
+  EXPECT_EQ(submit_order(standby, order), OrderResult::not_holder);
+  kill_node(holder);
+  run_for(200ms);
+  apply_order(order);
+  EXPECT_EQ(get_holder(), standby);
+  EXPECT_EQ(read_entries<OrderEntry>(standby).size(), 1);
+}
+
 TEST_F(OperatorOrderTest, TripTestReachesEveryBreakerThroughEitherMasterAndOpensNone) {
   for (const NodeId master : area.masters) {
     tested_breakers.clear();

@@ -78,6 +78,40 @@ class CatalogTest : public testing::Test {
     return explanations;
   }
 
+  void remove_zones_of(NodeId substation) {
+    std::erase_if(config.master.zones, [&](const ZoneConfig& zone) {
+      return std::ranges::count(zone.terminals, substation, &ZoneTerminal::substation) > 0;
+    });
+  }
+
+  CoverageEntry make_coverage(Duration from, Duration until, std::optional<NodeId> omitted = std::nullopt) const {
+    CoverageEntry coverage{
+        .reporter = config.master.id, .area = config.master.area.id, .until = to_tick(kCatalogTestStart + until)};
+    std::vector<NodeId> nodes = config.master.area.substations;
+    nodes.push_back(kMasterServiceId);
+    for (const NodeId node : nodes) {
+      if (node != omitted) {
+        coverage.substations.push_back({node, to_tick(kCatalogTestStart + from)});
+      }
+    }
+    return coverage;
+  }
+
+  /// Gives `config` another area with one other zone and an empty log. Returns the first area's log.
+  HistorySource start_second_area() {
+    first_area_config = config;
+    std::filesystem::rename(directory.get_path(), first_area_directory.get_path());
+    std::filesystem::create_directory(directory.get_path());
+    config.master.area.id = AreaId{1};
+    config.master.zones = {first_zone};
+    config.master.zones.front().id = ZoneId{100'000};
+    return {&first_area_catalog.emplace(first_area_config),
+            std::bind_front(read_log_page, first_area_directory.get_path()), [] { return std::nullopt; }};
+  }
+
+  TemporaryDirectory first_area_directory;
+  MasterDaemonConfig first_area_config;
+  std::optional<AreaCatalog> first_area_catalog;
   TemporaryDirectory directory;
   const Plan plan = make_scenario_plan({.substation_count = 12}, 1, std::nullopt);
   MasterDaemonConfig config = make_master_daemon_config(plan, plan.areas[0].masters[0], {});
@@ -144,9 +178,7 @@ TEST_F(CatalogTest, ASubstationHasGapsOnlyWhileItHadZones) {
     }
   }
   const MasterDaemonConfig whole = config;
-  std::erase_if(config.master.zones, [&](const ZoneConfig& zone) {
-    return std::ranges::count(zone.terminals, added, &ZoneTerminal::substation) > 0;
-  });
+  remove_zones_of(added);
   const MasterDaemonConfig reduced = config;
   run_master(0s);
   config = whole;
@@ -185,31 +217,14 @@ TEST_F(CatalogTest, AFaultIsFoundInTheLogOfTheZonesFormerArea) {
 
 TEST_F(CatalogTest, TheTimeBetweenTheTwoAreasOfAZoneIsAGap) {
   const Tick start = to_tick(kCatalogTestStart);
-  const auto make_coverage = [&] {
-    CoverageEntry coverage{.reporter = config.master.id, .area = config.master.area.id, .until = start + 30s};
-    for (const NodeId substation : config.master.area.substations) {
-      coverage.substations.push_back({substation, start});
-    }
-    return coverage;
-  };
   run_master(0s);
   config.master.zones.erase(config.master.zones.begin());
-  run_master(10s, {make_coverage()});
-  const MasterDaemonConfig former_config = config;
-  const AreaCatalog former_catalog(former_config);
-  const TemporaryDirectory former_directory;
-  std::filesystem::rename(directory.get_path(), former_directory.get_path());
-  std::filesystem::create_directory(directory.get_path());
-
-  config.master.area.id = AreaId{1};
-  config.master.zones = {first_zone};
-  config.master.zones.front().id = ZoneId{100'000};
-  run_master(0s, {make_coverage()});
+  run_master(10s, {make_coverage(0s, 30s)});
+  const HistorySource former_source = start_second_area();
+  run_master(0s, {make_coverage(0s, 30s)});
   config.master.zones.insert(config.master.zones.begin(), first_zone);
   const AreaCatalog catalog(config);
-  std::vector<HistorySource> sources = make_sources(catalog);
-  sources.push_back(
-      {&former_catalog, std::bind_front(read_log_page, former_directory.get_path()), sources[0].query_progress});
+  const std::vector sources{make_sources(catalog).front(), former_source};
   const auto expect_gap_until = [&](Tick end) {
     const std::vector<AreaGap> gaps =
         MergedHistory(sources, {.first = start + 1s, .last = start + 25s - 1ms}).find_gaps();
@@ -240,6 +255,47 @@ TEST_F(CatalogTest, TheLogOfAnotherSubstationIsRefused) {
   const LogCatalog own = make_substation_catalog(0);
   EXPECT_NO_THROW(own.check_log(own.parts));
   EXPECT_THROW(own.check_log(make_substation_catalog(1).parts), ForeignLogError);
+}
+
+TEST_F(CatalogTest, ALimitedAnswerKeepsTheGapThatStillLasts) {
+  std::vector<LogEntry> entries{make_coverage(0s, 1s)};
+  const NodeId stopped = config.master.area.substations.back();
+  for (const auto from : {1s, 10s, 20s}) {
+    entries.emplace_back(make_coverage(from, from + 5s, stopped));
+  }
+  run_master(0s, entries);
+  const AreaCatalog catalog(config);
+  const OrderedJson gaps = describe_completeness(MergedHistory(make_sources(catalog), PageQuery{}), 2)["gaps"];
+  ASSERT_EQ(gaps.size(), 2);
+  EXPECT_EQ(gaps[1]["substations"], OrderedJson::array({catalog.get_node_name(stopped)}));
+}
+
+TEST_F(CatalogTest, ARefusalInTwoAreasLogsBelongsToTheOneThatHadItsZone) {
+  const RefusalEntry refusal{first_zone.terminals.front().substation, {make_decision(1s).decision.window}};
+  run_master(0s, {refusal});
+  const HistorySource former_source = start_second_area();
+  run_master(0s, {refusal});
+  const AreaCatalog catalog(config);
+  MergedHistory history({make_sources(catalog).front(), former_source}, PageQuery{});
+  EXPECT_EQ(summarize_fault(history.read_fault().value())["zone"], first_zone.name);
+}
+
+TEST_F(CatalogTest, ASubstationThatMayHaveBeenAddedWhileTheLogsWereLostHasAGap) {
+  const NodeId added = first_zone.terminals.at(0).substation;
+  const MasterDaemonConfig whole = config;
+  remove_zones_of(added);
+  CoverageEntry refilled = make_coverage(0s, 30s, added);
+  refilled.reporter = refilled.substations.front().substation;
+  refilled.substations.pop_back();
+  run_master(0s, {make_coverage(0s, 10s, added), refilled});
+  config = whole;
+  run_master(20s, {make_coverage(20s, 30s)});
+  const AreaCatalog catalog(config);
+  const Tick start = to_tick(kCatalogTestStart);
+  const auto gaps = MergedHistory(make_sources(catalog), {.first = start, .last = start + 15s}).find_gaps();
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_EQ(gaps[0].gap.ticks.from, start + 10s);
+  EXPECT_THAT(gaps[0].gap.substations, testing::ElementsAre(added));
 }
 
 TEST_F(CatalogTest, AnUnchangedCatalogIsStoredOnce) {

@@ -162,10 +162,16 @@ TEST_F(OrderDistributionTest, BlockReachesTheRunningOwnerWhileARevisionAwaitsIts
   connect_copy();
   restart_nodes();
   run_order("copy", {"block", "--breaker", "Dunmere/8"}, 0);
-  EXPECT_THAT(run_order("copy", {"block", "--zone", "L4"}, 1), HasSubstr("unknown_target"));
   expect_blocks(ElementsAre("0 Dunmere/8", "1 Dunmere/8"));
   run_order("copy", {"unblock", "--breaker", "Dunmere/L4"}, 0);
+  run_order("copy", {"block", "--zone", "L4"}, 0);
+  expect_blocks(ElementsAre("0 L4"));
+  run_order("copy", {"unblock", "--zone", "L4"}, 0);
   expect_blocks(IsEmpty());
+  for (const char* area : {"0", "1"}) {
+    EXPECT_THAT(run_order("copy", {"block", "--area", area}, 1), HasSubstr("but the given files have it in area"));
+    run_order("run", {"block", "--area", area}, 0);
+  }
 }
 
 TEST_F(OrderDistributionTest, ZoneBlockThroughOutdatedFilesSurvivesThePendingRollout) {

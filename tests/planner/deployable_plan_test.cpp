@@ -77,6 +77,13 @@ TEST_F(DeployablePlan, VerifyFindsEquipmentThatTheDaemonRejects) {
   EXPECT_THAT(read_output(), HasSubstr(R"(A/config.toml: equipment: goose_trips: terminals lacks "L2 at A 220kV")"));
 }
 
+TEST_F(DeployablePlan, ThePeerOfAMovedMasterIsReplacedLast) {
+  const std::string addresses = directory.write_file("moved.txt", "node,address\narea0-standby,127.0.0.1:30000\n");
+  const std::string output = plan_grid({"--addresses", addresses});
+  EXPECT_THAT(output, HasSubstr("  1. area0-standby\n"));
+  EXPECT_THAT(output, HasSubstr("  3. area0-primary\n"));
+}
+
 TEST_F(DeployablePlan, ARepeatedFirstPortMovesNoNode) {
   EXPECT_THAT(plan_grid({"--first-port", "20000"}), HasSubstr("A: address from 127.0.0.1:10000 to 127.0.0.1:20000"));
   const std::string address = read_master().runtime.listen_address;
