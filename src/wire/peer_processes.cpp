@@ -32,6 +32,8 @@ std::optional<DropCause> PeerProcesses::find_drop_cause(const DatagramHeader& he
       return DropCause::replayed;
     }
     forgotten_until_ = std::max(forgotten_until_, other_.last_sent_at);
+    const bool is_other_running = std::chrono::abs(received_at - other_.last_received_at) <= kSilenceTimeout;
+    displacing_since_ = is_other_running ? std::min(displacing_since_, received_at) : kNever;
     other_ = {.first_sent_at = header.sent_at, .first_received_at = received_at};
   }
   if (!other_.record_datagram(header, received_at)) {
@@ -45,9 +47,13 @@ std::optional<DropCause> PeerProcesses::find_drop_cause(const DatagramHeader& he
   if (is_successor || get_rank(other_) > get_rank(selected_) ||
       std::chrono::abs(received_at - selected_.last_received_at) > kSilenceTimeout) {
     std::swap(selected_, other_);
+    displacing_since_ = kNever;
     return std::nullopt;
   }
-  return compute_overlap() > kMinDuplicateOverlap ? DropCause::duplicate_sender : DropCause::replayed;
+  const bool is_duplicate =
+      compute_overlap() > kMinDuplicateOverlap ||
+      std::min(selected_.last_received_at, other_.first_received_at) - kMinDuplicateOverlap > displacing_since_;
+  return is_duplicate ? DropCause::duplicate_sender : DropCause::replayed;
 }
 
 Duration PeerProcesses::compute_overlap() const {

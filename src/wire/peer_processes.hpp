@@ -35,6 +35,8 @@ class PeerProcesses {
   Process other_;
   /// The latest send time of a process whose window has been discarded.
   Timestamp forgotten_until_;
+  /// Since this receive time, further processes have been displacing each other from `other_`.
+  Timestamp displacing_since_ = kNever;
 };
 
 }  // namespace wabp

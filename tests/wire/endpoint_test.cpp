@@ -143,6 +143,19 @@ TEST_F(EndpointTest, FollowsWhicheverOfTwoProcessesReceivesDatagrams) {
   EXPECT_FALSE(receiver.find_duplicate_peer(now + 60s));
 }
 
+TEST_F(EndpointTest, ReportsThreeProcessesOfOneNode) {
+  Endpoint second(kSender, {{kReceiver, kKey}}, transport, kNow);
+  Endpoint third(kSender, {{kReceiver, kKey}}, transport, kNow + 100ms);
+  Timestamp now = kNow + 100ms;
+  for (int round = 0; round < 10; ++round, now += 50ms) {
+    ASSERT_TRUE(sender.accept_datagram(make_datagram(receiver, now, kSender), now));
+    EXPECT_TRUE(receiver.accept_datagram(make_datagram(sender, now), now));
+    EXPECT_FALSE(receiver.accept_datagram(make_datagram(second, now + 1ms), now + 1ms));
+    EXPECT_FALSE(receiver.accept_datagram(make_datagram(third, now + 2ms), now + 2ms));
+  }
+  EXPECT_EQ(receiver.find_duplicate_peer(now), kSender);
+}
+
 TEST_F(EndpointTest, AcceptsBothKeysDuringARotation) {
   Endpoint rotated(kSender, {{kReceiver, kOtherKey}}, transport, kStart + 1s);
   Endpoint rotating(kReceiver, {{kSender, kKey, kOtherKey}}, transport, kStart);
