@@ -11,6 +11,11 @@ constexpr Duration kFrameTimeout = 150ms;
 constexpr Duration kCommandProcessingTime = 250us;
 /// The holder repeats its proof about ten times in this time.
 constexpr Duration kEpochAdoptionTimeout = 250ms;
+/// Shorter than the lease by one interval of measurement, so that a failure of both masters' paths ends the successor's
+/// margin before it ends the holder's connection.
+constexpr Duration kMaxAnswerAge = kWitnessLeaseLength - 100ms;
+/// Only a holder's commands show that they are late, so a master forgets it in order to be tried again.
+constexpr Duration kLateCommandLifetime = 60s;
 
 }  // namespace
 
@@ -18,11 +23,26 @@ bool SubstationLink::is_connected(Timestamp now) const {
   return now < frame_received_at + kFrameTimeout && now < appointment_received_at + kWitnessLeaseLength;
 }
 
-bool SubstationLink::is_timely(const TimingSettings& timing, Duration first_hop_delay) const {
+bool SubstationLink::is_timely(const TimingSettings& timing, Duration first_hop_delay,
+                               Duration forwarding_delay) const {
   const Duration command_delay = first_hop_delay + outbound_delay.get_delay() + kCommandProcessingTime;
-  // A quarter of the window is left for the fault rule to pick up.
   return command_delay <= timing.command_deadline &&
-         inbound_delay.get_delay() + command_delay <= timing.window_length * 3 / 4;
+         inbound_delay.get_delay() + forwarding_delay + command_delay <= get_max_round_trip(timing);
+}
+
+bool SubstationLink::has_margin(const TimingSettings& timing, Timestamp now) const {
+  // A steady path needs less than kDeadlineMargin.
+  const Duration command_delay = std::min(outbound_delay.get_delay() + kDeadlineMargin,
+                                          outbound_delay.get_max_sample() + 2 * kCommandProcessingTime);
+  return now < appointment_received_at + kMaxAnswerAge &&
+         std::max(command_delay, outbound_delay.get_last_sample() + kCommandProcessingTime) <=
+             timing.command_deadline &&
+         inbound_delay.get_last_sample() + outbound_delay.get_last_sample() + kCommandProcessingTime <=
+             get_max_round_trip(timing);
+}
+
+bool SubstationLink::is_rejecting_commands(Timestamp now) const {
+  return has_config_mismatch || now < late_command_times.back() + kLateCommandLifetime;
 }
 
 CommandObstacle SubstationLink::find_obstacle(const TimingSettings& timing, Timestamp now) const {
@@ -75,8 +95,8 @@ Connectivity ConnectivityTable::compute_connectivity(Timestamp now) const {
       ++connected_count;
       if (link.is_timely(timing_)) {
         ++connectivity.substation_count;
-        connectivity.count_with_margin +=
-            link.outbound_delay.get_delay() + kDeadlineMargin <= timing_.command_deadline ? 1 : 0;
+        connectivity.count_with_margin += link.has_margin(timing_, now) ? 1 : 0;
+        connectivity.rejecting_count += link.is_rejecting_commands(now) ? 1 : 0;
       }
       connectivity.mean_delay += delay;
       connectivity.mean_outbound_delay += outbound_delay;

@@ -7,20 +7,23 @@
 
 namespace wabp {
 
-/// The least of a path's last three delays, so that a short spike has no effect.
+/// A path's latest delays.
 class RecentDelay {
  public:
   /// With `is_first`, the earlier samples are discarded.
   void add_sample(Duration delay, bool is_first) {
     const Duration sample = std::clamp(delay, Duration{}, kMaxSample);
-    samples_ = {sample, is_first ? sample : samples_[0], is_first ? sample : samples_[1]};
+    std::shift_right(samples_.begin(), samples_.end(), 1);
+    std::fill_n(samples_.begin(), is_first ? samples_.size() : 1, sample);
   }
-  Duration get_delay() const { return std::ranges::min(samples_); }
+  /// Returns the least of the last three samples, so that a short spike has no effect.
+  Duration get_delay() const { return std::min({samples_[0], samples_[1], samples_[2]}); }
+  Duration get_max_sample() const { return std::ranges::max(samples_); }
   Duration get_last_sample() const { return samples_[0]; }
 
  private:
   static constexpr Duration kMaxSample = 1s;
-  std::array<Duration, 3> samples_{};
+  std::array<Duration, 8> samples_{};
 };
 
 /// A master's record of one substation.
@@ -38,13 +41,19 @@ struct SubstationLink {
   /// The latest frame that did not contradict an epoch which this master held.
   Timestamp epoch_agreed_at;
   bool has_config_mismatch = false;
+  /// When the last two consecutive decisions ended as Verdict::past_deadline, latest first.
+  std::array<Timestamp, 2> late_command_times{Timestamp::min(), Timestamp::min()};
   CommandObstacle peer_obstacle = CommandObstacle::no_timely_path;
 
   /// Returns whether messages pass in both directions.
   bool is_connected(Timestamp now) const;
   /// Returns whether a command on this substation's frames reaches it before the deadline and in its window.
-  /// `first_hop_delay` is that from the peer, for a command that this master relays.
-  bool is_timely(const TimingSettings& timing, Duration first_hop_delay = {}) const;
+  /// `first_hop_delay` is that from the peer, for a command that this master relays, and `forwarding_delay` that to the
+  /// peer, for evidence that it forwards.
+  bool is_timely(const TimingSettings& timing, Duration first_hop_delay = {}, Duration forwarding_delay = {}) const;
+  /// For a connected and timely link: returns whether it shows no sign of a failure, and has a margin for jitter.
+  bool has_margin(const TimingSettings& timing, Timestamp now) const;
+  bool is_rejecting_commands(Timestamp now) const;
   CommandObstacle find_obstacle(const TimingSettings& timing, Timestamp now) const;
   /// Returns the delay of the slower direction.
   Duration get_longer_delay() const { return std::max(outbound_delay.get_delay(), inbound_delay.get_delay()); }

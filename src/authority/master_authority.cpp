@@ -13,8 +13,10 @@ constexpr Duration kReviewInterval = 5ms;
 /// Each substation is considered for a nomination once in this time.
 constexpr Duration kNominationRoundLength = 25ms;
 constexpr std::size_t kMaxNominationBatchSize = 16;
-/// The holder hands over to a peer that has been better connected for this time.
+/// The holder hands over to a peer that has reached more substations for this time.
 constexpr Duration kHandoverHoldTime = 50ms;
+/// Any other advantage, and one that undoes an operator's order, must last until the peer has measured its paths again.
+constexpr Duration kConfirmedHandoverHoldTime = 150ms;
 /// In a dense storm, commands are always in flight.
 constexpr Duration kMaxHandoverHoldTime = 200ms;
 /// Long enough for a bid to be granted. Bounds how often, and how long, a minority of witnesses can affect an epoch.
@@ -28,7 +30,9 @@ int count_gained_substations(const Connectivity& successor, const Connectivity& 
 }
 
 bool is_better_connected(const PeerBid& peer, const Connectivity& own) {
-  const int gained_count = count_gained_substations(peer.connectivity, own);
+  // A rolling change orders a handover to a master whose settings some substations do not have yet.
+  const int gained_count = count_gained_substations(peer.connectivity, own) +
+                           (peer.has_yielded ? 0 : own.rejecting_count - peer.connectivity.rejecting_count);
   const bool is_faster = peer.connectivity.mean_delay + peer.connectivity.mean_outbound_delay <=
                          own.mean_delay + own.mean_outbound_delay - 2 * kMinDelayAdvantage;
   return gained_count == 0 ? !peer.has_yielded && is_faster : gained_count > 0;
@@ -102,6 +106,13 @@ void MasterAuthority::on_frame(const Envelope& envelope, Epoch reported_epoch) {
 void MasterAuthority::set_config_mismatch(NodeId substation, bool has_mismatch) {
   if (SubstationLink* link = substations_.find_link(substation)) {
     link->has_config_mismatch = has_mismatch;
+  }
+}
+
+void MasterAuthority::on_command_result(NodeId substation, bool is_late, Timestamp deadline) {
+  if (SubstationLink* link = substations_.find_link(substation)) {
+    link->late_command_times =
+        is_late ? std::array{deadline, link->late_command_times.front()} : SubstationLink{}.late_command_times;
   }
 }
 
@@ -229,8 +240,10 @@ CommandObstacle MasterAuthority::find_command_obstacle(NodeId substation, Timest
       obstacle != CommandObstacle::none || is_latest_holder()) {
     return obstacle;
   }
+  // A holder that does not reach the substation may lack its frames too.
   const bool can_relay =
-      now < timers_.peer_answering_until && link->is_timely(area_.timing, peer_inbound_delay_.get_delay());
+      now < timers_.peer_answering_until &&
+      link->is_timely(area_.timing, peer_inbound_delay_.get_delay(), peer_outbound_delay_.get_delay());
   return link->peer_obstacle == CommandObstacle::no_timely_path && can_relay ? CommandObstacle::none
                                                                              : link->peer_obstacle;
 }
@@ -275,7 +288,12 @@ void MasterAuthority::review_handover(Timestamp now) {
     return link.answer.peer_bid && is_better_connected(*link.answer.peer_bid, connectivity_);
   });
   timers_.peer_better_since = is_peer_better && is_holding(now) ? std::min(timers_.peer_better_since, now) : kNever;
-  const Duration hold_time = now < timers_.commanding_until ? kMaxHandoverHoldTime : kHandoverHoldTime;
+  const bool is_urgent = witness_links_.has_quorum(membership_.get_witnesses(), now, [&](const WitnessLink& link) {
+    const std::optional<PeerBid>& peer = link.answer.peer_bid;
+    return peer && !peer->has_yielded && count_gained_substations(peer->connectivity, connectivity_) > 0;
+  });
+  const Duration idle_hold_time = is_urgent ? kHandoverHoldTime : kConfirmedHandoverHoldTime;
+  const Duration hold_time = now < timers_.commanding_until ? kMaxHandoverHoldTime : idle_hold_time;
   if (now - hold_time >= timers_.peer_better_since) {
     plan_handover(now);
   }

@@ -36,6 +36,8 @@ class MasterAuthority {
   /// Called once for each datagram of frames.
   void on_frame(const Envelope& envelope, Epoch reported_epoch);
   void set_config_mismatch(NodeId substation, bool has_mismatch);
+  /// Called once for each decision whose commands `substation` accepted, or received only after the deadline.
+  void on_command_result(NodeId substation, bool is_late, Timestamp deadline);
   /// Called after each StagedDecision sent to `target`. Until `deadline`, witnesses apply the short failure timeout.
   void on_decision_staged(NodeId target, Timestamp deadline, Timestamp now);
   /// Called after each Command sent. A handover would make it stale in flight, so none is planned before `deadline`.

@@ -62,7 +62,7 @@ void Membership::on_appointment(const Envelope& envelope, const Appointment& app
     *lease = appointment.lease;
   }
   if (appointment.is_peer_holding) {
-    record_peer_claim(envelope.sender, now);
+    record_peer_claim(envelope.sender, get_claim_expiry(envelope));
   }
   const WitnessSet& witnesses = appointment.lease.witnesses;
   if (witnesses.generation > voter_.get_lease().witnesses.generation &&
@@ -71,15 +71,16 @@ void Membership::on_appointment(const Envelope& envelope, const Appointment& app
   }
 }
 
-void Membership::record_peer_claim(NodeId reporter, Timestamp now) {
-  const Timestamp until = now + 2 * kNominationInterval;
+void Membership::record_peer_claim(NodeId reporter, Timestamp until) {
   if (is_master(area_, reporter)) {
-    peer_claim_.confirmed_until = until;
+    peer_claim_.confirmed_until = std::max(peer_claim_.confirmed_until, until);
   } else if (reporter != peer_claim_.last_reporter) {
-    peer_claim_.confirmed_until = std::max(peer_claim_.confirmed_until, peer_claim_.reported_until);
+    peer_claim_.confirmed_until = std::max(peer_claim_.confirmed_until, std::min(peer_claim_.reported_until, until));
   }
-  peer_claim_.last_reporter = reporter;
-  peer_claim_.reported_until = until;
+  if (until >= peer_claim_.reported_until) {
+    peer_claim_.last_reporter = reporter;
+    peer_claim_.reported_until = until;
+  }
 }
 
 bool Membership::is_credible(const WitnessSet& witnesses, Timestamp now) const {

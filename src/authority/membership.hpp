@@ -27,7 +27,7 @@ class Membership {
   Timestamp get_appointed_until() const { return appointed_until_; }
 
  private:
-  void record_peer_claim(NodeId reporter, Timestamp now);
+  void record_peer_claim(NodeId reporter, Timestamp until);
   /// Returns whether to follow a substation that votes for `witnesses`. One faulty substation must not change the set.
   bool is_credible(const WitnessSet& witnesses, Timestamp now) const;
   Timestamp compute_appointed_until(const WitnessSet& witnesses, Timestamp now);

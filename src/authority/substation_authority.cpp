@@ -115,7 +115,7 @@ void SubstationAuthority::on_nomination(const Envelope& envelope, const Nominati
   const std::size_t master_index = get_master_index(area_, envelope.sender);
   const bool is_holding = get_master_index(nomination.held_epoch) == master_index &&
                           verify_proof(nomination.held_epoch, nomination.proof, envelope.sent_at, now);
-  claimed_until_[master_index] = is_holding ? now + 2 * kNominationInterval : Timestamp{};
+  claimed_until_[master_index] = is_holding ? get_claim_expiry(envelope) : Timestamp{};
   master_reports_[master_index] = {nomination.majority_delay.has_value(), nomination.obstacle,
                                    envelope.received_at + kWitnessLeaseLength};
   const MasterReport& peer_report = master_reports_[1 - master_index];

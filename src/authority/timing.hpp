@@ -30,6 +30,14 @@ inline Duration get_max_grant_length(const AreaConfig& area) {
 
 inline Duration get_idle_bid_interval(const AuthoritySettings& settings) { return 4 * settings.bid_interval; }
 
+/// Returns until when a message counts as a report that a master holds authority. A slow path does not extend it.
+inline Timestamp get_claim_expiry(const Envelope& envelope) {
+  return std::min(envelope.received_at, envelope.sent_at + kMaxWitnessDelay) + 2 * kNominationInterval;
+}
+
+/// Returns the longest time from a frame to its command. A quarter of the window is left for the fault rule to pick up.
+inline Duration get_max_round_trip(const TimingSettings& timing) { return timing.window_length * 3 / 4; }
+
 /// Returns whether a first hop, followed by the longest path of `connectivity`, meets the command deadline.
 inline bool is_detour_timely(const AreaConfig& area, Duration first_hop_delay, const Connectivity& connectivity) {
   return first_hop_delay + connectivity.max_delay + kDeadlineMargin <= area.timing.command_deadline;

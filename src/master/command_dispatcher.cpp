@@ -150,6 +150,7 @@ Duration CommandDispatcher::get_retransmit_interval(const Target& target, Timest
 
 Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Role& role, Timestamp now) {
   const bool has_role_changed = std::exchange(decision.role, role) != role;
+  decision.was_always_holder &= role.is_holder;
   Timestamp sent_at = now;
   if (role.epoch == Epoch{} || now >= decision.close_at) {
     return sent_at;
@@ -295,7 +296,10 @@ void CommandDispatcher::close_decision(std::size_t index, bool is_window_closed)
   for (const Target& target : decision.targets) {
     if (target.result) {
       entry.results.push_back(*target.result);
-
+      const bool is_late = target.result->verdict == Verdict::past_deadline;
+      if (decision.was_always_holder && (is_late || target.has_accepted())) {
+        authority_.on_command_result(target.substation, is_late, decision.content.deadline);
+      }
       latency =
           std::max(latency, target.result->time - decision.content.deadline + config_.area.timing.command_deadline);
     }

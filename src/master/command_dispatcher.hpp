@@ -71,6 +71,8 @@ class CommandDispatcher {
     Role role;
     Evidence evidence;
     Timestamp next_forward_at;
+    /// False if the decision has waited for authority, which explains a late command.
+    bool was_always_holder = true;
 
     void set_command_evidence(const Evidence& command_evidence);
     Outcome get_outcome() const;

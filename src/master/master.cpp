@@ -284,6 +284,7 @@ void Master::fill_status(MasterStatus& status) const {
   }
   alarms.raise_if(Alarm::history_incomplete, !status.log.is_history_complete);
   alarms.raise_if(Alarm::datagrams_rejected, now_ < endpoint_.get_last_rejection_time() + kAlarmHoldTime);
+  alarms.raise_if(Alarm::no_holder, links_.is_holder_unheard());
   alarms.raise_if(Alarm::standby_unavailable, !status.authority.is_fit || !status.authority.is_peer_fit);
   for (const WitnessStatus& witness : status.authority.witnesses) {
     alarms.raise_if(Alarm::witness_unreachable, !witness.is_heard);
@@ -295,7 +296,6 @@ void Master::fill_status(MasterStatus& status) const {
     }
     alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);
     alarms.raise_if(Alarm::config_mismatch, link.has_config_mismatch);
-    alarms.raise_if(Alarm::no_holder, link.is_reachable && link.alarms.contains(Alarm::no_holder));
     alarms.raise_if(Alarm::trip_output_failed, link.is_reachable && link.alarms.contains(Alarm::trip_output_failed));
     alarms.raise_if(Alarm::bad_measurement, link.is_reachable && link.alarms.contains(Alarm::bad_measurement));
   }

@@ -17,7 +17,10 @@ constexpr Duration kReachabilityTimeout = 150ms;
 }  // namespace
 
 SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor)
-    : timing_(config.area.timing), sender_(sender), clock_monitor_(clock_monitor) {
+    : timing_(config.area.timing),
+      own_link_count_(std::ssize(config.area.substations)),
+      sender_(sender),
+      clock_monitor_(clock_monitor) {
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
     for (const NodeId substation : *substations) {
       indices_.emplace(substation, links_.size());
@@ -53,6 +56,16 @@ Timestamp SubstationLinks::get_refusal_bound(NodeId substation, Timestamp deadli
                   deadline > link.no_refusal_until ? deadline : link.no_refusal_from);
 }
 
+bool SubstationLinks::is_holder_unheard() const {
+  int balance = 0;
+  for (const Link& link : std::span(links_.begin(), links_.begin() + own_link_count_)) {
+    if (clock_monitor_.get_monotonic_time() < link.heartbeat_expiry) {
+      balance += link.alarms.contains(Alarm::no_holder) ? 1 : -1;
+    }
+  }
+  return balance > 0;
+}
+
 void SubstationLinks::on_frame(std::size_t index, const Frame& frame) {
   Link& link = links_[index];
   const Tick tick = frame.tick;
@@ -81,6 +94,7 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
     link.no_refusal_until =
         std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime + timing_.command_deadline;
   }
+  link.heartbeat_expiry = clock_monitor_.get_monotonic_time() + kReachabilityTimeout;
   link.alarms = heartbeat.alarms;
   link.cores = heartbeat.cores;
   link.unshared_quiet_interval = heartbeat.unshared_quiet_interval;

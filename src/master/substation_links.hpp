@@ -41,6 +41,9 @@ class SubstationLinks {
     return {std::max(link.measured_from, limit.from), std::min(link.get_measured_until(), limit.until)};
   }
 
+  /// Returns whether most of the area's own substations with a recent heartbeat report Alarm::no_holder.
+  bool is_holder_unheard() const;
+
   void on_frame(std::size_t index, const Frame& frame);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
   void on_clock_fault();
@@ -86,6 +89,8 @@ class SubstationLinks {
     /// The latest unbroken interval in which the heartbeats show that the substation wrote no refusal.
     Timestamp no_refusal_from;
     Timestamp no_refusal_until;
+    /// Monotonic, so that it holds under a wrong clock.
+    Duration heartbeat_expiry = Duration::min();
     AlarmSet alarms;
     CoreReport cores;
     std::optional<NodeId> duplicate_master;
@@ -93,6 +98,8 @@ class SubstationLinks {
   };
 
   const TimingSettings& timing_;
+  /// The links of the tie substations follow these.
+  std::ptrdiff_t own_link_count_;
   MessageSender& sender_;
   const ClockMonitor& clock_monitor_;
   boost::unordered_flat_map<NodeId, std::size_t> indices_;

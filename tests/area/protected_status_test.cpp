@@ -151,6 +151,78 @@ TEST_F(ProtectedStatus, StandbysSideOfAPartitionIsUnprotected) {
   EXPECT_TRUE(run_fault());
 }
 
+/// The standby lacks another substation, so that the primary keeps authority although it cannot reach `end`.
+class DetourStatus : public ProtectedStatus {
+ protected:
+  DetourStatus() {
+    const auto ends = get_substations(std::ranges::find(plan.zones, line, &ZoneConfig::id)->terminals);
+    const auto other = std::ranges::find_if(area.substations, [&](NodeId node) { return !any_of_equal(ends, node); });
+    delay_paths({standby}, {*other}, kCut);
+    run_for(500ms);
+    delay_paths({primary}, {end}, kCut);
+  }
+};
+
+TEST_F(DetourStatus, TimelyForwardingIsProtected) {
+  delay_paths({end}, {primary}, kCut);
+  run_for(1s);
+  EXPECT_EQ(find_reason(summarize_masters({primary, standby})), "");
+  EXPECT_TRUE(run_fault());
+}
+
+TEST_F(DetourStatus, SlowForwardingIsUnprotected) {
+  delay_paths({end}, {primary}, kCut);
+  delay_paths({standby}, {primary}, 150ms);
+  run_for(1s);
+  EXPECT_EQ(find_reason(summarize_masters({primary, standby})), "missing_frames");
+  EXPECT_FALSE(run_fault());
+}
+
+TEST_F(ProtectedStatus, MastersReportNoHolderOnlyIfTheAreaHasNone) {
+  delay_paths({primary, standby}, {end}, kCut);
+  run_for(1s);
+  for (const NodeId master : area.masters) {
+    EXPECT_FALSE(get_status(master).alarms.contains(Alarm::no_holder));
+  }
+  EXPECT_EQ(summarize_masters({primary, standby})["state"], "degraded");
+  delay_paths({primary, standby}, area.substations, kCut);
+  run_for(1s);
+  for (const NodeId master : area.masters) {
+    EXPECT_TRUE(get_status(master).alarms.contains(Alarm::no_holder));
+  }
+}
+
+TEST_F(ProtectedStatus, HolderWithOtherSettingsHandsOver) {
+  std::ranges::find(get_host(standby).master_config.zones, line, &ZoneConfig::id)->settings.pickup_milli_pu += 10;
+  replace_node(standby);
+  run_for(1s);
+  kill_node(primary);
+  start_node(primary);
+  run_for(50ms);
+  ASSERT_EQ(get_holder(), standby);
+  run_for(1s);
+  EXPECT_EQ(find_reason(summarize_masters({primary, standby})), "");
+  EXPECT_TRUE(run_fault());
+}
+
+TEST(HolderSelection, HolderWhoseCommandsArePastTheirDeadlineHandsOver) {
+  AreaHarness harness("[[event]]\nat_ms = 500\naction = 'storm'\ncount = 20\nduration_ms = 4000\n");
+  const NodeId primary = harness.get_holder();
+  // Only the primary's commands are delayed, so that its nominations show timely paths.
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    const DatagramHeader header = decode_header(datagram).value();
+    Message message;
+    MessageReader(datagram).read_message(message);
+    const bool is_command = std::holds_alternative<Command>(message) || std::holds_alternative<RelayRequest>(message);
+    harness.extra_delays[{primary, header.receiver}] = is_command ? 20ms : 0ms;
+  };
+  harness.run_for(400ms);
+  EXPECT_EQ(harness.get_holder(), primary);
+  harness.run_for(5s);
+  EXPECT_NE(harness.get_holder(), primary);
+  EXPECT_GE(harness.count_faults_cleared_by(TripOrigin::wabp), 14);
+}
+
 TEST_F(ProtectedStatus, MismatchOfTheHolderAloneIsUnprotected) {
   std::ranges::find(get_host(standby).master_config.zones, line, &ZoneConfig::id)->settings.pickup_milli_pu += 10;
   replace_node(standby);

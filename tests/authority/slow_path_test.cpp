@@ -140,5 +140,40 @@ TEST_F(SlowPath, OrderedHandoverNeverLeavesASubstationWithoutProtection) {
   EXPECT_FALSE(order_handover(kPrimary));
 }
 
+TEST_F(SlowPath, FailureOfBothMastersPathsDoesNotUndoAnOrderedHandover) {
+  area.pause_node(kSecondary, 140ms);
+  area.set_both_directions({kSecondary}, {kTarget}, {2ms});
+  area.run_for(500ms);
+  ASSERT_TRUE(order_handover(kPrimary));
+  for (const TestArea::Path& path : {kCutPath, TestArea::Path{17ms}}) {
+    for (Duration phase{}; phase < 100ms; phase += 13ms) {
+      area.run_for(400ms + phase);
+      area.set_paths({kPrimary, kSecondary}, {kTarget}, path);
+      area.run_for(500ms);
+      area.set_paths({kPrimary}, {kTarget}, kNormalPath);
+      area.set_paths({kSecondary}, {kTarget}, {2ms});
+    }
+  }
+  EXPECT_EQ(count_handovers(), 1);
+}
+
+TEST_F(SlowPath, LateHolderLosesAuthorityToAStandbyWithLittleMargin) {
+  set_node_paths(kSecondary, {13800us, 200us});
+  area.run_for(1s);
+  area.set_paths({kPrimary}, area.get_nodes(), {15800us, 200us});
+  area.run_for(2s);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+  EXPECT_EQ(count_handovers(), 1);
+  EXPECT_TRUE(area.run_decision(kTarget));
+}
+
+TEST_F(SlowPath, DelayedReportsOfADeadHolderDoNotDelayTheTakeover) {
+  area.set_both_directions({kSecondary}, {0, 1, 2}, {900ms});
+  area.run_for(2500ms);
+  EXPECT_EQ(count_handovers(), 0);
+  area.kill_node(kPrimary);
+  EXPECT_LT(measure_vacancy(1s), 700ms);
+}
+
 }  // namespace
 }  // namespace wabp

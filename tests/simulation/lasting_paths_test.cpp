@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "support/expected_failure.hpp"
 #include "testbed/campaign/campaign.hpp"
 
 namespace wabp {
@@ -13,13 +12,7 @@ TEST_P(LastingPaths, LeaveNoAreaWithoutProtection) {
   EXPECT_THAT(run.failures, testing::IsEmpty()) << run.scenario_text;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LastingPaths, testing::Values(1, 2, 3, 86), testing::PrintToStringParamName());
-
-TEST(KnownOutage, HolderSlowsWhileItsPeerIsFarFromEveryWitness) {
-  const CampaignRun run = execute_campaign_run({.failure_class = FailureClass::lasting_paths}, 1087);
-  EXPECT_THAT(run.failures, testing::Each(testing::HasSubstr("had no holder that could trip")));
-  expect_known_failure("slow takeover after two path failures", [&] { EXPECT_THAT(run.failures, testing::IsEmpty()); });
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, LastingPaths, testing::Values(1, 2, 3, 86, 1087), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace wabp
