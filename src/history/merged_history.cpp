@@ -312,7 +312,9 @@ std::vector<AreaGap> MergedHistory::find_gaps_before_catalog_changes(const Area&
   for (std::size_t index = 1; index < periods.size() && periods[index - 1].first.from < range.until; ++index) {
     const auto& [ticks, catalog] = periods[index - 1];
     const std::vector<CoverageGap> outages = area.coverage.find_gaps({kMasterServiceId}, ticks);
-    if (outages.empty() || outages.front().ticks.until < ticks.until || outages.front().ticks.from >= range.until) {
+    // A master logs its catalog's use a moment after its service begins.
+    if (outages.empty() || outages.front().ticks.until + kMaxCoverageDelay < ticks.until ||
+        outages.front().ticks.from >= range.until) {
       continue;
     }
     std::set<NodeId> added_substations = list_zone_substations(*periods[index].second, is_zone_selected_);

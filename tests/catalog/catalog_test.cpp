@@ -289,7 +289,7 @@ TEST_F(CatalogTest, ASubstationThatMayHaveBeenAddedWhileTheLogsWereLostHasAGap) 
   refilled.substations.pop_back();
   run_master(0s, {make_coverage(0s, 10s, added), refilled});
   config = whole;
-  run_master(20s, {make_coverage(20s, 30s)});
+  run_master(20050ms, {make_coverage(20s, 30s)});
   const AreaCatalog catalog(config);
   const Tick start = to_tick(kCatalogTestStart);
   const auto gaps = MergedHistory(make_sources(catalog), {.first = start, .last = start + 15s}).find_gaps();
