@@ -12,4 +12,5 @@
   locks, in another process, repeats its read if the files changed meanwhile.
 - **Cost:** Three `stat` calls for each step of the log thread. A query waits while the log is being opened.
 - **Tests:** `QueryDuringTheOpeningKeepsTheDatabaseLock` holds SQLite at the creation of the `-shm` file while it queries.
-  `UnlinkedFiles.*` and `TruncationOfTheLiveWalCountsAsALossAndIsRefilled` change the open files.
+  `UnlinkedFiles.*` and `TruncationOfTheLiveWalCountsAsALossAndIsRefilled` change the open files. They replace the tester's
+  script, which waits for the state `protected` and is invalid wherever its area of one-core CTs reads `degraded`.

@@ -3,6 +3,7 @@
 
 #include "end_to_end/operator_test.hpp"
 #include "runtime/udp_socket.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -259,6 +260,22 @@ TEST_F(OrderDistributionTest, OrderFromADivergedCopyIsRefusedAndALoggedOneBlocks
   }
   restart_nodes();
   expect_blocks(testing::UnorderedElementsAre("0 L1", testing::MatchesRegex("0 [0-9]+")));
+}
+
+TEST_F(OrderDistributionTest, LoggedOrderOfADivergedCopyBlocksNoParallelCircuit) {
+  write_plan("run");
+  copy_plan();
+  edit_grid("\nL9,", "\nTwin,Calder,Dunmere,,220,9,1,4,1,yes\nL9,");
+  revise_plan("run");
+  edit_grid("Twin", "Triplet");
+  revise_plan("copy");
+  restart_nodes();
+  run_order("run", {"block", "--zone", "Twin"}, 0);
+  install_configs_from_copy();
+  restart_nodes();
+  const std::string status = query_run({"status"}).dump();
+  expect_known_failure("a log from a diverged copy moves a block between two parallel circuits",
+                       [&] { EXPECT_THAT(status, testing::Not(HasSubstr(R"("target":"Triplet")"))); });
 }
 
 TEST_F(OrderDistributionTest, NamesMayResembleIdsAndMasters) {
