@@ -271,7 +271,7 @@ void MasterAuthority::on_witness_message(const Envelope& envelope, const Authori
 void MasterAuthority::review_membership(Timestamp now) {
   const WitnessSet old_witnesses = membership_.get_witnesses();
   const bool was_appointed = now < membership_.get_appointed_until();
-  membership_.count_appointments(now);
+  membership_.count_appointments(now - clock_uncertainty_.ahead);
   // Witnesses order only the epochs that were bid under their own appointment; a fresh epoch exceeds all others.
   if (!is_holding(now) && (!was_appointed || membership_.get_witnesses() != old_witnesses)) {
     abandon_epoch();
@@ -315,6 +315,7 @@ void MasterAuthority::update_epoch(Timestamp now) {
   }
   if (get_bid_epoch() == Epoch{} && is_bidding_) {
     tenure_ = Tenure(make_serial<Epoch>(now, get_master_index(area_, self_)), area_.authority.clock_error_bound);
+    tenure_.set_clock_uncertainty(clock_uncertainty_);
     timers_.epoch_selected_at = now;
     timers_.pending_since = kNever;
   }
@@ -346,7 +347,9 @@ void MasterAuthority::send_bids(Timestamp now) {
     }
     receivers.push_back(witness);
     if (auto* bid = std::get_if<Bid>(&message)) {
-      bid->witness_delay = witness_links_.get_delay(witness);
+      // A clock that is behind measures too short a delay, and ends the tenure early.
+      const Duration extension = bid->holds_authority ? clock_uncertainty_.behind : Duration{};
+      bid->witness_delay = std::min(witness_links_.get_delay(witness) + extension, kMaxWitnessDelay);
       bid->needs_tags = proofs_.needs_tags(witness);
     }
     sender_.send_message(witness, message, now);

@@ -44,6 +44,11 @@ class MasterAuthority {
   void on_command_sent(Timestamp deadline) { timers_.commanding_until = std::max(timers_.commanding_until, deadline); }
   /// `is_fit` means no backlog and a good clock.
   void on_timer(Timestamp now, bool is_fit);
+  /// Keeps authority exclusive under each error of this master's clock within `uncertainty`.
+  void set_clock_uncertainty(const ClockUncertainty& uncertainty) {
+    clock_uncertainty_ = uncertainty;
+    tenure_.set_clock_uncertainty(uncertainty);
+  }
   /// Drops authority and every stored time.
   void on_clock_fault(Timestamp now);
   /// Hands over for an operator. Returns false if this master does not hold authority, if its peer is not fit, or if
@@ -112,6 +117,7 @@ class MasterAuthority {
   PeerGranter granter_;
   PeerGrantStore peer_grants_;
   Connectivity connectivity_;
+  ClockUncertainty clock_uncertainty_;
   StaticVector<StagedTarget, kMaxStagedTargets> staged_targets_;
   Epoch started_epoch_{};
   /// The epoch that an operator's order ended, until this master holds another.

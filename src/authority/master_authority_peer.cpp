@@ -51,7 +51,7 @@ void MasterAuthority::on_peer_grant_request(const Envelope& envelope, const Peer
       has_priority(request, get_master_index(area_, envelope.sender), make_peer_grant_request())) {
     abandon_epoch();
     is_bidding_ = false;
-    granter_.send_grant(now);
+    granter_.send_grant(now, clock_uncertainty_);
   }
 }
 

@@ -21,18 +21,18 @@ void PeerGranter::start_quarantine(Timestamp now) {
   renewable_grant_.reset();
 }
 
-void PeerGranter::send_grant(Timestamp now) {
+void PeerGranter::send_grant(Timestamp now, const ClockUncertainty& uncertainty) {
   const Duration error_bound = area_.authority.clock_error_bound;
   if (!is_abstaining(now)) {
     // Epochs follow the clock, so this one also exceeds those from before a restart.
     renewable_grant_ = PeerGrant{.area = area_.id,
                                  .retired_epoch = make_serial<Epoch>(now, master_index_),
-                                 .from = std::max(committed_until_, now) + error_bound};
+                                 .from = std::max(committed_until_, now) + error_bound + uncertainty.behind};
   } else if (!renewable_grant_ || now < next_renewal_at_) {
     return;
   }
   renewable_grant_->until = std::max(renewable_grant_->from, now) + kPeerGrantLength;
-  abstaining_until_ = renewable_grant_->until + error_bound;
+  abstaining_until_ = renewable_grant_->until + error_bound + uncertainty.ahead;
   next_renewal_at_ = now + kMinRenewalInterval;
   send_tagged_peer_grant(area_, *renewable_grant_, authenticator_, sender_, now);
 }

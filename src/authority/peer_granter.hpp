@@ -1,6 +1,7 @@
 #pragma once
 
 #include "authority/peer_grant.hpp"
+#include "core/clock_limits.hpp"
 
 namespace wabp {
 
@@ -15,7 +16,7 @@ class PeerGranter {
   /// Called before a decision is staged. No later grant starts before `deadline`.
   void commit_until(Timestamp deadline) { committed_until_ = std::max(committed_until_, deadline); }
   /// Starts or renews a grant, except in the quarantine. The caller must have abandoned its epoch.
-  void send_grant(Timestamp now);
+  void send_grant(Timestamp now, const ClockUncertainty& uncertainty = {});
 
   /// While this is true, the master must have no epoch.
   bool is_abstaining(Timestamp now) const { return now < abstaining_until_; }

@@ -17,18 +17,19 @@ void Tenure::add_peer_lease(const PeerLease& lease, Timestamp now) {
 }
 
 void Tenure::count_grants(Timestamp now) {
-  const Timestamp peer_lease_start = peer_lease_.from + clock_error_bound_;
+  const Duration start_margin = clock_error_bound_ + uncertainty_.ahead;
+  const Timestamp peer_lease_start = peer_lease_.from + start_margin;
   if (now >= peer_lease_start) {
     granted_until_ = std::max(granted_until_, peer_lease_.until);
   }
-  Timestamp until = std::max(granted_until_, tally_.compute_granted_until(epoch_, now - clock_error_bound_,
-                                                                          GrantTally::Purpose::start_tenure));
+  Timestamp until = std::max(
+      granted_until_, tally_.compute_granted_until(epoch_, now - start_margin, GrantTally::Purpose::start_tenure));
   do {
     granted_until_ = until;
     until = tally_.compute_granted_until(epoch_, granted_until_, GrantTally::Purpose::continue_tenure);
   } while (until > granted_until_);
   next_grant_start_ =
-      std::min(tally_.find_next_start(now, clock_error_bound_), now < peer_lease_start ? peer_lease_start : kNever);
+      std::min(tally_.find_next_start(now, start_margin), now < peer_lease_start ? peer_lease_start : kNever);
 }
 
 }  // namespace wabp

@@ -2,6 +2,7 @@
 
 #include "authority/grant_tally.hpp"
 #include "authority/peer_grant.hpp"
+#include "core/clock_limits.hpp"
 
 namespace wabp {
 
@@ -11,6 +12,8 @@ class Tenure {
   Tenure() = default;
   Tenure(Epoch epoch, Duration clock_error_bound) : epoch_(epoch), clock_error_bound_(clock_error_bound) {}
 
+  /// The tenure covers only the instants that are granted under each error within `uncertainty`.
+  void set_clock_uncertainty(const ClockUncertainty& uncertainty) { uncertainty_ = uncertainty; }
   void add_grant(NodeId witness, const Grant& grant, Timestamp now);
   /// Ignores a lease that excludes the epoch.
   void add_peer_lease(const PeerLease& lease, Timestamp now);
@@ -22,7 +25,9 @@ class Tenure {
   /// The end of the unbroken interval that quorums or the peer have granted; zero before the tenure starts.
   Timestamp get_granted_until() const { return granted_until_; }
   /// The end of authority on this master's clock.
-  Timestamp get_held_until() const { return std::min(granted_until_, planned_end_) - clock_error_bound_; }
+  Timestamp get_held_until() const {
+    return std::min(granted_until_, planned_end_) - clock_error_bound_ - uncertainty_.behind;
+  }
   Timestamp get_planned_end() const { return planned_end_; }
   /// Returns when count_grants() is next due.
   Timestamp get_next_deadline() const { return next_grant_start_; }
@@ -30,6 +35,7 @@ class Tenure {
  private:
   Epoch epoch_{};
   Duration clock_error_bound_{};
+  ClockUncertainty uncertainty_;
   GrantTally tally_;
   PeerLease peer_lease_;
   Timestamp granted_until_;

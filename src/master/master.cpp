@@ -53,6 +53,7 @@ void Master::update_clock(const ClockReading& clock) {
       reported_until_ = checkpoint_time_ = durable_until_ = {};
     }
   }
+  authority_.set_clock_uncertainty(clock_monitor_.get_uncertainty());
 }
 
 void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {
@@ -185,6 +186,7 @@ void Master::on_refusal(const Refusal& refusal) {
 
 void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
+  clock_monitor_.set_holder_missing(!clock_monitor_.is_good() && links_.is_holder_unheard());
   load_shedder_.on_timer(clock, drained_until);
   authority_.on_timer(now_,
                       clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/clock_limits.hpp"
-
 namespace wabp {
 namespace {
 
@@ -16,6 +14,8 @@ constexpr Duration kMaxUnnoticedStep = 50us;
 constexpr Duration kSettlingTime = 700ms;
 /// Asymmetry can make a correction look like an error, and a time daemon undoes a wrong step within this time.
 constexpr Duration kWrongStepTimeout = 60s;
+/// Lets a replacement hear every peer, despite lost heartbeats, before the first few can outvote its predecessor.
+constexpr Duration kFirstReportsTimeout = 200ms;
 constexpr Duration kOffsetAlarmDelay = 1s;
 constexpr std::size_t kMaxRequiredReports = 3;
 /// The kernel raises its error by this much each second, until the time daemon's next update.
@@ -32,6 +32,7 @@ ClockMonitor::ClockMonitor(const AreaConfig& area, std::size_t peer_count, const
       role_(role),
       peers_(peer_count),
       last_reading_(start),
+      starting_until_(start.monotonic + kWrongStepTimeout),
       last_agreement_(start.monotonic),
       last_synchronization_(start.monotonic) {
   offsets_.reserve(peer_count);
@@ -60,9 +61,16 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   if (clock.monotonic >= next_comparison_) {
     next_comparison_ = clock.monotonic + kComparisonInterval;
     rotate_minima();
-    update_state();
+    const Duration majority_offset = find_majority_offset(&PeerClock::get_offset);
+    update_state(majority_offset);
+    update_uncertainty(majority_offset);
   }
   return has_stepped || (was_good && !is_good_);
+}
+
+void ClockMonitor::trust_clock() {
+  is_good_ = true;
+  next_comparison_ = last_reading_.monotonic + kFirstReportsTimeout;
 }
 
 void ClockMonitor::on_large_step(Tick tick) {
@@ -97,6 +105,8 @@ void ClockMonitor::on_peer_report(std::size_t peer_index, std::optional<Duration
   peer.on_report(outbound_delay, last_reading_.monotonic);
   if (is_good_) {
     peer.update_baseline(offset_tolerance_);
+  } else if (net_step_ == Duration{} && last_reading_.monotonic >= earliest_recovery_) {
+    peer.lower_baseline(offset_tolerance_);
   }
 }
 
@@ -106,11 +116,11 @@ std::size_t ClockMonitor::count_reports(Predicate predicate) const {
       peers_, [&](const PeerClock& peer) { return peer.has_report(last_reading_.monotonic) && predicate(peer); });
 }
 
-Duration ClockMonitor::find_majority_offset() {
+Duration ClockMonitor::find_majority_offset(Duration (PeerClock::*get_offset)() const) {
   offsets_.clear();
   for (const PeerClock& peer : peers_) {
     if (peer.has_report(last_reading_.monotonic)) {
-      offsets_.push_back(peer.get_offset());
+      offsets_.push_back((peer.*get_offset)());
     }
   }
   if (offsets_.empty()) {
@@ -134,9 +144,8 @@ bool ClockMonitor::is_contradicted(Duration majority_offset, std::size_t report_
   return proof_count > 0 && proof_count >= get_required_count(report_count);
 }
 
-void ClockMonitor::update_state() {
+void ClockMonitor::update_state(Duration majority_offset) {
   const Duration now = last_reading_.monotonic;
-  const Duration majority_offset = find_majority_offset();
   const std::size_t report_count = offsets_.size();
   if (std::chrono::abs(majority_offset) <= offset_tolerance_) {
     last_agreement_ = now;
@@ -154,21 +163,65 @@ void ClockMonitor::update_state() {
     return;
   }
   is_approximately_right_ = std::chrono::abs(net_step_) <= kMaxBridgedStep;
-  if (std::chrono::abs(net_step_) > 2 * kMaxUnnoticedStep) {
-    if (2 * count_reports([this](const PeerClock& peer) { return peer.is_correction(net_step_); }) < report_count &&
-        now < earliest_recovery_ + kWrongStepTimeout) {
-      return;
-    }
-    for (PeerClock& peer : peers_) {
-      if (peer.has_report(now) && peer.has_drifted(offset_tolerance_)) {
-        peer.reset_baseline();
-      }
-    }
+  if (std::chrono::abs(net_step_) > 2 * kMaxUnnoticedStep && !accept_steps(report_count)) {
+    return;
   }
   net_step_ = {};
-  is_good_ =
-      role_ != ClockRole::master ||
-      2 * count_reports([this](const PeerClock& peer) { return peer.has_drifted(offset_tolerance_); }) <= report_count;
+  is_good_ = role_ != ClockRole::master || accept_drift(report_count);
+}
+
+bool ClockMonitor::accept_steps(std::size_t report_count) {
+  const Duration now = last_reading_.monotonic;
+  const auto is_corrected = [this](const PeerClock& peer) { return peer.is_correction(net_step_); };
+  if (2 * count_reports(is_corrected) < report_count && now < earliest_recovery_ + kWrongStepTimeout) {
+    const auto was_in_agreement = [this](const PeerClock& peer) {
+      return std::chrono::abs(peer.get_offset() - net_step_) <= 2 * error_bound_;
+    };
+    const bool may_correct_start = now < starting_until_ && 2 * count_reports(was_in_agreement) < report_count;
+    if (!may_correct_start && !is_holder_missing_) {
+      return false;
+    }
+    add_unconfirmed_change(net_step_);
+  }
+  reset_drifted_baselines();
+  return true;
+}
+
+bool ClockMonitor::accept_drift(std::size_t report_count) {
+  if (2 * count_reports([this](const PeerClock& peer) { return peer.has_drifted(offset_tolerance_); }) <=
+      report_count) {
+    return true;
+  }
+  if (is_holder_missing_) {
+    add_unconfirmed_change(find_majority_offset(&PeerClock::get_drift));
+    reset_drifted_baselines();
+  }
+  return is_holder_missing_;
+}
+
+void ClockMonitor::add_unconfirmed_change(Duration change) {
+  unconfirmed_change_ = std::clamp(unconfirmed_change_ + change, -kMaxRouteAsymmetry, kMaxRouteAsymmetry);
+  unconfirmed_until_ = last_reading_.monotonic + kWrongStepTimeout;
+}
+
+void ClockMonitor::reset_drifted_baselines() {
+  for (PeerClock& peer : peers_) {
+    if (peer.has_report(last_reading_.monotonic) && peer.has_drifted(offset_tolerance_)) {
+      peer.reset_baseline();
+    }
+  }
+}
+
+void ClockMonitor::update_uncertainty(Duration majority_offset) {
+  if (last_reading_.monotonic >= unconfirmed_until_) {
+    unconfirmed_change_ = {};
+  }
+  // Two clocks within their bounds explain a smaller offset, and a trusted clock's larger one is due to a queue.
+  const Duration offset = std::chrono::abs(majority_offset) > 2 * error_bound_
+                              ? std::clamp(majority_offset, -kMaxRouteAsymmetry / 2, kMaxRouteAsymmetry / 2)
+                              : Duration{};
+  uncertainty_ = {.ahead = std::max({Duration{}, offset, unconfirmed_change_}),
+                  .behind = -std::min({Duration{}, offset, unconfirmed_change_})};
 }
 
 }  // namespace wabp

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/alarm.hpp"
+#include "core/clock_limits.hpp"
 #include "core/config.hpp"
 #include "core/coverage.hpp"
 #include "timing/peer_clock.hpp"
@@ -37,7 +38,12 @@ class ClockMonitor {
   bool is_approximately_right() const { return is_good_ || is_approximately_right_; }
   Duration get_monotonic_time() const { return last_reading_.monotonic; }
   /// For a process that replaces one whose clock was good.
-  void trust_clock() { is_good_ = true; }
+  void trust_clock();
+  /// While `is_missing`, a master trusts a step or a drift that its peers do not contradict.
+  void set_holder_missing(bool is_missing) { is_holder_missing_ = is_missing; }
+  /// Returns the errors that the good clock has if its paths are symmetric, or if it was right before a recent
+  /// unconfirmed step or drift.
+  ClockUncertainty get_uncertainty() const { return uncertainty_; }
   void raise_alarms(AlarmSet& alarms) const;
 
   void on_datagram(std::size_t peer_index, const Envelope& envelope) {
@@ -53,12 +59,18 @@ class ClockMonitor {
   /// Returns how many of the peers with a recent report satisfy `predicate`.
   template <class Predicate>
   std::size_t count_reports(Predicate predicate) const;
-  /// Returns the offset of the largest magnitude that over half of the reports reach, or 0.
-  Duration find_majority_offset();
+  /// Returns the `get_offset` of the largest magnitude that over half of the reports reach, or 0.
+  Duration find_majority_offset(Duration (PeerClock::*get_offset)() const);
   bool is_contradicted(Duration majority_offset, std::size_t report_count) const;
   void on_large_step(Tick tick);
   void rotate_minima();
-  void update_state();
+  void update_state(Duration majority_offset);
+  /// Each returns whether to trust the clock despite its steps or its drift, and then takes it as the new baseline.
+  bool accept_steps(std::size_t report_count);
+  bool accept_drift(std::size_t report_count);
+  void add_unconfirmed_change(Duration change);
+  void reset_drifted_baselines();
+  void update_uncertainty(Duration majority_offset);
 
   Duration error_bound_;
   Duration offset_tolerance_;
@@ -70,6 +82,10 @@ class ClockMonitor {
   Duration last_step_{};
   bool is_good_ = false;
   bool is_approximately_right_ = false;
+  bool is_holder_missing_ = false;
+  ClockUncertainty uncertainty_;
+  /// Sum of the trusted steps and drifts that may have been errors.
+  Duration unconfirmed_change_{};
   /// Sum of the steps since the clock was last good.
   Duration net_step_{};
   Tick trusted_until_;
@@ -80,6 +96,9 @@ class ClockMonitor {
   Duration next_rotation_{};
   Duration next_comparison_{};
   Duration earliest_recovery_{};
+  Duration unconfirmed_until_{};
+  /// Until this time, a step may correct an error that the clock had at the start.
+  Duration starting_until_;
   /// When the peers' offset was last within `offset_tolerance_`, and the kernel's error within `error_bound_`.
   Duration last_agreement_;
   Duration last_synchronization_;

@@ -4,9 +4,6 @@ namespace wabp {
 namespace {
 
 constexpr Duration kReportLifetime = 200ms;
-/// The two directions of a route differ by less than this without queues. Two clocks that are each within half of it
-/// are not a cycle apart, which a line's own measurements could not show.
-constexpr Duration kMaxRouteAsymmetry = 8ms;
 /// Drift shortens the round trip only until the minima have aged out, so a change that lasts this long is a new route.
 constexpr int kRouteChangeReportCount = 20;
 
@@ -30,7 +27,7 @@ void PeerClock::on_report(std::optional<Duration> outbound_delay, Duration now) 
 }
 
 void PeerClock::update_baseline(Duration tolerance) {
-  if (!delays_ || std::min(delays_->inbound, delays_->outbound) < Duration{}) {
+  if (!has_plausible_delays()) {
     return;
   }
   least_round_trip_ = std::min(least_round_trip_, delays_->get_round_trip());
@@ -40,7 +37,13 @@ void PeerClock::update_baseline(Duration tolerance) {
     baseline_ = *delays_;
     return;
   }
-  // A delay that falls faster than any drift is that of a new route.
+  lower_baseline(tolerance);
+}
+
+void PeerClock::lower_baseline(Duration tolerance) {
+  if (!has_plausible_delays()) {
+    return;
+  }
   for (const auto direction : {&PathDelays::inbound, &PathDelays::outbound}) {
     if (!previous_delays_ || (*previous_delays_).*direction - (*delays_).*direction > tolerance) {
       baseline_.*direction = std::min(baseline_.*direction, (*delays_).*direction);

@@ -8,6 +8,10 @@
 
 namespace wabp {
 
+/// The two directions of a route differ by less than this without queues. Two clocks that are each within half of it
+/// are not a cycle apart, which a line's own measurements could not show.
+inline constexpr Duration kMaxRouteAsymmetry = 8ms;
+
 /// The least receive time minus send time of recent datagrams from and to a peer.
 struct PathDelays {
   Duration inbound{};
@@ -31,11 +35,15 @@ class PeerClock {
   void on_report(std::optional<Duration> outbound_delay, Duration now);
   /// Takes the latest report as one of a good clock. Delays within `tolerance` count as those of the same route.
   void update_baseline(Duration tolerance);
+  /// Takes a delay that has just fallen by over `tolerance`, faster than any drift, as that of a new route.
+  void lower_baseline(Duration tolerance);
   void reset_baseline() { baseline_report_count_ = 0; }
   bool has_report(Duration now) const;
 
   // The rest require has_report().
   Duration get_offset() const { return delays_->get_offset(); }
+  /// Returns the change of get_offset() since the baseline.
+  Duration get_drift() const { return baseline_report_count_ > 0 ? get_offset() - baseline_.get_offset() : Duration{}; }
   /// Returns the largest magnitude of get_offset() that queues and asymmetry can cause if both clocks are within
   /// `error_bound`. With `allows_queueing` false, the round trip counts as the least of the route.
   Duration get_offset_limit(Duration error_bound, bool allows_queueing) const;
@@ -45,6 +53,8 @@ class PeerClock {
   bool is_correction(Duration step) const;
 
  private:
+  bool has_plausible_delays() const { return delays_ && std::min(delays_->inbound, delays_->outbound) >= Duration{}; }
+
   /// The least inbound delay of each recent period, newest first.
   std::array<Duration, 7> minima_{};
   std::optional<PathDelays> delays_;

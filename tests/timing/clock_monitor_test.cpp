@@ -174,6 +174,44 @@ TEST_F(ClockMonitorTest, AcceptsACorrectionThatAsymmetryMakesLookLikeAnError) {
   EXPECT_TRUE(node.is_good());
 }
 
+TEST_F(ClockMonitorTest, AcceptsTheCorrectionOfAWrongStartUnderAsymmetry) {
+  queue_delay = 3500us;
+  drift = 400us;
+  run_for(1s);
+  step = -drift;
+  run_for(1s);
+  EXPECT_TRUE(node.is_good());
+  run_for(61s);
+  step -= 400us;
+  run_for(5s);
+  EXPECT_FALSE(node.is_good());
+}
+
+TEST_F(ClockMonitorTest, UncertaintyCoversAStepThatIsTrustedForLackOfAHolder) {
+  queue_delay = 600us;
+  run_for(61s);
+  step = 2ms;
+  run_for(1s);
+  ASSERT_FALSE(node.is_good());
+  node.set_holder_missing(true);
+  run_for(20ms);
+  EXPECT_TRUE(node.is_good());
+  EXPECT_EQ(node.get_uncertainty().ahead, 2ms);
+  step = 6ms;
+  run_for(2s);
+  EXPECT_FALSE(node.is_good());
+}
+
+TEST_F(ClockMonitorTest, RouteChangeDuringADriftDoesNotPreventTheRecovery) {
+  run_for(1s);
+  EXPECT_EQ(run_for(2s, 500ns), 1);
+  path_delay = 3ms;
+  inbound_queue_delay = 2ms;
+  run_for(2s, -500ns);
+  run_for(2s);
+  EXPECT_TRUE(node.is_good());
+}
+
 TEST_F(ClockMonitorTest, RaisesAnAlarmWhileTheKernelsErrorExceedsTheBound) {
   for (const auto& [error, delay] : {std::pair{Duration::max(), 1s}, {100ms, 1s}, {2ms, 66s}}) {
     max_error = 50us;
@@ -288,6 +326,21 @@ TEST(ClockBlameTest, DoesNotBlameAMasterForTheStepsOfAMinority) {
     }
     monitor.detect_fault({Timestamp{now}, now});
     EXPECT_TRUE(monitor.is_good()) << to_milliseconds(now) << " ms";
+  }
+}
+
+TEST(ClockBlameTest, ReplacementHearsBothMastersBeforeItJudgesItsClock) {
+  for (const Duration second_outbound_delay : {3ms, 23ms}) {
+    ClockMonitor monitor({}, 2, {});
+    monitor.trust_clock();
+    int fault_count = 0;
+    for (Duration now{}; now < 300ms; now += 25ms) {
+      const std::size_t index = now / 25ms % 2;
+      fault_count += monitor.detect_fault({Timestamp{now}, now}) ? 1 : 0;
+      monitor.on_datagram(index, {.sent_at = Timestamp{now - 3ms}, .received_at = Timestamp{now}});
+      monitor.on_peer_report(index, index == 0 ? 23ms : second_outbound_delay);
+    }
+    EXPECT_EQ(fault_count, second_outbound_delay == 3ms ? 0 : 1);
   }
 }
 

@@ -1,0 +1,76 @@
+#include <fmt/core.h>
+
+#include "simulation/simulated_run.hpp"
+
+namespace wabp {
+namespace {
+
+/// `events` are inline tables, each followed by a comma. A line fault follows them at 3 s.
+SimulatedRun simulate_events(const std::string& events) {
+  const Scenario scenario =
+      parse_scenario(fmt::format("seed = 1\nduration_ms = 3200\ngrid.substations = 7\nnetwork.delay_ms = [4, 5]\n"
+                                 "event = [{}{{at_ms = 3000, action = 'fault', type = 'abc'}}]",
+                                 events),
+                     "master_clock.toml");
+  SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
+  run.report = check_run(run.record, {});
+  for (const Violation& violation : run.report.violations) {
+    ADD_FAILURE() << violation.detail;
+  }
+  return run;
+}
+
+std::string format_wrong_start(std::string_view target, double offset_ms, int duration_ms) {
+  return fmt::format(
+      "{{at_ms = 100, action = 'kill', target = '{0}'}},"
+      "{{at_ms = 110, action = 'clock_step', target = '{0}', offset_ms = {1}, duration_ms = {2}}},"
+      "{{at_ms = 120, action = 'restart', target = '{0}'}},",
+      target, offset_ms, duration_ms);
+}
+
+TEST(MasterClock, CorrectionUnderAsymmetryLeavesAHolder) {
+  // An asymmetry of 0.8 ms hides the error at the start.
+  for (const double asymmetry_ms : {3.5, 0.8}) {
+    const std::string asymmetry = fmt::format(
+        "{{at_ms = 0, action = 'impair', target = 'masters', peer = 'substations', one_way = true, extra_delay_ms = "
+        "{}}},",
+        asymmetry_ms);
+    const SimulatedRun run = simulate_events(asymmetry + format_wrong_start("masters", 0.4, 1900));
+    EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 1) << asymmetry_ms << " ms";
+  }
+}
+
+TEST(MasterClock, SmallDriftOfAllSubstationsLeavesAHolder) {
+  const SimulatedRun run =
+      simulate_events("{at_ms = 0, action = 'clock_drift', target = 'substations', drift_ppm = 330},");
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 1);
+}
+
+TEST(MasterClock, ErrorAtTheStartCausesNoOverlapOfTenures) {
+  for (const Duration offset : {-2ms, 2ms}) {
+    SCOPED_TRACE(to_milliseconds(offset));
+    // A slower holder hands over at an agreed instant, which leaves the least slack.
+    std::string events = format_wrong_start("standby", to_milliseconds(offset), 10'000);
+    for (const int at_ms : {1000, 1010, 1020, 2000, 2010, 2020}) {
+      events += fmt::format(
+          "{{at_ms = {}, action = 'impair', target = 'holder', extra_delay_ms = 1, duration_ms = 700}},", at_ms);
+    }
+    const SimulatedRun run = simulate_events(events);
+    const NodeId standby = run.record.description->topology.areas.front().masters[1];
+    const auto& claims = run.record.traffic.claims;
+    ASSERT_GT(std::ranges::count(claims, standby, &AuthorityClaim::master), 0);
+    for (const AuthorityClaim& shifted : claims) {
+      for (const AuthorityClaim& other : claims) {
+        if (shifted.master == standby && other.master != standby) {
+          const Duration overlap =
+              std::min(shifted.until - offset, other.until) - std::max(shifted.from - offset, other.from);
+          EXPECT_LE(to_milliseconds(overlap), 0);
+        }
+      }
+    }
+    EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 1);
+  }
+}
+
+}  // namespace
+}  // namespace wabp
