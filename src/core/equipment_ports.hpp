@@ -30,6 +30,8 @@ class BreakerDriver {
   virtual void test_breaker(TerminalId /*breaker*/, Timestamp /*now*/) {}
   /// Returns whether the latest signal or supervision message could not be sent.
   virtual bool has_failed_output() const { return false; }
+  /// Withdraws the latest trip of `breaker` unless a retransmission carries it by `deadline`. Never blocks.
+  virtual void set_send_deadline(TerminalId /*breaker*/, Timestamp /*deadline*/) {}
   /// Tells equipment that publishes timestamps whether the substation trusts its clock. Never blocks.
   virtual void set_clock_state(bool /*is_good*/) {}
 };

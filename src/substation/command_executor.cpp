@@ -161,8 +161,13 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
     } else {
       has_tripped = true;
       station_.breaker_driver.trip_breaker(breaker.terminal, now);
-      has_failed |= station_.breaker_driver.has_failed_output();
-      station_.monitor.on_trip(breaker.terminal, content.decision.window, now, find_faulted_phases(zone, evidence));
+      // A breaker that got no signal has not failed, so its timer does not start.
+      if (station_.breaker_driver.has_failed_output()) {
+        has_failed = true;
+        station_.breaker_driver.set_send_deadline(breaker.terminal, last_timely_time);
+      } else {
+        station_.monitor.on_trip(breaker.terminal, content.decision.window, now, find_faulted_phases(zone, evidence));
+      }
     }
   }
   if (has_failed) {

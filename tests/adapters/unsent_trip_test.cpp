@@ -2,37 +2,49 @@
 
 #include "adapters/iec61850/goose_trip_driver.hpp"
 #include "adapters/test_station.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
 
-TEST(UnsentTripTest, TripIsNotFirstSentAfterItsWindow) {
-  static constexpr Timestamp kTripTime{1'700'000'000s};
-  static constexpr Duration kWindowLength = 90ms;
+constexpr Timestamp kUnsentTripTime{1'700'000'000s};
+
+/// Trips a breaker with a send deadline of 15 ms while the link is down for `outage`. Returns when frames carried it.
+std::vector<Duration> list_trip_frame_times(Duration outage) {
   Duration elapsed{};
-  std::vector<bool> sent_states;
+  std::vector<Duration> times;
   const auto send_frame = [&](ByteSpan frame) {
-    const bool is_link_up = elapsed > kWindowLength;
-    if (is_link_up) {
-      // The frame ends with the state of the last breaker, terminal 8.
-      sent_states.push_back(static_cast<int>(frame.back()) != 0);
+    const bool is_link_up = elapsed > outage;
+    // The frame ends with the state of the last breaker, terminal 8.
+    if (is_link_up && static_cast<int>(frame.back()) != 0) {
+      times.push_back(elapsed);
     }
     return is_link_up;
   };
   const GooseTripConfig config{
       .destination = "01-0C-CD-01-00-2A", .gocb_ref = "WABP/LLN0$GO$Trips", .dat_set = "WABP/LLN0$Trips"};
   GooseTripDriver driver(make_test_station(), config, {2}, send_frame, [&] {
-    return ClockReading{kTripTime + elapsed, elapsed};
+    return ClockReading{kUnsentTripTime + elapsed, elapsed};
   });
-  driver.trip_breaker(TerminalId{8}, kTripTime);
-  ASSERT_TRUE(driver.has_failed_output());
+  driver.trip_breaker(TerminalId{8}, kUnsentTripTime);
+  EXPECT_TRUE(driver.has_failed_output());
+  driver.set_send_deadline(TerminalId{8}, kUnsentTripTime + 15ms);
   for (; elapsed < 1s; elapsed += 1ms) {
-    driver.process_events(kTripTime + elapsed);
+    driver.process_events(kUnsentTripTime + elapsed);
   }
-  ASSERT_FALSE(sent_states.empty());
-  expect_known_failure("a trip whose output failed is sent after its window",
-                       [&] { EXPECT_EQ(std::count(sent_states.begin(), sent_states.end(), true), 0); });
+  EXPECT_FALSE(driver.has_failed_output());
+  return times;
+}
+
+TEST(UnsentTripTest, TripIsNotFirstSentAfterItsWindow) {
+  EXPECT_TRUE(list_trip_frame_times(16ms).empty());
+  EXPECT_TRUE(list_trip_frame_times(90ms).empty());
+}
+
+TEST(UnsentTripTest, TimelyRetransmissionKeepsTheWholePulse) {
+  const std::vector<Duration> times = list_trip_frame_times(1ms);
+  ASSERT_FALSE(times.empty());
+  EXPECT_LE(times.front(), 15ms);
+  EXPECT_GT(times.back(), 90ms);
 }
 
 }  // namespace

@@ -114,7 +114,7 @@ void GooseTripDriver::resume_after(std::uint32_t st_num) {
 
 void GooseTripDriver::start_pulse(Stream& stream, TerminalId breaker) {
   const ClockReading clock = read_clock_();
-  bool has_changed = false;
+  bool has_changed = stream.expire_pulses(clock.monotonic);
   for (std::size_t index = 0; index < breakers_.size(); ++index) {
     if (breakers_[index] == breaker) {
       has_changed |= std::exchange(stream.pulse_ends[index], clock.monotonic + config_.pulse) == kNoDeadline;
@@ -122,7 +122,32 @@ void GooseTripDriver::start_pulse(Stream& stream, TerminalId breaker) {
   }
   if (has_changed) {
     publish_change(stream, clock);
+  } else if (has_failed_output_) {
+    publish_state(stream, clock);
   }
+}
+
+void GooseTripDriver::set_send_deadline(TerminalId breaker, Timestamp deadline) {
+  const ClockReading clock = read_clock_();
+  for (std::size_t index = 0; index < breakers_.size(); ++index) {
+    if (breakers_[index] == breaker && trips_.pulse_ends[index] != trips_.sent_pulse_ends[index]) {
+      trips_.send_deadlines[index] = clock.monotonic + (deadline - clock.time);
+    }
+  }
+}
+
+bool GooseTripDriver::Stream::expire_pulses(Duration monotonic_time) {
+  bool has_changed = false;
+  for (std::size_t index = 0; index < pulse_ends.size(); ++index) {
+    Duration end = pulse_ends[index];
+    if (send_deadlines[index] < monotonic_time) {
+      send_deadlines[index] = kNoDeadline;
+      end = sent_pulse_ends[index];
+    }
+    end = end <= monotonic_time ? kNoDeadline : end;
+    has_changed |= std::exchange(pulse_ends[index], end) != kNoDeadline && end == kNoDeadline;
+  }
+  return has_changed;
 }
 
 void GooseTripDriver::process_events(Timestamp /*now*/) {
@@ -131,9 +156,7 @@ void GooseTripDriver::process_events(Timestamp /*now*/) {
     publish_change(trips_, clock);
   }
   for (Stream* stream : {&trips_, &tests_}) {
-    if (stream->get_first_pulse_end() <= clock.monotonic) {
-      std::ranges::replace_if(
-          stream->pulse_ends, [&](Duration end) { return end <= clock.monotonic; }, kNoDeadline);
+    if (stream->expire_pulses(clock.monotonic)) {
       publish_change(*stream, clock);
     } else if (stream->next_send_at <= clock.monotonic) {
       publish_state(*stream, clock);
@@ -176,6 +199,10 @@ void GooseTripDriver::publish_state(Stream& stream, const ClockReading& clock) {
                     .all_data = as_span(all_data),
                     .is_clock_synchronized = is_clock_good_});
   has_failed_output_ = !send_frame_(as_span(encode_ethernet_frame({stream.header, as_span(apdu)})));
+  if (!has_failed_output_) {
+    stream.sent_pulse_ends = stream.pulse_ends;
+    std::ranges::fill(stream.send_deadlines, kNoDeadline);
+  }
 
   const bool has_test_ended = stream.header.is_simulated && stream.interval == config_.max_interval &&
                               stream.get_first_pulse_end() == kNoDeadline;

@@ -25,6 +25,7 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
   void trip_breaker(TerminalId breaker, Timestamp now) override;
   void test_breaker(TerminalId breaker, Timestamp now) override;
   bool has_failed_output() const override { return has_failed_output_; }
+  void set_send_deadline(TerminalId breaker, Timestamp deadline) override;
   void set_clock_state(bool is_good) override { is_clock_good_ = is_good; }
 
   std::uint32_t get_st_num() const { return trips_.st_num; }
@@ -45,6 +46,10 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
     std::string go_id;
     /// For each entry of the data set, the end of its pulse, or kNoDeadline while it is false.
     std::vector<Duration> pulse_ends;
+    /// `pulse_ends` as of the last frame that was sent.
+    std::vector<Duration> sent_pulse_ends = pulse_ends;
+    /// For each entry, when it returns to `sent_pulse_ends` unless a frame is sent; kNoDeadline for never.
+    std::vector<Duration> send_deadlines = pulse_ends;
     Duration next_send_at{};
     Timestamp changed_at;
     std::uint32_t st_num = 0;
@@ -52,6 +57,8 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
     Duration interval{};
 
     Duration get_first_pulse_end() const { return std::ranges::min(pulse_ends); }
+    /// Clears the pulses that have ended or missed their send deadline. Returns whether an entry has changed.
+    bool expire_pulses(Duration monotonic_time);
   };
 
   void start_pulse(Stream& stream, TerminalId breaker);
