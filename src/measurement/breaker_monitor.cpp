@@ -31,6 +31,20 @@ constexpr double kCloseInFaultVoltagePu = 0.1;
 /// After an interruption, a saturated CT delivers a small unipolar current. Its harmonics are 0.6 of its fundamental.
 constexpr double kMaxSubsidenceShare = 0.2;
 constexpr double kMinSubsidenceDistortion = 0.3;
+/// Of the CT's rating: no ground loop or induction in a secondary circuit sustains more.
+constexpr double kMaxSpuriousRatingShare = 0.5;
+/// The phasor of a current that was interrupted kInterruptionTime ago has more distortion.
+constexpr double kMaxSteadyDistortion = 0.1;
+/// Within kInterruptionTime, the tick current of a sinusoid reaches 0.6 of its phasor. A subsidence current does not.
+constexpr double kMinFlowShare = 0.4;
+/// A lower load may fall under the detector without an interruption.
+constexpr double kMinLoadDetectorMultiple = 4;
+/// Below this in every phase, a bus may have had no source, so that a reclosure carried no current.
+constexpr double kDeenergizedVoltagePu = 0.03;
+/// A source's current into a ground fault is about a third positive sequence, up to 45 degrees from kFaultLoopAngle.
+constexpr double kMinPositiveInfeedShare = 0.15;
+/// Cosine of the largest angle between a fault loop's impedance and kFaultLoopAngle: 45 degrees and a margin of 10.
+constexpr double kMinFaultLoopCosine = 0.57;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
@@ -46,6 +60,7 @@ void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time, P
     peak_currents_pu_ = {};
   }
   timer_->faulted_phases |= faulted_phases;
+  timer_->was_closed |= is_position_closed_;
 }
 
 void BreakerMonitor::discard_trip() {
@@ -68,7 +83,7 @@ bool BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
     steady_from_ = tick + kSettlingTime;
   }
   update_poles(tick, measurement);
-  if (timer_ && !update_timer(tick, measurement.current, currents, conditions)) {
+  if (timer_ && !update_timer(tick, measurement, currents, conditions)) {
     timer_.reset();
     // A position that missed the interruption will not report the reclosure either.
     if (is_closed()) {
@@ -94,11 +109,11 @@ bool BreakerMonitor::detect_reclosure(Tick tick, bool is_position_closed, const 
 
 void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement) {
   const double detector_norm = thresholds_pu_.detector * thresholds_pu_.detector;
-  const bool lacks_tick_currents = measurement.tick_current == ThreePhase{} && measurement.second_harmonic_pu == 0;
+  lacks_tick_currents_ = measurement.tick_current == ThreePhase{} && measurement.second_harmonic_pu == 0;
   for (std::size_t pole = 0; pole < open_poles_.size(); ++pole) {
     const double norm = std::norm(measurement.current[pole]);
     open_poles_[pole] = !is_closed() || norm < thresholds_pu_.pickup * thresholds_pu_.pickup;
-    if (std::norm(measurement.tick_current[pole]) > detector_norm || lacks_tick_currents) {
+    if (std::norm(measurement.tick_current[pole]) > detector_norm || lacks_tick_currents_) {
       last_current_ticks_[pole] = tick;
     }
     // The phasor takes a cycle to show an interruption, and the charging current ends with it.
@@ -117,12 +132,76 @@ BreakerMonitor::PoleCurrents BreakerMonitor::classify_currents(const TerminalMea
   for (std::size_t pole = 0; pole < currents.present.size(); ++pole) {
     const double current_pu = get_magnitude(measurement.current[pole]);
     peak_currents_pu_[pole] = std::max(peak_currents_pu_[pole], current_pu);
-    const bool is_subsidence = current_pu < kMaxSubsidenceShare * peak_currents_pu_[pole] &&
-                               measurement.distortion_pu[pole] > kMinSubsidenceDistortion * current_pu;
     currents.present[pole] = current_pu > thresholds_pu_.detector;
-    currents.alternating[pole] = currents.present[pole] && !is_subsidence;
+    currents.alternating[pole] = is_alternating(measurement, pole);
   }
   return currents;
+}
+
+bool BreakerMonitor::is_alternating(const CoreMeasurement& reading, std::size_t pole) const {
+  const double current_pu = get_magnitude(reading.current[pole]);
+  const bool is_subsidence = current_pu < kMaxSubsidenceShare * peak_currents_pu_[pole] &&
+                             reading.distortion_pu[pole] > kMinSubsidenceDistortion * current_pu;
+  return current_pu > thresholds_pu_.detector && !is_subsidence;
+}
+
+PhaseSet BreakerMonitor::detect_flow(Tick tick, const CoreMeasurement& reading, PoleTicks& last_flow_ticks) const {
+  PhaseSet poles;
+  for (std::size_t pole = 0; pole < poles.size(); ++pole) {
+    const double limit_pu = std::max(thresholds_pu_.detector, kMinFlowShare * get_magnitude(reading.current[pole]));
+    if (get_magnitude(reading.tick_current[pole]) > limit_pu || lacks_tick_currents_) {
+      last_flow_ticks[pole] = tick;
+    }
+    poles[pole] = is_alternating(reading, pole) && tick < last_flow_ticks[pole] + kInterruptionTime;
+  }
+  return poles;
+}
+
+PhaseSet BreakerMonitor::confirm_poles(Tick tick, const CoreMeasurement& reading, const BreakerConditions& conditions) {
+  if (conditions.redundant_reading == nullptr) {
+    return PhaseSet{}.set();
+  }
+  PhaseSet ct_poles = find_overcurrent_poles(reading.current, conditions);
+  for (std::size_t pole = 0; pole < ct_poles.size(); ++pole) {
+    const double current_pu = get_magnitude(reading.current[pole]);
+    ct_poles[pole] = ct_poles[pole] && current_pu > kMaxSpuriousRatingShare * thresholds_pu_.rating &&
+                     reading.distortion_pu[pole] < kMaxSteadyDistortion * current_pu;
+  }
+  ct_poles |= detect_flow(tick, conditions.redundant_reading->smaller_core, timer_->last_core_flow_ticks);
+  // An earthing switch may be closed between an open breaker and its CT.
+  return (timer_->was_closed ? ct_poles : PhaseSet{}) |
+         detect_flow(tick, conditions.redundant_reading->bus_balance, timer_->last_balance_flow_ticks);
+}
+
+PhaseSet BreakerMonitor::find_tripped_poles(const PoleCurrents& currents, const BreakerConditions& conditions) const {
+  const bool has_second_pole_opened = conditions.load_pu > kMinLoadDetectorMultiple * thresholds_pu_.detector &&
+                                      !(currents.present | timer_->faulted_phases).all();
+  const bool may_be_single_pole = window_start_ && timer_->faulted_phases.count() == 1 && !has_second_pole_opened;
+  return may_be_single_pole ? timer_->faulted_phases : PhaseSet{}.set();
+}
+
+PhaseSet BreakerMonitor::find_forward_fault_poles(const ThreePhase& current,
+                                                  const BreakerConditions& conditions) const {
+  if (!conditions.voltage || get_max_magnitude(timer_->paused_voltage) < kDeenergizedVoltagePu) {
+    return {};
+  }
+  // A bus that a reclosure has energized feeds a ground fault with zero sequence only.
+  const Phasor positive_voltage = compute_positive_sequence(*conditions.voltage);
+  if (project_phasor(multiply_phasor(positive_voltage, std::conj(compute_positive_sequence(current))),
+                     kFaultLoopAngle) <
+      kMinPositiveInfeedShare * get_magnitude(positive_voltage) * get_max_magnitude(current)) {
+    return {};
+  }
+  PhaseSet poles;
+  for (std::size_t pole = 0; pole < poles.size(); ++pole) {
+    const double voltage_pu = get_magnitude((*conditions.voltage)[pole]);
+    const Phasor power = multiply_phasor((*conditions.voltage)[pole], std::conj(current[pole]));
+    // Restarting load in front of the terminal and a capacitor bank behind it have a fault's angle too.
+    poles[pole] = voltage_pu > kCloseInFaultVoltagePu &&
+                  project_phasor(power, kFaultLoopAngle) > kMinFaultLoopCosine * get_magnitude(power) &&
+                  (voltage_pu < kMaxMaskingVoltagePu || get_magnitude(current[pole]) > thresholds_pu_.rating);
+  }
+  return poles;
 }
 
 PhaseSet BreakerMonitor::find_overcurrent_poles(const ThreePhase& current, const BreakerConditions& conditions) const {
@@ -181,14 +260,16 @@ bool BreakerMonitor::may_be_masked(Tick tick, const BreakerConditions& condition
   return conditions.voltage ? get_min_magnitude(*conditions.voltage) < kMaxMaskingVoltagePu : !follows_dead_time(tick);
 }
 
-bool BreakerMonitor::update_timer(Tick tick, const ThreePhase& current, const PoleCurrents& currents,
+bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, const PoleCurrents& currents,
                                   const BreakerConditions& conditions) {
   FailureTimer& timer = *timer_;
+  const ThreePhase& current = reading.current;
   const PhaseSet faulted_poles = find_faulted_poles(current, conditions);
-  PhaseSet conducting_poles = faulted_poles & currents.alternating;
-  for (std::size_t pole = 0; pole < conducting_poles.size(); ++pole) {
-    conducting_poles[pole] = conducting_poles[pole] && tick < last_current_ticks_[pole] + kInterruptionTime;
-  }
+  const PhaseSet conducting_poles =
+      faulted_poles & currents.alternating & detect_flow(tick, reading, timer.last_flow_ticks);
+  timer.was_closed |= is_position_closed_;
+  PhaseSet confirmed_poles =
+      conducting_poles & confirm_poles(tick, reading, conditions) & find_tripped_poles(currents, conditions);
   timer.has_opened |= !is_position_closed_ && conducting_poles.none();
   timer.has_failure_current = false;
   if ((faulted_poles & currents.present).none()) {
@@ -208,6 +289,21 @@ bool BreakerMonitor::update_timer(Tick tick, const ThreePhase& current, const Po
       return false;
     }
     timer.returned_at.reset();
+    timer.has_returned = true;
+    timer.last_confirmed_tick = tick;
+  }
+  if (timer.has_returned && window_start_) {
+    confirmed_poles &= find_forward_fault_poles(current, conditions);
+  }
+  // A spurious current can hide a whole dead time, after which a confirmed current may be that of a reclosure.
+  const bool may_hide_dead_time = tick > timer.last_confirmed_tick + kMinDeadTime;
+  if (conducting_poles.any()) {
+    timer.is_current_confirmed = confirmed_poles.any() && !may_hide_dead_time;
+  }
+  if (timer.is_current_confirmed) {
+    timer.last_confirmed_tick = tick;
+  } else if (may_hide_dead_time && timer.has_failed && tick > timer.expiry + kMinDeadTime) {
+    return false;
   }
   // A subsidence current must not shorten the dead time.
   if ((faulted_poles & currents.alternating).any()) {

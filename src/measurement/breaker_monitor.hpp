@@ -4,7 +4,7 @@
 
 #include "core/terminal_ratings.hpp"
 #include "core/terminal_record.hpp"
-#include "measurement/bus_sample.hpp"
+#include "measurement/redundant_reading.hpp"
 
 namespace wabp {
 
@@ -15,6 +15,8 @@ struct BreakerConditions {
   /// The terminal's current before the fault.
   double load_pu = 0;
   bool is_bus_unbalanced = false;
+  /// If null, the terminal's own reading is taken as correct.
+  const RedundantReading* redundant_reading = nullptr;
 };
 
 /// One breaker's poles, its last trip and its breaker-failure timer. The position input may be absent, late or wrong,
@@ -46,11 +48,17 @@ class BreakerMonitor {
   std::optional<Tick> get_window_start() const { return window_start_; }
   /// Returns the timer's expiry while a faulted pole carries current after it. It is the same at every tick of one
   /// failure.
-  std::optional<Tick> get_failure_start() const {
+  std::optional<Tick> get_suspected_failure_start() const {
     return timer_ && timer_->has_failure_current ? std::optional(timer_->expiry) : std::nullopt;
+  }
+  /// The same, only while neither a spurious reading of one core nor a reclosure can explain that current.
+  std::optional<Tick> get_failure_start() const {
+    return timer_ && timer_->is_current_confirmed ? get_suspected_failure_start() : std::nullopt;
   }
 
  private:
+  using PoleTicks = std::array<Tick, 3>;
+
   struct PoleCurrents {
     /// The poles whose phasor exceeds the detector.
     PhaseSet present;
@@ -63,30 +71,52 @@ class BreakerMonitor {
     Tick expiry;
     /// The last tick at which a faulted pole carried current that cannot be that of a reclosure.
     Tick last_current_tick;
+    /// The last tick with `is_current_confirmed`.
+    Tick last_confirmed_tick = last_current_tick;
     PhaseSet faulted_phases{};
+    /// The last tick at which each pole's current flowed: in the terminal's reading, and in each RedundantReading.
+    PoleTicks last_flow_ticks{};
+    PoleTicks last_core_flow_ticks{};
+    PoleTicks last_balance_flow_ticks{};
     /// The first tick of a current that follows a pause as long as a dead time.
     std::optional<Tick> returned_at{};
     /// The bus voltage at the last tick of the latest pause.
     ThreePhase paused_voltage{};
     /// The position has been open while no faulted pole conducted.
     bool has_opened = false;
+    /// The position has been closed at or since the trip.
+    bool was_closed = false;
     bool has_failed = false;
     bool has_failure_current = false;
+    /// The current has returned after a pause as long as a dead time.
+    bool has_returned = false;
+    /// A faulted pole is proven to conduct the tripped fault's current at the latest tick.
+    bool is_current_confirmed = false;
   };
 
   void update_poles(Tick tick, const TerminalMeasurement& measurement);
   PoleCurrents classify_currents(const TerminalMeasurement& measurement);
   /// Returns whether the breaker has closed again after an interruption that its position confirmed.
   bool detect_reclosure(Tick tick, bool is_position_closed, const PoleCurrents& currents);
+  /// Returns whether `pole` of `reading` exceeds the detector, and is not the subsidence current of a saturated CT.
+  bool is_alternating(const CoreMeasurement& reading, std::size_t pole) const;
+  /// Returns the poles of `reading` whose alternating current still flows, and updates `last_flow_ticks`.
+  PhaseSet detect_flow(Tick tick, const CoreMeasurement& reading, PoleTicks& last_flow_ticks) const;
 
-  // These four require `timer_`.
-  /// Returns false once the tripped fault has been interrupted.
-  bool update_timer(Tick tick, const ThreePhase& current, const PoleCurrents& currents,
+  // These require `timer_`.
+  /// Returns false once the tripped fault has been interrupted, or a suspected failure can no longer be confirmed.
+  bool update_timer(Tick tick, const CoreMeasurement& reading, const PoleCurrents& currents,
                     const BreakerConditions& conditions);
   PhaseSet find_faulted_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
   /// Returns whether another fault may have taken the current from a breaker that is still closed.
   bool may_be_masked(Tick tick, const BreakerConditions& conditions) const;
   bool follows_dead_time(Tick tick) const;
+  /// Returns the poles whose `reading` is neither spurious nor induced in an earthed line. Call it once a tick.
+  PhaseSet confirm_poles(Tick tick, const CoreMeasurement& reading, const BreakerConditions& conditions);
+  /// Returns the poles that had to open. After a single-pole trip, the others may feed an external fault.
+  PhaseSet find_tripped_poles(const PoleCurrents& currents, const BreakerConditions& conditions) const;
+  /// Returns the poles whose `current` cannot be that of a bus or a line that has been energized again.
+  PhaseSet find_forward_fault_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
 
   /// Returns the poles whose current is too high to be load.
   PhaseSet find_overcurrent_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
@@ -109,6 +139,7 @@ class BreakerMonitor {
   PhaseSet open_poles_;
   bool is_position_closed_ = true;
   bool conducts_while_open_ = false;
+  bool lacks_tick_currents_ = false;
 };
 
 }  // namespace wabp

@@ -132,7 +132,12 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     record.bus_age_ms = bus_age_ms;
     record.unit_skew =
         record.checkpoints.empty() ? UnitSkew{} : UnitSkew::encode(skew_monitor_.get_skew_bound(position));
-    const TerminalInput input{get_reading(measurement, position), conditions, oldest.get_current(position)};
+    TerminalInput input{get_reading(measurement, position), conditions, oldest.get_current(position)};
+    std::optional<RedundantReading> redundant_reading;
+    if (terminal.monitor.has_failure_timer()) {
+      redundant_reading = compute_redundant_reading(measurement.terminals[terminal.index], sample_, position);
+      input.redundant_reading = &*redundant_reading;
+    }
     if (has_two_cores_) {
       two_cores_.update_record(position, input, terminal.monitor, record);
     } else {

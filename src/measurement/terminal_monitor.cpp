@@ -27,6 +27,8 @@ constexpr double kSteadyLoadSlewRatio = 0.02;
 constexpr double kOverexcitationToFifthHarmonicRatio = 1 / 0.1;
 /// A load current has up to this share of fifth harmonic, which passes through the transformer.
 constexpr double kLoadFifthHarmonicShare = 0.02;
+/// The phases of an earthed line are coupled unequally to its neighbor.
+constexpr double kInducedCurrentMargin = 1.5;
 
 /// Returns the part of a transformer's magnetizing current that the bound for inrush does not cover. A fault's first
 /// cycle leaks less into the fifth harmonic than into the second, so this does not delay its trip.
@@ -35,6 +37,18 @@ double bound_overexcitation(const CoreMeasurement& reading) {
       reading.fifth_harmonic_pu - kLoadFifthHarmonicShare * get_max_magnitude(reading.current);
   return std::max(0.0, kOverexcitationToFifthHarmonicRatio * fifth_harmonic_pu -
                            kInrushToSecondHarmonicRatio * reading.second_harmonic_pu);
+}
+
+/// Returns how much of an open breaker's current may be induced in its earthed line, and not come from the bus.
+double bound_induced_current(const TerminalMeasurement& measurement, const BusSample& sample) {
+  if (measurement.is_breaker_closed) {
+    return 0;
+  }
+  const auto& [a, b, c] = measurement.current;
+  // Without the bus sum, only its zero sequence identifies an induced current.
+  return kInducedCurrentMargin * (sample.has_unmetered_feeder
+                                      ? std::min(get_magnitude(a + b + c) / 3, get_min_magnitude(measurement.current))
+                                      : std::min(sample.mismatch_pu, get_max_magnitude(measurement.current)));
 }
 
 bool is_forward_inception(const ThreePhase& current_step, double pickup_pu, const BusConditions& bus) {
@@ -89,7 +103,7 @@ void TerminalMonitor::update_invalid_record(Tick tick, const TerminalMeasurement
     return;
   }
   breaker_.on_sample(tick, measurement, {.load_pu = load_pu_.value_or(0)});
-  if (const std::optional<Tick> failure_start = breaker_.get_failure_start()) {
+  if (const std::optional<Tick> failure_start = breaker_.get_suspected_failure_start()) {
     record.set_flag(TerminalFlag::breaker_failed);
     record.since_age_ms = encode_age(tick, *failure_start);
   }
@@ -139,7 +153,7 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
   const double current_pu = get_max_magnitude(measurement.current);
   if (breaker_.on_sample(bus.sample.tick, measurement,
                          {bus.has_failed_vt ? std::nullopt : std::optional(bus.sample.voltage), load_pu_.value_or(0),
-                          bus.verdict.state != BusState::balanced})) {
+                          bus.verdict.state != BusState::balanced, input.redundant_reading})) {
     discard_cleared_fault(thresholds_pu_.pickup, record);
   }
   const Direction direction = compute_direction(superimposed_current, current_pu, bus);
@@ -227,7 +241,7 @@ PhaseSet TerminalMonitor::detect_overcurrent(const BusConditions& bus, const Ter
   const double load_pu = load_pu_.value_or(current_pu);
   const bool is_fault_current =
       bus.lowest_voltage_pu < kMinLoadVoltagePu && current_pu > 2 * load_pu + kOvercurrentMarginPu;
-  if (measurement.is_breaker_closed && !is_fault_current) {
+  if ((measurement.is_breaker_closed || (!is_disturbed && current_pu > thresholds_pu_.detector)) && !is_fault_current) {
     const double max_step_pu =
         (bus.lowest_voltage_pu < kMinLoadVoltagePu || is_disturbed ? kLoadSlewRatio : kSteadyLoadSlewRatio) *
         (load_pu + kOvercurrentMarginPu);
@@ -257,7 +271,10 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
       tick >= direction_since_ + max_pickup_duration) {
     direction_since_ = tick;
   }
-  const std::optional<Tick> failure_start = breaker_.get_failure_start();
+  const std::optional<Tick> failure_start = breaker_.get_suspected_failure_start();
+  if (failure_start && !breaker_.get_failure_start()) {
+    record.set_flag(TerminalFlag::bad_quality);
+  }
   const std::optional<Tick> window_start = breaker_.get_window_start();
   record.set_flag(TerminalFlag::breaker_failed, failure_start.has_value());
   record.set_flag(TerminalFlag::tripped, window_start.has_value());
@@ -280,7 +297,8 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   const bool may_be_reclosing = breaker_.is_closed() && !breaker_.is_steadily_conducting(sample.tick);
   const double vt_error_pu = (may_be_reclosing || sample.tick < last_voltage_loss_ + kVoltageLossHoldTime ? 2 : 1) *
                              compensator_.get_voltage_gain() * get_max_magnitude(voltage);
-  const double error_pu = input.error_pu + (is_transformer_ ? bound_overexcitation(input.measurement) : 0);
+  const double error_pu = input.error_pu + (is_transformer_ ? bound_overexcitation(input.measurement)
+                                                            : bound_induced_current(input.measurement, sample));
   CurrentUncertainty uncertainty{compensator_.get_current_gain() * std::max(error_pu, thresholds_pu_.noise) +
                                      std::max(vt_error_pu - compensator_.get_current_gain() * input.margin_pu, 0.0),
                                  compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};

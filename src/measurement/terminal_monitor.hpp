@@ -40,6 +40,8 @@ struct TerminalInput {
   const ThreePhase* other_current = nullptr;
   /// The part of `error_pu` that healthy CTs do not need, and that therefore covers a failed VT too.
   double margin_pu = 0;
+  /// Required while TerminalMonitor::has_failure_timer().
+  const RedundantReading* redundant_reading = nullptr;
 };
 
 /// Maintains the direction, currents, breaker state and checkpoints in one terminal's record.
@@ -49,6 +51,7 @@ class TerminalMonitor {
 
   void on_trip(const Window& window, Timestamp time, PhaseSet faulted_phases);
   void discard_trip() { breaker_.discard_trip(); }
+  bool has_failure_timer() const { return breaker_.has_timer(); }
 
   void set_tap(const TapCorrection& tap);
 

@@ -21,7 +21,8 @@ class BreakerMonitorTest : public testing::Test {
                               bool has_undervoltage = true) {
     std::set<Tick> starts;
     for (const Tick end_tick = tick + duration; tick < end_tick; tick += 1ms) {
-      monitor.on_sample(tick, measurement, {make_balanced(has_undervoltage ? 0.05 : 1), load_pu});
+      monitor.on_sample(tick, measurement,
+                        {make_balanced(has_undervoltage ? 0.05 : 1), load_pu, false, redundant_reading});
       if (const std::optional<Tick> start = monitor.get_failure_start()) {
         starts.insert(*start);
       }
@@ -32,6 +33,7 @@ class BreakerMonitorTest : public testing::Test {
   BreakerMonitor monitor{120ms, {.pickup = 0.05, .detector = 0.1}};
   Tick tick = kTripTick;
   double load_pu = 1;
+  const RedundantReading* redundant_reading = nullptr;
 };
 
 TEST_F(BreakerMonitorTest, WeakPolesOfAnUnloadedBreakerFailAfterAnotherFaultHasEnded) {
@@ -81,6 +83,49 @@ TEST_F(BreakerMonitorTest, HealthyPoleFailsOnlyIfTheFaultSpreadsToIt) {
     monitor.on_trip(tick, tick);
     advance_time(50ms, {{.current = {20, 1, 1}}});
     EXPECT_EQ(advance_time(200ms, {{.current = {0, later_current_pu, 1}}}).size(), later_current_pu > 1 ? 1 : 0);
+  }
+}
+
+TEST_F(BreakerMonitorTest, FaultCurrentOfAHealthyPoleIsOnlySuspectedAfterASinglePoleTrip) {
+  for (const double third_pole_pu : {1.0, 0.0}) {
+    monitor.discard_trip();
+    const Tick trip_tick = tick;
+    monitor.on_trip(tick, tick, 0b001);
+    advance_time(50ms, {{.current = {20, 1, 1}}});
+    EXPECT_EQ(advance_time(100ms, {{.current = {0, 8, third_pole_pu}}}).size(), third_pole_pu > 0 ? 0 : 1);
+    EXPECT_EQ(monitor.get_suspected_failure_start(), trip_tick + 120ms);
+  }
+}
+
+TEST_F(BreakerMonitorTest, SubsidenceCurrentShortlyBeforeTheTimeoutIsNoFailure) {
+  monitor.on_trip(kTripTick, kTripTick, 0b111);
+  advance_time(110ms, make_measurement(30));
+  advance_time(12ms, {{.current = make_balanced(15), .tick_current = make_balanced(0.5)}});
+  EXPECT_EQ(monitor.get_suspected_failure_start(), std::nullopt);
+}
+
+TEST_F(BreakerMonitorTest, RecloseBehindASpuriousCurrentIsNoFailure) {
+  RedundantReading reading{.smaller_core = make_measurement(10)};
+  redundant_reading = &reading;
+  monitor.on_trip(kTripTick, kTripTick, 0b111);
+  advance_time(50ms, make_measurement(10));
+  reading = {};
+  EXPECT_TRUE(advance_time(110ms, make_measurement(0.3)).empty());
+  reading.smaller_core = make_measurement(10);
+  EXPECT_TRUE(advance_time(100ms, make_measurement(10)).empty());
+  EXPECT_EQ(monitor.get_window_start(), std::nullopt);
+}
+
+TEST_F(BreakerMonitorTest, BreakerThatWasAlreadyOpenFailsOnlyIfItsCurrentComesFromTheBus) {
+  TerminalMeasurement measurement = make_measurement(3);
+  measurement.is_breaker_closed = false;
+  for (const double balance_pu : {0.0, 3.0}) {
+    const RedundantReading reading{measurement, make_measurement(balance_pu)};
+    redundant_reading = &reading;
+    monitor.discard_trip();
+    advance_time(10ms, measurement);
+    monitor.on_trip(tick, tick, 0b111);
+    EXPECT_EQ(advance_time(150ms, measurement).size(), balance_pu > 0 ? 1 : 0);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "grid/grid_fixtures.hpp"
 #include "planner/planner.hpp"
 #include "replay/record_replay.hpp"
+#include "support/ct_cores_test.hpp"
 
 namespace wabp {
 namespace {
@@ -125,10 +126,11 @@ TEST_P(LineEventTest, ResidualCurrentOrNoiseOfAnOpenBreakerIsNoFailure) {
 }
 
 TEST_P(LineEventTest, OneStuckPoleIsOneFailure) {
-  EXPECT_THAT(replay_cleared_fault([](const SamplePoint& point) {
-                return point.end == 0 && point.phase == 0 ? point.get_value(150) : 0;
-              }),
-              ElementsAre("L", "breaker of L at A 500kV"));
+  const std::vector<ReplayedTrip> trips = replay_cleared_fault(
+      [](const SamplePoint& point) { return point.end == 0 && point.phase == 0 ? point.get_value(150) : 0; });
+  EXPECT_THAT(trips, testing::AnyOf(ElementsAre("L"), ElementsAre("L", "breaker of L at A 500kV")));
+  expect_with_two_cores(GetParam() ? CtCores::two : CtCores::one,
+                        [&] { EXPECT_THAT(trips, ElementsAre("L", "breaker of L at A 500kV")); });
 }
 
 TEST_P(LineEventTest, OpenPoleDoesNotTripALongLineAndAFaultStillDoes) {

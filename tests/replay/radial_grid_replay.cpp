@@ -12,6 +12,7 @@
 #include "measurement/station_monitor.hpp"
 #include "planner/node_config.hpp"
 #include "planner/planner.hpp"
+#include "protection/faulted_phases.hpp"
 #include "support/sole_master_horizon.hpp"
 
 namespace wabp {
@@ -208,9 +209,15 @@ class RadialGridReplay final : public DecisionListener {
     return outcome_;
   }
 
-  void on_decision(const ZoneConfig& zone, const Window& /*window*/, const Evidence& evidence,
+  void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                    Timestamp /*evidence_at*/) override {
     outcome_.trips.push_back(make_event(zone, evidence.tick));
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      if (grid_.starts_failure_timers) {
+        monitors_.at(to_underlying(breaker.substation))
+            .on_trip(breaker.terminal, window, evidence.tick, find_faulted_phases(zone, evidence));
+      }
+    }
   }
 
   void on_refusal(const Refusal& refusal) override {

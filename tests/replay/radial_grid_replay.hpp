@@ -39,6 +39,8 @@ struct RadialGridCase {
   /// Each phase's current ends at its next zero.
   double clearing_ms = inception_ms + 60;
   double duration_ms = 700;
+  /// A decision starts the breaker-failure timers of its breakers.
+  bool starts_failure_timers = false;
 
   /// By instrument: how much later than their counts say its unit takes the samples.
   std::map<std::string, double> clock_lags_ms{};

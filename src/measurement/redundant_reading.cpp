@@ -1,0 +1,51 @@
+#include "measurement/redundant_reading.hpp"
+
+#include "core/phasor_math.hpp"
+
+namespace wabp {
+namespace {
+
+/// The errors of class 5P, as a share of the sum of the currents' magnitudes.
+constexpr double kBusSumErrorRatio = 0.025;
+
+void copy_phase(const CoreMeasurement& source, std::size_t phase, CoreMeasurement& target) {
+  target.current[phase] = source.current[phase];
+  target.tick_current[phase] = source.tick_current[phase];
+  target.distortion_pu[phase] = source.distortion_pu[phase];
+}
+
+CoreMeasurement compute_bus_balance(const BusSample& sample, std::size_t position) {
+  CoreMeasurement balance;
+  for (std::size_t phase = 0; phase < balance.current.size() && !sample.has_unmetered_feeder; ++phase) {
+    double error_pu = 0;
+    for (std::size_t other = 0; other < sample.currents.size(); ++other) {
+      if (other != position) {
+        balance.current[phase] -= sample.currents[other][phase];
+        balance.tick_current[phase] -= sample.tick_currents[other][phase];
+        error_pu += kBusSumErrorRatio * get_magnitude(sample.currents[other][phase]);
+      }
+    }
+    if (get_magnitude(balance.current[phase]) < std::max(error_pu, get_magnitude(sample.mismatch[phase]))) {
+      copy_phase({}, phase, balance);
+    }
+  }
+  return balance;
+}
+
+CoreMeasurement select_smaller_core(const CoreMeasurement& first, const CoreMeasurement& second) {
+  CoreMeasurement smaller;
+  for (std::size_t phase = 0; phase < smaller.current.size() && first.is_valid && second.is_valid; ++phase) {
+    copy_phase(std::norm(first.current[phase]) < std::norm(second.current[phase]) ? first : second, phase, smaller);
+  }
+  return smaller;
+}
+
+}  // namespace
+
+RedundantReading compute_redundant_reading(const TerminalMeasurement& measurement, const BusSample& sample,
+                                           std::size_t position) {
+  return {select_smaller_core(measurement, measurement.second_core.value_or(CoreMeasurement{})),
+          compute_bus_balance(sample, position)};
+}
+
+}  // namespace wabp

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "measurement/bus_sample.hpp"
+
+namespace wabp {
+
+/// A terminal's current, as far as it is known without relying on any one core.
+struct RedundantReading {
+  /// The smaller core of each phase; 0 unless two cores are valid.
+  CoreMeasurement smaller_core;
+  /// What the other CTs of the bus section leave for the terminal. 0 beside an unmetered feeder, and in a phase where
+  /// that is within their errors or contradicts the terminal's reading.
+  CoreMeasurement bus_balance;
+};
+
+/// `measurement` holds both cores of the terminal at `position` of `sample`, whether or not they are in use.
+RedundantReading compute_redundant_reading(const TerminalMeasurement& measurement, const BusSample& sample,
+                                           std::size_t position);
+
+}  // namespace wabp
