@@ -135,6 +135,17 @@ TEST_F(Violations, P3EntryLostInRestart) {
   expect_violation(Promise::p3, "the log of primary lost an entry for west-line");
 }
 
+TEST_F(Violations, P3EntryLostInRestartIsExcusedOnlyByASimultaneousDiskReplacement) {
+  add_trip();
+  restart_node(kStandby, kEnd - 1s);
+  logs[kStandby] = {};
+  InjectedEvent& replacement = add_event(InjectedAction::restart, kStandby, kEnd - 1s);
+  replacement.is_disk_replaced = true;
+  expect_no_violation();
+  replacement.at += 1ms;
+  expect_violation(Promise::p3, "the log of standby lost an entry for west-line");
+}
+
 TEST_F(Violations, P3ReplacedDiskMustBeRefilledOnceThereWasTime) {
   add_trip();
   restart_node(kStandby, kEnd - 1s).is_disk_replaced = true;
