@@ -115,7 +115,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   references_.add_sample(sample_);
   const Reference oldest = references_.get_oldest(tick);
   const Reference newest = references_.get_newest(tick);
-  const BusConditions conditions = assess_conditions(oldest);
+  const BusConditions conditions = assess_conditions(measurement.buses[bus_index_], oldest);
   const std::uint8_t flags = compute_flags(conditions, is_clock_good);
   const std::uint16_t bus_age_ms = update_bus_age(flags);
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
@@ -152,24 +152,22 @@ const TerminalMeasurement& BusMonitor::get_reading(const Measurement& measuremen
 
 /// Returns false if a terminal has no measurement, or two cores of which neither is usable.
 bool BusMonitor::read_cores(const Measurement& measurement) {
-  StaticVector<const TerminalMeasurement*, kMaxZoneTerminals> readings;
+  readings_.clear();
   for (const Terminal& terminal : terminals_) {
     if (terminal.index >= measurement.terminals.size()) {
       return false;
     }
-    readings.push_back(&measurement.terminals[terminal.index]);
+    readings_.push_back(&measurement.terminals[terminal.index]);
   }
-  skew_monitor_.add_measurements(measurement.tick, measurement.max_skew, as_span(readings));
+  skew_monitor_.add_measurements(measurement.tick, measurement.max_skew, readings_);
   two_cores_.set_skew_evidence(skew_monitor_.get_evidence());
-  has_two_cores_ =
-      std::ranges::all_of(as_span(readings), [](const auto* reading) { return reading->second_core.has_value(); });
+  has_two_cores_ = std::ranges::all_of(readings_, [](const auto* reading) { return reading->second_core.has_value(); });
   if (!has_two_cores_) {
     return true;
   }
   const BusMeasurement& bus = measurement.buses[bus_index_];
   const ThreePhase superimposed = subtract_phasors(bus.voltage, references_.get_oldest(measurement.tick).get_voltage());
-  return two_cores_.add_measurements(measurement.tick, bus, get_max_magnitude(superimposed), has_failed_vt_,
-                                     as_span(readings));
+  return two_cores_.add_measurements(measurement.tick, bus, get_max_magnitude(superimposed), has_failed_vt_, readings_);
 }
 
 void BusMonitor::advance_checkpoints(Tick tick, std::span<TerminalRecord> records) {
@@ -213,7 +211,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   return std::sqrt(sum_norms(sample_.voltage) + sum_norms(sample_.mismatch)) + sample_.restraint_pu < kMaxReadingPu;
 }
 
-BusConditions BusMonitor::assess_conditions(const Reference& reference) {
+BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Reference& reference) {
   const ThreePhase superimposed_voltage = subtract_phasors(sample_.voltage, reference.get_voltage());
   const double lowest_voltage_pu = get_min_magnitude(sample_.voltage);
   if (lowest_voltage_pu > kHealthyVoltagePu) {
@@ -221,14 +219,17 @@ BusConditions BusMonitor::assess_conditions(const Reference& reference) {
   } else if (lowest_voltage_pu < kLostVoltagePu && !has_failed_vt_) {
     has_failed_vt_ = is_voltage_loss_unexplained(reference);
   }
+  const bool is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu;
   return {.sample = sample_,
           .superimposed_voltage = superimposed_voltage,
           .voltage_step = subtract_phasors(sample_.voltage, std::exchange(previous_voltage_, sample_.voltage)),
           .lowest_voltage_pu = lowest_voltage_pu,
-          .is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu,
+          .is_voltage_disturbed = is_voltage_disturbed,
           .has_failed_vt = has_failed_vt_,
           .has_two_cores = has_two_cores_,
-          .verdict = has_two_cores_ ? two_cores_.get_verdict() : one_core_.assess_bus(sample_, has_failed_vt_)};
+          .verdict = has_two_cores_
+                         ? two_cores_.get_verdict()
+                         : one_core_.assess_bus(sample_, {bus, readings_, is_voltage_disturbed}, has_failed_vt_)};
 }
 
 /// A real loss of voltage changes the load currents.

@@ -33,7 +33,8 @@ class ZoneEvaluation {
                                                       : make_candidate(find_pickup_start(), get_evidence_defect());
     }
     // Records that all show a faulted bus are taken for those of a bus zone.
-    if (summary_.has_flag(TerminalFlag::bus_faulted) && is_every_bus_faulted()) {
+    if (summary_.has_flag(TerminalFlag::bus_faulted) &&
+        (is_every_bus_faulted() || std::ranges::any_of(records_, is_branch_suspended))) {
       return make_differential(settings_, records_).exceeds_characteristic(kOperatePercent)
                  ? make_candidate(find_pickup_start().value_or(tick_), RefusalReason::contradictory_evidence)
                  : RuleResult{};

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protection/fault_free.hpp"
+#include "protection/one_core/ct_error_check.hpp"
 #include "protection/weak_fault.hpp"
 
 namespace wabp {
@@ -15,6 +16,8 @@ constexpr Duration kAnswerTimeout = 40ms;
 constexpr Duration kMinClearingTime = 20ms;
 /// Local relays clear any fault within this time.
 constexpr Duration kMaxClearingTime = 1s;
+/// A bus fault that trips has left the phasor filter this long after its inception, even with a stuck breaker.
+constexpr Duration kMaxBusClearingTime = 300ms;
 /// A detectable fault has twice the pickup current, so it operates the differential within half a cycle.
 constexpr Duration kMaxOperateTime = 10ms;
 /// The phasor filter shows a fault that operates the differential for longer than this.
@@ -42,6 +45,16 @@ bool has_current_changed(const TerminalRecord& record, Tick tick, Tick from, Tic
 bool has_bus_stayed_balanced(const TerminalRecord& record, Tick tick, Tick from) {
   return !record.has_flag(TerminalFlag::bus_unbalanced) && !record.is_degraded() &&
          (record.bus_age_ms == 0 || tick - std::chrono::milliseconds{record.bus_age_ms - 1} < from);
+}
+
+bool has_failed_single_core(const TerminalRecord* record) {
+  return record != nullptr && !record->is_usable() && record->is_ct_unverified();
+}
+
+bool awaits_bus_clearance(ZoneRecords records) {
+  return std::ranges::any_of(records, [](const TerminalRecord* record) {
+    return is_branch_suspended(record) && std::chrono::milliseconds{record->bus_age_ms} < kMaxBusClearingTime;
+  });
 }
 
 /// Returns whether `records`, which trip `zone`, show that their substation has the same breakers for it.
@@ -150,6 +163,10 @@ void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reaso
                                        const RecordSummary& summary, Timestamp received_at) {
   const ZoneRecords records = summary.get_records();
   add_candidate({window, reason, find_deficient_substations(records)}, tick, received_at);
+  // A failed CT balances its bus again once local relays have opened the branch, so that answer proves nothing.
+  if (candidate_ && is_branch_zone(zone_) && std::ranges::any_of(records, has_failed_single_core)) {
+    last_confirmed_tick_ = std::max(last_confirmed_tick_, tick);
+  }
   // A bus fault can make one of its own CTs suspect.
   const bool is_complete_bus = zone_.kind == ZoneKind::bus && summary.is_complete();
   if (!candidate_ || !(is_complete_bus || summary.has_usable_evidence())) {
@@ -163,6 +180,9 @@ void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reaso
         records[index]->has_flag(TerminalFlag::breaker_closed)) {
       candidate_->unverified_cts.set(index);
     }
+  }
+  if (is_branch_zone(zone_) && awaits_bus_clearance(records)) {
+    candidate_->opened_at = received_at;
   }
 }
 

@@ -92,13 +92,14 @@ OneCoreSupervisor::OneCoreSupervisor(std::span<const TerminalConfig> terminals)
                      find_terminals(terminals, has_source)),
       classifier_(terminals.size()) {}
 
-BusVerdict OneCoreSupervisor::assess_bus(BusSample& sample, bool has_failed_vt) {
+BusVerdict OneCoreSupervisor::assess_bus(BusSample& sample, const BusReadings& readings, bool has_failed_vt) {
   if (sample.is_from_waveforms) {
     update_offset_bounds(sample);
   }
   history_.add_sample(sample);
   ct_supervisor_.on_sample(history_, has_failed_vt);
-  classifier_.on_sample(history_, has_failed_vt);
+  fault_proof_.on_sample(history_, readings);
+  classifier_.on_sample(history_, has_failed_vt, fault_proof_.is_complete());
   if (classifier_.get_state() == BusState::ct_failed) {
     ct_supervisor_.on_ct_failure();
   }

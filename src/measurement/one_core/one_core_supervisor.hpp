@@ -1,5 +1,6 @@
 #pragma once
 
+#include "measurement/one_core/bus_fault_proof.hpp"
 #include "measurement/one_core/ct_supervisor.hpp"
 #include "measurement/one_core/mismatch_classifier.hpp"
 #include "measurement/terminal_monitor.hpp"
@@ -13,7 +14,7 @@ class OneCoreSupervisor {
   explicit OneCoreSupervisor(std::span<const TerminalConfig> terminals);
 
   /// Completes `sample` with the errors of waveforms.
-  BusVerdict assess_bus(BusSample& sample, bool has_failed_vt);
+  BusVerdict assess_bus(BusSample& sample, const BusReadings& readings, bool has_failed_vt);
   /// `position` counts the terminals of the bus section.
   void update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor, TerminalRecord& record) const;
 
@@ -25,6 +26,7 @@ class OneCoreSupervisor {
   TerminalSet transformers_;
   SampleHistory history_;
   CtSupervisor ct_supervisor_;
+  BusFaultProof fault_proof_;
   MismatchClassifier classifier_;
   ThreePhase peak_mismatch_{};
   /// The largest error of one CT that the mismatch allows.

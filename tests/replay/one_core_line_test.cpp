@@ -1,0 +1,65 @@
+#include <gmock/gmock.h>
+#include <numbers>
+
+#include "adapters/simulated/magnetizing_branch.hpp"
+#include "replay/radial_grid_replay.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+
+TEST(OneCoreLineTest, FaultBesideAFailedCtIsRefusedWithoutPositionInputs) {
+  const auto replay_fault = [](double ct_gain) {
+    return replay_radial_grid({.core_count = 1,
+                               .loads_pu = {1, 1},
+                               .faulted_phase_count = 3,
+                               .fault_resistance_pu = 0.2,
+                               .clearing_ms = 430,
+                               .distort_samples = [ct_gain](const std::string& instrument, std::size_t, double time_ms,
+                                                            PhaseSamples& samples) {
+                                 samples[0] *= instrument == "BC@B" && time_ms > 150 ? ct_gain : 1;
+                                 // Local relays open BC.
+                                 if (time_ms > 440 && (instrument.starts_with("BC") || instrument == "feeder@C")) {
+                                   samples = {};
+                                 } else if (time_ms > 440 && instrument == "feeder@B") {
+                                   samples = {2 * samples[0], 2 * samples[1], 2 * samples[2]};
+                                 }
+                               }});
+  };
+  EXPECT_THAT(replay_fault(1).trips, ElementsAre("BC"));
+  const RadialGridOutcome outcome = replay_fault(0);
+  EXPECT_THAT(outcome.trips, testing::IsEmpty());
+  EXPECT_THAT(outcome.refusals,
+              Contains(testing::FieldsAre("BC", testing::DoubleNear(0, 3), RefusalReason::bad_quality)));
+}
+
+TEST(OneCoreLineTest, VtThatHasAlwaysBeenReversedTripsNoHealthyZone) {
+  for (const bool is_metered : {true, false}) {
+    for (const double knee_pu : {5.0, 10.0, 20.0}) {
+      for (const double inception_ms : {400.0, 403.0, 405.0}) {
+        MagnetizingBranch core;
+        const RadialGridOutcome outcome = replay_radial_grid(
+            {.core_count = 1,
+             .is_feeder_b_metered = is_metered,
+             .loads_pu = {1, 1},
+             .inception_ms = inception_ms,
+             .distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+               if (instrument == "B") {
+                 samples = {-samples[0], -samples[1], -samples[2]};
+               } else if (instrument == "AB@B" && time_ms > inception_ms) {
+                 samples[0] -= knee_pu * core.advance_flux(samples[0] / knee_pu, std::numbers::pi / 40);
+               }
+             }});
+        SCOPED_TRACE(testing::Message() << is_metered << ", " << knee_pu << " pu, " << inception_ms << " ms");
+        EXPECT_THAT(outcome.trips, Each("BC"));
+        EXPECT_THAT(outcome.trips.empty() ? outcome.refusals : outcome.trips, Contains("BC"));
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace wabp
