@@ -1,3 +1,4 @@
+#include "grid/grid_draft.hpp"
 #include "testbed/scenario/bounded_keys.hpp"
 #include "testbed/scenario/event_reader.hpp"
 
@@ -5,7 +6,7 @@ namespace wabp {
 namespace {
 
 constexpr int kFormatVersion = 1;
-constexpr KeyBounds kSubstationCountBounds{2, 50'000};
+constexpr KeyBounds kSubstationCountBounds{2, kMaxSubstationCount};
 constexpr KeyBounds kAreaCountBounds{1, 5'000};
 constexpr KeyBounds kBurstLengthBounds{1, 1e6};
 constexpr KeyBounds kBandwidthBounds{0.001, 1e6};
