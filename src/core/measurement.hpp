@@ -72,6 +72,8 @@ struct TerminalMeasurement : CoreMeasurement {
   /// The unit that samples every valid core, and whether it samples the voltage of the terminal's bus section too.
   UnitIndex unit = kNoUnit;
   bool shares_voltage_unit = false;
+  /// False if `is_breaker_closed` is only assumed, because no input gives a valid position.
+  bool has_position = true;
 };
 
 /// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.

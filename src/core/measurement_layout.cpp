@@ -26,7 +26,7 @@ MeasurementLayout get_layout(const SubstationConfig& config) {
 
 Measurement make_empty_measurement(const MeasurementLayout& layout) {
   return {.buses = std::vector<BusMeasurement>(layout.buses.size()),
-          .terminals = std::vector<TerminalMeasurement>(layout.terminals.size())};
+          .terminals = std::vector(layout.terminals.size(), TerminalMeasurement{.has_position = false})};
 }
 
 void copy_shared_readings(const Measurement& source, const MeasurementLayout& source_layout, Measurement& target,

@@ -3,6 +3,7 @@
 #include <boost/math/constants/constants.hpp>
 
 #include "core/phasor_math.hpp"
+#include "core/terminal_ratings.hpp"
 
 namespace wabp {
 namespace {
@@ -53,6 +54,15 @@ bool has_remote_end(const SubstationConfig& config, TerminalId terminal) {
   });
 }
 
+/// The angle across an open pole can cancel a clock error. Without a position, only a current proves a pole closed.
+bool may_have_open_pole(const TerminalMeasurement& reading, double noise_pu) {
+  const auto has_currents = [&](const CoreMeasurement& core) {
+    return core.is_valid && get_min_magnitude(core.current) > noise_pu;
+  };
+  return !reading.has_position && !has_currents(reading) &&
+         !(reading.second_core && has_currents(*reading.second_core));
+}
+
 }  // namespace
 
 AlignmentMonitor::AlignmentMonitor(const SubstationConfig& config) : is_60_hz_(config.frequency_hz > 55) {
@@ -81,6 +91,7 @@ AlignmentMonitor::Terminal AlignmentMonitor::make_terminal(const SubstationConfi
   Terminal result{index, static_cast<std::size_t>(bus - config.buses.begin()),
                   std::polar(1 / terminal.ratio, -terminal.phase_shift_degrees * degree), std::nullopt,
                   terminal.kind == TerminalKind::line};
+  result.noise_pu = std::max(derive_thresholds_pu(terminal, bus->base_kv).noise, kMinStepPu);
   if (const std::optional<BranchImpedance>& impedance = terminal.impedance) {
     result.impedance_pu = impedance->share * Phasor{impedance->resistance_pu, impedance->reactance_pu};
   }
@@ -143,7 +154,8 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
   for (Terminal& terminal : terminals_) {
     TerminalRecord& record = records[terminal.index];
     History& history = terminal.history;
-    if (!record.has_flag(TerminalFlag::breaker_closed)) {
+    if (!record.has_flag(TerminalFlag::breaker_closed) ||
+        may_have_open_pole(measurement.terminals[terminal.index], terminal.noise_pu)) {
       history.closed_from = tick + kFilterLength;
     }
     if (record.checkpoints.empty()) {

@@ -25,7 +25,7 @@ class AlignmentMonitor {
     Tick tick;
     ThreePhase current{};
     double peak_step_pu = 0;
-    /// Until this tick, the phasor filter holds a time in which the breaker was open.
+    /// Until this tick, the phasor filter holds a time in which the breaker may have been open.
     Tick closed_from;
     /// The latest tick at which the terminal carried at most the charging current.
     Tick last_idle_tick;
@@ -42,6 +42,7 @@ class AlignmentMonitor {
     /// Between the terminal and the midpoint or junction.
     std::optional<Phasor> impedance_pu;
     bool is_line = false;
+    double noise_pu = 0;
     History history{};
   };
 

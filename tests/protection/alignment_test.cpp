@@ -44,6 +44,8 @@ struct StarLine {
   double energizing_ms = -1000;
   /// The gain of the last end's line CT for the external fault's current in phases B and C.
   Phasor saturated_gain = 1;
+  /// Without positions every breaker reads closed, and the angle across the last end's cancels its clock error.
+  bool has_positions = true;
 };
 
 struct Outcome {
@@ -108,7 +110,12 @@ Measurement measure_end(const StarLine& line, std::size_t end, int time_ms) {
                                           (is_last && time_ms >= line.vt_failure_ms ? line.vt_gain : 1)),
                             true}},
                           {{{currents, true, 0, currents}}, {{opposite, true, 0, opposite}}}};
-  measurement.terminals[0].is_breaker_closed = is_closed;
+  measurement.terminals[0].is_breaker_closed = is_closed || !line.has_positions;
+  measurement.terminals[0].has_position = line.has_positions;
+  if (!line.has_positions && !is_closed) {
+    measurement.buses[0].voltage = scale_phasors(
+        measurement.buses[0].voltage, std::polar(1.0, 2 * std::numbers::pi * line.frequency_hz * error_ms / 1000));
+  }
   measurement.buses[0].is_valid = !is_last || time_ms < line.step_ms || time_ms > line.step_ms + 17;
   for (TerminalMeasurement& terminal : measurement.terminals) {
     terminal.second_core = line.has_two_cores ? std::optional<CoreMeasurement>(terminal) : std::nullopt;
@@ -197,6 +204,28 @@ TEST_P(AlignmentTest, ClosingAHealthyLineNeverTrips) {
     line.offset_ms = 0.3 * index;
     EXPECT_EQ(run_line(line).trip_ms, std::nullopt) << "offset " << line.offset_ms << " ms";
   }
+}
+
+TEST_P(AlignmentTest, AngleAcrossAnOpenBreakerWithoutAPositionHidesNoOffset) {
+  line.has_positions = false;
+  line.closing_ms = kInceptionMs;
+  line.load_pu = {4, -1};
+  line.external_fault_pu = {0.5, -5};
+  line.rise_exponent = 2;
+  for (int index = -8; index <= 8; ++index) {
+    line.offset_ms = 0.25 * index;
+    EXPECT_EQ(run_line(line).trip_ms, std::nullopt) << "offset " << line.offset_ms << " ms";
+  }
+}
+
+TEST_P(AlignmentTest, LineWithoutPositionsTripsItsFault) {
+  line.has_positions = false;
+  line.external_fault_pu = {0.2, -2};
+  line.internal_fault_pu = {0.5, -5};
+  const std::optional<double> trip_ms = run_line(line).trip_ms;
+  line.has_positions = true;
+  EXPECT_THAT(trip_ms,
+              testing::Optional(testing::Le(run_line(line).trip_ms.value() + (line.load_pu == Phasor{} ? 5 : 0))));
 }
 
 TEST_P(AlignmentTest, ClosingAllEndsOfADeadLineTogetherNeverTrips) {

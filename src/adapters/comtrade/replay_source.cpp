@@ -161,6 +161,7 @@ const Measurement* ReplaySource::read_measurement(Timestamp now) {
   }
   for (const PositionChannel& position : positions_) {
     measurement.terminals[position.terminal_index].is_breaker_closed = position.is_closed[next_sample_ - 1];
+    measurement.terminals[position.terminal_index].has_position = true;
   }
   return &measurement;
 }

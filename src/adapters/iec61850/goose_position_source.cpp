@@ -105,8 +105,9 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
   }
   measurement_ = *measurement;
   for (const Subscription& subscription : subscriptions_) {
-    measurement_.terminals[subscription.terminal_index].is_breaker_closed =
-        subscription.is_expired(now) || !subscription.is_open.value_or(false);
+    TerminalMeasurement& terminal = measurement_.terminals[subscription.terminal_index];
+    terminal.has_position = !subscription.is_expired(now) && subscription.is_open.has_value();
+    terminal.is_breaker_closed = !terminal.has_position || !*subscription.is_open;
   }
   return &measurement_;
 }
