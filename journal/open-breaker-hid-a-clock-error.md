@@ -9,6 +9,8 @@ clock error, and the checkpoints bounded it by 0.9 ms.
 
 **Fix:** Without a position, an end has the tolerance of an open one unless each phase carries more than the CT's noise.
 
-**Cost:** An unloaded line without positions trips up to 5 ms later, and raises `line_misaligned` only from about 3 ms.
+**Cost:** An unloaded line without positions trips after up to 14 ms instead of 8, and raises `line_misaligned` only from about 3 ms.
+`BayUnitTest.FaultsTripOnceTheyHaveOutlastedTheSkewBound` is an expected failure for it. Keeping the narrow tolerance once the voltage
+collapses was rejected: an external fault just after the closing would then trip the line.
 
 **Test:** `AlignmentTest.AngleAcrossAnOpenBreakerWithoutAPositionHidesNoOffset` and `LineWithoutPositionsTripsItsFault`.
