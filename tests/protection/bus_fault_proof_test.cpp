@@ -100,5 +100,16 @@ TEST(BusFaultProofTest, CtThatHasCarriedNoLoadProvesNothing) {
   EXPECT_EQ(find_bus_trip_ms({.loads_pu = {-1, 1, 0}}), std::nullopt);
 }
 
+TEST(BusFaultProofTest, InfeedIsVerifiableBesideASourceThatIsNotItsParallelCircuit) {
+  std::vector<TerminalConfig> terminals{{.id = TerminalId{0}, .remote_substations = {NodeId{1}}},
+                                        {.id = TerminalId{1}, .kind = TerminalKind::feeder}};
+  EXPECT_FALSE(has_verifiable_infeed(terminals, terminals[0]));
+  terminals.push_back({.id = TerminalId{2}, .remote_substations = {NodeId{1}}});
+  EXPECT_FALSE(has_verifiable_infeed(terminals, terminals[0]));
+  terminals.push_back({.id = TerminalId{3}, .remote_substations = {NodeId{2}}});
+  EXPECT_TRUE(has_verifiable_infeed(terminals, terminals[0]));
+  EXPECT_FALSE(has_verifiable_infeed(terminals, terminals[1]));
+}
+
 }  // namespace
 }  // namespace wabp

@@ -85,6 +85,15 @@ PhaseSet find_conducting_phases(const ThreePhase& current, const ThreePhase& ear
 
 }  // namespace
 
+bool has_verifiable_infeed(std::span<const TerminalConfig> terminals, const TerminalConfig& terminal) {
+  const auto is_other_source = [&](const TerminalConfig& other) {
+    return other.id != terminal.id && other.bus == terminal.bus && has_source(other);
+  };
+  const auto other = std::ranges::find_if(terminals, is_other_source);
+  return has_source(terminal) && other != terminals.end() &&
+         (!are_parallel(terminal, *other) || std::ranges::count_if(terminals, is_other_source) > 1);
+}
+
 OneCoreSupervisor::OneCoreSupervisor(std::span<const TerminalConfig> terminals)
     : transformers_(find_terminals(terminals, is_transformer)),
       history_(terminals.size()),

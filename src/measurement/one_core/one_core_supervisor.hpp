@@ -7,6 +7,10 @@
 
 namespace wabp {
 
+/// Returns whether `terminal`, which is one of `terminals`, feeds a fault of its bus section with a share that no
+/// failure of its CT imitates: not none, not half and not all of it.
+bool has_verifiable_infeed(std::span<const TerminalConfig> terminals, const TerminalConfig& terminal);
+
 /// Infers from a bus section's currents and voltage whether a CT has failed. Used if any of its CTs has one core.
 class OneCoreSupervisor {
  public:
