@@ -91,12 +91,14 @@ OrderedJson intersect_unprotected_zones(const Statuses& statuses) {
   for (const OrderedJson& zone : statuses.back().at("unprotected_zones")) {
     other_zone_ids.insert(zone.at("zone_id").get<std::uint32_t>());
   }
+  const auto running_zone_ids = statuses.back().value("zone_ids", std::set<std::uint32_t>());
   OrderedJson zones = OrderedJson::array();
   for (const OrderedJson& zone : statuses.front().at("unprotected_zones")) {
     const std::string reason = zone.at("reason");
     const bool is_path_failure =
         reason == get_name(RefusalReason::missing_frames) || reason == get_name(CommandObstacle::no_timely_path);
-    if (!is_path_failure || other_zone_ids.contains(zone.at("zone_id"))) {
+    const bool does_other_lack_zone = !running_zone_ids.empty() && !running_zone_ids.contains(zone.at("zone_id"));
+    if (!is_path_failure || does_other_lack_zone || other_zone_ids.contains(zone.at("zone_id"))) {
       zones.push_back(zone);
     }
   }

@@ -96,6 +96,15 @@ TEST_F(ProtectedStatus, ZoneThatTheRunningMastersLackIsUnprotected) {
   EXPECT_EQ(zones.back()["reason"], "not_rolled_out");
 }
 
+TEST_F(ProtectedStatus, StandbyThatLacksAZoneMakesUpForNoPathOfIt) {
+  std::vector statuses{get_status_json(primary), get_status_json(standby)};
+  statuses[0]["unprotected_zones"].push_back(
+      describe_unprotected_zone(catalog, {catalog.find_zone(line), "missing_frames"}));
+  EXPECT_EQ(find_reason(summarize_area(catalog, statuses)), "");
+  std::erase(statuses[1]["zone_ids"].get_ref<OrderedJson::array_t&>(), OrderedJson(to_underlying(line)));
+  EXPECT_EQ(find_reason(summarize_area(catalog, statuses)), "missing_frames");
+}
+
 TEST_F(ProtectedStatus, HealthyAreaIsProtectedAtEveryInstantAroundAHandover) {
   ASSERT_EQ(submit_order(primary, {.action = OrderAction::handover, .target = to_underlying(primary)}),
             OrderResult::accepted);
