@@ -89,6 +89,17 @@ Equipment open_equipment(const SubstationDaemonConfig& config) {
   return equipment;
 }
 
+SubstationConfig apply_phase_rotation(const SubstationDaemonConfig& config) {
+  const auto is_acb = [](const auto& source) { return source && source->phase_rotation == PhaseRotation::acb; };
+  SubstationConfig substation = config.substation;
+  if (is_acb(config.equipment.sampled_values) || is_acb(config.equipment.comtrade)) {
+    for (TerminalConfig& terminal : substation.terminals) {
+      terminal.phase_shift_degrees -= 2 * 30.0 * terminal.clock_number.value_or(0);
+    }
+  }
+  return substation;
+}
+
 void validate_equipment(const SubstationDaemonConfig& config) {
   const EquipmentConfig& equipment = config.equipment;
   check_selection(equipment);

@@ -22,6 +22,9 @@ struct Equipment {
 /// Throws InputError if the equipment configuration does not fit the substation.
 Equipment open_equipment(const SubstationDaemonConfig& config);
 
+/// Returns `config.substation` with the phase shifts that its equipment measures.
+SubstationConfig apply_phase_rotation(const SubstationDaemonConfig& config);
+
 /// Throws the InputError of open_equipment() for all that does not depend on the node's host.
 void validate_equipment(const SubstationDaemonConfig& config);
 

@@ -141,6 +141,8 @@ void validate_terminal(const TerminalConfig& terminal, NodeId substation, const 
   location["unknown_charging_pu"].check_condition(terminal.unknown_charging_pu.value_or(0) >= 0,
                                                   "must not be negative");
   location["reactor_pu"].check_condition(terminal.reactor_pu.value_or(0) >= 0, "must not be negative");
+  const int clock_number = terminal.clock_number.value_or(0);
+  location["clock_number"].check_condition(clock_number >= 0 && clock_number < 12, "must be from 0 to 11");
   if (terminal.impedance) {
     location["impedance"]["share"].check_condition(terminal.impedance->share > 0 && terminal.impedance->share < 1,
                                                    "must be between 0 and 1");

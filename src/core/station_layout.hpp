@@ -64,10 +64,12 @@ struct TerminalConfig {
   std::optional<double> unknown_charging_pu;
   /// Magnitude of the susceptance of the shunt reactors on the element's side of the CT. They may be in or out.
   std::optional<double> reactor_pu;
+  /// The part of `phase_shift_degrees` that is the vector group's, in steps of 30 degrees. A-C-B rotation negates it.
+  std::optional<int> clock_number;
 };
 BOOST_DESCRIBE_STRUCT(TerminalConfig, (),
                       (id, name, kind, bus, remote_substations, charging_susceptance_pu, zero_sequence_susceptance_pu,
                        ratio, phase_shift_degrees, removes_zero_sequence, impedance, has_source, ct_rating_a,
-                       ct_noise_a, unknown_charging_pu, reactor_pu))
+                       ct_noise_a, unknown_charging_pu, reactor_pu, clock_number))
 
 }  // namespace wabp

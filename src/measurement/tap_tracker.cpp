@@ -1,5 +1,7 @@
 #include "measurement/tap_tracker.hpp"
 
+#include <numbers>
+
 #include "core/phasor_math.hpp"
 #include "core/terminal_ratings.hpp"
 
@@ -16,15 +18,26 @@ constexpr double kTapToleranceRatio = 0.03;
 constexpr double kTapTolerancePu = 0.03;
 /// The ratio and angle errors of two protection VTs.
 constexpr double kVoltageFactorTolerance = 0.06;
-constexpr double kTapErrorMargin = 1.1;
+/// The positive and the negative sequence add up to at most 1.16 times the largest phase.
+constexpr double kTapErrorMargin = 1.25;
 /// The error of an unverified factor: that of a phase shifter which has moved by 60 degrees.
 constexpr double kUnverifiedErrorRatio = 1;
 /// No tap moves in so few ticks, so a current reversal or a short gap in the readings leaves the factor verified.
 constexpr int kMaxUnobservedTickCount = 100;
 /// A lower through current says nothing about the factor.
 constexpr double kMinVerifyingCurrentPu = 0.1;
-/// Of the through current: the range of an ordinary tap changer, which the differential element's slope covers.
+/// Of the through current: the range of an ordinary tap changer.
 constexpr double kMaxVerifyingMismatchRatio = 0.2;
+/// 12 degrees.
+constexpr double kMaxTapStepRatio = 0.21;
+/// That of half a turn.
+constexpr double kMaxMismatchRatio = 2;
+/// In each tick: 11 degrees in 100 ms. No tap changer is faster, and a fault trips sooner.
+constexpr double kMismatchSlewRatio = 0.002;
+
+double compute_negative_sequence_pu(const ThreePhase& current) {
+  return get_magnitude(compute_positive_sequence({current[0], current[2], current[1]}));
+}
 
 /// Returns the core with the larger current, because most failures of a core lower its reading.
 const CoreMeasurement& select_larger_core(const TerminalMeasurement& terminal) {
@@ -38,7 +51,8 @@ const CoreMeasurement& select_larger_core(const TerminalMeasurement& terminal) {
 }  // namespace
 
 TapTracker::TapTracker(const SubstationConfig& config, std::array<std::size_t, 2> terminal_indexes)
-    : windings_{make_winding(config, terminal_indexes[0]), make_winding(config, terminal_indexes[1])} {}
+    : windings_{make_winding(config, terminal_indexes[0]), make_winding(config, terminal_indexes[1])},
+      radians_per_ms_(2 * std::numbers::pi * config.frequency_hz / 1000) {}
 
 TapTracker::Winding TapTracker::make_winding(const SubstationConfig& config, std::size_t terminal_index) {
   const TerminalConfig& terminal = config.terminals[terminal_index];
@@ -71,40 +85,63 @@ void TapTracker::update_correction(const Measurement& measurement, std::span<Tap
     const CoreMeasurement& core = select_larger_core(measurement.terminals[winding.terminal_index]);
     return winding.compensator.compensate_current(core.current, {});
   };
-  if (const std::optional<WindingPhasors> second = read_winding(windings_[1], measurement); first && second) {
-    update_factor(*first, *second);
-  } else {
-    verify_factor(get_current(windings_[0]), get_current(windings_[1]));
-  }
+  const std::optional<WindingPhasors> second = read_winding(windings_[1], measurement);
+  const bool has_voltage_factor = first && second && update_factor(*first, *second);
+  const ThreePhase first_current = get_current(windings_[0]);
+  const ThreePhase second_current = get_current(windings_[1]);
   TapCorrection& correction = corrections[windings_[0].terminal_index] = {factor_};
-  if (const double error_ratio = is_verified_ ? get_magnitude(1.0 - factor_ / voltage_factor_) : kUnverifiedErrorRatio;
-      error_ratio > kVoltageFactorTolerance) {
-    const double through_pu = std::min(get_magnitude(voltage_factor_) * get_max_magnitude(get_current(windings_[0])),
-                                       get_max_magnitude(get_current(windings_[1])));
-    correction.error_pu = std::isfinite(through_pu) ? kTapErrorMargin * error_ratio * through_pu : 0;
+  if (!std::isfinite(sum_norms(first_current) + sum_norms(second_current))) {
+    return;
   }
+  verify_factor(first_current, second_current, has_voltage_factor);
+  const double current_ratio = mismatch_ratio_ + (has_voltage_factor ? 0 : kMaxTapStepRatio);
+  const double error_ratio =
+      std::max(is_verified_ ? get_magnitude(1.0 - factor_ / voltage_factor_) : kUnverifiedErrorRatio, current_ratio) +
+      bound_clock_rotation(measurement);
+  const double gain = get_magnitude(voltage_factor_);
+  // An angle error turns the two sequences in opposite directions, so it shows in a phase that has no restraint.
+  correction.error_pu =
+      kTapErrorMargin * error_ratio *
+          std::min(gain * get_max_magnitude(first_current), get_max_magnitude(second_current)) +
+      2 * kVoltageFactorTolerance *
+          std::min(gain * compute_negative_sequence_pu(first_current), compute_negative_sequence_pu(second_current));
 }
 
-void TapTracker::verify_factor(const ThreePhase& first_current, const ThreePhase& second_current) {
+/// Under a balanced load, the clock error of a merging unit measures like a phase shift.
+double TapTracker::bound_clock_rotation(const Measurement& measurement) const {
+  const auto get_unit = [&](const Winding& winding) { return measurement.terminals[winding.terminal_index].unit; };
+  return get_unit(windings_[0]) == get_unit(windings_[1])
+             ? 0
+             : std::min(std::abs(std::arg(factor_)), radians_per_ms_ * to_milliseconds(measurement.max_skew));
+}
+
+void TapTracker::verify_factor(const ThreePhase& first_current, const ThreePhase& second_current,
+                               bool has_voltage_factor) {
   const Phasor first = std::conj(factor_) * compute_positive_sequence(first_current);
   const Phasor second = compute_positive_sequence(second_current);
   const double through_pu = std::min(get_magnitude(first), get_magnitude(second));
-  if (through_pu > kMinVerifyingCurrentPu) {
-    unobserved_tick_count_ = 0;
-    is_verified_ |= get_magnitude(first + second) < kMaxVerifyingMismatchRatio * through_pu;
-  } else if (is_verified_) {
-    is_verified_ = ++unobserved_tick_count_ < kMaxUnobservedTickCount;
+  const bool has_through_current = through_pu > kMinVerifyingCurrentPu;
+  if (!has_through_current && !has_voltage_factor) {
+    is_verified_ = is_verified_ && ++unobserved_tick_count_ < kMaxUnobservedTickCount;
+    return;
   }
+  unobserved_tick_count_ = 0;
+  const double ratio =
+      has_through_current ? std::min(get_magnitude(first + second) / through_pu, kMaxMismatchRatio) : 0;
+  mismatch_ratio_ = std::clamp(ratio, mismatch_ratio_ - kMismatchSlewRatio, mismatch_ratio_ + kMismatchSlewRatio);
+  if (!is_verified_ && !has_voltage_factor && ratio < kMaxVerifyingMismatchRatio) {
+    is_verified_ = true;
+    mismatch_ratio_ = kMaxVerifyingMismatchRatio;
+  }
+  is_verified_ |= has_voltage_factor;
 }
 
 /// With the right factor f, conj(f) I1 = -I2, and V1 / f = V2 - Z I2.
-void TapTracker::update_factor(const WindingPhasors& first, const WindingPhasors& second) {
+bool TapTracker::update_factor(const WindingPhasors& first, const WindingPhasors& second) {
   const double through_pu = get_magnitude(second.current);
   if (through_pu >= kMaxVoltageDropRatio * std::min(get_magnitude(first.voltage), get_magnitude(second.voltage))) {
-    return;
+    return false;
   }
-  is_verified_ = true;
-  unobserved_tick_count_ = 0;
   // The impedance decides only how much reactive power is lost. A fault at a normal voltage takes active power.
   double impedance_factor = 1;
   if (through_pu > kTapTolerancePu) {
@@ -124,6 +161,7 @@ void TapTracker::update_factor(const WindingPhasors& first, const WindingPhasors
   } else if (fits_better(factor_, voltage_factor_)) {
     voltage_factor_ = factor_;
   }
+  return true;
 }
 
 std::vector<TapTracker> make_tap_trackers(const SubstationConfig& config) {

@@ -12,7 +12,7 @@ namespace wabp {
 struct TapCorrection {
   /// The transformer's complex ratio divided by the planned one.
   Phasor factor = 1;
-  /// Bounds the differential current of a further change that only the voltages have shown, or of an unverified factor.
+  /// Bounds the differential current that an error of `factor` causes.
   double error_pu = 0;
 };
 
@@ -44,14 +44,20 @@ class TapTracker {
   static Winding make_winding(const SubstationConfig& config, std::size_t terminal_index);
   /// Returns nothing unless the readings are valid and the voltage is normal.
   static std::optional<WindingPhasors> read_winding(const Winding& winding, const Measurement& measurement);
-  void update_factor(const WindingPhasors& first, const WindingPhasors& second);
-  /// Updates `is_verified_` in a tick without usable voltages.
-  void verify_factor(const ThreePhase& first_current, const ThreePhase& second_current);
+  /// Returns false if the current is too high for the voltages to show the factor.
+  bool update_factor(const WindingPhasors& first, const WindingPhasors& second);
+  /// Updates `is_verified_` and `mismatch_ratio_`.
+  void verify_factor(const ThreePhase& first_current, const ThreePhase& second_current, bool has_voltage_factor);
+  /// Returns the part of the factor's angle, in radians, that may be a clock error.
+  double bound_clock_rotation(const Measurement& measurement) const;
 
   std::array<Winding, 2> windings_;
+  double radians_per_ms_;
   Phasor factor_ = 1;
   /// The factor according to the voltages, unless the currents have refuted it.
   Phasor voltage_factor_ = 1;
+  /// The differential current that `factor_` leaves, divided by the through current, with a limited slew rate.
+  double mismatch_ratio_ = 0;
   /// Whether the voltages or the currents have shown the factor since the tap could last move unobserved.
   bool is_verified_ = false;
   /// Consecutive ticks with neither usable voltages nor a through current.

@@ -73,6 +73,9 @@ TerminalConfig make_branch_terminal(const GridModel& grid, const Branch& branch,
   if (end_index == 0) {
     terminal.ratio = branch.ratio;
     terminal.phase_shift_degrees = get_total_shift_degrees(branch);
+    if (branch.clock_number != 0) {
+      terminal.clock_number = branch.clock_number;
+    }
   }
   terminal.removes_zero_sequence = branch.from_winding != Winding::grounded_wye ||
                                    branch.to_winding != Winding::grounded_wye || get_total_shift_degrees(branch) != 0 ||

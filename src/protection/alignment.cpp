@@ -79,14 +79,6 @@ std::optional<AngleRange> compare_voltages(ZoneRecords records, std::size_t inde
   return range;
 }
 
-BranchCurrents collect_checkpoint_currents(ZoneRecords records, std::size_t index) {
-  BranchCurrents currents;
-  for (const TerminalRecord* record : records) {
-    currents.add_end(record->checkpoints[index].currents);
-  }
-  return currents;
-}
-
 std::int64_t compute_ct_error(const BranchCurrents& currents) {
   return currents.get_largest_current() * kThroughErrorPercent / 100 + kMismatchNoise;
 }

@@ -4,6 +4,7 @@
 
 #include "protection/alignment.hpp"
 #include "protection/one_core/ct_error_check.hpp"
+#include "protection/remote_tap.hpp"
 #include "protection/two_core_check.hpp"
 
 namespace wabp {
@@ -19,8 +20,13 @@ enum class CheckpointState : std::uint8_t { healthy, unknown, faulted };
 
 class ZoneEvaluation {
  public:
-  ZoneEvaluation(ZoneId zone, const ZoneSettings& settings, Tick tick, const RecordSummary& summary)
-      : zone_(zone), settings_(settings), tick_(tick), summary_(summary), records_(summary.get_records()) {}
+  ZoneEvaluation(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick, const RecordSummary& summary)
+      : zone_(zone),
+        kind_(kind),
+        settings_(settings),
+        tick_(tick),
+        summary_(summary),
+        records_(summary.get_records()) {}
 
   RuleResult evaluate_branch() const {
     if (summary_.has_flag(TerminalFlag::breaker_failed) && summary_.has_flag(TerminalFlag::tripped)) {
@@ -121,7 +127,8 @@ class ZoneEvaluation {
     const bool is_operating =
         (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
          summary_.has_direction(Direction::open)) &&
-        differential.exceeds_threshold(kOperatePercent) && are_cts_cleared(differential);
+        differential.exceeds_threshold(kOperatePercent) && are_cts_cleared(differential) &&
+        (kind_ != ZoneKind::transformer || !may_be_remote_tap_error(settings_, records_));
     const std::optional<RefusalReason> alignment_defect =
         is_operating ? find_alignment_defect(settings_, tick_, records_) : std::nullopt;
     const bool is_faulted = is_operating && !alignment_defect;
@@ -210,6 +217,7 @@ class ZoneEvaluation {
   }
 
   ZoneId zone_;
+  ZoneKind kind_;
   const ZoneSettings& settings_;
   Tick tick_;
   const RecordSummary& summary_;
@@ -220,7 +228,7 @@ class ZoneEvaluation {
 
 RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick,
                          const RecordSummary& summary) {
-  const ZoneEvaluation evaluation(zone, settings, tick, summary);
+  const ZoneEvaluation evaluation(zone, kind, settings, tick, summary);
   switch (kind) {
     case ZoneKind::bus:
       return evaluation.evaluate_bus();

@@ -122,4 +122,12 @@ std::int64_t BranchCurrents::compute_least_mismatch(int max_angle) const {
   return std::min(fitted.compute_mismatch(), compute_mismatch());
 }
 
+BranchCurrents collect_checkpoint_currents(ZoneRecords records, std::size_t index) {
+  BranchCurrents currents;
+  for (const TerminalRecord* record : records) {
+    currents.add_end(record->checkpoints[index].currents);
+  }
+  return currents;
+}
+
 }  // namespace wabp

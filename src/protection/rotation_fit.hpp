@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/decision.hpp"
-#include "protection/integer_phasor.hpp"
+#include "protection/differential.hpp"
 
 namespace wabp {
 
@@ -40,5 +40,8 @@ class BranchCurrents {
   StaticVector<Phases, kMaxZoneTerminals> ends_;
   std::int64_t error_bound_ = 0;
 };
+
+/// Returns the currents of the checkpoints at `index`, which every record must have.
+BranchCurrents collect_checkpoint_currents(ZoneRecords records, std::size_t index);
 
 }  // namespace wabp

@@ -111,7 +111,8 @@ void serve_substation(const DaemonOptions& options) {
   const std::unique_ptr<LogService> log = open_log_service(
       config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement, std::move(catalog));
   UdpTransport transport(config.runtime, kSocketOptions);
-  Substation substation(config.substation, keys, transport, *log, source, *equipment.breaker_driver,
+  const SubstationConfig measured_config = apply_phase_rotation(config);
+  Substation substation(measured_config, keys, transport, *log, source, *equipment.breaker_driver,
                         SystemClock().read_clock());
 
   const auto listener = std::make_shared<ReplacementListener>(config.runtime.listen_address);

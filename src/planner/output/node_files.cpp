@@ -97,11 +97,15 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
         "files with: wabp plan --verify {1} --output {1}",
         node.name, directory.string()));
   }
-  // Files of release 0.2.0 lack this key.
-  if (std::ranges::none_of(config.substation.terminals,
-                           [](const TerminalConfig& terminal) { return terminal.has_source.has_value(); })) {
-    std::ranges::for_each(expected.terminals, [](TerminalConfig& terminal) { terminal.has_source.reset(); });
-  }
+  const auto ignore_absent_key = [&](auto member) {
+    if (std::ranges::none_of(config.substation.terminals,
+                             [member](const TerminalConfig& terminal) { return (terminal.*member).has_value(); })) {
+      std::ranges::for_each(expected.terminals, [member](TerminalConfig& terminal) { (terminal.*member).reset(); });
+    }
+  };
+  // Files of release 0.2.0 lack the first key, and those up to 0.5.0 the second.
+  ignore_absent_key(&TerminalConfig::has_source);
+  ignore_absent_key(&TerminalConfig::clock_number);
   check_equal(normalize_config(config.substation), expected);
   try {
     validate_equipment(config);

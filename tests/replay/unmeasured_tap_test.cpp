@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+
+#include "core/phasor_math.hpp"
+#include "grid/grid_fixtures.hpp"
+#include "planner/planner.hpp"
+#include "replay/record_replay.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+ThreePhase combine_sequences(Phasor positive, Phasor negative) {
+  const Phasor lag = std::polar(1.0, -2 * std::numbers::pi / 3);
+  return {positive + negative, positive * lag + negative / lag, positive / lag + negative * lag};
+}
+
+/// Transformer T is planned with a ratio of 1, and its first bus has the source. Its tap moves in five steps from
+/// 250 ms, and a fault between phases B and C begins at kInceptionMs. The parameter is StationRecord::has_second_cores.
+class UnmeasuredTapTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr int kInceptionMs = 700;
+  static constexpr Phasor kSourceImpedancePu{0.001, 0.01};
+  static constexpr Phasor kSeriesImpedancePu{0, 0.02};
+
+  Plan make_transformer_plan() const {
+    return make_plan(
+        import_files({{"substations.csv", "name,frequency_hz\nA,50\nB,50\n"},
+                      {"buses.csv", std::string("name,substation,kv,load_mw\nA1,A,220,100\nB1,B,220,100\n") +
+                                        (has_remote_end ? "" : "A2,A,220,100\n")},
+                      {"lines.csv", "name,from,to,length_km,b_us\nL,A1,B1,60,1\n"},
+                      {"transformers.csv", std::string("name,rating_mva,impedance_percent,from,to\nT,600,12,A1,") +
+                                               (has_remote_end ? "B1\n" : "A2\n")}}),
+        {});
+  }
+
+  /// Returns both buses, and the currents of L, of T at each bus, and of each feeder.
+  StationPhasors compute_phasors(double time_ms) const {
+    const double travel = std::clamp(std::floor((time_ms - 180) / 70), 0.0, 5.0) / 5;
+    const Phasor tap = std::polar(1 + travel * (ratio - 1), travel * angle_degrees * std::numbers::pi / 180);
+    const Phasor fault = time_ms < kInceptionMs ? 0 : 1.0 / Phasor(0.06, 0.08);
+    const Phasor through_fault = is_internal_fault ? 0 : fault;
+    const Phasor outflow = (load_pu + through_fault) / std::conj(tap);
+    // The tap turns the negative sequence the other way.
+    const Phasor negative = -fault * (is_internal_fault ? 1 : tap / std::conj(tap));
+    const Phasor through_negative = is_internal_fault ? 0 : negative;
+    const Phasor voltage = 1.0 - kSourceImpedancePu * (load_pu + fault);
+    const Phasor negative_voltage = -kSourceImpedancePu * negative;
+    const ThreePhase first = combine_sequences(load_pu + fault, negative);
+    const ThreePhase second = combine_sequences(-outflow, -through_negative / tap);
+    const ThreePhase second_voltage =
+        combine_sequences(tap * (voltage - kSeriesImpedancePu * (load_pu + through_fault)),
+                          std::conj(tap) * (negative_voltage - kSeriesImpedancePu * through_negative));
+    return {{combine_sequences(voltage, negative_voltage), scale_phasors(second_voltage, time_ms < 120 ? 1 : vt_gain)},
+            {{}, first, second, scale_phasors(first, -1), scale_phasors(second, -1)}};
+  }
+
+  std::vector<ReplayedTrip> replay_fault() const {
+    std::vector<StationRecord> stations;
+    for (std::size_t end = 0; end < (has_remote_end ? 2 : 1); ++end) {
+      stations.push_back(synthesize_record(kInceptionMs * 1ms + 80ms, [&](double time_ms) {
+        const StationPhasors all = compute_phasors(time_ms);
+        return has_remote_end ? StationPhasors{{all.voltages[end]}, {{}, all.currents[1 + end], all.currents[3 + end]}}
+                              : all;
+      }));
+      stations.back().has_second_cores = GetParam();
+    }
+    return replay_records(make_transformer_plan(), stations);
+  }
+
+  void expect_no_trip_at_any_tap() {
+    for (const auto& tap : {std::pair{1.0, 3.0}, {1.0, -9.0}, {1.0, 30.0}, {1.0, -60.0}, {0.8, 0.0}, {1.15, 12.0}}) {
+      std::tie(ratio, angle_degrees) = tap;
+      for (const double current_pu : {0.0, 0.3, 2.0}) {
+        load_pu = current_pu;
+        EXPECT_THAT(replay_fault(), IsEmpty())
+            << "ratio " << ratio << ", " << angle_degrees << " degrees, load " << load_pu << ", VT gain " << vt_gain;
+      }
+    }
+  }
+
+  void expect_internal_fault_to_trip() {
+    is_internal_fault = true;
+    ratio = 1.05;
+    angle_degrees = 3;
+    for (const double current_pu : {0.0, 2.0}) {
+      load_pu = current_pu;
+      EXPECT_THAT(replay_fault(), ElementsAre("T")) << "load " << load_pu << ", VT gain " << vt_gain;
+    }
+  }
+
+  bool has_remote_end = false;
+  bool is_internal_fault = false;
+  double ratio = 1;
+  double angle_degrees = 0;
+  double load_pu = 0;
+  /// Of the second bus, from 120 ms.
+  double vt_gain = 1;
+};
+
+TEST_P(UnmeasuredTapTest, TransformerWithinASubstationTripsOnlyForItsOwnFault) {
+  for (const double gain : {0.0, 0.85, 1.0}) {
+    vt_gain = gain;
+    expect_no_trip_at_any_tap();
+  }
+  expect_internal_fault_to_trip();
+}
+
+TEST_P(UnmeasuredTapTest, TransformerBetweenSubstationsTripsOnlyForItsOwnFault) {
+  has_remote_end = true;
+  for (const double gain : {0.0, 0.85, 1.0}) {
+    vt_gain = gain;
+    expect_no_trip_at_any_tap();
+  }
+  expect_internal_fault_to_trip();
+}
+
+INSTANTIATE_TEST_SUITE_P(SecondCores, UnmeasuredTapTest, testing::Bool(), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace wabp
