@@ -59,6 +59,8 @@ struct CoreMeasurement {
   PhaseSamples samples{};
   /// Bounds what impulses that have ended add to any phase of `current`.
   double impulse_error_pu = 0;
+  /// The waveform's mean over the last cycle.
+  PhaseSamples dc_offset{};
 };
 
 /// The base is the CT's first core.

@@ -148,12 +148,18 @@ enum class CoreFlag : std::uint8_t {
   /// The terminal's voltage may give events the wrong direction, so CoreFlag::external and the through bounds may be
   /// missing.
   unpolarized = 1U << 6U,
+  /// A pole that may carry a DC offset has conducted for less than a cycle.
+  pole_closing = 1U << 7U,
 };
+
+/// The terminal has recently measured a DC component, in any phase and of an event in either direction.
+inline constexpr std::uint8_t kRecentDcBit = 1U << 6U;
 
 struct CoreEvidence {
   /// Bits 0 to 2: a core may be saturated in that phase. The others are CoreFlag.
   std::uint8_t bits = 0;
-  /// The bit set of the phases whose waveform is distorted, or whose reading has collapsed during a bus fault.
+  /// Bits 0 to 2: the phase's waveform is distorted, or its reading has collapsed during a bus fault. Bits 3 to 5: the
+  /// DC offset of a through current may be flowing in the phase. Bit 6: kRecentDcBit.
   std::uint8_t distorted_phases = 0;
   /// For each phase, the largest differential current that saturation can make out of the current that feeds an event
   /// behind the terminal.
@@ -206,6 +212,7 @@ struct TerminalRecord {
   }
   unsigned get_reverse_fault_phases() const { return currents.overcurrent_phases >> 3U & 7U; }
   bool has_flag(CoreFlag flag) const { return cores && (cores->bits & to_underlying(flag)) != 0; }
+  unsigned get_offset_phases() const { return cores ? cores->distorted_phases >> 3U & 7U : 0; }
   unsigned get_nonlinear_phases() const { return cores ? cores->bits & 7U : 0; }
   bool has_recently_closed() const {
     return has_flag(CoreFlag::recently_closed) || has_ct_evidence(kBreakerSwitchedBit);

@@ -108,7 +108,7 @@ std::int64_t Differential::get_distorted_slope(std::size_t phase) const {
 
 std::int64_t Differential::bound_saturation(std::size_t phase) const {
   if (!core_restraint_ || !core_restraint_->is_external) {
-    return 0;
+    return core_restraint_ ? core_restraint_->bounds[phase] : 0;
   }
   const std::int64_t through_current =
       (through_fault_phases_ >> phase & 1U) != 0 ? compute_magnitude(elements_[phase].largest) : 0;

@@ -11,6 +11,16 @@ constexpr std::int64_t kBlockingBound = std::int64_t{1} << 30;
 /// In a transient, the phasor of the lost current can exceed that of the whole.
 constexpr std::int64_t kMaxLossPercent = 150;
 
+/// The most that a DC offset takes, as shares of the through current and of the saturated core's reading.
+struct OffsetLossLimits {
+  std::int64_t largest_current_percent = 0;
+  std::int64_t other_currents_percent = 0;
+};
+/// A core loses 2.5 times its reading at an offset of a sixth of its knee current. A larger one is a fault's, and
+/// distorts or blocks the core.
+constexpr OffsetLossLimits kSteadyLossLimits{100, 250};
+constexpr OffsetLossLimits kClosingLossLimits{kMaxLossPercent, 500};
+
 bool may_be_external(const TerminalRecord* end) {
   if (end->cores) {
     return end->has_flag(CoreFlag::external);
@@ -55,13 +65,33 @@ std::int64_t bound_saturation_error(ZoneRecords records, std::size_t phase, bool
   return doubtful_count == 1 ? std::min(bound, load_current * kMaxLossPercent / 100) : bound;
 }
 
-}  // namespace
-
-std::size_t count_two_core_ends(ZoneRecords records) {
-  return std::ranges::count_if(records, [](const TerminalRecord* end) { return end->cores.has_value(); });
+/// A DC offset can take most of a through current from CTs that show every sign of linearity. It takes no more than
+/// that current, which the end with the largest reading measures.
+std::int64_t bound_offset_loss(ZoneRecords records, std::size_t phase) {
+  const auto has_offset = [phase](const TerminalRecord* end) { return has_phase(end->get_offset_phases(), phase); };
+  // An offset that passes through shows at two ends, because it must raise a core's flux to saturate it.
+  const auto may_have_dc = [](const TerminalRecord* end) {
+    return !end->cores || (end->cores->distorted_phases & kRecentDcBit) != 0;
+  };
+  if (std::ranges::none_of(records, has_offset) || std::ranges::count_if(records, may_have_dc) < 2) {
+    return 0;
+  }
+  std::int64_t largest_current = 0;
+  std::int64_t current_sum = 0;
+  bool is_closing = false;
+  for (const TerminalRecord* end : records) {
+    const std::int64_t current = compute_magnitude(decode_phase(end->currents, phase));
+    largest_current = std::max(largest_current, current);
+    current_sum += current;
+    is_closing |= end->has_flag(CoreFlag::pole_closing);
+  }
+  const OffsetLossLimits limits = is_closing ? kClosingLossLimits : kSteadyLossLimits;
+  return std::min(largest_current * limits.largest_current_percent,
+                  (current_sum - largest_current) * limits.other_currents_percent) /
+         100;
 }
 
-CoreRestraint find_core_restraint(ZoneRecords records) {
+CoreRestraint find_external_restraint(ZoneRecords records) {
   const bool has_directions = are_directions_reliable(records);
   // A direction is the sign of a product of increments, which need the same clock.
   if (has_directions && bound_unit_skew(records) <= kMaxMisalignment &&
@@ -78,6 +108,20 @@ CoreRestraint find_core_restraint(ZoneRecords records) {
   CoreRestraint restraint{.is_external = true};
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
     restraint.bounds[phase] = bound_saturation_error(records, phase, has_directions);
+  }
+  return restraint;
+}
+
+}  // namespace
+
+std::size_t count_two_core_ends(ZoneRecords records) {
+  return std::ranges::count_if(records, [](const TerminalRecord* end) { return end->cores.has_value(); });
+}
+
+CoreRestraint find_core_restraint(ZoneRecords records) {
+  CoreRestraint restraint = find_external_restraint(records);
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    restraint.bounds[phase] = std::max(restraint.bounds[phase], bound_offset_loss(records, phase));
   }
   return restraint;
 }

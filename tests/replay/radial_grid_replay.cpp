@@ -26,12 +26,14 @@ constexpr double kUnitDelayMs = 2;
 constexpr Tick kReplayStart{1'800'000'000s};
 
 Plan make_radial_plan(const RadialGridCase& grid) {
-  const Phasor impedance_ohm = grid.line_impedance_pu * (kRadialGridKv * kRadialGridKv / kBaseMva);
+  constexpr double kBaseOhm = kRadialGridKv * kRadialGridKv / kBaseMva;
+  const Phasor impedance_ohm = grid.line_impedance_pu * kBaseOhm;
+  const std::string constants = fmt::format("60,{},{},{},{}\n", impedance_ohm.real(), impedance_ohm.imag(),
+                                            1e6 * grid.line_susceptance_pu / kBaseOhm, grid.reactor_mvar);
   return make_plan(
       import_files({{"substations.csv", "name,kv,frequency_hz,load_mw\nA,220,50,100\nB,220,50,100\nC,220,50,100\n"},
-                    {"lines.csv", fmt::format("name,from,to,length_km,r_ohm,x_ohm,b_us,reactor_mvar\n"
-                                              "AB,A,B,60,{0},{1},1,{2}\nBC,B,C,60,{0},{1},1,{2}\n",
-                                              impedance_ohm.real(), impedance_ohm.imag(), grid.reactor_mvar)}}),
+                    {"lines.csv", "name,from,to,length_km,r_ohm,x_ohm,b_us,reactor_mvar\nAB,A,B," + constants +
+                                      "BC,B,C," + constants + (grid.has_parallel_line ? "BC2,B,C," + constants : "")}}),
       {});
 }
 
@@ -109,6 +111,7 @@ class StationProcessBus {
     streams.inputs.emplace_back(add_input(config.name, 1)).bus = config.buses.at(0).name;
     for (const TerminalConfig& terminal : config.terminals) {
       const std::string name = terminal.name.substr(0, terminal.name.find(' ')) + "@" + config.name;
+      ct_names_.push_back(name);
       if (name == "feeder@B" && !grid.is_feeder_b_metered) {
         unmetered_feeders.push_back(terminal.name);
       } else {
@@ -133,7 +136,11 @@ class StationProcessBus {
         source_->on_frame(as_span(frame), kReplayStart + from_milliseconds(nominal_ms + delay_ms));
       }
     }
-    return source_->read_measurement(kReplayStart + time_ms * 1ms);
+    measurement_ = *source_->read_measurement(kReplayStart + time_ms * 1ms);
+    for (std::size_t index = 0; grid_.is_breaker_closed && index < ct_names_.size(); ++index) {
+      measurement_.terminals[index].is_breaker_closed = grid_.is_breaker_closed(ct_names_[index], time_ms);
+    }
+    return &measurement_;
   }
 
  private:
@@ -173,6 +180,8 @@ class StationProcessBus {
   const RadialGridCase& grid_;
   std::map<std::string, std::vector<Channel>> units_;
   std::optional<SampledValuesSource> source_;
+  std::vector<std::string> ct_names_;
+  Measurement measurement_;
 };
 
 class RadialGridReplay final : public DecisionListener {

@@ -24,6 +24,9 @@ struct RadialGridCase {
   std::array<double, 2> loads_pu{0.15, 0.15};
   Phasor source_impedance_pu{0.002, 0.03};
   Phasor line_impedance_pu{0.005, 0.05};
+  /// These two change only the plan. The parallel line is BC2.
+  double line_susceptance_pu = 0.000484;
+  bool has_parallel_line = false;
   /// Declared for each end of each line, and switched out.
   double reactor_mvar = 0;
 
@@ -48,6 +51,8 @@ struct RadialGridCase {
   bool is_lag_in_delay = true;
   /// Changes each sample of an instrument's core, in the order of time.
   std::function<void(const std::string& instrument, std::size_t core, double time_ms, PhaseSamples&)> distort_samples{};
+  /// The position input of an instrument's breaker. Without it, every breaker reads closed.
+  std::function<bool(const std::string& instrument, double time_ms)> is_breaker_closed{};
 };
 
 struct ZoneEvent {

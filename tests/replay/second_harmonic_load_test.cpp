@@ -2,7 +2,6 @@
 #include <numbers>
 
 #include "replay/radial_grid_replay.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -15,10 +14,8 @@ TEST(SecondHarmonicLoadTest, WeakBusFaultTrips) {
     samples[0] +=
         peaks_pu.contains(instrument) ? peaks_pu.at(instrument) * std::sin(time_ms * std::numbers::pi / 5) : 0;
   };
-  const RadialGridOutcome outcome = replay_radial_grid(grid);
-  EXPECT_THAT(outcome.trips.empty() ? outcome.refusals : outcome.trips, testing::Contains("B 220kV"));
-  expect_known_failure("a load with a second harmonic desensitizes its bus",
-                       [&] { EXPECT_THAT(outcome.trips, testing::ElementsAre("B 220kV")); });
+  EXPECT_THAT(replay_radial_grid(grid).trips,
+              testing::ElementsAre(testing::AllOf("B 220kV", testing::Field(&ZoneEvent::delay_ms, testing::Lt(10)))));
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ PhasorEstimate subtract_estimates(const PhasorEstimate& left, const PhasorEstima
           subtract_samples(left.increment, right.increment),
           subtract_phasors(left.fifth_harmonic, right.fifth_harmonic),
           subtract_samples(left.samples, right.samples),
+          subtract_samples(left.dc_offset, right.dc_offset),
           left.impulse_error + right.impulse_error};
 }
 
@@ -46,7 +47,8 @@ CoreMeasurement make_core_measurement(const std::optional<PhasorEstimate>& estim
                        .increment = estimate->increment,
                        .fifth_harmonic_pu = get_max_magnitude(estimate->fifth_harmonic),
                        .samples = estimate->samples,
-                       .impulse_error_pu = estimate->impulse_error};
+                       .impulse_error_pu = estimate->impulse_error,
+                       .dc_offset = estimate->dc_offset};
   for (std::size_t phase = 0; phase < core.distortion_pu.size(); ++phase) {
     core.distortion_pu[phase] =
         std::sqrt(std::norm(estimate->second_harmonic[phase]) + std::norm(estimate->third_harmonic[phase]));
@@ -197,9 +199,9 @@ std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) 
   const auto integrate_cycle = [](const Interval& from, const Interval& until, std::size_t harmonic) {
     return subtract_phasors(until.interpolate_integrals(harmonic), from.interpolate_integrals(harmonic));
   };
+  const ThreePhase mean = integrate_cycle(start, end, 0);
   const ThreePhase mean_change =
-      subtract_phasors(integrate_cycle(start, end, 0),
-                       integrate_cycle(find_interval(window_start), find_interval(time - slope_interval_), 0));
+      subtract_phasors(mean, integrate_cycle(find_interval(window_start), find_interval(time - slope_interval_), 0));
   const HarmonicFactors rotations = compute_rotations(time);
 
   const auto compute_harmonic = [&](std::size_t harmonic) {
@@ -213,7 +215,8 @@ std::optional<PhasorEstimate> PhasorEstimator::estimate_phasors(Timestamp time) 
                         compute_harmonic(3),
                         subtract_samples(compute_tick_mean(time), compute_tick_mean(time - cycle_)),
                         compute_harmonic(kHarmonicOrders.size() - 1),
-                        end.interpolate_values()};
+                        end.interpolate_values(),
+                        {mean[0].real(), mean[1].real(), mean[2].real()}};
 }
 
 }  // namespace wabp

@@ -25,6 +25,7 @@ struct PhasorEstimate {
   ThreePhase fifth_harmonic{};
   /// The waveform at the end of the window.
   PhaseSamples samples{};
+  PhaseSamples dc_offset{};
   /// See CoreMeasurement::impulse_error_pu. Only TickEstimator sets it.
   double impulse_error = 0;
 };

@@ -37,6 +37,7 @@ void TickEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
                                   estimate->increment,
                                   convert_precision<float>(estimate->fifth_harmonic),
                                   estimate->samples,
+                                  estimate->dc_offset,
                                   impulse_error};
     }
   }
@@ -60,6 +61,7 @@ std::optional<PhasorEstimate> TickEstimator::find_estimate(Tick tick) const {
                         entry.increment,
                         convert_precision<double>(entry.fifth_harmonic),
                         entry.samples,
+                        entry.dc_offset,
                         entry.impulse_error};
 }
 

@@ -33,6 +33,7 @@ class TickEstimator {
     PhaseSamples increment{};
     CompactPhasors fifth_harmonic;
     PhaseSamples samples{};
+    PhaseSamples dc_offset{};
     double impulse_error = 0;
   };
 

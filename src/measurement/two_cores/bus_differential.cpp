@@ -19,6 +19,8 @@ constexpr double kInternalRatio = 0.8;
 constexpr double kDocumentedPickupMultiple = 2;
 /// In each tick. It restrains the element through the zero crossings of a through current.
 constexpr double kPeakRetention = 0.85;
+/// The peak of an exciting current, over the RMS value of its fundamental.
+constexpr double kOffsetLossCrestFactor = 2;
 constexpr int kIncrementalTickCount = 2;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxLinearAge = 3ms;
@@ -94,6 +96,7 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
       const double current_pu = get_magnitude(core.get_reading().current[phase]);
       sums.mismatch += core.get_reading().current[phase];
       sums.largest_pu = std::max(sums.largest_pu, current_pu);
+      sums.largest_offset_pu = std::max(sums.largest_offset_pu, std::abs(core.get_reading().dc_offset[phase]));
       sums.restraint_pu += current_pu;
       sums.step_pu += core.get_step(phase);
       sums.increment_pu += core.get_reading().increment[phase];
@@ -102,6 +105,8 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
     const bool is_through = std::abs(sums.increment_pu) < kIncrementalSlope * sums.increment_restraint_pu;
     through_peaks_pu_[phase] =
         std::max(kOffsetRetention * through_peaks_pu_[phase], is_through ? sums.increment_restraint_pu / 2 : 0);
+    recent_through_restraints_pu_[phase] =
+        std::max(kPeakRetention * recent_through_restraints_pu_[phase], is_through ? sums.increment_restraint_pu : 0);
     sums.tolerance_pu = std::max(kBalancedPickupRatio * pickup_pu_, kClassErrorRatio * sums.restraint_pu) +
                         kClassErrorStepRatio * sums.step_pu;
     if (get_magnitude(sums.mismatch) > sums.tolerance_pu) {
@@ -110,6 +115,10 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
   }
   update_external_latch(cts, voltage);
   external_until_ = is_skewed_onset ? tick_ + kExternalHoldTime : external_until_;
+  for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
+    const bool is_through = may_be_external() && last_unbalanced_ticks_[phase] < tick_;
+    offset_losses_[phase].update_bound(is_through ? sums_[phase].largest_offset_pu : 0, sums_[phase].largest_pu);
+  }
   operating_phases_ = update_incremental_element(previous_sums);
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
     operating_phases_[phase] = update_phasor_element(cts, phase) || operating_phases_[phase];
@@ -137,12 +146,15 @@ void BusDifferential::update_external_latch(std::span<const CtMonitor> cts, cons
   bool is_external = voltage.follows_gap() || (is_unipolar && find_verified_phases().all());
   if (onsets_.detect_onset(tick_, sums.increment_restraint_pu, threshold_pu)) {
     const double ratio = std::abs(sums.increment_pu) / sums.increment_restraint_pu;
-    const auto get_increment = [phase = &sums - sums_.data()](const CoreMonitor& core) {
-      return core.get_reading().increment[phase];
-    };
+    const std::size_t phase = &sums - sums_.data();
+    const auto get_increment = [phase](const CoreMonitor& core) { return core.get_reading().increment[phase]; };
     // With a failed core in each set, only a mixture of both shows that the bus section was balanced at the onset.
     is_external |= compute_least_sum(cts, core_index_, get_increment) < kIncrementalSlope * sums.increment_restraint_pu;
-    if (ratio > kInternalRatio && are_cores_matching && tick_ <= last_linear_tick_ + kMaxLinearAge) {
+    // An earlier event's increments can delay an onset until a CT has saturated.
+    const bool exceeds_through_current =
+        sums.increment_restraint_pu > kMaxLossPeakMultiple * recent_through_restraints_pu_[phase];
+    if (ratio > kInternalRatio && exceeds_through_current && are_cores_matching &&
+        tick_ <= last_linear_tick_ + kMaxLinearAge) {
       external_until_ = {};
     }
   }
@@ -166,8 +178,10 @@ PhaseSet BusDifferential::update_incremental_element(const std::array<Sums, 3>& 
   }
   PhaseSet phases;
   for (std::size_t phase = 0; phase < sums_.size() && !may_be_external(); ++phase) {
-    phases[phase] = std::abs(sums_[phase].increment_pu + previous_sums[phase].increment_pu) / 2 >
-                    kDocumentedPickupMultiple * pickup_pu_ + kIncrementalSlope * peak_restraint_pu_;
+    phases[phase] =
+        std::abs(sums_[phase].increment_pu + previous_sums[phase].increment_pu) / 2 >
+        kDocumentedPickupMultiple * pickup_pu_ + std::max(kIncrementalSlope * peak_restraint_pu_,
+                                                          kOffsetLossCrestFactor * offset_losses_[phase].get_bound());
   }
   incremental_count_ = phases.any() ? incremental_count_ + 1 : 0;
   return incremental_count_ >= kIncrementalTickCount ? phases : PhaseSet{};
@@ -176,8 +190,8 @@ PhaseSet BusDifferential::update_incremental_element(const std::array<Sums, 3>& 
 bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase) {
   const Sums& sums = sums_[phase];
   const double mismatch_pu = get_magnitude(sums.mismatch);
-  bool is_picked_up =
-      last_unbalanced_ticks_[phase] == tick_ && mismatch_pu > std::max(pickup_pu_, slope_ * sums.largest_pu);
+  bool is_picked_up = last_unbalanced_ticks_[phase] == tick_ &&
+                      mismatch_pu > std::max(pickup_pu_ + offset_losses_[phase].get_bound(), slope_ * sums.largest_pu);
   is_picked_up &= !may_be_external() ||
                   mismatch_pu > kDocumentedPickupMultiple * pickup_pu_ + kOffsetErrorRatio * through_peaks_pu_[phase];
   bool is_distorted = false;
@@ -205,6 +219,17 @@ PhaseSet BusDifferential::find_balanceable_phases(std::span<const CtMonitor> cts
                     is_balanced_by_reversal(cts, 0, phase) || is_balanced_by_reversal(cts, 1, phase);
   }
   return phases;
+}
+
+bool BusDifferential::is_unbalanced_by_other_core(const CtMonitor& ct) const {
+  const ThreePhase change = subtract_phasors(ct.get_core(1 - core_index_).get_reading().current,
+                                             ct.get_core(core_index_).get_reading().current);
+  for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
+    if (get_magnitude(sums_[phase].mismatch + change[phase]) > sums_[phase].tolerance_pu) {
+      return true;
+    }
+  }
+  return false;
 }
 
 PhaseSet BusDifferential::find_verified_phases() const { return find_recovered_phases(tick_, last_unbalanced_ticks_); }

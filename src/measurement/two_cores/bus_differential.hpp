@@ -17,6 +17,8 @@ class BusDifferential {
 
   /// Returns whether the currents sum to zero within the accuracy of the CTs.
   bool is_balanced() const { return std::ranges::max(last_unbalanced_ticks_) < tick_; }
+  /// Returns whether the currents would not sum to zero if `ct` contributed its other core.
+  bool is_unbalanced_by_other_core(const CtMonitor& ct) const;
   /// Returns the current that a fault would have to draw from the bus section.
   ThreePhase get_fault_current() const { return {-sums_[0].mismatch, -sums_[1].mismatch, -sums_[2].mismatch}; }
   /// Returns the phases whose currents would sum to zero with the other core of some CTs whose cores disagree, or
@@ -38,6 +40,7 @@ class BusDifferential {
   struct Sums {
     Phasor mismatch{};
     double largest_pu = 0;
+    double largest_offset_pu = 0;
     double restraint_pu = 0;
     double step_pu = 0;
     /// The largest mismatch that counts as balanced.
@@ -62,6 +65,9 @@ class BusDifferential {
   Tick last_linear_tick_;
   /// The decaying peak of the increments that passed through the bus section.
   std::array<double, 3> through_peaks_pu_{};
+  /// The same for the sum of their magnitudes, with a decay within a few ticks.
+  std::array<double, 3> recent_through_restraints_pu_{};
+  std::array<OffsetLossBound, 3> offset_losses_;
   double peak_restraint_pu_ = 0;
   /// For how many consecutive ticks each element has picked up.
   int incremental_count_ = 0;

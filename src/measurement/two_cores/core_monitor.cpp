@@ -26,6 +26,10 @@ constexpr double kSettledStepRatio = 0.01;
 constexpr double kEnergyRetention = 0.85;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxOnsetDelay = 6ms;
+/// The DC component of a unipolar current is at least 71% of the RMS value of its second harmonic.
+constexpr double kMinDcToSecondHarmonicRatio = 0.5;
+/// Inrush can flow for this long after its DC component has saturated a core, which then no longer reads it.
+constexpr std::chrono::milliseconds kMaxInrushDuration = 10s;
 
 }  // namespace
 
@@ -75,6 +79,26 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   const bool may_be_reverse = !is_forward && (energy_ > 0 || (may_be_external() && tick_ >= forward_rise_end_));
   update_through_bounds(previous_increment, may_be_reverse,
                         is_active || std::ranges::max(last_distorted_ticks_) == tick_);
+  update_offsets();
+}
+
+void CoreMonitor::update_offsets() {
+  if (get_max_value(reading_.dc_offset) >
+      std::max(thresholds_pu_.pickup, kMinDcToSecondHarmonicRatio * reading_.second_harmonic_pu)) {
+    first_dc_tick_ = tick_ < last_dc_tick_ + kMaxInrushDuration ? first_dc_tick_ : tick_;
+    last_dc_tick_ = tick_;
+  }
+  for (std::size_t phase = 0; phase < offset_losses_.size(); ++phase) {
+    // A pole that closes between two sources is in front of both ends, although its current passes through.
+    const bool may_pass_through = through_bounds_pu_[phase] > 0 || (may_be_external() && was_recently_idle(phase));
+    offset_losses_[phase].update_bound(may_pass_through ? std::abs(reading_.dc_offset[phase]) : 0,
+                                       get_magnitude(reading_.current[phase]));
+  }
+}
+
+bool CoreMonitor::is_unipolar() const {
+  return tick_ > std::max(last_symmetric_tick_, first_dc_tick_) + kErrorHoldTime &&
+         tick_ < last_dc_tick_ + kMaxInrushDuration;
 }
 
 void CoreMonitor::update_phase_history(const CoreMeasurement& reading) {

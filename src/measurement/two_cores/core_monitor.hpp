@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/terminal_ratings.hpp"
+#include "measurement/two_cores/offset_loss_bound.hpp"
 #include "measurement/two_cores/onset_detector.hpp"
 #include "measurement/two_cores/voltage_monitor.hpp"
 
@@ -11,8 +12,6 @@ inline constexpr std::chrono::milliseconds kExternalHoldTime = 100ms;
 /// An error leaves the phasor filter, and its echo the increments, within this time.
 inline constexpr std::chrono::milliseconds kErrorHoldTime = 23ms;
 inline constexpr std::chrono::milliseconds kMaxOffsetDuration = 200ms;
-/// The share of a DC offset that remains after a tick, at the longest time constant of 100 ms.
-inline constexpr double kOffsetRetention = 0.99;
 
 struct TerminalState {
   /// The terminal carried more than its load in the previous tick.
@@ -50,9 +49,14 @@ class CoreMonitor {
   bool has_overcurrent() const { return has_overcurrent_; }
   /// Returns whether the DC offset of an overcurrent may be flowing.
   bool may_have_offset() const { return tick_ < offset_until_; }
-  /// Returns whether the current has had a second harmonic for over a cycle. It then has a DC component, as inrush
-  /// does, which saturates a core without any overcurrent.
-  bool is_unipolar() const { return tick_ > last_symmetric_tick_ + kErrorHoldTime; }
+  /// Returns whether the current has had a second harmonic for over a cycle, and a DC component before the last cycle.
+  /// That is inrush, which saturates a core without any overcurrent.
+  bool is_unipolar() const;
+  /// Returns whether a pole has conducted for less than the phasor filter's window.
+  bool was_recently_idle(std::size_t phase) const { return tick_ < last_idle_ticks_[phase] + kErrorHoldTime; }
+  bool has_recent_dc() const { return tick_ < last_dc_tick_ + kDcHoldTime; }
+  /// See OffsetLossBound.
+  double get_offset_loss(std::size_t phase) const { return offset_losses_[phase].get_bound(); }
   /// Returns whether a reading is too small to show its distortion.
   bool is_negligible(std::size_t phase) const;
   /// Returns whether a reading is negligible, or has settled far below its recent peak although the fault persists.
@@ -73,11 +77,14 @@ class CoreMonitor {
  private:
   /// The harmonics of a saturating CT can pass through zero within a cycle.
   static constexpr std::chrono::milliseconds kDistortionHoldTime = 10ms;
+  /// Five time constants of a DC offset.
+  static constexpr std::chrono::milliseconds kDcHoldTime = 500ms;
 
   /// A current that has ended, or the reading of a core that has opened, saturates nothing.
   bool has_ended(std::size_t phase) const;
   /// `reading_` must still be the previous reading.
   void update_phase_history(const CoreMeasurement& reading);
+  void update_offsets();
   void classify_onset(bool is_forward, const VoltageMonitor& voltage);
   void update_through_bounds(const PhaseSamples& previous_increment, bool may_be_reverse, bool is_active);
 
@@ -93,6 +100,10 @@ class CoreMonitor {
   Tick forward_until_;
   /// Until when the DC offset of an overcurrent may flow.
   Tick offset_until_;
+  /// The first and the last tick of the latest run of readings with a DC component.
+  Tick first_dc_tick_;
+  Tick last_dc_tick_;
+  std::array<OffsetLossBound, 3> offset_losses_;
   PhaseSet low_voltage_phases_;
   bool has_overcurrent_ = false;
   std::array<double, 3> through_bounds_pu_{};

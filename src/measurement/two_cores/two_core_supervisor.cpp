@@ -11,6 +11,8 @@ constexpr std::chrono::milliseconds kMismatchResetTime = 10ms;
 constexpr std::chrono::milliseconds kMaxPoleScatter = 15ms;
 constexpr double kBlockedPeakRatio = 0.75;
 constexpr double kErrorMargin = 1.25;
+/// Half of the default pickup.
+constexpr double kNegligibleOffsetLossPu = 0.1;
 
 ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const SubstationConfig& config) {
   const auto zone = std::ranges::find_if(config.zones, [&](const ZoneConfig& candidate) {
@@ -24,6 +26,17 @@ ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const 
 double compute_max_inrush(const TerminalConfig& terminal) {
   const double reactance_pu = std::abs(terminal.impedance.value_or(BranchImpedance{}).reactance_pu);
   return terminal.kind == TerminalKind::transformer ? kMaxVoltagePu / std::max(reactance_pu, 1e-6) : 0;
+}
+
+void add_offset_evidence(const CtMonitor& ct, const TerminalMonitor& monitor, CoreEvidence& evidence) {
+  evidence.distorted_phases |= ct.get_core(0).has_recent_dc() || ct.get_core(1).has_recent_dc() ? kRecentDcBit : 0U;
+  for (std::size_t phase = 0; phase < PhaseSet{}.size(); ++phase) {
+    if (std::max(ct.get_core(0).get_offset_loss(phase), ct.get_core(1).get_offset_loss(phase)) >
+        kNegligibleOffsetLossPu) {
+      evidence.distorted_phases |= monitor.encode_phases(1U << phase) << PhaseSet{}.size();
+      evidence.bits |= ct.get_preferred_core().was_recently_idle(phase) ? to_underlying(CoreFlag::pole_closing) : 0U;
+    }
+  }
 }
 
 }  // namespace
@@ -87,9 +100,8 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
     }
     update_verdict(current_check_.finish_tick(bus));
   }
-  const bool is_conclusive = balanced_core && excludes_bus_fault(1 - *balanced_core);
+  select_cores(balanced_core);
   for (std::size_t position = 0; position < cts_.size(); ++position) {
-    cts_[position].select_core(balanced_core, is_conclusive);
     terminals_[position].reading = {cts_[position].get_preferred_core().get_reading(),
                                     measurements[position]->is_breaker_closed, measurements[position]->is_metered};
     if (cts_[position].has_disagreement()) {
@@ -99,9 +111,19 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
   return true;
 }
 
+void TwoCoreSupervisor::select_cores(std::optional<std::size_t> balanced_core) {
+  const bool has_one_disagreement = std::ranges::count_if(cts_, &CtMonitor::has_disagreement) == 1;
+  const bool is_conclusive = balanced_core && has_one_disagreement && excludes_bus_fault(1 - *balanced_core);
+  for (CtMonitor& ct : cts_) {
+    // If several CTs disagree, the other set's mismatch may be the error of another CT.
+    const bool is_attributable =
+        balanced_core && (has_one_disagreement || differentials_[*balanced_core].is_unbalanced_by_other_core(ct));
+    ct.select_core(is_attributable ? balanced_core : std::nullopt, is_conclusive);
+  }
+}
+
 bool TwoCoreSupervisor::excludes_bus_fault(std::size_t core_index) const {
-  return std::ranges::count_if(cts_, &CtMonitor::has_disagreement) == 1 &&
-         std::ranges::all_of(
+  return std::ranges::all_of(
              cts_, [](const CtMonitor& ct) { return ct.get_core(0).is_settled() && ct.get_core(1).is_settled(); }) &&
          !voltage_.is_resistive(differentials_[core_index].get_fault_current());
 }
@@ -288,6 +310,7 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
     }
   }
   evidence.distorted_phases = monitor.encode_phases(distorted_phases);
+  add_offset_evidence(ct, monitor, evidence);
   // A far end with one core may need the voltages to clear its CT, which only a heavy fault makes possible.
   if (is_towards_element(record.direction) &&
       (terminal.has_overcurrent || record.has_flag(TerminalFlag::undervoltage))) {

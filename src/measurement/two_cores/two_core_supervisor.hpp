@@ -45,6 +45,7 @@ class TwoCoreSupervisor {
   };
 
   bool add_currents(const BusMeasurement& bus, std::span<const TerminalMeasurement* const> measurements);
+  void select_cores(std::optional<std::size_t> balanced_core);
   bool excludes_bus_fault(std::size_t core_index) const;
   void supervise_single_cores();
   void update_verdict(PhaseSet fault_current_phases);

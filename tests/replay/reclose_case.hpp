@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "replay/reclose_network.hpp"
+
+namespace wabp {
+
+/// A line fault that local relays clear, and a reclose. Every CT can saturate, and keeps its flux through the dead
+/// time.
+struct RecloseCase {
+  /// Its `distort_samples` replaces each sample with the reading of `network`.
+  RadialGridCase grid;
+  RecloseNetwork network;
+  bool is_permanent = false;
+  /// From the inception.
+  double reclose_delay_ms = 0;
+};
+
+RecloseCase draw_reclose_case(std::uint64_t seed);
+
+}  // namespace wabp

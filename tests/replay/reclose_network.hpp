@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "replay/radial_grid_replay.hpp"
+
+namespace wabp {
+
+/// A contact closes at `close_ms`, and interrupts at the first current zero after `part_ms`.
+struct ContactClosure {
+  double close_ms = -RadialGridCase::kNeverMs;
+  double part_ms = RadialGridCase::kNeverMs;
+};
+/// For each phase, in the order of time.
+using PoleClosures = std::array<std::vector<ContactClosure>, 3>;
+
+/// The primary system of a RadialGridCase with breakers, a source at any bus and one faulted line. Values are in per
+/// unit, and the phases are not coupled.
+struct RecloseNetwork {
+  struct Feeder {
+    /// 0 without a source.
+    Phasor source_voltage;
+    Phasor source_impedance;
+    double load_conductance = 0;
+  };
+
+  /// At A, B and C.
+  std::array<Feeder, 3> feeders;
+  std::string faulted_line;
+  /// The share of the line's length from its first bus.
+  double fault_position = 0.5;
+  double fault_resistance = 0;
+  PoleClosures fault_closures;
+  /// By instrument. The other breakers stay closed.
+  std::map<std::string, PoleClosures> breaker_closures;
+};
+
+/// By instrument, four samples a millisecond from time 0.
+using InstrumentWaveforms = std::map<std::string, std::vector<PhaseSamples>>;
+
+/// Solves the network in the time domain. `grid` gives the lines and the duration.
+InstrumentWaveforms simulate_network(const RecloseNetwork& network, const RadialGridCase& grid);
+
+}  // namespace wabp

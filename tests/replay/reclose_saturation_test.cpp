@@ -1,0 +1,55 @@
+#include <gmock/gmock.h>
+
+#include "replay/reclose_case.hpp"
+
+namespace wabp {
+namespace {
+
+/// Expects that the first fault trips, that a reclose onto it is reported, and that nothing else trips.
+void expect_selective_trips(std::initializer_list<std::uint64_t> seeds) {
+  using testing::AllOf;
+  using testing::Field;
+  for (const std::uint64_t seed : seeds) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    const RecloseCase reclose = draw_reclose_case(seed);
+    const std::string& line = reclose.network.faulted_line;
+    const double fault_end_ms = reclose.is_permanent ? reclose.grid.duration_ms : reclose.reclose_delay_ms;
+    RadialGridOutcome outcome = replay_radial_grid(reclose.grid);
+    EXPECT_THAT(outcome.trips, testing::Contains(Field(&ZoneEvent::delay_ms, testing::Lt(10))));
+    EXPECT_THAT(outcome.trips, testing::Each(AllOf(line, Field(&ZoneEvent::delay_ms, testing::Lt(fault_end_ms)))));
+    if (reclose.is_permanent) {
+      std::ranges::copy(outcome.refusals, std::back_inserter(outcome.trips));
+      EXPECT_THAT(outcome.trips, testing::Contains(AllOf(
+                                     line, Field(&ZoneEvent::delay_ms, testing::Gt(reclose.reclose_delay_ms - 32)))));
+    }
+  }
+}
+
+TEST(RecloseSaturationTest, OffsetOfTheLoadCurrentDoesNotTripTheReclosedLine) {
+  expect_selective_trips({100068, 100142, 100376, 101349});
+}
+
+TEST(RecloseSaturationTest, SaturationInTheFirstCycleDoesNotTripTheReclosedLine) {
+  expect_selective_trips({1999, 3706});
+}
+
+TEST(RecloseSaturationTest, OffsetTripsNoNeighboringLine) {
+  expect_selective_trips({
+      100288,
+      100616,
+      103279,
+  });
+}
+
+TEST(RecloseSaturationTest, OffsetTripsNoBus) { expect_selective_trips({101667, 102924, 103224}); }
+
+TEST(RecloseSaturationTest, OnsetThatAnEarlierEventDelaysTripsNoBus) { expect_selective_trips({5836}); }
+
+TEST(RecloseSaturationTest, RandomCasesTripOnlyTheFaultedLine) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    expect_selective_trips({seed});
+  }
+}
+
+}  // namespace
+}  // namespace wabp
