@@ -19,6 +19,7 @@ bool PeerProcesses::Process::record_datagram(const DatagramHeader& header, Times
   }
   is_isolated = header.is_sender_isolated();
   last_sent_at = std::max(last_sent_at, header.sent_at);
+  newest_sent_at = header.get_sequence() == window.get_highest_sequence() ? header.sent_at : newest_sent_at;
   last_received_at = received_at;
   return true;
 }
@@ -43,7 +44,7 @@ std::optional<DropCause> PeerProcesses::find_drop_cause(const DatagramHeader& he
     return std::pair(!process.is_isolated, process.window.get_highest_sequence());
   };
   // A successor has the lower sequence numbers if its predecessor started with its clock ahead.
-  const bool is_successor = !other_.is_isolated && other_.first_sent_at > selected_.last_sent_at;
+  const bool is_successor = !other_.is_isolated && other_.first_sent_at > selected_.newest_sent_at;
   if (is_successor || get_rank(other_) > get_rank(selected_) ||
       std::chrono::abs(received_at - selected_.last_received_at) > kSilenceTimeout) {
     std::swap(selected_, other_);

@@ -21,6 +21,8 @@ class PeerProcesses {
     bool is_isolated = true;
     Timestamp first_sent_at;
     Timestamp last_sent_at;
+    /// Of the highest sequence number. It is before `last_sent_at` after a backward clock step.
+    Timestamp newest_sent_at;
     Timestamp first_received_at;
     Timestamp last_received_at;
 

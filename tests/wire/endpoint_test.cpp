@@ -143,6 +143,15 @@ TEST_F(EndpointTest, FollowsWhicheverOfTwoProcessesReceivesDatagrams) {
   EXPECT_FALSE(receiver.find_duplicate_peer(now + 60s));
 }
 
+TEST_F(EndpointTest, AcceptsTheSuccessorOfAProcessWhoseClockWasCorrected) {
+  Endpoint corrected(kSender, {{kReceiver, kKey}}, transport, kNow + 900ms);
+  ASSERT_TRUE(receiver.accept_datagram(make_datagram(corrected, kNow + 900ms), kNow));
+  ASSERT_TRUE(receiver.accept_datagram(make_datagram(corrected, kNow + 100ms), kNow + 100ms));
+  Endpoint restarted(kSender, {{kReceiver, kKey}}, transport, kNow + 110ms);
+  restarted.assume_reachable(kNow + 110ms);
+  EXPECT_TRUE(receiver.accept_datagram(make_datagram(restarted, kNow + 110ms), kNow + 110ms));
+}
+
 TEST_F(EndpointTest, ReportsThreeProcessesOfOneNode) {
   Endpoint second(kSender, {{kReceiver, kKey}}, transport, kNow);
   Endpoint third(kSender, {{kReceiver, kKey}}, transport, kNow + 100ms);
