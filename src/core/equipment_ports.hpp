@@ -6,8 +6,8 @@
 namespace wabp {
 
 /// After a smaller backward clock step, no tick is processed until the clock has caught up. After a larger one, ticks
-/// repeat.
-inline constexpr Duration kMaxTickRegression = 2s;
+/// repeat. It exceeds a leap second, and the age at which a receiver drops a datagram as stale.
+inline constexpr Duration kMaxTickRegression = 1050ms;
 
 class MeasurementSource {
  public:

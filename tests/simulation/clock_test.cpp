@@ -67,9 +67,8 @@ TEST_P(CorrectedClocks, TripNothingHealthyAndMissNoLaterFault) {
     EXPECT_THAT(violation.detail, testing::AnyOf(testing::HasSubstr("after the higher epoch"),
                                                  testing::HasSubstr("while its current epoch was")));
   }
-  // After a step of under 2 s, the substations first wait for the ticks that they have not yet sent.
   const Timestamp corrected_at = std::ranges::max(run.record.events, {}, &InjectedEvent::at).at;
-  const Timestamp protected_from = corrected_at + (offset < 2s ? offset + 100ms : 1100ms);
+  const Timestamp protected_from = corrected_at + 1100ms;
   std::size_t later_count = 0;
   for (std::size_t index = 0; index < run.report.faults.size(); ++index) {
     if (run.record.grid.faults[index].periods.front().from >= protected_from) {
@@ -80,7 +79,7 @@ TEST_P(CorrectedClocks, TripNothingHealthyAndMissNoLaterFault) {
   EXPECT_GT(later_count, 80);
 }
 
-INSTANTIATE_TEST_SUITE_P(Offsets, CorrectedClocks, testing::Values(1500, 2500, 600'000, 3'600'000));
+INSTANTIATE_TEST_SUITE_P(Offsets, CorrectedClocks, testing::Values(1000, 1500, 2500, 600'000, 3'600'000));
 
 TEST(GoodClocks, AsymmetryAndQueueingDelayNoFault) {
   for (const char* name : {"asymmetry_with_good_clocks", "narrow_paths"}) {
