@@ -15,6 +15,8 @@ struct SharedProgress {
   std::atomic<bool> is_log_complete = false;
   std::atomic<Tick> time;
   std::atomic<Tick> covered_until;
+  /// Written before `covered_until` and read after it, so that no entry is extended past its successor.
+  std::atomic<Tick> extended_entry_end;
 };
 
 }  // namespace
@@ -29,10 +31,12 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
     fill_status(status);
     progress->is_log_complete = is_stored_history_complete(status.log);
     progress->time = to_tick(status.time);
+    progress->extended_entry_end = status.extended_entry_end;
     progress->covered_until = status.covered_until;
   };
   const HistorySource log{catalog.get(), std::bind_front(read_log_page, config.runtime.data_directory), [progress] {
-                            return MasterProgress{progress->is_log_complete, progress->time, progress->covered_until};
+                            return MasterProgress{progress->is_log_complete, progress->time, progress->covered_until,
+                                                  progress->extended_entry_end};
                           }};
   const auto gateway = std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order));
   const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {

@@ -88,6 +88,7 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
   std::set<NodeId> mismatched_substations;
   std::set<NodeId> recovering_substations;
   std::set<NodeId> substations_without_output;
+  std::set<NodeId> shadowed_substations;
   std::map<NodeId, CommandObstacle> obstacles;
   const std::set<TerminalId> unmetered_terminals = find_terminals_with(CoreCondition::unmetered, config, status);
   const std::set<TerminalId> single_core_terminals = find_terminals_with(CoreCondition::single_core, config, status);
@@ -101,6 +102,9 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
     }
     if (link.is_reachable && link.alarms.contains(Alarm::trip_output_failed)) {
       substations_without_output.insert(link.substation);
+    }
+    if (link.is_reachable && link.alarms.contains(Alarm::shadow_mode)) {
+      shadowed_substations.insert(link.substation);
     }
     if (link.are_orders_unknown) {
       recovering_substations.insert(link.substation);
@@ -117,6 +121,10 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
       zones.push_back({&zone, get_name(Alarm::operator_block)});
     } else if (status.alarms.contains(Alarm::shadow_mode)) {
       zones.push_back({&zone, get_name(Alarm::shadow_mode)});
+    } else if (const auto shadowed =
+                   std::ranges::find_first_of(zone.breakers, shadowed_substations, {}, &ZoneTerminal::substation);
+               shadowed != zone.breakers.end()) {
+      zones.push_back(make_unprotected_zone(zone, get_name(Alarm::shadow_mode), shadowed->substation));
     } else if (const auto& impairment = status.zones[index]) {
       zones.push_back({&zone, get_name(impairment->reason), impairment->substations});
     } else if (mismatched != zone.breakers.end()) {
@@ -172,6 +180,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"unsaved_decisions", status.log.unsaved_decision_count},
                {"history_complete", is_stored_history_complete(status.log)},
                {"covered_until", format_time(status.covered_until)},
+               {"extended_entry_end", format_time(status.extended_entry_end)},
                {"zone_count", status.zones.size()},
                {"witnesses", OrderedJson::array()},
                {"active_orders", OrderedJson::array()},

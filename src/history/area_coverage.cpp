@@ -37,13 +37,15 @@ std::vector<CoverageGap> join_gaps(const std::vector<CoverageGap>& gaps) {
 
 }  // namespace
 
-void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until) {
+void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until,
+                               Tick extended_entry_end) {
   Tick latest_own_end;
   for (const CoverageEntry& entry : entries) {
     latest_own_end = entry.reporter == master ? std::max(latest_own_end, entry.until) : latest_own_end;
   }
+  const Tick extended_end = extended_entry_end == Tick{} ? latest_own_end : extended_entry_end;
   for (const CoverageEntry& entry : entries) {
-    const bool is_extended = entry.reporter == master && entry.until == latest_own_end;
+    const bool is_extended = entry.reporter == master && entry.until == extended_end;
     add_entry(entry, is_extended ? std::max(entry.until, covered_until) : entry.until);
   }
 }

@@ -18,8 +18,10 @@ struct CoverageGap {
 /// Derives the gaps in one area's history from the intervals that its nodes logged; see docs/refusals.md.
 class AreaCoverage {
  public:
-  /// Adds the entries of the log of `master`. Its own latest ones hold until `covered_until`, if that is later.
-  void add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until);
+  /// Adds the entries of the log of `master`. Its own ones that end at `extended_entry_end`, by default those that end
+  /// last, hold until `covered_until`, if that is later.
+  void add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until,
+                   Tick extended_entry_end = {});
   /// Adds a time that `substation` refused as its own outage, as releases up to 0.4.0 did.
   void add_outage(NodeId substation, TickInterval ticks);
   /// Adds evidence that a master of the area ran at `tick`.

@@ -10,6 +10,10 @@ int get_rank(Verdict verdict) {
   if (verdict == Verdict::executed || is_inhibited(verdict)) {
     return verdict == Verdict::executed ? 2 : 1;
   }
+  // A late copy of a command does not explain why the timely ones were rejected.
+  if (verdict == Verdict::past_deadline) {
+    return -2;
+  }
   return is_incomplete_execution(verdict) ? 0 : -1;
 }
 

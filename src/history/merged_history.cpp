@@ -124,7 +124,8 @@ void MergedHistory::open_source(const HistorySource& source) {
       get_catalogs(source.catalog->get_area().id).list_catalogs().size() == 1) {
     entries[0].until = std::max(entries[0].until, progress->time);
   }
-  area.coverage.add_entries(entries, source.catalog->get_master().id, progress ? progress->covered_until : Tick{});
+  area.coverage.add_entries(entries, source.catalog->get_master().id, progress ? progress->covered_until : Tick{},
+                            progress ? progress->extended_entry_end : Tick{});
   if (progress) {
     area.master_time = std::min(area.master_time.value_or(progress->time), progress->time);
   }

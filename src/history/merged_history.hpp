@@ -15,6 +15,7 @@ struct MasterProgress {
   Tick time;
   /// See MasterStatus.
   Tick covered_until;
+  Tick extended_entry_end;
 };
 
 /// The log of one master.

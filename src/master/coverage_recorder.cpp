@@ -65,6 +65,7 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
     last_change_tick_ = settled_until_;
   } else if (logged_until_ != Tick{} && log_status.synced_count >= logged_entry_count_) {
     covered_until_ = settled_until_;
+    extended_entry_end_ = logged_until_;
   }
   if (settled_until_ - logged_until_ >= get_coverage_entry_interval(logged_until_ - last_change_tick_)) {
     log_intervals();

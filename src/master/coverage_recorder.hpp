@@ -20,6 +20,8 @@ class CoverageRecorder {
 
   /// Returns until when this master's synced entries hold, although they name an earlier end; Tick{} if it has none.
   Tick get_covered_until() const { return covered_until_; }
+  /// Returns the end that those entries name.
+  Tick get_extended_entry_end() const { return extended_entry_end_; }
 
  private:
   struct Interval {
@@ -60,6 +62,7 @@ class CoverageRecorder {
   Tick settled_until_;
   Tick logged_until_;
   Tick covered_until_;
+  Tick extended_entry_end_;
   /// The latest disturbance, or the latest change of the covered set of substations.
   Tick last_change_tick_;
 };

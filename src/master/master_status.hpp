@@ -69,6 +69,8 @@ struct MasterStatus {
   OutcomeCounters outcomes;
   /// Until when the master's latest coverage entries hold, although they name an earlier end.
   Tick covered_until;
+  /// The end that those entries name. After a backward clock step, earlier entries can name a later one.
+  Tick extended_entry_end;
   std::uint64_t frame_count = 0;
   std::uint64_t refusal_count = 0;
   /// In the order of AreaConfig::substations, then AreaConfig::tie_substations.

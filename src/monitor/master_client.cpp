@@ -99,7 +99,8 @@ std::optional<MasterProgress> MasterClient::read_progress(const OrderedJson& sta
   const auto read_tick = [&](const char* key) { return status.contains(key) ? parse_time(status[key]) : Tick{}; };
   // A master whose clock is behind must not shorten the time that is searched for gaps.
   const Tick time = std::max(read_tick("time"), to_tick(read_system_time()));
-  return MasterProgress{status["history_complete"] == OrderedJson(true), time, read_tick("covered_until")};
+  return MasterProgress{status["history_complete"] == OrderedJson(true), time, read_tick("covered_until"),
+                        read_tick("extended_entry_end")};
 }
 
 bool MasterClient::is_log_local() const {

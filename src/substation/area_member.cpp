@@ -49,6 +49,26 @@ void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityM
   executor_.process_staged_decisions(now);
 }
 
+void AreaMember::on_dropped_datagram(ByteSpan datagram, DropCause cause, Timestamp received_at) {
+  const std::optional<DatagramHeader> header = decode_header(datagram);
+  if (!header || !is_master(area_, header->sender)) {
+    return;
+  }
+  if (cause == DropCause::forged) {
+    authority_.on_key_mismatch(header->sender, received_at);
+  } else if (cause == DropCause::stale) {
+    // A stale datagram is authentic.
+    station_.endpoint.dispatch_messages(datagram, [&]<class T>(const T& message) {
+      if constexpr (std::is_same_v<T, MasterHeartbeat>) {
+        if (message.is_clock_good) {
+          station_.clock_monitor.on_stale_heartbeat(received_at - header->sent_at);
+        }
+      }
+      return true;
+    });
+  }
+}
+
 void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now) {
   frame_sender_.on_tick(tick, urgency, authority_.get_current_epoch(), now);
   if (std::ranges::none_of(records, &TerminalRecord::is_unmeasured)) {

@@ -26,6 +26,7 @@ class AreaMember {
   void replay_order(const SignedOrder& signed_order) { order_receiver_.replay_order(signed_order); }
   void adopt_blocks() { order_receiver_.adopt_blocks(); }
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
+  void on_dropped_datagram(ByteSpan datagram, DropCause cause, Timestamp received_at);
   void on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now);
   void on_disturbance(Timestamp now) { authority_.on_disturbance(now); }
   void on_timer(Timestamp now, Timestamp drained_until);

@@ -72,7 +72,7 @@ void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, 
 }
 
 Duration RefusalReporter::get_clock_error() const {
-  const Duration step = station_.clock_monitor.get_step_since_trusted();
+  const Duration step = station_.clock_monitor.estimate_error();
   return std::chrono::abs(step) >= kMaxTickRegression ? step : Duration{};
 }
 

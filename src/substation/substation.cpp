@@ -88,6 +88,9 @@ void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const Clo
   update_clock(clock);
   const std::optional<Envelope> envelope = station_.endpoint.accept_datagram(datagram, received_at);
   if (!envelope) {
+    for (const auto& member : members_) {
+      member->on_dropped_datagram(datagram, station_.endpoint.get_last_drop_cause(), received_at);
+    }
     return;
   }
   AreaMember* master_area = nullptr;

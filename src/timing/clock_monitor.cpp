@@ -16,6 +16,10 @@ constexpr Duration kSettlingTime = 700ms;
 constexpr Duration kWrongStepTimeout = 60s;
 /// Lets a replacement hear every peer, despite lost heartbeats, before the first few can outvote its predecessor.
 constexpr Duration kFirstReportsTimeout = 200ms;
+/// An older datagram shows a wrong clock, not a slow path.
+constexpr Duration kMaxQueueDelay = 5s;
+/// A peer drops the datagrams of such a clock too, so it reports no delay.
+constexpr Duration kTypicalPathDelay = 5ms;
 constexpr Duration kOffsetAlarmDelay = 1s;
 constexpr std::size_t kMaxRequiredReports = 3;
 /// The kernel raises its error by this much each second, until the time daemon's next update.
@@ -49,6 +53,9 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   }
   if (std::chrono::abs(step) > kMaxBridgedStep) {
     on_large_step(to_tick(clock.time));
+  }
+  if (has_stepped && start_error_) {
+    *start_error_ += step;
   }
   if (has_stepped || !clock.is_synchronized) {
     net_step_ += has_stepped ? step : Duration{};
@@ -97,6 +104,12 @@ void ClockMonitor::rotate_minima() {
   if (last_reading_.monotonic >= next_rotation_) {
     next_rotation_ = last_reading_.monotonic + kMinimumPeriod;
     std::ranges::for_each(peers_, &PeerClock::rotate_minima);
+  }
+}
+
+void ClockMonitor::on_stale_heartbeat(Duration age) {
+  if (age < Duration{} || age > kMaxQueueDelay) {
+    start_error_ = age - kTypicalPathDelay;
   }
 }
 

@@ -27,8 +27,9 @@ class ClockMonitor {
   bool detect_fault(const ClockReading& clock);
   /// Returns the step that the latest call of detect_fault() saw.
   Duration get_last_step() const { return last_step_; }
-  /// Returns the sum of the steps since the clock was last good; 0 if it never was.
-  Duration get_step_since_trusted() const { return trusted_until_ == Tick{} ? Duration{} : net_step_; }
+  /// Returns the sum of the steps since the clock was last good. If it never was, returns the offset that
+  /// on_stale_heartbeat() has shown, or 0.
+  Duration estimate_error() const { return trusted_until_ == Tick{} ? start_error_.value_or(Duration{}) : net_step_; }
   /// Returns the latest reading of the good clock, except those after a forward step that has since been undone.
   Tick get_trusted_until() const { return trusted_until_; }
   /// If the latest step over kMaxBridgedStep undid a forward step, returns the good readings between the two.
@@ -49,6 +50,8 @@ class ClockMonitor {
   void on_datagram(std::size_t peer_index, const Envelope& envelope) {
     peers_[peer_index].on_datagram(envelope.received_at - envelope.sent_at);
   }
+  /// `age` is the receive time minus the send time of a heartbeat from a good clock that was dropped for its age.
+  void on_stale_heartbeat(Duration age);
   /// `outbound_delay` is the peer's get_inbound_delay(), or nullopt if the peer is no reference.
   void on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay);
   std::optional<Duration> get_inbound_delay(std::size_t peer_index) const {
@@ -88,6 +91,8 @@ class ClockMonitor {
   Duration unconfirmed_change_{};
   /// Sum of the steps since the clock was last good.
   Duration net_step_{};
+  /// The latest stale heartbeat's age, plus the steps since.
+  std::optional<Duration> start_error_;
   Tick trusted_until_;
   /// From `trusted_until_` at the latest large forward step until the reading after it.
   TickInterval skipped_ticks_;

@@ -81,6 +81,7 @@ Timestamp Endpoint::send_payload(NodeId destination, ByteSpan payload, TrafficCl
 
 void Endpoint::reject_datagram(DropCause cause, Timestamp received_at) {
   count_drop(cause);
+  last_drop_cause_ = cause;
   if (cause != DropCause::replayed && cause != DropCause::duplicate_sender) {
     last_rejection_at_ = received_at;
   }

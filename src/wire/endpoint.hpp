@@ -49,6 +49,8 @@ class Endpoint final : public MessageSender {
   /// Counts the drop of a whole datagram; see get_last_rejection_time().
   void reject_datagram(DropCause cause, Timestamp received_at);
   void count_drop(DropCause cause) { ++counters_.drops[to_underlying(cause)]; }
+  /// Returns the cause of the latest reject_datagram().
+  DropCause get_last_drop_cause() const { return last_drop_cause_; }
   const TrafficCounters& get_counters() const { return counters_; }
   /// Receive time of the latest datagram that was dropped for a cause other than duplication.
   Timestamp get_last_rejection_time() const { return last_rejection_at_; }
@@ -83,6 +85,7 @@ class Endpoint final : public MessageSender {
   TrafficCounters counters_;
   Timestamp last_rejection_at_;
   Timestamp last_accepted_at_;
+  DropCause last_drop_cause_{};
   NodeId duplicate_peer_{};
   Timestamp duplicate_heard_at_;
   Message message_;

@@ -187,6 +187,23 @@ TEST_F(DetourStatus, SlowForwardingIsUnprotected) {
   EXPECT_FALSE(run_fault());
 }
 
+TEST_F(DetourStatus, SubstationWithAnotherKeyThanTheHolderIsUnprotected) {
+  delay_paths({primary}, {end}, {});
+  std::ranges::find(get_host(end).keys, primary, &PeerKey::peer)->key[0] ^= 1U;
+  replace_node(end);
+  run_for(1s);
+  ASSERT_EQ(get_holder(), primary);
+  EXPECT_EQ(find_reason(summarize_masters({primary, standby})), "missing_frames");
+  EXPECT_EQ(find_reason(get_status_json(standby)), "key_mismatch");
+  EXPECT_FALSE(run_fault());
+}
+
+TEST_F(ProtectedStatus, SubstationThatStartsInShadowModeIsUnprotected) {
+  get_host(end).substation_config.areas[0].starts_in_shadow_mode = true;
+  replace_node(end);
+  expect_reason("shadow_mode");
+}
+
 TEST_F(ProtectedStatus, MastersReportNoHolderOnlyIfTheAreaHasNone) {
   delay_paths({primary, standby}, {end}, kCut);
   run_for(1s);

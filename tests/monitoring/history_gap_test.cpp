@@ -134,6 +134,15 @@ TEST_F(HistoryGaps, RunningMasterExtendsItsLatestEntryOrLeavesAGapUntilThePresen
   EXPECT_EQ(query_history({.first = kStart + 7s})["gaps"], make_gaps(20s, 97s));
 }
 
+TEST_F(HistoryGaps, RunningMasterDoesNotExtendAnEntryFromBeforeABackwardStep) {
+  const CoverageEntry without_substation{kPrimary, AreaId{0}, kStart + 9s, {{kMasterServiceId, kStart + 7s}}};
+  write_merged_logs({make_coverage_entry(kPrimary, 20s, 30s), without_substation});
+  sources[0].query_progress = [] { return MasterProgress{true, kStart + 100s, kStart + 99s, kStart + 9s}; };
+  EXPECT_EQ(query_history({.first = kStart + 20s})["gaps"], make_gaps(30s, 99s));
+  sources[0].query_progress = [] { return MasterProgress{true, kStart + 100s, kStart + 99s, kStart + 30s}; };
+  EXPECT_EQ(query_history({.first = kStart + 20s})["complete"], true);
+}
+
 TEST_F(HistoryGaps, QueryReadsOnlyTheLatestOfASeriesOfEntries) {
   std::vector<LogEntry> entries;
   for (Duration until = 1s; until <= 500s; until += 1s) {

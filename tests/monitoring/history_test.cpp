@@ -59,6 +59,15 @@ TEST_F(History, RejectionByARestartedSubstationDoesNotProveADecisionLate) {
   EXPECT_EQ(list_faults()[0]["reason"], "window_closed");
 }
 
+TEST_F(History, LateCopyOfACommandDoesNotReplaceTheReasonOfItsRejection) {
+  CommandEntry late_copy = make_command_entry(100, Verdict::past_deadline);
+  late_copy.time += 20ms;
+  write_logs(
+      {.entries = {make_decision_entry(kPrimary, 100), make_command_entry(100, Verdict::forged_evidence), late_copy}},
+      {});
+  EXPECT_EQ(list_faults()[0]["reason"], "forged_evidence");
+}
+
 TEST_F(History, MissAtOneEndOutranksShadowModeAtTheOther) {
   CommandEntry far_end = make_command_entry(100, Verdict::shadow);
   far_end.substation = NodeId{999};

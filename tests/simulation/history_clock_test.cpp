@@ -118,8 +118,7 @@ TEST_F(HistoryClock, SubstationDatesARefusalWithoutItsDistrustedStep) {
 
 TEST_F(HistoryClock, SubstationThatStartsWithAWrongClockDatesARefusalCorrectly) {
   simulate_fault_under_step(3'600'000, format_outage("terminal:first", 900, 1100));
-  expect_known_failure("a substation that starts with a wrong clock misdates its refusals",
-                       [&] { expect_true_refusal_times(); });
+  expect_true_refusal_times();
 }
 
 // The step takes the masters further from their peers, so they distrust their clocks for a minute.
