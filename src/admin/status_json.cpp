@@ -82,13 +82,23 @@ std::set<TerminalId> find_terminals_with(CoreCondition condition, const MasterCo
   return matches;
 }
 
+std::set<NodeId> find_substations_with(Alarm alarm, const MasterStatus& status) {
+  std::set<NodeId> matches;
+  for (const SubstationLinkStatus& link : status.substations) {
+    if (link.is_reachable && link.alarms.contains(alarm)) {
+      matches.insert(link.substation);
+    }
+  }
+  return matches;
+}
+
 }  // namespace
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
   std::set<NodeId> mismatched_substations;
   std::set<NodeId> recovering_substations;
-  std::set<NodeId> substations_without_output;
-  std::set<NodeId> shadowed_substations;
+  const std::set<NodeId> substations_without_output = find_substations_with(Alarm::trip_output_failed, status);
+  const std::set<NodeId> shadowed_substations = find_substations_with(Alarm::shadow_mode, status);
   std::map<NodeId, CommandObstacle> obstacles;
   const std::set<TerminalId> unmetered_terminals = find_terminals_with(CoreCondition::unmetered, config, status);
   const std::set<TerminalId> single_core_terminals = find_terminals_with(CoreCondition::single_core, config, status);
@@ -99,12 +109,6 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
     }
     if (link.has_config_mismatch) {
       mismatched_substations.insert(link.substation);
-    }
-    if (link.is_reachable && link.alarms.contains(Alarm::trip_output_failed)) {
-      substations_without_output.insert(link.substation);
-    }
-    if (link.is_reachable && link.alarms.contains(Alarm::shadow_mode)) {
-      shadowed_substations.insert(link.substation);
     }
     if (link.are_orders_unknown) {
       recovering_substations.insert(link.substation);

@@ -146,6 +146,7 @@ TEST_F(EndpointTest, FollowsWhicheverOfTwoProcessesReceivesDatagrams) {
 TEST_F(EndpointTest, AcceptsTheSuccessorOfAProcessWhoseClockWasCorrected) {
   Endpoint corrected(kSender, {{kReceiver, kKey}}, transport, kNow + 900ms);
   ASSERT_TRUE(receiver.accept_datagram(make_datagram(corrected, kNow + 900ms), kNow));
+  corrected.assume_reachable(kNow + 100ms);
   ASSERT_TRUE(receiver.accept_datagram(make_datagram(corrected, kNow + 100ms), kNow + 100ms));
   Endpoint restarted(kSender, {{kReceiver, kKey}}, transport, kNow + 110ms);
   restarted.assume_reachable(kNow + 110ms);
