@@ -41,6 +41,7 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       one_core_(find_bus_terminals(config, bus_index)),
       two_cores_(find_bus_terminals(config, bus_index), config),
       skew_monitor_(terminals_.size(), config.frequency_hz) {
+  readings_.resize(terminals_.size());
   sample_.currents.resize(terminals_.size());
   sample_.tick_currents.resize(terminals_.size());
   sample_.offset_bounds_pu.resize(terminals_.size());
