@@ -202,6 +202,17 @@ class OutcomeCheck {
     return std::ranges::all_of(demand.necessary_breakers, has_accepted) ? inhibition : std::nullopt;
   }
 
+  static std::optional<Verdict> find_rejection(const WindowHistory& history) {
+    for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
+      const Verdict verdict = command.result.verdict;
+      if (is_incomplete_execution(verdict) ||
+          (!is_inhibited(verdict) && history.find_execution(command.result.substation) == nullptr)) {
+        return verdict;
+      }
+    }
+    return std::nullopt;
+  }
+
   void add_decision(const Demand& demand, const IndexedWindow& window, FaultReport& result) const {
     const WindowHistory& history = window.second;
     const AreaConfig& area = analysis_.get_area(demand.zone);
@@ -211,16 +222,12 @@ class OutcomeCheck {
     result.outcome = FaultOutcome::late;
     result.is_saved = history.is_in_final_log[0] && history.is_in_final_log[1];
     result.inhibition = find_inhibition(demand, history);
-    for (const CommandResult& command : history.rejections) {
-      if (!is_inhibited(command.result.verdict) && history.find_execution(command.result.substation) == nullptr) {
-        result.rejection = result.rejection.value_or(command.result.verdict);
-      }
-    }
+    result.rejection = find_rejection(history);
     const CommandResult* last_execution = nullptr;
     std::size_t accepted_count = 0;
     for (const ZoneTerminal& breaker : analysis_.get_zone(demand.zone).breakers) {
       const CommandResult* execution = history.find_execution(breaker.substation);
-      if (execution == nullptr || is_inhibited(execution->result.verdict) ||
+      if (execution == nullptr || execution->result.verdict != Verdict::executed ||
           (execution->logged && !std::ranges::binary_search(execution->logged->breakers, breaker.terminal))) {
         continue;
       }
