@@ -1,2 +1,5 @@
 add_library(decision_thread_audit MODULE audit_preload.cpp)
-set_target_properties(decision_thread_audit PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_library(iteration_audit MODULE iteration_preload.cpp)
+target_link_libraries(iteration_audit PRIVATE wabp_runtime)
+set_target_properties(decision_thread_audit iteration_audit
+                      PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

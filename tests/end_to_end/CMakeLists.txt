@@ -1,3 +1,3 @@
 wabp_add_tests(end_to_end SERIAL wabp_history wabp_launcher wabp_replacement nlohmann_json::nlohmann_json PkgConfig::httplib)
 add_dependencies(end_to_end_tests programs)
-add_dependencies(end_to_end_tests decision_thread_audit)
+add_dependencies(end_to_end_tests decision_thread_audit iteration_audit)
