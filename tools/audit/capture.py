@@ -93,7 +93,7 @@ class Capture:
         if message.schema == "Grant":
             # A witness counts its own grant without a datagram.
             self.delivered_grants[message.sender, message.epoch].append(message)
-        if message.schema in ("Command", "Acknowledgement", "Bid", "Grant"):
+        if message.schema in ("Command", "Acknowledgement", "Bid", "Grant", "PeerGrant"):
             self.sent[message.schema].append(message)
 
     def add_delivered_message(self, message: Any) -> None:

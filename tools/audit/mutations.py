@@ -6,7 +6,7 @@ from typing import Any, Callable, Iterator
 
 from . import answers, coverage, operation, safety
 from .formats import MILLISECOND
-from .history import BLOCKED, NEVER, History
+from .history import BLOCKED, INCOMPLETE_VERDICTS, NEVER, History
 
 Check = Callable[[History], Iterator[str]]
 # A check, the fields of a recorded item, a key, and the value that the check must reject.
@@ -36,8 +36,21 @@ def generate_execution_mutations(history: History, entry: Any) -> Iterator[Mutat
         yield answers.check_listed_executions, row, "outcome", "late"
     if not any(item.may_be_in_force(entry.time) for item in operation.find_inhibitions(history)):
         yield operation.check_inhibited_verdicts, fields, "verdict", BLOCKED
+    for verdict in INCOMPLETE_VERDICTS:
+        yield answers.check_report, fields, "verdict", verdict
     for row in [row for row in history.report["faults"] if row["outcome"] == "on_time"][:1]:
         yield answers.check_report, row, "latency_ms", row["latency_ms"] - 0.1
+
+
+def generate_peer_grant_mutations(history: History) -> Iterator[Mutation]:
+    capture = history.capture
+    if not all(safety.has_quorum(history, command.sender, command.content.epoch, command.sent_at, command.captured_at)
+               for command in capture.sent["Command"]):
+        yield safety.check_issuers, capture.delivered, "PeerGrant", []
+    for grant in capture.sent["PeerGrant"][:1]:
+        for epoch, sent_at in ((grant.retired_epoch + 2, grant.end - 1), (grant.retired_epoch, NEVER)):
+            yield safety.check_peer_grants, capture.sent, "Command", [
+                SimpleNamespace(sender=grant.sender, content=SimpleNamespace(epoch=epoch), sent_at=sent_at)]
 
 
 def generate_answer_mutations(history: History) -> Iterator[Mutation]:
@@ -107,6 +120,7 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
     for grant in islice((grant for grant in history.capture.sent["Grant"] if grant.start < grant.end), 1):
         yield safety.check_witnesses, history.capture.sent, "Grant", [
             grant, SimpleNamespace(**vars(grant) | {"epoch": grant.epoch + 1, "start": grant.end - 1})]
+    yield from generate_peer_grant_mutations(history)
     yield from generate_answer_mutations(history)
     yield from generate_operation_mutations(history)
     yield from generate_coverage_mutations(history)

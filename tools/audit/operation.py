@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from typing import Any, Iterator
 
 from .formats import MILLISECOND
-from .history import CLOCK_STEP, DISK_FULL, DISK_STALL, INHIBITED_VERDICTS, KILL, NEVER, RESTART, History, parse_time
+from .history import (CLOCK_STEP, DISK_FULL, DISK_STALL, EXECUTED, INHIBITED_VERDICTS, KILL, NEVER, RESTART, History,
+                      parse_time)
 
 # A status is a snapshot that is taken every 100 ms; the rest allows for a stalled host.
 MAX_STATUS_AGE = 500 * MILLISECOND
@@ -104,9 +105,11 @@ def check_inhibited_trips(history: History) -> Iterator[str]:
             if inhibition.is_confirmed(trip.time) and inhibition.covers_breaker(trip.breaker):
                 yield f"breaker {trip.breaker} tripped at {history.format_time(trip.time)} while inhibited"
         for entry in history.executions:
-            if (entry.verdict not in INHIBITED_VERDICTS and inhibition.is_confirmed(history.get_true_time(entry))
-                    and any(inhibition.covers_breaker(breaker, entry.window.zone)
-                            for breaker in history.get_local_breakers(entry))):
+            covered_flags = [inhibition.covers_breaker(breaker, entry.window.zone)
+                             for breaker in history.get_local_breakers(entry)]
+            # The other tripping verdicts say only that some breaker was not inhibited.
+            is_covered = any(covered_flags) if entry.verdict == EXECUTED else all(covered_flags)
+            if is_covered and inhibition.is_confirmed(history.get_true_time(entry)):
                 yield f"{history.format_window(entry.window)} was executed while inhibited"
 
 

@@ -142,6 +142,25 @@ def check_issuers(history: History) -> Iterator[str]:
             yield f"node {entry.substation} released {history.format_window(entry.window)} without a quorum"
 
 
+def check_peer_grants(history: History) -> Iterator[str]:
+    """A master neither claims authority nor has a decision issued in an interval that it granted to its peer."""
+    intervals: dict[tuple[int, int], int] = defaultdict(int)
+    retirements = set()
+    for grant in history.capture.sent["PeerGrant"]:
+        intervals[grant.sender, grant.start] = max(intervals[grant.sender, grant.start], grant.end)
+        retirements.add((grant.sender, grant.start, grant.retired_epoch))
+    uses = {(bid.sender, bid.epoch, bid.sent_at, bid.held_until - 1)
+            for bid in history.capture.sent["Bid"] if bid.holds_authority}
+    uses |= {(command.sender, command.content.epoch, command.sent_at, command.sent_at)
+             for command in history.capture.sent["Command"]}
+    uses |= {(entry.master, entry.epoch, entry.issued_at, entry.issued_at) for entry in history.executions}
+    for granter, start, retired_epoch in sorted(retirements):
+        end = intervals[granter, start]
+        if any(master == granter and start <= last_at and (first_at < end or epoch <= retired_epoch)
+               for master, epoch, first_at, last_at in uses):
+            yield f"node {granter} used authority despite its peer grant from {history.format_time(start)}"
+
+
 def check_witnesses(history: History) -> Iterator[str]:
     """No witness grants one instant to both masters, even across its restart. An epoch's parity names its master."""
     grants = {(grant.start, grant.end, grant.area, grant.sender, grant.epoch % 2)
