@@ -182,6 +182,7 @@ struct TerminalRecord {
   /// Bit set of TerminalFlag.
   std::uint8_t flags = 0;
   /// The record's tick minus `since`: by default, the tick from which `direction` has pointed the same way.
+  /// With is_unmeasured(), 1 while the terminal has a breaker-failure timer, and otherwise 0.
   std::uint16_t since_age_ms = 0;
   /// With TerminalFlag::bus_unbalanced, the record's tick minus the start of the bus section's window. Otherwise 1 plus
   /// the ticks since the bus section was last unbalanced, degraded or unmeasured; 0 if that was over 128 ms ago.

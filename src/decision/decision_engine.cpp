@@ -14,6 +14,26 @@ constexpr Duration kMaxTickLead = 30ms;
 constexpr Duration kRefusalScanInterval = 2ms;
 /// Each branch is examined in one of this many scans, which is about once for each idle frame.
 constexpr std::uint32_t kBranchScanStride = 8;
+/// A longer outage of a substation is a gap in the history, and local relays have cleared any fault by its end.
+constexpr Duration kMaxRestartDuration = 1s;
+/// The lowest CurrentThresholds::detector.
+constexpr std::int64_t kMinBreakerCurrent = kCurrentUnitsPerPu / 20;
+
+/// Returns whether a breaker may still conduct at `record`, and its substation has lost the trip or the bus fault of
+/// `previous`, which is `gap` older. It has then restarted, and has no breaker-failure timer.
+bool has_lost_failure_timer(const TerminalRecord& previous, const TerminalRecord& record, Duration gap) {
+  const bool has_lost_trip = previous.has_flag(TerminalFlag::tripped) && !record.has_flag(TerminalFlag::tripped);
+  const bool has_lost_bus_fault =
+      previous.has_flag(TerminalFlag::bus_faulted) &&
+      !(record.has_flag(TerminalFlag::bus_faulted) && std::chrono::milliseconds{record.bus_age_ms} >= gap);
+  const auto has_current = [](const TerminalRecord& end) {
+    return std::ranges::any_of(std::array{0, 1, 2}, [&](std::size_t phase) {
+      return compute_magnitude(decode_phase(end.currents, phase)) > kMinBreakerCurrent;
+    });
+  };
+  return (has_lost_trip || has_lost_bus_fault) && !previous.has_flag(TerminalFlag::breaker_failed) &&
+         has_current(previous) && (has_current(record) || (record.is_unmeasured() && record.since_age_ms == 0));
+}
 
 }  // namespace
 
@@ -101,6 +121,17 @@ void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick
       zones_[zone_index].tracker.on_gap(previous_tick, tick, record, received_at);
       track_zone(zone_index, tick);
     }
+  }
+  if (record.is_usable() || membership.breaker_failure >= zones_.size() || tick > previous_tick + kMaxRestartDuration) {
+    return;
+  }
+  const TaggedRecord* previous = store_.find_record(terminal_index, previous_tick);
+  if (previous != nullptr && has_lost_failure_timer(previous->record, record, tick - previous_tick)) {
+    Zone& zone = zones_[membership.breaker_failure];
+    const Window window{zone.config.id, 2, previous_tick + 1ms};
+    zone.tracker.add_hidden_candidate({window, RefusalReason::missing_frames, get_substations(zone.config.terminals)},
+                                      window.start, received_at);
+    track_candidate(membership.breaker_failure);
   }
 }
 

@@ -15,7 +15,9 @@ constexpr std::chrono::milliseconds kInterruptionTime = 3ms;
 constexpr double kMaxLoadRatio = 2;
 constexpr double kMinHealthyPoleVoltagePu = 0.9;
 constexpr double kMinFaultedPoleShare = 0.5;
-/// After a trip that names no phases, which is never single-pole, a pole with this share of the largest peak counts.
+/// Below this voltage, any current is a fault's.
+constexpr double kMinLoadedPoleVoltagePu = 0.5;
+/// Only a line is cleared by one pole. After any other trip, a pole with this share of the largest peak counts.
 /// Another fault's through current can make a healthy pole the largest.
 constexpr double kMinUnidentifiedPoleShare = 0.2;
 /// Above this voltage in every phase, a fault behind a closed breaker draws current.
@@ -223,15 +225,18 @@ PhaseSet BreakerMonitor::find_faulted_poles(const ThreePhase& current, const Bre
   if (poles.count() > 1) {
     return poles.set();
   }
-  for (std::size_t pole = 0; timer_->faulted_phases.none() && pole < poles.size(); ++pole) {
-    poles[pole] = peak_currents_pu_[pole] >= kMinUnidentifiedPoleShare * std::ranges::max(peak_currents_pu_);
+  const bool may_be_single_pole = window_start_ && poles.any();
+  for (std::size_t pole = 0; !may_be_single_pole && pole < poles.size(); ++pole) {
+    poles[pole] =
+        poles[pole] || peak_currents_pu_[pole] >= kMinUnidentifiedPoleShare * std::ranges::max(peak_currents_pu_);
   }
-  // Single-pole clearing leaves two poles with load and voltage, so a lone current without voltage is a fault's.
+  // Single-pole clearing leaves two poles with load and voltage, so a current without voltage is a fault's.
   for (std::size_t pole = 0; conditions.voltage && pole < poles.size(); ++pole) {
     const double other_poles_norm = sum_norms(current) - std::norm(current[pole]);
-    if (other_poles_norm < thresholds_pu_.detector * thresholds_pu_.detector &&
-        get_magnitude(current[pole]) > thresholds_pu_.detector &&
-        get_magnitude((*conditions.voltage)[pole]) < kMinHealthyPoleVoltagePu) {
+    const bool is_lone_current = other_poles_norm < thresholds_pu_.detector * thresholds_pu_.detector;
+    if ((is_lone_current || may_be_single_pole) && get_magnitude(current[pole]) > thresholds_pu_.detector &&
+        get_magnitude((*conditions.voltage)[pole]) <
+            (is_lone_current ? kMinHealthyPoleVoltagePu : kMinLoadedPoleVoltagePu)) {
       poles.set(pole);
     }
   }

@@ -99,6 +99,7 @@ void TerminalMonitor::on_trip(const Window& window, Timestamp time, PhaseSet fau
 }
 
 void TerminalMonitor::update_invalid_record(Tick tick, const TerminalMeasurement& measurement, TerminalRecord& record) {
+  record.since_age_ms = breaker_.has_timer() ? 1 : 0;
   if (!measurement.is_valid || !breaker_.has_timer()) {
     return;
   }

@@ -163,7 +163,10 @@ class ZoneEvaluation {
   /// One end may reclose onto a fault while another still reports the previous window.
   RuleResult evaluate_reclosed_branch(bool is_faulted) const {
     if (!may_have_reclosed()) {
-      return {};
+      // An end without infeed can report its trip through a whole dead time, which then shows as a healthy checkpoint.
+      const std::optional<Tick> start = find_fault_start();
+      const bool has_returned = start > get_since(*find_record(TerminalFlag::tripped)) + kCheckpointInterval;
+      return has_returned ? make_candidate(start, RefusalReason::window_closed) : RuleResult{};
     }
     const std::optional<Tick> start = is_faulted ? find_fault_start() : std::nullopt;
     return start ? make_trip(*start) : make_candidate(tick_, RefusalReason::window_closed);

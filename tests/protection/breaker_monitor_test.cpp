@@ -208,6 +208,16 @@ TEST_F(BreakerMonitorTest, StuckPoleFailsAlthoughTheTripDidNotNameItsPhase) {
   }
 }
 
+TEST_F(BreakerMonitorTest, FaultThatMovesToOtherPhasesWithLessThanTheLoadIsReported) {
+  for (const bool is_bus_trip : {true, false}) {
+    monitor.discard_trip();
+    monitor.on_trip(is_bus_trip ? std::nullopt : std::optional(tick), tick, 0b001);
+    advance_time(50ms, make_measurement(1.5));
+    EXPECT_EQ(advance_time(100ms, {{.current = {0, 0.9, 0.9}}}, !is_bus_trip).size(), is_bus_trip ? 1 : 0);
+    EXPECT_NE(monitor.get_suspected_failure_start(), std::nullopt);
+  }
+}
+
 TEST_F(BreakerMonitorTest, BalanceOfAnUnmeteredFeederIsNoFailure) {
   TerminalMeasurement measurement = make_measurement(20);
   measurement.is_metered = false;

@@ -155,6 +155,18 @@ TEST_F(ReturningFaultTest, RecloseOntoAFaultIsReportedIfTheFarBusIsDead) {
   EXPECT_TRUE(has_refusal(kLineZone, reclosed_at));
 }
 
+TEST_F(ReturningFaultTest, RecloseOntoAFaultIsReportedIfTheFarBusHasALowVoltage) {
+  model.state.fixed_positions = {true, true};
+  model.state.far_source_voltage = 0.6;
+  model.state.far_source_impedance = 1;
+  run_engine(500ms);
+  clear_line_fault();
+  EXPECT_THAT(refusals, IsEmpty());
+  const Tick reclosed_at = model.get_next_tick();
+  energize_from_near_end();
+  EXPECT_TRUE(has_refusal(kLineZone, reclosed_at));
+}
+
 TEST_F(ReturningFaultTest, RecloseOntoLoadReportsNothingWithoutPositions) {
   model.state.fixed_positions = {true, true};
   clear_line_fault();
@@ -175,6 +187,49 @@ TEST_F(DecisionEngineTest, RefusesABreakerFailureWhileTheVoltageIsInvalid) {
   EXPECT_TRUE(has_refusal(kBreakerFailureZone));
   EXPECT_THAT(decisions, ElementsAre(window));
 }
+
+/// The substation of end 0 sends no frames for 10 ms after the trip of its breaker. The parameter is whether the
+/// fault is on the bus.
+class OutageAfterTripTest : public DecisionEngineTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    model.state.has_second_cores = true;
+    run_engine(300ms);
+    (GetParam() ? model.state.bus_fault_pu : model.state.line_fault_pu) = kBoltedGroundFault;
+    run_engine(15ms);
+    ASSERT_THAT(decisions, SizeIs(1));
+    model.get_monitor(0).on_trip(TerminalId{0}, decisions[0], model.get_next_tick(), 1);
+    run_engine(5ms);
+    model.advance_time(10ms);
+  }
+};
+
+TEST_P(OutageAfterTripTest, RestartRefusesTheStageOfABreakerThatStillConducts) {
+  model.get_monitor(0).reset_state();
+  model.is_clock_good = false;
+  run_engine(300ms);
+  EXPECT_TRUE(has_refusal(kBreakerFailureZone));
+}
+
+TEST_P(OutageAfterTripTest, RestartRefusesNoStageOfABreakerThatHasOpened) {
+  model.state.is_closed = false;
+  model.advance_time(30ms);
+  model.get_monitor(0).reset_state();
+  model.is_clock_good = false;
+  run_engine(300ms);
+  EXPECT_FALSE(has_refusal(kBreakerFailureZone));
+}
+
+TEST_P(OutageAfterTripTest, StageTripsIfTheTimerSurvivesInvalidReadings) {
+  model.state.vt_gain = std::numeric_limits<double>::quiet_NaN();
+  run_engine(2ms);
+  model.state.vt_gain = 1;
+  run_engine(300ms);
+  EXPECT_FALSE(has_refusal(kBreakerFailureZone));
+  EXPECT_THAT(decisions, ElementsAre(testing::_, testing::Field(&Window::zone, kBreakerFailureZone)));
+}
+
+INSTANTIATE_TEST_SUITE_P(BusFault, OutageAfterTripTest, testing::Bool(), testing::PrintToStringParamName());
 
 TEST_F(DecisionEngineTest, ReportsNothingForAnExternalFault) {
   model.state.external_fault_pu = kBoltedThreePhaseFault;

@@ -73,8 +73,8 @@ struct SamplePoint {
 class LineEventTest : public testing::TestWithParam<bool> {
  protected:
   /// Replays 600 ms on line L, of 141 km and 38.1 ohm, whose row ends with `cells`.
-  static std::vector<ReplayedTrip> replay_event(double base_kv, const std::string& cells,
-                                                const std::function<EndSample(const SamplePoint&)>& compute_sample) {
+  static ReplayOutcome collect_event_outcome(double base_kv, const std::string& cells,
+                                             const std::function<EndSample(const SamplePoint&)>& compute_sample) {
     const Plan plan = make_plan(
         import_files(
             {{"substations.csv", fmt::format("name,kv,frequency_hz,load_mw\nA,{0},50,100\nB,{0},50,100\n", base_kv)},
@@ -98,13 +98,18 @@ class LineEventTest : public testing::TestWithParam<bool> {
         record.status_channels[0].values.push_back(sample.is_closed);
       }
     }
-    return replay_records(plan, stations);
+    return collect_replay_outcome(plan, stations);
+  }
+
+  static std::vector<ReplayedTrip> replay_event(double base_kv, const std::string& cells,
+                                                const std::function<EndSample(const SamplePoint&)>& compute_sample) {
+    return collect_event_outcome(base_kv, cells, compute_sample).trips;
   }
 
   /// Replays a fault on a 500 kV line whose breakers open after 60 ms. End 0 then reads `compute_reading_a`.
-  static std::vector<ReplayedTrip> replay_cleared_fault(
+  static ReplayOutcome collect_cleared_fault_outcome(
       const std::function<double(const SamplePoint&)>& compute_reading_a) {
-    return replay_event(500, "1", [&](const SamplePoint& point) {
+    return collect_event_outcome(500, "1", [&](const SamplePoint& point) {
       const double base_a = get_base_current_a(500);
       if (point.time_ms > kEventMs + 60) {
         return EndSample{point.get_value(0.1), compute_reading_a(point) / base_a, false};
@@ -114,6 +119,11 @@ class LineEventTest : public testing::TestWithParam<bool> {
           point.get_value(is_faulted ? 0.5 : 1),
           point.get_value(is_faulted ? -kLeading * (3500 / base_a) : (point.end == 0 ? 300 : -300) / base_a)};
     });
+  }
+
+  static std::vector<ReplayedTrip> replay_cleared_fault(
+      const std::function<double(const SamplePoint&)>& compute_reading_a) {
+    return collect_cleared_fault_outcome(compute_reading_a).trips;
   }
 };
 
@@ -128,9 +138,21 @@ TEST_P(LineEventTest, ResidualCurrentOrNoiseOfAnOpenBreakerIsNoFailure) {
 TEST_P(LineEventTest, OneStuckPoleIsOneFailure) {
   const std::vector<ReplayedTrip> trips = replay_cleared_fault(
       [](const SamplePoint& point) { return point.end == 0 && point.phase == 0 ? point.get_value(150) : 0; });
-  EXPECT_THAT(trips, testing::AnyOf(ElementsAre("L"), ElementsAre("L", "breaker of L at A 500kV")));
   expect_with_two_cores(GetParam() ? CtCores::two : CtCores::one,
                         [&] { EXPECT_THAT(trips, ElementsAre("L", "breaker of L at A 500kV")); });
+}
+
+TEST_P(LineEventTest, WeakStuckPoleIsRefusedOnlyWithOneCore) {
+  const ReplayOutcome outcome = collect_cleared_fault_outcome(
+      [](const SamplePoint& point) { return point.end == 0 && point.phase == 0 ? point.get_value(150) : 0; });
+  const std::string stage = "breaker of L at A 500kV";
+  const auto has_stage_refusal = testing::Contains(testing::Field(&ReplayedRefusal::zone, stage));
+  if (GetParam()) {
+    EXPECT_THAT(outcome.refusals, testing::Not(has_stage_refusal));
+  } else {
+    EXPECT_THAT(outcome.trips, ElementsAre("L"));
+    EXPECT_THAT(outcome.refusals, has_stage_refusal);
+  }
 }
 
 TEST_P(LineEventTest, OpenPoleDoesNotTripALongLineAndAFaultStillDoes) {
