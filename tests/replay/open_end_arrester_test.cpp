@@ -4,7 +4,6 @@
 #include "grid/grid_fixtures.hpp"
 #include "planner/planner.hpp"
 #include "replay/record_replay.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -27,13 +26,13 @@ TEST(OpenEndArresterTest, ArresterCurrentTripsNothing) {
     return station;
   };
   std::size_t trip_count = 0;
-  for (const double start_ms : {398.5, 399.5, 400.5}) {
+  for (const double start_ms : {398.5, 399.1, 399.3, 399.5, 399.7, 399.9, 400.5}) {
     StationRecord open_end = make_station(start_ms, 0);
     open_end.closed_channel = 1;
     open_end.record.status_channels.emplace_back().values.resize(open_end.record.sample_offsets.size());
     trip_count += replay_records(plan, {make_station(start_ms, 1), open_end}).size();
   }
-  expect_known_failure("an arrester at a line's open end trips the line", [&] { EXPECT_EQ(trip_count, 0); });
+  EXPECT_EQ(trip_count, 0);
 }
 
 }  // namespace

@@ -16,8 +16,8 @@ class ImpulseDetector {
   /// `increment` is the sample at `time` minus the waveform one cycle earlier. `interval` is the time since the
   /// previous sample.
   void add_increment(Timestamp time, Duration interval, double increment);
-  /// Returns a bound on what the impulses that have ended add to the phasor.
-  double get_phasor_error() const { return phasor_error_; }
+  /// Returns a bound on what the impulses add to the phasor.
+  double get_phasor_error() const { return phasor_error_ + flowing_error_; }
   void clear_samples() { *this = {frequency_hz_, window_length_}; }
 
  private:
@@ -26,6 +26,8 @@ class ImpulseDetector {
     Phasor fundamental;
   };
 
+  /// Returns the signed magnitude that a pulse of `area` adds to the phasor.
+  double compute_fundamental(double area) const;
   void end_pulse(Timestamp time);
   void update_phasor_error();
 
@@ -37,7 +39,9 @@ class ImpulseDetector {
   double area_ = 0;
   /// Oldest first.
   StaticVector<Impulse, 8> impulses_;
+  /// The bounds for `impulses_`, and for the present pulse.
   double phasor_error_ = 0;
+  double flowing_error_ = 0;
 };
 
 }  // namespace wabp
