@@ -99,6 +99,14 @@ function(wabp_add_tests name)
                        NO_PRETTY_VALUES PROPERTIES RUN_SERIAL ${ARG_SERIAL} TIMEOUT 600)
 endfunction()
 
+# Repeats tests of <name>_tests as one test, with `scope = "host"` for each kill, restart and pause that names no scope.
+# A watchdog hides the failure of a process from the witnesses' handover. Further arguments are GoogleTest patterns.
+function(wabp_add_host_scope_test name test_name)
+  list(JOIN ARGN ":" filter)
+  add_test(NAME ${name}.HostScope.${test_name} COMMAND ${name}_tests --gtest_filter=${filter})
+  set_tests_properties(${name}.HostScope.${test_name} PROPERTIES ENVIRONMENT WABP_FAILURE_SCOPE=host TIMEOUT 600)
+endfunction()
+
 # Makes the text of `file` available to `target` as a string literal: #include "<file name>.inc".
 function(wabp_embed_text target file)
   cmake_path(GET file FILENAME file_name)

@@ -120,7 +120,6 @@ void MasterAuthority::on_command_result(NodeId substation, bool is_late, Timesta
 }
 
 void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Timestamp now) {
-  granter_.commit_until(deadline);
   const auto entry = std::find_if(staged_targets_.begin(), staged_targets_.end(),
                                   [&](const StagedTarget& other) { return other.node == target; });
   if (entry != staged_targets_.end()) {
@@ -157,6 +156,7 @@ void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
     review_membership(now);
     review_handover(now);
     update_majority_delay(now);
+    can_peer_take_over_ = now < timers_.peer_answering_until && is_peer_fit(now) && !is_peer_worse(now);
   }
   if (now > timers_.bid_sent_at + 2 * get_idle_bid_interval(area_.authority) && is_bidding_) {
     timers_.answers_excused_until = now + 2 * kMaxWitnessDelay;
@@ -324,6 +324,7 @@ void MasterAuthority::update_epoch(Timestamp now) {
     tenure_.set_clock_uncertainty(clock_uncertainty_);
     timers_.epoch_selected_at = now;
     timers_.pending_since = kNever;
+    renew_commitment(now, is_area_disturbed_);
   }
   tenure_.add_peer_lease(peer_grants_.get_lease(), now);
   if (is_holding(now)) {
@@ -402,7 +403,7 @@ Bid MasterAuthority::make_bid(Timestamp now) const {
           .connectivity = connectivity_,
           .witnesses = membership_.get_witnesses()};
   if (bid.holds_authority) {
-    bid.held_until = tenure_.get_held_until();
+    bid.held_until = get_held_until();
   } else {
     for (const StagedTarget& target : staged_targets_) {
       bid.staged_targets.push_back(target.node);

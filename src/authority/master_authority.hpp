@@ -38,6 +38,14 @@ class MasterAuthority {
   void set_config_mismatch(NodeId substation, bool has_mismatch);
   /// Called once for each decision whose commands `substation` accepted, or received only after the deadline.
   void on_command_result(NodeId substation, bool is_late, Timestamp deadline);
+  /// From then on, call renew_commitment() with each new clock reading, before any other use of that reading.
+  /// `page` must outlive this object.
+  void attach_watchdog(WatchdogPage& page) { granter_.attach_watchdog(page); }
+  /// Keeps the watchdog from granting the next moments to the peer, or drops the epoch if it has already.
+  /// A stall is a reason for that only if `is_area_disturbed`.
+  void renew_commitment(Timestamp now, bool is_area_disturbed);
+  /// Called before a StagedDecision is sent. Returns false, and drops the epoch, if the watchdog has revoked it.
+  [[nodiscard]] bool commit_until(Timestamp deadline);
   /// Called after each StagedDecision sent to `target`. Until `deadline`, witnesses apply the short failure timeout.
   void on_decision_staged(NodeId target, Timestamp deadline, Timestamp now);
   /// Called after each Command sent. A handover would make it stale in flight, so none is planned before `deadline`.
@@ -84,7 +92,10 @@ class MasterAuthority {
   void send_nominations(Timestamp now);
   Bid make_bid(Timestamp now) const;
   Nomination make_nomination(Timestamp now) const;
-  bool is_holding(Timestamp now) const { return now < tenure_.get_held_until(); }
+  Timestamp get_held_until() const {
+    return std::min(tenure_.get_held_until(), granter_.get_earliest_revocation() - clock_uncertainty_.behind);
+  }
+  bool is_holding(Timestamp now) const { return now < get_held_until(); }
   /// Also true during a lapse.
   bool is_latest_holder() const { return started_epoch_ != Epoch{} && started_epoch_ == get_bid_epoch(); }
   bool is_peer_fit(Timestamp now) const;
@@ -96,6 +107,8 @@ class MasterAuthority {
   bool is_epoch_obsolete(Timestamp now) const;
 
   // Defined in master_authority_peer.cpp.
+  /// Abandons the epoch, and selects no other until on_timer() finds that this master no longer abstains.
+  void retire_epoch();
   /// Returns whether no quorum has answered for `bid_count` idle bid intervals plus the failure timeout.
   bool is_quorum_silent(Timestamp now, int bid_count) const;
   PeerGrantRequest make_peer_grant_request() const;
@@ -129,6 +142,8 @@ class MasterAuthority {
   RecentDelay peer_inbound_delay_;
   bool is_fit_ = false;
   bool is_bidding_ = false;
+  bool can_peer_take_over_ = false;
+  bool is_area_disturbed_ = false;
   std::size_t nomination_index_ = 0;
   Timestamp next_bid_at_;
   Duration peer_delay_{};

@@ -18,6 +18,27 @@ bool has_priority(const PeerGrantRequest& request, std::size_t sender_index, con
 
 }  // namespace
 
+void MasterAuthority::renew_commitment(Timestamp now, bool is_area_disturbed) {
+  is_area_disturbed_ = is_area_disturbed;
+  // With this length, the claims of successive bids overlap.
+  const Timestamp until = now + std::min(2 * area_.authority.bid_interval, Duration{area_.timing.command_deadline});
+  std::ignore = commit_until(until + clock_uncertainty_.behind);
+}
+
+bool MasterAuthority::commit_until(Timestamp deadline) {
+  if (granter_.extend_commitment({get_bid_epoch(), deadline}, is_latest_holder(),
+                                 is_area_disturbed_ && can_peer_take_over_, clock_uncertainty_)) {
+    return true;
+  }
+  retire_epoch();
+  return false;
+}
+
+void MasterAuthority::retire_epoch() {
+  abandon_epoch();
+  is_bidding_ = false;
+}
+
 bool MasterAuthority::is_quorum_silent(Timestamp now, int bid_count) const {
   const Duration timeout = bid_count * get_idle_bid_interval(area_.authority) + area_.authority.failure_timeout;
   return !witness_links_.has_quorum(membership_.get_witnesses(), now,
@@ -49,8 +70,7 @@ void MasterAuthority::on_peer_grant_request(const Envelope& envelope, const Peer
   }
   if (now >= timers_.fit_at + kUnfitTimeout ||
       has_priority(request, get_master_index(area_, envelope.sender), make_peer_grant_request())) {
-    abandon_epoch();
-    is_bidding_ = false;
+    retire_epoch();
     granter_.send_grant(now, clock_uncertainty_);
   }
 }

@@ -19,6 +19,26 @@ void PeerGranter::start_quarantine(Timestamp now) {
   committed_until_ = {};
   abstaining_until_ = now + get_peer_grant_horizon(area_);
   renewable_grant_.reset();
+  if (watchdog_page_ != nullptr) {
+    watchdog_page_->clear_commitment();
+  }
+}
+
+bool PeerGranter::extend_commitment(const Commitment& commitment, bool is_holder, bool may_revoke_on_stall,
+                                    const ClockUncertainty& uncertainty) {
+  const Timestamp until = std::max(committed_until_, commitment.until);
+  if (watchdog_page_ != nullptr) {
+    watchdog_page_->send_heartbeat(may_revoke_on_stall);
+    if (!watchdog_page_->extend_commitment({commitment.epoch, until}, is_holder)) {
+      abstaining_until_ = std::max(abstaining_until_, committed_until_ + WatchdogPage::kMaxRounding + kPeerGrantLength +
+                                                          2 * area_.authority.clock_error_bound + uncertainty.ahead);
+      renewable_grant_.reset();
+      watchdog_page_->clear_commitment();
+      return false;
+    }
+  }
+  committed_until_ = until;
+  return true;
 }
 
 void PeerGranter::send_grant(Timestamp now, const ClockUncertainty& uncertainty) {
@@ -27,7 +47,7 @@ void PeerGranter::send_grant(Timestamp now, const ClockUncertainty& uncertainty)
     // Epochs follow the clock, so this one also exceeds those from before a restart.
     renewable_grant_ = PeerGrant{.area = area_.id,
                                  .retired_epoch = make_serial<Epoch>(now, master_index_),
-                                 .from = std::max(committed_until_, now) + error_bound + uncertainty.behind};
+                                 .from = std::max(committed_until_, now + uncertainty.behind) + error_bound};
   } else if (!renewable_grant_ || now < next_renewal_at_) {
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "authority/peer_grant.hpp"
+#include "authority/watchdog_page.hpp"
 #include "core/clock_limits.hpp"
 
 namespace wabp {
@@ -13,19 +14,26 @@ class PeerGranter {
 
   /// Forgets every stored time, and abstains until any grant from before `now` has ended.
   void start_quarantine(Timestamp now);
-  /// Called before a decision is staged. No later grant starts before `deadline`.
-  void commit_until(Timestamp deadline) { committed_until_ = std::max(committed_until_, deadline); }
+  void attach_watchdog(WatchdogPage& page) { watchdog_page_ = &page; }
+  /// No later grant starts before `commitment.until`. Returns false if the watchdog has granted already; the caller
+  /// must then abandon its epoch. The watchdog grants only for a master that `is_holder`.
+  [[nodiscard]] bool extend_commitment(const Commitment& commitment, bool is_holder, bool may_revoke_on_stall,
+                                       const ClockUncertainty& uncertainty);
   /// Starts or renews a grant, except in the quarantine. The caller must have abandoned its epoch.
   void send_grant(Timestamp now, const ClockUncertainty& uncertainty = {});
 
   /// While this is true, the master must have no epoch.
   bool is_abstaining(Timestamp now) const { return now < abstaining_until_; }
+  /// Returns the time from which the watchdog can have granted authority to the peer, or kNever.
+  Timestamp get_earliest_revocation() const { return watchdog_page_ != nullptr ? committed_until_ : kNever; }
 
  private:
   const AreaConfig& area_;
   std::size_t master_index_;
   const TagAuthenticator& authenticator_;
   MessageSender& sender_;
+  WatchdogPage* watchdog_page_ = nullptr;
+  /// On a clock within the error bound.
   Timestamp committed_until_;
   Timestamp abstaining_until_;
   /// The grant that ends with `abstaining_until_`, if this object sent it.

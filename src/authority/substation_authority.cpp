@@ -1,6 +1,5 @@
 #include "authority/substation_authority.hpp"
 
-#include "authority/peer_grant.hpp"
 #include "authority/proof_store.hpp"
 #include "authority/serial.hpp"
 #include "authority/timing.hpp"
@@ -28,6 +27,9 @@ void SubstationAuthority::on_message(const Envelope& envelope, const AuthorityMe
     }
   } else if (const auto* nomination = std::get_if<Nomination>(&message)) {
     on_nomination(envelope, *nomination, now);
+  } else if (const auto* peer_grant = std::get_if<PeerGrant>(&message)) {
+    peer_leases_[1 - get_master_index(area_, envelope.sender)].accept_grant(area_, envelope, *peer_grant);
+    adopt_granted_epoch(now);
   } else if (has_witness(voter_.get_lease().witnesses, self_)) {
     if (const auto* bid = std::get_if<Bid>(&message)) {
       witness_.on_bid(envelope, *bid);
@@ -60,6 +62,7 @@ void SubstationAuthority::on_clock_fault(Timestamp /*now*/) {
   voter_.reset_times();
   next_grant_start_ = kNever;
   tallies_ = {};
+  peer_leases_ = {};
   claimed_until_ = {};
   master_reports_ = {};
 }
@@ -98,7 +101,11 @@ Timestamp SubstationAuthority::get_next_deadline() const {
 }
 
 bool SubstationAuthority::is_epoch_held(Epoch epoch, Timestamp now) const {
-  return epoch >= current_epoch_ && find_granted_epoch(tallies_[get_master_index(epoch)], now) == epoch;
+  const PeerLease& lease = peer_leases_[get_master_index(epoch)];
+  const bool is_peer_granted = lease.covers_instant(now, area_.authority.clock_error_bound) &&
+                               epoch > lease.retired_epoch && !is_from_future(epoch, area_, now);
+  return epoch >= current_epoch_ &&
+         (is_peer_granted || find_granted_epoch(tallies_[get_master_index(epoch)], now) == epoch);
 }
 
 bool SubstationAuthority::adopt_held_epoch(Epoch epoch, Timestamp now) {
@@ -160,6 +167,12 @@ void SubstationAuthority::adopt_granted_epoch(Timestamp now) {
       adopt_epoch(*epoch);
     }
     next_grant_start_ = std::min(next_grant_start_, tally.find_next_start(now, area_.authority.clock_error_bound));
+  }
+  // A peer grant alone changes no epoch, so that the granter's commands in flight stay valid.
+  for (const PeerLease& lease : peer_leases_) {
+    if (const Timestamp start = lease.from + area_.authority.clock_error_bound; start > now) {
+      next_grant_start_ = std::min(next_grant_start_, start);
+    }
   }
 }
 

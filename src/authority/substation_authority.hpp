@@ -1,6 +1,7 @@
 #pragma once
 
 #include "authority/grant_tally.hpp"
+#include "authority/peer_grant.hpp"
 #include "authority/voter.hpp"
 #include "authority/witness.hpp"
 
@@ -61,6 +62,8 @@ class SubstationAuthority {
   Timestamp own_grant_until_;
   // Indexed like AreaConfig::masters.
   std::array<GrantTally, 2> tallies_;
+  /// The grant of the other master's watchdog.
+  std::array<PeerLease, 2> peer_leases_;
   std::array<Timestamp, 2> claimed_until_;
   /// From each master's latest nomination.
   struct MasterReport {

@@ -152,7 +152,8 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
   const bool has_role_changed = std::exchange(decision.role, role) != role;
   decision.was_always_holder &= role.is_holder;
   Timestamp sent_at = now;
-  if (role.epoch == Epoch{} || now >= decision.close_at) {
+  if (role.epoch == Epoch{} || now >= decision.close_at ||
+      (!role.is_holder && !authority_.commit_until(decision.content.deadline))) {
     return sent_at;
   }
   StaticVector<RelayRequest, kMaxZoneSubstations> relay_requests;
@@ -260,7 +261,6 @@ bool CommandDispatcher::on_acknowledgement(const Acknowledgement& acknowledgemen
 }
 
 void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
-  const Role role = get_role(now);
   next_deadline_ = kNever;
   has_backlog_ = now - drained_until > kMaxBacklogForEarlyCopies;
   for (std::size_t index = open_decisions_.size(); index-- > 0;) {
@@ -277,7 +277,8 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
     if (now < mixed_rules_until_) {
       refresh_evidence(decision, now);
     }
-    transmit_decision(decision, role, now);
+    // Staging the previous decision can have ended the epoch.
+    transmit_decision(decision, get_role(now), now);
     forward_evidence(decision, now);
   }
 }

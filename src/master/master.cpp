@@ -54,6 +54,8 @@ void Master::update_clock(const ClockReading& clock) {
     }
   }
   authority_.set_clock_uncertainty(clock_monitor_.get_uncertainty());
+  const Tick last_disturbance = std::max(engine_.get_last_disturbance_tick(), engine_.get_last_fault_tick());
+  authority_.renew_commitment(now_, to_tick(now_ - config_.area.timing.window_length) < last_disturbance);
 }
 
 void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {
@@ -171,6 +173,7 @@ bool Master::on_relay_request(const RelayRequest& request) {
 
 void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                          Timestamp evidence_at) {
+  authority_.renew_commitment(now_, /*is_area_disturbed=*/true);
   dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
   trace_recorder_.request_trace(zone, window, evidence.tick);
   cache_warmer_.on_decision(zone, evidence);

@@ -24,6 +24,9 @@ class Master final : public Node, private DecisionListener {
   void on_timer(const ClockReading& clock, Timestamp drained_until) override;
   Timestamp get_next_deadline() const override;
 
+  /// Call it before the first event. `page` must outlive the master.
+  void attach_watchdog(WatchdogPage& page) { authority_.attach_watchdog(page); }
+
   OrderResult submit_order(const SignedOrder& signed_order) {
     return order_dispatcher_.submit_order(signed_order, now_);
   }

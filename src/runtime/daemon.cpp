@@ -42,7 +42,7 @@ void configure_decision_thread(const RuntimeConfig& config) {
 int parse_and_serve(const DaemonProgram& program, int argc, char** argv, std::shared_ptr<BackgroundSink>& text_log) {
   CLI::App parser(program.description, program.name);
   parser.set_version_flag("--version", program.version);
-  DaemonOptions options;
+  DaemonOptions options{.command_line = {argv, static_cast<std::size_t>(argc)}};
   parser.add_option("config,--config", options.config_file, "Configuration file")->required();
   if (program.supports_replacement) {
     parser.add_flag("--replace", options.is_replacement,

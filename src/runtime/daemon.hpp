@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "config/daemon_config.hpp"
 #include "runtime/pollable.hpp"
@@ -13,6 +14,8 @@ struct DaemonOptions {
   std::string config_file;
   bool is_replacement = false;
   bool is_detached = false;
+  /// The arguments of main().
+  std::span<char*> command_line;
 };
 
 struct DaemonProgram {

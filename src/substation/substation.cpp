@@ -95,7 +95,7 @@ void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const Clo
   }
   AreaMember* master_area = nullptr;
   for (const auto& member : members_) {
-    if (is_master(member->get_area(), envelope->sender)) {
+    if (is_master(member->get_area(), envelope->sender) && !envelope->is_from_watchdog) {
       master_area = member.get();
       station_.clock_monitor.on_datagram(member->get_clock_peer_index(envelope->sender), *envelope);
     }

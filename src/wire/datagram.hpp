@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 
 #include "wire/codec.hpp"
@@ -16,6 +17,9 @@ inline constexpr std::size_t kMaxPayloadSize = kMaxDatagramSize - kHeaderSize - 
 /// In DatagramHeader::flagged_sequence: no datagram has recently reached the sending process.
 inline constexpr std::uint64_t kIsolatedSenderFlag = std::uint64_t{1} << 63U;
 
+/// As DatagramHeader::flagged_sequence: the datagram is from the watchdog of its sender, and holds one PeerGrant.
+inline constexpr std::uint64_t kWatchdogSequence = std::numeric_limits<std::uint64_t>::max();
+
 /// A datagram is this header, one or more messages, and a MAC of both.
 struct DatagramHeader {
   std::uint8_t magic = kWireMagic;
@@ -26,6 +30,7 @@ struct DatagramHeader {
   Timestamp sent_at;
 
   std::uint64_t get_sequence() const { return flagged_sequence & ~kIsolatedSenderFlag; }
+  bool is_from_watchdog() const { return flagged_sequence == kWatchdogSequence; }
   bool is_sender_isolated() const { return (flagged_sequence & kIsolatedSenderFlag) != 0; }
 };
 

@@ -38,10 +38,11 @@ Timestamp Endpoint::seal_and_send(NodeId destination, TrafficClass traffic_class
   Encoder encoder({datagram_.data(), kHeaderSize + kMaxPayloadSize});
   if (entry != peers_.end()) {
     const std::uint64_t flag = std::chrono::abs(now - last_accepted_at_) > kIsolationTimeout ? kIsolatedSenderFlag : 0;
-    encoder.write(DatagramHeader{.sender = node_,
-                                 .receiver = destination,
-                                 .flagged_sequence = entry->second.next_sequence++ | flag,
-                                 .sent_at = now});
+    encoder.write(
+        DatagramHeader{.sender = node_,
+                       .receiver = destination,
+                       .flagged_sequence = is_watchdog_ ? kWatchdogSequence : entry->second.next_sequence++ | flag,
+                       .sent_at = now});
     write_payload(encoder);
   }
   const ByteSpan content = encoder.get_bytes();
@@ -76,7 +77,10 @@ Timestamp Endpoint::send_payload(NodeId destination, ByteSpan payload, TrafficCl
   }
   ++counters_.accepted_datagrams;
   last_accepted_at_ = received_at;
-  return Envelope{.sender = header->sender, .sent_at = header->sent_at, .received_at = received_at};
+  return Envelope{.sender = header->sender,
+                  .sent_at = header->sent_at,
+                  .received_at = received_at,
+                  .is_from_watchdog = header->is_from_watchdog()};
 }
 
 void Endpoint::reject_datagram(DropCause cause, Timestamp received_at) {
@@ -89,6 +93,11 @@ void Endpoint::reject_datagram(DropCause cause, Timestamp received_at) {
 
 std::optional<NodeId> Endpoint::find_duplicate_peer(Timestamp now) const {
   return std::chrono::abs(now - duplicate_heard_at_) < kAlarmHoldTime ? std::optional(duplicate_peer_) : std::nullopt;
+}
+
+bool Endpoint::is_single_peer_grant(ByteSpan datagram) {
+  MessageReader reader(datagram);
+  return reader.read_message(message_) && std::holds_alternative<PeerGrant>(message_) && !reader.read_message(message_);
 }
 
 std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header, ByteSpan datagram,
@@ -106,6 +115,10 @@ std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header,
   }
   if (std::chrono::abs(received_at - header.sent_at) > kMaxDatagramAge) {
     return DropCause::stale;
+  }
+  // A peer grant states its own interval, so a replay changes nothing. It must not displace the master's process.
+  if (header.is_from_watchdog()) {
+    return is_single_peer_grant(datagram) ? std::nullopt : std::optional(DropCause::malformed);
   }
   // All that the windows remember is stale by now, and the peer may have restarted with an earlier clock.
   if (std::chrono::abs(received_at - peer.last_accepted_at) > 2 * kMaxDatagramAge) {

@@ -20,6 +20,9 @@ class Endpoint final : public MessageSender {
  public:
   Endpoint(NodeId node, const KeyRing& keys, Transport& transport, Timestamp started_at);
 
+  /// Marks every later datagram with kWatchdogSequence.
+  void set_watchdog_role() { is_watchdog_ = true; }
+
   /// See Transport::read_time().
   Timestamp read_time(Timestamp now) const { return transport_.read_time(now); }
 
@@ -76,9 +79,11 @@ class Endpoint final : public MessageSender {
 
   template <class PayloadWriter>
   Timestamp seal_and_send(NodeId destination, TrafficClass traffic_class, Timestamp now, PayloadWriter write_payload);
+  bool is_single_peer_grant(ByteSpan datagram);
   std::optional<DropCause> find_drop_cause(const DatagramHeader& header, ByteSpan datagram, Timestamp received_at);
 
   NodeId node_;
+  bool is_watchdog_ = false;
   Transport& transport_;
   Timestamp started_at_;
   boost::unordered_flat_map<NodeId, Peer> peers_;

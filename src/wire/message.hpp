@@ -21,6 +21,8 @@ struct Envelope {
   Timestamp sent_at;
   /// Kernel receive time.
   Timestamp received_at;
+  /// Such a datagram may be a replay, so its times do not measure the path.
+  bool is_from_watchdog = false;
 };
 
 class MessageSender {

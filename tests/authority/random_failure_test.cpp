@@ -102,6 +102,31 @@ TEST_P(RandomFailures, NeverGiveTwoHoldersAroundPeerGrants) {
   EXPECT_TRUE(area.run_decision(0));
 }
 
+TEST_P(RandomFailures, NeverGiveTwoHoldersWithWatchdogs) {
+  Random random(GetParam(), GTEST_FLAG_GET(random_seed) + 2);
+  TestArea area(3 + random.draw_index(11), draw_duration(random, 9), random.draw_bits());
+  area.enable_watchdogs();
+  for (int round = 0; round < 8; ++round) {
+    area.run_for(400ms);
+    for (int index = 0; index < 3; ++index) {
+      const std::size_t holder = area.find_holder().value_or(area.get_primary());
+      if (random.draw_bernoulli(0.5)) {
+        inject_failure(area, random);
+        area.run_for(draw_duration(random, 20));
+      }
+      if (random.draw_bernoulli(0.3)) {
+        area.restart_node(holder);
+      } else {
+        area.pause_node(holder, 3ms + draw_duration(random, 60));
+      }
+      area.run_decision(random.draw_index(area.get_primary()));
+    }
+    heal_area(area);
+  }
+  area.run_for(1s);
+  EXPECT_TRUE(area.run_decision(0));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFailures, testing::Range(0, 40));
 
 }  // namespace

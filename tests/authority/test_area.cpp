@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "authority/watchdog.hpp"
+
 namespace wabp {
 namespace {
 
@@ -18,6 +20,14 @@ KeyRing make_pairwise_keys(std::size_t node, const NodeIndexes& peers) {
 }
 
 }  // namespace
+
+struct TestArea::TestWatchdog {
+  TestWatchdog(const AreaConfig& area, const TagAuthenticator& authenticator, MessageSender& sender)
+      : watchdog(area, page, authenticator, sender) {}
+
+  WatchdogPage page;
+  Watchdog watchdog;
+};
 
 struct TestArea::TestNode : MessageSender {
   TestNode(TestArea& test_area, std::size_t node)
@@ -84,6 +94,7 @@ struct TestArea::TestNode : MessageSender {
   TestArea& area;
   std::size_t index;
   TagAuthenticator authenticator;
+  std::shared_ptr<TestWatchdog> watchdog;
   std::optional<MasterAuthority> master;
   std::optional<SubstationAuthority> substation;
   std::vector<std::pair<Envelope, Delivery>> receive_queue;
@@ -132,12 +143,31 @@ void TestArea::restart_node(std::size_t node) {
     target.substation.emplace(config_, to_node_id(node), target.authenticator, target, target.read_clock());
   } else {
     target.master.emplace(config_, to_node_id(node), target.authenticator, target, target.read_clock());
+    if (has_watchdogs_) {
+      target.watchdog = std::make_shared<TestWatchdog>(config_, target.authenticator, target);
+      target.master->attach_watchdog(target.watchdog->page);
+      poll_watchdog(target, target.watchdog);
+    }
   }
   pause_node(node, {});
 }
 
+void TestArea::enable_watchdogs() {
+  has_watchdogs_ = true;
+  restart_node(get_primary());
+  restart_node(get_secondary());
+}
+
+void TestArea::poll_watchdog(TestNode& node, const std::shared_ptr<TestWatchdog>& watchdog) {
+  if (watchdog->watchdog.poll_master({node.read_clock(), now_.time_since_epoch()}, node.watchdog != watchdog)) {
+    events_.emplace(now_ + watchdog->watchdog.get_poll_interval(),
+                    [this, &node, watchdog] { poll_watchdog(node, watchdog); });
+  }
+}
+
 void TestArea::kill_node(std::size_t node) {
   nodes_[node]->master.reset();
+  nodes_[node]->watchdog.reset();
   nodes_[node]->substation.reset();
   nodes_[node]->receive_queue.clear();
 }
@@ -217,6 +247,9 @@ void TestArea::run_node(TestNode& node) {
   if (now_ < node.paused_until || !is_running(node.index)) {
     return;
   }
+  if (node.watchdog) {
+    node.master->renew_commitment(node.read_clock(), true);
+  }
   for (const auto& [envelope, delivery] : std::exchange(node.receive_queue, {})) {
     delivery(node, envelope);
   }
@@ -257,6 +290,9 @@ void TestArea::send_decision(TestNode& master, std::size_t target, Timestamp dea
     return;
   }
   const Timestamp time = master.read_clock();
+  if (master.watchdog) {
+    master.master->renew_commitment(time, true);
+  }
   const Epoch epoch = master.master->get_bid_epoch();
   const bool is_command = master.find_held_epoch().has_value();
   const EpochProof proof = master.master->get_proof(to_node_id(target), time);
@@ -271,6 +307,7 @@ void TestArea::send_decision(TestNode& master, std::size_t target, Timestamp dea
     }
   });
   if (!is_command) {
+    EXPECT_TRUE(master.master->commit_until(deadline));
     master.master->on_decision_staged(to_node_id(target), deadline, time);
     run_node(master);
   }

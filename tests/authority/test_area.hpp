@@ -38,6 +38,8 @@ class TestArea {
   void run_for(Duration duration);
   /// Starts the node with no state. Its clock has a random offset within the error bound.
   void restart_node(std::size_t node);
+  /// Restarts both masters with a watchdog, which no kill or pause affects, in an area that is always disturbed.
+  void enable_watchdogs();
   void kill_node(std::size_t node);
   void pause_node(std::size_t node, Duration duration);
   /// The node knows that its clock is bad while `offset` is not zero.
@@ -64,10 +66,12 @@ class TestArea {
 
  private:
   struct TestNode;
+  struct TestWatchdog;
   using Delivery = std::function<void(TestNode&, const Envelope&)>;
 
   void send_delivery(TestNode& sender, std::size_t receiver, const Delivery& delivery);
   void run_node(TestNode& node);
+  void poll_watchdog(TestNode& node, const std::shared_ptr<TestWatchdog>& watchdog);
   void send_frames(TestNode& substation);
   void send_decision(TestNode& master, std::size_t target, Timestamp deadline);
   void release_decision(TestNode& substation);
@@ -87,6 +91,7 @@ class TestArea {
   std::map<Epoch, Timestamp> retirements_;
   std::optional<Timestamp> executed_at_;
   std::size_t message_count_ = 0;
+  bool has_watchdogs_ = false;
 };
 
 inline constexpr TestArea::Path kCutPath{.loss_probability = 1};

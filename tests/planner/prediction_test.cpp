@@ -8,7 +8,8 @@
 namespace wabp {
 namespace {
 
-constexpr std::string_view kKillEvent = R"({at_ms = 190, action = "kill", target = "holder", on = "decision"},)";
+constexpr std::string_view kKillEvent =
+    R"({at_ms = 190, action = "kill", scope = "host", target = "holder", on = "decision"},)";
 
 /// Simulates `events` and one bolted fault, and compares the fault's latency with the member `prediction`.
 void expect_agreement(std::string_view events, double ZonePrediction::*prediction) {

@@ -43,7 +43,10 @@ class ScenarioExecutorTest : public testing::Test, public Testbed {
   std::optional<TerminalId> find_fault_terminal(std::string_view /*name*/, Duration /*at*/) override { return {}; }
   std::optional<Timestamp> find_fault_inception(AreaId /*area*/, Timestamp /*from*/) override { return inception; }
   void send_order(OrderRecord order) override { orders.push_back(std::move(order)); }
-  void kill_node(NodeId node) override { record_call("killed", node, true); }
+  void kill_node(NodeId node, FailureScope scope) override {
+    record_call(scope == FailureScope::host ? "host_killed" : "killed", node, true);
+  }
+  void set_watchdog_paused(NodeId node, bool is_paused) override { record_call("watchdog_paused", node, is_paused); }
   void restart_node(NodeId node, DiskMode disk) override { record_call("restart", node, get_name(disk)); }
   void set_paused(NodeId node, bool is_paused) override { record_call("paused", node, is_paused); }
   void set_disk_stalled(NodeId node, bool is_stalled) override { record_call("stalled", node, is_stalled); }
@@ -98,6 +101,14 @@ TEST_F(ScenarioExecutorTest, RestartEndsAPause) {
   run_events(R"({at_ms = 10, action = "pause", target = "holder", duration_ms = 100},
                 {at_ms = 20, action = "restart", target = "holder"})");
   EXPECT_THAT(calls, ElementsAre("10 paused 10 true", "20 killed 10 true", "20 restart 10 keep"));
+}
+
+TEST_F(ScenarioExecutorTest, HostScopeIncludesTheWatchdog) {
+  run_events(R"({at_ms = 10, action = "pause", target = "holder", duration_ms = 50},
+                {at_ms = 20, action = "pause", scope = "host", target = "holder", duration_ms = 10},
+                {at_ms = 70, action = "kill", scope = "host", target = "holder"})");
+  EXPECT_THAT(calls, ElementsAre("10 paused 10 true", "20 watchdog_paused 10 true", "30 watchdog_paused 10 false",
+                                 "60 paused 10 false", "70 host_killed 10 true"));
 }
 
 TEST_F(ScenarioExecutorTest, RestoreNodesCorrectsStepsAndDrift) {

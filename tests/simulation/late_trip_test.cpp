@@ -23,8 +23,8 @@ double compute_on_time_share(const std::string& text) {
 }
 
 /// Runs 12 faults on `network`, without and with the event `failure` at the holder in each decision.
-void expect_late_failover(std::string_view issue, std::string_view network, std::string_view failure,
-                          double min_share) {
+/// Expects `min_share` on time without it, and returns the share with it.
+double compute_failover_share(std::string_view network, std::string_view failure, double min_share) {
   constexpr std::string_view kRepetition = "repeat = 12, every_ms = 1000";
   const auto make_text = [&](const std::string& events) {
     return fmt::format(
@@ -33,10 +33,19 @@ void expect_late_failover(std::string_view issue, std::string_view network, std:
         network, events, kRepetition);
   };
   EXPECT_GE(compute_on_time_share(make_text("")), min_share);
-  const double share = compute_on_time_share(
+  return compute_on_time_share(
       make_text(fmt::format("{{at_ms = 600, {0}, target = 'holder', on = 'decision', timeout_ms = 100, {1}}},"
                             "{{at_ms = 850, action = 'restore_nodes', {1}}},",
                             failure, kRepetition)));
+}
+
+void expect_timely_failover(std::string_view network, std::string_view failure, double min_share) {
+  EXPECT_GE(compute_failover_share(network, failure, min_share), min_share);
+}
+
+void expect_late_failover(std::string_view issue, std::string_view network, std::string_view failure,
+                          double min_share) {
+  const double share = compute_failover_share(network, failure, min_share);
   expect_known_failure(issue, [&] { EXPECT_GE(share, min_share); });
 }
 
@@ -56,17 +65,42 @@ event = [{at_ms = 500, action = "cut", target = "witnesses:3", peer = "masters"}
   EXPECT_LT(run.report.handovers[0].gap, 20ms);
 }
 
-TEST(KnownLateTrips, HolderCrashesOnLongPaths) {
-  expect_late_failover("crash or stall during a decision", "delay_ms = [8, 9]", "action = 'kill'", 0.99);
+TEST(PeerGrant, HolderCrashesOnLongPaths) {
+  expect_timely_failover("delay_ms = [8, 9]", "action = 'kill', scope = 'process'", 0.99);
 }
 
-TEST(KnownLateTrips, HolderCrashesWithJitter) {
-  expect_late_failover("crash or stall during a decision", "delay_ms = [2, 9], jitter_ms = 3", "action = 'kill'", 0.99);
+TEST(PeerGrant, HolderCrashesWithJitter) {
+  expect_timely_failover("delay_ms = [2, 9], jitter_ms = 3", "action = 'kill', scope = 'process'", 0.99);
 }
 
-TEST(KnownLateTrips, HolderStallsWithJitter) {
-  expect_late_failover("crash or stall during a decision", "delay_ms = [2, 9], jitter_ms = 4",
-                       "action = 'pause', duration_ms = 200", 0.8);
+TEST(PeerGrant, HolderStallsWithJitter) {
+  expect_timely_failover("delay_ms = [2, 9], jitter_ms = 4", "action = 'pause', scope = 'process', duration_ms = 200",
+                         0.8);
+}
+
+TEST(PeerGrant, RevokedHolderResumesWhileTheWitnessesStillGrantIt) {
+  SimulatedRun run = simulate_shipped_scenario("failures/holder_stalls_briefly");
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 1);
+  ASSERT_EQ(run.record.traffic.peer_grants.size(), 1);
+  const auto has_p5_violation = testing::Contains(testing::Field(&Violation::promise, Promise::p5));
+  run.record.traffic.peer_grants[0].from -= 2ms;
+  EXPECT_THAT(check_run(run.record).violations, has_p5_violation);
+  run.record.traffic.peer_grants.clear();
+  EXPECT_THAT(check_run(run.record).violations, has_p5_violation);
+}
+
+TEST(KnownLateTrips, HostCrashesOnLongPaths) {
+  expect_late_failover("host failure during a decision", "delay_ms = [8, 9]", "action = 'kill', scope = 'host'", 0.99);
+}
+
+TEST(KnownLateTrips, HostCrashesWithJitter) {
+  expect_late_failover("host failure during a decision", "delay_ms = [2, 9], jitter_ms = 3",
+                       "action = 'kill', scope = 'host'", 0.99);
+}
+
+TEST(KnownLateTrips, HostStallsWithJitter) {
+  expect_late_failover("host failure during a decision", "delay_ms = [2, 9], jitter_ms = 4",
+                       "action = 'pause', scope = 'host', duration_ms = 200", 0.8);
 }
 
 TEST(KnownLateTrips, HolderIsCutOffOnLongPaths) {

@@ -42,6 +42,20 @@ TEST_F(EndpointTest, DeliversAnAuthenticMessage) {
   EXPECT_EQ(std::get<Acknowledgement>(messages[0]).window.zone, ZoneId{7});
 }
 
+TEST_F(EndpointTest, AcceptsOnlyPeerGrantsFromAWatchdogAndKeepsFollowingItsMaster) {
+  Endpoint watchdog{kSender, {{kReceiver, kKey}}, transport, kStart + 1s};
+  watchdog.set_watchdog_role();
+  EXPECT_TRUE(receiver.accept_datagram(make_datagram(sender), kNow));
+  const auto datagram_in_flight = make_datagram(sender);
+  EXPECT_FALSE(receiver.accept_datagram(make_datagram(watchdog), kNow));
+  watchdog.send_message(kReceiver, PeerGrant{}, kNow + 1ms);
+  auto grant = transport.datagrams.back();
+  EXPECT_TRUE(receiver.accept_datagram(grant, kNow + 1ms).value().is_from_watchdog);
+  EXPECT_TRUE(receiver.accept_datagram(datagram_in_flight, kNow + 2ms));
+  grant.back() ^= 1U;
+  EXPECT_FALSE(receiver.accept_datagram(grant, kNow + 2ms));
+}
+
 TEST_F(EndpointTest, RejectsEveryFlippedBitAndEveryTruncation) {
   const auto datagram = make_datagram(sender);
   for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {

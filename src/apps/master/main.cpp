@@ -1,4 +1,5 @@
 #include "admin/admin_service.hpp"
+#include "apps/master/watchdog_process.hpp"
 #include "catalog/catalog.hpp"
 #include "config/config_file.hpp"
 #include "master/master.hpp"
@@ -16,19 +17,23 @@ constexpr UdpSocketOptions kSocketOptions{.batch_size = 32, .buffer_size = 32 <<
 void serve_master(const DaemonOptions& options) {
   const MasterDaemonConfig config = read_master_config(options.config_file);
   const KeyRing keys = read_peer_keys(config.runtime);
+  WatchdogProcess watchdog(config, keys, options.command_line);
   const std::unique_ptr<LogService> log =
       open_log_service(config.master, config.runtime.data_directory, config.runtime.replication_mbit_s,
                        make_log_catalog(make_catalog(config), config.runtime.data_directory));
   UdpTransport transport(config.runtime, kSocketOptions);
   Master master(config.master, keys, transport, *log, SystemClock().read_clock());
+  master.attach_watchdog(watchdog.get_page());
   const auto admin = start_admin_service(
       config, *log,
       [&](MasterStatus& status) {
         master.fill_status(status);
         status.traffic.send_failures = transport.get_failure_counters();
+        status.alarms.raise_if(Alarm::watchdog_failed, watchdog.has_failed());
       },
       [&](const SignedOrder& order) { return master.submit_order(order); });
   run_node(master, transport, admin, config.runtime, /*prefers_busy_polling=*/true);
+  watchdog.report_exit();
   master.flush_coverage();
 }
 

@@ -14,7 +14,7 @@ constexpr const char* kFaultTerminal = "terminal:main";
 
 class ClassicGenerator {
  public:
-  explicit ClassicGenerator(std::uint64_t seed) : builder_(seed) {}
+  explicit ClassicGenerator(std::uint64_t seed) : builder_(seed) { builder_.vary_failure_scope(); }
 
   std::string generate_text(const AreaSizes& area_sizes) {
     const int area_count = builder_.draw_choice({1, 1, 1, 2});

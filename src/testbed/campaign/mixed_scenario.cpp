@@ -326,6 +326,7 @@ void add_grid_change(ScenarioBuilder& builder, std::uint64_t seed, int area_coun
 
 std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes) {
   ScenarioBuilder builder(seed);
+  builder.vary_failure_scope();
   const int area_count = builder.draw_choice({1, 1, 1, 1, 2, 3});
   const int area_size = builder.draw_area_size(area_sizes, {7, builder.draw_bernoulli(0.05) ? 120 : 30});
   builder.set_table("grid", toml::table{{"substations", area_count * area_size}, {"areas", area_count}});

@@ -46,6 +46,9 @@ void ScenarioBuilder::add_event(int at_ms, std::string_view action, toml::table 
   keys.insert("at_ms", at_ms);
   keys.insert("action", action);
   keys.insert("area", area_);
+  if (has_host_failures_ && (action == "kill" || action == "restart" || action == "pause")) {
+    keys.insert("scope", "host");
+  }
   events_.push_back(std::move(keys));
 }
 

@@ -179,9 +179,14 @@ bool EmulatorShard::receive_datagrams() {
   for (const ReceivedDatagram& datagram : batch) {
     const auto source = sources_by_address_.find(datagram.source);
     const std::optional<DatagramHeader> header = decode_header(datagram.bytes);
-    if (source != sources_by_address_.end() && header &&
-        to_underlying(header->receiver) < context_.node_addresses.size()) {
+    if (!header || to_underlying(header->receiver) >= context_.node_addresses.size()) {
+      continue;
+    }
+    if (source != sources_by_address_.end()) {
       accept_datagram(source->second, header->receiver, datagram);
+    } else if (header->is_from_watchdog() && has_source(header->sender)) {
+      // A watchdog sends from a port of the kernel's choice.
+      accept_datagram(header->sender, header->receiver, datagram);
     }
   }
   return batch.size() == socket_.get_batch_size();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <csignal>
+
 #include "core/node.hpp"
 #include "testbed/injection/published_value.hpp"
 #include "testbed/scenario/testbed.hpp"
@@ -16,13 +18,14 @@ inline constexpr const char* kUndoDirectoryVariable = "WABP_INJECTION_UNDO_DIREC
 struct TriggerSlot {
   enum class State : std::uint8_t { idle, armed, fired };
 
-  /// The launcher writes the next five fields before `armed`; the node writes the others before `fired`.
+  /// The launcher writes the next six fields before `armed`; the node writes the others before `fired`.
   std::atomic<State> state{State::idle};
   NodeId master{};
   Tick earliest_window_start;
   std::optional<Tick> latest_window_start;
   std::uint32_t sent_count = 0;
   TriggerEffect effect = TriggerEffect::kill;
+  FailureScope scope = FailureScope::process;
 
   /// True time.
   Timestamp fired_at;
@@ -38,7 +41,16 @@ struct alignas(4096) InjectionPage {
   std::atomic<bool> is_disk_full{false};
   /// Set by a `pause` trigger, which blocks the sending thread until the launcher clears it.
   std::atomic<bool> is_send_paused{false};
+  /// The child process of a master, or 0. The master reaps it only at its exit, so the identifier is not reused
+  /// earlier.
+  std::atomic<pid_t> watchdog_id{0};
   TriggerSlot trigger;
+
+  void signal_watchdog(int signal_number) const {
+    if (const pid_t process_id = watchdog_id; process_id > 0) {
+      ::kill(process_id, signal_number);
+    }
+  }
 };
 
 }  // namespace wabp

@@ -7,7 +7,7 @@
 
 namespace wabp {
 
-inline constexpr std::uint32_t kControlProtocolVersion = 1;
+inline constexpr std::uint32_t kControlProtocolVersion = 2;
 
 struct JoinRequest {
   std::uint32_t protocol_version = kControlProtocolVersion;
@@ -45,6 +45,7 @@ struct StartNodes {
 
 struct KillNode {
   NodeId node{};
+  FailureScope scope = FailureScope::process;
 };
 
 struct RestartNode {
@@ -52,7 +53,7 @@ struct RestartNode {
   DiskMode disk = DiskMode::keep;
 };
 
-enum class NodeCondition : std::uint8_t { paused, disk_stalled, disk_full };
+enum class NodeCondition : std::uint8_t { paused, disk_stalled, disk_full, watchdog_paused };
 
 struct SetNodeCondition {
   NodeId node{};

@@ -266,10 +266,13 @@ class Coordinator final : Testbed {
     return find_first_inception(setup_.plan, grid_.get_record(), area, not_before);
   }
 
-  void kill_node(NodeId node) override { send_to_host_of(node, KillNode{node}); }
+  void kill_node(NodeId node, FailureScope scope) override { send_to_host_of(node, KillNode{node, scope}); }
   void restart_node(NodeId node, DiskMode disk) override { send_to_host_of(node, RestartNode{node, disk}); }
   void set_paused(NodeId node, bool is_paused) override {
     send_to_host_of(node, SetNodeCondition{node, NodeCondition::paused, is_paused});
+  }
+  void set_watchdog_paused(NodeId node, bool is_paused) override {
+    send_to_host_of(node, SetNodeCondition{node, NodeCondition::watchdog_paused, is_paused});
   }
   void set_disk_stalled(NodeId node, bool is_stalled) override {
     send_to_host_of(node, SetNodeCondition{node, NodeCondition::disk_stalled, is_stalled});

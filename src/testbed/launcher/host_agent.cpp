@@ -181,7 +181,7 @@ class HostAgent {
 
   void handle_request(const KillNode& request) {
     nodes_.at(request.node).check_for_exit();
-    nodes_.at(request.node).kill_daemon();
+    nodes_.at(request.node).kill_daemon(request.scope);
   }
 
   void handle_request(const RestartNode& request) {

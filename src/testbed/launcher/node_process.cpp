@@ -65,6 +65,7 @@ void NodeProcess::start_daemon() {
     std::filesystem::create_directories(disk_.get_undo_directory());
   }
   page_.is_send_paused = false;
+  page_.watchdog_id = 0;
   process_ = ChildProcess::spawn_program(invocation_);
   if (is_busy_polling_) {
     ::setpriority(PRIO_PROCESS, process_->get_id(), PRIO_MIN);
@@ -74,8 +75,11 @@ void NodeProcess::start_daemon() {
   }
 }
 
-void NodeProcess::kill_daemon() {
+void NodeProcess::kill_daemon(FailureScope scope) {
   if (process_) {
+    if (scope == FailureScope::host) {
+      page_.signal_watchdog(SIGKILL);
+    }
     process_->send_signal(SIGKILL);
     killed_process_ = std::exchange(process_, std::nullopt);
   }
@@ -111,6 +115,10 @@ void NodeProcess::set_condition(NodeCondition condition, bool is_active) {
     if (process_) {
       process_->send_signal(is_active ? SIGSTOP : SIGCONT);
     }
+  } else if (condition == NodeCondition::watchdog_paused) {
+    if (process_) {
+      page_.signal_watchdog(is_active ? SIGSTOP : SIGCONT);
+    }
   } else {
     (condition == NodeCondition::disk_stalled ? page_.is_disk_stalled : page_.is_disk_full) = is_active;
   }
@@ -131,6 +139,7 @@ void NodeProcess::publish_first_trigger() {
     slot.latest_window_start = triggers_.front().latest_window_start;
     slot.sent_count = triggers_.front().sent_count;
     slot.effect = triggers_.front().effect;
+    slot.scope = triggers_.front().scope;
   }
   slot.state = triggers_.empty() ? TriggerSlot::State::idle : TriggerSlot::State::armed;
 }

@@ -28,7 +28,7 @@ class NodeProcess {
   void start_daemon();
   /// Returns nullopt while the node is down.
   std::optional<pid_t> get_process_id() const { return process_ ? std::optional(process_->get_id()) : std::nullopt; }
-  void kill_daemon();
+  void kill_daemon(FailureScope scope = FailureScope::process);
   /// Prepares the disk on another thread; poll_restart() then starts the daemon.
   void begin_restart(DiskMode disk);
   void poll_restart();

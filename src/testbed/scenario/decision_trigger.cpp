@@ -13,7 +13,8 @@ bool is_awaited(const DecisionTrigger& trigger, const Window& window) {
 }  // namespace
 
 bool DecisionDetector::observe_datagram(ByteSpan datagram) {
-  if (observed_count_ == 0 && !has_new_decision(datagram)) {
+  const std::optional<DatagramHeader> header = decode_header(datagram);
+  if ((header && header->is_from_watchdog()) || (observed_count_ == 0 && !has_new_decision(datagram))) {
     return false;
   }
   return observed_count_++ == trigger_.sent_count;

@@ -12,6 +12,10 @@ namespace wabp {
 enum class TriggerEffect : std::uint8_t { none, kill, pause };
 BOOST_DESCRIBE_ENUM(TriggerEffect, none, kill, pause)
 
+/// The value of `scope` in a kill, restart or pause: the daemon alone, or also a master's watchdog.
+enum class FailureScope : std::uint8_t { process, host };
+BOOST_DESCRIBE_ENUM(FailureScope, process, host)
+
 /// An event with `on = "decision"` that waits for a master to send its next decision.
 struct DecisionTrigger {
   std::uint32_t id = 0;
@@ -25,9 +29,10 @@ struct DecisionTrigger {
   /// For a testbed in which fire_trigger() takes time: add this to the master's network model, with `from` set to the
   /// firing time, before transmitting the datagram. The executor adds it again, which has no further effect.
   std::optional<NetworkChange> cut;
+  FailureScope scope = FailureScope::process;
 };
 BOOST_DESCRIBE_STRUCT(DecisionTrigger, (),
-                      (id, master, earliest_window_start, latest_window_start, sent_count, effect, cut))
+                      (id, master, earliest_window_start, latest_window_start, sent_count, effect, cut, scope))
 
 /// Finds the datagram at which a trigger fires.
 class DecisionDetector {

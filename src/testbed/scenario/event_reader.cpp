@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "core/errors.hpp"
 #include "testbed/scenario/bounded_keys.hpp"
 
 namespace wabp {
@@ -32,6 +33,15 @@ constexpr std::array kNodeActions{InjectedAction::kill,       InjectedAction::re
 
 constexpr std::array kOrderActions{OrderAction::block, OrderAction::unblock, OrderAction::shadow_on,
                                    OrderAction::shadow_off};
+
+FailureScope read_default_scope() {
+  const char* text = std::getenv("WABP_FAILURE_SCOPE");
+  const std::optional<FailureScope> scope = parse_enum<FailureScope>(text != nullptr ? text : "process");
+  if (!scope) {
+    throw InputError(fmt::format(R"(WABP_FAILURE_SCOPE is "{}"; expected process or host)", text));
+  }
+  return *scope;
+}
 
 /// Reads one [[event]] table.
 class EventReader {
@@ -184,6 +194,10 @@ class EventReader {
     }
     if (kind != InjectedAction::restart) {
       read_start_condition(action);
+    }
+    if (kind == InjectedAction::kill || kind == InjectedAction::restart || kind == InjectedAction::pause) {
+      action.scope = read_default_scope();
+      reader_.read_optional("scope", action.scope);
     }
     read_node_action_parameters(action);
     return action;

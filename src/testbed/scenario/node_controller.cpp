@@ -8,13 +8,13 @@ NodeController::EndFunction NodeController::start_action(const NodeAction& actio
                                                          Timestamp now) {
   switch (action.kind) {
     case InjectedAction::kill:
-      kill_node(node, event_area);
+      kill_node(node, event_area, action.scope);
       return nullptr;
     case InjectedAction::restart:
-      restart_node(node, event_area, action.disk);
+      restart_node(node, event_area, action);
       return nullptr;
     case InjectedAction::pause:
-      return start_pause(node);
+      return start_pause(node, action.scope);
     case InjectedAction::disk_stall:
       return raise_flag(node, &NodeState::disk_stall_count, &Testbed::set_disk_stalled);
     case InjectedAction::disk_full:
@@ -32,28 +32,32 @@ NodeController::EndFunction NodeController::start_action(const NodeAction& actio
   }
 }
 
-void NodeController::kill_node(NodeId node, AreaId event_area) {
+void NodeController::kill_node(NodeId node, AreaId event_area, FailureScope scope) {
   NodeState& state = get_state(node);
   state.is_down = true;
-  state.pause_count = 0;
+  state.pause_count = state.watchdog_pause_count = 0;
   ++state.kill_count;
   killed_nodes_.push_back({node, event_area});
-  testbed_.kill_node(node);
+  testbed_.kill_node(node, scope);
 }
 
-void NodeController::restart_node(NodeId node, AreaId event_area, DiskMode disk) {
+void NodeController::restart_node(NodeId node, AreaId event_area, const NodeAction& action) {
   if (!is_down(node)) {
-    kill_node(node, event_area);
+    kill_node(node, event_area, action.disk == DiskMode::power_loss ? FailureScope::host : action.scope);
   }
   get_state(node).is_down = false;
   std::erase_if(killed_nodes_, [&](const KilledNode& killed) { return killed.node == node; });
-  testbed_.restart_node(node, disk);
+  testbed_.restart_node(node, action.disk);
 }
 
-NodeController::EndFunction NodeController::start_pause(NodeId node) {
-  return [this, node, kill_count = get_state(node).kill_count,
-          resume_node = raise_flag(node, &NodeState::pause_count, &Testbed::set_paused)](Timestamp end) {
+NodeController::EndFunction NodeController::start_pause(NodeId node, FailureScope scope) {
+  const EndFunction resume_node = raise_flag(node, &NodeState::pause_count, &Testbed::set_paused);
+  const EndFunction resume_watchdog =
+      scope == FailureScope::host ? raise_flag(node, &NodeState::watchdog_pause_count, &Testbed::set_watchdog_paused)
+                                  : [](Timestamp) {};
+  return [this, node, kill_count = get_state(node).kill_count, resume_node, resume_watchdog](Timestamp end) {
     if (get_state(node).kill_count == kill_count) {
+      resume_watchdog(end);
       resume_node(end);
     }
   };

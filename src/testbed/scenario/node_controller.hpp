@@ -34,6 +34,7 @@ class NodeController {
     std::size_t kill_count = 0;
     /// Numbers of active events.
     int pause_count = 0;
+    int watchdog_pause_count = 0;
     int disk_stall_count = 0;
     int disk_full_count = 0;
     std::int64_t flood_rate = 0;
@@ -44,9 +45,9 @@ class NodeController {
   NodeState& get_state(NodeId node) { return nodes_[to_underlying(node)]; }
   const NodeState& get_state(NodeId node) const { return nodes_[to_underlying(node)]; }
 
-  void kill_node(NodeId node, AreaId event_area);
-  void restart_node(NodeId node, AreaId event_area, DiskMode disk);
-  EndFunction start_pause(NodeId node);
+  void kill_node(NodeId node, AreaId event_area, FailureScope scope);
+  void restart_node(NodeId node, AreaId event_area, const NodeAction& action);
+  EndFunction start_pause(NodeId node, FailureScope scope);
   EndFunction raise_flag(NodeId node, int NodeState::*counter, FlagSetter setter);
   void add_clock_error(NodeId node, Duration step, double drift_ppm, Timestamp now);
   void add_flood_rate(NodeId node, double datagrams_per_second);

@@ -10,6 +10,7 @@
 #include "record/run_record.hpp"
 #include "testbed/network/network_change.hpp"
 #include "testbed/power/grid_events.hpp"
+#include "testbed/scenario/decision_trigger.hpp"
 
 // docs/scenarios.md describes the file format.
 
@@ -58,6 +59,7 @@ struct NodeAction {
   std::array<Duration, 2> delay_after_fault{};
   /// For StartCondition::decision: how many datagrams of the decision are sent before the action.
   std::uint32_t sent_count = 0;
+  FailureScope scope = FailureScope::process;
   DiskMode disk = DiskMode::keep;
   Duration clock_offset{};
   double drift_ppm = 0;

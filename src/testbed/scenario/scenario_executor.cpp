@@ -177,7 +177,8 @@ class ScenarioExecutor::Implementation {
                             .master = is_single_master ? targets.front() : resolver_.get_holder(occurrence.area),
                             .earliest_window_start = to_tick(time_zero_ + occurrence.at),
                             .latest_window_start = get_expiry_tick(occurrence),
-                            .sent_count = occurrence.action->sent_count};
+                            .sent_count = occurrence.action->sent_count,
+                            .scope = occurrence.action->scope};
     const InjectedAction kind = occurrence.action->kind;
     if (kind == InjectedAction::cut) {
       trigger.cut = make_network_change(occurrence, now);

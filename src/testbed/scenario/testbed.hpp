@@ -36,11 +36,13 @@ class Testbed {
   /// Returns the earliest known inception in `area` at or after `not_before`; see find_first_inception.
   virtual std::optional<Timestamp> find_fault_inception(AreaId area, Timestamp not_before) = 0;
 
-  /// Also ends a pause.
-  virtual void kill_node(NodeId node) = 0;
+  /// Also ends a pause, of the watchdog too.
+  virtual void kill_node(NodeId node, FailureScope scope) = 0;
   /// Records the ArchivedLog too.
   virtual void restart_node(NodeId node, DiskMode disk) = 0;
   virtual void set_paused(NodeId node, bool is_paused) = 0;
+  /// Has no effect on a substation.
+  virtual void set_watchdog_paused(NodeId node, bool is_paused) = 0;
   virtual void set_clock_error(NodeId node, const ClockError& error) = 0;
   virtual void set_disk_stalled(NodeId node, bool is_stalled) = 0;
   virtual void set_disk_full(NodeId node, bool is_full) = 0;

@@ -8,12 +8,6 @@
 namespace wabp {
 namespace {
 
-// The modelled processing times; see docs/simulation.md.
-constexpr Duration kWakeupLatency = 10us;
-constexpr Duration kReceiveTime = 1us;
-constexpr Duration kSendTime = 5us;
-constexpr Duration kTimerTime = 1us;
-
 // As in the daemons.
 constexpr std::size_t kBatchSize = 32;
 constexpr Duration kMaxSleep = 20ms;
@@ -52,6 +46,7 @@ bool SimulatedNode::replace_process(Timestamp now, Incarnation incarnation) {
 
 void SimulatedNode::create_process(Timestamp now, Incarnation incarnation) {
   process_.reset();
+  watchdog_.reset();
   log_.reset();
   if (installed_files_) {
     files_ = *std::exchange(installed_files_, std::nullopt);
@@ -66,7 +61,10 @@ void SimulatedNode::create_process(Timestamp now, Incarnation incarnation) {
   Transport& transport = *this;
   if (const auto* config = std::get_if<MasterDaemonConfig>(&files_.config)) {
     log_ = make_deterministic_log_service(config->master, disk_.get_store(), incarnation, std::move(catalog));
-    process_ = std::make_unique<Master>(config->master, files_.keys, transport, *log_, read_clock());
+    watchdog_ = std::make_unique<SimulatedWatchdog>(config->master, files_.keys, environment_);
+    auto master = std::make_unique<Master>(config->master, files_.keys, transport, *log_, read_clock());
+    master->attach_watchdog(watchdog_->get_page());
+    process_ = std::move(master);
     return;
   }
   const SubstationConfig& config = std::get<SubstationDaemonConfig>(files_.config).substation;
@@ -85,26 +83,33 @@ MeasurementSource& SimulatedNode::connect_source(const SubstationConfig& config)
   return *recording_source_;
 }
 
-void SimulatedNode::kill_process() {
+void SimulatedNode::kill_process(FailureScope scope, Timestamp now) {
   // `process_` may be on the call stack, so it is destroyed only at the next start.
   is_running_ = false;
   is_paused_ = false;
   pending_sends_.clear();
+  set_watchdog_paused(false, std::max(now, executed_until_));
+  if (watchdog_ && scope == FailureScope::host) {
+    watchdog_->kill_process();
+  }
 }
 
-void SimulatedNode::stop_process() {
+void SimulatedNode::stop_process(Timestamp now) {
   if (is_running_) {
     if (auto* master = dynamic_cast<Master*>(process_.get())) {
       master->flush_coverage();
     }
     log_->flush_entries();
   }
-  kill_process();
+  kill_process(FailureScope::process, now);
 }
 
 void SimulatedNode::set_paused(bool is_paused, Timestamp now) {
   is_paused_ = is_paused;
   if (is_paused) {
+    if (watchdog_) {
+      watchdog_->skip_polls(std::max(now, executed_until_));
+    }
     return;
   }
   for (PendingSend& send : pending_sends_) {
@@ -112,6 +117,12 @@ void SimulatedNode::set_paused(bool is_paused, Timestamp now) {
     send.time = std::max(send.time, now);
   }
   executed_until_ = std::max(executed_until_, now);
+}
+
+void SimulatedNode::set_watchdog_paused(bool is_paused, Timestamp now) {
+  if (watchdog_) {
+    watchdog_->set_paused(is_paused, now);
+  }
 }
 
 void SimulatedNode::set_clock_error(const ClockError& error, Timestamp now) {
@@ -122,6 +133,10 @@ void SimulatedNode::set_clock_error(const ClockError& error, Timestamp now) {
 }
 
 Timestamp SimulatedNode::get_wakeup_time() const {
+  return std::min(get_process_wakeup_time(), get_watchdog_wakeup_time());
+}
+
+Timestamp SimulatedNode::get_process_wakeup_time() const {
   if (!is_runnable()) {
     return kNever;
   }
@@ -133,6 +148,10 @@ Timestamp SimulatedNode::get_wakeup_time() const {
 }
 
 void SimulatedNode::run_iteration(Timestamp now, Timestamp send_limit) {
+  if (get_watchdog_wakeup_time() <= now) {
+    watchdog_->run_step(now, read_clock_at(now), !is_running_);
+    return;
+  }
   if (!pending_sends_.empty()) {
     flush_pending_sends(now, send_limit);
     return;
@@ -184,8 +203,8 @@ void SimulatedNode::trip_breaker(TerminalId breaker, Timestamp /*now*/) {
   environment_.trip_breaker(breaker, executed_until_);
 }
 
-ClockReading SimulatedNode::read_clock() const {
-  const Timestamp time = to_local_time(executed_until_);
+ClockReading SimulatedNode::read_clock_at(Timestamp true_time) const {
+  const Timestamp time = to_local_time(true_time);
   return {.time = time, .monotonic = time.time_since_epoch() - clock_error_.step_sum};
 }
 

@@ -10,19 +10,11 @@
 #include "testbed/simulation/datagram_queue.hpp"
 #include "testbed/simulation/node_files.hpp"
 #include "testbed/simulation/simulated_disk.hpp"
+#include "testbed/simulation/simulated_watchdog.hpp"
 
 namespace wabp {
 
 class Master;
-
-/// The rest of the simulation, as one node sees it. Times are true times.
-class NodeEnvironment {
- public:
-  virtual ~NodeEnvironment() = default;
-  /// Returns false, without transmitting, if the datagram fired a trigger that killed or paused `source`.
-  virtual bool transmit_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) = 0;
-  virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
-};
 
 /// One master or substation process and its machine in virtual time. It mirrors the daemons' EventLoop.
 class SimulatedNode final : private Transport, private BreakerDriver {
@@ -38,10 +30,11 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   /// Replaces a substation's process as `wabp-substation --replace` does. Returns false if that must wait.
   bool replace_process(Timestamp now, Incarnation incarnation);
   /// May be called from NodeEnvironment::transmit_datagram, as may set_paused().
-  void kill_process();
+  void kill_process(FailureScope scope, Timestamp now);
   /// Flushes the log, as on SIGTERM.
-  void stop_process();
+  void stop_process(Timestamp now);
   void set_paused(bool is_paused, Timestamp now);
+  void set_watchdog_paused(bool is_paused, Timestamp now);
   void set_clock_error(const ClockError& error, Timestamp now);
 
   /// Returns when to call run_iteration(), or kNever.
@@ -75,7 +68,10 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   MeasurementSource& connect_source(const SubstationConfig& config);
   bool is_runnable() const { return is_running_ && !is_paused_; }
   Timestamp to_local_time(Timestamp true_time) const { return true_time + clock_error_.get_offset(true_time); }
-  ClockReading read_clock() const;
+  Timestamp get_process_wakeup_time() const;
+  Timestamp get_watchdog_wakeup_time() const { return watchdog_ ? watchdog_->get_wakeup_time(is_runnable()) : kNever; }
+  ClockReading read_clock_at(Timestamp true_time) const;
+  ClockReading read_clock() const { return read_clock_at(executed_until_); }
   Timestamp deliver_datagrams();
   void flush_pending_sends(Timestamp now, Timestamp send_limit);
 
@@ -92,6 +88,8 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   DatagramQueue queue_;
   SimulatedDisk disk_;
   std::unique_ptr<DeterministicLogService> log_;
+  /// Null for a substation.
+  std::unique_ptr<SimulatedWatchdog> watchdog_;
   std::unique_ptr<Node> process_;
   bool is_running_ = false;
   bool is_paused_ = false;

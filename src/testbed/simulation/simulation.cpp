@@ -194,7 +194,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     HostRecord& host = record_.hosts.emplace_back(HostRecord{.name = "simulation"});
     for (const PlanNode& node : plan_.nodes) {
       host.nodes.push_back(node.id);
-      get_simulated_node(node.id).stop_process();
+      get_simulated_node(node.id).stop_process(now_);
       record_.final_logs.push_back(get_disk(node.id).read_log());
     }
     record_.grid = grid_.get_record();
@@ -222,7 +222,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   }
 
   void stop_process(NodeId node) override {
-    get_simulated_node(node).stop_process();
+    get_simulated_node(node).stop_process(now_);
     update_schedule(node);
   }
 
@@ -287,8 +287,8 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     return find_first_inception(plan_, grid_.get_record(), area, not_before);
   }
 
-  void kill_node(NodeId node) override {
-    get_simulated_node(node).kill_process();
+  void kill_node(NodeId node, FailureScope scope) override {
+    get_simulated_node(node).kill_process(scope, now_);
     update_schedule(node);
     if (floods_.contains(node)) {
       floods_.at(node).clear_datagrams();
@@ -302,6 +302,11 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
 
   void set_paused(NodeId node, bool is_paused) override {
     get_simulated_node(node).set_paused(is_paused, now_);
+    update_schedule(node);
+  }
+
+  void set_watchdog_paused(NodeId node, bool is_paused) override {
+    get_simulated_node(node).set_watchdog_paused(is_paused, now_);
     update_schedule(node);
   }
 

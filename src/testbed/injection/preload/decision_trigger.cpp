@@ -15,6 +15,9 @@ void fire_trigger(InjectionPage& page, ByteSpan datagram) {
   slot.datagram_size = std::min(datagram.size(), slot.datagram.size());
   std::copy_n(datagram.begin(), slot.datagram_size, slot.datagram.begin());
   page.is_send_paused = effect == TriggerEffect::pause;
+  if (slot.scope == FailureScope::host) {
+    page.signal_watchdog(effect == TriggerEffect::kill ? SIGKILL : SIGSTOP);
+  }
   slot.state = TriggerSlot::State::fired;
   if (effect == TriggerEffect::kill) {
     std::raise(SIGKILL);

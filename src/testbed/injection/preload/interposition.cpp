@@ -1,6 +1,8 @@
 #include "testbed/injection/preload/interposition.hpp"
 
+#include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
 #include <cstdio>
 #include <cstdlib>
 #include <string>
@@ -25,6 +27,7 @@ InjectionPage* injection_page = &idle_page;
     std::abort();
   }
   injection_page = static_cast<InjectionPage*>(pages) + index;
+  ::pthread_atfork(nullptr, nullptr, [] { injection_page->watchdog_id = ::getpid(); });
 }
 
 }  // namespace

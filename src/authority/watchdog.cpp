@@ -1,0 +1,59 @@
+#include "authority/watchdog.hpp"
+
+#include <boost/range/adaptor/reversed.hpp>
+#include <boost/range/join.hpp>
+
+namespace wabp {
+namespace {
+
+constexpr Duration kPollInterval = 250us;
+constexpr Duration kStandbyPollInterval = 5ms;
+/// A longer time between two polls shows a stall of the host, which says nothing about the master.
+constexpr Duration kMaxPollGap = 6 * kPollInterval;
+/// After each revocation the area has no standby for kPeerGrantLength.
+constexpr Duration kMinStallRevocationInterval = 1s;
+/// Against a burst of loss.
+constexpr int kGrantCopyCount = 4;
+
+}  // namespace
+
+bool Watchdog::poll_master(const ClockReading& clock, bool has_master_ended) {
+  if (detect_stall(clock.monotonic) || has_master_ended) {
+    if (const std::optional<Commitment> commitment = page_.revoke_commitment()) {
+      // The interval depends on no clock reading, so the master knows it however late this process runs.
+      const Timestamp from = commitment->until + area_.authority.clock_error_bound;
+      grant_ = {area_.id, commitment->epoch, from, from + kPeerGrantLength, HandoverCause::holder_silent};
+      remaining_copy_count_ = kGrantCopyCount;
+      next_stall_revocation_at_ = clock.monotonic + kMinStallRevocationInterval;
+    }
+  }
+  if (has_unsent_copies()) {
+    --remaining_copy_count_;
+    send_grant(clock.time);
+  }
+  return !has_master_ended || has_unsent_copies();
+}
+
+Duration Watchdog::get_poll_interval() const {
+  return page_.is_revocable() || has_unsent_copies() ? kPollInterval : kStandbyPollInterval;
+}
+
+bool Watchdog::detect_stall(Duration monotonic_now) {
+  const Duration poll_gap = monotonic_now - std::exchange(polled_at_, monotonic_now);
+  const std::uint64_t previous_count = std::exchange(heartbeat_count_, page_.get_heartbeat_count());
+  const bool is_stalled = heartbeat_count_ == previous_count && poll_gap <= kMaxPollGap;
+  stall_duration_ = is_stalled ? stall_duration_ + poll_gap : Duration{};
+  return stall_duration_ >= std::max(area_.authority.grant_margin, area_.authority.failure_timeout) &&
+         page_.may_revoke_on_stall() && monotonic_now >= next_stall_revocation_at_;
+}
+
+void Watchdog::send_grant(Timestamp now) {
+  send_tagged_peer_grant(area_, grant_, authenticator_, sender_, now);
+  // The last substations are the farthest from the masters, and have the least slack.
+  const auto substations = boost::join(area_.substations, area_.tie_substations);
+  for (const NodeId substation : boost::adaptors::reverse(substations)) {
+    now = sender_.send_message(substation, grant_, now);
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,36 @@
+#include "authority/watchdog_page.hpp"
+
+namespace wabp {
+
+bool WatchdogPage::extend_commitment(const Commitment& commitment, bool is_revocable) {
+  std::uint64_t old_word = word_;
+  if ((old_word & kRevokedFlag) != 0) {
+    return false;
+  }
+  const auto until_ns = static_cast<std::uint64_t>(commitment.until.time_since_epoch().count());
+  const std::uint64_t word = ((until_ns + kFlagMask) & ~kFlagMask) | (is_revocable ? kRevocableFlag : 0);
+  if (commitment.epoch != Epoch{} && commitment.epoch != epoch_) {
+    epoch_ = commitment.epoch;
+  }
+  return word_.compare_exchange_strong(old_word, word);
+}
+
+void WatchdogPage::send_heartbeat(bool may_revoke_on_stall) {
+  may_revoke_on_stall_.store(may_revoke_on_stall, std::memory_order_relaxed);
+  heartbeat_count_.store(get_heartbeat_count() + 1, std::memory_order_relaxed);
+}
+
+std::optional<Commitment> WatchdogPage::revoke_commitment() {
+  std::uint64_t word = word_;
+  const Epoch epoch = epoch_;
+  if ((word & kFlagMask) != kRevocableFlag || !word_.compare_exchange_strong(word, word | kRevokedFlag)) {
+    return std::nullopt;
+  }
+  // A master that has selected another epoch meanwhile may have used it before the revocation.
+  if (epoch_ != epoch) {
+    return std::nullopt;
+  }
+  return Commitment{epoch, Timestamp{Duration{static_cast<std::int64_t>(word & ~kFlagMask)}}};
+}
+
+}  // namespace wabp

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/node.hpp"
+
+namespace wabp {
+
+// The modelled processing times; see docs/simulation.md.
+inline constexpr Duration kWakeupLatency = 10us;
+inline constexpr Duration kReceiveTime = 1us;
+inline constexpr Duration kSendTime = 5us;
+inline constexpr Duration kTimerTime = 1us;
+
+/// The rest of the simulation, as one node sees it. Times are true times.
+class NodeEnvironment {
+ public:
+  virtual ~NodeEnvironment() = default;
+  /// Returns false, without transmitting, if the datagram fired a trigger that killed or paused `source`.
+  virtual bool transmit_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) = 0;
+  virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
+};
+
+}  // namespace wabp
