@@ -12,7 +12,15 @@ trackers once its trusted clock was 2 s behind them, and one test with one fault
 | 2.5 s | 5 faults unreported and 9 refused after the clocks were trusted | Substations repeat ticks after a step of 2 s. The master applied the same 2 s when it trusted its clock, 0.7 s later | After a clock fault it discards whatever is ahead of the trusted clock, stored records too |
 | 1 h | A fault 10 s later was refused as `window_closed` | A refusal from before the step was logged after it, and its start bounded the peer's trips for the next hour | The bound is limited to the present |
 
-Now no fault is missed from 1.1 s after the correction; with an offset under 2 s, from 0.1 s after the ticks resume if that is later.
+Now no fault is missed from 1.1 s after the correction.
+
+Ticks used to repeat only after a step of 2 s, so a substation was silent for up to 1.3 s after its clock was trusted, and the checker excused that gap. The limit is now 1.05 s,
+against the 1 s that the checker allows for recovery from any step. `CorrectedClocks` demands every fault from 1.1 s on, at every offset.
+
+- A limit of 0.6 s would lie within the distrust. It failed `all_clocks_step_back.toml`, the leap second: 14 trips instead of 16, and one fault that the checker found unreported.
+- The silence had also kept the masters from bidding, and so the epoch from falling. They now wait for that explicitly.
+- Open: after a wrong backward step of all clocks by 3 s, three faults just after the clocks were trusted were refused as `window_closed`. The checker also matched
+  repeated ticks to the wrong instant there: it read two timely trips as 3 s late, and one fault as unreported although its line had a refusal at that time.
 
 ## Options
 

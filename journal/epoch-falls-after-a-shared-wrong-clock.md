@@ -6,6 +6,14 @@
 
 **Cause:** An epoch is a clock reading, and nodes discard one from their future rather than refuse every trip until then; see [epochs-from-the-clock.md](epochs-from-the-clock.md).
 
-**Fix:** None yet. It needs an epoch that survives the restart of a quorum without depending on their clocks.
+**Fix:** A master waits up to 1.3 s for its trusted clock to pass the latest epoch, which covers steps of up to 2 s. Beyond that, none is possible under the present failure model:
+
+- Masters and witnesses may restart with empty disks, and must then protect without hearing every substation. To them, an area whose clocks were once an hour ahead is the same as one whose clocks never were.
+  They select the same epoch in both, and the earlier error can have been of any size, so that epoch can be the lower one.
+- Keeping the high epoch for as long as some quorum remembers it only postpones the fall to such a restart. The substations that still have it would then reject every command,
+  with right clocks and no cause in sight; `epoch_falls.toml` had 1 of 9 faults on time that way.
+- Waiting for the epoch's time leaves the area unprotected for the size of the error.
+
+No command of the higher epoch executes after the correction, because its datagram is stale.
 
 **Test:** `EpochRegression.NoEpochFallsAfterAllClocksWereAhead`, expected to fail.

@@ -17,7 +17,7 @@ An independent reviewer (a model) read the diffs. No mutant or campaign was run.
 - Accepted: `trip_output_failed` and `interrupted` count as executions, but not as on time. No checker test covers them.
 - Accepted: `feed_stall` excuses a gap only in a run that is invalid.
 - Accepted: a missing catalog is excused only after an injected disk fault, and at the end only if no log holds it.
-- Open: a backward clock step of under 2 s excuses a gap of its own length plus 0.1 s. The substation sends nothing
+- Narrowed ([backward-clock-steps.md](backward-clock-steps.md)): a backward clock step of under 2 s, now 1.05 s, excuses a gap of its own length plus 0.1 s. The substation sends nothing
   then and the history shows the gap, so no silence is hidden, but the loss of protection is no longer a violation.
 
 ## Elastic clock

@@ -5,6 +5,7 @@
 #include "admin/area_summary.hpp"
 #include "admin/status_json.hpp"
 #include "area_harness/area_harness.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -202,6 +203,16 @@ TEST_F(ProtectedStatus, SubstationThatStartsInShadowModeIsUnprotected) {
   get_host(end).substation_config.areas[0].starts_in_shadow_mode = true;
   replace_node(end);
   expect_reason("shadow_mode");
+}
+
+TEST_F(ProtectedStatus, LineWhoseEndsHaveDifferentKeysIsUnprotected) {
+  const NodeId far_end = std::ranges::find(plan.zones, line, &ZoneConfig::id)->terminals.back().substation;
+  std::ranges::find(get_host(end).keys, far_end, &PeerKey::peer)->key[0] ^= 1U;
+  replace_node(end);
+  run_for(1s);
+  const std::string reason = find_reason(summarize_masters({primary, standby}));
+  EXPECT_FALSE(run_fault());
+  expect_known_failure("different keys of a line's ends do not show in the status", [&] { EXPECT_NE(reason, ""); });
 }
 
 TEST_F(ProtectedStatus, MastersReportNoHolderOnlyIfTheAreaHasNone) {
