@@ -1,10 +1,13 @@
-# A trip whose output failed is sent after its window
+# A trip whose output failed was sent after its window
 
 **Found by** an independent tester (a model). The trip interface was down at the decision, and the first trip frame left 38 ms after the window.
 
-**Cause.** `GooseTripDriver` keeps the pulse set for all of `pulse_ms` after a failed send.
+**Cause.** `GooseTripDriver` kept the pulse set for all of `pulse_ms` after a failed send.
 
-**Open.** The driver needs the trip's deadline, to clear a pulse that no frame has carried by then. Clearing it at the first failed
-send would lose trips that a retransmission delivers in time.
+**Fix.** The driver gets the trip's deadline, and withdraws a pulse that no frame has carried by then. Clearing it at the first failed
+send would lose trips that a retransmission delivers in time. The breaker-failure timer no longer starts after a failed send: once the link had
+returned, it would have tripped the bus for a breaker that never got a signal.
 
-**Test.** `UnsentTripTest.TripIsNotFirstSentAfterItsWindow`, an expected failure.
+**Cost.** A breaker that sticks after a retransmitted trip has no stage. That trip reads `late`, so its fault is already left to local relays.
+
+**Tests.** `UnsentTripTest`.

@@ -11,9 +11,19 @@ flow". That excluded the right core, even against the bus sum.
 service: a ground loop couples a residual current, and no test set is connected under load. Otherwise both stay in use, and a zone must operate on each. A core
 that opens under load is still named by its increment, also beside an unmetered feeder.
 
-The breaker-failure stage read only the core with the larger current; the tester tripped a bus with 66 A in one core of an open breaker. While
-both cores are in use, a pole now conducts only if both say so.
+The breaker-failure stage read only the core with the larger current. A tester tripped a bus with 66 A in one core of an open breaker beside an
+unmetered feeder, and with 42 A, which is within the bus sum's tolerance, at a metered bus. This file once called that fixed, but neither the
+fix nor its test had been committed. A pole's current now needs a second source: the other core, or the sum of the bus's other CTs. A steady overcurrent
+above half the CT's rating counts alone. Otherwise the stage is refused. A spurious current also hides a dead time, so after 80 ms without
+confirmation no later current confirms the stage.
 
-**Cost.** Beside an unmetered feeder, a stuck breaker whose core opens during the fault gets no second stage. No other cost showed in 4,585 injected failures on fresh transient cases: 99.75% of the faults tripped with an open core, before and after.
+**No rule can tell** a spurious current in the only core beside an unmetered feeder from a weak infeed through a stuck pole: no other instrument
+measures it, and a resistive fault leaves the voltage normal. An open position does not settle it, because a pole can arc behind parted contacts.
 
-**Tests.** `BreakerMonitorTest.FailsOnlyIfBothCoresReadACurrent`, `InstrumentErrorTest.SpuriousCurrentInOneCoreOfAnUnloadedLineTripsNothing` and `FaultTripsThroughACoreThatOpenedUnderLoad`.
+**Cost.** Beside an unmetered feeder, a stuck breaker with one working core is refused below half its CT's rating, or while that core is saturated.
+`LineEventTest.OneStuckPoleIsOneFailure` therefore fails with one core, as expected. At metered buses, 200 of 200 simulated stuck breakers tripped on
+time with either core count, before and after. The exclusion of cores had no cost in 4,585 injected failures on fresh transient cases: 99.75% of the
+faults tripped with an open core, before and after.
+
+**Tests.** `BreakerFailureTest`, `BreakerMonitorTest.RecloseBehindASpuriousCurrentIsNoFailure`, `LineEventTest.WeakStuckPoleIsRefusedOnlyWithOneCore`,
+`InstrumentErrorTest.SpuriousCurrentInOneCoreOfAnUnloadedLineTripsNothing` and `FaultTripsThroughACoreThatOpenedUnderLoad`.
