@@ -13,8 +13,8 @@ that opens under load is still named by its increment, also beside an unmetered 
 
 The breaker-failure stage read only the core with the larger current. A tester tripped a bus with 66 A in one core of an open breaker beside an
 unmetered feeder, and with 42 A, which is within the bus sum's tolerance, at a metered bus. This file once called that fixed, but neither the
-fix nor its test had been committed. A pole's current now needs a second source: the other core, or the sum of the bus's other CTs. A steady overcurrent
-above half the CT's rating counts alone. Otherwise the stage is refused. A spurious current also hides a dead time, so after 80 ms without
+fix nor its test had been committed. A pole's current now needs a second source: the other core, or the sum of the bus's other CTs. The only core of a bus that is unmetered,
+or under 0.9 pu and thus perhaps faulted, counts alone for a steady overcurrent above half its rating. Otherwise the stage is refused. A spurious current also hides a dead time, so after 80 ms without
 confirmation no later current confirms the stage.
 
 **No rule can tell** a spurious current in the only core beside an unmetered feeder from a weak infeed through a stuck pole: no other instrument

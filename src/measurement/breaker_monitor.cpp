@@ -163,7 +163,8 @@ PhaseSet BreakerMonitor::confirm_poles(Tick tick, const CoreMeasurement& reading
   if (conditions.redundant_reading == nullptr) {
     return PhaseSet{}.set();
   }
-  PhaseSet ct_poles = find_overcurrent_poles(reading.current, conditions);
+  PhaseSet ct_poles =
+      conditions.redundant_reading->is_available ? PhaseSet{} : find_overcurrent_poles(reading.current, conditions);
   for (std::size_t pole = 0; pole < ct_poles.size(); ++pole) {
     const double current_pu = get_magnitude(reading.current[pole]);
     ct_poles[pole] = ct_poles[pole] && current_pu > kMaxSpuriousRatingShare * thresholds_pu_.rating &&

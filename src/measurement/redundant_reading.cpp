@@ -7,6 +7,8 @@ namespace {
 
 /// The errors of class 5P, as a share of the sum of the currents' magnitudes.
 constexpr double kBusSumErrorRatio = 0.025;
+/// Below this voltage, a high mismatch may be the current of a bus fault.
+constexpr double kMaxFaultedBusVoltagePu = 0.9;
 
 void copy_phase(const CoreMeasurement& source, std::size_t phase, CoreMeasurement& target) {
   target.current[phase] = source.current[phase];
@@ -44,8 +46,10 @@ CoreMeasurement select_smaller_core(const CoreMeasurement& first, const CoreMeas
 
 RedundantReading compute_redundant_reading(const TerminalMeasurement& measurement, const BusSample& sample,
                                            std::size_t position) {
-  return {select_smaller_core(measurement, measurement.second_core.value_or(CoreMeasurement{})),
-          compute_bus_balance(sample, position)};
+  const CoreMeasurement second_core = measurement.second_core.value_or(CoreMeasurement{});
+  const bool has_bus_sum = !sample.has_unmetered_feeder && get_min_magnitude(sample.voltage) > kMaxFaultedBusVoltagePu;
+  return {select_smaller_core(measurement, second_core), compute_bus_balance(sample, position),
+          (measurement.is_valid && second_core.is_valid) || has_bus_sum};
 }
 
 }  // namespace wabp

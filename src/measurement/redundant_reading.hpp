@@ -11,6 +11,8 @@ struct RedundantReading {
   /// What the other CTs of the bus section leave for the terminal. 0 beside an unmetered feeder, and in a phase where
   /// that is within their errors or contradicts the terminal's reading.
   CoreMeasurement bus_balance;
+  /// False if nothing can refute the reading: one core is valid, and the bus is unmetered or may be faulted.
+  bool is_available = true;
 };
 
 /// `measurement` holds both cores of the terminal at `position` of `sample`, whether or not they are in use.

@@ -45,6 +45,12 @@ TEST_P(BreakerFailureTest, SpuriousCurrentInOneCoreOfAnOpenBreakerIsNoFailure) {
   }
 }
 
+TEST_P(BreakerFailureTest, SpuriousCurrentAsHighAsAFaultsIsNoFailureIfAnotherInstrumentRefutesIt) {
+  grid.is_feeder_b_metered |= grid.core_count == 1;
+  add_spurious_current(0, 8);
+  EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"));
+}
+
 TEST_P(BreakerFailureTest, StuckBreakerFails) {
   grid.clearing_ms = RadialGridCase::kNeverMs;
   grid.duration_ms = 630;
