@@ -21,6 +21,7 @@ against the 1 s that the checker allows for recovery from any step. `CorrectedCl
 - The silence had also kept the masters from bidding, and so the epoch from falling. They now wait for that explicitly.
 - Open: after a wrong backward step of all clocks by 3 s, three faults just after the clocks were trusted were refused as `window_closed`. The checker also matched
   repeated ticks to the wrong instant there: it read two timely trips as 3 s late, and one fault as unreported although its line had a refusal at that time.
+  Expected to fail: `SteppedClocks.RefuseNoFaultOnceALargeStepIsTrusted`.
 
 ## Options
 

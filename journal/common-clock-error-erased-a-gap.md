@@ -11,10 +11,12 @@ Revoking after every backward step was rejected: a date that is briefly a year b
 
 **Cost.** An area that started with its clocks ahead has a gap after their correction, until they have caught up or the masters restart.
 
-**Still open.** A process that starts under the wrong clock does not know which ticks have passed
-(`HistoryClock.AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, expected to fail). If all clocks resume inside the outage, every input equals that of a shorter outage, so no rule can tell.
-If they resume before the log's end, the log shows that one of the two runs was wrong, but not which. Two rules were examined and not built. Covering no tick before the log's end
-turns one run that was a year ahead into a year's gap, which no restart ends. Intersecting the runs in a query voids the history when one master's clock once spanned it in a forward step.
-Revoking the repeated ticks at a later forward step past the log's end would avoid both; it needs that end from the storage at the start.
+**After a restart.** A process that starts under the wrong clock does not know which ticks have passed. A query therefore keeps any break in a master's coverage that lies wholly inside
+an interval of another process of that master. Covering no tick before the log's end was rejected: one run that was a year ahead would cause a year's gap. So was intersecting
+whole runs, which voids the time that a forward step spanned. A master whose clock was never trusted also corrects the start of its service at a step; it had claimed the earlier hours.
 
-**Tests.** `HistoryClock.AreaWhoseClocksRepeatAnOutageKeepsItsGap` and `AreaWhoseClocksWereAheadHidesNoLaterOutage`.
+**Still open.** If all clocks resume inside the outage, every input equals that of a shorter outage and a later forward step, so no rule can tell. The gap then shows at the correction instead.
+A break that the repeated time covers only in part is shortened likewise.
+
+**Tests.** `HistoryClock.AreaWhoseClocksRepeatAnOutageKeepsItsGap` and `AreaWhoseClocksWereAheadHidesNoLaterOutage`,
+`AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, `MasterThatStartsBehindDatesItsServiceAfterTheCorrection`. Expected to fail: `AreaWhoseClocksResumeInsideAnOutageKeepsItsGap`.

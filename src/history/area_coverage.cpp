@@ -1,6 +1,7 @@
 #include "history/area_coverage.hpp"
 
 #include "history/legacy_coverage.hpp"
+#include "history/repeated_coverage.hpp"
 
 namespace wabp {
 namespace {
@@ -48,6 +49,11 @@ void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId ma
     const bool is_extended = entry.reporter == master && entry.until == extended_end;
     add_entry(entry, is_extended ? std::max(entry.until, covered_until) : entry.until);
   }
+  for (const auto& [substation, gaps] : find_overwritten_gaps(entries)) {
+    for (const TickInterval& gap : gaps) {
+      overwritten_gaps_[substation] += make_interval(gap.from, gap.until);
+    }
+  }
 }
 
 void AreaCoverage::add_entry(const CoverageEntry& entry, Tick until) {
@@ -85,6 +91,9 @@ AreaCoverage::TickSet AreaCoverage::find_covered_ticks(NodeId substation) const 
   }
   if (const auto revoked = covered_ticks_.find(kRevokedCoverageId); revoked != covered_ticks_.end()) {
     ticks -= revoked->second;
+  }
+  if (const auto gaps = overwritten_gaps_.find(substation); gaps != overwritten_gaps_.end()) {
+    ticks -= gaps->second;
   }
   return ticks;
 }

@@ -42,6 +42,7 @@ class AreaCoverage {
   TickSet find_covered_ticks(NodeId substation) const;
 
   std::map<NodeId, TickSet> covered_ticks_;
+  std::map<NodeId, TickSet> overwritten_gaps_;
   std::map<NodeId, TickSet> outages_;
   /// The time in which releases up to 0.4.0 wrote the logs.
   TickSet legacy_ticks_;

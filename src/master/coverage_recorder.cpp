@@ -83,6 +83,10 @@ void CoverageRecorder::on_clock_step(const ClockMonitor& clock_monitor) {
   discard_intervals();
   intact_from_ = {};
   repeated_until_ = clock_monitor.get_trusted_until();
+  if (repeated_until_ == Tick{} && service_from_) {
+    // The start was dated by a clock that has never been trusted.
+    service_from_ = to_tick(*service_from_ + clock_monitor.get_last_step());
+  }
   if (const TickInterval revoked = clock_monitor.get_revoked_ticks(); !revoked.is_empty()) {
     log_.append_entry(
         CoverageEntry{kRevokedCoverageId, config_.area.id, revoked.until, {{kRevokedCoverageId, revoked.from}}});

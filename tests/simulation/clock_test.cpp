@@ -1,4 +1,5 @@
 #include "simulation/simulated_run.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -46,6 +47,22 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, WrongClock,
 
 TEST(SteppedClocks, ProtectAgainAfterTheRepeatedSecond) {
   EXPECT_GE(simulate_clock_case("all_clocks_step_back").count_outcomes(FaultOutcome::on_time), 16);
+}
+
+TEST(SteppedClocks, RefuseNoFaultOnceALargeStepIsTrusted) {
+  const SimulatedRun run = simulate_unchecked_clock_case("all_clocks_step_back", [](Scenario& scenario) {
+    for (ScenarioEvent& event : scenario.events) {
+      if (auto* step = std::get_if<NodeAction>(&event.action)) {
+        step->clock_offset = -3s;
+      }
+    }
+  });
+  EXPECT_EQ(std::ranges::count(run.report.violations, Promise::p6, &Violation::promise), 0);
+  EXPECT_GE(run.count_remote_trips(), 13);
+  // This fault begins 1.1 s after the step.
+  const FaultOutcome outcome = run.report.faults.at(10).outcome;
+  EXPECT_NE(outcome, FaultOutcome::unreported);
+  expect_known_failure("faults in repeated time may be refused", [&] { EXPECT_NE(outcome, FaultOutcome::refused); });
 }
 
 /// The parameter is the offset of all clocks in milliseconds. They are corrected at 3.1 s, and trusted 0.7 s later.

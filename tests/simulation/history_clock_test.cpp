@@ -105,8 +105,29 @@ TEST_F(HistoryClock, AreaWhoseClocksWereAheadHidesNoLaterOutage) {
 TEST_F(HistoryClock, AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap) {
   simulate_events(11000, format_outage("substations", 2000, 3000) + format_area_step(4500, -4000, 4000) +
                              format_outage("substations", 4400, 4600) + format_outage("masters", 4400, 4600));
+  EXPECT_EQ(measure_gaps(2s, 3s), 1000);
+  EXPECT_EQ(measure_gaps(0s, 1900ms), 0);
+  EXPECT_EQ(measure_gaps(8600ms, 10s), 0);
+}
+
+TEST_F(HistoryClock, AreaWhoseClocksResumeInsideAnOutageKeepsItsGap) {
+  simulate_events(9000, format_area_step(4500, -2000, 2500) + format_outage("substations", 2000, 4600) +
+                            format_outage("masters", 2000, 4600));
   expect_known_failure("an area that starts with one wrong clock can hide a gap",
-                       [&] { EXPECT_EQ(measure_gaps(2s, 3s), 1000); });
+                       [&] { EXPECT_EQ(measure_gaps(3s, 4s), 1000); });
+}
+
+TEST_F(HistoryClock, MasterThatStartsBehindDatesItsServiceAfterTheCorrection) {
+  simulate_events(
+      5000, format_outage("masters", 1000, 2000) +
+                "{at_ms = 1500, action = 'clock_step', target = 'masters', offset_ms = -3600000, duration_ms = 1000},");
+  Tick latest_start;
+  for (const CoverageEntry& entry : read_entries<CoverageEntry>()) {
+    if (entry.substations.front().substation == kMasterServiceId) {
+      latest_start = std::max(latest_start, entry.substations.front().from);
+    }
+  }
+  EXPECT_LE(std::chrono::abs(latest_start - get_tick(2s)), 5ms);
 }
 
 TEST_F(HistoryClock, SubstationDatesARefusalWithoutItsDistrustedStep) {
