@@ -70,12 +70,16 @@ struct TestArea::TestNode : MessageSender {
 
   Timestamp read_clock() const { return area.now_ + clock_error + clock_offset; }
 
-  /// Returns whether a peer grant has ended `epoch`, so that witnesses' grants for it can release no decision of the
-  /// granter at this substation.
+  /// Returns whether a peer grant has ended `epoch`, so that witnesses' grants for it can release no decision at this
+  /// substation, except one of the grantee while it also has the latest epoch.
   bool is_superseded(Epoch epoch) const {
+    const NodeId owner = get_epoch_master(area.config_, epoch);
+    const bool is_staged = staged_epochs.contains(owner) && staged_epochs.at(owner) == epoch;
+    const bool has_latest_epoch =
+        !area.epoch_starts_.empty() && get_epoch_master(area.config_, area.epoch_starts_.back().epoch) == owner;
     return std::any_of(area.retirements_.lower_bound(epoch), area.retirements_.end(), [&](const auto& retirement) {
-      const auto staged = staged_epochs.find(get_epoch_master(area.config_, retirement.first));
-      return area.now_ >= retirement.second && (staged == staged_epochs.end() || staged->second != epoch);
+      const bool is_grantee = get_epoch_master(area.config_, retirement.first) != owner;
+      return area.now_ >= retirement.second && (!is_staged || (is_grantee && has_latest_epoch));
     });
   }
 
