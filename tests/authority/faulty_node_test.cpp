@@ -145,9 +145,9 @@ TEST_F(FaultySubstation, ThatFeignsConsentDoesNotKeepAMasterOnADeadEpoch) {
   EXPECT_EQ(area.find_holder(), kSecondary);
 }
 
-TEST_F(FaultySubstation, ThatReportsAHolderDoesNotPreventTheReplacementOfWitnesses) {
-  area.alter_message = [](std::size_t sender, AuthorityMessage& message) {
-    if (auto* appointment = std::get_if<Appointment>(&message); appointment != nullptr && sender == kTarget) {
+void expect_holder_despite_false_report(TestArea& area, std::size_t reporter) {
+  area.alter_message = [reporter](std::size_t sender, AuthorityMessage& message) {
+    if (auto* appointment = std::get_if<Appointment>(&message); appointment != nullptr && sender == reporter) {
       appointment->is_peer_holding = true;
     }
   };
@@ -156,6 +156,15 @@ TEST_F(FaultySubstation, ThatReportsAHolderDoesNotPreventTheReplacementOfWitness
   }
   area.run_for(1s);
   EXPECT_TRUE(area.find_holder());
+}
+
+TEST_F(FaultySubstation, ThatReportsAHolderDoesNotPreventTheReplacementOfWitnesses) {
+  expect_holder_despite_false_report(area, kTarget);
+}
+
+TEST_F(FaultySubstation, ThatReportsAHolderDoesNotPreventTheReplacementWithoutAPeerGrant) {
+  area.set_both_directions({kPrimary}, {kSecondary}, kCutPath);
+  expect_holder_despite_false_report(area, kTarget);
 }
 
 class ForeignGrants : public AreaFixture {
