@@ -1,29 +1,50 @@
 # Review of the tests and checker rules that changed after 0.5.0
 
-An independent reviewer (a model) read the diffs. No mutant or campaign was run.
+Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and every changed test and checker rule from there to d2c817f.
 
-## One-core rule
-- Repaired: several expected failures accepted silence or held the only check against a healthy trip, most were edited
+## Fault rule
+- Repaired: several one-core expected failures accepted silence or held the only check against a healthy trip, most were edited
   in place, a weaker test replaced `RefusesALineFault{While,Once}ItsBus...`, and the bound of 2 trips per missed bus
   fault was deleted. Each old test has its assertions again, inside the expected failure. A test beside it demands
-  that nothing trips, and the exact list of refusals with their windows and reasons.
-- Accepted: the sweep, workload, regression, shipped-scenario and `emt.one_core_switching` changes. Their safety
+  that nothing trips, and the exact list of refusals with their windows and reasons. A second reviewer checked the repair.
+- Repaired: `OneStuckPoleIsOneFailure` accepted silence with one core. `WeakStuckPoleIsRefusedOnlyWithOneCore` demands the refusal.
+- Accepted: the sweep, workload, regression and shipped-scenario changes, and `emt.one_core_default_limit`. Their safety
   assertions also run outside the expected failure.
+- Accepted: `FaultsTripOnceTheyHaveOutlastedTheSkewBound` keeps its 8 ms as an expected failure. The test beside it has the same assertions, with 14 ms for the unloaded line.
+- Accepted: a status lists a one-core bus as unprotected only if its ordinary faults are refused. Two tests demand that listing.
+
+## Authority, orders and network
+- Repaired: `TestArea::is_superseded` ignored a grantee's staged decision under an old epoch, even after the granter had regained authority. It now does so only while
+  the grantee has the latest epoch. Without that remainder, 2 of 40 seeds fail: a substation that has not yet seen a master's new epoch still holds its old one. That is no second holder.
+- Accepted: the planner's prediction is compared with a kill of `scope = "host"`, which is what a kill was before the watchdog. Each filter of the simulation's host-scope tests matches a test.
+- Accepted: two tests no longer expect an error, for a block of a zone that awaits its rollout and for an unresolved peer. Each now demands the working behavior.
+- Stricter: the former expected failures that now pass, and the 1.1 s of `CorrectedClocks`. The catalog tests only gained cases.
 
 ## Checker
+- Accepted: a peer grant adds to a tenure only for a later epoch of the other master, and ends the granter's epochs at its start. Doctored records must fail for each of these rules.
 - Accepted: a terminal behind an open breaker owes no report, provided another terminal's substation and both masters
   failed. A fault between an open breaker and its CT is excused too, although that CT may carry its current.
 - Accepted: both ends of a claim use one offset plus drift. This assumes that a clock step ends a claim.
-- Accepted: `trip_output_failed` and `interrupted` count as executions, but not as on time. No checker test covers them.
+- [Repaired](checker-counted-a-failed-trip-on-time.md): `trip_output_failed` and `interrupted` counted as on time.
 - Accepted: `feed_stall` excuses a gap only in a run that is invalid.
 - Accepted: a missing catalog is excused only after an injected disk fault, and at the end only if no log holds it.
-- Narrowed ([backward-clock-steps.md](backward-clock-steps.md)): a backward clock step of under 2 s, now 1.05 s, excuses a gap of its own length plus 0.1 s. The substation sends nothing
+- Open: a backward clock step of under 1.05 s excuses a gap of its own length plus 0.1 s. The substation sends nothing
   then and the history shows the gap, so no silence is hidden, but the loss of protection is no longer a violation.
 
 ## Elastic clock
-- Weaker: no test runs `wabp run` on the host's clock, so a computation or disk wait of up to 2 s in the decision thread
-  fails no real-process test. The demo's latencies are not real-time figures.
+- Repaired: a computation or wait in the decision thread failed no real-process test, because the clock is held.
+  `NeitherBlocksNorExceedsItsCpuTimeLimitDuringFaults` limits each iteration's CPU time and voluntary context switches. It failed with 5 ms of computation in a
+  master's decision or a substation's trip, and with a sleep of 0.3 ms in the decision. It passed three times on two loaded cores with stalls of 0.5 s.
+  It finds only what recurs with a line fault.
+- Weaker: no test runs `wabp run` on the host's clock, and the demo's latencies are not real-time figures.
 - Weaker: `HungMastersDelayNoOtherAreaForTenViewers` compares the times in the data, not the times of display.
 - Stricter: `tools/sanitize.sh` rejects an invalid run.
 
-The other changed tests and harnesses were not reviewed.
+## Audit
+`tools/audit_run.py` could not decode the bids and grants of wire version 3. It now does, checks both incomplete verdicts as executions, and checks that no master uses
+authority that it granted to its peer. All scenarios but `full_area` then passed on real processes, 5 at 7ca45cc and 16 at 01a2875, and each altered value was caught.
+No scenario injects a failed trip output.
+
+## Mutation check
+At 7ca45cc, one mutant no longer matched the source. Of the first 35, only `single_holder_report` survived, because a peer grant now gives its test a holder.
+`ThatReportsAHolderDoesNotPreventTheReplacementWithoutAPeerGrant` detects it. The others were not run.
