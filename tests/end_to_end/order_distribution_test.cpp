@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <boost/algorithm/string/replace.hpp>
+#include <thread>
 
 #include "end_to_end/operator_test.hpp"
 #include "runtime/udp_socket.hpp"
@@ -121,6 +122,37 @@ class OrderDistributionTest : public OperatorTest {
     EXPECT_THAT(blocks, matcher);
   }
 
+  /// Gives an order with the running files, stops the nodes and installs the plan in "copy".
+  void order_before_rollout(const std::vector<std::string>& arguments) {
+    restart_nodes();
+    run_order("run", arguments, 0);
+    stop_nodes();
+    for (const std::string master :
+         {"/nodes/area1-primary", "/nodes/area1-standby", "/nodes/area0-primary", "/nodes/area0-standby"}) {
+      if (!std::filesystem::exists(get_path("copy" + master))) {
+        std::filesystem::remove_all(get_path("run" + master));
+      }
+    }
+    std::filesystem::rename(get_path("copy/plan.json"), get_path("run/plan.json"));
+    install_configs_from_copy();
+  }
+
+  /// Polls for 2 s, which is 20 times as long as the transfer of a block takes.
+  bool is_zone_blocked(const std::string& name) const {
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      const nlohmann::json status = query_run({"status"});
+      for (const nlohmann::json& area : status.at("areas")) {
+        for (const nlohmann::json& zone : area["unprotected_zones"]) {
+          if (zone["zone"] == name && zone["reason"] == "operator_block") {
+            return true;
+          }
+        }
+      }
+      std::this_thread::sleep_for(200ms);
+    }
+    return false;
+  }
+
   void pause_substations() const {
     std::size_t index = 0;
     for (const auto& node : std::filesystem::directory_iterator(get_path("run/nodes"))) {
@@ -179,13 +211,35 @@ TEST_F(OrderDistributionTest, ZoneBlockThroughOutdatedFilesSurvivesThePendingRol
   write_plan("run");
   copy_plan();
   exchange_tie_lines_in_copy();
-  restart_nodes();
-  run_order("run", {"block", "--zone", "L4"}, 0);
-  install_configs_from_copy();
+  order_before_rollout({"block", "--zone", "L4"});
   restart_nodes();
   expect_blocks(ElementsAre(testing::StartsWith("0 "), "1 L4"));
+  EXPECT_TRUE(wait_until([&] { return is_zone_blocked("L4"); }));
   run_order("run", {"unblock", "--zone", "L4"}, 0);
   expect_blocks(IsEmpty());
+}
+
+TEST_F(OrderDistributionTest, AreaBlockThroughOutdatedFilesCoversAZoneThatLeavesTheArea) {
+  write_plan("run");
+  copy_plan();
+  exchange_tie_lines_in_copy();
+  order_before_rollout({"block", "--area", "0"});
+  restart_nodes();
+  const bool is_blocked = is_zone_blocked("L4");
+  expect_known_failure("a zone leaves its area's block or shadow mode", [&] { EXPECT_TRUE(is_blocked); });
+}
+
+TEST_F(OrderDistributionTest, BlockThroughOutdatedFilesSurvivesAMergeWithNewDisks) {
+  write_plan("run");
+  copy_plan();
+  revise_plan("copy", {"--areas", "1"});
+  order_before_rollout({"block", "--zone", "L7"});
+  for (const std::string node : {"Dunmere", "Farrow"}) {
+    std::filesystem::remove_all(get_path("run/nodes/" + node + "/data"));
+  }
+  restart_nodes();
+  const bool is_blocked = is_zone_blocked("L7");
+  expect_known_failure("a moved block is lost with its substations' disks", [&] { EXPECT_TRUE(is_blocked); });
 }
 
 TEST_F(OrderDistributionTest, SubstationThatWasRenamedInThePlanMustStillConfirm) {
