@@ -37,6 +37,6 @@ the peer vouch for its own tenure, which changes the protocol, and was not tried
 | 14/263 to 265 | The holder restarted 0.9 s after the standby's clock had stepped by 0.34 ms and back. After the settling time and the quarantine, the standby first staged 1.02 s after the step. 0.5.0 has the same gap of 131 ms. The checker misses this cause, because it takes a master that sent the decision at any time as recovered |
 | 05/153, 07/28 | Repeated cuts of the holder, of 8 or 9 ms each. In the second, it regained authority between two cuts |
 | 13/173, 15/23 | The holder failed while its own or the standby's paths were impaired |
-| 11/123 | A link of one end was cut, and the holder never decided. Why the peer's forwarded evidence did not help is not known |
+| 11/123 | The peer is sited at one end of the line, so one link, down for 35 ms, cut the holder from both |
 
 Not traced: the other refusals, and the real-process misses in [benchmark-runs.md](benchmark-runs.md), whose records are gone.

@@ -146,7 +146,8 @@ def check_peer_grants(history: History) -> Iterator[str]:
     """A master neither claims authority nor has a decision issued in an interval that it granted to its peer."""
     intervals: dict[tuple[int, int], int] = defaultdict(int)
     retirements = set()
-    for grant in history.capture.sent["PeerGrant"]:
+    # A watchdog has its own socket, so the capture has its grants only as deliveries.
+    for grant in history.capture.sent["PeerGrant"] + history.capture.delivered["PeerGrant"]:
         intervals[grant.sender, grant.start] = max(intervals[grant.sender, grant.start], grant.end)
         retirements.add((grant.sender, grant.start, grant.retired_epoch))
     uses = {(bid.sender, bid.epoch, bid.sent_at, bid.held_until - 1)
