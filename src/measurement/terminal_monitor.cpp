@@ -1,5 +1,6 @@
 #include "measurement/terminal_monitor.hpp"
 
+#include <numbers>
 #include <utility>
 
 #include "core/phasor_math.hpp"
@@ -25,6 +26,10 @@ constexpr double kLoadSlewRatio = 0.001;
 constexpr double kSteadyLoadSlewRatio = 0.02;
 /// The fifth harmonic of a symmetrical magnetizing current falls as the flux rises: to 12% at 1.4 times the knee.
 constexpr double kOverexcitationToFifthHarmonicRatio = 1 / 0.1;
+/// Inrush with under 7% of second harmonic has a fundamental of at most 0.8 times its DC component.
+constexpr double kInrushToDcRatio = 0.9;
+/// Without waveforms, a phasor follows a step in at least this many ticks.
+constexpr double kMinRampTickCount = 16;
 /// A load current has up to this share of fifth harmonic, which passes through the transformer.
 constexpr double kLoadFifthHarmonicShare = 0.02;
 /// The phases of an earthed line are coupled unequally to its neighbor.
@@ -49,6 +54,14 @@ double bound_induced_current(const TerminalMeasurement& measurement, const BusSa
   return kInducedCurrentMargin * (sample.has_unmetered_feeder
                                       ? std::min(get_magnitude(a + b + c) / 3, get_min_magnitude(measurement.current))
                                       : std::min(sample.mismatch_pu, get_max_magnitude(measurement.current)));
+}
+
+/// Returns the part of the compensated inrush that its second harmonic does not bound. A core that stays saturated for
+/// a whole cycle takes an undistorted current, but one that never changes its sign.
+double bound_deep_saturation(const CoreMeasurement& reading, const CurrentCompensator& compensator) {
+  const auto [a, b, c] = reading.dc_offset;
+  return std::max(0.0, kInrushToDcRatio * get_max_magnitude(compensator.compensate_current({a, b, c}, {})) -
+                           compensator.get_current_gain() * kInrushToSecondHarmonicRatio * reading.second_harmonic_pu);
 }
 
 bool is_forward_inception(const ThreePhase& current_step, double pickup_pu, const BusConditions& bus) {
@@ -174,6 +187,9 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
   const PhaseSet reverse_fault =
       detect_reverse_inception(current_step, bus) |
       (direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{});
+  if (element_zone_) {
+    update_switching_bound(input, current_step);
+  }
   update_currents(input, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(), record);
   masking_monitor_.update_record(bus.sample, bus.has_failed_vt, record);
   if (overcurrent.none()) {
@@ -282,6 +298,22 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
   record.since_age_ms = encode_age(tick, failure_start.value_or(window_start.value_or(direction_since_)));
 }
 
+void TerminalMonitor::update_switching_bound(const TerminalInput& input, const ThreePhase& current_step) {
+  const ThreePhase change = subtract_phasors(input.measurement.current, input.reference_current);
+  // A fully offset waveform has twice the peak of a sinusoid.
+  const double tick_change_pu = input.bus.sample.is_from_waveforms
+                                    ? get_max_value(input.measurement.increment) / (2 * std::numbers::sqrt2)
+                                    : kMinRampTickCount * get_max_magnitude(current_step);
+  switching_bound_.update_bound(
+      {.tick = input.bus.sample.tick,
+       .is_disturbed = is_current_disturbed(change, get_max_magnitude(input.measurement.current)),
+       .current_change = change,
+       .tick_change_pu = tick_change_pu,
+       .voltage_change_pu = get_max_magnitude(input.bus.superimposed_voltage),
+       .voltage_step_pu = get_max_magnitude(input.bus.voltage_step),
+       .lowest_voltage_pu = input.bus.lowest_voltage_pu});
+}
+
 void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t overcurrent_phases,
                                       TerminalRecord& record) {
   const BusConditions& bus = input.bus;
@@ -305,10 +337,12 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
                                  compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
   const double surge_pu = surge_bound_.update_bound(sample);
   uncertainty.error_bound_pu +=
-      compensator_.get_current_gain() * std::max(input.measurement.impulse_error_pu, surge_pu) + tap_error_pu_;
+      compensator_.get_current_gain() * std::max(input.measurement.impulse_error_pu, surge_pu) + tap_error_pu_ +
+      (is_transformer_ ? bound_deep_saturation(input.measurement, compensator_) : 0);
   // A checkpoint keeps its resolution, because it is only a reference.
   CurrentUncertainty present_uncertainty = uncertainty;
-  present_uncertainty.error_bound_pu += sample.is_extrapolated ? kUnboundedCurrentPu : 0;
+  present_uncertainty.error_bound_pu +=
+      switching_bound_.get_bound() + (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
   record.cores.reset();
   if (bus.has_two_cores) {
     CoreEvidence& cores = record.cores.emplace();

@@ -6,6 +6,7 @@
 #include "measurement/current_compensator.hpp"
 #include "measurement/inception_tracker.hpp"
 #include "measurement/masking_monitor.hpp"
+#include "measurement/shunt_switching_bound.hpp"
 #include "measurement/surge_bound.hpp"
 #include "measurement/tap_tracker.hpp"
 
@@ -85,6 +86,7 @@ class TerminalMonitor {
   PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
   PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu,
                               bool is_disturbed);
+  void update_switching_bound(const TerminalInput& input, const ThreePhase& current_step);
   void update_currents(const TerminalInput& input, std::uint8_t overcurrent_phases, TerminalRecord& record);
 
   CurrentThresholds thresholds_pu_;
@@ -93,6 +95,7 @@ class TerminalMonitor {
   InceptionTracker inceptions_;
   MaskingMonitor masking_monitor_;
   SurgeBound surge_bound_;
+  ShuntSwitchingBound switching_bound_;
   double tap_error_pu_ = 0;
   bool is_transformer_;
   std::uint8_t impedance_share_;

@@ -17,27 +17,32 @@ class PlantDataTest : public testing::TestWithParam<std::size_t> {
   RadialGridOutcome replay_shunt(Phasor shunt_pu, double shunt_start_ms, double load_end_ms) {
     grid.distort_samples = [=, this](const std::string& instrument, std::size_t, double time_ms,
                                      PhaseSamples& samples) {
-      const Phasor load = time_ms < load_end_ms ? 3 : 0;
-      const Phasor infeed = load + (time_ms > shunt_start_ms ? shunt_pu : 0);
-      const Phasor drop = grid.source_impedance_pu * infeed;
-      const Phasor far_drop = drop + grid.line_impedance_pu * load;
-      const std::array<std::pair<std::string_view, Phasor>, 7> changes{{{"AB@A", infeed},
-                                                                        {"feeder@A", -infeed},
-                                                                        {"AB@B", -load},
-                                                                        {"feeder@B", load},
-                                                                        {"A", -drop},
-                                                                        {"B", -far_drop},
-                                                                        {"C", -far_drop}}};
-      for (const auto& [name, change] : changes) {
-        for (std::size_t phase = 0; name == instrument && phase < samples.size(); ++phase) {
-          const double angle = 2 * std::numbers::pi * (time_ms / 20 - static_cast<double>(phase) / 3);
-          samples[phase] += (change * std::polar(std::numbers::sqrt2, angle)).real();
+      for (std::size_t phase = 0; phase < samples.size(); ++phase) {
+        const Phasor load = time_ms < load_end_ms ? 3 : 0;
+        const double closing_ms = shunt_start_ms + static_cast<double>(phase) * pole_interval_ms;
+        const Phasor infeed = load + (time_ms > closing_ms ? shunt_pu : 0);
+        const Phasor drop = grid.source_impedance_pu * infeed;
+        const Phasor far_drop = drop + grid.line_impedance_pu * load;
+        const std::array<std::pair<std::string_view, Phasor>, 7> changes{{{"AB@A", infeed},
+                                                                          {"feeder@A", -infeed},
+                                                                          {"AB@B", -load},
+                                                                          {"feeder@B", load},
+                                                                          {"A", -drop},
+                                                                          {"B", -far_drop},
+                                                                          {"C", -far_drop}}};
+        for (const auto& [name, change] : changes) {
+          if (name == instrument) {
+            const double angle = 2 * std::numbers::pi * (time_ms / 20 - static_cast<double>(phase) / 3);
+            samples[phase] += (change * std::polar(std::numbers::sqrt2, angle)).real();
+          }
         }
       }
     };
     return replay_radial_grid(grid);
   }
 
+  /// Between the closings of the poles of the shunt.
+  double pole_interval_ms = 0;
   RadialGridCase grid{.core_count = GetParam(),
                       .fault_position = 0.5,
                       .faulted_phase_count = 0,
@@ -62,8 +67,39 @@ TEST_P(PlantDataTest, FaultTripsBesideASmallStandingCurrent) {
 }
 
 TEST_P(PlantDataTest, UndeclaredReactorThatIsSwitchedInDoesNotTrip) {
-  const RadialGridOutcome outcome = replay_shunt({0, -1}, 2300, 0);
-  expect_known_failure("switching an undeclared shunt trips its line", [&] { EXPECT_THAT(outcome.trips, IsEmpty()); });
+  EXPECT_THAT(replay_shunt({0, -1}, 2300, 0).trips, IsEmpty());
+}
+
+TEST_P(PlantDataTest, UndeclaredShuntIsRefusedWheneverItsPolesClose) {
+  grid.duration_ms = 500;
+  for (const Phasor shunt_pu : {Phasor(0, -2), Phasor(0, 0.6), Phasor(1.5, -0.5)}) {
+    for (const double interval_ms : {0.0, 1.0, 2.5}) {
+      pole_interval_ms = interval_ms;
+      for (const double start_ms : {284.5, 287.0, 300.0}) {
+        const RadialGridOutcome outcome = replay_shunt(shunt_pu, start_ms, 0);
+        EXPECT_THAT(outcome.trips, IsEmpty()) << shunt_pu << " at " << start_ms << " ms, interval " << interval_ms;
+        EXPECT_THAT(outcome.refusals, testing::Contains("AB")) << shunt_pu;
+      }
+    }
+  }
+}
+
+TEST_P(PlantDataTest, GroundFaultWithTheCurrentOfAShuntTrips) {
+  grid.inception_ms = 300;
+  grid.duration_ms = 500;
+  grid.fault_resistance_pu = 0.7;
+  for (const std::size_t phase_count : {1, 2}) {
+    grid.faulted_phase_count = phase_count;
+    const RadialGridOutcome outcome = replay_radial_grid(grid);
+    // The one-core rule refuses this fault in two phases.
+    EXPECT_THAT(phase_count <= GetParam() ? outcome.trips : outcome.refusals, testing::Contains("AB")) << phase_count;
+  }
+}
+
+TEST_P(PlantDataTest, UndeclaredReactorOf300MvarDoesNotTrip) {
+  grid.duration_ms = 500;
+  const RadialGridOutcome outcome = replay_shunt({0, -3}, 300, 0);
+  expect_known_failure("a large undeclared shunt trips its line", [&] { EXPECT_THAT(outcome.trips, IsEmpty()); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Cores, PlantDataTest, testing::Values(1, 2), testing::PrintToStringParamName());

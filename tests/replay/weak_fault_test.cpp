@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "replay/radial_grid_replay.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -46,6 +47,13 @@ TEST_P(WeakFaultTest, FaultUnderTheCurrentOfTheLinesReactorsIsReported) {
   EXPECT_THAT(collect_reports(), testing::ElementsAre("AB"));
   grid.faulted_phase_count = 0;
   EXPECT_THAT(collect_reports(), testing::IsEmpty());
+}
+
+TEST_P(WeakFaultTest, FaultUnderAQuarterOfTheUncertainShuntCurrentIsReported) {
+  grid.reactor_mvar = 300;
+  grid.fault_resistance_pu = 1.4;
+  expect_known_failure("a fault beside large line reactors has no row",
+                       [&] { EXPECT_THAT(collect_reports(), testing::Contains("AB")); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Cores, WeakFaultTest, testing::Values(1, 2), testing::PrintToStringParamName());
