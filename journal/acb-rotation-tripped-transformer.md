@@ -6,6 +6,7 @@
 
 **Cause:** Exchanging B and C mirrors the vector group, so the planned angle is 60 degrees off.
 
-**Fix:** In part: the [tracking of taps](phase-shifter-tripped-off-its-angle.md) measures that angle once the transformer is energized, and both testers' scripts pass. The planned angle is still not mirrored. That needs the clock number in the terminal's configuration, apart from a phase shifter's angle.
+**Fix:** A terminal's configuration has the optional `clock_number`, and `apply_phase_rotation` negates that part of its angle. A phase shifter's
+angle is the power flow's, and stays. A file without the key relies on the [tracking of taps](phase-shifter-tripped-off-its-angle.md).
 
-**Test:** `PlantConditionTest.MirroredVectorGroupTripsNothingBeforeItsFault`.
+**Tests:** `VectorGroupTest` and `PlantConditionTest.MirroredVectorGroupTripsNothingBeforeItsFault`.

@@ -12,7 +12,7 @@ It is a bound and no block, so a flashover still trips.
 Removing the pulse from the samples would also have avoided the refusal that remains. It was rejected: a through pulse that only one end
 removes, or the spike of a saturated CT, would become a false differential current.
 
-**Limit.** A pulse of over 1 ms that raises no end's voltage is still flowing at the tick that trips. Nor is an impulse recognized on top of another
+**Limit.** Longer pulses have [their own fix](open-end-arrester-trips-line.md). An impulse is not recognized on top of another
 event's first cycle, unless it is over three times that event's current.
 
 **Cost.** On 1,008 transient cases, together with the arrester, open-breaker and tap fixes. Times are for single faults in steady state.
@@ -22,4 +22,4 @@ event's first cycle, unless it is over three times that event's current.
 | Two cores | 39 | 2.4 / 6.5 | 2.4 / 6.7 |
 | One core | 146 | 3.3 / 47.9 | 3.3 / 47.9 |
 
-**Test.** `ImpulseTest.LightningOfEitherPolarityWithoutFlashoverTripsNothing`. `LongPulseTest` shows the limit, and is expected to fail.
+**Test.** `ImpulseTest.LightningOfEitherPolarityWithoutFlashoverTripsNothing`.

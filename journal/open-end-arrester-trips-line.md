@@ -4,6 +4,11 @@
 
 **Cause.** `SurgeBound` needs an overvoltage at a bus VT, which does not measure the open end. The pulse is too wide for the impulse detector.
 
-**Open.** A line would have to require, as a bus does, that its differential current still flows.
+**Fix.** `ImpulseDetector` takes a pulse under 28 pu (2 kA at 800 kV) for a surge if it fits a half sine of 3 ms, and bounds it while it still flows.
+A larger pulse keeps the old limits, because a saturated CT gives such pulses too.
 
-**Test.** `OpenEndArresterTest.ArresterCurrentTripsNothing`, an expected failure.
+**Cost.** A fault begins as a surge does. With two cores the median detection rose from 2.4 to 2.8 ms on 780 transient cases; the p99 and the refusals did not change.
+
+**Limit.** A longer pulse is taken for a fault's first half wave.
+
+**Tests.** `OpenEndArresterTest` and `LongPulseTest`.

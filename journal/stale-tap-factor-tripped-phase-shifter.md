@@ -9,6 +9,6 @@ external fault. It also tripped at a load step after a start with a failed VT.
 covers a shift of 60 degrees, until the voltages are usable or the two currents agree within 20%.
 
 **Cost.** While the factor is unverified, an internal fault that both sides feed may be refused. With a failed VT, a tap that moves
-under an uninterrupted load is still not followed. With a stale factor and a VT that stays at 0, the test's internal fault does not trip.
+under an uninterrupted load is [bounded](tap-error-tripped-sound-phase.md), not followed. With a stale factor and a VT that stays at 0, the test's internal fault does not trip.
 
 **Test.** `PlantConditionTest.PhaseShifterThatMovedUnobservedTripsOnlyForAFault`.
