@@ -15,3 +15,7 @@ through its residual voltage.
 4,585 injected failures. With a reversed VT in 200 aimed cases, healthy trips fell from 2 to 0, and refusals rose from 74 to 76 of 161.
 
 **Test.** `InstrumentErrorTest.VtThatHasAlwaysBeenReversedDoesNotHideSaturation`.
+
+**One core** needed no change. With one VT near the event reversed throughout, none of 978 runs of transient cases tripped a healthy zone or left a
+fault unreported. Nearly nine in ten of their faults were refused, at a time when every bus fault was; lines are refused as `misaligned`.
+`OneCoreLineTest.VtThatHasAlwaysBeenReversedTripsNoHealthyZone` covers it.

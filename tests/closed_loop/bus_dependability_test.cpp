@@ -22,12 +22,7 @@ TEST_P(BusDependabilityTest, ConstantBusFaultTripsAlthoughAnotherFaultHidesItsOn
   for (const std::uint64_t seed : kHiddenOnsetSeeds) {
     SCOPED_TRACE(seed);
     SweepResult result = run_coincident_bus_case(seed, GetParam());
-    const auto expect_trip = [&] { EXPECT_EQ(result.counts[SweepFinding::tripped], 1) << result.details; };
-    if (seed == 111002749) {
-      expect_trip();
-    } else {
-      expect_with_two_cores(GetParam(), expect_trip);
-    }
+    expect_with_two_cores(GetParam(), [&] { EXPECT_EQ(result.counts[SweepFinding::tripped], 1) << result.details; });
   }
 }
 

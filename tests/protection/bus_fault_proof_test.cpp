@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <numbers>
 
 #include "core/phasor_math.hpp"
 #include "protection/line_model.hpp"
@@ -74,6 +75,16 @@ TEST(BusFaultProofTest, SaturatedInfeedDoesNotHideAReversedCt) {
   EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {-8, -6, -26}, .distortion_ratio = 0.2}), std::nullopt);
   EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {-17, -6, -26}}), std::nullopt);
   EXPECT_NE(find_bus_trip_ms({.fault_readings_pu = {-8, -6, -26}}), std::nullopt);
+}
+
+TEST(BusFaultProofTest, SpuriousCurrentDuringAnExternalFaultTripsNothing) {
+  for (int degrees = 0; degrees < 360; degrees += 10) {
+    const Phasor spurious_pu = std::polar(3.0, degrees * std::numbers::pi / 180);
+    EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {Phasor{-1, 0.7}, Phasor{0.4, 0.3} + spurious_pu, Phasor{0.6, -1}},
+                                .fault_voltage_pu = 0.8}),
+              std::nullopt)
+        << degrees << " degrees";
+  }
 }
 
 TEST(BusFaultProofTest, MismatchBehindAReactanceTripsNothing) {

@@ -2,7 +2,7 @@
 #include <numbers>
 
 #include "adapters/simulated/magnetizing_branch.hpp"
-#include "replay/radial_grid_replay.hpp"
+#include "replay/reclose_case.hpp"
 
 namespace wabp {
 namespace {
@@ -58,6 +58,18 @@ TEST(OneCoreLineTest, VtThatHasAlwaysBeenReversedTripsNoHealthyZone) {
         EXPECT_THAT(outcome.trips.empty() ? outcome.refusals : outcome.trips, Contains("BC"));
       }
     }
+  }
+}
+
+TEST(OneCoreLineTest, OffsetAfterARecloseTripsNoHealthyZone) {
+  for (const std::uint64_t seed : {470486, 100068, 100288, 101667, 102924, 1999, 5836}) {
+    RecloseCase reclose = draw_reclose_case(seed);
+    reclose.grid.core_count = 1;
+    const double fault_end_ms = reclose.is_permanent ? reclose.grid.duration_ms : reclose.reclose_delay_ms;
+    EXPECT_THAT(replay_radial_grid(reclose.grid).trips,
+                Each(testing::AllOf(reclose.network.faulted_line,
+                                    testing::Field(&ZoneEvent::delay_ms, testing::Lt(fault_end_ms)))))
+        << "seed " << seed;
   }
 }
 

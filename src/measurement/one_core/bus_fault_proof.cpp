@@ -133,7 +133,7 @@ bool is_mismatch_resistive(const BusSample& sample) {
 
 }  // namespace
 
-void BusFaultProof::on_sample(const SampleHistory& history, const BusReadings& readings) {
+void BusFaultProof::on_sample(const SampleHistory& history, const BusReadings& readings, bool has_forward_terminal) {
   const BusSample& sample = history.get_sample(0);
   for (std::size_t index = 0; index < readings.terminals.size(); ++index) {
     current_check_.add_reading(index, *readings.terminals[index], sample.closed_breakers[index]);
@@ -145,8 +145,8 @@ void BusFaultProof::on_sample(const SampleHistory& history, const BusReadings& r
     stressed_until_ = sample.tick + kStressHoldTime;
   }
   is_complete_ = false;
-  if (is_balanced || !readings.is_voltage_disturbed || sample.tick != history.get_sample(1).tick + 1ms ||
-      !is_mismatch_resistive(sample)) {
+  if (is_balanced || has_forward_terminal || !readings.is_voltage_disturbed ||
+      sample.tick != history.get_sample(1).tick + 1ms || !is_mismatch_resistive(sample)) {
     tick_count_ = 0;
     return;
   }

@@ -18,8 +18,9 @@ struct BusReadings {
 /// Proves a bus fault without relying on any one CT core; see docs/one-core.md.
 class BusFaultProof {
  public:
-  /// Takes each valid tick, which is the newest of `history`.
-  void on_sample(const SampleHistory& history, const BusReadings& readings);
+  /// Takes each valid tick, which is the newest of `history`. With `has_forward_terminal`, an external fault explains
+  /// the voltage, and a core's spurious current could explain the mismatch.
+  void on_sample(const SampleHistory& history, const BusReadings& readings, bool has_forward_terminal);
 
   bool is_complete() const { return is_complete_; }
 

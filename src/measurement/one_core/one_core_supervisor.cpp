@@ -107,7 +107,7 @@ BusVerdict OneCoreSupervisor::assess_bus(BusSample& sample, const BusReadings& r
   }
   history_.add_sample(sample);
   ct_supervisor_.on_sample(history_, has_failed_vt);
-  fault_proof_.on_sample(history_, readings);
+  fault_proof_.on_sample(history_, readings, forward_terminals_.any());
   classifier_.on_sample(history_, has_failed_vt, fault_proof_.is_complete());
   if (classifier_.get_state() == BusState::ct_failed) {
     ct_supervisor_.on_ct_failure();
@@ -134,7 +134,7 @@ double OneCoreSupervisor::estimate_ct_error() {
 }
 
 void OneCoreSupervisor::update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor,
-                                      TerminalRecord& record) const {
+                                      TerminalRecord& record) {
   if (classifier_.has_failed_ct(position)) {
     record.set_flag(TerminalFlag::bad_quality);
   }
@@ -146,6 +146,7 @@ void OneCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   // Both ends of a through current report its step, and a clock error causes at most one step of differential current.
   input.margin_pu = step_pu / 2;
   monitor.update_record(input, record);
+  forward_terminals_[position] = record.direction == Direction::forward && !monitor.is_reference_reverse();
 
   CtAssessment ct = ct_supervisor_.assess_ct(history_, position);
   // Only the bus sum verifies a CT. The direction does not, because a failed CT gives a wrong one.

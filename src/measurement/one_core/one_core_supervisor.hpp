@@ -20,7 +20,7 @@ class OneCoreSupervisor {
   /// Completes `sample` with the errors of waveforms.
   BusVerdict assess_bus(BusSample& sample, const BusReadings& readings, bool has_failed_vt);
   /// `position` counts the terminals of the bus section.
-  void update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor, TerminalRecord& record) const;
+  void update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor, TerminalRecord& record);
 
  private:
   double estimate_ct_error();
@@ -32,6 +32,8 @@ class OneCoreSupervisor {
   CtSupervisor ct_supervisor_;
   BusFaultProof fault_proof_;
   MismatchClassifier classifier_;
+  /// The terminals whose superimposed current left the bus section at the last tick.
+  TerminalSet forward_terminals_;
   ThreePhase peak_mismatch_{};
   /// The largest error of one CT that the mismatch allows.
   double ct_error_pu_ = 0;

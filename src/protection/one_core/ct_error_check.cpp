@@ -169,7 +169,8 @@ class BranchCheck {
     // A zero bus sum is no proof, because a bus fault can cancel the error of a CT that fails at its inception. The
     // currents therefore clear a CT only if no gain turns the other ends' current into its reading.
     const bool is_external = may_have_external_fault(end);
-    if (resembles_open_ct(end, is_external ? get_max_charging(end) : 0) || equals_reversed_ct(end)) {
+    if (resembles_open_ct(end, is_external ? get_max_charging(end) : 0) || equals_reversed_ct(end) ||
+        may_hide_saturation(end)) {
       return true;
     }
     if (is_external && !(has_settled() && end.has_ct_evidence(kCtSteadyBit)) &&
@@ -228,6 +229,16 @@ class BranchCheck {
     return end.has_ct_evidence(kExternalFaultBit) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
              return other != &end && other->has_recently_closed();
            });
+  }
+
+  /// Returns whether the end reads the other ends' current like a saturated CT whose loss cancels in its bus sum. The
+  /// DC offset of a closure can cause that without any fault.
+  bool may_hide_saturation(const TerminalRecord& end) const {
+    const IntegerPhasor reading = decode_phase(end.currents, get_fault_phase());
+    const IntegerPhasor through_current = reading - differential_[get_fault_phase()];
+    return end.has_ct_evidence(kExternalFaultBit) && !end.has_ct_evidence(kSaturationVisibleBit) &&
+           std::ranges::any_of(records_, &TerminalRecord::has_recently_closed) &&
+           compute_dot_product(reading, through_current) > 0 && has_lagging_loss(reading, through_current);
   }
 
   /// On a healthy branch, the other ends' measurements give the voltage at `end` without the use of its CT. A fault
