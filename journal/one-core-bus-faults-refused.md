@@ -39,8 +39,8 @@ On 287 bus faults of the transient seeds 31001 and 31002.
 | Also a margin of 10% on a reversal | 203 | 0. A tester had seen a DC offset take 16% of a current without distortion. A spurious current during an external fault still tripped |
 | **Also no terminal with a forward direction (chosen)** | 202 | 0 |
 
-The row before it tripped no healthy bus in 33,854 sweep failures with overlapping faults, remanence, waveforms or mixed cores, and no zone in 10,028
-transient failures with mixed cores. On fresh seeds it tripped 140 of 223 bus faults. The simulator's buses have more loads without infeed, and
+The last row but one tripped no healthy bus in 33,854 sweep failures with overlapping faults, remanence, waveforms or mixed cores, and no zone in 10,028
+transient failures with mixed cores. On fresh seeds the chosen variant tripped 139 of 223 bus faults. The simulator's buses have more loads without infeed, and
 about half of their faults tripped with the second row.
 
 **Cost.** With the second row, 5 of 737 sweep cases with two failed CTs of one bus tripped it. Both had failed within about a cycle of an external fault's inception.
