@@ -4,6 +4,7 @@
 #include "grid/grid_fixtures.hpp"
 #include "planner/planner.hpp"
 #include "replay/record_replay.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -116,6 +117,17 @@ TEST_P(UnmeasuredTapTest, TransformerBetweenSubstationsTripsOnlyForItsOwnFault) 
   expect_internal_fault_to_trip();
 }
 
+using UnmeasuredTapTwoCoreTest = UnmeasuredTapTest;
+
+TEST_P(UnmeasuredTapTwoCoreTest, AngleOver60DegreesTripsNothing) {
+  vt_gain = 0;
+  angle_degrees = -100;
+  const std::vector<ReplayedTrip> trips = replay_fault();
+  expect_known_failure("a large unmeasured angle trips a phase shifter", [&] { EXPECT_THAT(trips, IsEmpty()); });
+}
+
+INSTANTIATE_TEST_SUITE_P(SecondCores, UnmeasuredTapTwoCoreTest, testing::Values(true),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(SecondCores, UnmeasuredTapTest, testing::Bool(), testing::PrintToStringParamName());
 
 }  // namespace
