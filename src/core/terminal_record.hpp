@@ -148,7 +148,7 @@ enum class CoreFlag : std::uint8_t {
   /// The terminal's voltage may give events the wrong direction, so CoreFlag::external and the through bounds may be
   /// missing.
   unpolarized = 1U << 6U,
-  /// A pole that may carry a DC offset has conducted for less than a cycle.
+  /// A pole that may carry a DC offset has conducted for less than two cycles.
   pole_closing = 1U << 7U,
 };
 

@@ -30,18 +30,12 @@ TEST(RecloseSaturationTest, OffsetOfTheLoadCurrentDoesNotTripTheReclosedLine) {
 }
 
 TEST(RecloseSaturationTest, SaturationInTheFirstCycleDoesNotTripTheReclosedLine) {
-  expect_selective_trips({1999, 3706});
+  expect_selective_trips({1999, 3706, 206259});
 }
 
-TEST(RecloseSaturationTest, OffsetTripsNoNeighboringLine) {
-  expect_selective_trips({
-      100288,
-      100616,
-      103279,
-  });
-}
+TEST(RecloseSaturationTest, OffsetTripsNoNeighboringLine) { expect_selective_trips({100288, 100616, 103279}); }
 
-TEST(RecloseSaturationTest, OffsetTripsNoBus) { expect_selective_trips({101667, 102924, 103224}); }
+TEST(RecloseSaturationTest, OffsetTripsNoBus) { expect_selective_trips({101667, 102924, 103224, 207728}); }
 
 TEST(RecloseSaturationTest, OnsetThatAnEarlierEventDelaysTripsNoBus) { expect_selective_trips({5836}); }
 

@@ -97,6 +97,8 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
       sums.mismatch += core.get_reading().current[phase];
       sums.largest_pu = std::max(sums.largest_pu, current_pu);
       sums.largest_offset_pu = std::max(sums.largest_offset_pu, std::abs(core.get_reading().dc_offset[phase]));
+      sums.offset_pu += core.get_reading().dc_offset[phase];
+      sums.offset_restraint_pu += std::abs(core.get_reading().dc_offset[phase]);
       sums.restraint_pu += current_pu;
       sums.step_pu += core.get_step(phase);
       sums.increment_pu += core.get_reading().increment[phase];
@@ -116,8 +118,12 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
   update_external_latch(cts, voltage);
   external_until_ = is_skewed_onset ? tick_ + kExternalHoldTime : external_until_;
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
+    const Sums& sums = sums_[phase];
+    // The offsets of a bus fault all have one sign, so the part that cancels passes through.
     const bool is_through = may_be_external() && last_unbalanced_ticks_[phase] < tick_;
-    offset_losses_[phase].update_bound(is_through ? sums_[phase].largest_offset_pu : 0, sums_[phase].largest_pu);
+    offset_losses_[phase].update_bound(
+        is_through ? sums.largest_offset_pu : (sums.offset_restraint_pu - std::abs(sums.offset_pu)) / 2,
+        sums.largest_pu);
   }
   operating_phases_ = update_incremental_element(previous_sums);
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {

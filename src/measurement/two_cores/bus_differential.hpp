@@ -41,6 +41,8 @@ class BusDifferential {
     Phasor mismatch{};
     double largest_pu = 0;
     double largest_offset_pu = 0;
+    double offset_pu = 0;
+    double offset_restraint_pu = 0;
     double restraint_pu = 0;
     double step_pu = 0;
     /// The largest mismatch that counts as balanced.

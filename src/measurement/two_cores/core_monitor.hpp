@@ -52,8 +52,10 @@ class CoreMonitor {
   /// Returns whether the current has had a second harmonic for over a cycle, and a DC component before the last cycle.
   /// That is inrush, which saturates a core without any overcurrent.
   bool is_unipolar() const;
-  /// Returns whether a pole has conducted for less than the phasor filter's window.
-  bool was_recently_idle(std::size_t phase) const { return tick_ < last_idle_ticks_[phase] + kErrorHoldTime; }
+  /// Returns whether a pole has begun to conduct so recently that this alone distorts its reading.
+  bool was_recently_idle(std::size_t phase) const {
+    return tick_ < last_idle_ticks_[phase] + kErrorHoldTime + kDistortionHoldTime;
+  }
   bool has_recent_dc() const { return tick_ < last_dc_tick_ + kDcHoldTime; }
   /// See OffsetLossBound.
   double get_offset_loss(std::size_t phase) const { return offset_losses_[phase].get_bound(); }
