@@ -86,6 +86,9 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   const bool is_usable = summary.has_usable_evidence();
   const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && summary.has_disturbed_terminal();
+  if (summary.has_flag(TerminalFlag::bad_quality)) {
+    last_unobserved_tick_ = std::max(last_unobserved_tick_, tick);
+  }
   track_reclose(tick, summary, result.is_healthy);
   const bool had_candidate_ended = candidate_ && has_candidate_ended();
   if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
@@ -163,6 +166,12 @@ void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reaso
                                        const RecordSummary& summary, Timestamp received_at) {
   const ZoneRecords records = summary.get_records();
   add_candidate({window, reason, find_deficient_substations(records)}, tick, received_at);
+  for (const TerminalRecord* record :
+       is_branch_zone(zone_) && !summary.has_usable_evidence() ? records : ZoneRecords{}) {
+    if (record != nullptr && is_towards_element(record->direction)) {
+      on_unanswered_pickup(tick, *record);
+    }
+  }
   // A failed CT balances its bus again once local relays have opened the branch, so that answer proves nothing.
   if (candidate_ && is_branch_zone(zone_) && std::ranges::any_of(records, has_failed_single_core)) {
     last_confirmed_tick_ = std::max(last_confirmed_tick_, tick);
@@ -256,8 +265,13 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   last_long_gap_tick_ = std::max(last_long_gap_tick_, tick - 1ms);
   // The substation itself reports what precedes a longer gap's last part.
   const Tick start = std::max(previous_tick + 1ms, tick - 2 * kCheckpointInterval);
-  if (has_current_changed(record, tick, start, to_tick(tick - kMinFaultVisibility)) &&
-      !(zone_.kind == ZoneKind::bus && has_bus_stayed_balanced(record, tick, start))) {
+  const bool has_changed = has_current_changed(record, tick, start, to_tick(tick - kMinFaultVisibility));
+  const bool was_balanced = has_bus_stayed_balanced(record, tick, start);
+  // An idle substation leaves gaps too, but not beside a fault current.
+  if ((has_changed && last_fault_current_tick_ > previous_tick) || !was_balanced) {
+    last_unobserved_tick_ = std::max(last_unobserved_tick_, tick - 1ms);
+  }
+  if (has_changed && !(zone_.kind == ZoneKind::bus && was_balanced)) {
     const auto member = std::ranges::find(zone_.terminals, record.terminal, &ZoneTerminal::terminal);
     add_candidate({{zone_.id, 1, start}, RefusalReason::missing_frames, {member->substation}}, start, received_at);
   }
@@ -349,10 +363,24 @@ bool WindowTracker::may_be_decided(Tick inception_bound, const Window& window) c
          (last_gap_tick_ > inception_bound && first_unhealthy_tick_ < checkpoint_tick);
 }
 
+void WindowTracker::on_unanswered_pickup(Tick tick, const TerminalRecord& record) {
+  last_forward_tick_ = std::max(last_forward_tick_, tick);
+  if (std::bitset<kPhaseCount>(record.currents.overcurrent_phases).any() ||
+      record.has_flag(TerminalFlag::undervoltage)) {
+    last_fault_current_tick_ = std::max(last_fault_current_tick_, tick);
+  }
+}
+
+bool WindowTracker::may_have_ended_unobserved(Tick tick) const {
+  return last_forward_tick_ >= candidate_->first_tick &&
+         std::min(tick, last_unobserved_tick_) >= candidate_->first_tick + kMinClearingTime;
+}
+
 void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received_at) {
   last_answered_tick_ = std::max(last_answered_tick_, tick);
   // An isolated or de-energized zone is healthy whether or not it was faulted before.
   if (!candidate_ || tick < candidate_->first_tick || last_confirmed_tick_ >= get_candidate_window().start ||
+      may_have_ended_unobserved(tick) ||
       (may_be_cleared &&
        (tick > candidate_->first_tick + kMinClearingTime || has_differential_current(candidate_->refusal.reason)))) {
     return;

@@ -95,6 +95,10 @@ class WindowTracker {
   void track_reclose(Tick tick, const RecordSummary& summary, bool is_healthy);
   /// Returns whether a breaker has reclosed between the latest trip and `tick`.
   bool follows_reclose(Tick tick) const { return first_trip_tick_ < last_reclose_tick_ && last_reclose_tick_ <= tick; }
+  /// Notes that `record` points towards the branch, whose records of `tick` are not usable.
+  void on_unanswered_pickup(Tick tick, const TerminalRecord& record);
+  /// Returns whether the candidate's fault may have ended and left the phasor filter before the records of `tick`.
+  bool may_have_ended_unobserved(Tick tick) const;
   /// Notes that the complete records of `tick` call for neither a trip nor a refusal.
   void on_answer(Tick tick, bool may_be_cleared, Timestamp received_at);
   std::optional<RefusalReason> find_trip_obstacle(const Window& window, Tick tick, ZoneRecords records,
@@ -119,6 +123,11 @@ class WindowTracker {
   /// The last tick of the latest gap in the records, and of the latest that was long enough to hide a fault's current.
   Tick last_gap_tick_;
   Tick last_long_gap_tick_;
+  /// The latest tick at which a record had bad quality, or was missing and may have differed from the next one.
+  Tick last_unobserved_tick_;
+  /// The latest tick of on_unanswered_pickup(), and the latest with an overcurrent or an undervoltage.
+  Tick last_forward_tick_;
+  Tick last_fault_current_tick_;
   Tick last_answered_tick_;
   /// The first and the last tick at which on_periodic_records() found the latest unexplained mismatch.
   Tick first_mismatch_tick_;

@@ -1,13 +1,13 @@
 #include <gmock/gmock.h>
 
 #include "area_harness/area_harness.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
 
-// As if other breakers had briefly interrupted its supply, the line's fault ends after 30 ms with both ends closed.
-TEST(VanishedFault, IsRefusedIfTheFarEndHadNoValidReadingOfIt) {
+/// Returns whether a line is refused whose far end has no valid reading for 30 ms. With `is_faulted`, it has a fault
+/// for that time, which ends with both ends closed, as if other breakers had briefly interrupted its supply.
+bool is_unobserved_line_refused(bool is_faulted) {
   AreaHarness harness("[[event]]\nat_ms = 500\naction = 'fault'\ntype = 'abc'\nposition = 0.05\n");
   const Timestamp inception = harness.now + 500ms;
   harness.run_for(490ms);
@@ -18,22 +18,23 @@ TEST(VanishedFault, IsRefusedIfTheFarEndHadNoValidReadingOfIt) {
       healthy.tick = measurement.tick;
       if (measurement.tick < inception) {
         healthy = measurement;
-      } else if (substation == far_end || measurement.tick >= inception + 30ms) {
+      } else if (!is_faulted || substation == far_end || measurement.tick >= inception + 30ms) {
         measurement = healthy;
         for (BusMeasurement& bus : measurement.buses) {
-          bus.is_valid = measurement.tick >= inception + 30ms;
+          bus.is_valid = substation != far_end || measurement.tick >= inception + 30ms;
         }
       }
     };
   }
   harness.run_for(1s);
-  ASSERT_EQ(harness.count_remote_trips(), 0);
+  EXPECT_EQ(harness.count_remote_trips(), 0);
   const std::vector<RefusalEntry> refusals = harness.read_entries<RefusalEntry>(harness.get_holder());
-  expect_known_failure("a fault that vanishes while the far end has no readings is not refused", [&] {
-    EXPECT_TRUE(
-        std::ranges::any_of(refusals, [&](const RefusalEntry& entry) { return entry.refusal.window.zone == zone; }));
-  });
+  return std::ranges::any_of(refusals, [&](const RefusalEntry& entry) { return entry.refusal.window.zone == zone; });
 }
+
+TEST(VanishedFault, IsRefusedIfTheFarEndHadNoValidReadingOfIt) { EXPECT_TRUE(is_unobserved_line_refused(true)); }
+
+TEST(VanishedFault, InvalidReadingsAloneCauseNoRefusal) { EXPECT_FALSE(is_unobserved_line_refused(false)); }
 
 }  // namespace
 }  // namespace wabp
