@@ -18,8 +18,10 @@
 | `--paired`: faults tripped in those cases | 92.1% | 86.9% |
 | `--single`: faults tripped during a CT failure | 97.6% | 97.2% |
 
-Those are the cases that the fixes were made on. Of 8,685 fresh ones, one still trips a bus (889166): two cores reverse in the same instant under
-load, and a through fault then saturates CTs. It is not traced; `IgnoresTwoCoresThatReverseTogetherUnderLoad` is expected to fail.
+Those are the cases that the fixes were made on. Of 8,685 fresh ones, one still tripped a bus (889166). Two CTs had a reversed core, one in
+each set. The lightly loaded CT's error was within the tolerance, so only the other set was unbalanced, and both CTs gave up that set's core: one of them
+its healthy one. While several CTs disagree, the bus sum now refutes only a core that would unbalance the balanced set
+(`IgnoresTwoCoresThatReverseTogetherUnderLoad`).
 
 **Tests.** `TwoCoreRegression.CombinedErrorsTripNoHealthyZone`, `TwoCoreSecurityTest.IgnoresAFailedCoreInEachSetWhileCtsSaturate` and
 `InstrumentErrorTest.SecondCoreOfACtThatFailsUnderLoadTripsNothing`.

@@ -6,7 +6,14 @@ other breakers interrupted the supply, and the fault ended with the line's own b
 **Cause.** Complete, healthy records cancel a candidate unless they show the zone open or de-energized. By the far end's first usable record,
 the voltage had returned.
 
-**Still open.** In a trial, the candidate remained if a terminal had been forward with undervoltage over 20 ms into its unanswered ticks. That
-refused this fault. Its cost in further refusals is not measured.
+**Fix.** Healthy records say nothing about a current that has left the phasor filter. The candidate remains if a terminal pointed towards the
+branch while another had bad quality for 20 ms, or lost that many frames in which its current changed.
 
-**Test.** `VanishedFault.IsRefusedIfTheFarEndHadNoValidReadingOfIt`, which is expected to fail.
+**Wrong first version.** An idle substation leaves the same gaps as a lossy link, and a storm then had one false refusal. A gap now counts only beside
+an overcurrent or an undervoltage, or if its substation reports that it was unmeasured or unbalanced.
+
+**Cost.** A healthy line that looks towards a fault is refused if its far end is unobserved for 20 ms, instead of for the whole window.
+
+**Limit.** A fault without overcurrent or undervoltage that begins and ends within a loss of frames still has no row.
+
+**Test.** `VanishedFault`.

@@ -12,8 +12,8 @@ the external latch. A line's latch simply expired.
 external latches, and no onset ends them.
 
 **Cost.** A fault during inrush waits until the CTs that it distorts have settled, about 30 ms. A second tester (a model) showed
-that a load with 8% of second harmonic holds the latch for good: a bolted bus fault then takes 42 ms, and one under five times that load is refused.
-A higher threshold would miss inrush under heavy load. The estimator should measure the DC component itself; until then
-`SecondHarmonicLoadTest.WeakBusFaultTrips` is expected to fail.
+that a load with 8% of second harmonic held the latch for good: a bolted bus fault took 42 ms, and one under five times that load was refused.
+A higher threshold would miss inrush under heavy load. A current is now unipolar only if it has had a DC component, before the last cycle and within 10 s,
+because a saturated core no longer reads one. Such a load still holds the latch for 10 s after each step of its current.
 
-**Test.** `InrushSaturationTest`.
+**Tests.** `InrushSaturationTest`, `SecondHarmonicLoadTest`.
