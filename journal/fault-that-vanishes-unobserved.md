@@ -9,11 +9,11 @@ the voltage had returned.
 **Fix.** Healthy records say nothing about a current that has left the phasor filter. The candidate remains if a terminal pointed towards the
 branch while another had bad quality for 20 ms, or lost that many frames in which its current changed.
 
-**Wrong first version.** An idle substation leaves the same gaps as a lossy link, and a storm then had one false refusal. A gap now counts only beside
-an overcurrent or an undervoltage, or if its substation reports that it was unmeasured or unbalanced.
+**Wrong first version.** An idle substation leaves the same gaps as a lossy link, and a storm then had one false refusal. Counting every gap beside
+an overcurrent cost 1 of 100 faults on narrow paths. A gap now counts only if the record after it has under half of that overcurrent, or if its substation reports that it was unmeasured or unbalanced.
 
 **Cost.** A healthy line that looks towards a fault is refused if its far end is unobserved for 20 ms, instead of for the whole window.
 
-**Limit.** A fault without overcurrent or undervoltage that begins and ends within a loss of frames still has no row.
+**Limit.** A fault of under twice the load that begins and ends within a loss of frames still has no row.
 
 **Test.** `VanishedFault`.

@@ -47,6 +47,11 @@ bool has_bus_stayed_balanced(const TerminalRecord& record, Tick tick, Tick from)
          (record.bus_age_ms == 0 || tick - std::chrono::milliseconds{record.bus_age_ms - 1} < from);
 }
 
+std::int64_t find_largest_current(const TerminalRecord& record) {
+  const auto get_current = [&](std::size_t phase) { return compute_magnitude(decode_phase(record.currents, phase)); };
+  return std::max({get_current(0), get_current(1), get_current(2)});
+}
+
 bool has_failed_single_core(const TerminalRecord* record) {
   return record != nullptr && !record->is_usable() && record->is_ct_unverified();
 }
@@ -267,8 +272,10 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   const Tick start = std::max(previous_tick + 1ms, tick - 2 * kCheckpointInterval);
   const bool has_changed = has_current_changed(record, tick, start, to_tick(tick - kMinFaultVisibility));
   const bool was_balanced = has_bus_stayed_balanced(record, tick, start);
-  // An idle substation leaves gaps too, but not beside a fault current.
-  if ((has_changed && last_fault_current_tick_ > previous_tick) || !was_balanced) {
+  // Gaps are frequent beside external faults, whose current `record` still shows.
+  const bool has_current_ended =
+      last_peak_tick_ > previous_tick && 2 * find_largest_current(record) < peak_unanswered_current_;
+  if ((has_changed && has_current_ended) || !was_balanced) {
     last_unobserved_tick_ = std::max(last_unobserved_tick_, tick - 1ms);
   }
   if (has_changed && !(zone_.kind == ZoneKind::bus && was_balanced)) {
@@ -364,11 +371,13 @@ bool WindowTracker::may_be_decided(Tick inception_bound, const Window& window) c
 }
 
 void WindowTracker::on_unanswered_pickup(Tick tick, const TerminalRecord& record) {
-  last_forward_tick_ = std::max(last_forward_tick_, tick);
-  if (std::bitset<kPhaseCount>(record.currents.overcurrent_phases).any() ||
-      record.has_flag(TerminalFlag::undervoltage)) {
-    last_fault_current_tick_ = std::max(last_fault_current_tick_, tick);
+  const bool has_overcurrent = std::bitset<kPhaseCount>(record.currents.overcurrent_phases).any();
+  peak_unanswered_current_ = std::max(last_forward_tick_ > last_answered_tick_ ? peak_unanswered_current_ : 0,
+                                      has_overcurrent ? find_largest_current(record) : 0);
+  if (has_overcurrent && 2 * find_largest_current(record) > peak_unanswered_current_) {
+    last_peak_tick_ = std::max(last_peak_tick_, tick);
   }
+  last_forward_tick_ = std::max(last_forward_tick_, tick);
 }
 
 bool WindowTracker::may_have_ended_unobserved(Tick tick) const {

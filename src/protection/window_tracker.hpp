@@ -125,9 +125,11 @@ class WindowTracker {
   Tick last_long_gap_tick_;
   /// The latest tick at which a record had bad quality, or was missing and may have differed from the next one.
   Tick last_unobserved_tick_;
-  /// The latest tick of on_unanswered_pickup(), and the latest with an overcurrent or an undervoltage.
+  /// The latest tick of on_unanswered_pickup().
   Tick last_forward_tick_;
-  Tick last_fault_current_tick_;
+  /// The largest overcurrent of those records since all were last answered, and the latest tick with half of it.
+  std::int64_t peak_unanswered_current_ = 0;
+  Tick last_peak_tick_;
   Tick last_answered_tick_;
   /// The first and the last tick at which on_periodic_records() found the latest unexplained mismatch.
   Tick first_mismatch_tick_;
