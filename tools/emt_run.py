@@ -19,7 +19,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 from emt import case_report, failure_report, validation  # noqa: E402
 from emt.case_classes import CASE_CLASSES, SCENARIO_CLASSES  # noqa: E402
-from emt.case_store import find_cases, read_case  # noqa: E402
+from emt.case_store import find_cases, permits_refusal, read_case  # noqa: E402
 from emt.failures import draw_failure  # noqa: E402
 from emt.generation import Simulation, generate_cases  # noqa: E402
 from emt.networks import NETWORKS  # noqa: E402
@@ -99,7 +99,7 @@ def judge_set(arguments: argparse.Namespace) -> bool:
 
 
 def inject_into_set(arguments: argparse.Namespace) -> bool:
-    paths = [path for path in select_cases(arguments) if not read_case(path)["failure"]]
+    paths = [path for path in select_cases(arguments) if not permits_refusal(read_case(path))]
     if not paths:
         sys.exit("every selected case has a clock or VT failure already")
     inject = functools.partial(failure_report.inject_failures, get_product(arguments),

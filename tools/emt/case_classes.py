@@ -9,7 +9,7 @@ from .event_sequences import draw_evolving_fault, draw_moving_sources, draw_recl
 from .instruments import Instruments
 from .networks import Network
 from .scenario import Scenario
-from .single_events import draw_overexcitation, draw_single_fault, draw_switching
+from .single_events import draw_gradual_fault, draw_overexcitation, draw_single_fault, draw_switching
 
 CLASS_5P = Instruments(has_errors=True)
 SUBSTATION = replace(CLASS_5P, core="C800", has_cvt=True)
@@ -50,6 +50,7 @@ SCENARIO_CLASSES = {
                    "single_pole_clearing"),
     **make_classes("sequence", draw_reclosing, replace(FIELD, has_positions=False), "reclosing_without_positions"),
     **make_classes("sequence", draw_overexcitation, FIELD, "overexcitation"),
+    **make_classes("sequence", draw_gradual_fault, FIELD, "gradual_fault"),
     **make_classes("sequence", draw_evolving_fault, FIELD, "evolving"),
     **make_classes("sequence", draw_two_faults, FIELD, "cross_country", "second_fault"),
     **make_classes("sequence", draw_moving_sources, FIELD, "power_swing", "out_of_step", "frequency_excursion"),

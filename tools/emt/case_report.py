@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from .case_store import read_case
+from .case_store import permits_refusal, read_case
 from .product import Product, run_daemons, run_driver
 from .verdicts import Verdict, format_errors, judge_events
 
@@ -20,7 +20,7 @@ class CaseResult(NamedTuple):
     is_single_fault: bool
     # The first fault begins in the steady state, not during a swing or a frequency ramp.
     is_steady: bool
-    # A clock or a VT has failed, so that a refusal is a correct answer.
+    # See permits_refusal.
     has_failure: bool
     wabp: Verdict
     textbook: Verdict
@@ -31,7 +31,7 @@ def judge_case(product: Product, uses_daemons: bool, path: Path) -> CaseResult:
     case = read_case(path)
     verdict = judge_events(case, run_daemons(product, path, case) if uses_daemons
                            else run_driver(product, path, case, [])[-1])
-    has_failure = case["failure"] is not None
+    has_failure = permits_refusal(case)
     is_steady = all(fault["inception_ms"] == case["event_ms"] for fault in case["faults"][:1])
     return CaseResult(case["name"], case["network"], case["case_class"], case["is_single_fault"], is_steady,
                       has_failure, verdict, judge_events(case, case["textbook_events"]),

@@ -7,7 +7,7 @@ import json
 import re
 import zlib
 from pathlib import Path
-from typing import Any, TypedDict
+from typing import Any, NotRequired, TypedDict
 
 import numpy as np
 
@@ -35,6 +35,8 @@ class ZoneFault(TypedDict):
     faulted_until_ms: float
     resistance_ohm: float
     current_pu: float
+    # A gradual fault reaches `current_pu` this long after its inception.
+    rise_ms: NotRequired[float]
 
 
 class Target(TypedDict):
@@ -85,6 +87,11 @@ def write_case(set_directory: Path, case: Case, samples: Array) -> None:
     path.with_suffix(".samples").write_bytes(zlib.compress(planes.tobytes(), 1))
     path.with_suffix(".partial").write_text(json.dumps(case) + "\n")
     path.with_suffix(".partial").rename(path)
+
+
+def permits_refusal(case: Case) -> bool:
+    """A refusal is a correct answer if a clock or a VT has failed, or if a fault is gradual."""
+    return case["failure"] is not None or any(fault.get("rise_ms") for fault in case["faults"])
 
 
 def read_case(path: Path) -> Case:

@@ -91,7 +91,8 @@ def list_zone_faults(scenario: Scenario, waveforms: Waveforms, origin_s: float) 
             intervals = [(fault.inception_s, scenario.reclose_s), (scenario.reclose_s, scenario.reclose_s)]
         zone_faults += [ZoneFault(zone=zone, inception_ms=1e3 * (start_s - origin_s),
                                   faulted_until_ms=1e3 * (end_s - origin_s), resistance_ohm=fault.ground_ohm,
-                                  current_pu=measure_fault_current(scenario, waveforms, zone, start_s))
+                                  current_pu=measure_fault_current(scenario, waveforms, zone, start_s + fault.rise_s),
+                                  rise_ms=1e3 * fault.rise_s)
                         for start_s, end_s in intervals]
     return zone_faults
 

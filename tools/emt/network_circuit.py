@@ -172,7 +172,11 @@ class NetworkCircuit(Circuit):
 
     def add_fault(self, index: int, fault: Fault, nodes: list[str]) -> None:
         star = self.make_node()
-        self.add_element("R", star, 0, fault.ground_ohm if "g" in fault.phases else 1e7)
+        if fault.rise_s:
+            share = f"min(max((time-{fault.inception_s})/{fault.rise_s},1e-5),1)"
+            self.add_element("B", star, 0, f"I=v({star})*{share}/{fault.ground_ohm}")
+        else:
+            self.add_element("R", star, 0, fault.ground_ohm if "g" in fault.phases else 1e7)
         # A line reactor's trapped DC current has no zero crossing, and would keep a temporary fault conducting.
         chop_s = fault.extinction_s + 1 / self.scenario.frequency_hz if fault.zone and fault.extinction_s else None
         for phase, node in zip(PHASES, nodes):

@@ -69,6 +69,8 @@ class Fault:
     inception_s: float
     # The fault path itself interrupts after this time: the fault is temporary, or a feeder's breaker clears it.
     extinction_s: float | None = None
+    # The conductance to ground grows linearly for this long.
+    rise_s: float = 0
 
     @property
     def zone(self) -> str | None:

@@ -6,7 +6,7 @@ from .line_constants import compute_sequence_constants
 from .networks import FEEDER, PHASES, TRANSFORMER, Network, Terminal
 from .scenario import NEVER_S, Breaker, Closure, Inverter, Scenario, SwitchedShunt
 from .scenario_parts import (FAULT_DURATION_S, add_cleared_fault, draw_closing_times, draw_coupled_steady_state,
-                             draw_element, draw_fault, draw_status_time, draw_steady_state, get_fault_kind)
+                             draw_element, draw_fault, draw_status_time, draw_steady_state, get_fault_kind, open_zone)
 
 
 def set_breakers_open(scenario: Scenario, terminals: list[Terminal]) -> None:
@@ -90,6 +90,19 @@ def draw_single_fault(generator: Random, network: Network, scenario_class: str, 
     if scenario.inverter and fault.zone in (lines[0], *buses):
         # The inverter stops before the breakers can island it.
         scenario.inverter.stop_s = fault.inception_s + FAULT_DURATION_S
+    return scenario
+
+
+def draw_gradual_fault(generator: Random, network: Network, _scenario_class: str, index: int) -> Scenario:
+    """A ground fault's resistance falls to between 35 and 100 ohm within 50 to 800 ms."""
+    scenario, kind = draw_coupled_steady_state(generator, network), ("line", "bus", "line", "transformer")[index % 4]
+    element = draw_element(generator, kind, list(network.lines), list(network.bus_kv))
+    fault = draw_fault(generator, network, kind, element, scenario.event_s)
+    fault.phases, fault.phase_ohm, fault.ground_ohm = generator.choice(PHASES) + "g", 0.01, generator.uniform(35, 100)
+    fault.rise_s = 0.05 * 16**generator.random()
+    scenario.end_s += fault.rise_s
+    scenario.faults.append(fault)
+    open_zone(generator, scenario, element, fault.inception_s + fault.rise_s)
     return scenario
 
 

@@ -36,16 +36,20 @@ def is_in_interval(case: Case, event: Event, zone: str, start_ms: float, end_ms:
     return event["zone"] == zone and start_ms - tolerance_ms <= event["time_ms"] <= end_ms + tolerance_ms
 
 
+def get_clearing_time(fault: ZoneFault) -> float:
+    return fault["inception_ms"] + fault.get("rise_ms", 0) + MAX_TRIP_MS
+
+
 def judge_fault(case: Case, fault: ZoneFault, events: list[Event]) -> FaultOutcome:
-    zone, start_ms = fault["zone"], fault["inception_ms"]
+    zone, start_ms, end_ms = fault["zone"], fault["inception_ms"], get_clearing_time(fault)
     if fault["current_pu"] < MIN_FAULT_CURRENT_PU:
         return FaultOutcome(fault, "undetectable")
     delays_ms = [event["time_ms"] - start_ms for event in events
-                 if event["type"] == "trip" and is_in_interval(case, event, zone, start_ms, start_ms + MAX_TRIP_MS)]
+                 if event["type"] == "trip" and is_in_interval(case, event, zone, start_ms, end_ms)]
     if delays_ms:
         return FaultOutcome(fault, "tripped", min(delays_ms))
     is_refused = any(event["type"] == "refusal"
-                     and is_in_interval(case, event, zone, start_ms - WINDOW_LENGTH_MS, start_ms + MAX_TRIP_MS)
+                     and is_in_interval(case, event, zone, start_ms - WINDOW_LENGTH_MS, end_ms)
                      for event in events)
     return FaultOutcome(fault, "refused" if is_refused else "missed")
 
@@ -54,7 +58,7 @@ def is_healthy_trip(case: Case, event: Event) -> bool:
     """A trip of a faulted zone counts as healthy once local relays have cleared the fault."""
     return event["type"] == "trip" and not is_due_breaker_failure(case, event) and not any(
         is_in_interval(case, event, fault["zone"], fault["inception_ms"],
-                       max(fault["inception_ms"] + MAX_TRIP_MS, fault["faulted_until_ms"])) for fault in case["faults"])
+                       max(get_clearing_time(fault), fault["faulted_until_ms"])) for fault in case["faults"])
 
 
 def judge_events(case: Case, events: list[Event], end_ms: float = float("inf")) -> Verdict:
