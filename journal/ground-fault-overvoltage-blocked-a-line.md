@@ -9,3 +9,5 @@
 **Fix:** A phasor over 1.35 pu is no surge. Such a fault still waits up to two cycles, until the phasor has risen and the bound has expired.
 
 **Test:** `ImpulseTest.GroundFaultThatRaisesTheSoundPhasesTrips`.
+
+**Still open:** The delay, because a record has one error bound for all phases. `RestrainedFaultTest.GroundFaultThatRaisesTheSoundPhasesTripsWithinACycle` is expected to fail.
