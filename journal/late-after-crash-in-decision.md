@@ -16,6 +16,18 @@ jitter, and 1 of 30 after a stall with 4 ms of jitter. Each miss was reported.
 | Revoke on every stall of 3 ms | `idle_failure_timeout_ms` promises no handover on a quiet grid, and each revocation leaves no standby for 40 ms. |
 | Renew while the master stays dead | A master that restarts, perhaps on another host, cannot know of the renewals. Spin finds two holders (`SKIP_RENEWAL_OWNER`). |
 
+**Measured** with 24 substations, two CT cores and 0.1% loss in bursts of two. A run has 50 line faults, 650 ms apart, and the holder's process fails just before the first command of each.
+The simulations have the seeds 1 to 60; the real runs have seed 1, on a loaded machine. No run violated a promise, and no fault was refused.
+
+| On time | Target | Simulated | Real processes |
+|---|---|---|---|
+| Crash, paths of 8 to 9 ms | 99% | 2,999 of 3,000 | 49 of 50 |
+| Crash, 2 to 9 ms, 3 ms of jitter | 99% | 3,000 of 3,000 | 50 of 50 |
+| Stall of 200 ms, 2 to 9 ms, 4 ms of jitter | 80% | 2,900 of 3,000 | 47 of 50 |
+
+The two late faults of the first row were not traced. The nine failure classes ran with `WABP_FAILURE_SCOPE=host` and `--one-core-percent 0 --substations 10 24 --runs 5 --seed 8000000`,
+which is only 250 faults each. Every eligible fault was on time. Of all faults beside a slow standby, 247, 245 and 245 were (crash, pause, isolation), against 247, 246 and 247 with 0.5.0.
+
 **Cost.** One more process for each master, which wakes 4,000 times a second beside the holder. After a revocation, the former holder cannot take over for 40 ms.
 
 **Tests.** `PeerGrant.Holder*`, whose twins `KnownLateTrips.Host*` show the result without the watchdog; `Watchdog*`;

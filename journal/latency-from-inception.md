@@ -6,6 +6,11 @@ In a storm on real processes, 70.9% of bolted faults with paths of up to 11 ms m
 (goal 99%). A single fault is detected in 2.3 ms, so I expected the loss in the merging unit's batching, the adapter, held frames or the noisy host.
 That guess was wrong.
 
+## The limit
+
+A frame must reach a master, and the command must return. From inception, a trip therefore takes the detection time plus two path delays, whatever the software does.
+With 3 ms for detection, 15 ms needs paths that add to at most 12 ms. Two paths of 9 ms take 18 ms alone.
+
 ## Stages
 
 The report gained `detection_time_ms`, and `protection_study` gained `--fourier`, which runs the same waveforms and estimator in virtual time.
