@@ -1,6 +1,6 @@
 # Review of the tests and checker rules that changed after 0.5.0
 
-Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and every changed test and checker rule from there to d2c817f.
+Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and every changed test and checker rule from there to 7532fb4.
 
 ## Fault rule
 - Repaired: several one-core expected failures accepted silence or held the only check against a healthy trip, most were edited
@@ -11,6 +11,7 @@ Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and ev
 - Accepted: the sweep, workload, regression and shipped-scenario changes, and `emt.one_core_default_limit`. Their safety
   assertions also run outside the expected failure.
 - Accepted: `FaultsTripOnceTheyHaveOutlastedTheSkewBound` keeps its 8 ms as an expected failure. The test beside it has the same assertions, with 14 ms for the unloaded line.
+- Accepted: case 111002749 is an expected failure with one core. `ConstantBusFaultWithAHiddenOnsetIsTrippedOrRefused` demands its report, and no healthy trip.
 - Accepted: a status lists a one-core bus as unprotected only if its ordinary faults are refused. Two tests demand that listing.
 
 ## Authority, orders and network
@@ -43,8 +44,13 @@ Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and ev
 ## Audit
 `tools/audit_run.py` could not decode the bids and grants of wire version 3. It now does, checks both incomplete verdicts as executions, and checks that no master uses
 authority that it granted to its peer. All scenarios but `full_area` then passed on real processes, 5 at 7ca45cc and 16 at 01a2875, and each altered value was caught.
-No scenario injects a failed trip output.
+Four passed again with the watchdog. No scenario injects a failed trip output.
 
 ## Mutation check
-At 7ca45cc, one mutant no longer matched the source. Of the first 35, only `single_holder_report` survived, because a peer grant now gives its test a holder.
-`ThatReportsAHolderDoesNotPreventTheReplacementWithoutAPeerGrant` detects it. The others were not run.
+All 59 mutants ran, 45 at 7ca45cc and the rest at 1a690b0. One no longer matched the source. Three survived, because a fix had made their test pass without the removed rule. All are now detected.
+
+| Mutant | Masked by | Detected by |
+|---|---|---|
+| `single_holder_report` | A peer grant | `ThatReportsAHolderDoesNotPreventTheReplacementWithoutAPeerGrant` |
+| `late_substation_witnesses` | The watchdog | The same scenario with a failure of the whole host |
+| `backward_step_discards_trips` | Ticks now repeat after a step of 1.5 s | `leap_second_after_a_trip`, with a step of 1 s |

@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -21,13 +22,14 @@ class Detector(NamedTuple):
     """What must fail with a mutant: `wabp simulate` with these arguments, a test suite, or else the campaign."""
     simulation: tuple[str, ...] = ()
     suite: str | None = None
+    failure_scope: str = "process"
 
 
 def get_detector(edits: list[Edit]) -> Detector:
     """`strict_scenario` is for a mutant that only makes faults late or refused, which needs --strict."""
     first = edits[0]
     if "strict_scenario" in first:
-        return Detector((first["strict_scenario"], "--strict"))
+        return Detector((first["strict_scenario"], "--strict"), failure_scope=first.get("failure_scope", "process"))
     return Detector((first["scenario"],)) if "scenario" in first else Detector(suite=first.get("suite"))
 
 
@@ -61,7 +63,7 @@ def run_suite(copy_directory: Path, target: str) -> str | None:
 
 def find_violation(copy_directory: Path, name: str, detector: Detector, options: argparse.Namespace) -> str | None:
     """Builds the copy, and describes a violation that `detector` finds."""
-    simulation, suite = detector
+    simulation, suite, failure_scope = detector
     target = f"{suite}_tests" if suite else "wabp"
     subprocess.run(["cmake", "--build", "build", "--target", target, "--parallel", str(options.jobs)],
                    cwd=copy_directory, check=True, stdout=sys.stderr)
@@ -72,6 +74,7 @@ def find_violation(copy_directory: Path, name: str, detector: Detector, options:
     if not simulation:
         return run_campaign(copy_directory, output_directory, options)
     result = subprocess.run(["build/bin/wabp", "simulate", *simulation, "--output", output_directory],
+                            env=os.environ | {"WABP_FAILURE_SCOPE": failure_scope},
                             cwd=copy_directory, check=False, stdout=sys.stderr)
     if result.returncode != VIOLATION_STATUS:
         result.check_returncode()

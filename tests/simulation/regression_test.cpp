@@ -41,7 +41,7 @@ INSTANTIATE_TEST_SUITE_P(
                                      "reversed_ct_at_bolted_fault", "open_ct_at_resistive_fault",
                                      "open_ct_near_bolted_fault", "ct_saturated_twice", "open_ct_before_bus_fault",
                                      "reclose_onto_bus_with_open_ct", "clocks_step_back_after_a_trip",
-                                     "restart_repeats_ticks", "slow_clock_dates_a_new_log"),
+                                     "leap_second_after_a_trip", "restart_repeats_ticks", "slow_clock_dates_a_new_log"),
                      list_core_counts()),
     get_regression_name);
 
