@@ -8,6 +8,9 @@ Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and ev
   fault was deleted. Each old test has its assertions again, inside the expected failure. A test beside it demands
   that nothing trips, and the exact list of refusals with their windows and reasons. A second reviewer checked the repair.
 - Repaired: `OneStuckPoleIsOneFailure` accepted silence with one core. `WeakStuckPoleIsRefusedOnlyWithOneCore` demands the refusal.
+- The tests that [pass again](one-core-bus-faults-refused.md) have lost their mark and the test of their refusal.
+- Restored: the cases 111001289 and 111016696, which pass with two cores and are expected failures with one.
+  `emt.one_core_default_limit` is an expected failure beside the limit of 43.75%.
 - Accepted: the sweep, workload, regression and shipped-scenario changes, and `emt.one_core_default_limit`. Their safety
   assertions also run outside the expected failure.
 - Accepted: `FaultsTripOnceTheyHaveOutlastedTheSkewBound` keeps its 8 ms as an expected failure. The test beside it has the same assertions, with 14 ms for the unloaded line.
