@@ -19,7 +19,7 @@ so it is likely, but not shown, that the lost case was of this kind.
 | The bound alone | 3 healthy trips in 6,000 |
 | 150% of the through current while a pole closes; a bus's onset must be five times the increments that have just passed through | 0 in 12,000, but four tests' weak faults were refused: a fault's own first cycle has a mean |
 | Two ends must have measured a DC component; a core loses at most 2.5 times its reading, not 5 | Those tests pass. The 179 cases below pass at 1.5 too. 2 trips in 8,000 fresh cases |
-| A pole counts as closing for 33 ms; a bus takes the offset that cancels in its sum, even without an onset | Both pass |
+| A pole counts as closing for 33 ms; a bus takes the offset that cancels in its sum, even without an onset | 0 in 6,000 fresh cases |
 
 A bound for each phase in the record would refuse less, but takes three bytes. The terminal's error bound needs none, but would block all phases.
 
@@ -35,7 +35,9 @@ A bound for each phase in the record would refuse less, but takes three bytes. T
 | Refused of 300 in a storm with `--fourier` | 1 | 2 |
 
 The substations learned of their trips only in the second column, which may affect the recloses.
+With the last steps and the restraint for current surges together, 6,000 cases from seed 300000 had 43 first faults refused, 2.9 / 14.2 ms, and 946 of 2,903
+recloses refused. Their shares were not separated.
 
-**Limit.** With a VT that has always been reversed, neither end may take the offset for a through current.
+With a VT that has always been reversed, neither end might take the offset for a through current, but none of the 179 cases trips with one at B.
 
 **Test.** `RecloseSaturationTest`.
