@@ -1,6 +1,6 @@
 # Review of the tests and checker rules that changed after 0.5.0
 
-Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and every changed test and checker rule from there to 7532fb4.
+Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and every changed test and checker rule from there to 2cbbd1d.
 
 ## Fault rule
 - Repaired: several one-core expected failures accepted silence or held the only check against a healthy trip, most were edited
@@ -16,6 +16,7 @@ Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and ev
 - Accepted: `FaultsTripOnceTheyHaveOutlastedTheSkewBound` keeps its 8 ms as an expected failure. The test beside it has the same assertions, with 14 ms for the unloaded line.
 - Accepted: case 111002749 is an expected failure with one core. `ConstantBusFaultWithAHiddenOnsetIsTrippedOrRefused` demands its report, and no healthy trip.
 - Accepted: a status lists a one-core bus as unprotected only if its ordinary faults are refused. Two tests demand that listing.
+- Accepted: the transient test gives a gradual fault its rise time too, and accepts its refusal, but no miss. No earlier case has a rise time.
 
 ## Authority, orders and network
 - Repaired: `TestArea::is_superseded` ignored a grantee's staged decision under an old epoch, even after the granter had regained authority. It now does so only while
