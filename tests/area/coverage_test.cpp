@@ -3,6 +3,7 @@
 #include "area_harness/area_harness.hpp"
 #include "history/area_coverage.hpp"
 #include "measurement/station_monitor.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -230,6 +231,16 @@ TEST_F(CoverageTest, RestartOfOneSubstationIsAGapOfItAlone) {
   expect_gap(crashed_at, restarted_at, 20ms);
   EXPECT_THAT(find_area_gaps().at(0).substations, testing::ElementsAre(substation));
   EXPECT_THAT(read_entries<RefusalEntry>(substation), IsEmpty());
+}
+
+TEST_F(CoverageTest, RestartOf30MsIsAGap) {
+  kill_node(substation);
+  run_for(30ms);
+  start_node(substation);
+  run_for(3s);
+  ASSERT_GT(get_status(primary).covered_until, now - 400ms);
+  const std::vector<CoverageGap> gaps = find_gaps(primary, {substation});
+  expect_known_failure("a restart of under 55 ms leaves no gap", [&] { EXPECT_EQ(gaps.size(), 1); });
 }
 
 TEST_F(CoverageTest, EachOfTwoPausesIsAGap) {

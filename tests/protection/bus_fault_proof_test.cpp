@@ -3,6 +3,7 @@
 
 #include "core/phasor_math.hpp"
 #include "protection/line_model.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -85,6 +86,16 @@ TEST(BusFaultProofTest, SpuriousCurrentDuringAnExternalFaultTripsNothing) {
               std::nullopt)
         << degrees << " degrees";
   }
+}
+
+TEST(BusFaultProofTest, SpuriousInfeedDuringAFaultBehindItsCtTripsNothing) {
+  ASSERT_EQ(find_bus_trip_ms({.fault_readings_pu = {Phasor{0, 20}, Phasor{0, 6}, Phasor{0, -26}}}), std::nullopt);
+  // The last CT reads an infeed of 2 pu instead of its outflow of 26 pu. These are also the readings of the bus fault
+  // in UnequalInfeedsTripWithinTwoCycles, so both tests can pass only with a further measurement.
+  const std::optional<int> trip_ms =
+      find_bus_trip_ms({.fault_readings_pu = {Phasor{0, 20}, Phasor{0, 6}, Phasor{0, 2}}});
+  expect_known_failure("a spurious infeed during a fault behind a one-core CT trips its bus",
+                       [&] { EXPECT_EQ(trip_ms, std::nullopt); });
 }
 
 TEST(BusFaultProofTest, MismatchBehindAReactanceTripsNothing) {

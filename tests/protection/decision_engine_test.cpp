@@ -5,6 +5,7 @@
 
 #include "protection/line_model.hpp"
 #include "protection/refusal_format.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -230,6 +231,36 @@ TEST_P(OutageAfterTripTest, StageTripsIfTheTimerSurvivesInvalidReadings) {
 }
 
 INSTANTIATE_TEST_SUITE_P(BusFault, OutageAfterTripTest, testing::Bool(), testing::PrintToStringParamName());
+
+/// The feeder breaker of end 0 has not cleared a fault behind it. Its stage trips the line breaker, which is stuck too.
+class SecondStuckBreakerTest : public DecisionEngineTest {
+ protected:
+  void SetUp() override {
+    constexpr ZoneId kFeederFailureZone{4};
+    model.state.has_second_cores = true;
+    run_engine(300ms);
+    model.state.external_fault_pu = kBoltedGroundFault;
+    run_engine(135ms);
+    const Tick tripped_at = model.get_next_tick();
+    model.get_monitor(0).on_trip(TerminalId{0}, {kFeederFailureZone, 2, tripped_at}, tripped_at, 1);
+    run_engine(5ms);
+    model.advance_time(10ms);
+  }
+};
+
+TEST_F(SecondStuckBreakerTest, StageTripsWithoutARestart) {
+  run_engine(300ms);
+  EXPECT_THAT(decisions, ElementsAre(testing::Field(&Window::zone, kBreakerFailureZone)));
+}
+
+TEST_F(SecondStuckBreakerTest, StageIsReportedAfterARestart) {
+  model.get_monitor(0).reset_state();
+  model.is_clock_good = false;
+  run_engine(300ms);
+  EXPECT_THAT(decisions, testing::Each(testing::Field(&Window::zone, kBreakerFailureZone)));
+  expect_known_failure("a second stuck breaker has no row after a restart",
+                       [&] { EXPECT_TRUE(!decisions.empty() || has_refusal(kBreakerFailureZone)); });
+}
 
 TEST_F(DecisionEngineTest, ReportsNothingForAnExternalFault) {
   model.state.external_fault_pu = kBoltedThreePhaseFault;

@@ -2,6 +2,7 @@
 #include <numbers>
 
 #include "replay/radial_grid_replay.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -49,6 +50,19 @@ TEST_P(BreakerFailureTest, SpuriousCurrentAsHighAsAFaultsIsNoFailureIfAnotherIns
   grid.is_feeder_b_metered |= grid.core_count == 1;
   add_spurious_current(0, 8);
   EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"));
+}
+
+TEST_P(BreakerFailureTest, SpuriousCurrentOverHalfTheCtRatingIsNoFailure) {
+  add_spurious_current(0, 8);
+  const std::vector<ZoneEvent> trips = replay_radial_grid(grid).trips;
+  ASSERT_THAT(trips, Contains("BC"));
+  const auto expect_only_line_trip = [&] { EXPECT_THAT(trips, ElementsAre("BC")); };
+  if (grid.core_count == 1 && !grid.is_feeder_b_metered) {
+    EXPECT_THAT(trips, testing::Each(testing::AnyOf(testing::Eq("BC"), is_failure_stage())));
+    expect_known_failure("a spurious current in an open breaker's only core trips its bus", expect_only_line_trip);
+  } else {
+    expect_only_line_trip();
+  }
 }
 
 TEST_P(BreakerFailureTest, StuckBreakerFails) {

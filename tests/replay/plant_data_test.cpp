@@ -102,6 +102,30 @@ TEST_P(PlantDataTest, UndeclaredReactorOf300MvarDoesNotTrip) {
   expect_known_failure("a large undeclared shunt trips its line", [&] { EXPECT_THAT(outcome.trips, IsEmpty()); });
 }
 
+TEST(UndeclaredBusPlantTest, ReactorThatIsSwitchedInDoesNotTrip) {
+  const auto replay_reactor = [](bool is_metered) {
+    RadialGridCase grid{.faulted_phase_count = 0, .duration_ms = 500};
+    const Phasor reactor_pu{0, -1};
+    const Phasor source_drop = grid.source_impedance_pu * reactor_pu;
+    const Phasor bus_drop = source_drop + grid.line_impedance_pu * reactor_pu;
+    const std::map<std::string, Phasor> changes{{"feeder@A", -reactor_pu}, {"AB@A", reactor_pu},
+                                                {"AB@B", -reactor_pu},     {"feeder@B", is_metered ? reactor_pu : 0},
+                                                {"A", -source_drop},       {"B", -bus_drop},
+                                                {"C", -bus_drop}};
+    grid.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+      for (std::size_t phase = 0; time_ms > 300 && changes.contains(instrument) && phase < samples.size(); ++phase) {
+        const double angle = 2 * std::numbers::pi * (time_ms / 20 - static_cast<double>(phase) / 3);
+        samples[phase] += (changes.at(instrument) * std::polar(std::numbers::sqrt2, angle)).real();
+      }
+    };
+    return replay_radial_grid(grid).trips;
+  };
+  ASSERT_THAT(replay_reactor(/*is_metered=*/true), IsEmpty());
+  const std::vector<ZoneEvent> trips = replay_reactor(/*is_metered=*/false);
+  EXPECT_THAT(trips, testing::Each("B 220kV"));
+  expect_known_failure("undeclared plant trips its bus", [&] { EXPECT_THAT(trips, IsEmpty()); });
+}
+
 INSTANTIATE_TEST_SUITE_P(Cores, PlantDataTest, testing::Values(1, 2), testing::PrintToStringParamName());
 
 }  // namespace
