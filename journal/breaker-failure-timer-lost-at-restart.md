@@ -14,6 +14,6 @@ because a refusal followed by that timer's trip would be a conflict.
 Restoring the timer from the log was rejected: a kill can lose the entry, and the breaker may have reclosed unobserved.
 
 **Limits.** The stage is refused, not tripped. A restart of over 1 s has only its gap. No record shows that a breaker was tripped by another
-breaker's stage, so a second stuck breaker of one fault gets no refusal across a restart.
+breaker's stage, so a second stuck breaker of one fault gets no refusal across a restart. A restart of under 55 ms still leaves no gap.
 
-**Tests.** `OutageAfterTripTest`.
+**Tests.** `OutageAfterTripTest`. `SecondStuckBreakerTest.StageIsReportedAfterARestart` and `CoverageTest.RestartOf30MsIsAGap` are expected to fail.

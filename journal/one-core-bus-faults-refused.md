@@ -22,7 +22,9 @@ Both have a collapsed or lowered voltage and infeeds in all other CTs, so neithe
 Release 0.5.0 accepted that risk for the first two rows. A second core on CT k alone removes it.
 
 The refused set is wider than these rows by the bounds on saturation. A single core that reads a spurious infeed, unrelated to its current,
-is outside this proof: during a fault just behind that CT it would trip the bus.
+is outside this proof: during a fault just behind that CT it trips the bus. That takes one failed instrument, so it is an open bug.
+`BusFaultProofTest.SpuriousInfeedDuringAFaultBehindItsCtTripsNothing` is expected to fail. Its readings equal those of a bus fault, so a fix needs a further
+measurement or must refuse that fault too.
 
 ## Options
 

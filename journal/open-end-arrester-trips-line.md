@@ -11,4 +11,4 @@ A larger pulse keeps the old limits, because a saturated CT gives such pulses to
 
 **Limit.** A longer pulse is taken for a fault's first half wave.
 
-**Tests.** `OpenEndArresterTest` and `LongPulseTest`.
+**Tests.** `OpenEndArresterTest` and `LongPulseTest`, of which `PulseOf5MsTripsNothing` is expected to fail.

@@ -20,6 +20,9 @@ confirmation no later current confirms the stage.
 **No rule can tell** a spurious current in the only core beside an unmetered feeder from a weak infeed through a stuck pole: no other instrument
 measures it, and a resistive fault leaves the voltage normal. An open position does not settle it, because a pole can arc behind parted contacts.
 
+**Open.** A spurious current of over half the rating in such a core still trips the bus, with one failed instrument.
+`BreakerFailureTest.SpuriousCurrentOverHalfTheCtRatingIsNoFailure` is expected to fail with one core and an unmetered feeder.
+
 **Cost.** Beside an unmetered feeder, a stuck breaker with one working core is refused below half its CT's rating, or while that core is saturated.
 `LineEventTest.OneStuckPoleIsOneFailure` therefore fails with one core, as expected. At metered buses, 200 of 200 simulated stuck breakers tripped on
 time with either core count, before and after. The exclusion of cores had no cost in 4,585 injected failures on fresh transient cases: 99.75% of the

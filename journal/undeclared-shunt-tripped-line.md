@@ -22,4 +22,5 @@ would identify these, but only after a cycle, by which every fault of that size 
 | Two cores | 30 | 2.4 / 9.2 | 2.8 / 9.2, all of it from the surge fix |
 | One core | 140 | 20.4 / 62.0 | 20.4 / 63.7 |
 
-**Tests.** `PlantDataTest.UndeclaredShuntIsRefusedWheneverItsPolesClose`. `UndeclaredReactorOf300MvarDoesNotTrip` is expected to fail.
+**Tests.** `PlantDataTest.UndeclaredShuntIsRefusedWheneverItsPolesClose`. `UndeclaredReactorOf300MvarDoesNotTrip` and
+`UndeclaredBusPlantTest.ReactorThatIsSwitchedInDoesNotTrip` are expected to fail.

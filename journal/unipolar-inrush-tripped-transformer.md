@@ -10,4 +10,7 @@ compensated DC component.
 **Cost.** A fully offset fault that has not tripped in its first cycle waits until a quarter of its offset has decayed. See
 [undeclared-shunt-tripped-line.md](undeclared-shunt-tripped-line.md) for the transient cases.
 
+**Open.** The inrush bound also restrains a fault of the transformer that draws the inrush, so that fault can be refused.
+`DeepSaturationTest.FaultDuringTheTransformersOwnInrushTrips` is expected to fail.
+
 **Test.** `DeepSaturationTest`. Both of the tester's scripts pass.
