@@ -1,0 +1,144 @@
+#include <fmt/core.h>
+
+#include "simulation/simulated_run.hpp"
+#include "support/expected_failure.hpp"
+
+namespace wabp {
+namespace {
+
+/// Simulates `text`, and expects a valid run without a violation: no healthy trip, unreported fault or second holder.
+SimulatedRun simulate_checked_scenario(const std::string& text) {
+  const Scenario scenario = parse_scenario(text, "known_miss.toml");
+  SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
+  run.report = check_run(run.record);
+  EXPECT_THAT(run.report.violations, testing::IsEmpty());
+  EXPECT_THAT(run.report.invalid_reasons, testing::IsEmpty());
+  return run;
+}
+
+void expect_known_alignment_refusal(std::string_view issue, const SimulatedRun& run) {
+  const FaultReport& fault = run.report.faults.at(0);
+  if (fault.outcome != FaultOutcome::on_time) {
+    EXPECT_EQ(fault.outcome, FaultOutcome::refused);
+    EXPECT_EQ(fault.refusal_reason, RefusalReason::alignment_unverified);
+  }
+  expect_known_failure(issue, [&] { EXPECT_EQ(fault.outcome, FaultOutcome::on_time); });
+}
+
+TEST(KnownMisses, WatchdogRevokesInFavorOfAFailedStandby) {
+  constexpr std::string_view kScenario = R"(
+seed = 1
+duration_ms = 1600
+grid.substations = 12
+network.delay_ms = [4, 6]
+event = [{{at_ms = 1430, action = "fault", type = "abc", local_clear_ms = 60}},
+         {{at_ms = 1481, action = "cut", target = "standby", duration_ms = 150}},
+         {{at_ms = 1494, action = "pause", target = "holder", duration_ms = 4, scope = "{}"}},
+         {{at_ms = 1500, action = "fault", type = "abc", local_clear_ms = 60}}]
+)";
+  // A pause of the host includes the watchdog, which then revokes nothing.
+  EXPECT_EQ(simulate_checked_scenario(fmt::format(kScenario, "host")).count_outcomes(FaultOutcome::on_time), 2);
+
+  const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, "process"));
+  EXPECT_EQ(run.report.faults.at(0).outcome, FaultOutcome::on_time);
+  const FaultOutcome outcome = run.report.faults.at(1).outcome;
+  EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
+  expect_known_failure("revocation to a failed standby", [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
+}
+
+TEST(KnownMisses, NewHolderRefusesWhatItsPeerDecides) {
+  constexpr std::string_view kScenario = R"(
+seed = 25
+duration_ms = 700
+grid = {{substations = 8, one_core_percent = 0}}
+network.delay_ms = [2, 4]
+event = [{{at_ms = 300, action = "shadow_on", duration_ms = 260}},
+         {{at_ms = 478, action = "fault", name = "uncleared", type = "abc", resistance_ohm = 0, position = 0.02}},
+         {{at_ms = 578, action = "pause", target = "holder", scope = "host", duration_ms = 30}},
+         {{at_ms = 657, action = "fault", relation = "adjacent", relative_to = "uncleared"}}, {}]
+)";
+  constexpr std::string_view kFrameGapEvent = R"({at_ms = 500, action = "cut", target = "standby", duration_ms = 25})";
+  const SimulatedRun control = simulate_checked_scenario(fmt::format(kScenario, ""));
+  EXPECT_EQ(control.report.handovers.size(), 1);
+  EXPECT_EQ(control.report.faults.at(1).outcome, FaultOutcome::on_time);
+
+  const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, kFrameGapEvent));
+  EXPECT_EQ(run.report.handovers.size(), 1);
+  const FaultReport& fault = run.report.faults.at(1);
+  EXPECT_THAT(fault.outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
+  EXPECT_TRUE(fault.is_saved);
+  EXPECT_EQ(fault.miss_cause, "");
+  expect_known_failure("new holder with a frame gap", [&] { EXPECT_EQ(fault.outcome, FaultOutcome::on_time); });
+}
+
+TEST(KnownMisses, FaultIsRefusedBesideAFailedVt) {
+  constexpr std::string_view kScenario = R"(
+seed = 77100
+duration_ms = 1800
+grid = {{areas = 2, substations = 38, one_core_percent = 0}}
+network.delay_ms = [2, 6]
+
+[[event]]
+at_ms = 600
+action = "fault"
+name = "main"
+area = 0
+element = "tie_line"
+type = "bc"
+position = 0.0625
+resistance_ohm = 10
+
+[[event]]
+at_ms = 0
+action = "instrument_failure"
+area = 0
+kind = "vt_fuse"
+target = "terminal:neighbor"
+duration_ms = {}
+
+[[event]]
+at_ms = 1800
+action = "fault"
+name = "neighbor"
+area = 0
+relation = "adjacent"
+relative_to = "main"
+)";
+  EXPECT_EQ(simulate_checked_scenario(fmt::format(kScenario, 10)).count_outcomes(FaultOutcome::on_time), 2);
+  expect_known_alignment_refusal("fault beside a failed VT", simulate_checked_scenario(fmt::format(kScenario, 1000)));
+}
+
+TEST(KnownMisses, FaultIsRefusedOnARadialLineWithAnOpenEnd) {
+  const std::string scenario = R"(
+seed = 77193
+duration_ms = 1800
+grid = {areas = 1, substations = 37, one_core_percent = 0}
+network = {delay_ms = [2, 9], jitter_ms = 0.25, loss_percent = 1.0, loss_burst_length = 2}
+
+[[event]]
+at_ms = 600
+action = "fault"
+name = "main"
+area = 0
+element = "radial_line"
+type = "bcg"
+position = 0.0
+resistance_ohm = 0
+local_clear_ms = 30
+permanent = false
+reclose_after_ms = 200
+)";
+  const std::string open_end_event = R"(
+[[event]]
+at_ms = 500
+action = "open_end"
+area = 0
+target = "terminal:main"
+duration_ms = 1000
+)";
+  EXPECT_EQ(simulate_checked_scenario(scenario).count_outcomes(FaultOutcome::on_time), 1);
+  expect_known_alignment_refusal("fault with an open end", simulate_checked_scenario(scenario + open_end_event));
+}
+
+}  // namespace
+}  // namespace wabp
