@@ -19,4 +19,4 @@ gives no window, and `WindowTracker` takes the pickup for the decided fault: no 
 
 **Fix:** None yet; none was tried.
 
-**Test:** None yet.
+**Test:** `PermanentFaultTest.SinglePoleRecloseIsReportedAfterACtFailure`, an expected failure with a passing control.

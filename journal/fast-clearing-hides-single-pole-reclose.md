@@ -23,4 +23,5 @@ Probably `WindowTracker::is_candidate_tripped` then drops it: once the line is o
 
 **Fix:** None yet; none was tried.
 
-**Test:** None yet.
+**Test:** `PermanentFaultTest.QuicklyClearedSinglePoleRecloseIsReported`, an expected failure with a passing control.
+It needs the voltage that C's ungrounded load feeds back onto the open phase; without it, the reclose is refused.

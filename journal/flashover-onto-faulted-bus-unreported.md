@@ -21,4 +21,4 @@ no mismatch for `kMaxOffsetDuration` (200 ms) while all breakers are open, and l
 
 **Fix:** None yet; none was tried.
 
-**Test:** None yet.
+**Test:** `PermanentFaultTest.FlashoverOntoATrippedBusIsReported`, an expected failure with a passing control.

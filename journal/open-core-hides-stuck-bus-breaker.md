@@ -24,4 +24,4 @@ suspicion.
 
 **Fix:** None yet; none was tried.
 
-**Test:** None yet.
+**Test:** `PermanentFaultTest.StuckBusBreakerIsReportedWithOneOpenCore`, an expected failure with a passing control.

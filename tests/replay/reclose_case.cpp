@@ -66,20 +66,6 @@ void draw_fault_sequence(Random& random, RecloseCase& result) {
   }
 }
 
-/// The one contact of a breaker stays closed while any pole is.
-void draw_positions(Random& random, RecloseCase& result) {
-  const double delay_ms = random.draw_uniform(0, 12);
-  result.grid.is_breaker_closed = [delay_ms, breakers = result.network.breaker_closures](const std::string& instrument,
-                                                                                         double time_ms) {
-    const auto is_closed = [&](const std::vector<ContactClosure>& closures) {
-      return std::ranges::any_of(closures, [&](const ContactClosure& closure) {
-        return closure.close_ms <= time_ms - delay_ms && time_ms - delay_ms < closure.part_ms;
-      });
-    };
-    return !breakers.contains(instrument) || std::ranges::any_of(breakers.at(instrument), is_closed);
-  };
-}
-
 struct SaturatingCore {
   double knee_pu = 0;
   double gain = 1;
@@ -133,7 +119,7 @@ RecloseCase draw_reclose_case(std::uint64_t seed) {
   draw_steady_state(random, result);
   draw_fault_sequence(random, result);
   if (random.draw_bernoulli(0.5)) {
-    draw_positions(random, result);
+    set_position_inputs(result.network, random.draw_uniform(0, 12), result.grid);
   }
   draw_instruments(random, result);
   return result;

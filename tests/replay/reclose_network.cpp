@@ -56,6 +56,15 @@ class PhaseCircuit {
     if (grid.has_parallel_line) {
       add_line(network, grid, "BC2", 5);
     }
+    if (network.faulted_bus_index) {
+      branches_.push_back({"fault", *network.faulted_bus_index, kGroundNode, network.fault_resistance, 0,
+                           network.fault_closures[phase_]});
+    }
+    for (Branch& branch : branches_) {
+      if (network.breaker_closures.contains(branch.instrument)) {
+        branch.closures = network.breaker_closures.at(branch.instrument)[phase_];
+      }
+    }
   }
 
   void advance_step(int step) {
@@ -116,11 +125,8 @@ class PhaseCircuit {
   void add_line(const RecloseNetwork& network, const RadialGridCase& grid, const std::string& line, std::size_t node) {
     const double position = line == network.faulted_line ? network.fault_position : 0.5;
     for (std::size_t end = 0; end < 2; ++end) {
-      Branch branch{line + "@" + line[end], static_cast<std::size_t>(line[end] - 'A'), node,
-                    grid.line_impedance_pu * (end == 0 ? position : 1 - position)};
-      if (network.breaker_closures.contains(branch.instrument)) {
-        branch.closures = network.breaker_closures.at(branch.instrument)[phase_];
-      }
+      const Branch branch{line + "@" + line[end], static_cast<std::size_t>(line[end] - 'A'), node,
+                          grid.line_impedance_pu * (end == 0 ? position : 1 - position)};
       branches_.push_back(branch);
     }
     capacitor_conductances_[node] = grid.line_susceptance_pu / kStepAngle;
@@ -185,6 +191,18 @@ InstrumentWaveforms simulate_network(const RecloseNetwork& network, const Radial
     }
   }
   return waveforms;
+}
+
+void set_position_inputs(const RecloseNetwork& network, double delay_ms, RadialGridCase& grid) {
+  grid.is_breaker_closed = [delay_ms, breakers = network.breaker_closures](const std::string& instrument,
+                                                                           double time_ms) {
+    const auto is_closed = [&](const std::vector<ContactClosure>& closures) {
+      return std::ranges::any_of(closures, [&](const ContactClosure& closure) {
+        return closure.close_ms <= time_ms - delay_ms && time_ms - delay_ms < closure.part_ms;
+      });
+    };
+    return !breakers.contains(instrument) || std::ranges::any_of(breakers.at(instrument), is_closed);
+  };
 }
 
 }  // namespace wabp

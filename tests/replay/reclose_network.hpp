@@ -16,7 +16,7 @@ struct ContactClosure {
 /// For each phase, in the order of time.
 using PoleClosures = std::array<std::vector<ContactClosure>, 3>;
 
-/// The primary system of a RadialGridCase with breakers, a source at any bus and one faulted line. Values are in per
+/// The primary system of a RadialGridCase with breakers, a source at any bus and one fault. Values are in per
 /// unit, and the phases are not coupled.
 struct RecloseNetwork {
   struct Feeder {
@@ -28,6 +28,8 @@ struct RecloseNetwork {
 
   /// At A, B and C.
   std::array<Feeder, 3> feeders;
+  /// An index into `feeders`, instead of `faulted_line`.
+  std::optional<std::size_t> faulted_bus_index;
   std::string faulted_line;
   /// The share of the line's length from its first bus.
   double fault_position = 0.5;
@@ -42,5 +44,9 @@ using InstrumentWaveforms = std::map<std::string, std::vector<PhaseSamples>>;
 
 /// Solves the network in the time domain. `grid` gives the lines and the duration.
 InstrumentWaveforms simulate_network(const RecloseNetwork& network, const RadialGridCase& grid);
+
+/// Sets `grid.is_breaker_closed`, which lags by `delay_ms`. The one contact of a breaker stays closed while any pole
+/// is.
+void set_position_inputs(const RecloseNetwork& network, double delay_ms, RadialGridCase& grid);
 
 }  // namespace wabp
