@@ -34,8 +34,11 @@ int count_gained_substations(const Connectivity& successor, const Connectivity& 
 
 bool is_better_connected(const PeerBid& peer, const Connectivity& own) {
   // A rolling change orders a handover to a master whose settings some substations do not have yet.
-  const int gained_count = count_gained_substations(peer.connectivity, own) +
-                           (peer.has_yielded ? 0 : own.rejecting_count - peer.connectivity.rejecting_count);
+  const int accepting_gain = peer.has_yielded ? 0 : own.rejecting_count - peer.connectivity.rejecting_count;
+  const int path_gain = count_gained_substations(peer.connectivity, own);
+  // A rejection may be a minute old, so it outweighs a path that fails now only if most substations have one.
+  const bool do_rejections_count = path_gain == 0 || 2 * std::abs(accepting_gain) > own.substation_count;
+  const int gained_count = path_gain + (do_rejections_count ? accepting_gain : 0);
   const bool is_faster = peer.connectivity.mean_delay + peer.connectivity.mean_outbound_delay <=
                          own.mean_delay + own.mean_outbound_delay - 2 * kMinDelayAdvantage;
   return gained_count == 0 ? !peer.has_yielded && is_faster : gained_count > 0;
@@ -355,7 +358,8 @@ void MasterAuthority::send_bids(Timestamp now) {
     receivers.push_back(witness);
     if (auto* bid = std::get_if<Bid>(&message)) {
       // A clock that is behind measures too short a delay, and ends the tenure early.
-      const Duration extension = bid->holds_authority ? clock_uncertainty_.behind : Duration{};
+      const Duration extension =
+          bid->holds_authority || is_granted_by_any(now) ? clock_uncertainty_.behind : Duration{};
       bid->witness_delay = std::min(witness_links_.get_delay(witness) + extension, kMaxWitnessDelay);
       bid->needs_tags = proofs_.needs_tags(witness);
     }

@@ -242,22 +242,40 @@ TEST_F(ProtectedStatus, HolderWithOtherSettingsHandsOver) {
   EXPECT_TRUE(run_fault());
 }
 
-TEST(HolderSelection, HolderWhoseCommandsArePastTheirDeadlineHandsOver) {
-  AreaHarness harness("[[event]]\nat_ms = 500\naction = 'storm'\ncount = 20\nduration_ms = 4000\n");
-  const NodeId primary = harness.get_holder();
-  // Only the primary's commands are delayed, so that its nominations show timely paths.
-  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+/// Delays only the commands of `master`, so that its nominations show timely paths.
+void delay_commands(AreaHarness& harness, NodeId master) {
+  harness.alter_datagram = [&harness, master](const std::vector<std::uint8_t>& datagram) {
     const DatagramHeader header = decode_header(datagram).value();
     Message message;
     MessageReader(datagram).read_message(message);
     const bool is_command = std::holds_alternative<Command>(message) || std::holds_alternative<RelayRequest>(message);
-    harness.extra_delays[{primary, header.receiver}] = is_command ? 20ms : 0ms;
+    harness.extra_delays[{master, header.receiver}] = is_command ? 20ms : 0ms;
   };
+}
+
+TEST(HolderSelection, HolderWhoseCommandsArePastTheirDeadlineHandsOver) {
+  AreaHarness harness("[[event]]\nat_ms = 500\naction = 'storm'\ncount = 20\nduration_ms = 4000\n");
+  const NodeId primary = harness.get_holder();
+  delay_commands(harness, primary);
   harness.run_for(400ms);
   EXPECT_EQ(harness.get_holder(), primary);
   harness.run_for(5s);
   EXPECT_NE(harness.get_holder(), primary);
   EXPECT_GE(harness.count_faults_cleared_by(TripOrigin::wabp), 14);
+}
+
+TEST(HolderSelection, EarlierLateCommandsDoNotOutweighThePeersCut) {
+  AreaHarness harness("[[event]]\nat_ms = 500\naction = 'storm'\ncount = 20\nduration_ms = 4000\n");
+  const NodeId primary = harness.get_holder();
+  delay_commands(harness, primary);
+  harness.run_for(5s);
+  const NodeId standby = harness.get_holder();
+  ASSERT_NE(standby, primary);
+  harness.alter_datagram = nullptr;
+  const NodeId substation = harness.area.substations.back();
+  harness.extra_delays = {{{standby, substation}, 1h}, {{substation, standby}, 1h}};
+  harness.run_for(2s);
+  EXPECT_EQ(harness.get_holder(), primary);
 }
 
 TEST_F(ProtectedStatus, MismatchOfTheHolderAloneIsUnprotected) {

@@ -40,6 +40,18 @@ TEST(MasterClock, CorrectionUnderAsymmetryLeavesAHolder) {
   }
 }
 
+TEST(MasterClock, LoneMasterHoldsAgainAfterACorrectedStepAndAPause) {
+  const SimulatedRun run = simulate_events(
+      "{at_ms = 0, action = 'kill', target = 'area0-standby'},"
+      "{at_ms = 100, action = 'clock_step', target = 'area0-primary', offset_ms = -3.7, duration_ms = 1200},"
+      "{at_ms = 2500, action = 'pause', target = 'area0-primary', duration_ms = 40},");
+  const Timestamp time = run.record.description->started_at + 2900ms;
+  EXPECT_TRUE(std::ranges::any_of(run.record.traffic.claims, [&](const AuthorityClaim& claim) {
+    return claim.from <= time && time < claim.until;
+  }));
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 1);
+}
+
 TEST(MasterClock, SmallDriftOfAllSubstationsLeavesAHolder) {
   const SimulatedRun run =
       simulate_events("{at_ms = 0, action = 'clock_drift', target = 'substations', drift_ppm = 330},");

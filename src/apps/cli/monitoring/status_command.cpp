@@ -1,4 +1,5 @@
 #include "apps/cli/monitoring/common_options.hpp"
+#include "core/errors.hpp"
 #include "monitor/text_output.hpp"
 
 namespace wabp {
@@ -12,8 +13,19 @@ struct StatusOptions {
   bool lists_all = false;
 };
 
+/// An invalid zone in the files must not hide the status of the running masters.
+MasterClients find_status_masters(const std::string& path) {
+  try {
+    return find_masters(path);
+  } catch (const InputError& error) {
+    MasterClients masters = find_masters(path, kNoZone);
+    fmt::print(stderr, "wabp: {}; the zones of the files are ignored\n", error.what());
+    return masters;
+  }
+}
+
 ExitStatus print_status(const StatusOptions& options) {
-  const OrderedJson document = fetch_areas(find_masters(options.path));
+  const OrderedJson document = fetch_areas(find_status_masters(options.path));
   fmt::print("{}", options.is_json ? format_json(document, 2) + "\n"
                                    : format_areas(document, options.lists_all ? SIZE_MAX : kDefaultRowLimit));
   const bool has_holders = std::none_of(document["areas"].begin(), document["areas"].end(),
