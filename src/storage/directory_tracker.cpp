@@ -27,8 +27,11 @@ void DirectoryTracker::track_directory(int descriptor) {
 
 FileDescriptor DirectoryTracker::open_directory() {
   const std::scoped_lock lock(mutex_);
-  return FileDescriptor(descriptor_.get() >= 0 ? ::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)
-                                               : ::open(path_.c_str(), O_PATH | O_CLOEXEC));
+  // A deleted directory is restored at its last known path.
+  struct stat status {};
+  const bool is_linked = ::fstat(descriptor_.get(), &status) == 0 && status.st_nlink > 0;
+  return FileDescriptor(is_linked ? ::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)
+                                  : ::open(path_.c_str(), O_PATH | O_CLOEXEC));
 }
 
 std::filesystem::path DirectoryTracker::find_path() {
