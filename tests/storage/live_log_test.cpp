@@ -77,7 +77,13 @@ class UnlinkedFiles : public ThreadedLog, public testing::WithParamInterface<std
     const std::shared_ptr<LogFileAccess> access = get_log_file_access(get_directory(kPrimary));
     const std::shared_lock lock(access->mutex);
     for (const std::string& name : GetParam()) {
-      ASSERT_GT(fs::remove_all(get_directory(kPrimary) / name), 0);
+      ASSERT_TRUE(fs::exists(get_directory(kPrimary) / name));
+      // The integrity check's connection creates a write-ahead log if it finds none.
+      std::error_code error;
+      do {
+        fs::remove_all(get_directory(kPrimary) / name, error);
+      } while (error == std::errc::directory_not_empty);
+      ASSERT_FALSE(error);
     }
   }
 };
