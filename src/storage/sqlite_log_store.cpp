@@ -221,12 +221,23 @@ void SqliteLogStore::start_structure_check() {
   connection_->database.execute_sql("PRAGMA shrink_memory");
   try {
     connection_->integrity_check.emplace(open_beside_writer(), cache_size_kib_);
+  } catch (const CorruptionError&) {
+    check_file_identities();
+    throw;
   } catch (const std::system_error& error) {
     throw StoreError(fmt::format("cannot start the integrity check: {}", error.what()));
   }
 }
 
-bool SqliteLogStore::poll_structure_check() { return connection_->integrity_check->poll_result(); }
+bool SqliteLogStore::poll_structure_check() {
+  try {
+    return connection_->integrity_check->poll_result();
+  } catch (const CorruptionError&) {
+    // A deleted file looks like damage to the check's connection, but the writer's still has the whole log.
+    check_file_identities();
+    throw;
+  }
+}
 
 bool SqliteLogStore::was_salvaged() {
   return SqliteStatement(connection_->database, "SELECT 1 FROM pragma_user_version WHERE user_version = 1").has_row();
