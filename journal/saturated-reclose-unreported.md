@@ -24,4 +24,5 @@ or `is_candidate_tripped` takes the current for the decided fault. The exact bra
 
 **Fix:** None yet; none was tried.
 
-**Test:** None yet.
+**Test:** None yet. `RecloseNetwork`, with uncoupled phases, two lines of 11 km and no transformer, did not reproduce it: with knees of 25 to 66 pu at AB@A
+and remanence up to 0.5, AB had a row for each reclose after a trip.
