@@ -58,3 +58,8 @@ All 59 mutants ran, 45 at 7ca45cc and the rest at 1a690b0. One no longer matched
 | `single_holder_report` | A peer grant | `ThatReportsAHolderDoesNotPreventTheReplacementWithoutAPeerGrant` |
 | `late_substation_witnesses` | The watchdog | The same scenario with a failure of the whole host |
 | `backward_step_discards_trips` | Ticks now repeat after a step of 1.5 s | `leap_second_after_a_trip`, with a step of 1 s |
+
+## The reviewer's own changes
+A second reviewer (a model) read them. The outcome rule and the audit's rules are stricter.
+- Open: the audit's self-test skips runs whose peer grants were all undelivered.
+- Open: after a peer grant, `TestArea::is_superseded` passes a grantee's staged decision of an old epoch, which 0.5.0 rejected. It hides no second holder.

@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any
 
 TOLERANCE_MS = 0.5
-KILL = '[[event]]\nat_ms = {at_ms}\naction = "kill"\nscope = "host"\narea = {area}\ntarget = "holder"\non = "decision"\n'
+KILL = ('[[event]]\nat_ms = {at_ms}\naction = "kill"\nscope = "host"\narea = {area}\n'
+        'target = "holder"\non = "decision"\n')
 SLOW_STANDBY = '[[event]]\nat_ms = 0\naction = "impair"\narea = {area}\ntarget = "standby"\nextra_delay_ms = 6\n'
 FAULT = '[[event]]\nat_ms = {at_ms}\naction = "fault"\narea = {area}\ntype = "abc"\nposition = 0.5\n'
 CASE_EVENTS = {"normal_ms": "", "holder_crash_ms": KILL, "slow_standby_ms": SLOW_STANDBY + KILL, "worst_cut_ms": ""}
