@@ -9,4 +9,6 @@
 **Fix:** A terminal's configuration has the optional `clock_number`, and `apply_phase_rotation` negates that part of its angle. A phase shifter's
 angle is the power flow's, and stays. A file without the key relies on the [tracking of taps](phase-shifter-tripped-off-its-angle.md).
 
+**Cost:** A new configuration key, which 0.5.0 rejects.
+
 **Tests:** `VectorGroupTest` and `PlantConditionTest.MirroredVectorGroupTripsNothingBeforeItsFault`.

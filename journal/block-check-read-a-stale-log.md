@@ -8,4 +8,6 @@
 
 **Fix:** Only masters that answer, know the orders and have a working disk count. Local logs count if both masters are on loopback and their ports are free. A stopped loopback master whose data directory is elsewhere still cannot be told from one that never ran.
 
+**Cost:** A revision that needs the check stops while no master of the area answers.
+
 **Test:** `ReleasedPlan.ItsLogDoesNotVouchForAMasterThatRunsElsewhere`.

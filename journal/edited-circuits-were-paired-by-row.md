@@ -8,4 +8,6 @@
 
 **Fix:** Circuits are paired in order only if they are now alike; otherwise `--rename` is required.
 
+**Cost:** Such a revision is refused until it has `--rename`.
+
 **Test:** `RowOrder.EditedCircuitsOfOneImpedanceAreNotPairedByTheirRows`.

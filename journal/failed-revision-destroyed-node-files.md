@@ -8,4 +8,6 @@
 
 **Fix:** `DirectoryTransaction` locks the directory, stages each file beside its target, writes a journal of the renames with the command's output, renames, prints, and removes the journal last. The same command completes it; a repeated `swap` therefore swaps once. Exchanging a whole copy of the directory was rejected, because it holds live logs. Staging in one place was rejected, because a node's directory may be on another file system. A revision needs space for a second copy of the changed files.
 
+**Cost:** Each file is synced, the disk must hold both versions, and a second command on the directory is refused.
+
 **Test:** `InterruptedChange.*`, with a failure or a kill at each write, sync and rename.

@@ -10,4 +10,4 @@ returned, it would have tripped the bus for a breaker that never got a signal.
 
 **Cost.** A breaker that sticks after a retransmitted trip has no stage. That trip reads `late`, so its fault is already left to local relays.
 
-**Tests.** `UnsentTripTest`.
+**Tests.** `UnsentTripTest` and `TripOutputFailureTimer`.

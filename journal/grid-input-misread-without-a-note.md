@@ -8,4 +8,6 @@
 
 **Fix:** The first two are listed. An unnamed section and a doubled nameplate value are refused with their row. The frequency is settled before the lines are read, and each quantity has its own unit.
 
+**Cost:** Two kinds of ambiguous row that 0.5.0 accepted are refused.
+
 **Test:** `TableAssumptions.*`, `MatpowerAssumptions.*`, `PypsaTables.ConvertsATypesCapacitanceAtTheGridsFrequency` and `DeployablePlan.APypsaRevision*`.

@@ -8,4 +8,6 @@
 
 **Fix:** A listed load, generator, converter or feeder CT gives its bus a feeder. plan.json stores `has_idle_feeder` for such a bus.
 
+**Cost:** A new key in plan.json, and one more terminal at such a bus.
+
 **Test:** `DeployablePlan.APypsaRevisionKeepsItsFrequencyAndTheFeederOfEachListedElement`.

@@ -8,4 +8,6 @@
 
 **Fix:** Any other key is an error.
 
+**Cost:** A file with such a key, which 0.5.0 accepted, is refused.
+
 **Test:** `DeployablePlan.AMisspelledKeyOfAnOverrideIsRefused`.

@@ -8,4 +8,6 @@
 
 **Fix:** A plan that lacks a zone or area id of the node files is refused.
 
+**Cost:** The current plan.json must be restored before a revision.
+
 **Test:** `DeployablePlan.AnOutdatedPlanFileIssuesNoIdAgain`.

@@ -8,4 +8,6 @@
 
 **Fix:** Validation rejects such a zone, a branch with over four terminals, and a breaker-failure zone with more than one.
 
+**Cost:** A hand-edited file with such a zone no longer starts.
+
 **Test:** `ConfigFile.AZoneWhoseEvidenceFitsNoCommandIsRejected`.

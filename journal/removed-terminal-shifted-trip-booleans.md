@@ -8,4 +8,6 @@
 
 **Fix:** An element `spare: NAME` is always false. A revision marks and unmarks it.
 
+**Cost:** A new form of element in the configuration, and the data set never shrinks.
+
 **Test:** `DeployablePlan.NoBooleanOfTheTripDataSetMovesWhenATerminalGoesOrReturns` and `GooseTripTest.ASpareBooleanKeepsItsIndexAndStaysFalse`.

@@ -8,5 +8,7 @@
 
 **Fix:** Such a return is refused until the row has its former name.
 
+**Cost:** That revision is refused until the row is renamed.
+
 **Test:** `RowOrder.ACircuitThatReturnsAloneNeedsItsName`.
 The tester's script is now invalid, because the planner refuses its input; this test replaces it.

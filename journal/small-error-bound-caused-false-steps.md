@@ -8,4 +8,6 @@
 
 **Fix:** The threshold is at least that duration.
 
+**Cost:** A step under that duration is not detected.
+
 **Test:** `ClockMonitorTest.ASmallErrorBoundTakesNoInterruptForAStep`.

@@ -9,4 +9,6 @@
 **Fix.** A mismatch that outlasts 1 s at a normal voltage is a failed CT. That raises the alarm, lets each later disturbance open a window, and
 widens the error bounds of the bus's branches. A real fault in the mismatch's first 2 s shares its refusal.
 
+**Cost.** The wider bounds refuse weak faults of those branches while the mismatch lasts. This was not measured alone.
+
 **Test.** `WrongScaleTest.ImpairsItsBusWhoseFaultIsThenRefused`.

@@ -12,4 +12,6 @@ otherwise refused. If the current is large enough to be reported, the zone is li
 or a cable differs from a fault only in its current's angle, which takes a cycle to measure; waiting for it would delay every weak fault past the deadline.
 Two merging units with one `svID` and one address are still read until their first conflicting sample.
 
+**Cost.** A fault under 1.5 times the standing differential is refused.
+
 **Tests.** `StandingDifferentialAlarm` and `PlantDataTest`, of which `UndeclaredReactorThatIsSwitchedInDoesNotTrip` is expected to fail.

@@ -9,4 +9,6 @@ also verified the alignment.
 
 **Limit.** A clock error that a phase shifter's angle cancels is not recognized.
 
+**Cost.** Such a transformer needs a larger differential to trip. This was not measured alone.
+
 **Test.** `TapTrackerTest.AngleThatMayBeAClockErrorStaysInTheErrorBound`. The tester's script passes with either core count.

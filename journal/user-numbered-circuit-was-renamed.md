@@ -8,4 +8,6 @@
 
 **Fix:** Only a number that the reader added counts. plan.json marks a branch whose former name was restored.
 
+**Cost:** A new key in plan.json.
+
 **Test:** `RowOrder.CircuitsThatTheUserNumberedAreDistinct`.

@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "runtime/clock.hpp"
 #include "runtime/pollable.hpp"
 
 namespace wabp {
@@ -32,9 +33,13 @@ class StatusSampler : public Pollable {
     next_sample_at_ = now + kStatusInterval;
     is_overdue_ = false;
     if (!is_filled_) {
-      fill_status_(shared_);
       filled_at_ = Clock::now();
-      is_filled_ = true;
+      fill_status_(shared_);
+      if (is_outdated(shared_)) {
+        is_overdue_ = true;
+      } else {
+        is_filled_ = true;
+      }
     }
   }
 
@@ -59,6 +64,14 @@ class StatusSampler : public Pollable {
 
  private:
   using Clock = std::chrono::steady_clock;
+
+  /// In the first iteration after a pause, the node may not have read its clock yet.
+  static bool is_outdated(const Status& status) {
+    if constexpr (requires { status.time; }) {
+      return read_system_time() - status.time > kStatusInterval;
+    }
+    return false;
+  }
 
   /// Returns whether the latest snapshot is recent.
   bool take_snapshot() {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <set>
 
 #include "admin/status_json.hpp"
 #include "area_harness/area_harness.hpp"
@@ -58,6 +59,23 @@ TEST_F(TripOutputTest, StallAfterTheFirstSignalWithholdsTheOthersAndIsLate) {
   }
   expect_fault_result(Outcome::late, Verdict::interrupted);
   EXPECT_EQ(count_remote_trips(), 1);
+}
+
+TEST(TripOutputFailureTimer, StartsOnlyForABreakerThatGotItsSignal) {
+  for (const bool is_output_down : {false, true}) {
+    AreaHarness harness(
+        "[[event]]\nat_ms = 4000\naction = 'fault'\nelement = 'line'\nstuck_breaker = true\nlocal_clear_ms = 400\n");
+    for (const NodeId substation : harness.area.substations) {
+      harness.get_host(substation).is_trip_output_down = is_output_down;
+    }
+    harness.run_for(8s);
+    std::set<ZoneKind> decided_kinds;
+    for (const OutcomeEntry& outcome : harness.read_entries<OutcomeEntry>(harness.get_holder())) {
+      decided_kinds.insert(harness.plan.zones.at(to_underlying(outcome.window.zone)).kind);
+    }
+    EXPECT_TRUE(decided_kinds.contains(ZoneKind::line));
+    EXPECT_EQ(decided_kinds.contains(ZoneKind::breaker_failure), !is_output_down);
+  }
 }
 
 }  // namespace

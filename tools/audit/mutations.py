@@ -47,7 +47,7 @@ def generate_peer_grant_mutations(history: History) -> Iterator[Mutation]:
     if not all(safety.has_quorum(history, command.sender, command.content.epoch, command.sent_at, command.captured_at)
                for command in capture.sent["Command"]):
         yield safety.check_issuers, capture.delivered, "PeerGrant", []
-    for grant in capture.delivered["PeerGrant"][:1]:
+    for grant in (capture.sent["PeerGrant"] + capture.delivered["PeerGrant"])[:1]:
         for epoch, sent_at in ((grant.retired_epoch + 2, grant.end - 1), (grant.retired_epoch, NEVER)):
             yield safety.check_peer_grants, capture.sent, "Command", [
                 SimpleNamespace(sender=grant.sender, content=SimpleNamespace(epoch=epoch), sent_at=sent_at)]
