@@ -1,7 +1,5 @@
 #include "substation/core_reporter.hpp"
 
-#include "measurement/one_core/mismatch_signatures.hpp"
-
 namespace wabp {
 namespace {
 
@@ -16,10 +14,6 @@ int count_cores(const TerminalMeasurement& terminal) {
 
 CoreReporter::CoreReporter(const SubstationConfig& config) {
   core_counts_.reserve(config.terminals.size());
-  for (const TerminalConfig& terminal : config.terminals) {
-    verifiable_infeeds_.push_back(has_verifiable_infeed(config.terminals, terminal));
-  }
-  verifiable_cts_.resize(config.terminals.size());
   for (const AreaConfig& area : config.areas) {
     std::vector<std::size_t>& indices = reported_indices_.emplace_back();
     for (const TerminalId terminal : list_reported_terminals(config.zones, area.id, config.id)) {
@@ -29,12 +23,6 @@ CoreReporter::CoreReporter(const SubstationConfig& config) {
 }
 
 bool CoreReporter::update_core_counts(const Measurement& measurement) {
-  for (std::size_t index = 0; index < std::min(verifiable_cts_.size(), measurement.terminals.size()); ++index) {
-    const TerminalMeasurement& terminal = measurement.terminals[index];
-    // A CT without a load may be open.
-    verifiable_cts_[index] = !terminal.is_breaker_closed ||
-                             (verifiable_infeeds_[index] && std::ranges::none_of(terminal.current, is_noise_current));
-  }
   if (std::ranges::equal(core_counts_, measurement.terminals, {}, {}, count_cores)) {
     return false;
   }
@@ -67,9 +55,6 @@ CoreReport CoreReporter::make_report(std::size_t area_index, const StationMonito
     }
     if (core_counts_[index] == 1) {
       report.add_condition(CoreCondition::single_core, report_index, indices.size());
-      if (verifiable_cts_[index]) {
-        report.add_condition(CoreCondition::verifiable, report_index, indices.size());
-      }
     }
     if (const auto core = monitor.find_failed_core(index)) {
       report.add_condition(*core == 0 ? CoreCondition::first_core_failed : CoreCondition::second_core_failed,

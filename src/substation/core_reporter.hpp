@@ -22,9 +22,6 @@ class CoreReporter {
  private:
   /// For each of SubstationConfig::terminals; 0 for an unmetered feeder. Empty until the first measurement.
   std::vector<int> core_counts_;
-  /// For each of SubstationConfig::terminals: has_verifiable_infeed(), and CoreCondition::verifiable.
-  std::vector<bool> verifiable_infeeds_;
-  std::vector<bool> verifiable_cts_;
   /// For each area, the index in SubstationConfig::terminals of each terminal of its report.
   std::vector<std::vector<std::size_t>> reported_indices_;
 };

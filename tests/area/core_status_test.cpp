@@ -58,51 +58,14 @@ TEST_F(CoreStatusTest, TerminalWithOneCoreIsNamedWithoutAnAlarm) {
   alter_terminal = [](TerminalMeasurement& terminal) { terminal.second_core.reset(); };
   const OrderedJson summary = summarize_after_delay();
   EXPECT_EQ(summary["single_core_terminals"], OrderedJson::array({make_expected_row()}));
-  EXPECT_EQ(summary["unprotected_zones"], OrderedJson::array());
-  EXPECT_EQ(summary["failed_cores"], OrderedJson::array());
-  EXPECT_EQ(summary["alarms"], OrderedJson::array());
-  EXPECT_THAT(format_areas(make_areas_json({summary}), 10),
-              testing::ContainsRegex("Terminals with one CT core\n[A-Z ]+\n[ 0-9]+North"));
-}
-
-TEST_F(CoreStatusTest, BusIsUnprotectedWhileItsOneCoreCtCarriesNoLoad) {
-  alter_terminal = [](TerminalMeasurement& terminal) { terminal.second_core.reset(); };
-  station.alter_measurement = [alter_cores = station.alter_measurement](Measurement& measurement) {
-    for (TerminalMeasurement& terminal : measurement.terminals) {
-      terminal = {{.is_valid = true}};
-    }
-    alter_cores(measurement);
-  };
-  const OrderedJson summary = summarize_after_delay();
   ASSERT_EQ(summary["unprotected_zones"].size(), 1);
   EXPECT_EQ(summary["unprotected_zones"][0]["kind"], "bus");
   EXPECT_EQ(summary["unprotected_zones"][0]["reason"], "single_core");
   EXPECT_EQ(summary["unprotected_zones"][0]["substations"], OrderedJson::array({"North"}));
-}
-
-TEST_F(CoreStatusTest, BusIsUnprotectedIfAFeederWithoutASourceHasOneCore) {
-  std::size_t load_feeder_count = 0;
-  for (const NodeId substation : harness.area.substations) {
-    AreaHarness::Host& host = harness.get_host(substation);
-    const std::vector<TerminalConfig>& terminals = host.substation_config.terminals;
-    load_feeder_count += std::ranges::count_if(terminals, [](const TerminalConfig& terminal) {
-      return terminal.kind == TerminalKind::feeder && terminal.has_source != true;
-    });
-    host.alter_measurement = [&terminals, alter_cores = host.alter_measurement](Measurement& measurement) {
-      alter_cores(measurement);
-      for (std::size_t index = 0; index < terminals.size(); ++index) {
-        if (terminals[index].kind == TerminalKind::feeder) {
-          measurement.terminals[index].second_core.reset();
-        }
-      }
-    };
-  }
-  ASSERT_GT(load_feeder_count, 0);
-  const OrderedJson zones = summarize_after_delay()["unprotected_zones"];
-  EXPECT_EQ(zones.size(), load_feeder_count);
-  for (const OrderedJson& zone : zones) {
-    EXPECT_EQ(zone["reason"], "single_core");
-  }
+  EXPECT_EQ(summary["failed_cores"], OrderedJson::array());
+  EXPECT_EQ(summary["alarms"], OrderedJson::array());
+  EXPECT_THAT(format_areas(make_areas_json({summary}), 10),
+              testing::ContainsRegex("Terminals with one CT core\n[A-Z ]+\n[ 0-9]+North"));
 }
 
 TEST_F(CoreStatusTest, FailedCoreIsNamedWithAnAlarmUntilItRecovers) {

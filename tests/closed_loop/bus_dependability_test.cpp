@@ -20,7 +20,6 @@ SweepResult run_coincident_bus_case(std::uint64_t seed, CtCores cores) {
 
 TEST_P(BusDependabilityTest, ConstantBusFaultTripsAlthoughAnotherFaultHidesItsOnset) {
   for (const std::uint64_t seed : kHiddenOnsetSeeds) {
-    SCOPED_TRACE(seed);
     SweepResult result = run_coincident_bus_case(seed, GetParam());
     expect_with_two_cores(GetParam(), [&] { EXPECT_EQ(result.counts[SweepFinding::tripped], 1) << result.details; });
   }

@@ -5,7 +5,7 @@
 
 #include "protection/line_model.hpp"
 #include "protection/refusal_format.hpp"
-#include "support/expected_failure.hpp"
+#include "support/ct_cores_test.hpp"
 
 namespace wabp {
 namespace {
@@ -346,11 +346,33 @@ TEST_F(DecisionEngineTest, ForwardedEvidenceAfterARefusalTripsOnlyANewFault) {
 }
 
 TEST_F(DecisionEngineTest, RefusesALineFaultWhileItsBusStaysFaulted) {
-  expect_line_refusal_during_bus_fault(300ms, 95ms);
+  expect_known_failure(kOneCoreRefusalIssue, [&] { expect_line_refusal_during_bus_fault(300ms, 95ms); });
 }
 
 TEST_F(DecisionEngineTest, RefusesALineFaultOnceItsBusIsOverdueToClear) {
-  expect_line_refusal_during_bus_fault(200ms, 145ms);
+  expect_known_failure(kOneCoreRefusalIssue, [&] { expect_line_refusal_during_bus_fault(200ms, 145ms); });
+}
+
+TEST_F(DecisionEngineTest, RefusesABusFaultAndTheLineFaultThatItMasksWithOneCore) {
+  for (const auto line_fault_delay : {200ms, 300ms}) {
+    run_engine(10ms);
+    const Tick inception = model.get_next_tick();
+    model.state.bus_fault_pu = kBoltedGroundFault;
+    run_engine(line_fault_delay);
+    std::vector<std::string> expected{"bus 0 contradictory_evidence", "bus 90 contradictory_evidence"};
+    EXPECT_EQ(format_refusals(refusals, inception), expected);
+    model.state.line_fault_pu = kBoltedThreePhaseFault;
+    run_engine(95ms);
+    expected.push_back(fmt::format("line {} bad_quality", line_fault_delay.count()));
+    expected.push_back(fmt::format("bus {} bad_quality", line_fault_delay.count()));
+    EXPECT_EQ(format_refusals(refusals, inception), expected);
+    model.state.bus_fault_pu = {};
+    run_engine(200ms);
+    model.state = {};
+    run_engine(1s);
+    refusals.clear();
+  }
+  EXPECT_THAT(decisions, IsEmpty());
 }
 
 TEST_F(DecisionEngineTest, RefusesALineFaultInTheFirstCycleOfABusFaultWithOneCore) {
@@ -366,7 +388,23 @@ TEST_F(DecisionEngineTest, RefusesALineFaultInTheFirstCycleOfABusFaultWithOneCor
 }
 
 TEST_F(DecisionEngineTest, TripsALineFaultThatWaitedForItsBusToClear) {
+  expect_known_failure(kOneCoreRefusalIssue, [&] {
+    run_engine(10ms);
+    model.state.bus_fault_pu = kBoltedGroundFault;
+    run_engine(15ms);
+    model.state.line_fault_pu = {50, 0, 0};
+    run_engine(85ms);
+    model.state.bus_fault_pu = {};
+    model.state.line_fault_pu = kBoltedThreePhaseFault;
+    run_engine(100ms);
+    EXPECT_THAT(decisions, testing::Contains(testing::Field(&Window::zone, kLineZone)));
+    EXPECT_FALSE(has_refusal(kLineZone));
+  });
+}
+
+TEST_F(DecisionEngineTest, RefusesALineFaultThatOutlastsABusFaultWithOneCore) {
   run_engine(10ms);
+  const Tick inception = model.get_next_tick();
   model.state.bus_fault_pu = kBoltedGroundFault;
   run_engine(15ms);
   model.state.line_fault_pu = {50, 0, 0};
@@ -374,8 +412,10 @@ TEST_F(DecisionEngineTest, TripsALineFaultThatWaitedForItsBusToClear) {
   model.state.bus_fault_pu = {};
   model.state.line_fault_pu = kBoltedThreePhaseFault;
   run_engine(100ms);
-  EXPECT_THAT(decisions, testing::Contains(testing::Field(&Window::zone, kLineZone)));
-  EXPECT_FALSE(has_refusal(kLineZone));
+  EXPECT_THAT(decisions, IsEmpty());
+  EXPECT_THAT(format_refusals(refusals, inception),
+              ElementsAre("bus 0 contradictory_evidence", "line 16 contradictory_evidence",
+                          "bus 90 contradictory_evidence", "line 106 window_closed"));
 }
 
 TEST_F(DecisionEngineTest, TripsAfterASilenceIfTheCheckpointsProveThatTheFaultIsNew) {

@@ -3,6 +3,7 @@
 
 #include "measurement/record_encoding.hpp"
 #include "protection/line_model.hpp"
+#include "support/ct_cores_test.hpp"
 
 namespace wabp {
 namespace {
@@ -57,28 +58,34 @@ TEST(StationMonitorTest, ReportsBadQualityOnlyForTheTicksWithAnInvalidReading) {
 }
 
 TEST(StationMonitorTest, BusWhoseQualityReturnsTripsOnlyIfItsFaultPersists) {
-  for (const bool is_cleared : {false, true}) {
-    LineModel model;
-    model.is_clock_good = false;
-    model.state.bus_fault_pu = kBoltedGroundFault;
-    model.advance_time(25ms);
-    model.state.bus_fault_pu = is_cleared ? std::array<double, 3>{} : kBoltedGroundFault;
-    model.advance_time(2ms);
-    model.is_clock_good = true;
-    EXPECT_EQ(model.collect_trips(kBusZones[0], 60ms).empty(), is_cleared);
-  }
+  expect_known_failure(kOneCoreRefusalIssue, [&] {
+    for (const bool is_cleared : {false, true}) {
+      LineModel model;
+      model.is_clock_good = false;
+      model.state.bus_fault_pu = kBoltedGroundFault;
+      model.advance_time(25ms);
+      model.state.bus_fault_pu = is_cleared ? std::array<double, 3>{} : kBoltedGroundFault;
+      model.advance_time(2ms);
+      model.is_clock_good = true;
+      EXPECT_EQ(model.collect_trips(kBusZones[0], 60ms).empty(), is_cleared);
+    }
+  });
 }
 
-TEST(StationMonitorTest, TwoCoreBusWhoseQualityReturnsTripsOnlyIfItsFaultPersists) {
-  for (const bool is_cleared : {false, true}) {
-    LineModel model(kDefaultLineSettings, {.has_second_cores = true});
-    model.is_clock_good = false;
-    model.state.bus_fault_pu = kBoltedGroundFault;
-    model.advance_time(25ms);
-    model.state.bus_fault_pu = is_cleared ? std::array<double, 3>{} : kBoltedGroundFault;
-    model.advance_time(2ms);
-    model.is_clock_good = true;
-    EXPECT_EQ(model.collect_trips(kBusZones[0], 60ms).empty(), is_cleared);
+TEST(StationMonitorTest, BusWhoseQualityReturnsTripsOnlyWithTwoCoresAndAPersistentFault) {
+  for (const bool has_second_cores : {false, true}) {
+    for (const bool is_cleared : {false, true}) {
+      LineModel model(kDefaultLineSettings, {.has_second_cores = has_second_cores});
+      const Window expected{kBusZones[0], 1, model.get_next_tick()};
+      model.is_clock_good = false;
+      model.state.bus_fault_pu = kBoltedGroundFault;
+      model.advance_time(25ms);
+      model.state.bus_fault_pu = is_cleared ? std::array<double, 3>{} : kBoltedGroundFault;
+      EXPECT_EQ(model.evaluate_rule(kBusZones[0], model.advance_time(2ms).back()),
+                (RuleResult{.window = expected, .reason = RefusalReason::bad_quality}));
+      model.is_clock_good = true;
+      EXPECT_EQ(model.collect_trips(kBusZones[0], 60ms).empty(), is_cleared || !has_second_cores);
+    }
   }
 }
 

@@ -16,17 +16,13 @@ constexpr double kMinVoltageChangePu = 0.001;
 constexpr double kEnergizedVoltagePu = 0.8;
 /// Longer than the phasor filter, so that no single transition passes for a steady state.
 constexpr int kSteadySampleCount = 22;
-/// The proof of one mismatch, which may be too small to trip, does not cover a much larger one.
-constexpr double kMaxGrowthRatio = 1.5;
-/// An older mismatch may be the sum of several failures.
-constexpr Duration kMaxProofAge = 90ms;
 
 }  // namespace
 
 MismatchClassifier::MismatchClassifier(std::size_t terminal_count)
     : baseline_{.currents = std::vector<ThreePhase>(terminal_count)}, energized_sample_(baseline_) {}
 
-void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed_vt, bool is_fault_proven) {
+void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed_vt) {
   const BusSample& sample = history.get_sample(0);
   if (sample.mismatch_pu <= get_mismatch_pickup(sample) &&
       (state_ == BusState::balanced || !exceeds_ct_accuracy(sample))) {
@@ -43,27 +39,6 @@ void MismatchClassifier::on_sample(const SampleHistory& history, bool has_failed
     identify_failed_cts(sample, has_failed_vt);
     ct_failure_count_ = suspect_cts_.any() ? ct_failure_count_ + 1 : 0;
     state_ = ct_failure_count_ >= kSteadySampleCount ? BusState::ct_failed : BusState::unbalanced;
-  }
-  update_fault_state(sample, is_fault_proven);
-}
-
-void MismatchClassifier::update_fault_state(const BusSample& sample, bool is_fault_proven) {
-  // Only a load shows that a CT's phases are wired correctly.
-  const auto has_untested_ct = [&] {
-    return find_matching_terminals(sample, ~PhaseSet{},
-                                   [&](std::size_t index, std::size_t phase) {
-                                     return is_noise_current(energized_sample_.currents[index][phase]) &&
-                                            get_max_magnitude(sample.currents[index]) > get_mismatch_pickup(sample);
-                                   })
-        .any();
-  };
-  if (state_ == BusState::unbalanced && is_fault_proven && sample.tick < onset_tick_ + kMaxProofAge &&
-      distrusted_cts_.none() && !has_untested_ct()) {
-    state_ = BusState::faulted;
-  }
-  proven_mismatch_pu_ = is_fault_proven ? sample.mismatch_pu : proven_mismatch_pu_;
-  if (state_ == BusState::faulted && sample.mismatch_pu > kMaxGrowthRatio * proven_mismatch_pu_) {
-    state_ = BusState::unbalanced;
   }
 }
 

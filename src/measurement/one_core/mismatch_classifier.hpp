@@ -4,13 +4,13 @@
 
 namespace wabp {
 
-/// Tracks the mismatch of a bus section's currents, and identifies the CTs whose failure explains it.
+/// Tracks the mismatch of a bus section's currents, and identifies the CTs whose failure explains it. The state is
+/// never BusState::faulted: a fault just behind a wrong CT gives every other instrument the readings of a bus fault.
 class MismatchClassifier {
  public:
   explicit MismatchClassifier(std::size_t terminal_count);
 
-  /// `is_fault_proven` is BusFaultProof::is_complete().
-  void on_sample(const SampleHistory& history, bool has_failed_vt, bool is_fault_proven);
+  void on_sample(const SampleHistory& history, bool has_failed_vt);
 
   BusState get_state() const { return state_; }
   /// Returns whether a failure of this terminal's CT explains a standing mismatch.
@@ -22,7 +22,6 @@ class MismatchClassifier {
 
  private:
   void on_balanced_sample(const BusSample& sample);
-  void update_fault_state(const BusSample& sample, bool is_fault_proven);
   void identify_failed_cts(const BusSample& sample, bool has_failed_vt);
 
   BusState state_ = BusState::balanced;
@@ -32,8 +31,6 @@ class MismatchClassifier {
   TerminalSet suspect_cts_;
   /// CTs whose change explained the present mismatch while the voltage was still undisturbed.
   TerminalSet distrusted_cts_;
-  /// The mismatch at the last tick that proved a bus fault.
-  double proven_mismatch_pu_ = 0;
   Tick onset_tick_;
   Tick last_unbalanced_tick_;
   /// For how many consecutive samples `suspect_cts_` has not been empty.

@@ -85,15 +85,6 @@ PhaseSet find_conducting_phases(const ThreePhase& current, const ThreePhase& ear
 
 }  // namespace
 
-bool has_verifiable_infeed(std::span<const TerminalConfig> terminals, const TerminalConfig& terminal) {
-  const auto is_other_source = [&](const TerminalConfig& other) {
-    return other.id != terminal.id && other.bus == terminal.bus && has_source(other);
-  };
-  const auto other = std::ranges::find_if(terminals, is_other_source);
-  return has_source(terminal) && other != terminals.end() &&
-         (!are_parallel(terminal, *other) || std::ranges::count_if(terminals, is_other_source) > 1);
-}
-
 OneCoreSupervisor::OneCoreSupervisor(std::span<const TerminalConfig> terminals)
     : transformers_(find_terminals(terminals, is_transformer)),
       history_(terminals.size()),
@@ -101,14 +92,13 @@ OneCoreSupervisor::OneCoreSupervisor(std::span<const TerminalConfig> terminals)
                      find_terminals(terminals, has_source)),
       classifier_(terminals.size()) {}
 
-BusVerdict OneCoreSupervisor::assess_bus(BusSample& sample, const BusReadings& readings, bool has_failed_vt) {
+BusVerdict OneCoreSupervisor::assess_bus(BusSample& sample, bool has_failed_vt) {
   if (sample.is_from_waveforms) {
     update_offset_bounds(sample);
   }
   history_.add_sample(sample);
   ct_supervisor_.on_sample(history_, has_failed_vt);
-  fault_proof_.on_sample(history_, readings, forward_terminals_.any());
-  classifier_.on_sample(history_, has_failed_vt, fault_proof_.is_complete());
+  classifier_.on_sample(history_, has_failed_vt);
   if (classifier_.get_state() == BusState::ct_failed) {
     ct_supervisor_.on_ct_failure();
   }
@@ -134,7 +124,7 @@ double OneCoreSupervisor::estimate_ct_error() {
 }
 
 void OneCoreSupervisor::update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor,
-                                      TerminalRecord& record) {
+                                      TerminalRecord& record) const {
   if (classifier_.has_failed_ct(position)) {
     record.set_flag(TerminalFlag::bad_quality);
   }
@@ -146,7 +136,6 @@ void OneCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   // Both ends of a through current report its step, and a clock error causes at most one step of differential current.
   input.margin_pu = step_pu / 2;
   monitor.update_record(input, record);
-  forward_terminals_[position] = record.direction == Direction::forward && !monitor.is_reference_reverse();
 
   CtAssessment ct = ct_supervisor_.assess_ct(history_, position);
   // Only the bus sum verifies a CT. The direction does not, because a failed CT gives a wrong one.

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 #include <numbers>
+#include <numeric>
 
 #include "core/phasor_math.hpp"
 #include "protection/line_model.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -22,11 +22,13 @@ struct ThreeTerminalBus {
   int closing_ms = -1000;
 };
 
-/// Returns the time from the inception to the first tick that trips the bus section.
+/// Returns the time from the inception to the first tick that trips the bus section. Without a trip, expects the
+/// candidate of a refusal exactly if the readings leave a mismatch.
 std::optional<int> find_bus_trip_ms(const ThreeTerminalBus& bus) {
   SubstationConfig config = make_line_substation_config(0);
   config.terminals.emplace_back(config.terminals.back()).id = TerminalId{9};
   StationMonitor monitor(config);
+  bool has_candidate = false;
   for (int time_ms = -200; time_ms < 90; ++time_ms) {
     const auto interpolate_phasors = [&](Phasor before, Phasor after) {
       return make_balanced(before + (after - before) * std::clamp(time_ms / 17.0, 0.0, 1.0));
@@ -47,22 +49,18 @@ std::optional<int> find_bus_trip_ms(const ThreeTerminalBus& bus) {
     }
     const auto records = monitor.process_measurement(measurement, true);
     const std::array pointers{records.data(), &records[1], &records[2]};
-    if (evaluate_zone(kBusZones[0], ZoneKind::bus, kDefaultBusSettings, measurement.tick, pointers).is_trip) {
+    const RuleResult result =
+        evaluate_zone(kBusZones[0], ZoneKind::bus, kDefaultBusSettings, measurement.tick, pointers);
+    if (result.is_trip) {
       return time_ms;
     }
+    has_candidate |= time_ms > 0 && result.window.has_value();
   }
+  EXPECT_EQ(has_candidate, std::reduce(bus.fault_readings_pu.begin(), bus.fault_readings_pu.end()) != Phasor{});
   return std::nullopt;
 }
 
-TEST(BusFaultProofTest, UnequalInfeedsTripWithinTwoCycles) {
-  EXPECT_THAT(find_bus_trip_ms({}), testing::Optional(testing::Le(40)));
-}
-
-TEST(BusFaultProofTest, SaturationOfTheLargestInfeedDoesNotPreventTheTrip) {
-  EXPECT_THAT(find_bus_trip_ms({.distortion_ratio = 0.5}), testing::Optional(testing::Le(40)));
-}
-
-TEST(BusFaultProofTest, FaultBehindACtWithAnyGainTripsNothing) {
+TEST(OneCoreBusTest, FaultBehindACtWithAnyGainTripsNothing) {
   for (const double gain : {-1.0, 0.0, 0.02, 0.1, 0.5, 2.0, 5.0}) {
     for (const double voltage_pu : {0.0, 0.6}) {
       EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {-20, -6, 26 * gain}, .fault_voltage_pu = voltage_pu}),
@@ -72,13 +70,19 @@ TEST(BusFaultProofTest, FaultBehindACtWithAnyGainTripsNothing) {
   }
 }
 
-TEST(BusFaultProofTest, SaturatedInfeedDoesNotHideAReversedCt) {
+TEST(OneCoreBusTest, SaturatedInfeedDoesNotHideAReversedCt) {
   EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {-8, -6, -26}, .distortion_ratio = 0.2}), std::nullopt);
   EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {-17, -6, -26}}), std::nullopt);
-  EXPECT_NE(find_bus_trip_ms({.fault_readings_pu = {-8, -6, -26}}), std::nullopt);
 }
 
-TEST(BusFaultProofTest, SpuriousCurrentDuringAnExternalFaultTripsNothing) {
+TEST(OneCoreBusTest, TwoCtsThatFailInOneExternalFaultTripNothing) {
+  // The last CT is reversed, and the first has a wrong gain.
+  for (const double gain : {-1.0, 0.0, 0.4, 2.0}) {
+    EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {-20 * gain, -6, -26}}), std::nullopt) << "gain " << gain;
+  }
+}
+
+TEST(OneCoreBusTest, SpuriousCurrentDuringAnExternalFaultTripsNothing) {
   for (int degrees = 0; degrees < 360; degrees += 10) {
     const Phasor spurious_pu = std::polar(3.0, degrees * std::numbers::pi / 180);
     EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {Phasor{-1, 0.7}, Phasor{0.4, 0.3} + spurious_pu, Phasor{0.6, -1}},
@@ -88,49 +92,34 @@ TEST(BusFaultProofTest, SpuriousCurrentDuringAnExternalFaultTripsNothing) {
   }
 }
 
-TEST(BusFaultProofTest, SpuriousInfeedDuringAFaultBehindItsCtTripsNothing) {
+TEST(OneCoreBusTest, SpuriousInfeedDuringAFaultBehindItsCtTripsNothing) {
   ASSERT_EQ(find_bus_trip_ms({.fault_readings_pu = {Phasor{0, 20}, Phasor{0, 6}, Phasor{0, -26}}}), std::nullopt);
-  // The last CT reads an infeed of 2 pu instead of its outflow of 26 pu. These are also the readings of the bus fault
-  // in UnequalInfeedsTripWithinTwoCycles, so both tests can pass only with a further measurement.
-  const std::optional<int> trip_ms =
-      find_bus_trip_ms({.fault_readings_pu = {Phasor{0, 20}, Phasor{0, 6}, Phasor{0, 2}}});
-  expect_known_failure("a spurious infeed during a fault behind a one-core CT trips its bus",
-                       [&] { EXPECT_EQ(trip_ms, std::nullopt); });
+  // The last CT reads an infeed of 2 pu instead of its outflow of 26 pu. These are also the readings of a bus fault.
+  EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {Phasor{0, 20}, Phasor{0, 6}, Phasor{0, 2}}}), std::nullopt);
 }
 
-TEST(BusFaultProofTest, MismatchBehindAReactanceTripsNothing) {
+TEST(OneCoreBusTest, MismatchBehindAReactanceTripsNothing) {
   EXPECT_EQ(find_bus_trip_ms({.fault_voltage_pu = 0.3}), std::nullopt);
 }
 
-TEST(BusFaultProofTest, TerminalWithoutInfeedNeedsASecondCore) {
+TEST(OneCoreBusTest, SecondCoreOfOneCtProvesNothingAboutTheOthers) {
   ThreeTerminalBus bus{.fault_readings_pu = {-20, -6, 0}};
   EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
   bus.second_core_pu = 26;
   EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
   bus.second_core_pu = 0;
-  EXPECT_THAT(find_bus_trip_ms(bus), testing::Optional(testing::Le(30)));
+  EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
 }
 
-TEST(BusFaultProofTest, OpenPositionCountsOnlyAfterItsDelay) {
+TEST(OneCoreBusTest, OpenPositionOfOneBreakerProvesNothingAboutTheOthers) {
   ThreeTerminalBus bus{.loads_pu = {-1, 1, 0}, .fault_readings_pu = {-20, -6, 0}, .closing_ms = 50};
   EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
   bus.closing_ms = 1000;
-  EXPECT_THAT(find_bus_trip_ms(bus), testing::Optional(testing::Le(60)));
+  EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
 }
 
-TEST(BusFaultProofTest, CtThatHasCarriedNoLoadProvesNothing) {
+TEST(OneCoreBusTest, CtThatHasCarriedNoLoadProvesNothing) {
   EXPECT_EQ(find_bus_trip_ms({.loads_pu = {-1, 1, 0}}), std::nullopt);
-}
-
-TEST(BusFaultProofTest, InfeedIsVerifiableBesideASourceThatIsNotItsParallelCircuit) {
-  std::vector<TerminalConfig> terminals{{.id = TerminalId{0}, .remote_substations = {NodeId{1}}},
-                                        {.id = TerminalId{1}, .kind = TerminalKind::feeder}};
-  EXPECT_FALSE(has_verifiable_infeed(terminals, terminals[0]));
-  terminals.push_back({.id = TerminalId{2}, .remote_substations = {NodeId{1}}});
-  EXPECT_FALSE(has_verifiable_infeed(terminals, terminals[0]));
-  terminals.push_back({.id = TerminalId{3}, .remote_substations = {NodeId{2}}});
-  EXPECT_TRUE(has_verifiable_infeed(terminals, terminals[0]));
-  EXPECT_FALSE(has_verifiable_infeed(terminals, terminals[1]));
 }
 
 }  // namespace
