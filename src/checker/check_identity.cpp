@@ -12,6 +12,8 @@ struct LogCatalogs {
   /// kNever for a final log.
   Timestamp taken_at;
   std::set<CatalogHash> stored_hashes;
+  /// The catalogs of which a part follows a use, as after a refill.
+  std::set<CatalogHash> refilled_hashes;
   /// What the log's entries refer to, and its catalogs do not resolve.
   std::set<CatalogHash> missing_hashes;
   std::set<ZoneId> unnamed_zones;
@@ -33,12 +35,12 @@ std::vector<DamagedCatalog> find_damaged_catalogs(const RunAnalysis& analysis, c
   for (const LogCatalogs& catalogs : logs) {
     const NodeId node = catalogs.log->node;
     const LogCatalogs* previous = std::exchange(previous_logs[node], &catalogs);
-    if (previous == nullptr || catalogs.is_complete() ||
-        !analysis.get_timeline(node).is_disk_replaced_near(previous->taken_at)) {
+    if (previous == nullptr || !analysis.get_timeline(node).is_disk_replaced_near(previous->taken_at)) {
       continue;
     }
     for (const CatalogHash hash : previous->stored_hashes) {
-      if (!catalogs.stored_hashes.contains(hash)) {
+      const bool was_refilled = catalogs.refilled_hashes.contains(hash) && !previous->refilled_hashes.contains(hash);
+      if (was_refilled || (!catalogs.is_complete() && !catalogs.stored_hashes.contains(hash))) {
         damaged_catalogs.push_back({hash, node, previous->taken_at});
       }
     }
@@ -99,6 +101,9 @@ class IdentityCheck {
     log.for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
       if (const auto* part = std::get_if<CatalogEntry>(&entry)) {
         parts.push_back(*part);
+        if (catalogs.missing_hashes.contains(part->hash)) {
+          catalogs.refilled_hashes.insert(part->hash);
+        }
       } else if (const auto* use = std::get_if<CatalogUseEntry>(&entry)) {
         catalogs.missing_hashes.insert(use->hash);
       } else if (const auto* decision = std::get_if<DecisionEntry>(&entry)) {

@@ -162,6 +162,28 @@ event = [{at_ms = 100, action = "restart", target = "standby", disk = "empty"},
   EXPECT_TRUE(has_p7_violation()) << "the peer holds the catalog at the end";
 }
 
+TEST(GridChange, CheckerRecognizesADamagedCatalogThatWasRefilledBeforeTheNextRestart) {
+  const Scenario scenario = parse_scenario(R"(duration_ms = 2000
+grid.substations = 8
+event = [{at_ms = 100, action = "restart", target = "area0-standby", disk = "empty"},
+         {at_ms = 900, action = "restart", target = "area0-primary"}])",
+                                           "restarts.toml");
+  const RunRecord original = simulate_scenario(scenario, make_plan(scenario)).record;
+  const LogCatalog former = make_log_catalog({.zones = {original.description->topology.zones.at(0)}}, "");
+  ASSERT_EQ(former.parts.size(), 1);
+  const LogEntry part = former.parts[0];
+  const LogEntry use = CatalogUseEntry{.hash = former.parts[0].hash};
+  for (const bool was_refilled : {false, true}) {
+    RunRecord record = original;
+    record.archived_logs.at(0).log.append_entry(part);
+    record.archived_logs.at(1).log.append_entry(use);
+    NodeLog& standby_log = record.final_logs.at(to_underlying(record.archived_logs[0].log.node));
+    standby_log.append_entry(was_refilled ? use : part);
+    standby_log.append_entry(was_refilled ? part : use);
+    EXPECT_EQ(find_violated_promises(record).contains(Promise::p7), !was_refilled);
+  }
+}
+
 TEST(GridChange, DiskFaultExcusesNoCatalogThatThePeerLackedBefore) {
   const Scenario scenario = parse_scenario(R"(duration_ms = 2000
 grid.substations = 8
