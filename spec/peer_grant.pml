@@ -23,10 +23,13 @@
  *   SKIP_CLOCK_GUARD       peer grants have no guard interval (needs CLOCK_SKEW=1)
  *   SKIP_RENEWAL_WAIT      a renewal does not postpone the granter's next epoch
  *   SKIP_RENEWAL_OWNER     a watchdog renews too, and so cannot postpone the epoch of a restarted master
+ *   SKIP_TRUNCATION_FLAG   a watchdog extends its grant after the master has truncated it
+ *   SKIP_TRUNCATION_WAIT   a master that truncates its watchdog's grant does not wait for the part already granted
  * ONLY_EXCLUSION omits the assertion on the order of epochs.
  * Each REACH_ macro fails an assertion when its state is reachable, to exclude a vacuous result:
  *   REACH_FAST_RELEASE     a release under a peer grant while the witness still grants the granter
  *   REACH_RENEWAL          a release that only a renewal permits
+ *   REACH_EXTENSION        a watchdog extends its grant
  *   REACH_RETURN           authority returns to the first holder
  */
 
@@ -69,6 +72,8 @@ typedef Master {
   byte staged_epoch[STAGED_LENGTH + 1]; /* Indexed by deadline - 1 - now. */
   PeerGrant sent_grant;
   bool is_renewable; /* The running process sent the grant itself. */
+  byte grant_limit; /* The watchdog may extend its grant up to this tick. */
+  bool is_revoked; /* The running process shares the page of that grant. */
   byte first_until; /* REACH_RENEWAL: the end of the grant before its renewals. */
   byte witness_epoch[WITNESS_GRANT_LENGTH]; /* Indexed by tick - now. */
   byte highest_used_epoch
@@ -179,10 +184,37 @@ inline run_master_step(m) {
        masters[m].committed_until = MAX(CLOCK(m), masters[m].committed_until);
 #else
        send_peer_grant(m, masters[m].epoch, masters[m].committed_until);
+       masters[m].grant_limit = masters[m].sent_grant.until;
+       masters[m].sent_grant.until--;
+       masters[m].is_revoked = true;
 #endif
        retire_epoch(m);
        masters[m].is_renewable = false;
        masters[m].resume_at = masters[m].committed_until + PEER_GRANT_LENGTH + PEER_GUARD
+     }
+  :: d_step { /* The watchdog extends its grant, even after a restart of the master. */
+       masters[m].grant_limit != 0 ->
+       masters[m].sent_grant.until = masters[m].grant_limit;
+       masters[m].grant_limit = 0;
+       masters[m].is_revoked = false;
+#ifdef REACH_EXTENSION
+       is_reached = true;
+       assert(!is_reached);
+#endif
+       printf("tick %d: the watchdog of master %d extends its grant\n", now, m)
+     }
+  :: d_step { /* The master truncates that grant, and resumes at its present end. */
+       masters[m].is_revoked ->
+#ifndef SKIP_TRUNCATION_FLAG
+       masters[m].grant_limit = 0;
+#endif
+       masters[m].is_revoked = false;
+#ifdef SKIP_TRUNCATION_WAIT
+       masters[m].resume_at = CLOCK(m);
+#else
+       masters[m].resume_at = masters[m].sent_grant.until + PEER_GUARD;
+#endif
+       printf("tick %d: master %d truncates its watchdog's grant\n", now, m)
      }
 #ifdef SKIP_FIXED_INTERVAL
   :: d_step {
@@ -204,6 +236,8 @@ inline run_master_step(m) {
        value = 0;
        retire_epoch(m);
        masters[m].is_renewable = true;
+       masters[m].grant_limit = 0;
+       masters[m].is_revoked = false;
        masters[m].resume_at = masters[m].sent_grant.until + PEER_GUARD
      }
   :: d_step { /* The process that granted renews before it resumes. The floor and the start stay. */
@@ -217,6 +251,7 @@ inline run_master_step(m) {
   :: d_step { /* Restart with no state. */
        restart_budget > 0 ->
        restart_budget--;
+       masters[m].is_revoked = false;
        masters[m].is_renewable = false;
        masters[m].epoch = 0;
        masters[m].resume_at = CLOCK(m) + RESTART_WAIT;
@@ -274,7 +309,9 @@ inline advance_time() {
     MASTER.witness_epoch[WITNESS_GRANT_LENGTH - 1] = 0;
     MASTER.committed_until = MAX(MASTER.committed_until, now - 1);
     if
-    :: MASTER.sent_grant.until <= now -> MASTER.sent_grant.floor_epoch = 0; MASTER.sent_grant.from = 0; MASTER.sent_grant.until = 0;
+    :: MAX(MASTER.sent_grant.until, MASTER.grant_limit) <= now ->
+       MASTER.grant_limit = 0; MASTER.is_revoked = false;
+       MASTER.sent_grant.floor_epoch = 0; MASTER.sent_grant.from = 0; MASTER.sent_grant.until = 0;
        MASTER.is_renewable = false
     :: else -> MASTER.sent_grant.from = MAX(MASTER.sent_grant.from, now - CLOCK_SKEW)
     fi;

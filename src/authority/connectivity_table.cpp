@@ -41,8 +41,8 @@ bool SubstationLink::has_margin(const TimingSettings& timing, Timestamp now) con
              get_max_round_trip(timing);
 }
 
-bool SubstationLink::is_rejecting_commands(Timestamp now) const {
-  return has_config_mismatch || now < late_command_times.back() + kLateCommandLifetime;
+bool SubstationLink::has_late_commands(Timestamp now) const {
+  return now < late_command_times.back() + kLateCommandLifetime;
 }
 
 CommandObstacle SubstationLink::find_obstacle(const TimingSettings& timing, Timestamp now) const {
@@ -96,7 +96,8 @@ Connectivity ConnectivityTable::compute_connectivity(Timestamp now) const {
       if (link.is_timely(timing_)) {
         ++connectivity.substation_count;
         connectivity.count_with_margin += link.has_margin(timing_, now) ? 1 : 0;
-        connectivity.rejecting_count += link.is_rejecting_commands(now) ? 1 : 0;
+        connectivity.mismatch_count += link.has_config_mismatch ? 1 : 0;
+        connectivity.late_count += link.has_late_commands(now) ? 1 : 0;
       }
       connectivity.mean_delay += delay;
       connectivity.mean_outbound_delay += outbound_delay;

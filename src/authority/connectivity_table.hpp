@@ -53,7 +53,7 @@ struct SubstationLink {
   bool is_timely(const TimingSettings& timing, Duration first_hop_delay = {}, Duration forwarding_delay = {}) const;
   /// For a connected and timely link: returns whether it shows no sign of a failure, and has a margin for jitter.
   bool has_margin(const TimingSettings& timing, Timestamp now) const;
-  bool is_rejecting_commands(Timestamp now) const;
+  bool has_late_commands(Timestamp now) const;
   CommandObstacle find_obstacle(const TimingSettings& timing, Timestamp now) const;
   /// Returns the delay of the slower direction.
   Duration get_longer_delay() const { return std::max(outbound_delay.get_delay(), inbound_delay.get_delay()); }

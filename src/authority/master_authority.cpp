@@ -34,11 +34,16 @@ int count_gained_substations(const Connectivity& successor, const Connectivity& 
 
 bool is_better_connected(const PeerBid& peer, const Connectivity& own) {
   // A rolling change orders a handover to a master whose settings some substations do not have yet.
-  const int accepting_gain = peer.has_yielded ? 0 : own.rejecting_count - peer.connectivity.rejecting_count;
-  const int path_gain = count_gained_substations(peer.connectivity, own);
-  // A rejection may be a minute old, so it outweighs a path that fails now only if most substations have one.
-  const bool do_rejections_count = path_gain == 0 || 2 * std::abs(accepting_gain) > own.substation_count;
-  const int gained_count = path_gain + (do_rejections_count ? accepting_gain : 0);
+  const auto get_rejection_gain = [&](std::uint16_t Connectivity::*count) {
+    const int gain = own.*count - peer.connectivity.*count;
+    return peer.has_yielded ? std::min(gain, 0) : gain;
+  };
+  const int present_gain =
+      count_gained_substations(peer.connectivity, own) + get_rejection_gain(&Connectivity::mismatch_count);
+  // A late command may be a minute old, so it outweighs a present failure only if most substations have one.
+  const int late_gain = get_rejection_gain(&Connectivity::late_count);
+  const bool do_late_commands_count = present_gain == 0 || 2 * std::abs(late_gain) > own.substation_count;
+  const int gained_count = present_gain + (do_late_commands_count ? late_gain : 0);
   const bool is_faster = peer.connectivity.mean_delay + peer.connectivity.mean_outbound_delay <=
                          own.mean_delay + own.mean_outbound_delay - 2 * kMinDelayAdvantage;
   return gained_count == 0 ? !peer.has_yielded && is_faster : gained_count > 0;
@@ -82,6 +87,8 @@ void MasterAuthority::on_message(const Envelope& envelope, const AuthorityMessag
       on_peer_grant_request(envelope, *request, now);
     } else if (const auto* grant = std::get_if<PeerGrant>(&message)) {
       on_peer_grant(envelope, *grant, now);
+    } else if (std::holds_alternative<Probe>(message)) {
+      timers_.peer_probe_received_at = envelope.received_at;
     }
   } else if (has_witness(membership_.get_witnesses(), envelope.sender)) {
     on_witness_message(envelope, message, now);
@@ -100,6 +107,7 @@ void MasterAuthority::on_frame(const Envelope& envelope, Epoch reported_epoch) {
     link->epoch_agreed_at = envelope.received_at;
   }
   timers_.frames_arriving_until = envelope.received_at + kAllFramesTimeout;
+  detect_peer_silence(envelope.received_at);
   // One faulty substation must not end a tenure, so an epoch counts only once a quorum may have granted it.
   const auto may_have_granted = [&](const WitnessLink& other) { return other.answer.highest_epoch >= reported_epoch; };
   if (reported_epoch > started_epoch_ &&
@@ -147,6 +155,7 @@ void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
   }
   const bool was_fit = std::exchange(is_fit_, is_fit && now < timers_.frames_arriving_until);
   timers_.fit_at = is_fit_ ? now : timers_.fit_at;
+  send_peer_probe(now);
   if (now < next_bid_at_ && (is_bidding_ || was_fit || !is_fit_)) {
     return;
   }
@@ -159,7 +168,7 @@ void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
     review_membership(now);
     review_handover(now);
     update_majority_delay(now);
-    can_peer_take_over_ = now < timers_.peer_answering_until && is_peer_fit(now) && !is_peer_worse(now);
+    review_watchdog_policy(now);
   }
   if (now > timers_.bid_sent_at + 2 * get_idle_bid_interval(area_.authority) && is_bidding_) {
     timers_.answers_excused_until = now + 2 * kMaxWitnessDelay;
@@ -269,6 +278,7 @@ MasterAuthorityStatus MasterAuthority::get_status(Timestamp now) const {
 void MasterAuthority::on_witness_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
   if (const auto* grant = std::get_if<Grant>(&message)) {
     witness_links_.record_answer(envelope, *grant);
+    detect_peer_silence(envelope.received_at);
     if (grant->witnesses.members.size() == area_.witnesses.size()) {
       tenure_.add_grant(envelope.sender, *grant, now);
     }

@@ -109,6 +109,11 @@ class MasterAuthority {
   // Defined in master_authority_peer.cpp.
   /// Abandons the epoch, and selects no other until on_timer() finds that this master no longer abstains.
   void retire_epoch();
+  /// Tells the peer that this master could use a grant of the peer's watchdog.
+  void send_peer_probe(Timestamp now);
+  /// `drained_until` is the receive time of a substation's datagram, so a stall or cut of this master does not count.
+  void detect_peer_silence(Timestamp drained_until);
+  void review_watchdog_policy(Timestamp now);
   /// Returns whether no quorum has answered for `bid_count` idle bid intervals plus the failure timeout.
   bool is_quorum_silent(Timestamp now, int bid_count) const;
   PeerGrantRequest make_peer_grant_request() const;
@@ -143,6 +148,7 @@ class MasterAuthority {
   bool is_fit_ = false;
   bool is_bidding_ = false;
   bool can_peer_take_over_ = false;
+  bool is_peer_silent_ = true;
   bool is_area_disturbed_ = false;
   std::size_t nomination_index_ = 0;
   Timestamp next_bid_at_;
@@ -156,6 +162,8 @@ class MasterAuthority {
     Timestamp commanding_until;
     Timestamp peer_heard_until;
     Timestamp peer_answering_until;
+    Timestamp peer_probe_received_at;
+    Timestamp next_peer_probe_at;
     /// Up to this time, missing answers are explained by a pause of this master.
     Timestamp answers_excused_until;
     Timestamp next_review_at;

@@ -7,6 +7,11 @@ namespace {
 
 /// A master that has been unfit for this time grants even to a peer with the lower priority.
 constexpr Duration kUnfitTimeout = 100ms;
+constexpr Duration kPeerProbeInterval = 2ms;
+/// Allows for one lost probe. A needless timeout only leaves a handover to the witnesses.
+constexpr Duration kPeerProbeTimeout = 5250us;
+/// A watchdog's grant outlasts the longest recent delay by this time, so that its extensions overlap.
+constexpr Duration kGrantLeadMargin = 2ms;
 
 /// Returns whether the sender of `request`, with the index `sender_index`, should hold authority rather than the
 /// master that would send `own_request`.
@@ -27,7 +32,7 @@ void MasterAuthority::renew_commitment(Timestamp now, bool is_area_disturbed) {
 
 bool MasterAuthority::commit_until(Timestamp deadline) {
   if (granter_.extend_commitment({get_bid_epoch(), deadline}, is_latest_holder(),
-                                 is_area_disturbed_ && can_peer_take_over_, clock_uncertainty_)) {
+                                 is_area_disturbed_ && can_peer_take_over_ && !is_peer_silent_, clock_uncertainty_)) {
     return true;
   }
   retire_epoch();
@@ -37,6 +42,34 @@ bool MasterAuthority::commit_until(Timestamp deadline) {
 void MasterAuthority::retire_epoch() {
   abandon_epoch();
   is_bidding_ = false;
+}
+
+void MasterAuthority::send_peer_probe(Timestamp now) {
+  if (is_bidding_ && now >= timers_.next_peer_probe_at) {
+    timers_.next_peer_probe_at = now + kPeerProbeInterval;
+    sender_.send_message(get_peer_master(area_, self_), Probe{area_.id}, now);
+  }
+}
+
+void MasterAuthority::detect_peer_silence(Timestamp drained_until) {
+  is_peer_silent_ = drained_until > timers_.peer_probe_received_at + kPeerProbeTimeout;
+  if (is_peer_silent_) {
+    granter_.truncate_watchdog_grant(drained_until, clock_uncertainty_);
+  }
+}
+
+void MasterAuthority::review_watchdog_policy(Timestamp now) {
+  const auto is_lost_by_revocation = [&](const SubstationLink& link) {
+    return link.peer_obstacle != CommandObstacle::none &&
+           link.find_obstacle(area_.timing, now) == CommandObstacle::none && link.has_margin(area_.timing, now);
+  };
+  can_peer_take_over_ = now < timers_.peer_answering_until && is_peer_fit(now) && !is_peer_worse(now) &&
+                        std::ranges::none_of(substations_.get_links(), is_lost_by_revocation);
+  Duration max_delay = peer_outbound_delay_.get_max_sample();
+  for (const SubstationLink& link : substations_.get_links()) {
+    max_delay = std::max(max_delay, link.outbound_delay.get_max_sample());
+  }
+  granter_.set_grant_lead_time(std::min(max_delay, kMaxWitnessDelay) + kGrantLeadMargin);
 }
 
 bool MasterAuthority::is_quorum_silent(Timestamp now, int bid_count) const {

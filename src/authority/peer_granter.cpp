@@ -16,7 +16,7 @@ PeerGranter::PeerGranter(const AreaConfig& area, NodeId self, const TagAuthentic
 }
 
 void PeerGranter::start_quarantine(Timestamp now) {
-  committed_until_ = {};
+  committed_until_ = revoked_until_ = {};
   abstaining_until_ = now + get_peer_grant_horizon(area_);
   renewable_grant_.reset();
   if (watchdog_page_ != nullptr) {
@@ -30,8 +30,8 @@ bool PeerGranter::extend_commitment(const Commitment& commitment, bool is_holder
   if (watchdog_page_ != nullptr) {
     watchdog_page_->send_heartbeat(may_revoke_on_stall);
     if (!watchdog_page_->extend_commitment({commitment.epoch, until}, is_holder)) {
-      abstaining_until_ = std::max(abstaining_until_, committed_until_ + WatchdogPage::kMaxRounding + kPeerGrantLength +
-                                                          2 * area_.authority.clock_error_bound + uncertainty.ahead);
+      revoked_until_ = committed_until_ + WatchdogPage::kMaxRounding + kPeerGrantLength +
+                       2 * area_.authority.clock_error_bound + uncertainty.ahead;
       renewable_grant_.reset();
       watchdog_page_->clear_commitment();
       return false;
@@ -39,6 +39,19 @@ bool PeerGranter::extend_commitment(const Commitment& commitment, bool is_holder
   }
   committed_until_ = until;
   return true;
+}
+
+void PeerGranter::set_grant_lead_time(Duration lead_time) {
+  if (watchdog_page_ != nullptr) {
+    watchdog_page_->set_grant_lead_time(lead_time);
+  }
+}
+
+void PeerGranter::truncate_watchdog_grant(Timestamp now, const ClockUncertainty& uncertainty) {
+  if (now < revoked_until_) {
+    const Timestamp grant_end = watchdog_page_->truncate_grant();
+    revoked_until_ = std::min(revoked_until_, grant_end + area_.authority.clock_error_bound + uncertainty.ahead);
+  }
 }
 
 void PeerGranter::send_grant(Timestamp now, const ClockUncertainty& uncertainty) {

@@ -19,11 +19,15 @@ class PeerGranter {
   /// must then abandon its epoch. The watchdog grants only for a master that `is_holder`.
   [[nodiscard]] bool extend_commitment(const Commitment& commitment, bool is_holder, bool may_revoke_on_stall,
                                        const ClockUncertainty& uncertainty);
+  /// See WatchdogPage::set_grant_lead_time().
+  void set_grant_lead_time(Duration lead_time);
+  /// If the watchdog's grant is running, limits it, and the abstention, to what the watchdog has granted so far.
+  void truncate_watchdog_grant(Timestamp now, const ClockUncertainty& uncertainty);
   /// Starts or renews a grant, except in the quarantine. The caller must have abandoned its epoch.
   void send_grant(Timestamp now, const ClockUncertainty& uncertainty = {});
 
   /// While this is true, the master must have no epoch.
-  bool is_abstaining(Timestamp now) const { return now < abstaining_until_; }
+  bool is_abstaining(Timestamp now) const { return now < std::max(abstaining_until_, revoked_until_); }
   /// Returns the time from which the watchdog can have granted authority to the peer, or kNever.
   Timestamp get_earliest_revocation() const { return watchdog_page_ != nullptr ? committed_until_ : kNever; }
 
@@ -36,6 +40,8 @@ class PeerGranter {
   /// On a clock within the error bound.
   Timestamp committed_until_;
   Timestamp abstaining_until_;
+  /// The end of the abstention for the watchdog's grant.
+  Timestamp revoked_until_;
   /// The grant that ends with `abstaining_until_`, if this object sent it.
   std::optional<PeerGrant> renewable_grant_;
   Timestamp next_renewal_at_;

@@ -14,24 +14,51 @@ constexpr Duration kMaxPollGap = 6 * kPollInterval;
 constexpr Duration kMinStallRevocationInterval = 1s;
 /// Against a burst of loss.
 constexpr int kGrantCopyCount = 4;
+constexpr Duration kExtensionInterval = 1ms;
 
 }  // namespace
 
 bool Watchdog::poll_master(const ClockReading& clock, bool has_master_ended) {
-  if (detect_stall(clock.monotonic) || has_master_ended) {
-    if (const std::optional<Commitment> commitment = page_.revoke_commitment()) {
-      // The interval depends on no clock reading, so the master knows it however late this process runs.
-      const Timestamp from = commitment->until + area_.authority.clock_error_bound;
-      grant_ = {area_.id, commitment->epoch, from, from + kPeerGrantLength, HandoverCause::holder_silent};
-      remaining_copy_count_ = kGrantCopyCount;
-      next_stall_revocation_at_ = clock.monotonic + kMinStallRevocationInterval;
-    }
+  if ((detect_stall(clock.monotonic) || has_master_ended) && page_.is_revocable()) {
+    revoke_commitment(clock);
   }
-  if (has_unsent_copies()) {
-    --remaining_copy_count_;
+  if (has_unsent_copies() && update_grant(clock.monotonic, has_master_ended)) {
     send_grant(clock.time);
   }
   return !has_master_ended || has_unsent_copies();
+}
+
+void Watchdog::revoke_commitment(const ClockReading& clock) {
+  remaining_copy_count_ = 0;
+  if (const std::optional<Commitment> commitment = page_.revoke_commitment()) {
+    const Timestamp from = commitment->until + area_.authority.clock_error_bound;
+    grant_ = {area_.id, commitment->epoch, from, from, HandoverCause::holder_silent};
+    granted_since_ = std::max(from, clock.time);
+    remaining_copy_count_ = kGrantCopyCount;
+    revoked_at_ = next_extension_at_ = clock.monotonic;
+    next_stall_revocation_at_ = clock.monotonic + kMinStallRevocationInterval;
+  }
+}
+
+bool Watchdog::update_grant(Duration monotonic_now, bool has_master_ended) {
+  // The limit depends on no clock reading, so the master knows it however late this process runs.
+  const Timestamp limit = grant_.from + kPeerGrantLength;
+  if (grant_.until < limit) {
+    if (monotonic_now < next_extension_at_) {
+      return false;
+    }
+    const Duration elapsed = monotonic_now - revoked_at_;
+    grant_.until = has_master_ended
+                       ? limit
+                       : std::clamp(granted_since_ + elapsed + page_.get_grant_lead_time(), grant_.until, limit);
+    if (!page_.extend_grant(grant_.until)) {
+      remaining_copy_count_ = 0;
+      return false;
+    }
+    next_extension_at_ = monotonic_now + (elapsed < (kGrantCopyCount - 1) * kPollInterval ? 0ms : kExtensionInterval);
+  }
+  remaining_copy_count_ -= grant_.until == limit ? 1 : 0;
+  return true;
 }
 
 Duration Watchdog::get_poll_interval() const {

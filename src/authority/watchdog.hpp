@@ -19,6 +19,9 @@ class Watchdog {
 
  private:
   bool detect_stall(Duration monotonic_now);
+  void revoke_commitment(const ClockReading& clock);
+  /// Returns whether `grant_` is to be sent now.
+  bool update_grant(Duration monotonic_now, bool has_master_ended);
   void send_grant(Timestamp now);
 
   const AreaConfig& area_;
@@ -30,7 +33,12 @@ class Watchdog {
   // Monotonic times.
   Duration polled_at_{};
   Duration next_stall_revocation_at_ = Duration::min();
+  Duration revoked_at_{};
+  Duration next_extension_at_{};
+  /// The later of the revocation and the start of `grant_`.
+  Timestamp granted_since_;
   PeerGrant grant_;
+  /// Counts the copies of the grant that has its full length.
   int remaining_copy_count_ = 0;
 };
 

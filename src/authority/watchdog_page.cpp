@@ -7,8 +7,7 @@ bool WatchdogPage::extend_commitment(const Commitment& commitment, bool is_revoc
   if ((old_word & kRevokedFlag) != 0) {
     return false;
   }
-  const auto until_ns = static_cast<std::uint64_t>(commitment.until.time_since_epoch().count());
-  const std::uint64_t word = ((until_ns + kFlagMask) & ~kFlagMask) | (is_revocable ? kRevocableFlag : 0);
+  const std::uint64_t word = encode_time(commitment.until) | (is_revocable ? kRevocableFlag : 0);
   if (commitment.epoch != Epoch{} && commitment.epoch != epoch_) {
     epoch_ = commitment.epoch;
   }
@@ -23,14 +22,25 @@ void WatchdogPage::send_heartbeat(bool may_revoke_on_stall) {
 std::optional<Commitment> WatchdogPage::revoke_commitment() {
   std::uint64_t word = word_;
   const Epoch epoch = epoch_;
-  if ((word & kFlagMask) != kRevocableFlag || !word_.compare_exchange_strong(word, word | kRevokedFlag)) {
+  if ((word & kFlagMask) != kRevocableFlag) {
+    return std::nullopt;
+  }
+  grant_word_ = word & ~kFlagMask;
+  if (!word_.compare_exchange_strong(word, word | kRevokedFlag)) {
     return std::nullopt;
   }
   // A master that has selected another epoch meanwhile may have used it before the revocation.
   if (epoch_ != epoch) {
     return std::nullopt;
   }
-  return Commitment{epoch, Timestamp{Duration{static_cast<std::int64_t>(word & ~kFlagMask)}}};
+  return Commitment{epoch, decode_time(word)};
 }
+
+bool WatchdogPage::extend_grant(Timestamp until) {
+  std::uint64_t word = grant_word_;
+  return (word & kTruncatedFlag) == 0 && grant_word_.compare_exchange_strong(word, std::max(word, encode_time(until)));
+}
+
+Timestamp WatchdogPage::truncate_grant() { return decode_time(grant_word_.fetch_or(kTruncatedFlag)); }
 
 }  // namespace wabp

@@ -46,8 +46,10 @@ struct Connectivity {
   Duration mean_outbound_delay{};
   /// The part of `substation_count` that its commands reach with a margin for jitter.
   std::uint16_t count_with_margin = 0;
-  /// The part of `substation_count` that rejects its commands, for their settings or as late.
-  std::uint16_t rejecting_count = 0;
+  /// The part of `substation_count` that has other settings, and therefore rejects its commands.
+  std::uint16_t mismatch_count = 0;
+  /// The part of `substation_count` that received its latest commands late.
+  std::uint16_t late_count = 0;
 };
 
 /// From a fit master to each witness: it requests `epoch` from the datagram's send time to `until`.

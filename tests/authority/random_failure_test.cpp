@@ -64,12 +64,11 @@ void heal_area(TestArea& area) {
   }
 }
 
-class RandomFailures : public testing::TestWithParam<int> {};
-
 // --gtest_random_seed=N selects other histories.
-TEST_P(RandomFailures, NeverGiveTwoHoldersAndEndWithFullProtection) {
-  Random random(GetParam(), GTEST_FLAG_GET(random_seed));
+void expect_recovery_from_random_failures(int seed, bool has_peer_grants) {
+  Random random(seed, GTEST_FLAG_GET(random_seed));
   TestArea area(3 + random.draw_index(11), draw_duration(random, 9), random.draw_bits());
+  area.drops_peer_grant_requests = !has_peer_grants;
   for (int index = 0; index < 50; ++index) {
     area.run_for(draw_duration(random, 900));
     inject_failure(area, random);
@@ -82,6 +81,14 @@ TEST_P(RandomFailures, NeverGiveTwoHoldersAndEndWithFullProtection) {
   area.kill_node(*area.find_holder());
   EXPECT_TRUE(area.run_decision(0));
 }
+
+class RandomFailures : public testing::TestWithParam<int> {};
+
+TEST_P(RandomFailures, NeverGiveTwoHoldersAndEndWithFullProtection) {
+  expect_recovery_from_random_failures(GetParam(), true);
+}
+
+TEST_P(RandomFailures, NeverGiveTwoEpochsWithoutPeerGrants) { expect_recovery_from_random_failures(GetParam(), false); }
 
 TEST_P(RandomFailures, NeverGiveTwoHoldersAroundPeerGrants) {
   Random random(GetParam(), GTEST_FLAG_GET(random_seed) + 1);

@@ -35,6 +35,9 @@ struct TestArea::TestNode : MessageSender {
 
   Timestamp send_message(NodeId destination, const Message& message, Timestamp now) override {
     EXPECT_LE(get_encoded_size(message), kMaxPayloadSize);
+    if (area.drops_peer_grant_requests && std::holds_alternative<PeerGrantRequest>(message)) {
+      return now;
+    }
     if (const auto* grant = std::get_if<Grant>(&message)) {
       area.causes_.emplace(grant->epoch, grant->cause);
     } else if (const auto* bid = std::get_if<Bid>(&message); bid != nullptr && bid->holds_authority) {
@@ -71,15 +74,16 @@ struct TestArea::TestNode : MessageSender {
   Timestamp read_clock() const { return area.now_ + clock_error + clock_offset; }
 
   /// Returns whether a peer grant has ended `epoch`, so that witnesses' grants for it can release no decision at this
-  /// substation, except one of the grantee while it also has the latest epoch.
+  /// substation, except one of the grantee while every later epoch is also its own.
   bool is_superseded(Epoch epoch) const {
     const NodeId owner = get_epoch_master(area.config_, epoch);
     const bool is_staged = staged_epochs.contains(owner) && staged_epochs.at(owner) == epoch;
-    const bool has_latest_epoch =
-        !area.epoch_starts_.empty() && get_epoch_master(area.config_, area.epoch_starts_.back().epoch) == owner;
+    const bool owns_later_epochs = std::ranges::all_of(area.epoch_starts_, [&](const EpochStart& start) {
+      return start.epoch <= epoch || get_epoch_master(area.config_, start.epoch) == owner;
+    });
     return std::any_of(area.retirements_.lower_bound(epoch), area.retirements_.end(), [&](const auto& retirement) {
       const bool is_grantee = get_epoch_master(area.config_, retirement.first) != owner;
-      return area.now_ >= retirement.second && (!is_staged || (is_grantee && has_latest_epoch));
+      return area.now_ >= retirement.second && (!is_staged || (is_grantee && owns_later_epochs));
     });
   }
 

@@ -63,6 +63,8 @@ class TestArea {
 
   /// May change each message that the node with the given index sends.
   std::function<void(std::size_t, AuthorityMessage&)> alter_message;
+  /// Without peer grants, the checks of exclusion take no epoch as superseded.
+  bool drops_peer_grant_requests = false;
 
  private:
   struct TestNode;

@@ -33,6 +33,22 @@ TEST(WatchdogPageTest, RevocationCoversEveryCommitmentThatSucceededInARace) {
   }
 }
 
+TEST(WatchdogPageTest, TruncationCoversEveryExtensionThatSucceededInARace) {
+  for (int round = 0; round < 300; ++round) {
+    WatchdogPage page;
+    Timestamp granted_until{1s};
+    ASSERT_TRUE(page.extend_commitment({Epoch{2}, granted_until}, true));
+    ASSERT_TRUE(page.revoke_commitment());
+    Timestamp truncated_until;
+    std::thread master([&] { truncated_until = page.truncate_grant(); });
+    while (page.extend_grant(granted_until + 1us)) {
+      granted_until += 1us;
+    }
+    master.join();
+    ASSERT_EQ(truncated_until, granted_until);
+  }
+}
+
 /// One watchdog whose master the test plays.
 class WatchdogPolicy : public testing::Test, protected MessageSender {
  protected:
@@ -93,6 +109,27 @@ TEST_F(WatchdogPolicy, GrantsTheSameIntervalHoweverLateItRuns) {
   EXPECT_EQ(last_grant->until, expected_from + kPeerGrantLength);
 }
 
+TEST_F(WatchdogPolicy, ExtendsItsGrantAfterAStallUpToTheFullLength) {
+  page.set_grant_lead_time(10ms);
+  commit_epoch();
+  ASSERT_TRUE(poll_for(10ms));
+  EXPECT_LE(std::chrono::abs(last_grant->until - (now + 9ms)), 1ms);
+  ASSERT_TRUE(poll_for(40ms));
+  EXPECT_EQ(last_grant->until, last_grant->from + kPeerGrantLength);
+  EXPECT_FALSE(poll_for(100ms));
+}
+
+TEST_F(WatchdogPolicy, ExtendsNoTruncatedGrantButGrantsAfterTheNextRevocation) {
+  page.set_grant_lead_time(10ms);
+  commit_epoch();
+  ASSERT_TRUE(poll_for(10ms));
+  EXPECT_EQ(page.truncate_grant(), last_grant->until);
+  EXPECT_FALSE(poll_for(5ms, true));
+  commit_epoch();
+  ASSERT_TRUE(poll_for(250us, true));
+  EXPECT_EQ(last_grant->until, last_grant->from + kPeerGrantLength);
+}
+
 /// On paths of 9 ms, no handover through the witnesses meets the deadline.
 class WatchdogHandover : public AreaFixture {
  protected:
@@ -131,6 +168,47 @@ TEST_F(WatchdogHandover, LoneHolderKeepsItsEpochThroughAStall) {
   area.kill_node(kSecondary);
   area.run_for(100ms);
   area.pause_node(kPrimary, 10ms);
+  area.run_for(100ms);
+  EXPECT_EQ(area.find_holder(), kPrimary);
+  EXPECT_EQ(count_handovers(), 0);
+}
+
+TEST_F(WatchdogHandover, HolderKeepsItsEpochThroughAStallOnceTheStandbyIsSilent) {
+  area.kill_node(kSecondary);
+  area.run_for(15ms);
+  area.pause_node(kPrimary, 10ms);
+  area.run_for(100ms);
+  EXPECT_EQ(area.find_holder(), kPrimary);
+  EXPECT_EQ(count_handovers(), 0);
+}
+
+TEST_F(WatchdogHandover, ResumedHolderTruncatesTheGrantToASilentStandby) {
+  area.set_paths(area.get_nodes(), area.get_nodes(), kNormalPath);
+  area.run_for(1s);
+  area.kill_node(kSecondary);
+  area.pause_node(kPrimary, 5ms);
+  area.run_for(10ms);
+  EXPECT_TRUE(area.run_decision(kTarget));
+  EXPECT_EQ(measure_vacancy(200ms), Duration{});
+  EXPECT_EQ(count_handovers(), 1);
+}
+
+TEST_F(WatchdogHandover, StandbyThatUsesATruncatedGrantIsNoSecondHolder) {
+  area.set_paths({kSecondary}, area.get_nodes(), kCutPath);
+  area.pause_node(kPrimary, 5ms);
+  area.run_for(15ms);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+  area.set_both_directions({kPrimary}, {0, 1, 2, 3, 4}, {100us});
+  area.run_for(15ms);
+  EXPECT_EQ(area.find_holder(), kPrimary);
+}
+
+TEST_F(WatchdogHandover, BriefStallMovesNoAuthorityToAPeerThatLacksAnotherSubstation) {
+  area.set_both_directions({kSecondary}, {kTarget}, kCutPath);
+  area.run_for(500ms);
+  area.set_both_directions({kPrimary}, {kTarget - 1}, kCutPath);
+  area.run_for(1s);
+  area.pause_node(kPrimary, 4ms);
   area.run_for(100ms);
   EXPECT_EQ(area.find_holder(), kPrimary);
   EXPECT_EQ(count_handovers(), 0);

@@ -25,7 +25,7 @@ void expect_known_alignment_refusal(std::string_view issue, const SimulatedRun& 
   expect_known_failure(issue, [&] { EXPECT_EQ(fault.outcome, FaultOutcome::on_time); });
 }
 
-TEST(KnownMisses, WatchdogRevokesInFavorOfAFailedStandby) {
+TEST(PeerGrant, HolderStallsBrieflyBesideAFailedStandby) {
   constexpr std::string_view kScenario = R"(
 seed = 1
 duration_ms = 1600
@@ -41,9 +41,7 @@ event = [{{at_ms = 1430, action = "fault", type = "abc", local_clear_ms = 60}},
 
   const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, "process"));
   EXPECT_EQ(run.report.faults.at(0).outcome, FaultOutcome::on_time);
-  const FaultOutcome outcome = run.report.faults.at(1).outcome;
-  EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
-  expect_known_failure("revocation to a failed standby", [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
+  EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
 }
 
 TEST(KnownMisses, NewHolderRefusesWhatItsPeerDecides) {

@@ -108,6 +108,22 @@ TEST(KnownLateTrips, HolderIsCutOffOnLongPaths) {
                        0.99);
 }
 
+TEST(KnownLateTrips, HolderStallsAsItsStandbyFails) {
+  constexpr std::string_view kScenario = R"(
+seed = 1
+duration_ms = 600
+grid.substations = 12
+network.delay_ms = [7, 9]
+event = [{{at_ms = 430, action = "fault", type = "abc", local_clear_ms = 60}},
+         {{at_ms = 500, action = "fault", type = "abc", local_clear_ms = 60}},
+         {{at_ms = 505, action = "cut", target = "standby"}},
+         {{at_ms = 506, action = "pause", target = "holder", duration_ms = 4, scope = "{}"}}]
+)";
+  EXPECT_EQ(compute_on_time_share(fmt::format(kScenario, "host")), 1);
+  const double share = compute_on_time_share(fmt::format(kScenario, "process"));
+  expect_known_failure("stall just as the standby fails", [&] { EXPECT_EQ(share, 1); });
+}
+
 TEST(KnownLateTrips, LoneMasterReachesHalfOfItsSubstations) {
   const double share = compute_on_time_share(R"(
 seed = 3
