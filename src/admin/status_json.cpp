@@ -115,15 +115,20 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
     }
   }
   std::vector<OperatorOrder> orders = status.active_orders;
-  std::erase_if(orders, [&](const OperatorOrder& order) { return targets_other_plant(order, config.zones); });
+  std::erase_if(orders, [&](const OperatorOrder& order) {
+    return order.scope == OrderScope::area ? order.area != config.area.id : targets_other_plant(order, config.zones);
+  });
   std::vector<UnprotectedZone> zones;
   for (std::size_t index = 0; index < status.zones.size(); ++index) {
     const ZoneConfig& zone = config.zones[index];
     const auto mismatched =
         std::ranges::find_first_of(zone.breakers, mismatched_substations, {}, &ZoneTerminal::substation);
-    if (is_blocked(zone, orders)) {
+    const auto inherits_order = [&](OrderAction action) {
+      return index < status.inherited_actions.size() && status.inherited_actions[index] == action;
+    };
+    if (is_blocked(zone, orders) || inherits_order(OrderAction::block)) {
       zones.push_back({&zone, get_name(Alarm::operator_block)});
-    } else if (status.alarms.contains(Alarm::shadow_mode)) {
+    } else if (status.alarms.contains(Alarm::shadow_mode) || inherits_order(OrderAction::shadow_on)) {
       zones.push_back({&zone, get_name(Alarm::shadow_mode)});
     } else if (const auto shadowed =
                    std::ranges::find_first_of(zone.breakers, shadowed_substations, {}, &ZoneTerminal::substation);
@@ -192,8 +197,12 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"substations", OrderedJson::array()},
                {"unprotected_zones", OrderedJson::array()}});
   for (OperatorOrder order : status.active_orders) {
-    order.area = catalog.get_area().id;  // A block may have come with its plant from another area.
-    json["active_orders"].push_back(describe_order(catalog, order));
+    // An order may have come with its plant from another area.
+    const AreaId origin = std::exchange(order.area, catalog.get_area().id);
+    OrderedJson& row = json["active_orders"].emplace_back(describe_order(catalog, order));
+    if (order.scope == OrderScope::area && origin != order.area) {
+      row["target"] = "zones from area " + std::to_string(to_underlying(origin));
+    }
   }
   std::ranges::transform(catalog.get_master().zones, std::back_inserter(json["zone_ids"] = OrderedJson::array()),
                          [](const ZoneConfig& zone) { return to_underlying(zone.id); });

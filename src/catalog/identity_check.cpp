@@ -17,6 +17,15 @@ bool is_revision(const ZoneConfig& stored, const ZoneConfig& current) {
   return std::ranges::find_first_of(stored.terminals, current.terminals) != stored.terminals.end();
 }
 
+/// Returns whether `current` is from a diverged copy of the plan in which the plant of `stored` has another id or
+/// plant_tag, so that its blocks would lapse. `match` is the zone of `current` with the id of `stored`.
+bool has_other_identity(const ZoneConfig& stored, const ZoneConfig& match, const Catalog& current) {
+  return match.plant_tag && match.plant_tag != stored.plant_tag &&
+         std::ranges::any_of(current.zones, [&](const ZoneConfig& zone) {
+           return zone.name == stored.name || (stored.plant_tag && zone.plant_tag == stored.plant_tag);
+         });
+}
+
 }  // namespace
 
 std::optional<std::string> find_identity_conflict(const Catalog& stored, const Catalog& current) {
@@ -33,6 +42,11 @@ std::optional<std::string> find_identity_conflict(const Catalog& stored, const C
                          : match->name == zone.name ? "of another area or other terminals"
                                                     : fmt::format(R"("{}")", match->name),
                          current.plan_id.value_or("absent"));
+    }
+    if (is_present && has_other_identity(zone, *match, current)) {
+      return fmt::format(
+          R"(zone {} is "{}" in this log, but the configuration gives that plant another id or plant_tag)",
+          to_underlying(zone.id), zone.name);
     }
   }
   return std::nullopt;

@@ -34,20 +34,22 @@ bool OrderLink::on_message(const OrderSync& message) {
 void OrderLink::merge_page(const OrderSync& message) {
   const OrderPage& page = message.page;
   OrderTable& table = replica_->table;
+  bool must_pull_again = false;
   for (const auto& [version, signed_order, is_corroborated] : page.orders) {
     const bool is_holder = is_corroborated || replica_->role == OrderRole::master;
     if (replica_->merge_order(signed_order, is_holder ? std::optional(holder_index_) : std::nullopt)) {
       if (const auto own_version = can_corroborate() ? table.find_version(signed_order) : std::nullopt) {
         table.corroborate_orders(*own_version - 1, *own_version);
       }
-    } else if (remote_.has_read_quorum && !message.state.has_read_quorum) {
-      return;  // The page is from before the read quorum, so it is pulled again.
+    } else if ((remote_.has_read_quorum && !message.state.has_read_quorum) ||
+               (is_holder && replica_->is_queried(signed_order))) {
+      must_pull_again = true;  // The page is from before the read quorum, or a query is pending.
     } else {
       progress_.rejected_version = std::max(progress_.rejected_version, version);
       progress_.has_rejected_reversal |= table.ends_inhibition(signed_order.order);
     }
   }
-  if (page.orders.empty()) {
+  if (page.orders.empty() || must_pull_again) {
     return;
   }
   if (early_pages_.size() == early_pages_.capacity()) {

@@ -5,7 +5,7 @@
 namespace wabp {
 namespace {
 
-/// A substation keeps an unverified order only until its second master offers it.
+/// A substation keeps an unverified order only until a second node offers it.
 constexpr std::size_t kSubstationUnverifiedCapacity = 128;
 
 }  // namespace
@@ -39,6 +39,15 @@ bool OrderReplica::add_holder(const SignedOrder& signed_order, std::size_t holde
     return false;
   }
   entry->is_logged |= is_logged;
+  if (role == OrderRole::substation) {
+    // Only both masters lift a listed operator's order.
+    const SignedOrder* current = table.find_setting_order(signed_order.order);
+    entry->lifts_verified_order =
+        current != nullptr && table.ends_inhibition(signed_order.order) && table.is_verifiable(*current);
+    if (entry->lifts_verified_order) {
+      entry->holders.reset(kSubstationsHolderIndex);
+    }
+  }
   if (entry->holders.count() < get_required_holder_count(*entry)) {
     return false;
   }
@@ -52,15 +61,29 @@ bool OrderReplica::add_holder(const SignedOrder& signed_order, std::size_t holde
 }
 
 std::size_t OrderReplica::get_required_holder_count(const UnverifiedOrders::Entry& entry) const {
-  if (role == OrderRole::master) {
-    // Every read quorum has two holders of a confirmed order. A later order is from a key that only other nodes list.
-    return entry.precedes_recovery ? 2 : majority_count_ + 1;
+  // Every read quorum has two holders of a confirmed order. A later order is from a key that only other nodes list.
+  return role == OrderRole::master && !entry.precedes_recovery ? majority_count_ + 1 : 2;
+}
+
+bool OrderReplica::is_queried(const UnverifiedOrders::Entry& entry) const {
+  return role == OrderRole::substation && !has_recovered && !entry.lifts_verified_order &&
+         table.is_newer(entry.signed_order);
+}
+
+bool OrderReplica::is_queried(const SignedOrder& signed_order) const {
+  return std::ranges::any_of(unverified_orders_.get_entries(), [&](const UnverifiedOrders::Entry& entry) {
+    return entry.signed_order == signed_order && is_queried(entry);
+  });
+}
+
+StaticVector<SignedOrder, kMaxPageOrders> OrderReplica::list_queried_orders(std::size_t holder_index) const {
+  StaticVector<SignedOrder, kMaxPageOrders> orders;
+  for (const UnverifiedOrders::Entry& entry : unverified_orders_.get_entries()) {
+    if (orders.size() < kMaxPageOrders && entry.holders[holder_index] && is_queried(entry)) {
+      orders.push_back(entry.signed_order);
+    }
   }
-  // A recovery relies on one master for the completeness of the orders, but not to lift a listed operator's.
-  const SignedOrder* current = table.find_setting_order(entry.signed_order.order);
-  const bool lifts_verified_order =
-      current != nullptr && table.ends_inhibition(entry.signed_order.order) && table.is_verifiable(*current);
-  return has_recovered || lifts_verified_order ? 2 : 1;
+  return orders;
 }
 
 void OrderReplica::on_timer(Timestamp now) {

@@ -15,6 +15,8 @@ class OrderReplica {
  public:
   /// In a master: the holder index that its peer and its own log share, because the two logs merge.
   static constexpr std::size_t kMastersHolderIndex = 0;
+  /// In a substation: the holder index that all other substations share. Those of the masters precede it.
+  static constexpr std::size_t kSubstationsHolderIndex = 2;
 
   OrderReplica(const AreaConfig& area, const std::vector<ZoneConfig>& zones, OrderRole node_role,
                LogService& log_service, Timestamp started_at);
@@ -24,6 +26,11 @@ class OrderReplica {
   /// Applies an order from the node's log.
   void replay_order(const SignedOrder& signed_order);
   void on_timer(Timestamp now);
+  /// Returns whether a recovering substation has `signed_order` from one master, cannot verify it, and will apply it
+  /// once another substation answers an OrderQuery with it.
+  bool is_queried(const SignedOrder& signed_order) const;
+  /// Returns the first such orders from the master with `holder_index`.
+  StaticVector<SignedOrder, kMaxPageOrders> list_queried_orders(std::size_t holder_index) const;
 
   OrderRole role;
   OrderTable table;
@@ -42,6 +49,7 @@ class OrderReplica {
  private:
   /// Returns whether the order now has enough holders, and has been applied.
   bool add_holder(const SignedOrder& signed_order, std::size_t holder_index, bool is_logged);
+  bool is_queried(const UnverifiedOrders::Entry& entry) const;
   std::size_t get_required_holder_count(const UnverifiedOrders::Entry& entry) const;
 
   std::size_t majority_count_;

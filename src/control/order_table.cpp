@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/inherited_orders.hpp"
 #include "control/order_signature.hpp"
 #include "control/target_location.hpp"
 #include "wire/codec.hpp"
@@ -29,6 +30,10 @@ std::uint64_t get_setting_key(const OperatorOrder& order) {
   return sets_block(order) ? get_block_key(order.scope, order.target) : kShadowModeKey;
 }
 
+bool is_valid_setting(const OperatorOrder& order) {
+  return sets_block(order) || (is_setting(order.action) && order.scope == OrderScope::area);
+}
+
 }  // namespace
 
 bool covers_breaker(const OperatorOrder& order, ZoneId zone, TerminalId breaker) {
@@ -50,6 +55,15 @@ bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second) 
   return get_setting_key(first) == get_setting_key(second);
 }
 
+std::uint64_t get_table_key(const OperatorOrder& order, AreaId area) {
+  if (order.scope != OrderScope::area || order.area == area) {
+    return get_setting_key(order);
+  }
+  // Another area's order covers other zones under each revision.
+  const std::uint64_t kind = sets_block(order) ? 1 : 2;
+  return kind << 48U | std::uint64_t{to_underlying(order.area)} << 32U | order.revision;
+}
+
 bool is_later_order(const SignedOrder& first, const SignedOrder& second, AreaId area) {
   const auto get_rank = [&](const SignedOrder& candidate) {
     return std::tuple(candidate.order.issued_at, candidate.order.area == area, candidate.signature);
@@ -67,17 +81,12 @@ OrderTable::OrderTable(const AreaConfig& area, const std::vector<ZoneConfig>& zo
   settings_.reserve(setting_count);
   change_order_.reserve(setting_count);
   block_keys_.reserve(setting_count);
+  area_order_indices_.reserve(kReservedExtraSettings);
+  inheriting_zones_.reserve(zones.size());
 }
 
 std::size_t OrderTable::find_setting_index(const OperatorOrder& order) const {
-  return std::ranges::find(settings_, get_setting_key(order), &Setting::key) - settings_.begin();
-}
-
-bool OrderTable::is_area_setting(const OperatorOrder& order) const {
-  const bool sets_shadow_mode = (order.action == OrderAction::shadow_on || order.action == OrderAction::shadow_off) &&
-                                order.scope == OrderScope::area;
-  return order.area == area_.id ? sets_block(order) || sets_shadow_mode
-                                : sets_block(order) && order.scope != OrderScope::area;
+  return std::ranges::find(settings_, get_table_key(order, area_.id), &Setting::key) - settings_.begin();
 }
 
 const SignedOrder* OrderTable::find_setting_order(const OperatorOrder& order) const {
@@ -87,7 +96,7 @@ const SignedOrder* OrderTable::find_setting_order(const OperatorOrder& order) co
 
 bool OrderTable::is_newer(const SignedOrder& signed_order) const {
   const SignedOrder* current = find_setting_order(signed_order.order);
-  return is_area_setting(signed_order.order) &&
+  return is_valid_setting(signed_order.order) &&
          (current == nullptr || is_later_order(signed_order, *current, area_.id));
 }
 
@@ -96,15 +105,31 @@ bool OrderTable::is_verifiable(const SignedOrder& signed_order) const {
 }
 
 bool OrderTable::ends_inhibition(const OperatorOrder& order) const {
-  return (order.action == OrderAction::shadow_off && is_shadow_mode_) ||
-         (order.action == OrderAction::unblock && has_block(order.scope, order.target));
+  if (is_inhibiting(order.action) || !is_valid_setting(order)) {
+    return false;
+  }
+  const bool is_in_force = sets_block(order) ? has_block(order.scope, order.target) : is_shadow_mode_;
+  return order.scope == OrderScope::area ? (is_in_force && order.area == area_.id) || !inheriting_zones_.empty()
+                                         : is_in_force;
+}
+
+void OrderTable::update_inheriting_zones() {
+  inheriting_zones_.clear();
+  for (const ZoneConfig& zone : zones_) {
+    if (zone.area == area_.id && has_inherited_order(std::array<const OrderTable*, 1>{this}, zone)) {
+      inheriting_zones_.push_back(zone.id);
+    }
+  }
 }
 
 void OrderTable::store_order(const SignedOrder& signed_order) {
   const OperatorOrder& order = signed_order.order;
   const auto index = static_cast<std::uint32_t>(find_setting_index(order));
   if (index == settings_.size()) {
-    settings_.push_back({.key = get_setting_key(order), .is_durable = true});
+    settings_.push_back({.key = get_table_key(order, area_.id), .is_durable = true});
+    if (order.scope == OrderScope::area) {
+      area_order_indices_.push_back(index);
+    }
   }
   Setting& setting = settings_[index];
   digest_ ^= get_order_id(setting.latest.signed_order) ^ get_order_id(signed_order);
@@ -117,15 +142,19 @@ void OrderTable::store_order(const SignedOrder& signed_order) {
   std::erase(change_order_, index);
   change_order_.push_back(index);
   std::erase(block_keys_, setting.key);
-  if (order.action == OrderAction::block && !targets_other_plant(order, zones_)) {
+  if (order.action == OrderAction::block && setting.key == get_setting_key(order) &&
+      !targets_other_plant(order, zones_)) {
     block_keys_.push_back(setting.key);
-  } else if (!sets_block(order)) {
+  } else if (setting.key == kShadowModeKey) {
     is_shadow_mode_ = order.action == OrderAction::shadow_on;
+  }
+  if (order.scope == OrderScope::area) {
+    update_inheriting_zones();
   }
 }
 
 bool OrderTable::merge_order(const SignedOrder& signed_order) {
-  if (!is_area_setting(signed_order.order)) {
+  if (!is_valid_setting(signed_order.order)) {
     return false;
   }
   if (is_newer(signed_order)) {
@@ -161,7 +190,7 @@ void OrderTable::corroborate_orders(std::uint32_t previous_version, std::uint32_
 }
 
 void OrderTable::restore_order(const SignedOrder& signed_order, bool is_durable) {
-  if (!is_area_setting(signed_order.order)) {
+  if (!is_valid_setting(signed_order.order)) {
     return;
   }
   if (is_newer(signed_order)) {
@@ -194,7 +223,7 @@ void OrderTable::on_timer(Timestamp now) {
 
 bool OrderTable::is_blocked(ZoneId zone, TerminalId breaker) const {
   return has_block(OrderScope::area, 0) || has_block(OrderScope::zone, to_underlying(zone)) ||
-         has_block(OrderScope::breaker, to_underlying(breaker));
+         has_block(OrderScope::breaker, to_underlying(breaker)) || std::ranges::count(inheriting_zones_, zone) > 0;
 }
 
 bool OrderTable::has_block(OrderScope scope, std::uint32_t target) const {
@@ -229,7 +258,7 @@ void OrderTable::append_orders(std::vector<SignedOrder>& orders) const {
 
 void OrderTable::raise_alarms(AlarmSet& alarms) const {
   alarms.raise_if(Alarm::shadow_mode, is_shadow_mode_);
-  alarms.raise_if(Alarm::operator_block, !block_keys_.empty());
+  alarms.raise_if(Alarm::operator_block, !block_keys_.empty() || (!inheriting_zones_.empty() && !is_shadow_mode_));
 }
 
 }  // namespace wabp

@@ -26,7 +26,11 @@ void for_each_concerned_breaker(const OperatorOrder& order, const std::vector<Zo
   }
 }
 
+/// Does not compare the orders' areas.
 bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second);
+
+/// Returns a value that is equal for the orders which replace each other in a table of `area`.
+std::uint64_t get_table_key(const OperatorOrder& order, AreaId area);
 
 /// Returns whether `first` takes precedence over `second` in `area`. One command gives its orders to several areas with
 /// one time, and each area prefers its own.
@@ -38,8 +42,8 @@ std::uint64_t get_order_id(const SignedOrder& signed_order);
 /// The blocks and the shadow mode of one area, as one node knows them: the latest order on each setting.
 ///
 /// Every node of the area holds all settings, also those of zones that it does not know. Tables merge in any order to
-/// the same result. Each change raises the table's version, which is local to the process. A zone's or
-/// breaker's order may have been given to another area; see transfer_blocks().
+/// the same result. Each change raises the table's version, which is local to the process. An order may have been
+/// given to another area; see transfer_blocks().
 class OrderTable {
  public:
   /// All arguments must outlive the table. `zones` are those that the node knows.
@@ -60,16 +64,17 @@ class OrderTable {
   /// Returns whether the order changes a setting of the area, on which the table holds neither it nor a later one.
   bool is_newer(const SignedOrder& signed_order) const;
   bool is_verifiable(const SignedOrder& signed_order) const;
-  /// Returns whether `order` would end a block or the shadow mode that is in force.
+  /// Returns whether `order` may end a block or the shadow mode that is in force.
   bool ends_inhibition(const OperatorOrder& order) const;
   /// Returns the order that the table holds on the setting of `order`, or nullptr.
   const SignedOrder* find_setting_order(const OperatorOrder& order) const;
   std::size_t get_capacity() const { return settings_.capacity(); }
 
   bool is_shadow_mode() const { return is_shadow_mode_; }
+  /// Also true if `zone` has inherited the block or shadow mode of another area.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
   bool has_block(OrderScope scope, std::uint32_t target) const;
-  bool has_inhibition() const { return is_shadow_mode_ || !block_keys_.empty(); }
+  bool has_inhibition() const { return is_shadow_mode_ || !block_keys_.empty() || !inheriting_zones_.empty(); }
 
   std::uint32_t get_version() const { return version_; }
   /// Equal in tables that hold the same orders.
@@ -82,6 +87,20 @@ class OrderTable {
   /// Returns the version after which one page holds all remaining orders.
   std::uint32_t get_last_page_start() const;
 
+  /// Visits the blocks and shadow orders of whole areas, and their reversals. `visit` may add orders.
+  template <class Visitor>
+  void for_each_area_order(Visitor visit) const {
+    // NOLINTNEXTLINE(modernize-loop-convert): an added order may invalidate iterators.
+    for (std::size_t index = 0, count = area_order_indices_.size(); index < count; ++index) {
+      visit(settings_[area_order_indices_[index]].latest.signed_order);
+    }
+  }
+  template <class Visitor>
+  void for_each_order(Visitor visit) const {
+    for (const Setting& setting : settings_) {
+      visit(setting.latest.signed_order);
+    }
+  }
   void append_orders(std::vector<SignedOrder>& orders) const;
   void raise_alarms(AlarmSet& alarms) const;
   /// Allocates only on the first call for each `orders`.
@@ -107,7 +126,7 @@ class OrderTable {
   std::size_t find_setting_index(const OperatorOrder& order) const;
   /// Returns the first element of `change_order_` that was added after `version`.
   std::vector<std::uint32_t>::const_iterator find_next_change(std::uint32_t version) const;
-  bool is_area_setting(const OperatorOrder& order) const;
+  void update_inheriting_zones();
   void store_order(const SignedOrder& signed_order);
 
   const AreaConfig& area_;
@@ -119,6 +138,10 @@ class OrderTable {
   /// The keys of the blocks in force, so that a command does not search the lifted ones. A block for which
   /// targets_other_plant() holds is kept and passed on like any other, but is not in force.
   std::vector<std::uint64_t> block_keys_;
+  /// Indexes into `settings_` of the orders with OrderScope::area.
+  std::vector<std::uint32_t> area_order_indices_;
+  /// The area's zones for which has_inherited_order() holds.
+  std::vector<ZoneId> inheriting_zones_;
   bool is_shadow_mode_;
   std::uint32_t version_ = 0;
   /// Every order up to this version is corroborated.

@@ -17,6 +17,12 @@ std::optional<TargetLocation> find_breaker_location(TerminalId breaker, const st
       }
     }
   }
+  const auto failure_zone = std::ranges::find_if(zones, [&](const ZoneConfig& zone) {
+    return zone.kind == ZoneKind::breaker_failure && !zone.terminals.empty() && zone.terminals[0].terminal == breaker;
+  });
+  if (location && failure_zone != zones.end()) {
+    location->plant_tag = failure_zone->plant_tag.value_or(0);
+  }
   return location;
 }
 
@@ -30,7 +36,7 @@ std::optional<TargetLocation> find_target_location(const OperatorOrder& order, c
   if (order.scope != OrderScope::zone || zone == zones.end() || zone->terminals.empty()) {
     return std::nullopt;
   }
-  TargetLocation location{.zone_kind = to_underlying(zone->kind)};
+  TargetLocation location{.zone_kind = to_underlying(zone->kind), .plant_tag = zone->plant_tag.value_or(0)};
   if (is_branch_kind(zone->kind)) {
     location.branch_substations = get_substations(zone->terminals);
     return location;
@@ -44,11 +50,18 @@ std::optional<TargetLocation> find_target_location(const OperatorOrder& order, c
 }
 
 bool targets_other_plant(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {
-  const std::optional<TargetLocation> actual = order.location ? find_target_location(order, zones) : std::nullopt;
+  const std::optional<TargetLocation> actual = find_target_location(order, zones);
   if (!actual) {
     return false;
   }
+  const bool has_tag = actual->plant_tag.value_or(0) != 0;
+  if (!order.location) {
+    return has_tag;  // The releases that signed no location cannot read the files of tagged plant.
+  }
   const TargetLocation& expected = *order.location;
+  if (has_tag && expected.plant_tag && expected.plant_tag != actual->plant_tag) {
+    return true;
+  }
   // One side may know none of the ends, and a configuration that is edited by hand may add a tap.
   const bool is_same_branch =
       std::ranges::includes(as_span(actual->branch_substations), as_span(expected.branch_substations)) ||

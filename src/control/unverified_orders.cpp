@@ -6,14 +6,17 @@
 
 namespace wabp {
 
+bool UnverifiedOrders::has_same_key(const Entry& entry, const SignedOrder& signed_order) const {
+  return get_table_key(entry.signed_order.order, area_) == get_table_key(signed_order.order, area_);
+}
+
 UnverifiedOrders::Entry* UnverifiedOrders::add_holder(const SignedOrder& signed_order, std::size_t holder_index,
                                                       bool precedes_recovery) {
   if (holder_index >= kMaxHolderCount) {
     return nullptr;
   }
-  const auto previous = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return entry.holders[holder_index] && have_same_setting(entry.signed_order.order, signed_order.order);
-  });
+  const auto previous = std::ranges::find_if(
+      entries_, [&](const Entry& entry) { return entry.holders[holder_index] && has_same_key(entry, signed_order); });
   if (previous != entries_.end()) {
     if (!is_later_order(signed_order, previous->signed_order, area_)) {
       return previous->signed_order == signed_order ? &*previous : nullptr;
@@ -35,8 +38,7 @@ UnverifiedOrders::Entry* UnverifiedOrders::add_holder(const SignedOrder& signed_
 
 void UnverifiedOrders::remove_orders_until(const SignedOrder& signed_order) {
   std::erase_if(entries_, [&](const Entry& entry) {
-    return have_same_setting(entry.signed_order.order, signed_order.order) &&
-           !is_later_order(entry.signed_order, signed_order, area_);
+    return has_same_key(entry, signed_order) && !is_later_order(entry.signed_order, signed_order, area_);
   });
 }
 

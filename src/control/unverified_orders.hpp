@@ -19,6 +19,8 @@ class UnverifiedOrders {
     bool precedes_recovery = false;
     /// The node's own log has it.
     bool is_logged = false;
+    /// In a substation: it would end an order whose signature verifies.
+    bool lifts_verified_order = false;
     std::bitset<kMaxHolderCount> holders;
   };
 
@@ -29,8 +31,11 @@ class UnverifiedOrders {
   Entry* add_holder(const SignedOrder& signed_order, std::size_t holder_index, bool precedes_recovery);
   /// Removes `signed_order` and the earlier orders on its setting.
   void remove_orders_until(const SignedOrder& signed_order);
+  const std::vector<Entry>& get_entries() const { return entries_; }
 
  private:
+  bool has_same_key(const Entry& entry, const SignedOrder& signed_order) const;
+
   AreaId area_;
   std::vector<Entry> entries_;
 };

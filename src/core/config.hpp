@@ -28,6 +28,13 @@ struct ZoneTerminal {
 };
 BOOST_DESCRIBE_STRUCT(ZoneTerminal, (), (terminal, substation))
 
+struct FormerArea {
+  AreaId area{};
+  /// The revision that moved the zone out of `area`; see AreaConfig::revision.
+  std::uint32_t until_revision = 0;
+};
+BOOST_DESCRIBE_STRUCT(FormerArea, (), (area, until_revision))
+
 struct ZoneConfig {
   ZoneId id{};
   std::string name;
@@ -40,8 +47,15 @@ struct ZoneConfig {
   ZoneSettings settings;
   /// Also accepted by a substation, so that settings can be changed one node at a time.
   std::optional<ZoneSettings> alternate_settings;
+  /// The earlier owners, oldest first.
+  std::optional<std::vector<FormerArea>> former_areas;
+  /// For plant that a revision added: a nonzero hash of its first name and its buses. It tells apart the elements to
+  /// which diverged copies of a plan gave one id.
+  std::optional<std::uint32_t> plant_tag;
 };
-BOOST_DESCRIBE_STRUCT(ZoneConfig, (), (id, name, kind, area, terminals, breakers, settings, alternate_settings))
+BOOST_DESCRIBE_STRUCT(ZoneConfig, (),
+                      (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas,
+                       plant_tag))
 
 struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.
@@ -82,10 +96,13 @@ struct AreaConfig {
   std::vector<OperatorConfig> operators;
   /// Holds until an operator first turns shadow mode on or off.
   bool starts_in_shadow_mode = false;
+  /// In a master: the latest revision that moved a zone into or out of the area. A plan numbers its revisions that move
+  /// zones from 1.
+  std::optional<std::uint32_t> revision;
 };
 BOOST_DESCRIBE_STRUCT(AreaConfig, (),
                       (id, masters, witnesses, substations, tie_substations, timing, authority, operators,
-                       starts_in_shadow_mode))
+                       starts_in_shadow_mode, revision))
 
 struct MasterConfig {
   NodeId id{};

@@ -44,6 +44,8 @@ struct TargetLocation {
   NodeId substation{};
   /// The ends of the line or transformer that the target belongs to, in ascending order. Empty if none is known.
   StaticVector<NodeId, kMaxZoneSubstations> branch_substations;
+  /// The target's ZoneConfig::plant_tag, 0 if it has none, or nullopt if that is not known.
+  std::optional<std::uint32_t> plant_tag;
 
   bool operator==(const TargetLocation&) const = default;
 };
@@ -60,6 +62,8 @@ struct OperatorOrder {
   StaticVector<char, 120> reason;
   /// Absent for an area, and in the orders of releases up to 0.5.0.
   std::optional<TargetLocation> location;
+  /// For a setting of an area: the AreaConfig::revision that its masters ran, which determines the covered zones.
+  std::uint32_t revision = 0;
 
   bool operator==(const OperatorOrder&) const = default;
 };

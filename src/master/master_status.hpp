@@ -79,6 +79,8 @@ struct MasterStatus {
   std::vector<std::optional<ZoneImpairment>> zones;
   /// The `block` and `shadow_on` orders in force.
   std::vector<OperatorOrder> active_orders;
+  /// In the order of MasterConfig::zones: the `block` or `shadow_on` that a zone has inherited from a former area.
+  std::vector<std::optional<OrderAction>> inherited_actions;
   /// The latest orders on their settings for which is_postdated() holds.
   std::vector<OperatorOrder> postdated_orders;
   std::vector<OrderProgress> recent_orders;

@@ -36,9 +36,12 @@ bool OrderDispatcher::is_clock_plausible(Timestamp now) const {
 
 bool OrderDispatcher::has_valid_time(const OperatorOrder& order, Timestamp now) const {
   // Only a later time replaces an order that was given while the area's clocks were ahead.
-  const SignedOrder* current = is_setting(order.action) ? orders_.get_table().find_setting_order(order) : nullptr;
-  const Timestamp expected_time =
-      current != nullptr && is_postdated(current->order, now) ? current->order.issued_at : now;
+  Timestamp expected_time = now;
+  orders_.get_table().for_each_order([&](const SignedOrder& current) {
+    if (is_setting(order.action) && have_same_setting(current.order, order) && is_postdated(current.order, now)) {
+      expected_time = std::max(expected_time, current.order.issued_at);
+    }
+  });
   return std::chrono::abs(expected_time - order.issued_at) <= kOrderLifetime && is_clock_plausible(now);
 }
 

@@ -1,5 +1,7 @@
 #include "master/order_replicator.hpp"
 
+#include "control/inherited_orders.hpp"
+
 namespace wabp {
 namespace {
 
@@ -26,6 +28,7 @@ OrderReplicator::OrderReplicator(const MasterConfig& config, const SubstationLin
       detours_(detours),
       quorums_(config.area),
       replica_(config.area, config.zones, OrderRole::master, log, started_at),
+      offered_orders_(config, replica_.table, log),
       sequences_(quorums_.substation_count),
       tracked_orders_(kTrackedOrderCount) {
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
@@ -87,6 +90,11 @@ void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timest
   has_news_ = true;
 }
 
+void OrderReplicator::on_offer(NodeId substation, const OrderOffer& offer, Timestamp now) {
+  offered_orders_.add_orders(offer.page);
+  send_message(substation, OrderOfferReceipt{offer.offer_id}, now);
+}
+
 Timestamp OrderReplicator::send_message(NodeId destination, const Message& message, Timestamp now) {
   Link& link = links_[*indices_.find_index(destination)];
   const Timestamp sent_at = endpoint_.send_message(destination, message, now);
@@ -118,6 +126,9 @@ void OrderReplicator::on_timer(Timestamp now) {
   }
   if (completed_recovery_round_ < latest_recovery_round_ && replica_.has_awaited_log) {
     update_recovery(now);
+  }
+  if (replica_.has_recovered) {
+    offered_orders_.transfer_orders();
   }
   send_due_requests(now);
 }
@@ -232,10 +243,28 @@ bool OrderReplicator::is_catching_up(Timestamp now) const {
          (!replica_.has_recovered && std::chrono::abs(now - received_order_at_) < OrderLink::kRetryInterval);
 }
 
+void OrderReplicator::add_inherited_orders(MasterStatus& status) const {
+  status.inherited_actions.assign(config_.zones.size(), std::nullopt);
+  replica_.table.for_each_area_order([&](const SignedOrder& candidate) {
+    bool is_active = false;
+    for (std::size_t index = 0; index < config_.zones.size(); ++index) {
+      if (is_inherited_order_active(std::array{&replica_.table}, candidate.order, config_.zones[index])) {
+        status.inherited_actions[index] = candidate.order.action;
+        is_active = true;
+      }
+    }
+    if (is_active && candidate.order.area != config_.area.id) {
+      status.active_orders.push_back(candidate.order);
+    }
+  });
+}
+
 void OrderReplicator::add_status(MasterStatus& status) const {
   replica_.table.raise_alarms(status.alarms);
-  replica_.table.fill_orders(status.active_orders,
-                             [](const OperatorOrder& order) { return is_inhibiting(order.action); });
+  replica_.table.fill_orders(status.active_orders, [&](const OperatorOrder& order) {
+    return is_inhibiting(order.action) && (order.scope != OrderScope::area || order.area == config_.area.id);
+  });
+  add_inherited_orders(status);
   replica_.table.fill_orders(status.postdated_orders,
                              [&](const OperatorOrder& order) { return is_postdated(order, status.time); });
   status.alarms.raise_if(Alarm::orders_unknown, !replica_.has_recovered);

@@ -3,6 +3,7 @@
 #include "control/order_link.hpp"
 #include "control/order_quorum.hpp"
 #include "master/detour_sender.hpp"
+#include "master/offered_orders.hpp"
 #include "master/pull_limiter.hpp"
 #include "master/substation_links.hpp"
 
@@ -23,6 +24,7 @@ class OrderReplicator final : private MessageSender {
   void replay_order(const SignedOrder& signed_order) { replica_.replay_order(signed_order); }
   /// `sender` is the peer or a substation of the area.
   void on_message(NodeId sender, const OrderSync& message, Timestamp now);
+  void on_offer(NodeId substation, const OrderOffer& offer, Timestamp now);
   void on_timer(Timestamp now);
 
   const OrderTable& get_table() const { return replica_.table; }
@@ -66,6 +68,7 @@ class OrderReplicator final : private MessageSender {
   std::uint64_t find_answered_round(std::size_t count, std::uint64_t (OrderLink::*get_sequence)() const);
   void update_recovery(Timestamp now);
   void update_confirmation(TrackedOrder& tracked);
+  void add_inherited_orders(MasterStatus& status) const;
   void reset_backoffs();
   bool is_awaited_for_recovery(const Link& link, Timestamp now) const;
   bool is_settled(const Link& link) const;
@@ -77,6 +80,7 @@ class OrderReplicator final : private MessageSender {
   DetourSender& detours_;
   OrderQuorums quorums_;
   OrderReplica replica_;
+  OfferedOrders offered_orders_;
   /// In the order of SubstationLinks, then the peer.
   std::vector<Link> links_;
   std::vector<std::uint64_t> sequences_;

@@ -275,6 +275,20 @@ void follow_postdated_order(const OrderRecipient& recipient, OperatorOrder& orde
   }
 }
 
+/// While the masters run different revisions, an order inhibits the zones of both, and a reversal rearms them.
+std::uint32_t select_revision(const OrderRecipients& recipients, OrderAction action) {
+  std::set<std::uint32_t> revisions;
+  for (const OrderRecipient& recipient : recipients) {
+    if (recipient.running) {
+      revisions.insert(recipient.running->config.master.area.revision.value_or(0));
+    }
+  }
+  if (revisions.empty()) {
+    return 0;
+  }
+  return is_inhibiting(action) ? *revisions.begin() : *revisions.rbegin();
+}
+
 /// A handover goes to the holder only, which becomes its target.
 void select_recipients(const MasterClients& masters, OperatorOrder& order, OrderRecipients& recipients) {
   const bool is_handover = order.action == OrderAction::handover;
@@ -307,6 +321,9 @@ OrderReport execute_order(const MasterClients& masters, OrderRecipients recipien
     if (recipient.running && !recipient.running->status.contains("plan_id")) {
       order.location.reset();  // Releases up to 0.5.0 cannot decode it.
     }
+  }
+  if (order.scope == OrderScope::area && is_setting(order.action)) {
+    order.revision = select_revision(recipients, order.action);
   }
   const SignedOrder signed_order = sign_order(order, key);
   std::string text = recipients.empty() ? "None of the given masters is known to hold authority.\n" : "";

@@ -180,6 +180,9 @@ class OrderContinuityCheck {
     }
     MergedHistory history(sources, PageQuery{.first = kReplayKey.tick, .last = kReplayKey.tick});
     for (const OperatorOrder& order : read_latest_orders(history)) {
+      if (order.area != area) {
+        continue;  // A zone that has inherited another area's order keeps it in its next area too.
+      }
       if (order.action == OrderAction::shadow_on || order.action == OrderAction::shadow_off) {
         state.ordered_shadow_mode = order.action == OrderAction::shadow_on;
       }

@@ -12,6 +12,9 @@
 namespace wabp {
 namespace {
 
+constexpr std::string_view kUnansweredAdvice =
+    "but its masters are not in the given directory or do not answer. Give the order with the whole plan's directory";
+
 /// Returns the areas in which a master that answers lists a block of the zone or breaker of `order`.
 std::set<AreaId> fetch_blocking_areas(const MasterClients& masters, const OperatorOrder& order) {
   std::set<std::string> zone_names{std::to_string(order.target)};
@@ -52,7 +55,7 @@ class OrderDistribution {
     }
     add_recipients(target_.areas);
     const std::set<AreaId> areas = find_running_areas();
-    for (const std::optional<std::string>& conflict : {find_location_conflict(), find_name_conflict()}) {
+    for (const std::optional<std::string>& conflict : {find_name_conflict(), find_location_conflict()}) {
       if (conflict) {
         return {false, *conflict};
       }
@@ -71,6 +74,9 @@ class OrderDistribution {
     execute_in_areas(add_recipients(blocking_areas));
     if (order_.scope == OrderScope::breaker && order_.action != OrderAction::trip_test && report_.concerned_count > 0) {
       execute_in_remaining_areas();
+    }
+    if (order_.action == OrderAction::unblock && report_.is_confirmed && report_.concerned_count == 0) {
+      execute_in_new_owners();
     }
     if (order_.action == OrderAction::unblock && report_.is_confirmed && report_.concerned_count == 0 &&
         blocking_areas.empty()) {
@@ -109,7 +115,7 @@ class OrderDistribution {
     return areas;
   }
 
-  /// An order on an area covers a zone only while that area runs it.
+  /// An order on an area covers the zones that the area runs, which may not be those of the given files.
   void check_moving_zones() {
     std::map<ZoneId, AreaId> planned_areas;
     for (const MasterClient& master : masters_) {
@@ -117,15 +123,8 @@ class OrderDistribution {
         planned_areas[zone.id] = zone.area;
       }
     }
-    const auto lacks_planned_zone = [](const OrderRecipient& recipient) {
-      return recipient.running &&
-             std::ranges::any_of(recipient.master->get_catalog().get_master().zones, [&](const ZoneConfig& zone) {
-               return recipient.running->catalog.find_zone(zone.id) == nullptr;
-             });
-    };
-    if (std::ranges::any_of(recipients_, lacks_planned_zone)) {
-      add_recipients(list_all_areas());
-    }
+    // In the middle of a rollout, both areas run the zone.
+    add_recipients(list_all_areas());
     const auto is_moving = [&](const ZoneConfig& zone) {
       const auto planned = planned_areas.find(zone.id);
       return planned != planned_areas.end() &&
@@ -136,12 +135,46 @@ class OrderDistribution {
           recipient.running ? std::span(recipient.running->config.master.zones) : std::span<const ZoneConfig>();
       if (const auto zone = std::ranges::find_if(zones, is_moving); zone != zones.end()) {
         add_failure(fmt::format(
-            R"(zone "{}" runs in area {}, but the given files have it in area {}, so the order does not cover it both )"
-            "before and after their rollout. Block each zone that moves, or give the order to both areas",
+            R"(zone "{}" runs in area {}, but the given files have it in area {}, so the order covers other zones than )"
+            "those files show. Block each zone that moves, or give the order to both areas",
             zone->name, to_underlying(zone->area), to_underlying(planned_areas.at(zone->id))));
         return;
       }
     }
+    if (const std::optional<AreaId> area = find_unanswered_former_area()) {
+      add_failure(fmt::format("area {} may still run a zone that moves to this area, {}", to_underlying(*area),
+                              kUnansweredAdvice));
+    }
+  }
+
+  /// A substation whose files differ from the master's may still obey the former area of a zone.
+  std::optional<AreaId> find_unanswered_former_area() const {
+    const std::set<AreaId> answered_areas = list_answered_areas();
+    for (const auto& [master, running, error] : recipients_) {
+      if (!running || !target_.areas.contains(master->get_catalog().get_area().id) ||
+          !running->status.at("alarms").get<std::set<std::string>>().contains("config_mismatch")) {
+        continue;
+      }
+      const MasterConfig& config = running->config.master;
+      for (const ZoneConfig& zone : config.zones) {
+        for (const FormerArea& former : zone.former_areas.value_or(std::vector<FormerArea>())) {
+          if (former.until_revision == config.area.revision && !answered_areas.contains(former.area)) {
+            return former.area;
+          }
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::set<AreaId> list_answered_areas() const {
+    std::set<AreaId> areas;
+    for (const OrderRecipient& recipient : recipients_) {
+      if (recipient.running) {
+        areas.insert(recipient.master->get_catalog().get_area().id);
+      }
+    }
+    return areas;
   }
 
   OperatorOrder make_area_order(AreaId area) const {
@@ -153,7 +186,9 @@ class OrderDistribution {
   std::optional<std::string> find_location_conflict() const {
     for (const auto& [master, running, error] : recipients_) {
       if (running && targets_other_plant(order_, running->config.master.zones)) {
-        const OrderedJson other = describe_order(running->catalog, {.scope = order_.scope, .target = order_.target});
+        OperatorOrder running_order = order_;
+        running_order.location = find_target_location(order_, running->config.master.zones);
+        const OrderedJson other = describe_order(running->catalog, running_order);
         return fmt::format("NOT sent: {} {} is other plant in the files that {} runs: {}. Use those files.\n",
                            get_name(order_.scope), order_.target, master->get_name(), other["target"].dump());
       }
@@ -222,15 +257,43 @@ class OrderDistribution {
     if (is_complete()) {
       return;
     }
-    constexpr std::string_view kAdvice =
-        "may trip this breaker too, but its masters are not in the given directory or do not answer. Give the order "
-        "with the whole plan's directory";
     if (!are_areas_reported) {
-      add_failure(fmt::format("another area {}", kAdvice));
+      add_failure(fmt::format("another area may trip this breaker too, {}", kUnansweredAdvice));
       return;
     }
     for (const AreaId area : unanswered_areas) {
-      add_failure(fmt::format("area {} {}", to_underlying(area), kAdvice));
+      add_failure(fmt::format("area {} may trip this breaker too, {}", to_underlying(area), kUnansweredAdvice));
+    }
+  }
+
+  /// No area that got the unblock runs its target, which may have moved to an area with a block of its own.
+  void execute_in_new_owners() {
+    std::set<AreaId> known_areas = list_all_areas();
+    add_recipients(known_areas);
+    const std::set<AreaId> answered_areas = list_answered_areas();
+    std::set<AreaId> tripping_areas;
+    for (const auto& [master, running, error] : recipients_) {
+      if (!running) {
+        continue;
+      }
+      const AreaId area = master->get_catalog().get_area().id;
+      if (concerns_substation(make_area_order(area), running->config.master.zones, std::nullopt)) {
+        tripping_areas.insert(area);
+      }
+      for (const OrderedJson& link : running->status.at("substations")) {
+        known_areas.merge(link.value("areas", std::set<AreaId>()));
+      }
+    }
+    execute_in_areas(tripping_areas);
+    if (order_.scope == OrderScope::zone ? !tripping_areas.empty()
+                                         : own_all_tripping_zones(recipients_, TerminalId{order_.target})) {
+      return;
+    }
+    for (const AreaId area : known_areas) {
+      if (!answered_areas.contains(area)) {
+        add_failure(fmt::format("area {} may now have this {} and a block of it, {}", to_underlying(area),
+                                get_name(order_.scope), kUnansweredAdvice));
+      }
     }
   }
 

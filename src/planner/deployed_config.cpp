@@ -33,17 +33,46 @@ void sort_zones(std::vector<ZoneConfig>& zones) {
   }
 }
 
+std::span<const ZoneMove> get_zone_moves(const Plan& plan) {
+  return plan.registry.zone_moves ? std::span(*plan.registry.zone_moves) : std::span<const ZoneMove>();
+}
+
+/// Replaces the ids of a node's `config`, and adds what the registry says about its zones.
+template <class Config>
+void apply_registry(const Plan& plan, Config& config) {
+  for (ZoneConfig& zone : config.zones) {
+    zone.plant_tag = plan.permanent_ids.plant_tags[to_underlying(zone.id)];
+  }
+  replace_ids(plan.permanent_ids, config);
+  for (ZoneConfig& zone : config.zones) {
+    std::vector<FormerArea> former_areas;
+    for (const ZoneMove& move : get_zone_moves(plan)) {
+      if (std::ranges::count(move.zones, zone.id) > 0) {
+        former_areas.push_back({move.from_area, move.revision});
+      }
+    }
+    if (!former_areas.empty()) {
+      zone.former_areas = std::move(former_areas);
+    }
+  }
+}
+
 }  // namespace
 
 MasterConfig apply_permanent_ids(const Plan& plan, MasterConfig config) {
-  replace_ids(plan.permanent_ids, config);
+  apply_registry(plan, config);
+  for (const ZoneMove& move : get_zone_moves(plan)) {
+    if (move.from_area == config.area.id || move.to_area == config.area.id) {
+      config.area.revision = move.revision;
+    }
+  }
   std::ranges::sort(config.area.tie_substations);
   sort_zones(config.zones);
   return config;
 }
 
 SubstationConfig apply_permanent_ids(const Plan& plan, SubstationConfig config) {
-  replace_ids(plan.permanent_ids, config);
+  apply_registry(plan, config);
   return normalize_config(std::move(config));
 }
 

@@ -4,6 +4,7 @@
 #include <sodium.h>
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/crc.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <map>
 #include <set>
@@ -25,6 +26,15 @@ std::string make_file_safe_name(const std::string& name) {
 
 std::string get_master_name(AreaId area, std::size_t master_index) {
   return fmt::format("area{}-{}", to_underlying(area), master_index == 0 ? "primary" : "standby");
+}
+
+/// Returns a ZoneConfig::plant_tag for a bus or branch that has no id yet.
+std::uint32_t compute_plant_tag(const auto& identity) {
+  constexpr std::uint32_t kMaxPlanInteger = 1'000'000'000;
+  const std::string text = encode_json(identity).dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
+  boost::crc_32_type checksum;
+  checksum.process_bytes(text.data(), text.size());
+  return checksum.checksum() % kMaxPlanInteger + 1;
 }
 
 /// Issues the ids above all that are in use.
@@ -137,11 +147,19 @@ class IdAssignment {
       ZoneId& zone = registry_.buses[index].zone;
       zone = index < known_bus_count_ ? zone : allocators_.zones.issue_id();
       ids_.zones.push_back(zone);
+      ids_.plant_tags.push_back(registry_.buses[index].plant_tag);
     }
     assign_terminals();
   }
 
  private:
+  /// The plan_id identifies the plant of a new plan.
+  void set_plant_tag(auto& identity) const {
+    if (known_bus_count_ > 0) {
+      identity.plant_tag = compute_plant_tag(identity);
+    }
+  }
+
   void add_area(std::optional<AreaId> id) {
     if (!id) {
       id = allocators_.areas.issue_id();
@@ -184,6 +202,7 @@ class IdAssignment {
     std::vector<std::size_t> identities;
     for (const Bus& bus : plan_.grid.buses) {
       identities.push_back(index.claim_identity({bus.name, ids_.nodes[bus.substation]}, [&](BusIdentity& identity) {
+        set_plant_tag(identity);
         identity.id = allocators_.buses.issue_id();
       }));
       ids_.buses.push_back(registry_.buses[identities.back()].id);
@@ -209,9 +228,12 @@ class IdAssignment {
         registry_.branches,
         +[](const BranchIdentity& branch) { return std::tuple(branch.name, branch.kind, branch.buses); });
     for (const BranchIdentity& branch : branches) {
-      const std::size_t position =
-          index.claim_identity(branch, [&](BranchIdentity& identity) { identity.zone = allocators_.zones.issue_id(); });
+      const std::size_t position = index.claim_identity(branch, [&](BranchIdentity& identity) {
+        set_plant_tag(identity);
+        identity.zone = allocators_.zones.issue_id();
+      });
       ids_.zones.push_back(registry_.branches[position].zone);
+      ids_.plant_tags.push_back(registry_.branches[position].plant_tag);
     }
   }
 
@@ -240,6 +262,7 @@ class IdAssignment {
                                                         });
       ids_.terminals.push_back(registry_.terminals[position].id);
       ids_.zones.push_back(registry_.terminals[position].breaker_failure_zone);
+      ids_.plant_tags.push_back(ids_.plant_tags[to_underlying(element.id)]);
     }
   }
 

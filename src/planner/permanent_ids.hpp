@@ -32,8 +32,10 @@ struct BusIdentity {
   NodeId substation{};
   BusId id{};
   ZoneId zone{};
+  /// See ZoneConfig::plant_tag.
+  std::optional<std::uint32_t> plant_tag;
 };
-BOOST_DESCRIBE_STRUCT(BusIdentity, (), (name, substation, id, zone))
+BOOST_DESCRIBE_STRUCT(BusIdentity, (), (name, substation, id, zone, plant_tag))
 
 struct BranchIdentity {
   std::string name;
@@ -41,10 +43,12 @@ struct BranchIdentity {
   /// In ascending order.
   std::vector<BusId> buses;
   ZoneId zone{};
+  /// See ZoneConfig::plant_tag.
+  std::optional<std::uint32_t> plant_tag;
   /// Not stored. The user has declared that `name` is this branch, so another `kind` or other `buses` are an error.
   bool is_declared = false;
 };
-BOOST_DESCRIBE_STRUCT(BranchIdentity, (), (name, kind, buses, zone))
+BOOST_DESCRIBE_STRUCT(BranchIdentity, (), (name, kind, buses, zone, plant_tag))
 
 struct TerminalIdentity {
   BusId bus{};
@@ -54,6 +58,15 @@ struct TerminalIdentity {
   ZoneId breaker_failure_zone{};
 };
 BOOST_DESCRIBE_STRUCT(TerminalIdentity, (), (bus, element, id, breaker_failure_zone))
+
+/// The zones that one revision moved from one area to another; see AreaConfig::revision.
+struct ZoneMove {
+  std::uint32_t revision = 0;
+  AreaId from_area{};
+  AreaId to_area{};
+  std::vector<ZoneId> zones;
+};
+BOOST_DESCRIBE_STRUCT(ZoneMove, (), (revision, from_area, to_area, zones))
 
 /// Every id that a plan has ever assigned. A removed element keeps its entry, so its id goes to no other element. Of
 /// two entries that match an element, the later one holds.
@@ -65,8 +78,10 @@ struct IdRegistry {
   std::vector<BusIdentity> buses;
   std::vector<BranchIdentity> branches;
   std::vector<TerminalIdentity> terminals;
+  /// Oldest first.
+  std::optional<std::vector<ZoneMove>> zone_moves;
 };
-BOOST_DESCRIBE_STRUCT(IdRegistry, (), (plan_id, substations, areas, buses, branches, terminals))
+BOOST_DESCRIBE_STRUCT(IdRegistry, (), (plan_id, substations, areas, buses, branches, terminals, zone_moves))
 
 /// The permanent id of each of a plan's elements, by its index.
 struct PermanentIds {
@@ -75,6 +90,8 @@ struct PermanentIds {
   std::vector<BusId> buses;
   std::vector<TerminalId> terminals;
   std::vector<ZoneId> zones;
+  /// Each zone's ZoneConfig::plant_tag.
+  std::vector<std::optional<std::uint32_t>> plant_tags;
 
   NodeId get_id(NodeId index) const { return nodes[to_underlying(index)]; }
   AreaId get_id(AreaId index) const { return areas[to_underlying(index)]; }

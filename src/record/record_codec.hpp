@@ -6,8 +6,8 @@
 #include <stdexcept>
 #include <vector>
 
+#include "core/config.hpp"
 #include "core/node.hpp"
-#include "core/operator_order.hpp"
 
 // The encoding of record files. Unlike wire/codec.hpp it allocates, and so takes sequences of any length.
 
@@ -31,10 +31,25 @@ concept Resizable = requires(T& items) {
   items.resize(0);
 };
 
-// A scenario's orders have no location, so a record does not store that field.
-inline void encode_record_value(const std::optional<TargetLocation>& /*value*/, std::vector<std::uint8_t>& /*output*/) {
+/// Returns how many leading fields of `T` a record stores. The others identify plant across the revisions of a plan,
+/// and a scenario does not use them.
+template <class T>
+constexpr std::size_t get_recorded_field_count() {
+  constexpr std::size_t kFieldCount = boost::pfr::tuple_size_v<T>;
+  if (std::is_same_v<T, OperatorOrder> || std::is_same_v<T, ZoneConfig>) {
+    return kFieldCount - 2;
+  }
+  return std::is_same_v<T, AreaConfig> ? kFieldCount - 1 : kFieldCount;
 }
-inline void decode_record_value(ByteSpan& /*input*/, std::optional<TargetLocation>& /*value*/) {}
+
+template <class T, class Visitor>
+void for_each_recorded_field(T& value, Visitor visit) {
+  boost::pfr::for_each_field(value, [&](auto& field, std::size_t index) {
+    if (index < get_recorded_field_count<std::remove_const_t<T>>()) {
+      visit(field);
+    }
+  });
+}
 
 template <class T>
 void encode_record_value(const T& value, std::vector<std::uint8_t>& output) {
@@ -54,7 +69,7 @@ void encode_record_value(const T& value, std::vector<std::uint8_t>& output) {
       encode_record_value(item, output);
     }
   } else {
-    boost::pfr::for_each_field(value, [&](const auto& field) { encode_record_value(field, output); });
+    for_each_recorded_field(value, [&](const auto& field) { encode_record_value(field, output); });
   }
 }
 
@@ -92,7 +107,7 @@ void decode_record_value(ByteSpan& input, T& value) {
       decode_record_value(input, item);
     }
   } else {
-    boost::pfr::for_each_field(value, [&](auto& field) { decode_record_value(input, field); });
+    for_each_recorded_field(value, [&](auto& field) { decode_record_value(input, field); });
   }
 }
 

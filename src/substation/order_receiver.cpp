@@ -1,7 +1,8 @@
 #include "substation/order_receiver.hpp"
 
+#include "control/block_transfer.hpp"
+#include "control/inherited_orders.hpp"
 #include "control/order_signature.hpp"
-#include "substation/block_transfer.hpp"
 
 namespace wabp {
 
@@ -12,7 +13,9 @@ OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, c
       zones_(zones),
       replica_(area, station.config.zones, OrderRole::substation, station.log, started_at),
       links_{OrderLink(replica_, area.masters[0], 0, station.endpoint),
-             OrderLink(replica_, area.masters[1], 1, station.endpoint)} {
+             OrderLink(replica_, area.masters[1], 1, station.endpoint)},
+      offerers_{OrderOfferer(links_[0], station.endpoint, station.config.areas.size() + 1, started_at),
+                OrderOfferer(links_[1], station.endpoint, station.config.areas.size() + 1, started_at)} {
   station.order_tables.push_back(&replica_.table);
   for (const AreaConfig& served_area : station.config.areas) {
     if (replica_.areas.size() < replica_.areas.capacity()) {
@@ -22,7 +25,11 @@ OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, c
 }
 
 bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
-  return replica_.table.is_blocked(zone, breaker) || is_latest_order_block(OrderScope::zone, to_underlying(zone)) ||
+  const auto inherits_order = [&](const LocalZone& local) {
+    return local.config->id == zone && has_inherited_order(station_.order_tables, *local.config);
+  };
+  return replica_.table.is_blocked(zone, breaker) || std::ranges::any_of(zones_, inherits_order) ||
+         is_latest_order_block(OrderScope::zone, to_underlying(zone)) ||
          is_latest_order_block(OrderScope::breaker, to_underlying(breaker));
 }
 
@@ -51,7 +58,55 @@ void OrderReceiver::on_message(NodeId master, const OrderSync& message, Timestam
   OrderLink& link = links_[get_master_index(area_, master)];
   link.on_message(message);
   update_recovery();
-  link.answer_message(message, true, now);
+  // Until a query is answered, a pull would bring the same pages again.
+  link.answer_message(message, replica_.list_queried_orders(get_master_index(area_, master)).empty(), now);
+}
+
+bool OrderReceiver::on_query(NodeId sender, const OrderQuery& query, Timestamp now) {
+  if (query.area != area_.id ||
+      std::ranges::count(area_.substations, sender) + std::ranges::count(area_.tie_substations, sender) == 0) {
+    return false;
+  }
+  if (query.is_answer) {
+    for (const SignedOrder& order : query.orders) {
+      if (replica_.is_queried(order) && replica_.merge_order(order, OrderReplica::kSubstationsHolderIndex)) {
+        queried_at_ = {};
+        std::ranges::for_each(links_, &OrderLink::reset_backoff);
+      }
+    }
+    return true;
+  }
+  OrderQuery answer{.area = area_.id, .is_answer = true};
+  for (const SignedOrder& order : query.orders) {
+    if (replica_.table.find_version(order)) {
+      answer.orders.push_back(order);
+    }
+  }
+  if (!answer.orders.empty()) {
+    station_.endpoint.send_message(sender, answer, now);
+  }
+  return true;
+}
+
+void OrderReceiver::send_queries(Timestamp now) {
+  if (has_recovered() || std::chrono::abs(now - queried_at_) < OrderLink::kRetryInterval) {
+    return;
+  }
+  // Every substation knows the witnesses. The others are asked in turn.
+  const NodeId other = area_.substations[query_count_ % area_.substations.size()];
+  for (std::size_t master_index = 0; master_index < links_.size(); ++master_index) {
+    const OrderQuery query{.area = area_.id, .orders = replica_.list_queried_orders(master_index)};
+    if (query.orders.empty()) {
+      continue;
+    }
+    query_count_ += std::exchange(queried_at_, now) != now ? 1 : 0;
+    for (const NodeId substation : area_.substations) {
+      if (substation != station_.config.id &&
+          (substation == other || std::ranges::count(area_.witnesses, substation) > 0)) {
+        station_.endpoint.send_message(substation, query, now);
+      }
+    }
+  }
 }
 
 void OrderReceiver::update_recovery() {
@@ -70,6 +125,10 @@ void OrderReceiver::on_timer(Timestamp now) {
     } else if (link.is_request_due(!replica_.has_recovered, now)) {
       link.send_request(true, now);
     }
+  }
+  send_queries(now);
+  for (OrderOfferer& offerer : offerers_) {
+    offerer.send_due_offer(station_.order_tables, replica_.table, now);
   }
 }
 

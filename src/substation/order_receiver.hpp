@@ -2,6 +2,7 @@
 
 #include "control/order_link.hpp"
 #include "substation/local_zone.hpp"
+#include "substation/order_offerer.hpp"
 #include "substation/station_services.hpp"
 
 namespace wabp {
@@ -14,6 +15,11 @@ class OrderReceiver {
   OrderReceiver(const OrderReceiver&) = delete;
 
   void on_message(NodeId master, const OrderSync& message, Timestamp now);
+  void on_offer_receipt(NodeId master, const OrderOfferReceipt& receipt) {
+    offerers_[get_master_index(area_, master)].on_receipt(receipt);
+  }
+  /// Returns false unless `query` is about this area and `sender` is one of its substations.
+  bool on_query(NodeId sender, const OrderQuery& query, Timestamp now);
   void replay_order(const SignedOrder& signed_order);
   /// Takes over the blocks that other areas hold for plant which this area can trip.
   void adopt_blocks();
@@ -26,13 +32,15 @@ class OrderReceiver {
   /// For a process that replaces one that had recovered.
   void set_recovered(bool value) { replica_.has_recovered = value; }
   /// Also true if the latest order on `zone` or `breaker` is a block that was given to another of the substation's
-  /// areas.
+  /// areas, or if the zone has inherited an order of one.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
   OrderTable& get_orders() { return replica_.table; }
   const OrderTable& get_orders() const { return replica_.table; }
 
  private:
   void update_recovery();
+  /// Asks other substations whether they hold the orders that a master has sent and this node cannot verify.
+  void send_queries(Timestamp now);
   bool is_latest_order_block(OrderScope scope, std::uint32_t target) const;
   std::optional<Verdict> find_test_error(const TripTest& test, Duration latency, Timestamp now) const;
   void test_breakers(const OperatorOrder& order, Timestamp now);
@@ -43,6 +51,9 @@ class OrderReceiver {
   OrderReplica replica_;
   /// In the order of AreaConfig::masters.
   std::array<OrderLink, 2> links_;
+  std::array<OrderOfferer, 2> offerers_;
+  Timestamp queried_at_;
+  std::size_t query_count_ = 0;
 };
 
 }  // namespace wabp

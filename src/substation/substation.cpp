@@ -1,6 +1,5 @@
 #include "substation/substation.hpp"
 
-#include "control/target_location.hpp"
 #include "replication/log_alarms.hpp"
 
 namespace wabp {
@@ -60,6 +59,10 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
         return true;
       }
     }
+  } else if constexpr (std::is_same_v<T, OrderQuery>) {
+    return master_area == nullptr && std::ranges::any_of(members_, [&](const auto& member) {
+             return member->on_order_query(envelope.sender, message, now_);
+           });
   } else if (master_area != nullptr) {
     if constexpr (AlternativeOf<T, ReplicationMessage>) {
       station_.log.on_message(envelope.sender, message);
@@ -120,9 +123,9 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
       fill_station_status(status);
       member->add_status(status);
       member->send_heartbeats(status.alarms, now_);
+      member->adopt_blocks();
     }
     log_epoch();
-    adopt_blocks();
   }
   station_.log.on_timer(now_, station_.endpoint);
   while (const auto* entry = std::get_if<OrderEntry>(station_.log.read_replayed_entry())) {
@@ -134,18 +137,8 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
 }
 
 void Substation::restore_former_area_order(const SignedOrder& signed_order) {
-  const OperatorOrder& order = signed_order.order;
-  if (std::ranges::count(station_.config.areas, order.area, &AreaConfig::id) == 0 &&
-      find_target_location(order, station_.config.zones)) {
+  if (std::ranges::count(station_.config.areas, signed_order.order.area, &AreaConfig::id) == 0) {
     former_area_orders_.restore_order(signed_order, true);
-  }
-}
-
-void Substation::adopt_blocks() {
-  if (std::ranges::any_of(station_.order_tables, &OrderTable::has_inhibition)) {
-    for (const auto& member : members_) {
-      member->adopt_blocks();
-    }
   }
 }
 

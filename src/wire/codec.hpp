@@ -32,6 +32,8 @@ inline constexpr std::size_t kTickSize = 6;
 inline constexpr std::uint8_t kHasVoltageAngleBit = 1U << 7U;
 /// In the encoding of OperatorOrder::scope: OperatorOrder::location follows the reason.
 inline constexpr std::uint8_t kHasLocationBit = 1U << 7U;
+/// Likewise for OperatorOrder::revision, unless that is 0.
+inline constexpr std::uint8_t kHasRevisionBit = 1U << 6U;
 /// TerminalRecord::unit_skew is encoded in the four high bits of the exponent of TerminalRecord::currents.
 inline constexpr std::uint8_t kUnitSkewFactor = 1U << 4U;
 /// Decoded times and durations are below this magnitude (the year 2116), so that no sum of two overflows.
@@ -161,13 +163,17 @@ class Encoder {
   void write(const OperatorOrder& order) {
     write(order.area);
     write(order.action);
-    write(static_cast<std::uint8_t>(to_underlying(order.scope) | (order.location ? kHasLocationBit : 0)));
+    write(static_cast<std::uint8_t>(to_underlying(order.scope) | (order.location ? kHasLocationBit : 0) |
+                                    (order.revision != 0 ? kHasRevisionBit : 0)));
     write(order.target);
     write(order.issued_at);
     write(order.operator_name);
     write(order.reason);
     if (order.location) {
       write(*order.location);
+    }
+    if (order.revision != 0) {
+      write(order.revision);
     }
   }
 
@@ -305,7 +311,7 @@ class Decoder {
     read(order.area);
     read(order.action);
     const auto scope_byte = read_value<std::uint8_t>();
-    order.scope = static_cast<OrderScope>(scope_byte % kHasLocationBit);
+    order.scope = static_cast<OrderScope>(scope_byte % kHasRevisionBit);
     check_enumerator(order.scope);
     read(order.target);
     read(order.issued_at);
@@ -314,6 +320,11 @@ class Decoder {
     order.location.reset();
     if (scope_byte >= kHasLocationBit) {
       read(order.location.emplace());
+    }
+    order.revision = 0;
+    if ((scope_byte & kHasRevisionBit) != 0) {
+      read(order.revision);
+      check_condition(order.revision != 0);
     }
   }
 

@@ -83,6 +83,26 @@ struct TripTestResult {
   Duration latency{};
 };
 
-using ControlMessage = std::variant<OrderSync, TripTest, TripTestResult>;
+/// From a substation to a master: orders that it holds for other areas. The master selects those on its own plant.
+struct OrderOffer {
+  static constexpr std::uint8_t kTypeCode = 99;
+  std::uint64_t offer_id = 0;
+  OrderPage page;
+};
+
+struct OrderOfferReceipt {
+  static constexpr std::uint8_t kTypeCode = 100;
+  std::uint64_t offer_id = 0;
+};
+
+/// Between substations: asks which of `orders` the receiver holds for `area`, or answers with those.
+struct OrderQuery {
+  static constexpr std::uint8_t kTypeCode = 101;
+  AreaId area{};
+  bool is_answer = false;
+  StaticVector<SignedOrder, kMaxPageOrders> orders;
+};
+
+using ControlMessage = std::variant<OrderSync, TripTest, TripTestResult, OrderOffer, OrderOfferReceipt, OrderQuery>;
 
 }  // namespace wabp

@@ -118,6 +118,37 @@ TEST_F(RemovedOperatorTest, BlockSurvivesEmptyDisksAndTheKeyGivesNoNewOrder) {
   EXPECT_EQ(count_trips_after_fault(), 1);
 }
 
+TEST_F(RemovedOperatorTest, RestartingSubstationTakesNoOrderThatOneMasterInvents) {
+  kill_node(standby);
+  run_for(100ms);
+  restart_node(substation);
+  const SignedOrder invented = sign_order({.action = OrderAction::shadow_on, .issued_at = now}, new_key);
+  Endpoint endpoint(standby, get_host(standby).keys, get_host(standby), now);
+  for (std::uint64_t sequence = 1; sequence <= 300; ++sequence) {
+    OrderSync message{.state = {.process_id = 1, .sequence = sequence, .digest = 1, .version = 1}};
+    message.page.orders.push_back({.version = 1, .signed_order = invented, .is_corroborated = true});
+    endpoint.send_message(substation, message, now);
+    endpoint.send_message(substation, OrderQuery{.area = area.id, .is_answer = true, .orders = {invented}}, now);
+    run_for(1ms);
+  }
+  EXPECT_THAT(read_entries<OrderEntry>(substation), IsEmpty());
+  EXPECT_EQ(count_trips_after_fault(), 2);
+}
+
+TEST_F(RemovedOperatorTest, LoneMasterAndOtherSubstationsRestoreAWholeTableToAnEmptyDisk) {
+  for (const ZoneConfig& zone : plan.zones) {
+    submit_order(primary, {.scope = OrderScope::zone, .target = to_underlying(zone.id)});
+  }
+  run_for(500ms);
+  remove_operator_everywhere();
+  kill_node(standby);
+  restart_node(substation, MemoryLogStore{});
+  run_for(500ms);
+  EXPECT_FALSE(get_link_status().are_orders_unknown);
+  EXPECT_TRUE(get_link_status().has_current_orders);
+  EXPECT_EQ(read_entries<OrderEntry>(substation).size(), plan.zones.size());
+}
+
 TEST_F(RemovedOperatorTest, ShadowOffSurvivesEmptyDisks) {
   apply_order(OrderAction::shadow_off);
   for (const PlanNode& node : plan.nodes) {

@@ -4,7 +4,6 @@
 
 #include "end_to_end/operator_test.hpp"
 #include "runtime/udp_socket.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -225,8 +224,75 @@ TEST_F(OrderDistributionTest, AreaBlockThroughOutdatedFilesCoversAZoneThatLeaves
   exchange_tie_lines_in_copy();
   order_before_rollout({"block", "--area", "0"});
   restart_nodes();
-  const bool is_blocked = is_zone_blocked("L4");
-  expect_known_failure("a zone leaves its area's block or shadow mode", [&] { EXPECT_TRUE(is_blocked); });
+  EXPECT_TRUE(is_zone_blocked("L4"));
+}
+
+TEST_F(OrderDistributionTest, ShadowModeCoversAMovedZoneOnlyIfItPrecedesTheRollout) {
+  write_plan("run");
+  copy_plan();
+  exchange_tie_lines_in_copy();
+  run_program({"wabp", "plan", "--verify", get_path("copy")});
+  order_before_rollout({"shadow", "on", "--area", "0"});
+  restart_nodes();
+  expect_blocks(ElementsAre("0 ", "1 zones from area 0"));
+  run_order("run", {"shadow", "off", "--area", "1"}, 0);
+  expect_blocks(ElementsAre("0 "));
+  run_order("run", {"block", "--area", "0"}, 0);
+  EXPECT_FALSE(is_zone_blocked("L4"));
+}
+
+TEST_F(OrderDistributionTest, AreaOrderIsNotConfirmedWhileTheFormerAreaStillRunsAZone) {
+  edit_grid("\nL9,", "\nTwin,Dunmere,Aldwick,,220,66.1,4.0,20.0,1,yes\nL9,");
+  write_plan("run");
+  const auto assign_tie_lines = [&](const std::string& name, const nlohmann::json& first,
+                                    const nlohmann::json& second) {
+    nlohmann::json plan = nlohmann::json::parse(directory.read_file(name + "/plan.json"));
+    for (nlohmann::json& area : plan["areas"]) {
+      std::erase_if(area["tie_lines"].get_ref<nlohmann::json::array_t&>(),
+                    [](const nlohmann::json& line) { return line == "L4" || line == "Twin"; });
+      std::ranges::copy(area["id"] == 0 ? first : second, std::back_inserter(area["tie_lines"]));
+    }
+    directory.write_file(name + "/plan.json", plan.dump());
+    run_program({"wabp", "plan", "--verify", get_path(name), "--output", get_path(name)});
+  };
+  assign_tie_lines("run", nlohmann::json::array({"L4"}), nlohmann::json::array({"Twin"}));
+  copy_plan();
+  assign_tie_lines("copy", nlohmann::json::array({"L4", "Twin"}), nlohmann::json::array());
+  for (const std::string file : {"/nodes/area0-primary/config.toml", "/nodes/area0-standby/config.toml"}) {
+    directory.write_file("run" + file, directory.read_file("copy" + file));
+  }
+  connect_copy();
+  restart_nodes();
+  EXPECT_THAT(run_order("copy", {"shadow", "on", "--area", "0"}, 1), HasSubstr(R"("Twin" runs in area 1)"));
+  EXPECT_THAT(run_order("run/nodes/area0-primary", {"block", "--area", "0"}, 1),
+              HasSubstr("area 1 may still run a zone"));
+}
+
+TEST_F(OrderDistributionTest, RevisionWithoutNodeFilesNeedsSkipBlockCheckAndRecordsItsMoves) {
+  write_plan("run");
+  std::filesystem::remove_all(get_path("run/nodes"));
+  revise_plan("run");
+  EXPECT_THAT(read_output(), HasSubstr("every node gets new keys"));
+  std::filesystem::remove_all(get_path("run/nodes"));
+  edit_grid("L7", "North");
+  run_program({"wabp", "plan", get_path("grid"), "--output", get_path("run")}, 2);
+  EXPECT_THAT(read_output(), HasSubstr("--skip-block-check"));
+  revise_plan("run", {"--skip-block-check", "--areas", "1"});
+  EXPECT_THAT(directory.read_file("run/plan.json"), HasSubstr("zone_moves"));
+}
+
+TEST_F(OrderDistributionTest, UnblockThroughTheFormerOwnersDirectoryNamesTheAreaThatItMissed) {
+  write_plan("run");
+  copy_plan();
+  exchange_tie_lines_in_copy();
+  order_before_rollout({"block", "--zone", "L4"});
+  restart_nodes();
+  run_order("run", {"block", "--zone", "L4"}, 0);
+  EXPECT_THAT(run_order("run/nodes/area0-primary", {"unblock", "--zone", "id:4"}, 1),
+              HasSubstr("area 1 may now have this zone"));
+  expect_blocks(ElementsAre("1 L4"));
+  run_order("run", {"unblock", "--zone", "L4"}, 0);
+  expect_blocks(IsEmpty());
 }
 
 TEST_F(OrderDistributionTest, BlockThroughOutdatedFilesSurvivesAMergeWithNewDisks) {
@@ -238,8 +304,7 @@ TEST_F(OrderDistributionTest, BlockThroughOutdatedFilesSurvivesAMergeWithNewDisk
     std::filesystem::remove_all(get_path("run/nodes/" + node + "/data"));
   }
   restart_nodes();
-  const bool is_blocked = is_zone_blocked("L7");
-  expect_known_failure("a moved block is lost with its substations' disks", [&] { EXPECT_TRUE(is_blocked); });
+  EXPECT_TRUE(is_zone_blocked("L7"));
 }
 
 TEST_F(OrderDistributionTest, SubstationThatWasRenamedInThePlanMustStillConfirm) {
@@ -328,8 +393,7 @@ TEST_F(OrderDistributionTest, LoggedOrderOfADivergedCopyBlocksNoParallelCircuit)
   install_configs_from_copy();
   restart_nodes();
   const std::string status = query_run({"status"}).dump();
-  expect_known_failure("a log from a diverged copy moves a block between two parallel circuits",
-                       [&] { EXPECT_THAT(status, testing::Not(HasSubstr(R"("target":"Triplet")"))); });
+  EXPECT_THAT(status, testing::Not(HasSubstr(R"("target":"Triplet")")));
 }
 
 TEST_F(OrderDistributionTest, NamesMayResembleIdsAndMasters) {

@@ -10,6 +10,7 @@
 #include "planner/output/area_operators.hpp"
 #include "planner/output/change_report.hpp"
 #include "planner/output/plan_report.hpp"
+#include "planner/output/zone_moves.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
 #include "planner/revision/plan_revision.hpp"
@@ -46,7 +47,7 @@ std::string update_directory(const PlanArguments& arguments, const Plan* previou
                              const PlanAssessment& assessment) {
   const std::filesystem::path directory = arguments.output_directory;
   const ExistingNodes existing = read_existing_nodes(directory, (previous != nullptr ? *previous : plan).registry);
-  if (!index_area_configs(existing).empty() && !arguments.skips_block_check) {
+  if ((previous != nullptr || !index_area_configs(existing).empty()) && !arguments.skips_block_check) {
     std::set<ZoneId> renumbered_zones;
     for (const ZoneId zone : previous != nullptr ? find_renumbered_circuits(*previous, plan, arguments.revision.renames)
                                                  : std::vector<ZoneId>{}) {
@@ -55,11 +56,15 @@ std::string update_directory(const PlanArguments& arguments, const Plan* previou
     check_order_continuity(directory, plan, renumbered_zones);
   }
   adopt_operators(existing, directory, plan);
+  record_zone_moves(existing, previous, plan);
   const NodeFileUpdate update(plan, existing, directory, arguments.addresses);
   const bool is_reported =
       arguments.change && arguments.change->is_resumed() &&
       std::ranges::none_of(plan.nodes, [&](const PlanNode& node) { return update.needs_new_files(node); });
   std::string changes = existing.empty() || is_reported ? "" : format_changes(previous, plan, existing, update);
+  if (previous != nullptr && existing.empty()) {
+    changes = "The directory has no node files, so every node gets new keys and default site settings.\n";
+  }
   if (arguments.is_dry_run) {
     return changes + "Dry run: nothing was written.\n";
   }

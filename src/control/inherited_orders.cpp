@@ -1,0 +1,60 @@
+#include "control/inherited_orders.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+AreaId find_owner(const ZoneConfig& zone, std::uint32_t revision) {
+  if (zone.former_areas) {
+    for (const FormerArea& former : *zone.former_areas) {
+      if (revision < former.until_revision) {
+        return former.area;
+      }
+    }
+  }
+  return zone.area;
+}
+
+template <class Predicate>
+const SignedOrder* find_area_order(std::span<const OrderTable* const> tables, Predicate is_match) {
+  const SignedOrder* match = nullptr;
+  for (const OrderTable* table : tables) {
+    table->for_each_area_order([&](const SignedOrder& candidate) {
+      if (is_match(candidate.order)) {
+        match = &candidate;
+      }
+    });
+  }
+  return match;
+}
+
+}  // namespace
+
+bool is_inherited_by(const OperatorOrder& order, const ZoneConfig& zone) {
+  return zone.former_areas && order.scope == OrderScope::area && is_inhibiting(order.action) &&
+         std::ranges::any_of(*zone.former_areas, [&](const FormerArea& former) {
+           return former.area == order.area && order.revision < former.until_revision;
+         });
+}
+
+const SignedOrder* find_superseding_order(std::span<const OrderTable* const> tables, const OperatorOrder& inherited,
+                                          const ZoneConfig& zone) {
+  return find_area_order(tables, [&](const OperatorOrder& order) {
+    const bool is_reversal = order.area == inherited.area && !is_inhibiting(order.action);
+    return have_same_setting(order, inherited) && order.issued_at > inherited.issued_at &&
+           (is_reversal || order.area == find_owner(zone, order.revision));
+  });
+}
+
+bool is_inherited_order_active(std::span<const OrderTable* const> tables, const OperatorOrder& order,
+                               const ZoneConfig& zone) {
+  return is_inherited_by(order, zone) && find_superseding_order(tables, order, zone) == nullptr;
+}
+
+bool has_inherited_order(std::span<const OrderTable* const> tables, const ZoneConfig& zone) {
+  const auto is_active = [&](const OperatorOrder& order) { return is_inherited_order_active(tables, order, zone); };
+  return zone.former_areas && find_area_order(tables, is_active) != nullptr;
+}
+
+}  // namespace wabp

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "control/order_table.hpp"
+
+// An area's block or shadow mode keeps covering a zone that a revision moves to another area. No function allocates.
+
+namespace wabp {
+
+/// Returns whether `order` is a block or shadow mode of an area that `zone` has left since the order was given.
+bool is_inherited_by(const OperatorOrder& order, const ZoneConfig& zone);
+
+/// Returns the order of `tables` that ends the `inherited` one for `zone`, or nullptr: its reversal, or a later order
+/// on the same setting of the area that then owned the zone.
+const SignedOrder* find_superseding_order(std::span<const OrderTable* const> tables, const OperatorOrder& inherited,
+                                          const ZoneConfig& zone);
+
+/// Returns whether `zone` has inherited `order`, and no order of `tables` has ended it.
+bool is_inherited_order_active(std::span<const OrderTable* const> tables, const OperatorOrder& order,
+                               const ZoneConfig& zone);
+
+/// Returns whether is_inherited_order_active() holds for any order of `tables`.
+bool has_inherited_order(std::span<const OrderTable* const> tables, const ZoneConfig& zone);
+
+}  // namespace wabp

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "planner/output/existing_nodes.hpp"
+#include "planner/plan.hpp"
+
+namespace wabp {
+
+/// Adds a revision to IdRegistry::zone_moves if `plan` gives a zone another area than the files of `existing` do.
+/// `previous`, which may be nullptr, supplies the areas whose masters have no files.
+void record_zone_moves(const ExistingNodes& existing, const Plan* previous, Plan& plan);
+
+}  // namespace wabp

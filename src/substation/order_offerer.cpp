@@ -1,0 +1,43 @@
+#include "substation/order_offerer.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kOfferRetryInterval = 2 * OrderLink::kRetryInterval;
+
+}  // namespace
+
+OrderOfferer::OrderOfferer(const OrderLink& link, MessageSender& sender, std::size_t table_count, Timestamp started_at)
+    : link_(link),
+      sender_(sender),
+      received_versions_(table_count),
+      offer_{.offer_id = static_cast<std::uint64_t>(started_at.time_since_epoch().count())} {}
+
+void OrderOfferer::on_receipt(const OrderOfferReceipt& receipt) {
+  if (receipt.offer_id == offer_.offer_id && !offer_.page.orders.empty()) {
+    received_versions_[offered_table_index_] = offer_.page.orders.back().version;
+    offer_.page.orders.clear();
+  }
+}
+
+void OrderOfferer::send_due_offer(std::span<const OrderTable* const> tables, const OrderTable& own_table,
+                                  Timestamp now) {
+  if (const std::uint64_t id = link_.get_state().process_id; std::exchange(master_process_id_, id) != id) {
+    std::ranges::fill(received_versions_, 0);
+    offer_.page.orders.clear();
+  }
+  for (std::size_t index = 0; index < tables.size() && offer_.page.orders.empty(); ++index) {
+    if (tables[index] != &own_table && received_versions_[index] < tables[index]->get_version()) {
+      tables[index]->fill_page(received_versions_[index], offer_.page);
+      offered_table_index_ = index;
+      ++offer_.offer_id;
+      sent_at_ = {};
+    }
+  }
+  if (!offer_.page.orders.empty() && std::chrono::abs(now - sent_at_) >= kOfferRetryInterval) {
+    sent_at_ = now;
+    sender_.send_message(link_.get_node(), offer_, now);
+  }
+}
+
+}  // namespace wabp

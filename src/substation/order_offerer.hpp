@@ -1,0 +1,30 @@
+#pragma once
+
+#include "control/order_link.hpp"
+
+namespace wabp {
+
+/// Sends one master the orders that a substation holds for its other and its former areas, one page at a time. A block
+/// thus reaches the new area of its plant even if the plant's own substations have lost it.
+class OrderOfferer {
+ public:
+  /// `link` leads to the master. It and `sender` must outlive the offerer.
+  OrderOfferer(const OrderLink& link, MessageSender& sender, std::size_t table_count, Timestamp started_at);
+
+  void on_receipt(const OrderOfferReceipt& receipt);
+  /// `tables` are the same `table_count` in each call. `own_table`, that of the master's area, is not offered.
+  void send_due_offer(std::span<const OrderTable* const> tables, const OrderTable& own_table, Timestamp now);
+
+ private:
+  const OrderLink& link_;
+  MessageSender& sender_;
+  std::uint64_t master_process_id_ = 0;
+  /// For each table, the version up to which that process has received its orders.
+  std::vector<std::uint32_t> received_versions_;
+  /// Awaits its receipt unless its page is empty.
+  OrderOffer offer_;
+  std::size_t offered_table_index_ = 0;
+  Timestamp sent_at_;
+};
+
+}  // namespace wabp

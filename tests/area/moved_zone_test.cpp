@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include "area_harness/area_harness.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::IsEmpty;
+
+/// Revision 1 has moved a tie line, which faults at 3 s, from `former_area` to its owner. The parameter is an
+/// inhibiting action.
+class MovedZoneTest : public testing::TestWithParam<OrderAction>, protected AreaHarness {
+ protected:
+  MovedZoneTest()
+      : AreaHarness("[[event]]\naction = 'fault'\nname = 'f'\nelement = 'tie_line'\ntype = 'abc'\nat_ms = 3000", 2) {
+    for (const auto& host : hosts) {
+      for (auto* zones : {&host->master_config.zones, &host->substation_config.zones}) {
+        if (const auto zone = std::ranges::find(*zones, line.id, &ZoneConfig::id); zone != zones->end()) {
+          zone->former_areas = std::vector<FormerArea>{{former_area, 1}};
+        }
+      }
+    }
+  }
+
+  void apply_order(AreaId order_area, OrderAction action, std::uint32_t revision) {
+    const OperatorOrder order{.area = order_area, .action = action, .revision = revision};
+    ASSERT_EQ(submit_order(get_area(plan, order_area).masters[0], order), OrderResult::accepted);
+    run_for(300ms);
+  }
+  void kill_masters(AreaId killed_area) {
+    for (const NodeId master : get_area(plan, killed_area).masters) {
+      kill_node(master);
+    }
+  }
+  void restart_with_empty_disk(NodeId node) {
+    kill_node(node);
+    get_host(node).disk = {};
+    start_node(node);
+  }
+  std::size_t count_trips_for_fault() {
+    run_for(started_at + 3100ms - now);
+    return count_remote_trips();
+  }
+
+  const ZoneConfig& line =
+      get_branch_zone(plan, get_terminal(plan, grid.find_fault_terminal("f", 0ms).value()).branch.value());
+  AreaId former_area = line.area == AreaId{0} ? AreaId{1} : AreaId{0};
+  NodeId owner_master = get_area(plan, line.area).masters[0];
+  OrderAction reversal = get_reversal(GetParam());
+  Timestamp started_at = now;
+};
+
+TEST_P(MovedZoneTest, EarlierOrderCoversOnlyTheMovedZone) {
+  apply_order(former_area, GetParam(), 0);
+  const MasterStatus status = get_status(owner_master);
+  EXPECT_EQ(std::ranges::count(status.inherited_actions, GetParam()), 1);
+  EXPECT_FALSE(status.alarms.contains(Alarm::shadow_mode));
+  EXPECT_EQ(count_trips_for_fault(), 0);
+}
+
+TEST_P(MovedZoneTest, LaterOrderDoesNotCoverIt) {
+  apply_order(former_area, GetParam(), 1);
+  EXPECT_THAT(read_entries<OrderEntry>(owner_master), IsEmpty());
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_P(MovedZoneTest, RepeatedOrderAndTheOwnersReversalBeforeTheMoveLeaveItCovered) {
+  apply_order(former_area, GetParam(), 0);
+  apply_order(line.area, reversal, 0);
+  apply_order(former_area, GetParam(), 1);
+  EXPECT_EQ(count_trips_for_fault(), 0);
+}
+
+TEST_P(MovedZoneTest, FormerAreasReversalRearmsItPermanently) {
+  apply_order(former_area, GetParam(), 0);
+  apply_order(former_area, reversal, 1);
+  apply_order(former_area, GetParam(), 1);
+  EXPECT_THAT(get_status(owner_master).active_orders, IsEmpty());
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_P(MovedZoneTest, OwnersReversalRearmsItAcrossARestartOfAllNodes) {
+  apply_order(former_area, GetParam(), 0);
+  apply_order(line.area, reversal, 1);
+  for (const PlanNode& node : plan.nodes) {
+    kill_node(node.id);
+    start_node(node.id);
+  }
+  EXPECT_EQ(count_trips_for_fault(), 2);
+  EXPECT_THAT(get_status(owner_master).active_orders, IsEmpty());
+  EXPECT_FALSE(get_status(owner_master).alarms.contains(Alarm::operator_block));
+}
+
+TEST_P(MovedZoneTest, OrderHoldsAtEmptyDisksWithoutTheFormerArea) {
+  apply_order(former_area, GetParam(), 0);
+  kill_masters(former_area);
+  for (const NodeId master : get_area(plan, line.area).masters) {
+    restart_with_empty_disk(master);
+  }
+  for (const ZoneTerminal& end : line.terminals) {
+    restart_with_empty_disk(end.substation);
+  }
+  EXPECT_EQ(count_trips_for_fault(), 0);
+  EXPECT_EQ(get_status(owner_master).active_orders.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Actions, MovedZoneTest, testing::Values(OrderAction::block, OrderAction::shadow_on),
+                         [](const auto& test) { return std::string(get_name(test.param)); });
+
+}  // namespace
+}  // namespace wabp
