@@ -34,6 +34,7 @@ class LogReplica {
   const LogState& get_state() const { return state_; }
   /// True once the log has been verified and has merged the peer's.
   bool is_history_complete() const { return state_.is_history_complete && scrubber_.is_log_verified(); }
+  bool is_replay_queued() const { return replay_sequences_.empty(); }
   Timestamp get_next_deadline(Timestamp now) const;
 
  private:

@@ -42,10 +42,13 @@ class LogStore {
  public:
   /// Returns false to end the iteration. The record's bytes are valid during the call only.
   using RecordVisitor = std::function<bool(const LogRecord&)>;
+  using SnapshotReader = std::function<void(LogStore&, const LogState&)>;
 
   virtual ~LogStore() = default;
   /// Opens or creates the log, discards uncommitted records, and returns the last committed state.
   virtual LogState open_log() = 0;
+  /// Passes the committed log to `reader`, possibly several times. Needs neither open_log() nor a writable disk.
+  virtual void read_without_writing(const SnapshotReader& reader) = 0;
   /// Makes the next open_log() replace the log with a new one that holds its intact entries.
   virtual void mark_corrupt() = 0;
   /// True if the open log began as such a replacement.

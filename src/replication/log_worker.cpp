@@ -28,6 +28,9 @@ Timestamp LogWorker::run_step(Timestamp now) {
     return advance_replica(now);
   } catch (const StoreError& error) {
     on_store_error(error, now);
+    if (read_only_replay_) {
+      read_only_replay_->run_step(role_, store_, channel_);
+    }
     return reopen_at_;
   }
 }
@@ -64,6 +67,9 @@ Timestamp LogWorker::advance_replica(Timestamp now) {
     store_.check_files();
     replica_->exchange_messages(now);
     replica_->run_background_work(now);
+    if (replica_->is_replay_queued()) {
+      read_only_replay_.reset();
+    }
     channel_.is_history_complete = replica_->is_history_complete();
     if (!has_local_entries() && !replica_->has_uncommitted_changes()) {
       channel_.operation_number = 0;

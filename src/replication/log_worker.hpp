@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/log_replica.hpp"
+#include "replication/read_only_replay.hpp"
 
 namespace wabp {
 
@@ -35,6 +36,8 @@ class LogWorker {
   ErrorHandler error_handler_;
   std::string last_error_;
   std::optional<LogReplica> replica_;
+  /// Until a replica has replayed the log.
+  std::optional<ReadOnlyReplay> read_only_replay_{std::in_place};
   Timestamp reopen_at_ = Timestamp::min();
   /// Entries taken from the queue that are not durable yet. They are written again after a failure.
   EntryList pending_entries_;

@@ -41,6 +41,13 @@ LogState MemoryLogStore::open_log() {
   return written_state_;
 }
 
+void MemoryLogStore::read_without_writing(const SnapshotReader& reader) {
+  if (is_marked_corrupt_) {
+    throw StoreError("the log awaits its salvage");
+  }
+  reader(*this, open_log());
+}
+
 void MemoryLogStore::read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) {
   for (std::uint64_t index = std::max<std::uint64_t>(first_sequence, 1) - 1; index < records_.size(); ++index) {
     LogRecord record = records_[index].header;

@@ -26,6 +26,7 @@ class MemoryLogStore final : public LogStore {
   const LogState& get_synced_state() const { return synced_state_; }
 
   LogState open_log() override;
+  void read_without_writing(const SnapshotReader& reader) override;
   void mark_corrupt() override { is_marked_corrupt_ = true; }
   bool was_salvaged() override { return was_salvaged_; }
   void read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) override;

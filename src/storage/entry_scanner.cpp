@@ -29,14 +29,14 @@ std::size_t get_local_row_size(std::size_t row_size) {
 class EntryScanner {
  public:
   EntryScanner(const std::filesystem::path& directory, const std::function<void(ByteSpan)>& visitor)
-      : database_(directory / kLogFileNames[0]), wal_(directory / kLogFileNames[1]), visitor_(visitor) {
+      : database_(resolve_log_file(directory, 0)), wal_(resolve_log_file(directory, 1)), visitor_(visitor) {
     for (std::uint64_t offset = kWalHeaderSize; offset < wal_.get_size(); offset += kWalFrameSize) {
       wal_page_offsets_.emplace(load_big_endian_word(wal_.read_bytes(offset, kPageNumberSize), 0),
                                 offset + kWalFrameHeaderSize);
     }
   }
 
-  void scan_files() const {
+  std::vector<UnreadableBlock> scan_files() const {
     for (const RawFileReader* file : {&database_, &wal_}) {
       for (std::uint64_t block_offset = 0; block_offset < file->get_size(); block_offset += kScanBlockSize) {
         const ByteVector block = file->read_bytes(block_offset, kScanBlockSize + kSqlitePageSize);
@@ -47,6 +47,13 @@ class EntryScanner {
         }
       }
     }
+    std::vector<UnreadableBlock> blocks;
+    for (const RawFileReader* file : {&database_, &wal_}) {
+      if (const auto offset = file->get_last_failed_offset()) {
+        blocks.push_back({file->get_path(), *offset});
+      }
+    }
+    return blocks;
   }
 
  private:
@@ -117,8 +124,15 @@ class EntryScanner {
 
 }  // namespace
 
-void scan_entry_blobs(const std::filesystem::path& directory, const std::function<void(ByteSpan)>& visitor) {
-  EntryScanner(directory, visitor).scan_files();
+bool UnreadableBlock::has_recovered() const {
+  const FileDescriptor descriptor(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  std::uint8_t byte = 0;
+  return ::pread(descriptor.get(), &byte, 1, static_cast<off_t>(offset)) == 1;
+}
+
+std::vector<UnreadableBlock> scan_entry_blobs(const std::filesystem::path& directory,
+                                              const std::function<void(ByteSpan)>& visitor) {
+  return EntryScanner(directory, visitor).scan_files();
 }
 
 }  // namespace wabp

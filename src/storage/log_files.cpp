@@ -18,11 +18,22 @@ constexpr const char* kPendingExtension = ".pending";
 
 }  // namespace
 
+std::filesystem::path resolve_log_file(const std::filesystem::path& directory, std::size_t index) {
+  const std::filesystem::path database = directory / kLogFileNames[0];
+  std::error_code error;
+  if (is_symlink(database, error)) {
+    if (std::filesystem::path target = canonical(database, error); !error) {
+      return target += std::string_view(kLogFileNames.at(index)).substr(std::strlen(kLogFileNames[0]));
+    }
+  }
+  return directory / kLogFileNames.at(index);
+}
+
 LogFileVersions read_log_file_versions(const std::filesystem::path& data_directory) {
   LogFileVersions versions;
   for (std::size_t index = 0; index < kLogFileNames.size(); ++index) {
     struct stat status {};
-    if (::stat((data_directory / kLogFileNames[index]).c_str(), &status) != 0 && errno != ENOENT) {
+    if (::stat(resolve_log_file(data_directory, index).c_str(), &status) != 0 && errno != ENOENT) {
       throw StoreError(fmt::format("cannot access {}: {}", kLogFileNames[index], std::strerror(errno)));
     }
     versions.identities[index] = {status.st_dev, status.st_ino};
@@ -60,6 +71,13 @@ std::filesystem::path move_log_aside(const std::filesystem::path& data_directory
     target = data_directory / fmt::format("corrupt-{}{}", number, kPendingExtension);
   }
   create_directory(target);
+  // A relative link would not survive the move.
+  if (const auto database = data_directory / kLogFileNames[0]; is_symlink(database) && exists(database)) {
+    create_symlink(canonical(database), target / kLogFileNames[0]);
+    sync_directory(target);
+    remove(database);
+    std::erase(names, kLogFileNames[0]);
+  }
   for (const char* name : names) {
     std::filesystem::rename(data_directory / name, target / name);
   }

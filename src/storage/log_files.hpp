@@ -15,6 +15,10 @@ namespace wabp {
 /// The database, its write-ahead log (WAL), and the WAL's index.
 inline constexpr std::array<const char*, 3> kLogFileNames = {"log.sqlite", "log.sqlite-wal", "log.sqlite-shm"};
 
+/// Returns the path of the file `kLogFileNames[index]`. SQLite keeps all of them beside the target of a linked
+/// database.
+std::filesystem::path resolve_log_file(const std::filesystem::path& directory, std::size_t index);
+
 /// The metadata of a log's files at one time. It is read without opening them. An absent file has zeros.
 struct LogFileVersions {
   /// The device and inode numbers of each file.

@@ -15,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kMaxProbeInterval = 10min;
+
 constexpr const char* kSetUpSql = R"(
   PRAGMA page_size = 4096;
   PRAGMA cell_size_check = ON;
@@ -101,6 +103,25 @@ LogState SqliteLogStore::open_log() {
   } catch (const fs::filesystem_error& error) {
     throw StoreError(error.what());
   }
+}
+
+void SqliteLogStore::read_without_writing(const SnapshotReader& reader) {
+  try {
+    if (is_marked_corrupt_ || !fs::exists(data_directory_ / kLogFileNames[0]) ||
+        !list_pending_salvages(data_directory_).empty()) {
+      throw StoreError("the log is missing or awaits its salvage");
+    }
+    if (!connection_) {
+      const std::scoped_lock lock(access_->mutex);
+      check_write_ahead_log(data_directory_);
+    }
+  } catch (const fs::filesystem_error& error) {
+    throw StoreError(error.what());
+  }
+  read_log_snapshot(data_directory_, [&](LogStore& store, const LogState& state) {
+    reader(store, state);
+    return true;
+  });
 }
 
 LogState SqliteLogStore::open_readable_log() {
@@ -198,7 +219,7 @@ LogFileVersions SqliteLogStore::check_file_identities() {
 SqliteDatabase SqliteLogStore::open_beside_writer() {
   // By the time SQLite opens each file, the directory's path may name another node's directory.
   const FileDescriptor directory = access_->directory.open_directory();
-  return {fs::path(fmt::format("/proc/self/fd/{}", directory.get())) / kLogFileNames[0], AccessMode::read_with_locks};
+  return {resolve_log_file(fmt::format("/proc/self/fd/{}", directory.get()), 0), AccessMode::read_with_locks};
 }
 
 void SqliteLogStore::report_read_error(const StoreError& error) {
@@ -213,6 +234,13 @@ void SqliteLogStore::check_files() {
   }
   if (check_file_identities() != versions_) {
     throw StoreError("another process wrote to a file of the open log");
+  }
+  if (!unreadable_blocks_.empty() && std::chrono::steady_clock::now() >= next_probe_at_) {
+    probe_interval_ = std::min<Duration>(2 * probe_interval_, kMaxProbeInterval);
+    next_probe_at_ = std::chrono::steady_clock::now() + probe_interval_;
+    if (std::ranges::any_of(unreadable_blocks_, &UnreadableBlock::has_recovered)) {
+      throw StoreError("a damaged file has become readable, so it is salvaged again");
+    }
   }
 }
 
@@ -248,7 +276,7 @@ LogState SqliteLogStore::open_connection(AccessMode mode) {
   if (versions_.has_wal_without_database()) {
     throw CorruptionError(fmt::format("{} is missing or empty, but {} is not", kLogFileNames[0], kLogFileNames[1]));
   }
-  const fs::path file = data_directory_ / kLogFileNames[0];
+  const fs::path file = resolve_log_file(data_directory_, 0);
   const bool is_writable = mode == AccessMode::read_write;
   SqliteDatabase database = mode == AccessMode::read_with_locks
                                 ? open_beside_writer()
@@ -280,13 +308,18 @@ LogState SqliteLogStore::open_connection(AccessMode mode) {
 }
 
 void SqliteLogStore::salvage_entries(LogState& state) {
+  unreadable_blocks_.clear();
   for (const fs::path& directory : list_pending_salvages(data_directory_)) {
     begin_transaction();
     LogAppender appender(*this, state);
-    scan_entry_blobs(directory, [&](ByteSpan entry_bytes) { appender.append_salvaged_entry(entry_bytes); });
+    const std::vector<UnreadableBlock> blocks =
+        scan_entry_blobs(directory, [&](ByteSpan entry_bytes) { appender.append_salvaged_entry(entry_bytes); });
     connection_->database.execute_sql("PRAGMA user_version = 1");
     start_commit(state, Timestamp{});
-    mark_salvaged(directory);
+    if (blocks.empty()) {
+      mark_salvaged(directory);
+    }
+    unreadable_blocks_.insert(unreadable_blocks_.end(), blocks.begin(), blocks.end());
   }
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "replication/log_store.hpp"
+#include "storage/entry_scanner.hpp"
 #include "storage/log_files.hpp"
 #include "storage/sqlite_database.hpp"
 
@@ -22,6 +23,7 @@ class SqliteLogStore : public LogStore {
   ~SqliteLogStore() override;
 
   LogState open_log() override;
+  void read_without_writing(const SnapshotReader& reader) override;
   void mark_corrupt() final { is_marked_corrupt_ = true; }
   bool was_salvaged() final;
   void check_files() final;
@@ -71,6 +73,10 @@ class SqliteLogStore : public LogStore {
   /// A writer's files after its last write, or a reader's before it opened them.
   LogFileVersions versions_;
   std::unique_ptr<Connection> connection_;
+  /// Of the salvages that stay pending. A read of a bad sector can take seconds, so `probe_interval_` doubles.
+  std::vector<UnreadableBlock> unreadable_blocks_;
+  Duration probe_interval_ = 100ms;
+  std::chrono::steady_clock::time_point next_probe_at_;
   ByteVector blob_;
 };
 

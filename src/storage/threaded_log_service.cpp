@@ -71,13 +71,22 @@ class LockedLogStore final : public SqliteLogStore {
       : SqliteLogStore(data_directory, AccessMode::read_write, cache_size_kib), lock_(lock) {}
 
   LogState open_log() override {
-    if (!lock_.try_lock()) {
-      throw StoreError("another process uses the data directory");
-    }
+    require_lock();
     return SqliteLogStore::open_log();
   }
 
+  void read_without_writing(const SnapshotReader& reader) override {
+    require_lock();
+    SqliteLogStore::read_without_writing(reader);
+  }
+
  private:
+  void require_lock() {
+    if (!lock_.try_lock()) {
+      throw StoreError("another process uses the data directory");
+    }
+  }
+
   DirectoryLock& lock_;
 };
 

@@ -101,10 +101,10 @@ WalSummary summarize_wal(const RawFileReader& wal) {
 }  // namespace
 
 void check_write_ahead_log(const std::filesystem::path& data_directory) {
-  WalSummary wal = summarize_wal(RawFileReader(data_directory / kLogFileNames[1]));
+  WalSummary wal = summarize_wal(RawFileReader(resolve_log_file(data_directory, 1)));
   // Only the index reveals a truncated or missing WAL, or damage to its last commit. It is read last, because
   // another process that closes the database deletes it first.
-  const std::optional<WalIndexHeader> index = read_wal_index_header(data_directory / kLogFileNames[2]);
+  const std::optional<WalIndexHeader> index = read_wal_index_header(resolve_log_file(data_directory, 2));
   if (index && wal.salt.value_or(index->salt) == index->salt) {
     wal.synced_frame_count = std::max<std::uint64_t>(wal.synced_frame_count, index->frame_count);
   }

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <future>
 
 #include "storage/threaded_log_fixture.hpp"
@@ -48,6 +49,25 @@ TEST_F(LogBackup, DocumentedBackupOfABusyLogRestoresAfterACrash) {
   ASSERT_TRUE(run_until([&] { return get_status(kPrimary).is_history_complete; }));
   EXPECT_TRUE(read_log(get_directory(kPrimary)).entries == entries);
   EXPECT_EQ(get_status(kPrimary).corruption_count, 0);
+}
+
+TEST_F(LogBackup, RestoreOfALostDirectoryGivesItToTheOwnerOfItsParent) {
+  start_master(kPrimary);
+  append_decisions(3);
+  ASSERT_TRUE(run_until_synced());
+  ASSERT_EQ(run_documented_commands(0), 0);
+  get_service(kPrimary).reset();
+  fs::remove_all(get_directory(kPrimary));
+  // Only root can give a directory to another user.
+  constexpr uid_t kServiceUser = 65534;
+  const uid_t owner = ::chown(root.get_path().c_str(), kServiceUser, ::getgid()) == 0 ? kServiceUser : ::getuid();
+  ASSERT_EQ(run_documented_commands(1), 0);
+  for (const fs::path& path : {get_directory(kPrimary), get_directory(kPrimary) / "log.sqlite"}) {
+    struct stat status {};
+    ASSERT_EQ(::stat(path.c_str(), &status), 0);
+    EXPECT_EQ(status.st_uid, owner) << path;
+  }
+  EXPECT_TRUE(read_log(get_directory(kPrimary)).entries == entries);
 }
 
 TEST_F(LogBackup, LogsOfEarlierReleasesPassTheVerification) {
