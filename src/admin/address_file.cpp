@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <fstream>
 
 #include "storage/directory_marker.hpp"
@@ -29,6 +30,11 @@ FileDescriptor publish_address(const std::filesystem::path& data_directory, cons
 FileDescriptor publish_address_as_marker(const std::filesystem::path& data_directory, const SocketAddress& address) {
   return create_directory_marker(get_log_file_access(data_directory)->directory.find_path(),
                                  address.host * kPortCount + address.port);
+}
+
+bool is_address_file_linked(const FileDescriptor& descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink > 0;
 }
 
 std::optional<SocketAddress> read_published_address(const std::filesystem::path& data_directory) {

@@ -14,6 +14,7 @@
 #include "admin/access_control.hpp"
 #include "config/config_file.hpp"
 #include "core/errors.hpp"
+#include "runtime/peer_resolver.hpp"
 
 namespace wabp {
 namespace {
@@ -170,16 +171,25 @@ class Connection : public std::enable_shared_from_this<Connection> {
   http::response<http::string_body> response_;
 };
 
+void require_token_beyond_loopback(const AdminConfig& config, const SocketAddress& address) {
+  if (!asio::ip::address_v4(address.host).is_loopback() && !config.token_file) {
+    throw InputError(fmt::format("the HTTP address {} is not a loopback address, so a token file is required",
+                                 config.listen_address));
+  }
+}
+
 }  // namespace
 
 class HttpServer::Listener {
  public:
-  Listener(const tcp::endpoint& endpoint, std::string token, HttpRoutes routes, ListenRetry retry)
-      : acceptor_(context_), local_endpoint_(endpoint), site_{.routes = std::move(routes), .token = std::move(token)} {
+  Listener(const AdminConfig& config, HttpRoutes routes, ListenRetry retry)
+      : config_(config),
+        resolver_({{NodeId{}, "HTTP",
+                    retry == ListenRetry::never ? to_string(resolve_address(config.listen_address))
+                                                : config.listen_address}}),
+        acceptor_(context_),
+        site_{.routes = std::move(routes), .token = read_access_token(config)} {
     start_listening(retry);
-    if (acceptor_.is_open()) {
-      local_endpoint_ = acceptor_.local_endpoint();
-    }
     thread_ = std::thread([this] { context_.run(); });
   }
 
@@ -188,7 +198,7 @@ class HttpServer::Listener {
     thread_.join();
   }
 
-  const tcp::endpoint& get_local_endpoint() const { return local_endpoint_; }
+  SocketAddress get_local_address() const { return local_address_; }
 
   void retry_blocking_task(Duration interval, std::function<bool()> task) {
     asio::post(site_.blocking_pool, [this, interval, task = std::move(task)] {
@@ -212,17 +222,37 @@ class HttpServer::Listener {
   }
 
   void start_listening(ListenRetry retry) {
+    if (const SocketAddress* address = resolver_.find_address(NodeId{})) {
+      require_token_beyond_loopback(config_, *address);
+      local_address_ = *address;
+      open_acceptor(*address, retry);
+      return;
+    }
+    schedule_task(kAcceptRetryInterval, [this] {
+      try {
+        start_listening(ListenRetry::any_error);
+      } catch (const InputError& error) {
+        spdlog::error("{}; HTTP is not served", error.what());
+      }
+    });
+  }
+
+  void open_acceptor(const SocketAddress& address, ListenRetry retry) {
+    const tcp::endpoint endpoint(asio::ip::address_v4(address.host), address.port);
     try {
-      acceptor_ = tcp::acceptor(context_, local_endpoint_);
+      acceptor_ = tcp::acceptor(context_, endpoint);
+      local_address_ = {address.host, acceptor_.local_endpoint().port()};
+      if (retry != ListenRetry::never) {
+        spdlog::info("HTTP on {}", to_string(get_local_address()));
+      }
       accept_connection();
     } catch (const boost::system::system_error& error) {
-      if (retry == ListenRetry::unassigned_address && error.code().value() == EADDRNOTAVAIL &&
-          local_endpoint_.port() != 0) {
-        spdlog::warn("HTTP waits until an interface has the address {}", local_endpoint_.address().to_string());
+      if (retry == ListenRetry::unassigned_address && error.code().value() == EADDRNOTAVAIL && address.port != 0) {
+        spdlog::warn("HTTP waits until an interface has the address {}", endpoint.address().to_string());
       } else if (retry != ListenRetry::any_error) {
         throw;
       }
-      schedule_task(kAcceptRetryInterval, [this] { start_listening(ListenRetry::any_error); });
+      schedule_task(kAcceptRetryInterval, [this, address] { open_acceptor(address, ListenRetry::any_error); });
     }
   }
 
@@ -256,27 +286,23 @@ class HttpServer::Listener {
     return true;
   }
 
+  AdminConfig config_;
+  PeerResolver resolver_;
   asio::io_context context_;
   tcp::acceptor acceptor_;
-  tcp::endpoint local_endpoint_;
+  std::atomic<SocketAddress> local_address_;
   Site site_;
   std::thread thread_;
 };
 
 void validate_admin_config(const AdminConfig& config) {
-  if (!asio::ip::address_v4(resolve_address(config.listen_address).host).is_loopback() && !config.token_file) {
-    throw InputError(fmt::format("the HTTP address {} is not a loopback address, so a token file is required",
-                                 config.listen_address));
-  }
+  require_token_beyond_loopback(config, resolve_address(config.listen_address));
   read_access_token(config);
 }
 
 HttpServer::HttpServer(const AdminConfig& config, HttpRoutes routes, ListenRetry retry) {
-  validate_admin_config(config);
-  const SocketAddress address = resolve_address(config.listen_address);
-  const tcp::endpoint endpoint(asio::ip::address_v4(address.host), address.port);
   try {
-    listener_ = std::make_unique<Listener>(endpoint, read_access_token(config), std::move(routes), retry);
+    listener_ = std::make_unique<Listener>(config, std::move(routes), retry);
   } catch (const boost::system::system_error& error) {
     throw UnavailableResourceError(
         fmt::format("cannot listen for HTTP on {}: {}", config.listen_address, error.code().message()));
@@ -285,10 +311,7 @@ HttpServer::HttpServer(const AdminConfig& config, HttpRoutes routes, ListenRetry
 
 HttpServer::~HttpServer() = default;
 
-SocketAddress HttpServer::get_local_address() const {
-  const tcp::endpoint& endpoint = listener_->get_local_endpoint();
-  return {endpoint.address().to_v4().to_uint(), endpoint.port()};
-}
+SocketAddress HttpServer::get_local_address() const { return listener_->get_local_address(); }
 
 void HttpServer::schedule_periodic_task(Duration interval, std::function<void()> task) {
   listener_->schedule_periodic_task(interval, std::move(task));

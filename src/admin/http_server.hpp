@@ -15,7 +15,7 @@ void validate_admin_config(const AdminConfig& config);
 /// The failures to listen after which a server retries in the background.
 enum class ListenRetry : std::uint8_t {
   never,
-  /// No interface has the address yet.
+  /// The host name does not resolve, or no interface has the address yet.
   unassigned_address,
   /// Also until another process has released the port.
   any_error,
@@ -29,6 +29,7 @@ class HttpServer {
   HttpServer(const AdminConfig& config, HttpRoutes routes, ListenRetry retry = ListenRetry::never);
   ~HttpServer();
 
+  /// The port is 0 while the address is unknown.
   SocketAddress get_local_address() const;
 
   /// Calls `task` every `interval` on the thread of the routes that do not block.

@@ -21,23 +21,27 @@ class NodeAdmin final : public StatusSampler<Status> {
         data_directory_(std::move(data_directory)),
         server_(config, make_routes(*this),
                 waits_for_address ? ListenRetry::any_error : ListenRetry::unassigned_address) {
-    const SocketAddress address = server_.get_local_address();
-    spdlog::info("HTTP on {}", to_string(address));
     server_.schedule_periodic_task(kStatusInterval, [this] { log_alarm_changes(); });
-    server_.retry_blocking_task(kStatusInterval, [this, address] { return try_publish_address(address); });
+    server_.retry_blocking_task(kStatusInterval, [this] {
+      update_published_address();
+      return false;
+    });
   }
 
  private:
   /// A starting node has heard no peer yet, so its first alarms carry no information.
   static constexpr int kSkippedSampleCount = 10;
 
-  bool try_publish_address(const SocketAddress& address) {
+  void update_published_address() {
+    const SocketAddress address = server_.get_local_address();
+    if (address.port == 0 || is_address_file_linked(address_file_)) {
+      return;
+    }
     try {
       address_file_ = publish_address(data_directory_, address);
-      return true;
     } catch (const std::system_error&) {
+      // The log thread reports the disk's failure.
       address_file_ = publish_address_as_marker(data_directory_, address);
-      return false;  // The log thread reports the disk's failure.
     }
   }
 

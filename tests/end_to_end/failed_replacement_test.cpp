@@ -66,6 +66,19 @@ TEST_F(FailedReplacement, RunningProcessContinuesIfItsReplacementEndsOrHangsAfte
   EXPECT_EQ(::getsid(process_id), process_id);
 }
 
+TEST_F(FailedReplacement, ReplacementNeedsNoNameServerAfterTheRunningProcessHasStopped) {
+  for (PeerAddress& peer : config.runtime.peers) {
+    peer.address.insert(peer.address.rfind(':'), ".invalid");
+  }
+  write_config_file(config_file, config);
+  ChildProcess replacement = ChildProcess::spawn_program(
+      {.arguments = {std::string(WABP_PROGRAM_DIRECTORY) + "/wabp-substation", "--replace", "--detach", config_file},
+       .environment = make_preload_environment(WABP_PROGRAM_DIRECTORY "/../tests/libfailing_lookup.so"),
+       .output_file = get_path("output.log")});
+  expect_exit_status(replacement, 0);
+  EXPECT_NE(wait_for_working_process(), original_ids.at(0));
+}
+
 TEST_F(FailedReplacement, ConcurrentInterruptedAndForeignReplacementsLeaveTheRunningProcess) {
   {
     const ReplacementClient other_replacement(config.runtime.listen_address);

@@ -71,14 +71,21 @@ void check_log_identity(const std::filesystem::path& data_directory, const LogCa
   }
 }
 
+SubstationDaemonConfig resolve_host_names(SubstationDaemonConfig config) {
+  const auto resolve_name = [](std::string& address) { address = to_string(resolve_address(address)); };
+  std::ranges::for_each(config.runtime.peers, resolve_name, &PeerAddress::address);
+  resolve_name(config.runtime.listen_address);
+  if (config.admin) {
+    resolve_name(config.admin->listen_address);
+  }
+  return config;
+}
+
 /// Stops the node's running process. Afterwards `source` starts with the first tick that it did not process.
 std::optional<SubstationSnapshot> take_over_node(const SubstationDaemonConfig& config, const Equipment& equipment,
                                                  RecordingSource& source, ReplacementClient& client) {
   if (config.admin) {
     validate_admin_config(*config.admin);
-  }
-  for (const PeerAddress& peer : config.runtime.peers) {
-    resolve_address(peer.address);
   }
   // Other processes must not prolong the pause between the two event loops. run_node() reports a failure.
   set_realtime_priority(config.runtime.realtime_priority);
@@ -98,6 +105,8 @@ void serve_substation(const DaemonOptions& options) {
   if (options.is_replacement) {
     check_log_identity(config.runtime.data_directory, catalog);
   }
+  // No name lookup may fail or take time once the running process has stopped.
+  const SubstationDaemonConfig network_config = options.is_replacement ? resolve_host_names(config) : config;
   const Equipment equipment = open_equipment(config);
   const std::shared_ptr<GooseTripDriver>& publisher = equipment.goose_publisher;
   RecordingSource source(*equipment.measurement_source, config.substation);
@@ -110,7 +119,7 @@ void serve_substation(const DaemonOptions& options) {
   // A replacement that is still waiting must not compete with the running process for the directory's lock.
   const std::unique_ptr<LogService> log = open_log_service(
       config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement, std::move(catalog));
-  UdpTransport transport(config.runtime, kSocketOptions);
+  UdpTransport transport(network_config.runtime, kSocketOptions);
   const SubstationConfig measured_config = apply_phase_rotation(config);
   Substation substation(measured_config, keys, transport, *log, source, *equipment.breaker_driver,
                         SystemClock().read_clock());
@@ -128,7 +137,7 @@ void serve_substation(const DaemonOptions& options) {
   source.reserve_buffers();
   if (config.admin) {
     pollables.push_back(start_admin_service(
-        config,
+        network_config,
         [&](SubstationStatus& status) {
           substation.fill_status(status);
           status.traffic.send_failures = transport.get_failure_counters();
