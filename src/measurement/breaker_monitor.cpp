@@ -50,6 +50,21 @@ constexpr double kMinFaultLoopCosine = 0.57;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
+/// A bus that a reclosure has energized feeds a ground fault with zero sequence only.
+bool has_positive_infeed(const ThreePhase& current, const BreakerConditions& conditions) {
+  const Phasor voltage = compute_positive_sequence(conditions.voltage.value_or(ThreePhase{}));
+  return project_phasor(multiply_phasor(voltage, std::conj(compute_positive_sequence(current))), kFaultLoopAngle) >
+         kMinPositiveInfeedShare * get_magnitude(voltage) * get_max_magnitude(current);
+}
+
+PhaseSet find_weak_infeed_poles(const ThreePhase& current, const BreakerConditions& conditions) {
+  PhaseSet poles;
+  for (std::size_t pole = 0; conditions.voltage && pole < poles.size(); ++pole) {
+    poles[pole] = get_magnitude((*conditions.voltage)[pole]) < kMaxMaskingVoltagePu;
+  }
+  return has_positive_infeed(current, conditions) ? poles : PhaseSet{};
+}
+
 }  // namespace
 
 void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time, PhaseSet faulted_phases) {
@@ -176,6 +191,23 @@ PhaseSet BreakerMonitor::confirm_poles(Tick tick, const CoreMeasurement& reading
          detect_flow(tick, conditions.redundant_reading->bus_balance, timer_->last_balance_flow_ticks);
 }
 
+PhaseSet BreakerMonitor::detect_hidden_flow(Tick tick, const BreakerConditions& conditions) {
+  const RedundantReading* reading = conditions.redundant_reading;
+  if (reading == nullptr) {
+    return {};
+  }
+  // Once the other breakers of the bus are open, its sum prefers a core that reads 0.
+  PhaseSet poles =
+      window_start_ ? PhaseSet{} : detect_flow(tick, reading->larger_core, timer_->last_larger_core_flow_ticks);
+  // The failure of another CT leaves only its load.
+  if (conditions.has_failed_ct) {
+    const ThreePhase& current = reading->bus_remainder.current;
+    poles |= detect_flow(tick, reading->bus_remainder, timer_->last_remainder_flow_ticks) &
+             (find_overcurrent_poles(current, conditions) | find_weak_infeed_poles(current, conditions));
+  }
+  return poles;
+}
+
 PhaseSet BreakerMonitor::find_tripped_poles(const PoleCurrents& currents, const BreakerConditions& conditions) const {
   const bool has_second_pole_opened = conditions.load_pu > kMinLoadDetectorMultiple * thresholds_pu_.detector &&
                                       !(currents.present | timer_->faulted_phases).all();
@@ -185,14 +217,7 @@ PhaseSet BreakerMonitor::find_tripped_poles(const PoleCurrents& currents, const 
 
 PhaseSet BreakerMonitor::find_forward_fault_poles(const ThreePhase& current,
                                                   const BreakerConditions& conditions) const {
-  if (!conditions.voltage || get_max_magnitude(timer_->paused_voltage) < kDeenergizedVoltagePu) {
-    return {};
-  }
-  // A bus that a reclosure has energized feeds a ground fault with zero sequence only.
-  const Phasor positive_voltage = compute_positive_sequence(*conditions.voltage);
-  if (project_phasor(multiply_phasor(positive_voltage, std::conj(compute_positive_sequence(current))),
-                     kFaultLoopAngle) <
-      kMinPositiveInfeedShare * get_magnitude(positive_voltage) * get_max_magnitude(current)) {
+  if (!has_positive_infeed(current, conditions) || get_max_magnitude(timer_->paused_voltage) < kDeenergizedVoltagePu) {
     return {};
   }
   PhaseSet poles;
@@ -244,8 +269,8 @@ PhaseSet BreakerMonitor::find_faulted_poles(const ThreePhase& current, const Bre
   return poles | find_overcurrent_poles(current, conditions);
 }
 
-bool BreakerMonitor::feeds_tripped_zone(const ThreePhase& current, const BreakerConditions& conditions) const {
-  const PhaseSet poles = find_overcurrent_poles(current, conditions);
+bool BreakerMonitor::feeds_tripped_zone(PhaseSet poles, const ThreePhase& current,
+                                        const BreakerConditions& conditions) const {
   if (!window_start_ || !conditions.voltage) {
     return poles.any() && conditions.is_bus_unbalanced;
   }
@@ -266,6 +291,26 @@ bool BreakerMonitor::may_be_masked(Tick tick, const BreakerConditions& condition
   return conditions.voltage ? get_min_magnitude(*conditions.voltage) < kMaxMaskingVoltagePu : !follows_dead_time(tick);
 }
 
+bool BreakerMonitor::update_paused_timer(Tick tick, const BreakerConditions& conditions) {
+  FailureTimer& timer = *timer_;
+  timer.returned_at.reset();
+  timer.paused_voltage = conditions.voltage.value_or(ThreePhase{});
+  timer.expiry = timer.has_failed ? timer.expiry : std::max(timer.expiry, tick + 1ms);
+  // detect_reclosure() takes only a later flashover for a new fault.
+  return is_closed() ? tick + 1ms < timer.expiry || may_be_masked(tick, conditions)
+                     : tick < timer.last_current_tick + kFilterSettlingTime;
+}
+
+bool BreakerMonitor::classify_returned_current(Tick tick, PhaseSet poles, const ThreePhase& current,
+                                               const BreakerConditions& conditions) {
+  if (feeds_tripped_zone(find_overcurrent_poles(current, conditions), current, conditions)) {
+    timer_->last_confirmed_tick = tick;
+    return true;
+  }
+  // A weak infeed can be under twice the load. Only its undervoltage shows the fault, so it stays unconfirmed.
+  return feeds_tripped_zone(poles & find_weak_infeed_poles(current, conditions), current, conditions);
+}
+
 bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, const PoleCurrents& currents,
                                   const BreakerConditions& conditions) {
   FailureTimer& timer = *timer_;
@@ -278,11 +323,14 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
       conducting_poles & confirm_poles(tick, reading, conditions) & find_tripped_poles(currents, conditions);
   timer.has_opened |= !is_position_closed_ && conducting_poles.none();
   timer.has_failure_current = false;
+  if ((faulted_poles & detect_hidden_flow(tick, conditions)).any() && (faulted_poles & currents.alternating).none()) {
+    timer.is_current_confirmed = false;
+    timer.has_failure_current = tick >= timer.expiry;
+    timer.has_failed |= timer.has_failure_current;
+    return tick <= timer.expiry + kMinDeadTime;
+  }
   if ((faulted_poles & currents.present).none()) {
-    timer.returned_at.reset();
-    timer.paused_voltage = conditions.voltage.value_or(ThreePhase{});
-    timer.expiry = timer.has_failed ? timer.expiry : std::max(timer.expiry, tick + 1ms);
-    return is_closed() && (tick + 1ms < timer.expiry || may_be_masked(tick, conditions));
+    return update_paused_timer(tick, conditions);
   }
   if (follows_dead_time(tick)) {
     // The breaker may have reclosed onto a dead bus. If that bus is still faulted, it needs the time for a new trip.
@@ -291,12 +339,11 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
     if (tick < *timer.returned_at + (window_start_ ? kFilterSettlingTime : failure_timeout_)) {
       return true;
     }
-    if (!feeds_tripped_zone(current, conditions)) {
+    if (!classify_returned_current(tick, faulted_poles & currents.alternating, current, conditions)) {
       return false;
     }
     timer.returned_at.reset();
     timer.has_returned = true;
-    timer.last_confirmed_tick = tick;
   }
   if (timer.has_returned && window_start_) {
     confirmed_poles &= find_forward_fault_poles(current, conditions);

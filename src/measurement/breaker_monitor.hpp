@@ -17,6 +17,8 @@ struct BreakerConditions {
   bool is_bus_unbalanced = false;
   /// If null, the terminal's own reading is taken as correct.
   const RedundantReading* redundant_reading = nullptr;
+  /// The bus section's mismatch is that of a failed CT, which may be the terminal's.
+  bool has_failed_ct = false;
 };
 
 /// One breaker's poles, its last trip and its breaker-failure timer. The position input may be absent, late or wrong,
@@ -78,6 +80,8 @@ class BreakerMonitor {
     PoleTicks last_flow_ticks{};
     PoleTicks last_core_flow_ticks{};
     PoleTicks last_balance_flow_ticks{};
+    PoleTicks last_larger_core_flow_ticks{};
+    PoleTicks last_remainder_flow_ticks{};
     /// The first tick of a current that follows a pause as long as a dead time.
     std::optional<Tick> returned_at{};
     /// The bus voltage at the last tick of the latest pause.
@@ -107,12 +111,19 @@ class BreakerMonitor {
   /// Returns false once the tripped fault has been interrupted, or a suspected failure can no longer be confirmed.
   bool update_timer(Tick tick, const CoreMeasurement& reading, const PoleCurrents& currents,
                     const BreakerConditions& conditions);
+  /// The same, at a tick without current in any faulted pole.
+  bool update_paused_timer(Tick tick, const BreakerConditions& conditions);
+  /// Returns whether a current that has returned in the faulted `poles` may be the tripped fault's.
+  bool classify_returned_current(Tick tick, PhaseSet poles, const ThreePhase& current,
+                                 const BreakerConditions& conditions);
   PhaseSet find_faulted_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
   /// Returns whether another fault may have taken the current from a breaker that is still closed.
   bool may_be_masked(Tick tick, const BreakerConditions& conditions) const;
   bool follows_dead_time(Tick tick) const;
   /// Returns the poles whose `reading` is neither spurious nor induced in an earthed line. Call it once a tick.
   PhaseSet confirm_poles(Tick tick, const CoreMeasurement& reading, const BreakerConditions& conditions);
+  /// Returns the poles that may conduct although a failed core or CT reads no current. Call it once a tick.
+  PhaseSet detect_hidden_flow(Tick tick, const BreakerConditions& conditions);
   /// Returns the poles that had to open. After a single-pole trip, the others may feed an external fault.
   PhaseSet find_tripped_poles(const PoleCurrents& currents, const BreakerConditions& conditions) const;
   /// Returns the poles whose `current` cannot be that of a bus or a line that has been energized again.
@@ -120,8 +131,8 @@ class BreakerMonitor {
 
   /// Returns the poles whose current is too high to be load.
   PhaseSet find_overcurrent_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
-  /// Returns whether `current` is a fault's, and flows into the zone that was tripped. Requires `timer_`.
-  bool feeds_tripped_zone(const ThreePhase& current, const BreakerConditions& conditions) const;
+  /// Returns whether any of `poles` is set, and their `current` flows into the tripped zone. Requires `timer_`.
+  bool feeds_tripped_zone(PhaseSet poles, const ThreePhase& current, const BreakerConditions& conditions) const;
 
   Duration failure_timeout_;
   CurrentThresholds thresholds_pu_;

@@ -16,7 +16,7 @@ void copy_phase(const CoreMeasurement& source, std::size_t phase, CoreMeasuremen
   target.distortion_pu[phase] = source.distortion_pu[phase];
 }
 
-CoreMeasurement compute_bus_balance(const BusSample& sample, std::size_t position) {
+CoreMeasurement compute_bus_remainder(const BusSample& sample, std::size_t position) {
   CoreMeasurement balance;
   for (std::size_t phase = 0; phase < balance.current.size() && !sample.has_unmetered_feeder; ++phase) {
     double error_pu = 0;
@@ -27,19 +27,19 @@ CoreMeasurement compute_bus_balance(const BusSample& sample, std::size_t positio
         error_pu += kBusSumErrorRatio * get_magnitude(sample.currents[other][phase]);
       }
     }
-    if (get_magnitude(balance.current[phase]) < std::max(error_pu, get_magnitude(sample.mismatch[phase]))) {
+    if (get_magnitude(balance.current[phase]) < error_pu) {
       copy_phase({}, phase, balance);
     }
   }
   return balance;
 }
 
-CoreMeasurement select_smaller_core(const CoreMeasurement& first, const CoreMeasurement& second) {
-  CoreMeasurement smaller;
-  for (std::size_t phase = 0; phase < smaller.current.size() && first.is_valid && second.is_valid; ++phase) {
-    copy_phase(std::norm(first.current[phase]) < std::norm(second.current[phase]) ? first : second, phase, smaller);
+void sort_cores(const CoreMeasurement& first, const CoreMeasurement& second, RedundantReading& reading) {
+  for (std::size_t phase = 0; phase < first.current.size() && first.is_valid && second.is_valid; ++phase) {
+    const bool is_first_smaller = std::norm(first.current[phase]) < std::norm(second.current[phase]);
+    copy_phase(is_first_smaller ? first : second, phase, reading.smaller_core);
+    copy_phase(is_first_smaller ? second : first, phase, reading.larger_core);
   }
-  return smaller;
 }
 
 }  // namespace
@@ -48,8 +48,15 @@ RedundantReading compute_redundant_reading(const TerminalMeasurement& measuremen
                                            std::size_t position) {
   const CoreMeasurement second_core = measurement.second_core.value_or(CoreMeasurement{});
   const bool has_bus_sum = !sample.has_unmetered_feeder && get_min_magnitude(sample.voltage) > kMaxFaultedBusVoltagePu;
-  return {select_smaller_core(measurement, second_core), compute_bus_balance(sample, position),
-          (measurement.is_valid && second_core.is_valid) || has_bus_sum};
+  RedundantReading reading{.bus_remainder = compute_bus_remainder(sample, position),
+                           .is_available = (measurement.is_valid && second_core.is_valid) || has_bus_sum};
+  sort_cores(measurement, second_core, reading);
+  for (std::size_t phase = 0; phase < sample.mismatch.size(); ++phase) {
+    if (get_magnitude(reading.bus_remainder.current[phase]) >= get_magnitude(sample.mismatch[phase])) {
+      copy_phase(reading.bus_remainder, phase, reading.bus_balance);
+    }
+  }
+  return reading;
 }
 
 }  // namespace wabp

@@ -7,10 +7,14 @@ namespace wabp {
 /// A terminal's current, as far as it is known without relying on any one core.
 struct RedundantReading {
   /// The smaller core of each phase; 0 unless two cores are valid.
-  CoreMeasurement smaller_core;
+  CoreMeasurement smaller_core{};
   /// What the other CTs of the bus section leave for the terminal. 0 beside an unmetered feeder, and in a phase where
   /// that is within their errors or contradicts the terminal's reading.
-  CoreMeasurement bus_balance;
+  CoreMeasurement bus_balance{};
+  /// The larger core of each phase; 0 unless two cores are valid.
+  CoreMeasurement larger_core{};
+  /// `bus_balance`, also in the phases where it contradicts the terminal's reading.
+  CoreMeasurement bus_remainder{};
   /// False if nothing can refute the reading: one core is valid, and the bus is unmetered or may be faulted.
   bool is_available = true;
 };

@@ -16,8 +16,6 @@ constexpr Duration kAnswerTimeout = 40ms;
 constexpr Duration kMinClearingTime = 20ms;
 /// Local relays clear any fault within this time.
 constexpr Duration kMaxClearingTime = 1s;
-/// A bus fault that trips has left the phasor filter this long after its inception, even with a stuck breaker.
-constexpr Duration kMaxBusClearingTime = 300ms;
 /// A detectable fault has twice the pickup current, so it operates the differential within half a cycle.
 constexpr Duration kMaxOperateTime = 10ms;
 /// The phasor filter shows a fault that operates the differential for longer than this.
@@ -56,12 +54,6 @@ bool has_failed_single_core(const TerminalRecord* record) {
   return record != nullptr && !record->is_usable() && record->is_ct_unverified();
 }
 
-bool awaits_bus_clearance(ZoneRecords records) {
-  return std::ranges::any_of(records, [](const TerminalRecord* record) {
-    return is_branch_suspended(record) && std::chrono::milliseconds{record->bus_age_ms} < kMaxBusClearingTime;
-  });
-}
-
 /// Returns whether `records`, which trip `zone`, show that their substation has the same breakers for it.
 bool has_same_breakers(const ZoneConfig& zone, ZoneRecords records) {
   const BreakerDigest digest = compute_breaker_digest(zone);
@@ -95,6 +87,9 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
     last_unobserved_tick_ = std::max(last_unobserved_tick_, tick);
   }
   track_reclose(tick, summary, result.is_healthy);
+  if (zone_.kind != ZoneKind::breaker_failure) {
+    interruption_.add_records(zone_, tick, summary, result.is_trip);
+  }
   const bool had_candidate_ended = candidate_ && has_candidate_ended();
   if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
     track_fault_state(result, tick, summary);
@@ -105,8 +100,10 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
     last_fault_tick_ = std::max(last_fault_tick_, tick);
   } else if (result.window || (is_picked_up && !is_usable)) {
     on_suspected_fault(result.window.value_or(Window{zone_.id, 1, tick}), result.reason, tick, summary, received_at);
-  } else if (is_usable && !result.is_healthy && follows_reclose(tick) && summary.has_flag(TerminalFlag::tripped)) {
-    // A stuck breaker still reports the previous window.
+  } else if (is_usable && !result.is_healthy && summary.has_flag(TerminalFlag::tripped) &&
+             (follows_reclose(tick) || (is_branch && interruption_.follows_interruption(tick) &&
+                                        has_reportable_mismatch(zone_.settings, records)))) {
+    // A stuck breaker, or an end without infeed, still reports the previous window.
     on_suspected_fault({zone_.id, 1, tick}, RefusalReason::window_closed, tick, summary, received_at);
   } else if (result.is_healthy || is_picked_up) {
     on_answer(tick,
@@ -195,9 +192,6 @@ void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reaso
       candidate_->unverified_cts.set(index);
     }
   }
-  if (is_branch_zone(zone_) && awaits_bus_clearance(records)) {
-    candidate_->opened_at = received_at;
-  }
 }
 
 bool WindowTracker::is_candidate_tripped(Tick tick, ZoneRecords records) const {
@@ -210,7 +204,8 @@ bool WindowTracker::is_candidate_tripped(Tick tick, ZoneRecords records) const {
            const Tick latest_inception = tick - std::chrono::milliseconds{record->since_age_ms} + kCheckpointInterval;
            const bool has_fault_returned = latest_inception < fault_free_tick_ && fault_free_tick_ < first_tick &&
                                            first_tick <= last_confirmed_tick_;
-           return !has_fault_returned && (last_reclose_tick_ <= latest_inception || first_tick < last_reclose_tick_);
+           return !has_fault_returned && !interruption_.is_trip_outdated(*record, tick, first_tick) &&
+                  (last_reclose_tick_ <= latest_inception || first_tick < last_reclose_tick_);
          });
 }
 
@@ -404,9 +399,9 @@ void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received
 
 void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
   // The rule stops tripping a fault that lasts. When local relays clear it, the change of its current is no new fault.
-  const bool is_decided =
-      !follows_reclose(tick) && (tick <= last_fault_tick_ || (last_fault_tick_ > fault_free_tick_ &&
-                                                              tick < get_last_fault_tick() + timing_.window_length));
+  const bool is_decided = !follows_reclose(tick) && !interruption_.follows_interruption(tick) &&
+                          (tick <= last_fault_tick_ || (last_fault_tick_ > fault_free_tick_ &&
+                                                        tick < get_last_fault_tick() + timing_.window_length));
   if (tick <= last_answered_tick_ || tick < refused_until_ || is_decided) {
     return;
   }

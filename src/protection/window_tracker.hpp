@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protection/fault_rule.hpp"
+#include "protection/interruption_tracker.hpp"
 #include "protection/standing_differential.hpp"
 
 namespace wabp {
@@ -158,6 +159,7 @@ class WindowTracker {
   /// The end of the latest refused window.
   Tick refused_until_;
   std::optional<Candidate> candidate_;
+  InterruptionTracker interruption_;
   StandingDifferential standing_differential_;
 };
 

@@ -149,6 +149,35 @@ TEST_F(BreakerMonitorTest, FaultCurrentAfterALongPauseIsTheFailureOfTheSameFault
   EXPECT_EQ(monitor.get_window_start(), kTripTick);
 }
 
+TEST_F(BreakerMonitorTest, WeakInfeedAfterALongPauseIsSuspectedOnlyWithUndervoltage) {
+  for (const auto& [current_pu, voltage_pu] : {std::pair(0.9, 0.3), {0.9, 1.0}, {-0.9, 0.3}}) {
+    monitor.discard_trip();
+    monitor.on_trip(tick, tick, 0b111);
+    advance_time(50ms, make_measurement(1.5));
+    advance_time(200ms, make_measurement(0));
+    for (const Tick end_tick = tick + 30ms; tick < end_tick; tick += 1ms) {
+      monitor.on_sample(tick, make_measurement(current_pu), {make_balanced(voltage_pu), load_pu});
+      EXPECT_EQ(monitor.get_failure_start(), std::nullopt);
+    }
+    EXPECT_EQ(monitor.get_suspected_failure_start().has_value(), current_pu > 0 && voltage_pu < 1);
+  }
+}
+
+TEST_F(BreakerMonitorTest, FlashoverAfterAnyPauseIsAFailureOrEndsTheTrip) {
+  TerminalMeasurement flashover = make_measurement(10);
+  flashover.is_breaker_closed = false;
+  for (auto pause = 1ms; pause < 40ms; ++pause) {
+    monitor.discard_trip();
+    advance_time(10ms, make_measurement(10));
+    monitor.on_trip(tick, tick, 0b111);
+    advance_time(50ms, make_measurement(10));
+    advance_time(pause, {{}, false});
+    const bool has_failed = !advance_time(100ms, flashover).empty();
+    EXPECT_EQ(has_failed, pause < kFilterSettlingTime) << pause.count();
+    EXPECT_EQ(has_failed, monitor.get_window_start().has_value()) << pause.count();
+  }
+}
+
 TEST_F(BreakerMonitorTest, RecloseOntoAFaultBehindAnUnnoticedVtFailureIsANewFault) {
   monitor.on_trip(kTripTick, kTripTick, 0b111);
   advance_time(50ms, make_measurement(10));

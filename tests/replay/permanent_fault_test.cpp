@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "replay/reclose_network.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -46,8 +45,7 @@ class PermanentFaultTest : public testing::Test {
     set_position_inputs(network, kPositionDelayMs, grid);
   }
 
-  /// Returns the trips and the refusals. The first trip must be of `faulted_zone`.
-  std::vector<ZoneEvent> collect_events(const std::string& faulted_zone) {
+  RadialGridOutcome replay_network() {
     grid.distort_samples = [this, waveforms = simulate_network(network, grid)](const std::string& instrument,
                                                                                std::size_t core_index, double time_ms,
                                                                                PhaseSamples& samples) {
@@ -55,11 +53,16 @@ class PermanentFaultTest : public testing::Test {
       if (is_load_c_ungrounded && instrument == "C" && time_ms > 445 && time_ms < kRecloseMs) {
         samples[1] = (samples[0] + samples[2]) / 2;
       }
-      if (instrument == "AB@A" && core_index == 0 && time_ms > 420) {
+      if (instrument == "AB@A" && core_index == 0 && time_ms > ct_failure_ms) {
         std::fill_n(samples.begin(), failed_ct_phase_count, 0);
       }
     };
-    auto [events, refusals, impaired_zones] = replay_radial_grid(grid);
+    return replay_radial_grid(grid);
+  }
+
+  /// Returns the trips and the refusals. The first trip must be of `faulted_zone`.
+  std::vector<ZoneEvent> collect_events(const std::string& faulted_zone) {
+    auto [events, refusals, impaired_zones] = replay_network();
     EXPECT_EQ(events.at(0).zone, faulted_zone);
     events.insert(events.end(), refusals.begin(), refusals.end());
     return events;
@@ -69,8 +72,9 @@ class PermanentFaultTest : public testing::Test {
   RecloseNetwork network;
   /// During the dead time, such a load holds phase B of bus C at the mean of the other phases.
   bool is_load_c_ungrounded = false;
-  /// This many phases of the first core of AB@A read 0 after the trip.
+  /// This many phases of the first core of AB@A read 0 after `ct_failure_ms`.
   std::size_t failed_ct_phase_count = 0;
+  double ct_failure_ms = 420;
 };
 
 TEST_F(PermanentFaultTest, StuckBusBreakerIsReportedWithOneOpenCore) {
@@ -78,9 +82,32 @@ TEST_F(PermanentFaultTest, StuckBusBreakerIsReportedWithOneOpenCore) {
   const auto has_failure_stage = Contains(Field(&ZoneEvent::zone, testing::HasSubstr("AB at A")));
   EXPECT_THAT(collect_events("A 220kV"), has_failure_stage);
   failed_ct_phase_count = 1;
-  const auto events = collect_events("A 220kV");
-  expect_known_failure("an open core hides a stuck breaker after a bus trip",
-                       [&] { EXPECT_THAT(events, has_failure_stage); });
+  EXPECT_THAT(collect_events("A 220kV"), has_failure_stage);
+}
+
+TEST_F(PermanentFaultTest, StuckLineBreakerIsRefusedIfItsOnlyCoreOpens) {
+  grid.core_count = 1;
+  failed_ct_phase_count = 3;
+  configure_single_pole_reclose("AB", 90);
+  const auto has_failure_stage = Contains(Field(&ZoneEvent::zone, testing::HasSubstr("AB at A")));
+  EXPECT_THAT(collect_events("AB"), testing::Not(has_failure_stage));
+  network.breaker_closures.erase("AB@A");
+  set_position_inputs(network, kPositionDelayMs, grid);
+  EXPECT_THAT(collect_events("AB"), has_failure_stage);
+}
+
+TEST_F(PermanentFaultTest, BusFaultIsReportedIfACoreOfItsUnloadedInfeedIsOpen) {
+  failed_ct_phase_count = 1;
+  ct_failure_ms = 0;
+  grid.duration_ms = 600;
+  for (int offset_ms = 0; offset_ms < 10; ++offset_ms) {
+    grid.inception_ms = 400.3 + offset_ms;
+    configure_bus_fault();
+    network.feeders[0] = {0, 0, 0.1};
+    auto [events, refusals, impaired_zones] = replay_network();
+    events.insert(events.end(), refusals.begin(), refusals.end());
+    EXPECT_THAT(events, Contains("A 220kV")) << offset_ms;
+  }
 }
 
 TEST_F(PermanentFaultTest, FlashoverOntoATrippedBusIsReported) {
@@ -93,8 +120,7 @@ TEST_F(PermanentFaultTest, FlashoverOntoATrippedBusIsReported) {
   poles[0].push_back({750, 850});
   EXPECT_THAT(collect_events("A 220kV"), has_second_report);
   poles[0].back() = {510, 610};
-  const auto events = collect_events("A 220kV");
-  expect_known_failure("a flashover onto a tripped bus has no row", [&] { EXPECT_THAT(events, has_second_report); });
+  EXPECT_THAT(collect_events("A 220kV"), has_second_report);
 }
 
 TEST_F(PermanentFaultTest, QuicklyClearedSinglePoleRecloseIsReported) {
@@ -103,9 +129,7 @@ TEST_F(PermanentFaultTest, QuicklyClearedSinglePoleRecloseIsReported) {
   configure_single_pole_reclose("BC", 120);
   EXPECT_THAT(collect_events("BC"), Contains(is_later_window("BC")));
   configure_single_pole_reclose("BC", 45);
-  const auto events = collect_events("BC");
-  expect_known_failure("a quickly cleared single-pole reclose has no row",
-                       [&] { EXPECT_THAT(events, Contains(is_later_window("BC"))); });
+  EXPECT_THAT(collect_events("BC"), Contains(is_later_window("BC")));
 }
 
 TEST_F(PermanentFaultTest, SinglePoleRecloseIsReportedAfterACtFailure) {
@@ -113,9 +137,7 @@ TEST_F(PermanentFaultTest, SinglePoleRecloseIsReportedAfterACtFailure) {
   configure_single_pole_reclose("AB", 90);
   EXPECT_THAT(collect_events("AB"), Contains(is_later_window("AB")));
   failed_ct_phase_count = 3;
-  const auto events = collect_events("AB");
-  expect_known_failure("a failed one-core CT hides a single-pole reclose",
-                       [&] { EXPECT_THAT(events, Contains(is_later_window("AB"))); });
+  EXPECT_THAT(collect_events("AB"), Contains(is_later_window("AB")));
 }
 
 }  // namespace

@@ -117,6 +117,7 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
   }
   update_external_latch(cts, voltage);
   external_until_ = is_skewed_onset ? tick_ + kExternalHoldTime : external_until_;
+  is_external_by_own_cores_ |= is_skewed_onset;
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
     const Sums& sums = sums_[phase];
     // The offsets of a bus fault all have one sign, so the part that cancels passes through.
@@ -150,10 +151,12 @@ void BusDifferential::update_external_latch(std::span<const CtMonitor> cts, cons
     }
   }
   bool is_external = voltage.follows_gap() || (is_unipolar && find_verified_phases().all());
+  is_external_by_own_cores_ = is_external || has_measured_through_current();
   if (onsets_.detect_onset(tick_, sums.increment_restraint_pu, threshold_pu)) {
     const double ratio = std::abs(sums.increment_pu) / sums.increment_restraint_pu;
     const std::size_t phase = &sums - sums_.data();
     const auto get_increment = [phase](const CoreMonitor& core) { return core.get_reading().increment[phase]; };
+    is_external_by_own_cores_ |= ratio < kIncrementalSlope;
     // With a failed core in each set, only a mixture of both shows that the bus section was balanced at the onset.
     is_external |= compute_least_sum(cts, core_index_, get_increment) < kIncrementalSlope * sums.increment_restraint_pu;
     // An earlier event's increments can delay an onset until a CT has saturated.

@@ -32,6 +32,8 @@ class BusDifferential {
   double get_mismatch(PhaseSet phases) const;
   /// Returns whether the bus section has passed the current of an external event, which may saturate its CTs.
   bool may_be_external() const { return tick_ < external_until_; }
+  /// The same, unless only a mixture with the other set's cores was balanced. One open core gives that in a bus fault.
+  bool has_measured_through_current() const { return may_be_external() && is_external_by_own_cores_; }
   /// Returns the phases that are faulted, unless one of these cores has failed.
   PhaseSet get_operating_phases() const { return operating_phases_; }
 
@@ -62,6 +64,7 @@ class BusDifferential {
   std::array<Sums, 3> sums_{};
   OnsetDetector onsets_;
   Tick external_until_;
+  bool is_external_by_own_cores_ = false;
   std::array<Tick, 3> last_unbalanced_ticks_{};
   /// The last tick at which every CT had been linear for a cycle, and carried no more than its load.
   Tick last_linear_tick_;

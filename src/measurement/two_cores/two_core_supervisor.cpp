@@ -151,9 +151,10 @@ void TwoCoreSupervisor::update_verdict(PhaseSet fault_current_phases) {
   // A failed core can balance its set in a bus fault, which must then be reported although it cannot trip.
   const bool may_hide_fault =
       voltage_.is_disturbed() && std::ranges::any_of(differentials_, [](const BusDifferential& set) {
-        return !set.is_balanced() && !set.may_be_external();
+        return !set.is_balanced() && !set.has_measured_through_current();
       });
   if (!may_hide_fault && std::ranges::any_of(differentials_, &BusDifferential::is_balanced)) {
+    last_balanced_tick_ = tick;
     // A dead bus takes no load, so its fault lasts while a breaker feeds it, even with less than the tolerance.
     const auto carries_current = [](const CtMonitor& ct) { return ct.get_preferred_core().carries_current(); };
     if (verdict_.state == BusState::faulted && voltage_.is_dead()
@@ -163,11 +164,11 @@ void TwoCoreSupervisor::update_verdict(PhaseSet fault_current_phases) {
     }
     return;
   }
-  // A pole that has parted conducts a DC offset until its first zero, unseen by the phasors. What flows through it
-  // then belongs to the earlier fault, and to breaker-failure protection.
+  // A pole that has parted conducts a DC offset until its first zero, unseen by the phasors. Its end shows in them for
+  // a cycle, and belongs to the earlier fault. A longer mismatch is a flashover.
   const auto is_open = [tick](const Terminal& terminal) { return terminal.last_open_tick == tick; };
   if (verdict_.state == BusState::balanced && tick < last_faulted_tick_ + kMaxOffsetDuration &&
-      std::ranges::all_of(terminals_, is_open)) {
+      tick <= last_balanced_tick_ + kFilterSettlingTime && std::ranges::all_of(terminals_, is_open)) {
     return;
   }
   last_unbalanced_tick_ = tick;

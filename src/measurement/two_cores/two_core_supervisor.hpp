@@ -65,6 +65,7 @@ class TwoCoreSupervisor {
   std::array<Tick, 3> last_unexplained_ticks_{};
   bool is_metered_ = true;
   BusVerdict verdict_;
+  Tick last_balanced_tick_;
   Tick last_unbalanced_tick_;
   Tick last_faulted_tick_;
   /// The voltage has been disturbed during the present mismatch.
