@@ -20,8 +20,6 @@ constexpr double kTapTolerancePu = 0.03;
 constexpr double kVoltageFactorTolerance = 0.06;
 /// The positive and the negative sequence add up to at most 1.16 times the largest phase.
 constexpr double kTapErrorMargin = 1.25;
-/// The error of an unverified factor: that of a phase shifter which has moved by 60 degrees.
-constexpr double kUnverifiedErrorRatio = 1;
 /// No tap moves in so few ticks, so a current reversal or a short gap in the readings leaves the factor verified.
 constexpr int kMaxUnobservedTickCount = 100;
 /// A lower through current says nothing about the factor.
@@ -30,7 +28,7 @@ constexpr double kMinVerifyingCurrentPu = 0.1;
 constexpr double kMaxVerifyingMismatchRatio = 0.2;
 /// 12 degrees.
 constexpr double kMaxTapStepRatio = 0.21;
-/// That of half a turn.
+/// That of half a turn, which bounds the error of any angle.
 constexpr double kMaxMismatchRatio = 2;
 /// In each tick: 11 degrees in 100 ms. No tap changer is faster, and a fault trips sooner.
 constexpr double kMismatchSlewRatio = 0.002;
@@ -95,9 +93,11 @@ void TapTracker::update_correction(const Measurement& measurement, std::span<Tap
   }
   verify_factor(first_current, second_current, has_voltage_factor);
   const double current_ratio = mismatch_ratio_ + (has_voltage_factor ? 0 : kMaxTapStepRatio);
+  const double voltage_ratio = get_magnitude(1.0 - factor_ / voltage_factor_);
+  // A reversed VT hides half a turn, so the voltages bound the error only if they agree with `factor_`.
+  const bool is_bounded = is_verified_ && voltage_ratio < kMaxVerifyingMismatchRatio;
   const double error_ratio =
-      std::max(is_verified_ ? get_magnitude(1.0 - factor_ / voltage_factor_) : kUnverifiedErrorRatio, current_ratio) +
-      bound_clock_rotation(measurement);
+      (is_bounded ? std::max(voltage_ratio, current_ratio) : kMaxMismatchRatio) + bound_clock_rotation(measurement);
   const double gain = get_magnitude(voltage_factor_);
   // An angle error turns the two sequences in opposite directions, so it shows in a phase that has no restraint.
   correction.error_pu =

@@ -6,8 +6,8 @@
 namespace wabp {
 namespace {
 
-/// Shares of the through current: a shift by 60 degrees, and a step of 12 degrees since the checkpoint.
-constexpr std::int64_t kUnverifiedTapErrorPercent = 100;
+/// Shares of the through current: a shift by any angle, and a step of 12 degrees since the checkpoint.
+constexpr std::int64_t kUnverifiedTapErrorPercent = 200;
 constexpr std::int64_t kTapStepPercent = 21;
 /// The positive and the negative sequence add up to at most 1.16 times the largest phase.
 constexpr std::int64_t kTapMarginPercent = 125;

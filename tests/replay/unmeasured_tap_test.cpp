@@ -4,7 +4,6 @@
 #include "grid/grid_fixtures.hpp"
 #include "planner/planner.hpp"
 #include "replay/record_replay.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -122,8 +121,28 @@ using UnmeasuredTapTwoCoreTest = UnmeasuredTapTest;
 TEST_P(UnmeasuredTapTwoCoreTest, AngleOver60DegreesTripsNothing) {
   vt_gain = 0;
   angle_degrees = -100;
-  const std::vector<ReplayedTrip> trips = replay_fault();
-  expect_known_failure("a large unmeasured angle trips a phase shifter", [&] { EXPECT_THAT(trips, IsEmpty()); });
+  EXPECT_THAT(replay_fault(), IsEmpty());
+}
+
+TEST_P(UnmeasuredTapTest, ExternalFaultTripsNothingAtAnyAngle) {
+  for (const auto& condition : {std::pair{false, 0.0}, {false, -1.0}, {true, 0.0}, {true, 1.0}}) {
+    std::tie(has_remote_end, vt_gain) = condition;
+    for (const auto& tap : {std::pair{1.0, 75.0}, {0.85, -100.0}, {1.15, 130.0}, {1.0, -160.0}}) {
+      std::tie(ratio, angle_degrees) = tap;
+      EXPECT_THAT(replay_fault(), IsEmpty())
+          << angle_degrees << " degrees, VT gain " << vt_gain << ", has_remote_end " << has_remote_end;
+    }
+  }
+}
+
+TEST_P(UnmeasuredTapTwoCoreTest, FaultWithOneInfeedTripsAtAnUnverifiedAngle) {
+  vt_gain = 0;
+  angle_degrees = -100;
+  is_internal_fault = true;
+  for (const bool is_remote : {false, true}) {
+    has_remote_end = is_remote;
+    EXPECT_THAT(replay_fault(), ElementsAre("T")) << "has_remote_end " << has_remote_end;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(SecondCores, UnmeasuredTapTwoCoreTest, testing::Values(true),
