@@ -94,10 +94,10 @@ BranchCurrents::Phases BranchCurrents::compute_sum() const {
 
 std::int64_t BranchCurrents::compute_mismatch() const { return compute_max_magnitude(compute_sum()); }
 
-std::int64_t BranchCurrents::compute_active_mismatch(int voltage_angle) const {
-  std::int64_t mismatch = 0;
-  for (const IntegerPhasor sum : compute_sum()) {
-    mismatch = std::max(mismatch, std::abs(compute_dot_product(sum, make_direction(voltage_angle))) >> kUnitBits);
+BranchCurrents::Phases BranchCurrents::compute_relative_mismatch(int voltage_angle) const {
+  Phases mismatch = compute_sum();
+  for (IntegerPhasor& sum : mismatch) {
+    rotate_phases({&sum, 1}, make_direction(-voltage_angle));
     voltage_angle -= kAngleUnitsPerTurn / 3;
   }
   return mismatch;

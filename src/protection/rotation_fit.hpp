@@ -9,6 +9,8 @@ namespace wabp {
 /// current units and those of the largest phase. Angles are in 1 / kAngleUnitsPerTurn turns.
 class BranchCurrents {
  public:
+  using Phases = std::array<IntegerPhasor, kPhaseCount>;
+
   /// Requires fewer than kMaxZoneTerminals earlier calls.
   template <class Mantissa>
   void add_end(const BlockCurrents<Mantissa>& currents) {
@@ -29,12 +31,10 @@ class BranchCurrents {
   std::int64_t compute_mismatch() const;
   /// Returns that magnitude after the rotations of at most `max_angle` against the first end that fit best.
   std::int64_t compute_least_mismatch(int max_angle) const;
-  /// Returns the part of that sum that is in phase with balanced voltages whose phase A has `voltage_angle`.
-  std::int64_t compute_active_mismatch(int voltage_angle) const;
+  /// Returns that sum relative to balanced voltages whose phase A has `voltage_angle`: each real part is active.
+  Phases compute_relative_mismatch(int voltage_angle) const;
 
  private:
-  using Phases = std::array<IntegerPhasor, kPhaseCount>;
-
   Phases compute_sum() const;
 
   StaticVector<Phases, kMaxZoneTerminals> ends_;

@@ -1,10 +1,16 @@
 #include <gmock/gmock.h>
+#include <numbers>
 
 #include "replay/radial_grid_replay.hpp"
 #include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
+
+/// Samples 1 pu that leads the source's voltage by 90 degrees.
+double sample_leading_phasor(std::size_t phase, double time_ms) {
+  return -std::numbers::sqrt2 * std::sin(2 * std::numbers::pi * (time_ms / 20 - static_cast<double>(phase) / 3));
+}
 
 /// The parameter is RadialGridCase::core_count.
 class WeakFaultTest : public testing::TestWithParam<std::size_t> {
@@ -52,7 +58,61 @@ TEST_P(WeakFaultTest, FaultUnderTheCurrentOfTheLinesReactorsIsReported) {
 TEST_P(WeakFaultTest, FaultUnderAQuarterOfTheUncertainShuntCurrentIsReported) {
   grid.reactor_mvar = 300;
   grid.fault_resistance_pu = 1.4;
-  expect_known_failure("a fault beside large line reactors has no row",
+  EXPECT_THAT(collect_reports(), testing::Contains("AB"));
+}
+
+TEST_P(WeakFaultTest, FaultBesideLargeReactorsIsReportedInAnyNumberOfPhases) {
+  grid.reactor_mvar = 300;
+  grid.fault_resistance_pu = 2.3;
+  grid.duration_ms = 1100;
+  for (const auto& fault : {std::pair{1, 0}, {2, 0}, {3, 0}, {1, 400}, {2, 400}}) {
+    std::tie(grid.faulted_phase_count, grid.rise_time_ms) = fault;
+    EXPECT_THAT(collect_reports(), testing::ElementsAre("AB")) << fault.first << " phases in " << fault.second << " ms";
+  }
+}
+
+TEST_P(WeakFaultTest, LineWithLargeReactorsIsNotReportedForLoadAndVtErrors) {
+  grid.reactor_mvar = 300;
+  grid.faulted_phase_count = 0;
+  // 2 degrees, with the opposite sign in phase A.
+  grid.distort_samples = [](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+    for (std::size_t phase = 0; instrument.size() == 1 && phase < samples.size(); ++phase) {
+      samples[phase] += (phase == 0 ? 0.035 : -0.035) * sample_leading_phasor(phase, time_ms);
+    }
+  };
+  for (const double load_pu : {0.0, 0.5, 1.0, 2.0}) {
+    grid.loads_pu.fill(load_pu);
+    EXPECT_THAT(collect_reports(), testing::IsEmpty()) << "load " << load_pu;
+  }
+}
+
+TEST_P(WeakFaultTest, FaultOfACableIsReportedDespiteABlownVtFuse) {
+  grid.loads_pu = {0.4, 0.4};
+  grid.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+    const std::map<std::string, double> shares{{"AB@A", 0.5},      {"AB@B", 0.5},      {"BC@B", 0.5},     {"BC@C", 0.5},
+                                               {"feeder@A", -0.5}, {"feeder@B", -1.0}, {"feeder@C", -0.5}};
+    for (std::size_t phase = 0; shares.contains(instrument) && phase < samples.size(); ++phase) {
+      samples[phase] += shares.at(instrument) * grid.line_susceptance_pu * sample_leading_phasor(phase, time_ms);
+    }
+    samples[1] = instrument == "B" && time_ms > 150 ? 0 : samples[1];
+  };
+  for (const auto& cable : {std::pair{1.2, 1.6}, {3.0, 0.9}}) {
+    std::tie(grid.line_susceptance_pu, grid.fault_resistance_pu) = cable;
+    for (const int phase_count : {0, 1}) {
+      grid.faulted_phase_count = phase_count;
+      const auto is_of_fault = testing::AllOf("AB", testing::Field(&ZoneEvent::delay_ms, testing::Gt(-33)));
+      EXPECT_THAT(collect_reports(), testing::Contains(is_of_fault).Times(phase_count)) << "charging " << cable.first;
+    }
+  }
+}
+
+TEST_P(WeakFaultTest, GradualBalancedFaultIsReportedBesideLargeReactors) {
+  grid.reactor_mvar = 300;
+  grid.faulted_phase_count = 3;
+  grid.fault_resistance_pu = 2.3;
+  grid.rise_time_ms = 400;
+  grid.duration_ms = 1100;
+  expect_known_failure("a gradual balanced fault beside large line reactors has no row",
                        [&] { EXPECT_THAT(collect_reports(), testing::Contains("AB")); });
 }
 
