@@ -18,6 +18,15 @@ constexpr double kMinSampleToMeanRatio = 0.3;
 /// Longer than any breaker's failure takes to clear. A current that outlasts it may be an induced one.
 constexpr int kOpeningTimeoutTicks = 500;
 
+/// Unlike the change of the phasors, does not grow at an off-nominal frequency.
+double compute_magnitude_change(const ThreePhase& voltage, const ThreePhase& reference) {
+  double change_pu = 0;
+  for (std::size_t phase = 0; phase < voltage.size(); ++phase) {
+    change_pu = std::max(change_pu, std::abs(get_magnitude(voltage[phase]) - get_magnitude(reference[phase])));
+  }
+  return change_pu;
+}
+
 }  // namespace
 
 PhaseSet find_surge_phases(const BusMeasurement& bus) {
@@ -30,6 +39,7 @@ PhaseSet find_surge_phases(const BusMeasurement& bus) {
 
 void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& reading, bool is_breaker_closed) {
   const bool has_current = get_max_magnitude(reading.current) > kSumNoisePu;
+  impulse_error_pu_ += reading.impulse_error_pu;
   int& remaining_ticks = remaining_opening_ticks_[position];
   if (is_breaker_closed) {
     remaining_ticks = kOpeningTimeoutTicks;
@@ -49,9 +59,30 @@ void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& r
   }
 }
 
+double BusCurrentCheck::update_healthy_bound(const BusMeasurement& bus, bool is_disturbed) {
+  const auto& [a, b, c] = sums_;
+  const ThreePhase current{-a.mismatch, -b.mismatch, -c.mismatch};
+  const PhaseSamples increment{-a.increment_pu, -b.increment_pu, -c.increment_pu};
+  reference_voltage_ = is_disturbed ? reference_voltage_ : bus.voltage;
+  change_ = {.tick = change_.tick + 1ms,
+             .is_disturbed = is_disturbed,
+             .current_change = current,
+             .current_increment = increment,
+             .current_step = subtract_phasors(current, change_.current_change),
+             .voltage_change_pu = compute_magnitude_change(bus.voltage, reference_voltage_),
+             .voltage_step_pu = get_max_magnitude(subtract_phasors(bus.voltage, change_.voltage)),
+             .voltage = bus.voltage,
+             .voltage_samples = bus.samples,
+             .impulse_error_pu = std::exchange(impulse_error_pu_, 0),
+             .is_from_waveforms = bus.samples.has_value()};
+  switching_bound_.update_bound(change_);
+  return std::max({switching_bound_.get_bound(), pulse_bound_.update_bound(bus, increment), change_.impulse_error_pu});
+}
+
 PhaseSet BusCurrentCheck::finish_tick(const BusMeasurement& bus) {
   PhaseSet phases;
   bool is_balanced = true;
+  bool has_increment = false;
   bool needs_open_breakers = false;
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
     const Sums& sums = sums_[phase];
@@ -63,9 +94,14 @@ PhaseSet BusCurrentCheck::finish_tick(const BusMeasurement& bus) {
         std::abs(sums.sample_pu) > std::max(tolerance_pu, kMinSampleToMeanRatio * std::abs(sums.increment_pu));
     phases[phase] = is_flowing && connected_mismatch_pu >= mismatch_pu / 2;
     is_balanced &= mismatch_pu < tolerance_pu;
+    has_increment |= std::abs(sums.increment_pu) > 2 * tolerance_pu;
     needs_open_breakers |= connected_mismatch_pu > 2 * tolerance_pu;
   }
   conducting_breakers_ |= is_balanced && needs_open_breakers ? isolated_breakers_ : TerminalSet{};
+  const double healthy_bound_pu = update_healthy_bound(bus, !is_balanced || has_increment);
+  for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
+    phases[phase] = phases[phase] && get_magnitude(sums_[phase].mismatch) >= healthy_bound_pu;
+  }
   sums_ = {};
   // The previous tick counts too, because the filters of a CT and a VT have different delays.
   const PhaseSet surge_phases = find_surge_phases(bus);

@@ -222,6 +222,7 @@ BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Ref
   }
   const bool is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu;
   return {.sample = sample_,
+          .measurement = bus,
           .superimposed_voltage = superimposed_voltage,
           .voltage_step = subtract_phasors(sample_.voltage, std::exchange(previous_voltage_, sample_.voltage)),
           .lowest_voltage_pu = lowest_voltage_pu,

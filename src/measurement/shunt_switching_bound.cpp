@@ -1,16 +1,41 @@
 #include "measurement/shunt_switching_bound.hpp"
 
+#include <numbers>
+#include <utility>
+
 #include "core/phasor_math.hpp"
+#include "measurement/two_cores/onset_detector.hpp"
 
 namespace wabp {
 namespace {
 
-/// 200 Mvar, and the phasor filter's overshoot.
-constexpr double kMaxShuntCurrentPu = 2.3;
-constexpr double kMinSwitchingVoltagePu = 0.85;
-constexpr double kMaxSwitchingVoltageChangePu = 0.08;
-/// The steepest slope of the phasor filter's response to that change.
-constexpr double kMaxSwitchingVoltageStepPu = 0.012;
+/// What switching can change, in per unit.
+struct SwitchingLimits {
+  /// With the phasor filter's overshoot.
+  double current_pu;
+  double voltage_pu;
+};
+/// For a current that may have a fault's angle: 200 MVA.
+constexpr SwitchingLimits kLoadLimits{2.3, 0.08};
+/// 1,000 Mvar exceeds any switched reactor or capacitor.
+constexpr SwitchingLimits kReactiveLimits{11.5, 0.12};
+/// Across a line's positive-sequence impedance. That of a ground fault's loop is up to twice as high.
+constexpr double kMaxLineDropPu = 0.25;
+constexpr double kMinOperatingVoltagePu = 0.93;
+/// The steepest slope of the phasor filter's response, in each tick.
+constexpr double kMaxFilterStepRatio = 0.15;
+/// An uncharged capacitor takes the voltage to 0 for a moment, which lowers its phasor by less than this.
+constexpr double kMaxRingingVoltageChangePu = 0.4;
+/// Of the current's change: the least impulse error while a capacitor or a cable rings.
+constexpr double kMinRingingRatio = 0.5;
+/// The least power factor of a fault that leaves the voltage normal.
+constexpr double kMinFaultPowerFactor = 0.6;
+constexpr double kNoisePowerPu = 0.05;
+/// After this age, a reactor's current has a lower correlation with its voltage, even with a full DC offset.
+constexpr std::chrono::milliseconds kMinCorrelationAge = 13ms;
+constexpr double kMinResistiveCorrelation = 0.88;
+/// After a cycle at 60 Hz, the increment is no longer the event's current.
+constexpr std::chrono::milliseconds kMaxIncrementAge = 16ms;
 /// The poles of a breaker close within 5 ms, and the last one's current may then start at a zero.
 constexpr std::chrono::milliseconds kPoleClosingTime = 8ms;
 /// From then on, the second largest phase has at least this share of the largest.
@@ -23,30 +48,87 @@ constexpr double kMinBalanceRatio = 0.7;
 /// No checkpoint from before the event is left at this age, so no window can start.
 constexpr Duration kMaxSwitchingAge = kCheckpointInterval * (kMaxCheckpoints + 1);
 constexpr double kSwitchingMargin = 1.1;
+/// Without waveforms, a phasor follows a step in at least this many ticks.
+constexpr double kMinRampTickCount = 16;
 
-bool may_be_switching(const TerminalChange& change, Duration age) {
-  std::array<double, 3> currents_pu{};
-  std::ranges::transform(change.current_change, currents_pu.begin(), get_magnitude);
-  std::ranges::sort(currents_pu);
-  const auto [smallest_pu, median_pu, largest_pu] = currents_pu;
-  const bool is_load_current = std::max(largest_pu, change.tick_change_pu) < kMaxShuntCurrentPu;
-  const bool is_voltage_normal = change.lowest_voltage_pu > kMinSwitchingVoltagePu &&
-                                 change.voltage_change_pu < kMaxSwitchingVoltageChangePu &&
-                                 change.voltage_step_pu < kMaxSwitchingVoltageStepPu;
-  const bool is_unbalanced = (age > kPoleClosingTime && median_pu < kMinSecondPoleRatio * largest_pu) ||
-                             (age > kMinSettledAge && smallest_pu < kMinBalanceRatio * largest_pu);
-  return is_load_current && is_voltage_normal && age < kMaxSwitchingAge && (!is_unbalanced || age > kMaxSettledAge);
+/// Returns the least RMS change that explains the current of the last tick, which the phasors reach only after a cycle.
+double estimate_final_change(const TerminalChange& change) {
+  // A fully offset waveform has twice the peak of a sinusoid.
+  return change.is_from_waveforms ? get_max_value(change.current_increment) / (2 * std::numbers::sqrt2)
+                                  : kMinRampTickCount * get_max_magnitude(change.current_step);
+}
+
+/// The sign of the power does not count, because the VT may be reversed.
+bool has_fault_power_factor(const ThreePhase& voltage, const ThreePhase& current) {
+  const Phasor power = compute_complex_power(voltage, current);
+  return std::abs(power.real()) > std::max(kMinFaultPowerFactor * get_magnitude(power), kNoisePowerPu);
 }
 
 }  // namespace
 
+ShuntSwitchingBound::ShuntSwitchingBound(std::optional<double> impedance_pu)
+    : max_reactive_current_pu_(
+          impedance_pu ? kMaxLineDropPu / std::max(*impedance_pu, kMaxLineDropPu / kReactiveLimits.current_pu) : 0) {}
+
+bool ShuntSwitchingBound::is_resistive(const TerminalChange& change, Duration age) const {
+  if (!change.voltage_samples) {
+    // Only the step shows a fault that overlaps an earlier event.
+    return has_fault_power_factor(change.voltage, change.current_change) ||
+           has_fault_power_factor(change.voltage, change.current_step);
+  }
+  if (age > kMinSettledAge) {
+    return has_fault_power_factor(change.voltage, change.current_change);
+  }
+  const WaveformSums& sums = *std::ranges::max_element(waveform_sums_, {}, &WaveformSums::squared_current);
+  return age > kMinCorrelationAge &&
+         std::abs(sums.energy) > kMinResistiveCorrelation * std::sqrt(sums.squared_current * sums.squared_voltage);
+}
+
+bool ShuntSwitchingBound::may_be_switching(const TerminalChange& change, Duration age) const {
+  std::array<double, 3> currents_pu{};
+  std::ranges::transform(change.current_change, currents_pu.begin(), get_magnitude);
+  std::ranges::sort(currents_pu);
+  const auto [smallest_pu, median_pu, largest_pu] = currents_pu;
+  const bool is_ringing = change.impulse_error_pu > kMinRingingRatio * largest_pu;
+  const double current_pu = is_ringing ? largest_pu : std::max(largest_pu, estimate_final_change(change));
+  const bool has_fault_angle = current_pu > max_reactive_current_pu_ || is_resistive(change, age);
+  const SwitchingLimits& limits = has_fault_angle ? kLoadLimits : kReactiveLimits;
+  if (current_pu >= limits.current_pu || age >= kMaxSwitchingAge) {
+    return false;
+  }
+  if (is_ringing) {
+    return change.voltage_change_pu < kMaxRingingVoltageChangePu;
+  }
+  // A step predicts the settled change. Later ones are steeper, as the transient leaves the filter or still rings.
+  const bool is_voltage_falling = (age <= kPoleClosingTime || !change.voltage_samples) &&
+                                  change.voltage_step_pu >= kMaxFilterStepRatio * limits.voltage_pu;
+  const bool is_voltage_normal = get_min_magnitude(change.voltage) > kMinOperatingVoltagePu - limits.voltage_pu &&
+                                 change.voltage_change_pu < limits.voltage_pu && !is_voltage_falling;
+  const bool is_unbalanced = (age > kPoleClosingTime && median_pu < kMinSecondPoleRatio * largest_pu) ||
+                             (age > kMinSettledAge && has_fault_angle && smallest_pu < kMinBalanceRatio * largest_pu);
+  return is_voltage_normal && (!is_unbalanced || age > kMaxSettledAge);
+}
+
 void ShuntSwitchingBound::update_bound(const TerminalChange& change) {
+  const PhaseSamples voltage = change.voltage_samples.value_or(PhaseSamples{});
+  const PhaseSamples previous_voltage = std::exchange(previous_voltage_, voltage);
   if (!change.is_disturbed) {
-    *this = {};
+    is_refuted_ = false;
+    peak_change_pu_ = 0;
+    waveform_sums_ = {};
     last_undisturbed_tick_ = change.tick;
     return;
   }
-  is_refuted_ = is_refuted_ || !may_be_switching(change, change.tick - last_undisturbed_tick_);
+  const Duration age = change.tick - last_undisturbed_tick_;
+  for (std::size_t phase = 0; age <= kMaxIncrementAge && phase < voltage.size(); ++phase) {
+    const double voltage_pu = (voltage[phase] + previous_voltage[phase]) / 2;
+    const double current_pu = change.current_increment[phase];
+    WaveformSums& sums = waveform_sums_[phase];
+    sums.energy += voltage_pu * current_pu;
+    sums.squared_voltage += voltage_pu * voltage_pu;
+    sums.squared_current += current_pu * current_pu;
+  }
+  is_refuted_ = is_refuted_ || !may_be_switching(change, age);
   peak_change_pu_ = std::max(peak_change_pu_, get_max_magnitude(change.current_change));
 }
 

@@ -4,35 +4,61 @@
 
 namespace wabp {
 
-/// One tick of an event at a terminal. The changes are from the pre-fault reference.
+/// One tick of an event at a terminal, or in the mismatch of a bus section. The changes are from the pre-fault
+/// reference.
 struct TerminalChange {
   Tick tick;
   /// Whether `current_change` exceeds the terminal's disturbance threshold.
   bool is_disturbed = false;
   ThreePhase current_change{};
-  /// The least RMS change that explains the current of the last tick, which `current_change` reaches only after a
-  /// cycle.
-  double tick_change_pu = 0;
+  /// See CoreMeasurement::increment.
+  PhaseSamples current_increment{};
+  /// The change since the previous tick.
+  ThreePhase current_step{};
   double voltage_change_pu = 0;
   /// The largest change of a voltage phasor since the previous tick.
   double voltage_step_pu = 0;
-  double lowest_voltage_pu = 0;
+  ThreePhase voltage{};
+  /// See BusMeasurement::samples.
+  std::optional<PhaseSamples> voltage_samples{};
+  /// See CoreMeasurement::impulse_error_pu and BusSample::is_from_waveforms.
+  double impulse_error_pu = 0;
+  bool is_from_waveforms = false;
 };
 
 /// Bounds the differential current of a reactor, capacitor or tapped load that the plan lacks, when it is switched.
-/// Such plant changes the three currents alike, by a load current, and leaves the voltage normal.
+/// Such plant leaves the voltage normal throughout its zone. A fault that does so is resistive, and seldom balanced.
 class ShuntSwitchingBound {
  public:
+  /// `impedance_pu` is the series impedance of a line, and 0 for a bus section. It is absent if a fault of the zone can
+  /// have any small reactive current, as between the turns of a winding.
+  explicit ShuntSwitchingBound(std::optional<double> impedance_pu);
+
   /// Takes each tick's `change`.
   void update_bound(const TerminalChange& change);
   /// In per unit.
   double get_bound() const;
 
  private:
+  /// Of one phase's voltage and current increment, over the ticks of the event's first cycle.
+  struct WaveformSums {
+    double energy = 0;
+    double squared_voltage = 0;
+    double squared_current = 0;
+  };
+
+  /// Returns false while the angle of the current's change is not yet known.
+  bool is_resistive(const TerminalChange& change, Duration age) const;
+  bool may_be_switching(const TerminalChange& change, Duration age) const;
+
+  /// A fault of the zone that takes less, at a normal voltage, is resistive.
+  double max_reactive_current_pu_;
   Tick last_undisturbed_tick_;
   /// Whether the present event has shown a sign that switching does not give.
   bool is_refuted_ = false;
   double peak_change_pu_ = 0;
+  std::array<WaveformSums, 3> waveform_sums_{};
+  PhaseSamples previous_voltage_{};
 };
 
 }  // namespace wabp

@@ -28,8 +28,6 @@ constexpr double kSteadyLoadSlewRatio = 0.02;
 constexpr double kOverexcitationToFifthHarmonicRatio = 1 / 0.1;
 /// Inrush with under 7% of second harmonic has a fundamental of at most 0.8 times its DC component.
 constexpr double kInrushToDcRatio = 0.9;
-/// Without waveforms, a phasor follows a step in at least this many ticks.
-constexpr double kMinRampTickCount = 16;
 /// A load current has up to this share of fifth harmonic, which passes through the transformer.
 constexpr double kLoadFifthHarmonicShare = 0.02;
 /// The phases of an earthed line are coupled unequally to its neighbor.
@@ -87,6 +85,13 @@ bool is_element_zone(const ZoneConfig& zone, TerminalId terminal) {
                      [terminal](const ZoneTerminal& member) { return member.terminal == terminal; });
 }
 
+std::optional<double> find_line_impedance(const TerminalConfig& terminal) {
+  if (terminal.kind != TerminalKind::line || !terminal.impedance) {
+    return std::nullopt;
+  }
+  return std::hypot(terminal.impedance->resistance_pu, terminal.impedance->reactance_pu);
+}
+
 }  // namespace
 
 TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal)
@@ -94,6 +99,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
       compensator_(terminal, get_base_kv(config, terminal)),
       breaker_(config.measurement.breaker_failure_timeout, thresholds_pu_),
       surge_bound_(get_base_kv(config, terminal), config.frequency_hz),
+      switching_bound_(find_line_impedance(terminal)),
       is_transformer_(terminal.kind == TerminalKind::transformer),
       impedance_share_(
           std::min(std::lround(terminal.impedance.value_or(BranchImpedance{}).share * kImpedanceShareUnits),
@@ -301,18 +307,18 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
 
 void TerminalMonitor::update_switching_bound(const TerminalInput& input, const ThreePhase& current_step) {
   const ThreePhase change = subtract_phasors(input.measurement.current, input.reference_current);
-  // A fully offset waveform has twice the peak of a sinusoid.
-  const double tick_change_pu = input.bus.sample.is_from_waveforms
-                                    ? get_max_value(input.measurement.increment) / (2 * std::numbers::sqrt2)
-                                    : kMinRampTickCount * get_max_magnitude(current_step);
   switching_bound_.update_bound(
       {.tick = input.bus.sample.tick,
        .is_disturbed = is_current_disturbed(change, get_max_magnitude(input.measurement.current)),
        .current_change = change,
-       .tick_change_pu = tick_change_pu,
+       .current_increment = input.measurement.increment,
+       .current_step = current_step,
        .voltage_change_pu = get_max_magnitude(input.bus.superimposed_voltage),
        .voltage_step_pu = get_max_magnitude(input.bus.voltage_step),
-       .lowest_voltage_pu = input.bus.lowest_voltage_pu});
+       .voltage = input.bus.sample.voltage,
+       .voltage_samples = input.bus.measurement.samples,
+       .impulse_error_pu = input.measurement.impulse_error_pu,
+       .is_from_waveforms = input.bus.sample.is_from_waveforms});
 }
 
 void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t overcurrent_phases,
@@ -340,10 +346,13 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   uncertainty.error_bound_pu +=
       compensator_.get_current_gain() * std::max(input.measurement.impulse_error_pu, surge_pu) + tap_error_pu_ +
       (is_transformer_ ? bound_deep_saturation(input.measurement, compensator_) : 0);
+  // Each of these bounds the whole change of the current, with its impulses.
+  const double event_bound_pu =
+      std::max(switching_bound_.get_bound(), pulse_bound_.update_bound(bus.measurement, input.measurement.increment));
   // A checkpoint keeps its resolution, because it is only a reference.
   CurrentUncertainty present_uncertainty = uncertainty;
-  present_uncertainty.error_bound_pu +=
-      switching_bound_.get_bound() + (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
+  present_uncertainty.error_bound_pu += std::max(event_bound_pu - input.measurement.impulse_error_pu, 0.0) +
+                                        (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
   record.cores.reset();
   if (bus.has_two_cores) {
     CoreEvidence& cores = record.cores.emplace();

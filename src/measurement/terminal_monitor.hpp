@@ -6,6 +6,7 @@
 #include "measurement/current_compensator.hpp"
 #include "measurement/inception_tracker.hpp"
 #include "measurement/masking_monitor.hpp"
+#include "measurement/pulse_bound.hpp"
 #include "measurement/shunt_switching_bound.hpp"
 #include "measurement/surge_bound.hpp"
 #include "measurement/tap_tracker.hpp"
@@ -17,6 +18,7 @@ inline constexpr double kUnboundedCurrentPu = 2000;
 /// What a terminal's record needs to know about its bus section at one tick.
 struct BusConditions {
   const BusSample& sample;
+  const BusMeasurement& measurement;
   ThreePhase superimposed_voltage{};
   /// The change since the previous tick.
   ThreePhase voltage_step{};
@@ -96,6 +98,7 @@ class TerminalMonitor {
   MaskingMonitor masking_monitor_;
   SurgeBound surge_bound_;
   ShuntSwitchingBound switching_bound_;
+  PulseBound pulse_bound_;
   double tap_error_pu_ = 0;
   bool is_transformer_;
   std::uint8_t impedance_share_;

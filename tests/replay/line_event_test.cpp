@@ -194,7 +194,7 @@ TEST_P(LineEventTest, LineWithoutChargingDataIsEnergizedAndStaysProtected) {
 
 TEST_P(LineEventTest, DeclaredReactorIsSwitchedAndTheLineStaysProtected) {
   const auto replay_switching = [](const std::string& cells, double reactor_pu, double closing_ms, double fault_pu) {
-    return replay_event(400, cells, [&](const SamplePoint& point) {
+    return collect_event_outcome(400, cells, [&](const SamplePoint& point) {
       const bool is_reactor_in = point.is_conducting(-kLeading, 400);
       return point.add_fault(
           {point.get_voltage(is_reactor_in ? reactor_pu : 0, closing_ms),
@@ -204,11 +204,12 @@ TEST_P(LineEventTest, DeclaredReactorIsSwitchedAndTheLineStaysProtected) {
     });
   };
   for (const double closing_ms : {kEventMs, kEventMs + 2.5, kEventMs + 5}) {
-    EXPECT_THAT(replay_switching("594,100", 1, closing_ms, 0), IsEmpty());
-    EXPECT_THAT(replay_switching("594,300", 3, closing_ms, 0), IsEmpty());
+    EXPECT_THAT(replay_switching("594,100", 1, closing_ms, 0).trips, IsEmpty());
+    EXPECT_THAT(replay_switching("594,300", 3, closing_ms, 0).trips, IsEmpty());
   }
-  EXPECT_THAT(replay_switching("594,100", 1, kEventMs, 3), ElementsAre("L"));
-  EXPECT_THAT(replay_switching("594", 3, kEventMs, 0), testing::Contains("L"))
+  EXPECT_THAT(replay_switching("594,100", 1, kEventMs, 3).trips, ElementsAre("L"));
+  EXPECT_THAT(replay_switching("594", 3, kEventMs, 0).refusals,
+              testing::Contains(testing::Field(&ReplayedRefusal::zone, "L")))
       << "an undeclared reactor must show the risk";
 }
 

@@ -2,7 +2,6 @@
 #include <numbers>
 
 #include "replay/radial_grid_replay.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -99,7 +98,7 @@ TEST_P(PlantDataTest, GroundFaultWithTheCurrentOfAShuntTrips) {
 TEST_P(PlantDataTest, UndeclaredReactorOf300MvarDoesNotTrip) {
   grid.duration_ms = 500;
   const RadialGridOutcome outcome = replay_shunt({0, -3}, 300, 0);
-  expect_known_failure("a large undeclared shunt trips its line", [&] { EXPECT_THAT(outcome.trips, IsEmpty()); });
+  EXPECT_THAT(outcome.trips, IsEmpty());
 }
 
 TEST(UndeclaredBusPlantTest, ReactorThatIsSwitchedInDoesNotTrip) {
@@ -123,7 +122,7 @@ TEST(UndeclaredBusPlantTest, ReactorThatIsSwitchedInDoesNotTrip) {
   ASSERT_THAT(replay_reactor(/*is_metered=*/true), IsEmpty());
   const std::vector<ZoneEvent> trips = replay_reactor(/*is_metered=*/false);
   EXPECT_THAT(trips, testing::Each("B 220kV"));
-  expect_known_failure("undeclared plant trips its bus", [&] { EXPECT_THAT(trips, IsEmpty()); });
+  EXPECT_THAT(trips, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Cores, PlantDataTest, testing::Values(1, 2), testing::PrintToStringParamName());

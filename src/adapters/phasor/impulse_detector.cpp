@@ -15,7 +15,8 @@ constexpr double kMaxImpulseWidthS = 0.0015;
 /// The same for a switching surge, which is a half sine of up to 3 ms: at its end, and at its peak.
 constexpr double kMaxSurgeWidthS = 0.002;
 constexpr double kMaxRisingSurgeWidthS = 0.001;
-/// In per unit: 2 kA at 800 kV. A larger pulse of that width comes from a fault or a saturated CT.
+/// In per unit: 2 kA at 800 kV. A saturated CT repeats larger pulses of that width, so only an event's first counts,
+/// and only while it flows.
 constexpr double kMaxSurgePeak = 28;
 /// In per unit. A pulse that adds less to the phasor is noise.
 constexpr double kMinImpulseFundamental = 0.01;
@@ -30,6 +31,9 @@ void ImpulseDetector::add_increment(Timestamp time, Duration interval, double in
     impulses_.erase(impulses_.begin());
     update_phasor_error();
   }
+  if (large_pulse_expiry_ && time > *large_pulse_expiry_) {
+    large_pulse_expiry_.reset();
+  }
   if (increment * peak_ < kPulseEndRatio * peak_ * peak_) {
     end_pulse(time);
   }
@@ -42,7 +46,8 @@ void ImpulseDetector::add_increment(Timestamp time, Duration interval, double in
   }
   // A surge that still flows must restrain too, because a line can trip before it ends.
   const double max_width_s = increment == peak_ ? kMaxRisingSurgeWidthS + interval_s : kMaxSurgeWidthS;
-  const bool may_be_surge = std::abs(peak_) < kMaxSurgePeak && std::abs(area_) < max_width_s * std::abs(peak_);
+  const bool may_be_surge =
+      (std::abs(peak_) < kMaxSurgePeak || !large_pulse_expiry_) && std::abs(area_) < max_width_s * std::abs(peak_);
   const double magnitude = std::abs(compute_fundamental(area_));
   flowing_error_ = may_be_surge && magnitude >= kMinImpulseFundamental ? kOffsetRejectionGain * magnitude : 0;
 }
@@ -53,6 +58,9 @@ void ImpulseDetector::end_pulse(Timestamp time) {
   const double area = std::exchange(area_, 0);
   const double magnitude = compute_fundamental(area);
   const double max_width_s = std::abs(peak_) < kMaxSurgePeak ? kMaxSurgeWidthS : kMaxImpulseWidthS;
+  if (std::abs(peak_) >= kMaxSurgePeak) {
+    large_pulse_expiry_ = time + window_length_;
+  }
   if (area / std::exchange(peak_, 0) > max_width_s || std::abs(magnitude) < kMinImpulseFundamental) {
     return;
   }

@@ -37,6 +37,8 @@ class ImpulseDetector {
   /// The signed peak of the present pulse, or 0 between pulses, and its integral over time in seconds.
   double peak_ = 0;
   double area_ = 0;
+  /// Present for a window after a pulse whose peak was too high for an arrester.
+  std::optional<Timestamp> large_pulse_expiry_;
   /// Oldest first.
   StaticVector<Impulse, 8> impulses_;
   /// The bounds for `impulses_`, and for the present pulse.

@@ -177,7 +177,9 @@ void TwoCoreSupervisor::update_verdict(PhaseSet fault_current_phases) {
     may_be_faulted_ = false;
   }
   // A wrong polarity or ratio looks like a fault that began with the measurements, or with the closing of its breaker.
-  if (tick > verdict_.onset + kMaxFaultDuration && !voltage_.is_disturbed()) {
+  // Plant that the plan lacks becomes such a standing mismatch sooner, so that a later fault has its own window.
+  const Duration max_duration = current_check_.may_be_switched_plant() ? kMaxReferenceAge : kMaxFaultDuration;
+  if (tick > verdict_.onset + max_duration && !voltage_.is_disturbed()) {
     verdict_.state = BusState::ct_failed;
     may_be_faulted_ = false;
   }
