@@ -13,8 +13,8 @@ inline constexpr Duration kMaxBridgedGap = 2 * kCheckpointInterval;
 /// A drift, or a clock step up to this size, does not matter to the bounds of a gap, and so ends no covered interval.
 inline constexpr Duration kMaxBridgedStep = 10ms;
 
-/// Takes the place of a substation in a master's CoverageEntry. Throughout its interval the master ran, and its log has
-/// every entry that it appended, including the orders. Releases up to 0.5.0 omit it.
+/// Takes the place of a substation in a master's CoverageEntry. Its interval begins with the master's process. The log
+/// has every order of that time or, if the id occurs twice, of the second interval. Releases up to 0.5.0 omit it.
 inline constexpr NodeId kMasterServiceId{0xFFFF};
 
 /// The reporter and the only substation of a CoverageEntry whose interval is a gap, whatever other entries say: a clock

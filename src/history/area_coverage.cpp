@@ -58,9 +58,14 @@ void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId ma
 
 void AreaCoverage::add_entry(const CoverageEntry& entry, Tick until) {
   Tick earliest_from = until;
+  std::optional<Tick> orders_from;
   for (const auto& [substation, from] : entry.substations) {
     earliest_from = std::min(earliest_from, from);
-    (substation == kLegacyPeriodId ? legacy_ticks_ : covered_ticks_[substation]) += make_interval(from, until);
+    if (substation == kMasterServiceId) {
+      orders_from = from;
+    } else {
+      (substation == kLegacyPeriodId ? legacy_ticks_ : covered_ticks_[substation]) += make_interval(from, until);
+    }
   }
   const auto members = as_span(entry.substations);
   const bool is_by_master = std::ranges::count(members, entry.reporter, &CoveredSubstation::substation) == 0;
@@ -70,7 +75,7 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, Tick until) {
   if (is_by_master) {
     const auto service = std::ranges::find(members, kMasterServiceId, &CoveredSubstation::substation);
     const Tick service_from = service != members.end() ? service->from : earliest_from;
-    covered_ticks_[kMasterServiceId] += make_interval(service_from, until);
+    covered_ticks_[kMasterServiceId] += make_interval(orders_from.value_or(service_from), until);
     service_start_ = std::min(service_start_, service_from);
   }
 }

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kUpdateInterval = 25ms;
 /// Lets the frames of a window arrive, and a heartbeat bridge a loss of frames.
 constexpr auto kSettlingTime = 250ms;
+/// Longer than a handover. The peer's orders of a shorter lapse are merged just after it.
+constexpr Duration kMaxUninformedTime = 500ms;
 
 }  // namespace
 
@@ -36,13 +38,16 @@ void CoverageRecorder::add_interval(Link& link, TickInterval added) const {
 }
 
 void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick,
-                                bool is_clock_good) {
+                                bool is_clock_good, const MasterAuthority& authority) {
   if (clock.monotonic < next_update_monotonic_) {
     return;
   }
   next_update_monotonic_ = clock.monotonic + kUpdateInterval;
   const LogStatus log_status = log_.get_status();
-  if (const std::uint64_t count = log_status.get_loss_count(); std::exchange(log_loss_count_, count) != count) {
+  const bool has_lost_entries =
+      std::exchange(log_loss_count_, log_status.get_loss_count()) != log_status.get_loss_count();
+  update_order_interval(clock, authority.get_status(clock.time), has_lost_entries);
+  if (has_lost_entries) {
     discard_intervals();
     intact_from_ = to_tick(clock.time);
   }
@@ -69,6 +74,20 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   }
   if (settled_until_ - logged_until_ >= get_coverage_entry_interval(logged_until_ - last_change_tick_)) {
     log_intervals();
+  }
+}
+
+void CoverageRecorder::update_order_interval(const ClockReading& clock, const MasterAuthorityStatus& authority,
+                                             bool has_lost_entries) {
+  const bool follows_peer = std::exchange(has_heard_peer_log_, false) && log_.get_status().is_history_complete;
+  // An area whose nodes are still starting has no epoch.
+  const bool is_informed = authority.holds_authority || authority.epoch == Epoch{} || follows_peer;
+  if (has_lost_entries || clock.monotonic - informed_monotonic_.value_or(clock.monotonic) > kMaxUninformedTime) {
+    orders_from_ = Tick::max();
+  }
+  if (is_informed) {
+    informed_monotonic_ = clock.monotonic;
+    orders_from_ = std::min(orders_from_, to_tick(clock.time));
   }
 }
 
@@ -105,14 +124,19 @@ bool CoverageRecorder::is_closed_and_unlogged(const Interval& interval) const {
 }
 
 bool CoverageRecorder::has_unlogged_change() const {
-  return std::ranges::any_of(links_, [this](const Link& link) {
-    return find_open_start(link) != link.logged_from ||
-           std::ranges::any_of(link.intervals, [this](const Interval& item) { return is_closed_and_unlogged(item); });
-  });
+  return orders_from_ != logged_orders_from_ || std::ranges::any_of(links_, [this](const Link& link) {
+           return find_open_start(link) != link.logged_from ||
+                  std::ranges::any_of(link.intervals,
+                                      [this](const Interval& item) { return is_closed_and_unlogged(item); });
+         });
 }
 
 CoverageEntry CoverageRecorder::make_entry(Tick until) const {
-  return {config_.id, config_.area.id, until, {{kMasterServiceId, service_from_.value_or(until)}}};
+  CoverageEntry entry{config_.id, config_.area.id, until, {{kMasterServiceId, service_from_.value_or(until)}}};
+  if (orders_from_ > service_from_) {
+    entry.substations.push_back({kMasterServiceId, orders_from_});
+  }
+  return entry;
 }
 
 void CoverageRecorder::log_intervals() {
@@ -141,6 +165,7 @@ void CoverageRecorder::log_intervals() {
   // Even without a substation, the entry shows that the area was in service.
   log_.append_entry(open_entry);
   logged_until_ = settled_until_;
+  logged_orders_from_ = orders_from_;
   logged_entry_count_ = log_.get_status().appended_count;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "authority/master_authority.hpp"
 #include "master/substation_links.hpp"
 
 namespace wabp {
@@ -12,8 +13,10 @@ class CoverageRecorder {
 
   /// The substation of link `link_index` measured throughout `interval` and had nothing to report.
   void on_quiet_interval(std::size_t link_index, TickInterval interval) { add_interval(links_[link_index], interval); }
+  void on_peer_log_message() { has_heard_peer_log_ = true; }
   /// Every window that starts before `reported_until` has been appended to the log, if it is to be reported.
-  void on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick, bool is_clock_good);
+  void on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick, bool is_clock_good,
+                const MasterAuthority& authority);
   void on_clock_step(const ClockMonitor& clock_monitor);
   /// Logs the settled intervals now, instead of with the next periodic entry.
   void flush_intervals();
@@ -37,6 +40,7 @@ class CoverageRecorder {
   };
 
   void add_interval(Link& link, TickInterval added) const;
+  void update_order_interval(const ClockReading& clock, const MasterAuthorityStatus& authority, bool has_lost_entries);
   /// Returns the start of the interval of `link` that reaches `settled_until_`.
   std::optional<Tick> find_open_start(const Link& link) const;
   bool is_closed_and_unlogged(const Interval& interval) const;
@@ -57,6 +61,13 @@ class CoverageRecorder {
   Tick repeated_until_;
   /// The start of the interval of kMasterServiceId.
   std::optional<Tick> service_from_;
+  /// Earlier orders may be missing from the log. Tick::max() while the peer may accept orders unknown to this master.
+  Tick orders_from_;
+  Tick logged_orders_from_;
+  /// When this master last held authority or followed its peer's log.
+  std::optional<Duration> informed_monotonic_;
+  /// Since the latest update.
+  bool has_heard_peer_log_ = false;
   /// LogStatus::appended_count after the latest entries.
   std::uint64_t logged_entry_count_ = 0;
   Tick settled_until_;

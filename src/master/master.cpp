@@ -87,6 +87,9 @@ bool Master::on_common_message(const Envelope& envelope, const T& message) {
     }
   } else if constexpr (AlternativeOf<T, ReplicationMessage>) {
     log_.on_message(envelope.sender, message);
+    if (envelope.sender == peer_) {
+      coverage_.on_peer_log_message();
+    }
     return true;
   } else if constexpr (std::is_same_v<T, OrderSync>) {
     orders_.on_message(envelope.sender, message, now_);
@@ -200,7 +203,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   dispatcher_.on_timer(now_, drained_until);
   process_refusals(drained_until);
   coverage_.on_timer(clock, reported_until_, engine_.get_last_disturbance_tick(),
-                     clock_monitor_.is_approximately_right());
+                     clock_monitor_.is_approximately_right(), authority_);
   send_heartbeats();
   trace_recorder_.on_timer(drained_until);
   process_log();

@@ -1,0 +1,98 @@
+#include <gmock/gmock.h>
+
+#include "area_harness/area_harness.hpp"
+#include "history/area_coverage.hpp"
+
+namespace wabp {
+namespace {
+
+/// The gaps of `wabp audit`.
+class OrderCoverageTest : public testing::Test, protected AreaHarness {
+ protected:
+  OrderCoverageTest() : AreaHarness("") { run_for(2s); }
+
+  /// A trip test is logged by the holder alone.
+  void submit_trip_test() {
+    run_for(1s);
+    ordered_at = now;
+    ASSERT_EQ(submit_order(holder, {.action = OrderAction::trip_test}), OrderResult::accepted);
+    run_for(2s);
+  }
+
+  void replace_holder_disk() {
+    kill_node(holder);
+    const MemoryLogStore empty_store;
+    get_host(holder).disk = empty_store;
+    start_node(holder);
+  }
+
+  void set_peer_delay(Duration delay) { extra_delays[{holder, standby}] = extra_delays[{standby, holder}] = delay; }
+
+  std::vector<CoverageGap> find_order_gaps() {
+    run_for(4s);
+    const MasterStatus status = get_status(standby);
+    AreaCoverage coverage;
+    coverage.add_entries(read_entries<CoverageEntry>(standby), standby, status.covered_until,
+                         status.extended_entry_end);
+    return coverage.find_gaps({kMasterServiceId}, {to_tick(started_at), to_tick(now - 1s)});
+  }
+
+  void expect_gap_around_order() {
+    const std::vector<CoverageGap> gaps = find_order_gaps();
+    ASSERT_EQ(gaps.size(), 1);
+    EXPECT_GT(gaps[0].ticks.from, started_at);
+    EXPECT_LT(gaps[0].ticks.from, ordered_at);
+    EXPECT_GT(gaps[0].ticks.until, ordered_at);
+    EXPECT_LT(gaps[0].ticks.until, now - 2s);
+  }
+
+  const Timestamp started_at = now;
+  const NodeId holder = get_holder();
+  const NodeId standby = get_peer_master(area, holder);
+  Timestamp ordered_at;
+};
+
+TEST_F(OrderCoverageTest, PausedStandbyDoesNotCoverALostOrder) {
+  std::unique_ptr<Node> paused_process = std::move(get_host(standby).process);
+  submit_trip_test();
+  replace_holder_disk();
+  get_host(standby).process = std::move(paused_process);
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, StandbyThatIsCutFromItsPeerDoesNotCoverALostOrder) {
+  set_peer_delay(1h);
+  submit_trip_test();
+  replace_holder_disk();
+  set_peer_delay(0s);
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, RunningMasterDoesNotCoverTheTimeBeforeItLostEntries) {
+  kill_node(standby);
+  run_for(1s);
+  get_host(holder).disk.set_stalled(true);
+  LogService& log = *get_host(holder).log;
+  while (log.get_status().dropped_count == 0) {
+    log.append_entry(EpochEntry{.node = holder, .area = area.id});
+  }
+  ordered_at = now;  // The dropped entry could have been an order.
+  run_for(2s);
+  get_host(holder).disk.set_stalled(false);
+  start_node(standby);
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, CutAndLaterLossOfOneMasterLeaveNoGap) {
+  set_peer_delay(1h);
+  submit_trip_test();
+  set_peer_delay(0s);
+  run_for(2s);
+  kill_node(holder);
+  run_for(2s);
+  replace_holder_disk();
+  EXPECT_THAT(find_order_gaps(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace wabp
