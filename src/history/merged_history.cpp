@@ -429,8 +429,10 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
   FaultHistory merged{next->catalog, next->window};
   for (Cursor& cursor : cursors_) {
     if (!cursor.windows.empty() && cursor.windows.front().window == merged.window) {
-      // Every area of a substation gets the refusals of a zone that has been removed.
-      if (merged.catalog->find_zone(merged.window.zone) == nullptr) {
+      // Every area of a substation gets the refusals of a zone that has been removed. During a rollout, one area
+      // may refuse what another decides.
+      if (merged.catalog->find_zone(merged.window.zone) == nullptr ||
+          (merged.decision_copy_count == 0 && cursor.windows.front().decision_copy_count > 0)) {
         merged.catalog = cursor.windows.front().catalog;
       }
       merged.add_entries(cursor.windows.front());
@@ -456,9 +458,16 @@ std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& win
 FaultSearch search_fault(const HistorySourceProvider& get_sources, const Window& window) {
   FaultSearch search{MergedHistory(get_sources(window.zone), window)};
   search.fault = find_fault(search.history, window);
-  if (!search.fault) {
-    search.history = MergedHistory(get_sources(std::nullopt), window);
-    search.fault = find_fault(search.history, window);
+  const auto is_decided = [](const FaultSearch& result) {
+    return result.fault && result.fault->decision_copy_count > 0;
+  };
+  if (!is_decided(search)) {
+    FaultSearch grid_search{MergedHistory(get_sources(std::nullopt), window)};
+    grid_search.fault = find_fault(grid_search.history, window);
+    // The gaps of unrelated areas do not concern a refusal.
+    if (!search.fault || is_decided(grid_search)) {
+      return grid_search;
+    }
   }
   return search;
 }

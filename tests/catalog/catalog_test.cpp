@@ -215,6 +215,24 @@ TEST_F(CatalogTest, AFaultIsFoundInTheLogOfTheZonesFormerArea) {
   EXPECT_FALSE(search_fault(get_sources, make_decision(5s).decision.window).fault);
 }
 
+TEST_F(CatalogTest, ATripByTheZonesFormerAreaOutranksTheRefusalOfItsNewOne) {
+  const DecisionEntry decision = make_decision(1s);
+  const Window& window = decision.decision.window;
+  run_master(0s, {decision});
+  const HistorySource former_source = start_second_area();
+  config.master.zones.insert(config.master.zones.begin(), first_zone);
+  const Window refused_window = make_decision(5s).decision.window;
+  run_master(0s, {RefusalEntry{config.master.id, {window}}, RefusalEntry{config.master.id, {refused_window}}});
+  const AreaCatalog catalog(config);
+  const auto get_sources = [&](std::optional<ZoneId> zone) {
+    return zone ? make_sources(catalog) : std::vector{make_sources(catalog).front(), former_source};
+  };
+  const FaultSearch search = search_fault(get_sources, window);
+  EXPECT_EQ(search.fault.value().decision_copy_count, 1);
+  EXPECT_EQ(search.fault.value().catalog->get_area().id, AreaId{0});
+  EXPECT_EQ(explain_fault(search_fault(get_sources, refused_window).fault.value())["outcome"], "refused");
+}
+
 TEST_F(CatalogTest, TheTimeBetweenTheTwoAreasOfAZoneIsAGap) {
   const Tick start = to_tick(kCatalogTestStart);
   run_master(0s);
