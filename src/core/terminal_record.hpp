@@ -175,6 +175,15 @@ struct CoreEvidence {
 /// The CRC-24 of the ids in ZoneConfig::breakers.
 using BreakerDigest = std::array<std::uint8_t, 3>;
 
+/// Shows a master what a restart of the substation has lost.
+struct MonitorState {
+  bool has_failure_timer = false;
+  /// The process has measured for less than kMaxBridgedGap, and has not replaced a running one.
+  bool is_starting = false;
+
+  bool operator==(const MonitorState&) const = default;
+};
+
 /// One terminal's state at one tick.
 struct TerminalRecord {
   TerminalId terminal{};
@@ -182,7 +191,6 @@ struct TerminalRecord {
   /// Bit set of TerminalFlag.
   std::uint8_t flags = 0;
   /// The record's tick minus `since`: by default, the tick from which `direction` has pointed the same way.
-  /// With is_unmeasured(), 1 while the terminal has a breaker-failure timer, and otherwise 0.
   std::uint16_t since_age_ms = 0;
   /// With TerminalFlag::bus_unbalanced, the record's tick minus the start of the bus section's window. Otherwise 1 plus
   /// the ticks since the bus section was last unbalanced, degraded or unmeasured; 0 if that was over 128 ms ago.
@@ -205,6 +213,7 @@ struct TerminalRecord {
   /// 0 unless another merging unit samples the voltage that aligns the terminal's branch or, within a substation,
   /// the current of another end.
   UnitSkew unit_skew{};
+  MonitorState monitor_state{};
 
   /// Returns whether the terminal's branch ends at another substation, which has another clock.
   bool has_voltage_angles() const {

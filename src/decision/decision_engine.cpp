@@ -19,10 +19,9 @@ constexpr Duration kMaxRestartDuration = 1s;
 /// The lowest CurrentThresholds::detector.
 constexpr std::int64_t kMinBreakerCurrent = kCurrentUnitsPerPu / 20;
 
-/// Returns whether a breaker may still conduct at `record`, and its substation has lost the trip or the bus fault of
-/// `previous`, which is `gap` older. It has then restarted, and has no breaker-failure timer.
+/// Returns whether a breaker may still conduct at `record`, and its substation has lost the timer or the bus fault of
+/// `previous`, which is `gap` older. It has then restarted.
 bool has_lost_failure_timer(const TerminalRecord& previous, const TerminalRecord& record, Duration gap) {
-  const bool has_lost_trip = previous.has_flag(TerminalFlag::tripped) && !record.has_flag(TerminalFlag::tripped);
   const bool has_lost_bus_fault =
       previous.has_flag(TerminalFlag::bus_faulted) &&
       !(record.has_flag(TerminalFlag::bus_faulted) && std::chrono::milliseconds{record.bus_age_ms} >= gap);
@@ -31,8 +30,9 @@ bool has_lost_failure_timer(const TerminalRecord& previous, const TerminalRecord
       return compute_magnitude(decode_phase(end.currents, phase)) > kMinBreakerCurrent;
     });
   };
-  return (has_lost_trip || has_lost_bus_fault) && !previous.has_flag(TerminalFlag::breaker_failed) &&
-         has_current(previous) && (has_current(record) || (record.is_unmeasured() && record.since_age_ms == 0));
+  return (previous.monitor_state.has_failure_timer || has_lost_bus_fault) && !record.monitor_state.has_failure_timer &&
+         !previous.has_flag(TerminalFlag::breaker_failed) && has_current(previous) &&
+         (has_current(record) || record.is_unmeasured());
 }
 
 }  // namespace

@@ -81,6 +81,10 @@ void SubstationLinks::on_frame(std::size_t index, const Frame& frame) {
   if (link.last_unmeasured_tick > link.previous_measured_tick && tick > link.previous_measured_tick + kMaxBridgedGap) {
     link.measured_from = std::max(link.measured_from, link.last_unmeasured_tick);
   }
+  // However short a restart is, it loses the timers and the reference of the direction elements.
+  if (!frame.records.empty() && frame.records.front().record.monitor_state.is_starting) {
+    link.measured_from = std::max(link.measured_from, tick);
+  }
 }
 
 void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope) {

@@ -51,6 +51,10 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
   }
   alignment_monitor_.update_records(measurement, records_);
   update_breaker_digests();
+  remaining_startup_time_ = std::max<Duration>(remaining_startup_time_ - 1ms, {});
+  for (TerminalRecord& record : records_) {
+    record.monitor_state.is_starting = remaining_startup_time_ > Duration{};
+  }
   last_tick_ = measurement.tick;
   if (!has_bad_quality()) {
     last_good_tick_ = last_tick_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/config.hpp"
+#include "core/coverage.hpp"
 #include "core/measurement.hpp"
 #include "measurement/alignment_monitor.hpp"
 #include "measurement/bus_monitor.hpp"
@@ -22,6 +23,8 @@ class StationMonitor {
 
   /// Discards all history.
   void reset_state();
+  /// Clears MonitorState::is_starting, for a process that continues the measurements of its predecessor.
+  void skip_startup() { remaining_startup_time_ = {}; }
 
   /// Starts the breaker-failure timer of `breaker`, which was tripped for `window` at `time`. `faulted_phases` is
   /// empty if they are unknown.
@@ -58,6 +61,7 @@ class StationMonitor {
   std::vector<ZoneDigests> zone_digests_;
   Tick last_tick_;
   Tick last_good_tick_;
+  Duration remaining_startup_time_ = kMaxBridgedGap;
 };
 
 }  // namespace wabp

@@ -118,7 +118,7 @@ void TerminalMonitor::on_trip(const Window& window, Timestamp time, PhaseSet fau
 }
 
 void TerminalMonitor::update_invalid_record(Tick tick, const TerminalMeasurement& measurement, TerminalRecord& record) {
-  record.since_age_ms = breaker_.has_timer() ? 1 : 0;
+  record.monitor_state.has_failure_timer = breaker_.has_timer();
   if (!measurement.is_valid || !breaker_.has_timer()) {
     return;
   }
@@ -302,6 +302,7 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
   const std::optional<Tick> window_start = breaker_.get_window_start();
   record.set_flag(TerminalFlag::breaker_failed, failure_start.has_value());
   record.set_flag(TerminalFlag::tripped, window_start.has_value());
+  record.monitor_state.has_failure_timer = breaker_.has_timer();
   record.since_age_ms = encode_age(tick, failure_start.value_or(window_start.value_or(direction_since_)));
 }
 

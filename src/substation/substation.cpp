@@ -229,6 +229,7 @@ SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> meas
 }
 
 void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
+  station_.monitor.skip_startup();
   if (snapshot.is_clock_good) {
     station_.clock_monitor.trust_clock();
   }

@@ -42,16 +42,19 @@ inline constexpr Duration kMaxEncodedTime{std::int64_t{1} << 62};
 template <std::size_t Capacity>
 using LengthPrefix = std::conditional_t<(Capacity < 256), std::uint8_t, std::uint16_t>;
 
-/// TerminalRecord::direction, in one byte whose high bits announce the optional fields of the record.
+/// TerminalRecord::direction, in one byte with MonitorState. Its high bits announce the optional fields.
 struct EncodedDirection {
   static constexpr std::uint8_t kHasCoresBit = 1U << 7U;
   static constexpr std::uint8_t kHasRisingCurrentBit = 1U << 6U;
   static constexpr std::uint8_t kHasBreakerDigestBit = 1U << 5U;
+  static constexpr std::uint8_t kHasFailureTimerBit = 1U << 4U;
+  static constexpr std::uint8_t kIsStartingBit = 1U << 3U;
 
   Direction direction = Direction::none;
   bool has_cores = false;
   bool has_rising_current = false;
   bool has_breaker_digest = false;
+  MonitorState monitor_state{};
 };
 
 inline void initialize_optional_fields(TerminalRecord& record, const EncodedDirection& encoded) {
@@ -60,16 +63,17 @@ inline void initialize_optional_fields(TerminalRecord& record, const EncodedDire
   record.breaker_digest = encoded.has_breaker_digest ? std::optional(BreakerDigest{}) : std::nullopt;
 }
 
-/// Visits the fields of a TerminalRecord in order; the last five only if earlier fields announce them.
+/// Visits the fields of a TerminalRecord in order; the optional ones only if earlier fields announce them.
 template <class Record, class Visitor>
 void for_each_encoded_field(Record& record, Visitor visit_field) {
   boost::pfr::for_each_field(record, [&]<class Field>(Field& field) {
     if constexpr (std::is_same_v<const Field, const Direction>) {
       EncodedDirection encoded{field, record.cores.has_value(), record.rising_current.has_value(),
-                               record.breaker_digest.has_value()};
+                               record.breaker_digest.has_value(), record.monitor_state};
       visit_field(encoded);
       if constexpr (!std::is_const_v<Record>) {
         field = encoded.direction;
+        record.monitor_state = encoded.monitor_state;
         initialize_optional_fields(record, encoded);
       }
     } else if constexpr (std::is_same_v<const Field, const PhaseCurrents>) {
@@ -87,7 +91,7 @@ void for_each_encoded_field(Record& record, Visitor visit_field) {
       if (field) {
         visit_field(*field);
       }
-    } else if (!std::is_same_v<const Field, const UnitSkew> &&
+    } else if (!std::is_same_v<const Field, const UnitSkew> && !std::is_same_v<const Field, const MonitorState> &&
                (!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
                (!std::is_same_v<const Field, const CompactCurrent> || record.has_voltage_angles())) {
       visit_field(field);
@@ -178,10 +182,12 @@ class Encoder {
   }
 
   void write(EncodedDirection encoded) {
-    write(static_cast<std::uint8_t>(to_underlying(encoded.direction) |
-                                    (encoded.has_cores ? EncodedDirection::kHasCoresBit : 0) |
-                                    (encoded.has_rising_current ? EncodedDirection::kHasRisingCurrentBit : 0) |
-                                    (encoded.has_breaker_digest ? EncodedDirection::kHasBreakerDigestBit : 0)));
+    write(static_cast<std::uint8_t>(
+        to_underlying(encoded.direction) | (encoded.has_cores ? EncodedDirection::kHasCoresBit : 0) |
+        (encoded.has_rising_current ? EncodedDirection::kHasRisingCurrentBit : 0) |
+        (encoded.has_breaker_digest ? EncodedDirection::kHasBreakerDigestBit : 0) |
+        (encoded.monitor_state.has_failure_timer ? EncodedDirection::kHasFailureTimerBit : 0) |
+        (encoded.monitor_state.is_starting ? EncodedDirection::kIsStartingBit : 0)));
   }
 
   void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
@@ -330,9 +336,11 @@ class Decoder {
 
   void read(EncodedDirection& encoded) {
     const auto byte = read_value<std::uint8_t>();
-    encoded = {static_cast<Direction>(byte % EncodedDirection::kHasBreakerDigestBit),
-               byte >= EncodedDirection::kHasCoresBit, (byte & EncodedDirection::kHasRisingCurrentBit) != 0,
-               (byte & EncodedDirection::kHasBreakerDigestBit) != 0};
+    encoded = {static_cast<Direction>(byte % EncodedDirection::kIsStartingBit),
+               byte >= EncodedDirection::kHasCoresBit,
+               (byte & EncodedDirection::kHasRisingCurrentBit) != 0,
+               (byte & EncodedDirection::kHasBreakerDigestBit) != 0,
+               {(byte & EncodedDirection::kHasFailureTimerBit) != 0, (byte & EncodedDirection::kIsStartingBit) != 0}};
     check_condition(!encoded.has_rising_current || !encoded.has_breaker_digest);
     check_enumerator(encoded.direction);
   }

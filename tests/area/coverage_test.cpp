@@ -3,7 +3,6 @@
 #include "area_harness/area_harness.hpp"
 #include "history/area_coverage.hpp"
 #include "measurement/station_monitor.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -240,7 +239,7 @@ TEST_F(CoverageTest, RestartOf30MsIsAGap) {
   run_for(3s);
   ASSERT_GT(get_status(primary).covered_until, now - 400ms);
   const std::vector<CoverageGap> gaps = find_gaps(primary, {substation});
-  expect_known_failure("a restart of under 55 ms leaves no gap", [&] { EXPECT_EQ(gaps.size(), 1); });
+  EXPECT_EQ(gaps.size(), 1);
 }
 
 TEST_F(CoverageTest, EachOfTwoPausesIsAGap) {

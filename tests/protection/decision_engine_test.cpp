@@ -107,8 +107,8 @@ TEST_F(DecisionEngineTest, DecidesOnceWhenTheLastRequiredRecordArrives) {
 
 class ReturningFaultTest : public DecisionEngineTest {
  protected:
-  /// Trips a line fault, opens both ends, and runs until 350 ms after the inception.
-  void clear_line_fault() {
+  /// Trips a line fault, opens both ends, and runs for `dead_time`.
+  void clear_line_fault(std::chrono::milliseconds dead_time = 290ms) {
     run_engine(10ms);
     const Window window = apply_line_fault();
     run_engine(30ms);
@@ -118,7 +118,7 @@ class ReturningFaultTest : public DecisionEngineTest {
     }
     run_engine(30ms);
     model.state.is_closed = false;
-    run_engine(290ms);
+    run_engine(dead_time);
   }
 
   void energize_from_near_end() {
@@ -153,6 +153,25 @@ TEST_F(ReturningFaultTest, RecloseOntoAFaultIsReportedIfTheFarBusIsDead) {
   EXPECT_THAT(refusals, IsEmpty());
   const Tick reclosed_at = model.get_next_tick();
   energize_from_near_end();
+  EXPECT_TRUE(has_refusal(kLineZone, reclosed_at));
+}
+
+// A saturated one-core CT has bad quality until after the clearing, like this clock.
+TEST_F(ReturningFaultTest, RecloseOntoAFaultIsReportedIfTheTripEndedWithBadQuality) {
+  model.state.fixed_positions = {true, true};
+  model.state.far_source_voltage = 0;
+  model.state.far_source_impedance = 1;
+  run_engine(500ms);
+  clear_line_fault(0ms);
+  model.is_clock_good = false;
+  run_engine(100ms);
+  model.is_clock_good = true;
+  run_engine(200ms);
+  const Tick reclosed_at = model.get_next_tick();
+  model.state.is_closed = true;
+  run_engine(50ms);
+  model.state.is_closed = false;
+  run_engine(300ms);
   EXPECT_TRUE(has_refusal(kLineZone, reclosed_at));
 }
 
@@ -258,8 +277,7 @@ TEST_F(SecondStuckBreakerTest, StageIsReportedAfterARestart) {
   model.is_clock_good = false;
   run_engine(300ms);
   EXPECT_THAT(decisions, testing::Each(testing::Field(&Window::zone, kBreakerFailureZone)));
-  expect_known_failure("a second stuck breaker has no row after a restart",
-                       [&] { EXPECT_TRUE(!decisions.empty() || has_refusal(kBreakerFailureZone)); });
+  EXPECT_TRUE(!decisions.empty() || has_refusal(kBreakerFailureZone));
 }
 
 TEST_F(DecisionEngineTest, ReportsNothingForAnExternalFault) {

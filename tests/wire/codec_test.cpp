@@ -121,6 +121,14 @@ TEST(CodecTest, RestoresTheUnitSkewBesideTheExponent) {
   EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
 }
 
+TEST(CodecTest, RestoresTheMonitorStateBesideTheDirection) {
+  Frame frame;
+  for (const MonitorState state : {MonitorState{.has_failure_timer = true}, MonitorState{.is_starting = true}}) {
+    frame.records.push_back({{.direction = Direction::unpolarized, .monitor_state = state}});
+  }
+  EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
+}
+
 TEST(CodecTest, LargestCommandFitsARelayRequest) {
   const auto request = make_largest<RelayRequest>();
   EXPECT_LE(encode_message(request).size(), kMaxPayloadSize);
