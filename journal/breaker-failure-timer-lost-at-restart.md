@@ -7,13 +7,17 @@
 
 **Cause.** The timer exists only in memory. `--replace` is not affected.
 
-**Fix.** Each master compares a terminal's records before and after missing ticks. If the trip or the bus fault has vanished from a record of bad
-quality, and the breaker may still conduct, it refuses the stage as `missing_frames`. A record without readings now says whether its timer survives,
-because a refusal followed by that timer's trip would be a conflict.
+**Fix.** Each record says whether its timer runs. If the timer or a bus fault has vanished from a record of bad quality after missing ticks, and the breaker may
+still conduct, each master refuses the stage as `missing_frames`. A first version relied on the flag `tripped`, and so missed a breaker that another breaker's
+stage had tripped. The master's own decisions cannot replace the bit, because that stage may belong to another area.
+
+Each record also says whether its process began to measure less than 64 ms ago, without a predecessor. A master's coverage begins after the last such frame.
+If those frames are all lost, the run of frames is broken anyway.
 
 Restoring the timer from the log was rejected: a kill can lose the entry, and the breaker may have reclosed unobserved.
 
-**Limits.** The stage is refused, not tripped. A restart of over 1 s has only its gap. No record shows that a breaker was tripped by another
-breaker's stage, so a second stuck breaker of one fault gets no refusal across a restart. A restart of under 55 ms still leaves no gap.
+**Limits.** The stage is refused, not tripped. A restart of over 1 s has only its gap, and so has one before the first frame that follows the trip.
 
-**Tests.** `OutageAfterTripTest`. `SecondStuckBreakerTest.StageIsReportedAfterARestart` and `CoverageTest.RestartOf30MsIsAGap` are expected to fail.
+**Tests.** `OutageAfterTripTest`, `SecondStuckBreakerTest.StageIsReportedAfterARestart` and `CoverageTest.RestartOf30MsIsAGap`.
+
+**Cost:** two spare bits of each record, and no bytes. If a restarted substation picks up at once, its gap is up to 64 ms longer.

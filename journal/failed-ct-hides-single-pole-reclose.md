@@ -14,9 +14,12 @@ ends at 150 ms, and recloses at 485 (A) and 504 ms (B). All poles open at 555 ms
 
 **Repeated:** 3 of 3 runs. The control (no CT failure) passes. An earlier build has the bug too. A gain of 2 in a healthy phase of that CT did the same once.
 
-**Suspected cause (from a trace):** the end without infeed reports `tripped` through the dead time. With unusable evidence and that flag, `evaluate_branch`
-gives no window, and `WindowTracker` takes the pickup for the decided fault: no usable tick showed the line fault-free, and no position showed the reclose.
+**Cause:** the end without infeed reports `tripped` through the dead time. No usable tick showed the line fault-free, and no position showed the reclose, so
+`WindowTracker` took the pickup for the decided fault.
 
-**Fix:** None yet; none was tried.
+**Fix:** [`InterruptionTracker`](fast-clearing-hides-single-pole-reclose.md). It examines only the faulted phases, because the load of the closed poles is a
+differential current beside a failed CT.
 
-**Test:** `PermanentFaultTest.SinglePoleRecloseIsReportedAfterACtFailure`, an expected failure with a passing control.
+**Test:** `PermanentFaultTest.SinglePoleRecloseIsReportedAfterACtFailure`.
+
+**Cost:** such a line can also be refused once in its dead time, while its ends are still picked up.

@@ -17,11 +17,16 @@ too.
 
 In an offline replay only: clearing after 60 ms is silent in 1 of 4 checkpoint phases; a reclose at 700 ms, or no position inputs, gives a row.
 
-**Suspected cause (trace and reading):** C, which has no infeed, reports `tripped` through the dead time, so `evaluate_reclosed_branch` gives only a candidate.
-Probably `WindowTracker::is_candidate_tripped` then drops it: once the line is open, `fault_free_tick_` passes `first_tick` before the refusal is due,
-`has_fault_returned` becomes false, and C's stale `tripped` flag claims the candidate. `had_candidate_ended` is computed before that tick's update.
+**Cause:** C, which has no infeed, reports `tripped` through the dead time. The master told an outdated flag from a present one by positions and by fault-free
+ticks. Once the line was open again, the newest fault-free tick followed the candidate, and C's flag cancelled it.
 
-**Fix:** None yet; none was tried.
+**Fix:** `InterruptionTracker` decides from the currents alone that the tripped fault has ended: its faulted phases have had no differential current for 10 ms.
+From then on, a flag of that trip cancels no candidate, and the decided fault suppresses none. It needs no position, voltage or good quality, so it also fixes
+the reclose [after a CT failure](failed-ct-hides-single-pole-reclose.md) and [with a saturated CT](saturated-reclose-unreported.md). It only adds refusals.
 
-**Test:** `PermanentFaultTest.QuicklyClearedSinglePoleRecloseIsReported`, an expected failure with a passing control.
-It needs the voltage that C's ungrounded load feeds back onto the open phase; without it, the reclose is refused.
+A refusal by the substation, from its own current, was rejected: one end cannot tell a reclose onto the fault from one onto load or an external fault.
+
+**Test:** `PermanentFaultTest.QuicklyClearedSinglePoleRecloseIsReported`.
+
+**Cost:** in 3,005 random transient cases (recloses, flashovers and stuck poles; 40% with a failed instrument, 40% with saturation), refusals rose from 5,832 to 5,936.
+That run included first versions of the timer's fixes. Most new refusals of a cleared line follow a failed instrument, or a saturated one-core CT.

@@ -16,9 +16,12 @@ conducts to the end, bus A is refused from 383 ms, and the stage is never trippe
 **Repeated:** 4 of 4 runs. The control (flashover at 450 ms) gives a refusal. An earlier build has the bug too. In an offline replay, a flashover at 180 ms
 trips the stage, and one onto a line or transformer at 200 or 240 ms has its own window.
 
-**Suspected cause (read):** `BreakerMonitor::update_timer` ends the timer once the position is open without current. `TwoCoreSupervisor::update_verdict` starts
-no mismatch for `kMaxOffsetDuration` (200 ms) while all breakers are open, and leaves that current to the timer that has ended.
+**Cause:** the timer ends once the position is open without current. `TwoCoreSupervisor::update_verdict` started no mismatch for 200 ms while all breakers were
+open, and left that current to the timer that had ended.
 
-**Fix:** None yet; none was tried.
+**Fix:** that rule exists for the end of a DC offset in a parted pole, which the phasors show for one cycle. A longer mismatch now starts a window. The bus is
+refused and not tripped, because the current of an open breaker may be induced.
 
-**Test:** `PermanentFaultTest.FlashoverOntoATrippedBusIsReported`, an expected failure with a passing control.
+**Test:** `PermanentFaultTest.FlashoverOntoATrippedBusIsReported`.
+
+**Cost:** the row starts about 20 ms after the flashover.

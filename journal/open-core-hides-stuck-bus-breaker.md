@@ -18,10 +18,12 @@ second row). After a line's trip, the same core failure gives the right stage.
 
 **Repeated:** 3 of 3 runs. The control (no core failure) trips the stage. An earlier build has the bug too.
 
-**Suspected cause (read):** once the other breakers are open, the core that reads 0 balances the faulted bus, so `CtMonitor::select_core` prefers it.
-`BreakerMonitor::update_timer` takes `currents.present` from that core alone, and sees an interruption. The other core can only confirm, never raise a
-suspicion.
+**Cause:** once the other breakers are open, the core that reads 0 balances the faulted bus, so `CtMonitor::select_core` prefers it. The timer read that core
+alone, and saw an interruption. Redundant readings could only confirm a current.
 
-**Fix:** None yet; none was tried.
+**Fix:** `BreakerMonitor::detect_hidden_flow` lets a redundant reading raise a suspicion: after a bus trip or another breaker's stage, the larger core. The stage
+is refused as `bad_quality`. It cannot trip, because an open breaker with a spurious current in one core gives the same currents.
 
-**Test:** `PermanentFaultTest.StuckBusBreakerIsReportedWithOneOpenCore`, an expected failure with a passing control.
+**Test:** `PermanentFaultTest.StuckBusBreakerIsReportedWithOneOpenCore`.
+
+**Cost:** a breaker with a spurious current in one core has a refused stage after each bus trip.

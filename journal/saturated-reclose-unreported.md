@@ -18,11 +18,12 @@ The seed is for `random.Random` in Python, which draws a uniform gain error, kne
 
 **Repeated:** 3 of 3 runs. The control (linear CTs) passes. An earlier build has the bug too.
 
-**Suspected cause (trace and reading):** the dead bus B keeps its end `tripped` and closed, and its undervoltage leaves no fault-free tick in the dead time.
-Saturation keeps the differential near its raised characteristic. Probably `find_fault_start` then gives `evaluate_reclosed_branch` no start, or `add_candidate`
-or `is_candidate_tripped` takes the current for the decided fault. The exact branch was not identified.
+**Cause:** the dead bus B keeps its end `tripped` and closed, and its undervoltage leaves no fault-free tick. The master could take the end of A's trip for a
+reclose only after a healthy tick. Saturation gave A bad quality from the fault until that moment, so B's flag cancelled the candidate.
 
-**Fix:** None yet; none was tried.
+**Fix:** [`InterruptionTracker`](fast-clearing-hides-single-pole-reclose.md), which accepts records of bad quality.
 
-**Test:** None yet. `RecloseNetwork`, with uncoupled phases, two lines of 11 km and no transformer, did not reproduce it: with knees of 25 to 66 pu at AB@A
-and remanence up to 0.5, AB had a row for each reclose after a trip.
+**Test:** `ReturningFaultTest.RecloseOntoAFaultIsReportedIfTheTripEndedWithBadQuality`. A bad clock supplies the bad quality, because the uncoupled phases of
+`RecloseNetwork` did not reproduce it with saturation.
+
+**Cost:** in 3,005 random transient cases, 8 lines with a saturated one-core CT and no failure were refused once just after their clearing.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "replay/reclose_network.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -121,6 +122,22 @@ TEST_F(PermanentFaultTest, FlashoverOntoATrippedBusIsReported) {
   EXPECT_THAT(collect_events("A 220kV"), has_second_report);
   poles[0].back() = {510, 610};
   EXPECT_THAT(collect_events("A 220kV"), has_second_report);
+}
+
+TEST_F(PermanentFaultTest, FlashoverThroughAnOpenCtIsReportedInItsZone) {
+  grid.core_count = 1;
+  ct_failure_ms = 600;
+  configure_bus_fault();
+  PoleClosures& poles = network.breaker_closures["AB@A"] = network.breaker_closures.at("feeder@A");
+  set_position_inputs(network, kPositionDelayMs, grid);
+  poles[0].push_back({750, 850});
+  const auto has_second_report = Contains(testing::AllOf("A 220kV", Field(&ZoneEvent::delay_ms, testing::Gt(300))));
+  EXPECT_THAT(replay_network().refusals, has_second_report);
+  failed_ct_phase_count = 3;
+  const RadialGridOutcome outcome = replay_network();
+  EXPECT_THAT(outcome.trips, testing::Each("AB"));
+  expect_known_failure("a flashover through an open one-core CT has no row in its zone",
+                       [&] { EXPECT_THAT(outcome.refusals, has_second_report); });
 }
 
 TEST_F(PermanentFaultTest, QuicklyClearedSinglePoleRecloseIsReported) {
