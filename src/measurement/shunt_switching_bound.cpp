@@ -22,8 +22,10 @@ constexpr SwitchingLimits kReactiveLimits{11.5, 0.12};
 /// Across a line's positive-sequence impedance. That of a ground fault's loop is up to twice as high.
 constexpr double kMaxLineDropPu = 0.25;
 constexpr double kMinOperatingVoltagePu = 0.93;
-/// The steepest slope of the phasor filter's response, in each tick.
+/// The steepest slope of a phasor's ramp, in each tick.
 constexpr double kMaxFilterStepRatio = 0.15;
+/// The closing of a resistive load gives the waveform a spike, which moves its phasor by half the settled change.
+constexpr double kMaxSpikeStepPu = kLoadLimits.voltage_pu / 2;
 /// An uncharged capacitor takes the voltage to 0 for a moment, which lowers its phasor by less than this.
 constexpr double kMaxRingingVoltageChangePu = 0.4;
 /// Of the current's change: the least impulse error while a capacitor or a cable rings.
@@ -58,6 +60,10 @@ double estimate_final_change(const TerminalChange& change) {
                                   : kMinRampTickCount * get_max_magnitude(change.current_step);
 }
 
+bool is_ringing(const TerminalChange& change) {
+  return change.impulse_error_pu > kMinRingingRatio * get_max_magnitude(change.current_change);
+}
+
 /// The sign of the power does not count, because the VT may be reversed.
 bool has_fault_power_factor(const ThreePhase& voltage, const ThreePhase& current) {
   const Phasor power = compute_complex_power(voltage, current);
@@ -89,19 +95,19 @@ bool ShuntSwitchingBound::may_be_switching(const TerminalChange& change, Duratio
   std::ranges::transform(change.current_change, currents_pu.begin(), get_magnitude);
   std::ranges::sort(currents_pu);
   const auto [smallest_pu, median_pu, largest_pu] = currents_pu;
-  const bool is_ringing = change.impulse_error_pu > kMinRingingRatio * largest_pu;
-  const double current_pu = is_ringing ? largest_pu : std::max(largest_pu, estimate_final_change(change));
+  const double current_pu = is_ringing(change) ? largest_pu : std::max(largest_pu, estimate_final_change(change));
   const bool has_fault_angle = current_pu > max_reactive_current_pu_ || is_resistive(change, age);
   const SwitchingLimits& limits = has_fault_angle ? kLoadLimits : kReactiveLimits;
   if (current_pu >= limits.current_pu || age >= kMaxSwitchingAge) {
     return false;
   }
-  if (is_ringing) {
+  if (is_ringing(change)) {
     return change.voltage_change_pu < kMaxRingingVoltageChangePu;
   }
-  // A step predicts the settled change. Later ones are steeper, as the transient leaves the filter or still rings.
-  const bool is_voltage_falling = (age <= kPoleClosingTime || !change.voltage_samples) &&
-                                  change.voltage_step_pu >= kMaxFilterStepRatio * limits.voltage_pu;
+  // A step predicts the settled change. A waveform's later ones also come from ringing.
+  const bool is_voltage_falling = change.voltage_samples
+                                      ? age <= kPoleClosingTime && change.voltage_step_pu >= kMaxSpikeStepPu
+                                      : change.voltage_step_pu >= kMaxFilterStepRatio * limits.voltage_pu;
   const bool is_voltage_normal = get_min_magnitude(change.voltage) > kMinOperatingVoltagePu - limits.voltage_pu &&
                                  change.voltage_change_pu < limits.voltage_pu && !is_voltage_falling;
   const bool is_unbalanced = (age > kPoleClosingTime && median_pu < kMinSecondPoleRatio * largest_pu) ||
@@ -113,7 +119,7 @@ void ShuntSwitchingBound::update_bound(const TerminalChange& change) {
   const PhaseSamples voltage = change.voltage_samples.value_or(PhaseSamples{});
   const PhaseSamples previous_voltage = std::exchange(previous_voltage_, voltage);
   if (!change.is_disturbed) {
-    is_refuted_ = false;
+    is_refuted_ = is_refutation_final_ = false;
     peak_change_pu_ = 0;
     waveform_sums_ = {};
     last_undisturbed_tick_ = change.tick;
@@ -128,7 +134,9 @@ void ShuntSwitchingBound::update_bound(const TerminalChange& change) {
     sums.squared_voltage += voltage_pu * voltage_pu;
     sums.squared_current += current_pu * current_pu;
   }
-  is_refuted_ = is_refuted_ || !may_be_switching(change, age);
+  is_refuted_ = is_refutation_final_ || !may_be_switching(change, age);
+  // Ringing can carry a phasor past any limit for a moment.
+  is_refutation_final_ |= is_refuted_ && !is_ringing(change);
   peak_change_pu_ = std::max(peak_change_pu_, get_max_magnitude(change.current_change));
 }
 

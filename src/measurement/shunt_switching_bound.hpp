@@ -54,8 +54,9 @@ class ShuntSwitchingBound {
   /// A fault of the zone that takes less, at a normal voltage, is resistive.
   double max_reactive_current_pu_;
   Tick last_undisturbed_tick_;
-  /// Whether the present event has shown a sign that switching does not give.
+  /// Whether the present event has shown a sign that switching does not give, and whether that holds to its end.
   bool is_refuted_ = false;
+  bool is_refutation_final_ = false;
   double peak_change_pu_ = 0;
   std::array<WaveformSums, 3> waveform_sums_{};
   PhaseSamples previous_voltage_{};

@@ -2,6 +2,7 @@
 #include <numbers>
 
 #include "replay/radial_grid_replay.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -62,6 +63,7 @@ class SwitchedPlantTest : public testing::TestWithParam<std::tuple<std::size_t, 
                                               {"C", -get_impedance(position)}};
     RadialGridCase switched = grid;
     switched.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+      samples = is_dead_before_closing && time_ms < closing_ms ? PhaseSamples{} : samples;
       for (std::size_t phase = 0; gains.contains(instrument) && phase < states.size(); ++phase) {
         const auto [current_pu, slope_pu] = states[phase][std::lround(time_ms / kStepMs)];
         samples[phase] += gains.at(instrument).real() * current_pu + gains.at(instrument).imag() * slope_pu;
@@ -82,6 +84,7 @@ class SwitchedPlantTest : public testing::TestWithParam<std::tuple<std::size_t, 
     }
   }
 
+  bool is_dead_before_closing = false;
   const double position = std::get<1>(GetParam());
   const std::string zone = position < 1 ? "AB" : "B 220kV";
   RadialGridCase grid{.core_count = std::get<0>(GetParam()),
@@ -134,6 +137,30 @@ TEST_P(SwitchedPlantTwoCoreTest, ResistiveFaultOfTheSameCurrentTrips) {
                 ElementsAre(testing::AllOf(zone, testing::Field(&ZoneEvent::delay_ms, testing::Le(max_delay_ms)))))
         << phase_count << " phases";
   }
+}
+
+TEST_P(SwitchedPlantTwoCoreTest, TransientsOfAWeakGridAreRefused) {
+  grid.source_impedance_pu = {0.002, 0.04};
+  expect_refusal({.resistance_pu = 0.9, .inductive_reactance_pu = 0.04});
+  expect_refusal({.resistance_pu = 0.001, .capacitive_reactance_pu = 0.8});
+}
+
+TEST_P(SwitchedPlantTwoCoreTest, CapacitorThatRaisesTheVoltageByATenthTripsNothing) {
+  const Phasor impedance = get_impedance(position);
+  const RadialGridOutcome outcome = replay_switching({.capacitive_reactance_pu = 9 * impedance.imag()}, 200);
+  expect_known_failure("a very large undeclared capacitor trips its zone",
+                       [&] { EXPECT_THAT(outcome.trips, IsEmpty()); });
+}
+
+TEST_P(SwitchedPlantTwoCoreTest, PlantThatIsEnergizedWithItsBusTripsNothing) {
+  is_dead_before_closing = true;
+  std::vector<ZoneEvent> trips;
+  for (const ShuntCircuit& shunt : {ShuntCircuit{.inductive_reactance_pu = 0.5}, {.resistance_pu = 0.7}}) {
+    for (const double closing_ms : {200.0, 202.6, 205.0}) {
+      std::ranges::copy(replay_switching(shunt, closing_ms).trips, std::back_inserter(trips));
+    }
+  }
+  EXPECT_THAT(trips, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Zones, SwitchedPlantTest, testing::Combine(testing::Values(1, 2), testing::Values(0.5, 1)));
