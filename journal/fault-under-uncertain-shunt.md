@@ -1,14 +1,23 @@
-# A fault under a quarter of a line's uncertain shunt current has no row
+# A fault under a quarter of a line's uncertain shunt current had no row
 
 **Found by** a review of the promises, which excluded it without a proof.
 
-**Cause.** `has_active_mismatch` reports an active current only above 25% of the shunt bound. That exceeds the documented pickup
-from about 230 Mvar of switchable reactors on a line.
+**Cause.** `has_active_mismatch` reported an active current only above 25% of the shunt bound. That exceeds the documented pickup
+from about 230 Mvar of switchable reactors on a line. A healthy shunt current I reads as an active current of I sin(e) if the angle of its voltage is wrong by e.
+A record has only the angle of the line's midpoint, and under load a reactor at an end is up to 15 degrees from it.
 
-**No proof exists for a quarter.** A healthy shunt current I reads as an active current of I sin(e) if the angle of its voltage is wrong by e. Class 3P VTs
-and 5P CTs give 3 degrees, or 5% of I. Only that much is undetectable. The rest is the rule's: a record has only the angle of the line's midpoint,
-and under load a reactor at an end is up to 15 degrees from it.
+**Fix.** That error is the same in all phases, and lasts. Two further tests cancel it:
 
-**Open.** The share could follow the load angle. It must also allow for the coupling to an open pole, which a checkpoint does not show. This was not tried.
+| Test | Reports |
+|---|---|
+| The active current has risen since the oldest checkpoint, by more than the reactive current has changed | A sudden fault from the documented pickup |
+| One phase's active current differs from both others' | A gradual fault in one or two phases, from 8% of the shunt bound. Opposite errors of 3 degrees in two phases' VTs and CTs give a healthy line those readings |
 
-**Test.** `WeakFaultTest.FaultUnderAQuarterOfTheUncertainShuntCurrentIsReported`, an expected failure.
+**Tried.** A limit for the balanced part that follows the load angle, taken from the tolerance in the record. The tolerance is so coarse that the reactors' own current made it 9 degrees, and the fault stayed unreported.
+
+**Open.** A balanced fault that grows for over 64 ms still needs 25% of the bound, although only 3 degrees, or 4%, are undetectable. It would need each end's own voltage angle in the record.
+
+**Cost.** No trip changes. Such a line may be refused during a resistive external fault that turns one phase's voltage by over about 7 degrees.
+
+**Tests.** `WeakFaultTest.FaultUnderAQuarterOfTheUncertainShuntCurrentIsReported` and `FaultBesideLargeReactorsIsReportedInAnyNumberOfPhases` failed without the fix.
+`GradualBalancedFaultIsReportedBesideLargeReactors` is expected to fail.

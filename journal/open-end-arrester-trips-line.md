@@ -9,6 +9,6 @@ A larger pulse keeps the old limits, because a saturated CT gives such pulses to
 
 **Cost.** A fault begins as a surge does. With two cores the median detection rose from 2.4 to 2.8 ms on 780 transient cases; the p99 and the refusals did not change.
 
-**Limit.** A longer pulse is taken for a fault's first half wave.
+**Limit.** Longer and larger pulses have [their own entry](long-or-large-pulse-tripped-its-zone.md).
 
 **Tests.** `OpenEndArresterTest` and `LongPulseTest`, of which `PulseOf5MsTripsNothing` is expected to fail.

@@ -18,6 +18,6 @@ A step of 6 degrees was tried first, and left trips under load with steps of 12.
 
 **Cost.** None on 780 transient cases. Without a measured tap, a fault under 26% of the through current is refused, and under 125% if no load preceded it.
 
-**Limit.** An unmeasured error of over 60 degrees without an earlier load is not bounded.
+**Limit.** An unmeasured error of over 60 degrees has [its own fix](unverified-angle-over-60-degrees.md).
 
 **Test.** `UnmeasuredTapTest`. All four instances failed without the fix.

@@ -11,8 +11,7 @@ The angle is not used, so one test covers reactors, capacitors and loads.
 **What no rule can tell.** An undeclared shunt of impedance Z and a fault through Z at the same point are the same circuit, so every instrument reads the same.
 The limits only choose the likelier cause. A load on one or two phases therefore trips, as the fault that it equals must.
 
-**Open.** A shunt over 230 MVA, or one whose switching transient exceeds the limits, as a cable's can, still trips its line. A bus has no such bound. A purely reactive current
-would identify these, but only after a cycle, by which every fault of that size would be delayed. That was not tried.
+Buses, larger plant and switching transients have [their own fix](undeclared-plant-tripped-its-zone.md).
 
 **Cost.** A ground fault under 2.3 pu at each end takes 9 ms or more, one in two phases 29 ms, and a balanced one is refused. On 780 transient cases, together with the
 [inrush](unipolar-inrush-tripped-transformer.md) and [surge](open-end-arrester-trips-line.md) fixes; times are for single faults in steady state:
@@ -22,5 +21,4 @@ would identify these, but only after a cycle, by which every fault of that size 
 | Two cores | 30 | 2.4 / 9.2 | 2.8 / 9.2, all of it from the surge fix |
 | One core | 140 | 20.4 / 62.0 | 20.4 / 63.7 |
 
-**Tests.** `PlantDataTest.UndeclaredShuntIsRefusedWheneverItsPolesClose`. `UndeclaredReactorOf300MvarDoesNotTrip` and
-`UndeclaredBusPlantTest.ReactorThatIsSwitchedInDoesNotTrip` are expected to fail.
+**Tests.** `PlantDataTest.UndeclaredShuntIsRefusedWheneverItsPolesClose`.

@@ -1,0 +1,30 @@
+# A long or large current pulse tripped its line or bus
+
+**Found by** an independent tester (a model) for lines. A developer (a model) then found that a pulse trips a two-core bus too, unless it raises the voltage over 1.4 pu.
+
+**Cause.** `ImpulseDetector` bounded a flowing pulse only up to 28 pu and 3 ms, by its shape alone. A bus used no such bound.
+
+**Fix.**
+
+| Pulse | Bound |
+|---|---|
+| Up to 3 ms, while it flows | `ImpulseDetector`, now at any peak for an event's first pulse |
+| Up to 3 ms, after it | `PulseBound`, if the voltage has recovered with the current. A saturated CT also ends a current, but leaves the voltage low |
+| Longer, against the voltage | `PulseBound`. A fault is passive, so the integral of its current times the voltage is never negative |
+
+`BusCurrentCheck` applies the same bounds to a bus's mismatch.
+
+**Rejected.** Bounding every large pulse after its end by its shape. On 400 faults with saturating CTs (`draw_reclose_case`, seeds from 500000), 17 instead of 8 then took over 10 ms.
+With the voltage's recovery it stays 8, and 3 are refused either way. Summing the energy over the phases alone delayed a single-pole reclose onto a fault to 29 ms, so the
+phase with the most charge must deliver energy too.
+
+**What no rule can tell.** A pulse of over 3 ms still trips if it flows with the voltage. Let i(t) be its current, and v(t) the voltage where it leaves the conductor. While both have one sign,
+an arc with the resistance v(t) / i(t) at that point takes the same current, so every instrument reads the same until the pulse ends. The arc may then burn on. A trip is due 15 ms after its inception, and
+two paths of 6 ms leave 3 ms for detection. To wait for the end of a longer pulse is to make every such fault late. The same holds for a pulse against a mean voltage under 21% of the crest, which a capacitive VT can show during a bolted fault.
+
+**Limit.** `PulseBound` needs 10 ms at over 0.9 pu and without increments before the pulse. In another event or a swing, only the bounds by shape and by overvoltage apply. That part has no proof.
+
+**Cost.** On 780 transient cases with two cores, together with the [fix for undeclared plant](undeclared-plant-tripped-its-zone.md): p50 / p99 of single faults went from 2.8 / 9.2 to 3.4 / 9.2 ms, and the same 30 of 591 faults were refused.
+A fault that saturates CTs within 2 ms could trip only before that, and can now be refused: seed 100616 of `RecloseSaturationTest.OffsetTripsNoNeighboringLine`, whose trip is now an expected failure.
+
+**Tests.** Both `ZonePulseTest` cases failed without the fix. Of 1,200 random pulses of 2 to 200 pu within these limits, none tripped. `LongPulseTest.PulseOf5MsTripsNothing` stays an expected failure.
