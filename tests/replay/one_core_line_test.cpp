@@ -36,6 +36,27 @@ TEST(OneCoreLineTest, FaultBesideAFailedCtIsRefusedWithoutPositionInputs) {
               Contains(testing::FieldsAre("BC", testing::DoubleNear(0, 3), RefusalReason::bad_quality)));
 }
 
+TEST(OneCoreLineTest, SpuriousCurrentBesideAnUnmeteredFeederTripsNothing) {
+  RadialGridCase grid{.core_count = 1, .is_feeder_b_metered = false, .loads_pu = {0.5, 0}, .faulted_phase_count = 3, .duration_ms = 520};
+  EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"));
+  grid.fault_position = 1;
+  grid.is_feeder_fault = true;
+  for (const std::size_t faulted_phase_count : {0, 1}) {
+    grid.faulted_phase_count = faulted_phase_count;
+    for (const std::string_view ct_name : {"AB@B", "BC@B"}) {
+      for (const double current_pu : {0.5, -2.0, 8.0, -30.0}) {
+        grid.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+          if (instrument == ct_name && time_ms > grid.inception_ms) {
+            samples[0] += current_pu * std::numbers::sqrt2 * std::sin(time_ms * std::numbers::pi / 10);
+          }
+        };
+        EXPECT_THAT(replay_radial_grid(grid).trips, testing::IsEmpty())
+            << current_pu << " pu in " << ct_name << ", " << faulted_phase_count << " faulted phases";
+      }
+    }
+  }
+}
+
 TEST(OneCoreLineTest, VtThatHasAlwaysBeenReversedTripsNoHealthyZone) {
   for (const bool is_metered : {true, false}) {
     for (const double knee_pu : {5.0, 10.0, 20.0}) {

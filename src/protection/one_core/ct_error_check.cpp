@@ -88,12 +88,16 @@ IntegerPhases compute_junction_voltage(const TerminalRecord& end, const IntegerP
   });
 }
 
-/// Returns `voltage_difference` minus the part that a clock error's rotation of the end's voltages can explain.
-IntegerPhases remove_clock_rotation(const TerminalRecord& end, const IntegerPhases& voltage_difference) {
-  return remove_component(voltage_difference, make_phases([&](std::size_t phase) {
-                            return get_quadrature(decode_phase(end.voltages, phase));
-                          }),
+/// Returns `voltage_difference` minus the part that a clock error's rotation of an end's `voltages` can explain.
+IntegerPhases remove_clock_rotation(const IntegerPhases& voltages, const IntegerPhases& voltage_difference) {
+  return remove_component(voltage_difference,
+                          make_phases([&](std::size_t phase) { return get_quadrature(voltages[phase]); }),
                           -kMaxRotationPerMille, kMaxRotationPerMille);
+}
+
+IntegerPhases remove_zero_sequence(const IntegerPhases& phasors) {
+  const IntegerPhasor zero_sequence = scale_phasor(phasors[0] + phasors[1] + phasors[2], 1, 3);
+  return make_phases([&](std::size_t phase) { return phasors[phase] - zero_sequence; });
 }
 
 /// Bounds the compensation of the charging current, which a failed CT does not affect.
@@ -125,6 +129,10 @@ std::int64_t get_ripple_bound(const TerminalRecord& end) {
 /// Returns whether the end is disturbed and its bus has an unmetered feeder.
 bool lacks_bus_sum(const TerminalRecord& end) {
   return end.is_ct_unverified() && !end.has_ct_evidence(kSaturationVisibleBit);
+}
+
+bool are_voltages_comparable(const TerminalRecord& end, const TerminalRecord& other) {
+  return &other != &end && end.voltages.impedance_share != 0 && other.voltages.impedance_share != 0;
 }
 
 class BranchCheck {
@@ -183,10 +191,22 @@ class BranchCheck {
 
   /// Returns whether the voltages show that no error of the end's CT explains the differential current.
   bool is_cleared_by_voltages(const TerminalRecord& end, std::int64_t impedance_error_per_mille) const {
-    return end.voltages.impedance_share != 0 && std::ranges::any_of(records_, [&](const TerminalRecord* other) {
-             return other != &end && other->voltages.impedance_share != 0 &&
-                    compute_fault_residual(end, *other) > compute_tolerance(end, *other, impedance_error_per_mille);
-           });
+    return std::ranges::any_of(records_, [&](const TerminalRecord* other) {
+      return are_voltages_comparable(end, *other) &&
+             compute_fault_residual(end, *other) > compute_tolerance(end, *other, impedance_error_per_mille);
+    });
+  }
+
+  /// Without a bus sum, any reading may be a spurious current, unless the voltages are not those of a healthy branch.
+  /// The residual's direction is not tested: only a second failure, that of a VT, could falsify it too.
+  /// Its zero sequence is left out, because that impedance is often estimated, and mutual coupling adds to it.
+  bool may_be_spurious(const TerminalRecord& end) const {
+    return !end.cores && lacks_bus_sum(end) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
+      const IntegerPhases residual = remove_clock_rotation(remove_zero_sequence(decode_phases(end.voltages)),
+                                                           remove_zero_sequence(compute_voltage_difference(end, *other)));
+      return are_voltages_comparable(end, *other) &&
+             compute_max_magnitude(residual) > compute_tolerance(end, *other, kImpedanceErrorPerMille);
+    });
   }
 
   /// A bus fault cancels the error of a reversed CT that feeds half of it, so that no error bound applies.
@@ -241,19 +261,22 @@ class BranchCheck {
            compute_dot_product(reading, through_current) > 0 && has_lagging_loss(reading, through_current);
   }
 
-  /// On a healthy branch, the other ends' measurements give the voltage at `end` without the use of its CT. A fault
-  /// adds a residual: its current times its relative distance from `end`. Returns 0 for a residual in another
-  /// direction, such as that of a failing VT.
+  /// On a healthy branch, the other ends' measurements give the voltage at `end` without the use of its CT.
+  IntegerPhases compute_voltage_difference(const TerminalRecord& end, const TerminalRecord& other) const {
+    return subtract_phases(compute_junction_voltage(end, differential_), compute_junction_voltage(other, {}));
+  }
+
+  /// A fault adds a residual to compute_voltage_difference(): its current times its relative distance from `end`.
+  /// Returns 0 for a residual in another direction, such as that of a failing VT.
   std::int64_t compute_fault_residual(const TerminalRecord& end, const TerminalRecord& other) const {
-    const IntegerPhases difference =
-        subtract_phases(compute_junction_voltage(end, differential_), compute_junction_voltage(other, {}));
-    const IntegerPhases residual = remove_clock_rotation(end, difference);
+    const IntegerPhases difference = compute_voltage_difference(end, other);
+    const IntegerPhases residual = remove_clock_rotation(decode_phases(end.voltages), difference);
     const std::int64_t magnitude = compute_max_magnitude(residual);
     IntegerPhases unexplained = remove_component(residual, differential_, 0, kPerMille);
     // The rotation moves a third of a resistive ground fault's residual into the unfaulted phases. Without a bus sum
     // only the voltages can prove that fault, so the direction test fits the rotation again without the fault's share.
     if (lacks_bus_sum(end)) {
-      unexplained = remove_clock_rotation(end, subtract_phases(difference, subtract_phases(residual, unexplained)));
+      unexplained = remove_clock_rotation(decode_phases(end.voltages), subtract_phases(difference, subtract_phases(residual, unexplained)));
     }
     return compute_max_magnitude(unexplained) < magnitude * kMaxUnexplainedPerMille / kPerMille ? magnitude : 0;
   }
@@ -413,7 +436,8 @@ class BranchCheck {
 bool may_be_ct_error(ZoneRecords records, unsigned operating_phases) {
   const BranchCheck check(records, operating_phases);
   return std::ranges::any_of(records, [&](const TerminalRecord* end) {
-    return check.is_suspect(*end) && !check.is_cleared_by_voltages(*end, check.get_impedance_error(*end));
+    return check.is_suspect(*end) ? !check.is_cleared_by_voltages(*end, check.get_impedance_error(*end))
+                                  : check.may_be_spurious(*end);
   });
 }
 
