@@ -33,10 +33,6 @@ constexpr double kCloseInFaultVoltagePu = 0.1;
 /// After an interruption, a saturated CT delivers a small unipolar current. Its harmonics are 0.6 of its fundamental.
 constexpr double kMaxSubsidenceShare = 0.2;
 constexpr double kMinSubsidenceDistortion = 0.3;
-/// Of the CT's rating: no ground loop or induction in a secondary circuit sustains more.
-constexpr double kMaxSpuriousRatingShare = 0.5;
-/// The phasor of a current that was interrupted kInterruptionTime ago has more distortion.
-constexpr double kMaxSteadyDistortion = 0.1;
 /// Within kInterruptionTime, the tick current of a sinusoid reaches 0.6 of its phasor. A subsidence current does not.
 constexpr double kMinFlowShare = 0.4;
 /// A lower load may fall under the detector without an interruption.
@@ -73,11 +69,21 @@ void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time, P
     window_start_ = window_start;
   }
   if (!timer_ || timer_->returned_at) {
-    timer_ = FailureTimer{std::chrono::ceil<std::chrono::milliseconds>(time + failure_timeout_), to_tick(time)};
+    timer_ = FailureTimer{compute_expiry(time), to_tick(time)};
     peak_currents_pu_ = {};
+  }
+  const bool may_be_single_pole = window_start && faulted_phases.count() == 1;
+  for (std::size_t pole = 0; pole < faulted_phases.size(); ++pole) {
+    if (faulted_phases[pole] || !may_be_single_pole) {
+      timer_->pole_expiries[pole] = std::min(timer_->pole_expiries[pole], compute_expiry(time));
+    }
   }
   timer_->faulted_phases |= faulted_phases;
   timer_->was_closed |= is_position_closed_;
+}
+
+Tick BreakerMonitor::compute_expiry(Timestamp start) const {
+  return std::chrono::ceil<std::chrono::milliseconds>(start + failure_timeout_);
 }
 
 void BreakerMonitor::discard_trip() {
@@ -133,6 +139,12 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
     if (std::norm(measurement.tick_current[pole]) > detector_norm || lacks_tick_currents_) {
       last_current_ticks_[pole] = tick;
     }
+    // A pole can complete a closing stroke that began before its trip.
+    const bool may_have_closed =
+        norm > detector_norm && tick > std::exchange(last_phasor_ticks_[pole], tick) + kMinDeadTime;
+    if (may_have_closed && timer_ && !follows_dead_time(tick)) {
+      timer_->pole_expiries[pole] = std::max(timer_->pole_expiries[pole], compute_expiry(tick));
+    }
     // The phasor takes a cycle to show an interruption, and the charging current ends with it.
     if (norm < detector_norm || tick >= last_current_ticks_[pole] + kInterruptionTime) {
       conducting_from_ = tick + kSettlingTime;
@@ -174,18 +186,11 @@ PhaseSet BreakerMonitor::detect_flow(Tick tick, const CoreMeasurement& reading, 
   return poles;
 }
 
-PhaseSet BreakerMonitor::confirm_poles(Tick tick, const CoreMeasurement& reading, const BreakerConditions& conditions) {
+PhaseSet BreakerMonitor::confirm_poles(Tick tick, const BreakerConditions& conditions) {
   if (conditions.redundant_reading == nullptr) {
     return PhaseSet{}.set();
   }
-  PhaseSet ct_poles =
-      conditions.redundant_reading->is_available ? PhaseSet{} : find_overcurrent_poles(reading.current, conditions);
-  for (std::size_t pole = 0; pole < ct_poles.size(); ++pole) {
-    const double current_pu = get_magnitude(reading.current[pole]);
-    ct_poles[pole] = ct_poles[pole] && current_pu > kMaxSpuriousRatingShare * thresholds_pu_.rating &&
-                     reading.distortion_pu[pole] < kMaxSteadyDistortion * current_pu;
-  }
-  ct_poles |= detect_flow(tick, conditions.redundant_reading->smaller_core, timer_->last_core_flow_ticks);
+  const PhaseSet ct_poles = detect_flow(tick, conditions.redundant_reading->smaller_core, timer_->last_core_flow_ticks);
   // An earthing switch may be closed between an open breaker and its CT.
   return (timer_->was_closed ? ct_poles : PhaseSet{}) |
          detect_flow(tick, conditions.redundant_reading->bus_balance, timer_->last_balance_flow_ticks);
@@ -208,11 +213,19 @@ PhaseSet BreakerMonitor::detect_hidden_flow(Tick tick, const BreakerConditions& 
   return poles;
 }
 
-PhaseSet BreakerMonitor::find_tripped_poles(const PoleCurrents& currents, const BreakerConditions& conditions) const {
-  const bool has_second_pole_opened = conditions.load_pu > kMinLoadDetectorMultiple * thresholds_pu_.detector &&
-                                      !(currents.present | timer_->faulted_phases).all();
-  const bool may_be_single_pole = window_start_ && timer_->faulted_phases.count() == 1 && !has_second_pole_opened;
-  return may_be_single_pole ? timer_->faulted_phases : PhaseSet{}.set();
+PhaseSet BreakerMonitor::update_expiry(Tick tick, PhaseSet conducting_poles) {
+  FailureTimer& timer = *timer_;
+  Tick earliest_expiry = Tick::max();
+  PhaseSet tripped_poles;
+  for (std::size_t pole = 0; pole < tripped_poles.size(); ++pole) {
+    const Tick pole_expiry = timer.pole_expiries[pole];
+    earliest_expiry = std::min(earliest_expiry, conducting_poles[pole] ? pole_expiry : Tick::max());
+    tripped_poles[pole] = timer.has_failed ? tick >= pole_expiry : pole_expiry != Tick::max();
+  }
+  if (!timer.has_failed && tick >= timer.expiry && earliest_expiry != Tick::max()) {
+    timer.expiry = std::max(timer.expiry, earliest_expiry);
+  }
+  return tripped_poles;
 }
 
 PhaseSet BreakerMonitor::find_forward_fault_poles(const ThreePhase& current,
@@ -319,8 +332,8 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
   const PhaseSet conducting_poles =
       faulted_poles & currents.alternating & detect_flow(tick, reading, timer.last_flow_ticks);
   timer.was_closed |= is_position_closed_;
-  PhaseSet confirmed_poles =
-      conducting_poles & confirm_poles(tick, reading, conditions) & find_tripped_poles(currents, conditions);
+  const PhaseSet tripped_poles = update_expiry(tick, conducting_poles);
+  PhaseSet confirmed_poles = conducting_poles & confirm_poles(tick, conditions) & tripped_poles;
   timer.has_opened |= !is_position_closed_ && conducting_poles.none();
   timer.has_failure_current = false;
   if ((faulted_poles & detect_hidden_flow(tick, conditions)).any() && (faulted_poles & currents.alternating).none()) {

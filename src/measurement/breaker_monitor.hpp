@@ -76,6 +76,8 @@ class BreakerMonitor {
     /// The last tick with `is_current_confirmed`.
     Tick last_confirmed_tick = last_current_tick;
     PhaseSet faulted_phases{};
+    /// For each pole, the timeout after its first trip or after a later closure. Tick::max() without a trip.
+    PoleTicks pole_expiries{Tick::max(), Tick::max(), Tick::max()};
     /// The last tick at which each pole's current flowed: in the terminal's reading, and in each RedundantReading.
     PoleTicks last_flow_ticks{};
     PoleTicks last_core_flow_ticks{};
@@ -98,6 +100,7 @@ class BreakerMonitor {
     bool is_current_confirmed = false;
   };
 
+  Tick compute_expiry(Timestamp start) const;
   void update_poles(Tick tick, const TerminalMeasurement& measurement);
   PoleCurrents classify_currents(const TerminalMeasurement& measurement);
   /// Returns whether the breaker has closed again after an interruption that its position confirmed.
@@ -120,12 +123,13 @@ class BreakerMonitor {
   /// Returns whether another fault may have taken the current from a breaker that is still closed.
   bool may_be_masked(Tick tick, const BreakerConditions& conditions) const;
   bool follows_dead_time(Tick tick) const;
-  /// Returns the poles whose `reading` is neither spurious nor induced in an earthed line. Call it once a tick.
-  PhaseSet confirm_poles(Tick tick, const CoreMeasurement& reading, const BreakerConditions& conditions);
+  /// Returns the poles whose current is neither spurious nor induced in an earthed line. Call it once a tick.
+  PhaseSet confirm_poles(Tick tick, const BreakerConditions& conditions);
   /// Returns the poles that may conduct although a failed core or CT reads no current. Call it once a tick.
   PhaseSet detect_hidden_flow(Tick tick, const BreakerConditions& conditions);
-  /// Returns the poles that had to open. After a single-pole trip, the others may feed an external fault.
-  PhaseSet find_tripped_poles(const PoleCurrents& currents, const BreakerConditions& conditions) const;
+  /// Postpones the stage until one of `conducting_poles` has had its whole timeout. Returns the poles that had to
+  /// open: after a single-pole trip, the others may carry load or feed an external fault.
+  PhaseSet update_expiry(Tick tick, PhaseSet conducting_poles);
   /// Returns the poles whose `current` cannot be that of a bus or a line that has been energized again.
   PhaseSet find_forward_fault_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
 
@@ -143,6 +147,8 @@ class BreakerMonitor {
   Tick conducting_from_;
   /// For each pole, the last tick whose own current exceeded the detector.
   std::array<Tick, 3> last_current_ticks_{};
+  /// For each pole, the last tick whose phasor exceeded the detector.
+  std::array<Tick, 3> last_phasor_ticks_{};
   /// For each pole, the last tick at which it was in PoleCurrents::alternating.
   std::array<Tick, 3> last_alternating_ticks_{};
   /// For each pole, the largest current since the timer started.

@@ -7,8 +7,6 @@ namespace {
 
 /// The errors of class 5P, as a share of the sum of the currents' magnitudes.
 constexpr double kBusSumErrorRatio = 0.025;
-/// Below this voltage, a high mismatch may be the current of a bus fault.
-constexpr double kMaxFaultedBusVoltagePu = 0.9;
 
 void copy_phase(const CoreMeasurement& source, std::size_t phase, CoreMeasurement& target) {
   target.current[phase] = source.current[phase];
@@ -47,9 +45,7 @@ void sort_cores(const CoreMeasurement& first, const CoreMeasurement& second, Red
 RedundantReading compute_redundant_reading(const TerminalMeasurement& measurement, const BusSample& sample,
                                            std::size_t position) {
   const CoreMeasurement second_core = measurement.second_core.value_or(CoreMeasurement{});
-  const bool has_bus_sum = !sample.has_unmetered_feeder && get_min_magnitude(sample.voltage) > kMaxFaultedBusVoltagePu;
-  RedundantReading reading{.bus_remainder = compute_bus_remainder(sample, position),
-                           .is_available = (measurement.is_valid && second_core.is_valid) || has_bus_sum};
+  RedundantReading reading{.bus_remainder = compute_bus_remainder(sample, position)};
   sort_cores(measurement, second_core, reading);
   for (std::size_t phase = 0; phase < sample.mismatch.size(); ++phase) {
     if (get_magnitude(reading.bus_remainder.current[phase]) >= get_magnitude(sample.mismatch[phase])) {

@@ -15,8 +15,6 @@ struct RedundantReading {
   CoreMeasurement larger_core{};
   /// `bus_balance`, also in the phases where it contradicts the terminal's reading.
   CoreMeasurement bus_remainder{};
-  /// False if nothing can refute the reading: one core is valid, and the bus is unmetered or may be faulted.
-  bool is_available = true;
 };
 
 /// `measurement` holds both cores of the terminal at `position` of `sample`, whether or not they are in use.

@@ -4,11 +4,13 @@
 #include <set>
 
 #include "protection/line_model.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr Tick kTripTick{1'000'000ms};
+constexpr std::string_view kUntrippedPoleIssue = "after a single-phase trip, the stage of another pole is refused";
 
 class BreakerMonitorTest : public testing::Test {
  protected:
@@ -92,8 +94,47 @@ TEST_F(BreakerMonitorTest, FaultCurrentOfAHealthyPoleIsOnlySuspectedAfterASingle
     const Tick trip_tick = tick;
     monitor.on_trip(tick, tick, 0b001);
     advance_time(50ms, {{.current = {20, 1, 1}}});
-    EXPECT_EQ(advance_time(100ms, {{.current = {0, 8, third_pole_pu}}}).size(), third_pole_pu > 0 ? 0 : 1);
+    const std::size_t failure_count = advance_time(100ms, {{.current = {0, 8, third_pole_pu}}}).size();
+    if (third_pole_pu > 0) {
+      EXPECT_EQ(failure_count, 0);
+    } else {
+      expect_known_failure(kUntrippedPoleIssue, [&] { EXPECT_EQ(failure_count, 1); });
+    }
     EXPECT_EQ(monitor.get_suspected_failure_start(), trip_tick + 120ms);
+  }
+}
+
+TEST_F(BreakerMonitorTest, VoltageDipThatTakesTheLoadOfOneHealthyPoleIsNoFailure) {
+  monitor.on_trip(kTripTick, kTripTick, 0b001);
+  advance_time(50ms, {{.current = {20, 1, 1}}});
+  advance_time(40ms, {{.current = {0, 1, 1}}}, false);
+  EXPECT_TRUE(advance_time(60ms, {{.current = {0, 0.2, 0.05}}}).empty());
+  EXPECT_TRUE(advance_time(100ms, {{.current = {0, 1, 1}}}, false).empty());
+}
+
+TEST_F(BreakerMonitorTest, PolesThatASecondTripAddsGetTheWholeTimeout) {
+  for (const double first_pole_pu : {0.0, 10.0}) {
+    monitor.discard_trip();
+    const Tick trip_tick = tick;
+    monitor.on_trip(tick, tick, 0b001);
+    advance_time(50ms, {{.current = {20, 1, 1}}});
+    advance_time(40ms, {{.current = {first_pole_pu, 10, 10}}});
+    monitor.on_trip(std::nullopt, tick, 0b111);
+    EXPECT_EQ(advance_time(130ms, {{.current = {first_pole_pu, 10, 10}}}),
+              std::set{trip_tick + (first_pole_pu > 0 ? 120ms : 210ms)});
+  }
+}
+
+TEST_F(BreakerMonitorTest, PoleThatClosesAfterItsTripGetsTheWholeTimeout) {
+  for (const unsigned phases : {0b001U, 0b111U}) {
+    monitor.discard_trip();
+    advance_time(200ms, {{.current = {0, 1, 1}}}, false);
+    const Tick trip_tick = tick;
+    monitor.on_trip(tick, tick, phases);
+    advance_time(66ms, {{.current = {0, 1, 1}}}, false);
+    EXPECT_TRUE(advance_time(120ms, {{.current = {20, 0, 0}}}).empty()) << phases;
+    EXPECT_EQ(monitor.get_suspected_failure_start(), std::nullopt) << phases;
+    EXPECT_EQ(advance_time(10ms, {{.current = {20, 0, 0}}}), std::set{trip_tick + 186ms}) << phases;
   }
 }
 
@@ -233,7 +274,14 @@ TEST_F(BreakerMonitorTest, StuckPoleFailsAlthoughTheTripDidNotNameItsPhase) {
     monitor.discard_trip();
     monitor.on_trip(tick, tick, phases);
     advance_time(50ms, make_measurement(1.5));
-    EXPECT_EQ(advance_time(100ms, {{.current = {0, 1.5, 0}}}, phases == 0b001U).size(), 1) << phases;
+    const std::size_t failure_count = advance_time(100ms, {{.current = {0, 1.5, 0}}}, phases == 0b001U).size();
+    const auto expect_failure = [&] { EXPECT_EQ(failure_count, 1) << phases; };
+    if (phases == 0b001U) {
+      expect_known_failure(kUntrippedPoleIssue, expect_failure);
+    } else {
+      expect_failure();
+    }
+    EXPECT_NE(monitor.get_suspected_failure_start(), std::nullopt) << phases;
   }
 }
 

@@ -37,7 +37,11 @@ TEST(OneCoreLineTest, FaultBesideAFailedCtIsRefusedWithoutPositionInputs) {
 }
 
 TEST(OneCoreLineTest, SpuriousCurrentBesideAnUnmeteredFeederTripsNothing) {
-  RadialGridCase grid{.core_count = 1, .is_feeder_b_metered = false, .loads_pu = {0.5, 0}, .faulted_phase_count = 3, .duration_ms = 520};
+  RadialGridCase grid{.core_count = 1,
+                      .is_feeder_b_metered = false,
+                      .loads_pu = {0.5, 0},
+                      .faulted_phase_count = 3,
+                      .duration_ms = 520};
   EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"));
   grid.fault_position = 1;
   grid.is_feeder_fault = true;

@@ -202,8 +202,9 @@ class BranchCheck {
   /// Its zero sequence is left out, because that impedance is often estimated, and mutual coupling adds to it.
   bool may_be_spurious(const TerminalRecord& end) const {
     return !end.cores && lacks_bus_sum(end) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
-      const IntegerPhases residual = remove_clock_rotation(remove_zero_sequence(decode_phases(end.voltages)),
-                                                           remove_zero_sequence(compute_voltage_difference(end, *other)));
+      const IntegerPhases residual =
+          remove_clock_rotation(remove_zero_sequence(decode_phases(end.voltages)),
+                                remove_zero_sequence(compute_voltage_difference(end, *other)));
       return are_voltages_comparable(end, *other) &&
              compute_max_magnitude(residual) > compute_tolerance(end, *other, kImpedanceErrorPerMille);
     });
@@ -276,7 +277,8 @@ class BranchCheck {
     // The rotation moves a third of a resistive ground fault's residual into the unfaulted phases. Without a bus sum
     // only the voltages can prove that fault, so the direction test fits the rotation again without the fault's share.
     if (lacks_bus_sum(end)) {
-      unexplained = remove_clock_rotation(decode_phases(end.voltages), subtract_phases(difference, subtract_phases(residual, unexplained)));
+      unexplained = remove_clock_rotation(decode_phases(end.voltages),
+                                          subtract_phases(difference, subtract_phases(residual, unexplained)));
     }
     return compute_max_magnitude(unexplained) < magnitude * kMaxUnexplainedPerMille / kPerMille ? magnitude : 0;
   }
