@@ -180,16 +180,22 @@ TEST_P(LineEventTest, OpenPoleDoesNotTripALongLineAndAFaultStillDoes) {
 
 TEST_P(LineEventTest, LineWithoutChargingDataIsEnergizedAndStaysProtected) {
   const auto replay_energization = [](const std::string& cells, double fault_pu) {
-    return replay_event(400, cells, [&](const SamplePoint& point) {
+    return collect_event_outcome(400, cells, [&](const SamplePoint& point) {
       const bool is_closed = point.end == 0 && point.time_ms >= kEventMs;
       return point.add_fault(
           {point.get_voltage(point.end == 0 ? -0.95 : 0), is_closed ? point.get_value(0.95 * kLeading) : 0, is_closed},
           fault_pu);
     });
   };
-  EXPECT_THAT(replay_energization("", 0), IsEmpty());
-  EXPECT_THAT(replay_energization("", 20), ElementsAre("L"));
-  EXPECT_THAT(replay_energization("1", 0), IsEmpty()) << "a value that is too low";
+  EXPECT_THAT(replay_energization("", 0).trips, IsEmpty());
+  const ReplayOutcome faulted = replay_energization("", 20);
+  expect_with_two_cores(GetParam() ? CtCores::two : CtCores::one,
+                        [&] { EXPECT_THAT(faulted.trips, ElementsAre("L")); });
+  if (!GetParam()) {
+    EXPECT_THAT(faulted.trips, IsEmpty());
+    EXPECT_THAT(faulted.refusals, testing::Contains(testing::Field(&ReplayedRefusal::zone, "L")));
+  }
+  EXPECT_THAT(replay_energization("1", 0).trips, IsEmpty()) << "a value that is too low";
 }
 
 TEST_P(LineEventTest, DeclaredReactorIsSwitchedAndTheLineStaysProtected) {
