@@ -1,11 +1,16 @@
-# A block that must follow its plant is lost with a disk
+# A block that had to follow its plant was lost with a disk
 
 **Found by:** an independent tester (a model).
 
 **Symptom:** After a merge of areas was planned, a bus was blocked with the running files. Its substation got a new disk during the rollout, and the bus tripped.
 
-**Cause:** Only the substations that know the target pass a block to its new area. The other copies are ignored.
+**Cause:** Only the substations that knew the target passed a block to its new area.
 
-**Fix:** None yet. The others cannot tell whether the target has moved with them, so the master would have to select among their offers.
+**Fix:** Every substation offers the orders of its other and former areas to its masters, which keep those on their own plant. One end of each tie line serves both areas,
+so the offer precedes the rollout of the plant's substations.
 
-**Test:** `OrderDistributionTest.BlockThroughOutdatedFilesSurvivesAMergeWithNewDisks`, an expected failure.
+Adding all those orders to the new area's table was rejected: blocks of plant that stayed behind would have raised its alarms.
+
+**Cost:** One datagram and its receipt for each four orders, from a substation with another area to each master, once for each process.
+
+**Test:** `OrderDistributionTest.BlockThroughOutdatedFilesSurvivesAMergeWithNewDisks`.

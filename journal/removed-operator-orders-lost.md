@@ -18,5 +18,6 @@ chooses an order's time, and files that were edited by hand have no such list. K
 
 **Cost.** A compromised master can now pass an invented order to a substation while that restarts, though not one that
 lifts a listed operator's order. Before, it could only withhold orders there. One byte for each order in a datagram.
+[A later fix](master-could-invent-an-order.md) closed that.
 
 **Test.** `RemovedOperatorTest.*`.

@@ -15,7 +15,8 @@ namespace wabp {
 /// `config` and `log_service` must outlive it. Throws InputError.
 std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, LogService& log_service,
                                                            std::function<void(MasterStatus&)> fill_status,
-                                                           OrderGateway::SubmitFunction submit_order);
+                                                           OrderGateway::SubmitFunction submit_order,
+                                                           RejectionLimiter::CopyFunction copy_rejection = {});
 
 /// Requires `config.admin`. See HttpServer for `waits_for_address`.
 std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& config,

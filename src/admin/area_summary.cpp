@@ -37,7 +37,7 @@ void add_authority(const AreaCatalog& catalog, const Statuses& statuses, Ordered
   }
 }
 
-OrderedJson collect_alarms(const Statuses& statuses) {
+OrderedJson collect_alarms(const AreaCatalog& catalog, const Statuses& statuses) {
   std::map<std::string, std::set<std::string>> alarm_nodes;
   const auto add_alarms = [&](const OrderedJson& node) {
     for (const OrderedJson& alarm : node.at("alarms")) {
@@ -50,6 +50,11 @@ OrderedJson collect_alarms(const Statuses& statuses) {
       if (substation.at("reachable")) {
         add_alarms(substation);
       }
+    }
+  }
+  for (const NodeId master : catalog.get_area().masters) {
+    if (const std::string name = catalog.get_node_name(master); find_status(statuses, name) == nullptr) {
+      add_alarms({{"name", name}, {"alarms", statuses.front().value("peer_log_alarms", OrderedJson::array())}});
     }
   }
   // This alarm names the node that runs twice, not those that hear it.
@@ -165,7 +170,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
       std::max(statuses.front().at("unsaved_decisions"), statuses.back().at("unsaved_decisions"));
   summary["zone_count"] = statuses.front().at("zone_count");
   summary["active_orders"] = statuses.front().at("active_orders");
-  summary["alarms"] = collect_alarms(statuses);
+  summary["alarms"] = collect_alarms(catalog, statuses);
   summary["unreachable_substations"] = collect_unreachable_substations(statuses);
   summary["unprotected_zones"] = intersect_unprotected_zones(statuses);
   add_unconfigured_zones(catalog, statuses.front(), summary);

@@ -23,7 +23,8 @@ struct SharedProgress {
 
 std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, LogService& log_service,
                                                            std::function<void(MasterStatus&)> fill_status,
-                                                           OrderGateway::SubmitFunction submit_order) {
+                                                           OrderGateway::SubmitFunction submit_order,
+                                                           RejectionLimiter::CopyFunction copy_rejection) {
   const auto catalog = std::make_shared<const AreaCatalog>(config);
   // The history routes run on the thread that may block, which is not the sampler's reader.
   const auto progress = std::make_shared<SharedProgress>();
@@ -38,7 +39,8 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
                             return MasterProgress{progress->is_log_complete, progress->time, progress->covered_until,
                                                   progress->extended_entry_end};
                           }};
-  const auto gateway = std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order));
+  const auto gateway =
+      std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order), std::move(copy_rejection));
   const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {
     const auto get_status = [catalog, &sampler] { return make_status_json(*catalog, sampler.get_current_status()); };
     HttpRoutes routes = make_history_routes([log](std::optional<ZoneId>) { return std::vector{log}; });

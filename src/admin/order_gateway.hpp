@@ -17,12 +17,13 @@ class OrderGateway final : public Pollable {
   using SubmitFunction = std::function<OrderResult(const SignedOrder&)>;
 
   /// `log` must outlive the gateway.
-  OrderGateway(const MasterConfig& config, LogService& log, SubmitFunction submit_order)
+  OrderGateway(const MasterConfig& config, LogService& log, SubmitFunction submit_order,
+               RejectionLimiter::CopyFunction copy_rejection)
       : master_(config.id),
         operators_(config.area.operators),
         acceptance_delay_(get_acceptance_delay(config.area.timing)),
         submit_order_(std::move(submit_order)),
-        limiter_(log) {}
+        limiter_(log, std::move(copy_rejection)) {}
   ~OrderGateway() override { limiter_.log_deferred_rejections(kNever); }
 
   /// HTTP thread: takes an encoded SignedOrder. Only a correctly signed one reaches `submit_order`.

@@ -151,6 +151,9 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
                obstructed != zone.breakers.end()) {
       zones.push_back(
           make_unprotected_zone(zone, get_name(obstacles.at(obstructed->substation)), obstructed->substation));
+    } else if (index < status.key_mismatches.size() && status.key_mismatches[index]) {
+      zones.push_back(
+          make_unprotected_zone(zone, get_name(CommandObstacle::key_mismatch), *status.key_mismatches[index]));
     } else if (const auto unmetered =
                    std::ranges::find_first_of(zone.terminals, unmetered_terminals, {}, &ZoneTerminal::terminal);
                unmetered != zone.terminals.end()) {
@@ -184,6 +187,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"holds_authority", status.authority.holds_authority},
                {"fit", status.authority.is_fit},
                {"peer_fit", status.authority.is_peer_fit},
+               {"peer_log_alarms", list_alarms(status.peer_log_alarms)},
                {"duplicate_node",
                 status.duplicate_node ? OrderedJson(catalog.get_node_name(*status.duplicate_node)) : OrderedJson()},
                {"unsaved_decisions", status.log.unsaved_decision_count},

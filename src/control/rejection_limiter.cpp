@@ -19,6 +19,9 @@ void RejectionLimiter::log_deferred_rejections(Timestamp now) {
   for (TokenBucket& bucket : buckets_) {
     if (bucket.deferred_entry && bucket.next_token_at <= now) {
       log_.append_entry(*bucket.deferred_entry);
+      if (copy_entry_) {
+        copy_entry_(*bucket.deferred_entry);
+      }
       bucket.deferred_entry.reset();
       bucket.next_token_at += kSustainedInterval;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "replication/log_service.hpp"
@@ -14,7 +15,11 @@ class RejectionLimiter {
   static constexpr int kBurstSize = 20;
   static constexpr Duration kSustainedInterval = 1min;
 
-  explicit RejectionLimiter(LogService& log) : log_(log) {}
+  using CopyFunction = std::function<void(const RejectedOrderEntry&)>;
+
+  /// `copy_entry`, if set, is called with each entry that is logged.
+  explicit RejectionLimiter(LogService& log, CopyFunction copy_entry = {})
+      : log_(log), copy_entry_(std::move(copy_entry)) {}
 
   /// Returns whether `entry` was logged at once.
   bool add_rejection(RejectedOrderEntry entry);
@@ -29,6 +34,7 @@ class RejectionLimiter {
   };
 
   LogService& log_;
+  CopyFunction copy_entry_;
   std::array<TokenBucket, kEnumeratorCount<OrderResult>> buckets_;
 };
 

@@ -3,6 +3,7 @@
 #include "master/cache_warmer.hpp"
 #include "master/command_dispatcher.hpp"
 #include "master/coverage_recorder.hpp"
+#include "master/key_comparison.hpp"
 #include "master/load_shedder.hpp"
 #include "master/order_dispatcher.hpp"
 #include "master/refusal_coordinator.hpp"
@@ -30,6 +31,7 @@ class Master final : public Node, private DecisionListener {
   OrderResult submit_order(const SignedOrder& signed_order) {
     return order_dispatcher_.submit_order(signed_order, now_);
   }
+  void copy_rejection(const RejectedOrderEntry& entry) { order_dispatcher_.copy_rejection(entry, now_); }
   /// Call it before an orderly exit, so that the history has no gap since the last periodic entry.
   void flush_coverage() { coverage_.flush_intervals(); }
 
@@ -65,6 +67,7 @@ class Master final : public Node, private DecisionListener {
   MasterAuthority authority_;
   DetourSender detours_;
   SubstationLinks links_;
+  KeyComparison key_comparison_{config_.zones};
   OrderReplicator orders_;
   RefusalCoordinator refusals_;
   CoverageRecorder coverage_;

@@ -60,6 +60,8 @@ struct OrderProgress {
 struct MasterStatus {
   Timestamp time;
   AlarmSet alarms;
+  /// The alarms of its log that the peer has recently reported.
+  AlarmSet peer_log_alarms;
   MasterAuthorityStatus authority;
   /// A node of which two processes run, as this master or a substation hears.
   std::optional<NodeId> duplicate_node;
@@ -77,6 +79,8 @@ struct MasterStatus {
   std::vector<SubstationLinkStatus> substations;
   /// In the order of MasterConfig::zones; nullopt for a zone whose measurements are complete.
   std::vector<std::optional<ZoneImpairment>> zones;
+  /// In the same order; see KeyComparison::find_mismatches().
+  std::vector<std::optional<NodeId>> key_mismatches;
   /// The `block` and `shadow_on` orders in force.
   std::vector<OperatorOrder> active_orders;
   /// In the order of MasterConfig::zones: the `block` or `shadow_on` that a zone has inherited from a former area.

@@ -95,6 +95,17 @@ OrderResult OrderDispatcher::run_action(const SignedOrder& signed_order, Timesta
   return OrderResult::accepted;
 }
 
+void OrderDispatcher::copy_rejection(const RejectedOrderEntry& entry, Timestamp now) {
+  constexpr int kMaxCopyCount = 5;
+  int copy_count = 0;
+  for (const NodeId substation : config_.area.substations) {
+    if (copy_count < kMaxCopyCount && links_.find_path_delay(substation, now)) {
+      sender_.send_message(substation, RejectionCopy{entry}, now);
+      ++copy_count;
+    }
+  }
+}
+
 void OrderDispatcher::on_heartbeat(NodeId substation, std::size_t link_index, Timestamp now) {
   heartbeat_clock_origin_ = now - clock_monitor_.get_monotonic_time();
   for (const Action& action : std::span(actions_).first(std::min(action_count_, actions_.size()))) {

@@ -12,6 +12,8 @@ class OrderDispatcher {
                   const ClockMonitor& clock_monitor);
 
   OrderResult submit_order(const SignedOrder& signed_order, Timestamp now);
+  /// Has a few reachable substations log `entry` too.
+  void copy_rejection(const RejectedOrderEntry& entry, Timestamp now);
   void on_heartbeat(NodeId substation, std::size_t link_index, Timestamp now);
   void on_test_result(NodeId substation, std::size_t link_index, const TripTestResult& result, Timestamp now);
   /// `status.substations` must already be filled.

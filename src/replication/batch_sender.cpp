@@ -25,6 +25,7 @@ void BatchSender::exclude_records(Incarnation subscriber_incarnation, LogPositio
 }
 
 void BatchSender::send_due_messages(LogStore& store, LogPosition log_end, Timestamp now, MessageQueue& outbound) {
+  initial_entry_count_ = initial_entry_count_.value_or(log_end.entry_count);
   if (!request_) {
     if (solicitation_timer_.poll_expiry(now)) {
       outbound.push_message(subscriber_.node, LogSolicitation{});
@@ -89,8 +90,10 @@ LogBatch BatchSender::read_batch(LogStore& store, LogPosition start, LogPosition
   const LogPosition end = read_verified_records(store, start, log_end.entry_count, [&](const LogRecord& record) {
     const bool is_excluded =
         is_exclusion_valid && boost::icl::contains(excluded_sequences_, record.position.entry_count);
+    const bool is_earlier = subscriber_.is_selected_if_earlier && record.position.entry_count <= initial_entry_count_;
     // An entry that only a later version can decode is sent too, because a confirmation will cover it.
-    if (!is_excluded && (!decode_entry(record.entry_bytes, entry) || subscriber_.is_selected(entry))) {
+    if (!is_excluded && (!decode_entry(record.entry_bytes, entry) || subscriber_.is_selected(entry) ||
+                         (is_earlier && subscriber_.is_selected_if_earlier(entry)))) {
       entries.append_entry(record.entry_bytes);
     }
     covered_size += sizeof(std::uint16_t) + record.entry_bytes.size();

@@ -44,6 +44,8 @@ class BatchSender {
   Incarnation incarnation_;
   bool sends_empty_batches_;
   bool has_sent_incarnation_ = false;
+  /// The length of the log at the first send_due_messages().
+  std::optional<std::uint64_t> initial_entry_count_;
   RetryTimer solicitation_timer_;
   /// The latest request, until it is answered.
   std::optional<LogRequest> request_;

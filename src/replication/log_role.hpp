@@ -29,6 +29,8 @@ struct LogSubscriber {
   TransferLimits limits;
   /// Selects the entries that the subscriber receives.
   std::function<bool(const LogEntry&)> is_selected;
+  /// If set, selects further entries among those that the log held when it was opened.
+  std::function<bool(const LogEntry&)> is_selected_if_earlier;
 };
 
 /// Whose logs a node merges, and who merges its log.

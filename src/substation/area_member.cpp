@@ -12,7 +12,25 @@ AreaMember::AreaMember(StationServices& station, std::size_t area_index, Timesta
       executor_(station, area_, zones_, authority_, order_receiver_, started_at),
       coverage_reporter_(station, area_.id),
       refusal_reporter_(station, area_, zones_, executor_, coverage_reporter_, started_at),
-      frame_sender_(station, area_, zones_) {}
+      frame_sender_(station, area_, zones_) {
+  for (const LocalZone& zone : zones_) {
+    for (const auto* members : {&zone.config->terminals, &zone.config->breakers}) {
+      for (const NodeId peer : get_substations(*members)) {
+        if (peer != station.config.id && std::ranges::count(key_fingerprints_, peer, &KeyFingerprint::peer) == 0) {
+          key_fingerprints_.push_back(station.authenticator.compute_fingerprint(peer));
+        }
+      }
+    }
+  }
+}
+
+KeyFingerprintList AreaMember::select_key_fingerprints() {
+  KeyFingerprintList fingerprints(std::min<std::size_t>(key_fingerprints_.size(), KeyFingerprintList::capacity()));
+  for (KeyFingerprint& fingerprint : fingerprints) {
+    fingerprint = key_fingerprints_[sent_fingerprint_count_++ % key_fingerprints_.size()];
+  }
+  return fingerprints;
+}
 
 void AreaMember::on_master_message(const Envelope& envelope, const Command& command, Timestamp now) {
   executor_.on_command(envelope, command, now);
@@ -42,6 +60,12 @@ void AreaMember::on_master_message(const Envelope& envelope, const TripTest& tes
     epoch_error = Verdict::unproven_epoch;
   }
   order_receiver_.on_trip_test(envelope, test, epoch_error, now);
+}
+
+void AreaMember::on_master_message(const Envelope& envelope, const RejectionCopy& copy, Timestamp /*now*/) {
+  if (copy.entry.master == envelope.sender) {
+    station_.log.append_entry(copy.entry);
+  }
 }
 
 void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {

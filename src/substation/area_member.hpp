@@ -26,6 +26,7 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const OrderOfferReceipt& receipt, Timestamp /*now*/) {
     order_receiver_.on_offer_receipt(envelope.sender, receipt);
   }
+  void on_master_message(const Envelope& envelope, const RejectionCopy& copy, Timestamp now);
   bool on_order_query(NodeId sender, const OrderQuery& query, Timestamp now) {
     return order_receiver_.on_query(sender, query, now);
   }
@@ -50,6 +51,8 @@ class AreaMember {
   void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
 
  private:
+  KeyFingerprintList select_key_fingerprints();
+
   StationServices& station_;
   std::size_t area_index_;
   const AreaConfig& area_;
@@ -60,6 +63,9 @@ class AreaMember {
   CoverageReporter coverage_reporter_;
   RefusalReporter refusal_reporter_;
   FrameSender frame_sender_;
+  /// One for each other substation of `zones_`. The heartbeats carry them in turn.
+  std::vector<KeyFingerprint> key_fingerprints_;
+  std::size_t sent_fingerprint_count_ = 0;
   /// A replacement process raises Alarm::no_holder only after this.
   Timestamp heartbeat_expected_by_;
 };

@@ -4,13 +4,20 @@
 
 #include "core/keys.hpp"
 #include "wire/datagram.hpp"
+#include "wire/key_fingerprint.hpp"
 
 namespace wabp {
 
 using Mac = std::array<std::uint8_t, kMacSize>;
 
 /// First byte of the input of each tag. It differs from kWireMagic, so that no tag is valid for another purpose.
-enum class TagDomain : std::uint8_t { terminal_record = 1, grant = 2, witness_appointment = 3, peer_grant = 4 };
+enum class TagDomain : std::uint8_t {
+  terminal_record = 1,
+  grant = 2,
+  witness_appointment = 3,
+  peer_grant = 4,
+  key_fingerprint = 5
+};
 
 /// SipHash-2-4 with a 128-bit result.
 Mac compute_mac(const Key& key, ByteSpan data);
@@ -35,6 +42,8 @@ class TagAuthenticator {
     Buffer buffer;
     return verify_input_tag(tag, author, encode_input(buffer, domain, author, values...));
   }
+
+  KeyFingerprint compute_fingerprint(NodeId peer) const;
 
  private:
   using Buffer = std::array<std::uint8_t, kMaxDatagramSize>;

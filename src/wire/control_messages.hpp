@@ -103,6 +103,13 @@ struct OrderQuery {
   StaticVector<SignedOrder, kMaxPageOrders> orders;
 };
 
-using ControlMessage = std::variant<OrderSync, TripTest, TripTestResult, OrderOffer, OrderOfferReceipt, OrderQuery>;
+/// From a master to a few substations, from whose logs its peer merges the entry if the masters are not connected.
+struct RejectionCopy {
+  static constexpr std::uint8_t kTypeCode = 102;
+  RejectedOrderEntry entry;
+};
+
+using ControlMessage =
+    std::variant<OrderSync, TripTest, TripTestResult, OrderOffer, OrderOfferReceipt, OrderQuery, RejectionCopy>;
 
 }  // namespace wabp

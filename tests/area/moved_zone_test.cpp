@@ -46,7 +46,6 @@ class MovedZoneTest : public testing::TestWithParam<OrderAction>, protected Area
       get_branch_zone(plan, get_terminal(plan, grid.find_fault_terminal("f", 0ms).value()).branch.value());
   AreaId former_area = line.area == AreaId{0} ? AreaId{1} : AreaId{0};
   NodeId owner_master = get_area(plan, line.area).masters[0];
-  OrderAction reversal = get_reversal(GetParam());
   Timestamp started_at = now;
 };
 
@@ -66,14 +65,14 @@ TEST_P(MovedZoneTest, LaterOrderDoesNotCoverIt) {
 
 TEST_P(MovedZoneTest, RepeatedOrderAndTheOwnersReversalBeforeTheMoveLeaveItCovered) {
   apply_order(former_area, GetParam(), 0);
-  apply_order(line.area, reversal, 0);
+  apply_order(line.area, get_reversal(GetParam()), 0);
   apply_order(former_area, GetParam(), 1);
   EXPECT_EQ(count_trips_for_fault(), 0);
 }
 
 TEST_P(MovedZoneTest, FormerAreasReversalRearmsItPermanently) {
   apply_order(former_area, GetParam(), 0);
-  apply_order(former_area, reversal, 1);
+  apply_order(former_area, get_reversal(GetParam()), 1);
   apply_order(former_area, GetParam(), 1);
   EXPECT_THAT(get_status(owner_master).active_orders, IsEmpty());
   EXPECT_EQ(count_trips_for_fault(), 2);
@@ -81,7 +80,7 @@ TEST_P(MovedZoneTest, FormerAreasReversalRearmsItPermanently) {
 
 TEST_P(MovedZoneTest, OwnersReversalRearmsItAcrossARestartOfAllNodes) {
   apply_order(former_area, GetParam(), 0);
-  apply_order(line.area, reversal, 1);
+  apply_order(line.area, get_reversal(GetParam()), 1);
   for (const PlanNode& node : plan.nodes) {
     kill_node(node.id);
     start_node(node.id);
@@ -102,6 +101,26 @@ TEST_P(MovedZoneTest, OrderHoldsAtEmptyDisksWithoutTheFormerArea) {
   }
   EXPECT_EQ(count_trips_for_fault(), 0);
   EXPECT_EQ(get_status(owner_master).active_orders.size(), 1);
+}
+
+TEST_F(MovedZoneTest, RefusalThatWasNotMergedBeforeAMoveReachesTheAreaOfItsTime) {
+  const NodeId end = line.terminals[0].substation;
+  const auto log_refusal = [&] {
+    RefusalEntry entry{.reporter = end, .refusal = {.window = {.zone = line.id, .start = to_tick(now)}}, .time = now};
+    get_host(end).log->append_entry(entry);
+    run_for(300ms);
+    return entry;
+  };
+  kill_masters(line.area);
+  const RefusalEntry earlier_refusal = log_refusal();
+  kill_node(end);
+  ZoneConfig& zone = *std::ranges::find(get_host(end).substation_config.zones, line.id, &ZoneConfig::id);
+  zone.former_areas->push_back({std::exchange(zone.area, former_area), 2});
+  start_node(end);
+  start_node(owner_master);
+  run_for(1s);
+  log_refusal();
+  EXPECT_THAT(read_entries<RefusalEntry>(owner_master), testing::ElementsAre(earlier_refusal));
 }
 
 INSTANTIATE_TEST_SUITE_P(Actions, MovedZoneTest, testing::Values(OrderAction::block, OrderAction::shadow_on),

@@ -31,7 +31,8 @@ void serve_master(const DaemonOptions& options) {
         status.traffic.send_failures = transport.get_failure_counters();
         status.alarms.raise_if(Alarm::watchdog_failed, watchdog.has_failed());
       },
-      [&](const SignedOrder& order) { return master.submit_order(order); });
+      [&](const SignedOrder& order) { return master.submit_order(order); },
+      [&](const RejectedOrderEntry& entry) { master.copy_rejection(entry); });
   run_node(master, transport, admin, config.runtime, /*prefers_busy_polling=*/true);
   watchdog.report_exit();
   master.flush_coverage();

@@ -57,6 +57,17 @@ fs::path find_unused_path(const fs::path& directory, const std::string& name) {
   return path;
 }
 
+/// Returns whether `member` is a late substation of the plan's `area` and has a branch to `substation`. All ids are
+/// permanent ones.
+bool is_late_neighbor(const Plan& plan, AreaId area, const SubstationConfig& substation, NodeId member) {
+  const PermanentIds& ids = plan.permanent_ids;
+  return std::ranges::any_of(plan.late_substations[std::ranges::find(ids.areas, area) - ids.areas.begin()],
+                             [&](NodeId late) { return ids.get_id(late) == member; }) &&
+         std::ranges::any_of(substation.terminals, [&](const TerminalConfig& terminal) {
+           return std::ranges::count(terminal.remote_substations, member) > 0;
+         });
+}
+
 /// Returns the node's keys. Throws InputError if its configuration differs from the plan's.
 KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& directory,
                     std::vector<std::string>& warnings) {
@@ -106,6 +117,14 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
   // Files of release 0.2.0 lack the first key, and those up to 0.5.0 the second.
   ignore_absent_key(&TerminalConfig::has_source);
   ignore_absent_key(&TerminalConfig::clock_number);
+  // Release 0.5.0 listed a late neighbor in every common area, not only in the one that owns their branch.
+  for (AreaConfig& area : config.substation.areas) {
+    const auto planned = std::ranges::find(expected.areas, area.id, &AreaConfig::id);
+    std::erase_if(area.tie_substations, [&](NodeId member) {
+      return planned != expected.areas.end() && std::ranges::count(planned->tie_substations, member) == 0 &&
+             is_late_neighbor(plan, area.id, expected, member);
+    });
+  }
   check_equal(normalize_config(config.substation), expected);
   try {
     validate_equipment(config);
