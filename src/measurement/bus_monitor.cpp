@@ -116,7 +116,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   references_.add_sample(sample_);
   const Reference oldest = references_.get_oldest(tick);
   const Reference newest = references_.get_newest(tick);
-  const BusConditions conditions = assess_conditions(measurement.buses[bus_index_], oldest);
+  const BusConditions conditions = assess_conditions(oldest);
   const std::uint8_t flags = compute_flags(conditions, is_clock_good);
   const std::uint16_t bus_age_ms = update_bus_age(flags);
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
@@ -212,7 +212,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   return std::sqrt(sum_norms(sample_.voltage) + sum_norms(sample_.mismatch)) + sample_.restraint_pu < kMaxReadingPu;
 }
 
-BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Reference& reference) {
+BusConditions BusMonitor::assess_conditions(const Reference& reference) {
   const ThreePhase superimposed_voltage = subtract_phasors(sample_.voltage, reference.get_voltage());
   const double lowest_voltage_pu = get_min_magnitude(sample_.voltage);
   if (lowest_voltage_pu > kHealthyVoltagePu) {
@@ -229,9 +229,7 @@ BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Ref
           .is_voltage_disturbed = is_voltage_disturbed,
           .has_failed_vt = has_failed_vt_,
           .has_two_cores = has_two_cores_,
-          .verdict = has_two_cores_
-                         ? two_cores_.get_verdict()
-                         : one_core_.assess_bus(sample_, {bus, readings_, is_voltage_disturbed}, has_failed_vt_)};
+          .verdict = has_two_cores_ ? two_cores_.get_verdict() : one_core_.assess_bus(sample_, has_failed_vt_)};
 }
 
 /// A real loss of voltage changes the load currents.

@@ -365,14 +365,9 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
       cores.bus_currents = encode_currents<std::int16_t>(input.measurement.current, {});
     }
   }
-  const bool is_suspended = bus.is_faulted() && !bus.has_two_cores;
-  record.currents =
-      encode_currents<std::int16_t>(is_suspended ? input.measurement.current : current, present_uncertainty);
+  record.currents = encode_currents<std::int16_t>(current, present_uncertainty);
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
-    // With one core, no branch trips while its bus is faulted, so this checkpoint must let a window start after the bus
-    // has cleared.
-    uncertainty.charging_bound_pu += is_suspended ? kUnboundedCurrentPu : 0;
-    record.checkpoints.front() = {static_cast<std::uint8_t>(is_suspended ? 1 : kCheckpointInterval.count()),
+    record.checkpoints.front() = {static_cast<std::uint8_t>(kCheckpointInterval.count()),
                                   encode_currents<std::int8_t>(current, uncertainty)};
   }
 }

@@ -6,12 +6,6 @@
 
 namespace wabp {
 
-struct BusReadings {
-  const BusMeasurement& bus;
-  std::span<const TerminalMeasurement* const> terminals;
-  bool is_voltage_disturbed = false;
-};
-
 /// Infers from a bus section's currents and voltage whether a CT has failed. Used if any of its CTs has one core.
 class OneCoreSupervisor {
  public:
@@ -20,9 +14,6 @@ class OneCoreSupervisor {
 
   /// Completes `sample` with the errors of waveforms.
   BusVerdict assess_bus(BusSample& sample, bool has_failed_vt);
-  BusVerdict assess_bus(BusSample& sample, const BusReadings& /*readings*/, bool has_failed_vt) {
-    return assess_bus(sample, has_failed_vt);
-  }
   /// `position` counts the terminals of the bus section.
   void update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor, TerminalRecord& record) const;
 
