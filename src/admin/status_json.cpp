@@ -92,6 +92,15 @@ std::set<NodeId> find_substations_with(Alarm alarm, const MasterStatus& status) 
   return matches;
 }
 
+/// Omits the orders for other plant, and other areas' orders, which MasterStatus::inherited_actions assigns to zones.
+std::vector<OperatorOrder> list_effective_orders(const MasterConfig& config, const MasterStatus& status) {
+  std::vector<OperatorOrder> orders = status.active_orders;
+  std::erase_if(orders, [&](const OperatorOrder& order) {
+    return order.scope == OrderScope::area ? order.area != config.area.id : targets_other_plant(order, config.zones);
+  });
+  return orders;
+}
+
 }  // namespace
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
@@ -114,10 +123,7 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
       recovering_substations.insert(link.substation);
     }
   }
-  std::vector<OperatorOrder> orders = status.active_orders;
-  std::erase_if(orders, [&](const OperatorOrder& order) {
-    return order.scope == OrderScope::area ? order.area != config.area.id : targets_other_plant(order, config.zones);
-  });
+  const std::vector<OperatorOrder> orders = list_effective_orders(config, status);
   std::vector<UnprotectedZone> zones;
   for (std::size_t index = 0; index < status.zones.size(); ++index) {
     const ZoneConfig& zone = config.zones[index];

@@ -111,6 +111,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   };
   const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
     links_.on_heartbeat(link_index, heartbeat, envelope);
+    key_comparison_.on_fingerprints(envelope.sender, heartbeat.key_fingerprints);
     authority_.set_config_mismatch(envelope.sender, links_.has_config_mismatch(link_index));
     if (!heartbeat.alarms.contains(Alarm::clock_fault)) {
       coverage_.on_quiet_interval(link_index, heartbeat.quiet_interval);
@@ -271,6 +272,8 @@ void Master::fill_status(MasterStatus& status) const {
   status.time = now_;
   status.authority = authority_.get_status(now_);
   status.log = log_.get_status();
+  status.peer_log_alarms = refusals_.get_peer_log_alarms();
+  key_comparison_.find_mismatches(status.key_mismatches);
   status.traffic = endpoint_.get_counters();
   status.records = engine_.get_counters();
   status.outcomes = dispatcher_.get_counters();

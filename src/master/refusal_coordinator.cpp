@@ -1,5 +1,7 @@
 #include "master/refusal_coordinator.hpp"
 
+#include "replication/log_alarms.hpp"
+
 namespace wabp {
 namespace {
 
@@ -57,6 +59,11 @@ void RefusalCoordinator::on_notice(const Envelope& envelope, const RefusalNotice
   }
 }
 
+AlarmSet RefusalCoordinator::get_peer_log_alarms() const {
+  constexpr Duration kMaxReportAge = 1s;
+  return clock_.time < peer_notice_expiry_ + kMaxReportAge ? peer_notice_.log_alarms : AlarmSet{};
+}
+
 Timestamp RefusalCoordinator::get_peer_bound(ZoneId zone, Timestamp deadline) const {
   const Duration window_length = config_.area.timing.window_length;
   Timestamp bound = peer_notice_.get_latest_start(zone);
@@ -89,6 +96,7 @@ void RefusalCoordinator::send_notice(const DecisionEngine& engine, bool is_clock
   }
   const Duration expires_at = clock_.monotonic + get_notice_retention(config_);
   RefusalNotice notice = logged_refusals_;
+  notice.log_alarms = get_log_alarms(log_.get_status());
   engine.for_each_candidate([&](const Window& window, Timestamp due_at) {
     if (!is_holder_ || clock_.time < window.start + kMinAnnouncedAge ||
         due_at > clock_.time + get_notice_retention(config_)) {

@@ -19,6 +19,7 @@ class RefusalCoordinator final : public ConflictHorizon {
   void set_held_epoch(std::optional<Epoch> epoch);
   void on_clock_fault();
   void on_notice(const Envelope& envelope, const RefusalNotice& notice);
+  AlarmSet get_peer_log_alarms() const;
 
   Timestamp get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const override;
   Timestamp get_tenure_start() const override { return is_holder_ ? tenure_start_ : kNever; }

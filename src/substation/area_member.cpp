@@ -126,7 +126,8 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
       .quiet_interval = coverage_reporter_.get_quiet_interval(),
       .cores = station_.core_reporter.make_report(area_index_, station_.monitor),
       .duplicate_master = duplicate && is_master(area_, *duplicate) ? duplicate : std::nullopt,
-      .alternate_hashes = list_alternate_hashes(zones_)};
+      .alternate_hashes = list_alternate_hashes(zones_),
+      .key_fingerprints = select_key_fingerprints()};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     const std::size_t master_index = get_master_index(area_, master);

@@ -9,6 +9,7 @@
 #include "core/log_entry.hpp"
 #include "core/node.hpp"
 #include "wire/authority_messages.hpp"
+#include "wire/key_fingerprint.hpp"
 
 namespace wabp {
 
@@ -138,6 +139,8 @@ struct SubstationHeartbeat {
   AlternateHashList alternate_hashes;
   /// If the receiver lacks some of the sender's zones, the latest interval with nothing to report in those.
   std::optional<TickInterval> unshared_quiet_interval;
+  /// For the other substations of the sender's zones, in turn.
+  KeyFingerprintList key_fingerprints;
 };
 
 /// Periodic, from each master to its peer.
@@ -148,6 +151,8 @@ struct RefusalNotice {
   std::array<Tick, 64> latest_starts{};
   /// The exceptions: the sender may refuse each of these once it has closed.
   StaticVector<Window, 48> candidates;
+  /// The alarms of the sender's log.
+  AlarmSet log_alarms;
 
   Tick get_latest_start(ZoneId zone) const { return latest_starts[to_underlying(zone) % latest_starts.size()]; }
   bool covers_window(const Window& window) const {

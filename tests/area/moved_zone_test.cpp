@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "area_harness/area_harness.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -101,6 +102,20 @@ TEST_P(MovedZoneTest, OrderHoldsAtEmptyDisksWithoutTheFormerArea) {
   }
   EXPECT_EQ(count_trips_for_fault(), 0);
   EXPECT_EQ(get_status(owner_master).active_orders.size(), 1);
+}
+
+TEST_F(MovedZoneTest, BlockHoldsIfNoNodeOfTheNewAreaCanLearnIt) {
+  kill_masters(line.area);
+  apply_order(former_area, OrderAction::block, 0);
+  kill_masters(former_area);
+  for (const auto& host : hosts) {
+    if (host->substation_config.areas.size() > 1) {
+      restart_with_empty_disk(host->id);
+    }
+  }
+  start_node(owner_master);
+  const std::size_t trip_count = count_trips_for_fault();
+  expect_known_failure("a moved block needs a substation that still has it", [&] { EXPECT_EQ(trip_count, 0); });
 }
 
 TEST_F(MovedZoneTest, RefusalThatWasNotMergedBeforeAMoveReachesTheAreaOfItsTime) {

@@ -5,7 +5,6 @@
 #include "admin/area_summary.hpp"
 #include "admin/status_json.hpp"
 #include "area_harness/area_harness.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -209,10 +208,30 @@ TEST_F(ProtectedStatus, LineWhoseEndsHaveDifferentKeysIsUnprotected) {
   const NodeId far_end = std::ranges::find(plan.zones, line, &ZoneConfig::id)->terminals.back().substation;
   std::ranges::find(get_host(end).keys, far_end, &PeerKey::peer)->key[0] ^= 1U;
   replace_node(end);
+  expect_reason("key_mismatch");
+}
+
+TEST_F(ProtectedStatus, LineIsProtectedInTheMiddleOfAKeyRotation) {
+  const NodeId far_end = std::ranges::find(plan.zones, line, &ZoneConfig::id)->terminals.back().substation;
+  PeerKey& swapped = *std::ranges::find(get_host(end).keys, far_end, &PeerKey::peer);
+  swapped.alternate_key = std::exchange(swapped.key, Key{1});
+  std::ranges::find(get_host(far_end).keys, end, &PeerKey::peer)->alternate_key = swapped.key;
+  replace_node(far_end);
+  replace_node(end);
+  expect_reason("");
+}
+
+TEST_F(ProtectedStatus, OneMasterAloneShowsItsPeersFailedDisk) {
+  EXPECT_EQ(summarize_masters({primary})["state"], "protected");
+  get_host(standby).disk.set_full(true);
+  run_for(2s);
+  const OrderedJson summary = summarize_masters({primary});
+  EXPECT_EQ(summary["state"], "degraded");
+  const OrderedJson alarm = {{"alarm", "disk_failed"}, {"nodes", {catalog.get_node_name(standby)}}};
+  EXPECT_THAT(summary["alarms"], testing::Contains(alarm));
+  get_host(standby).disk.set_full(false);
   run_for(1s);
-  const std::string reason = find_reason(summarize_masters({primary, standby}));
-  EXPECT_FALSE(run_fault());
-  expect_known_failure("different keys of a line's ends do not show in the status", [&] { EXPECT_NE(reason, ""); });
+  EXPECT_EQ(summarize_masters({primary})["state"], "protected");
 }
 
 TEST_F(ProtectedStatus, MastersReportNoHolderOnlyIfTheAreaHasNone) {

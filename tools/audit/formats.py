@@ -26,8 +26,8 @@ SCHEMAS = {
     "ForwardedEvidence": "tick:tick records:*Tagged",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q _:Q _:+I",
-    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s",
-    "RefusalNotice": "_:384s _:*Window",
+    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:*10s",
+    "RefusalNotice": "_:384s _:*Window _:I",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:43s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?41s",
     "Probe": "_:H",
@@ -69,7 +69,7 @@ SCHEMAS = {
     "OutcomeEntry": "_:H _:Window _:B _:*Result",
     "EpochEntry": "_:20s",
     "Order": "_:3s scope:B _:12s _:*B _:*B",
-    "TargetLocation": "_:3s _:*H",
+    "TargetLocation": "_:3s _:*H _:?I",
     "OrderEntry": "_:order _:64s",
     "TripTestEntry": "_:21s",
     "CoverageEntry": "_:10s _:*8s",
@@ -100,7 +100,7 @@ VOLTAGE_ANGLE_SIZE = 2
 HAS_VOLTAGE_ANGLE_BIT = 0x80
 VOLTAGES_SIZE = 17
 HAS_VOLTAGES_BIT = 0x80
-HAS_LOCATION_BIT = 0x80
+OPTIONAL_ORDER_FIELDS = [(0x80, "TargetLocation"), (0x40, "I")]
 
 
 class Window(NamedTuple):
@@ -163,7 +163,8 @@ class Decoder:
             self.offset += layout.size
             return layout.unpack_from(self.data, self.offset - layout.size)[0]
         if kind == "order":
-            return self.read_value("TargetLocation") if self.read_value("Order").scope & HAS_LOCATION_BIT else None
+            scope = self.read_value("Order").scope
+            return [self.read_value(field_type) for bit, field_type in OPTIONAL_ORDER_FIELDS if scope & bit]
         if kind in SCHEMAS:
             fields = {name: self.read_value(field_type) for name, field_type in get_fields(kind)}
             return Window(**fields) if kind == "Window" else SimpleNamespace(schema=kind, **fields)
