@@ -116,7 +116,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   references_.add_sample(sample_);
   const Reference oldest = references_.get_oldest(tick);
   const Reference newest = references_.get_newest(tick);
-  const BusConditions conditions = assess_conditions(oldest);
+  const BusConditions conditions = assess_conditions(measurement.buses[bus_index_], oldest);
   const std::uint8_t flags = compute_flags(conditions, is_clock_good);
   const std::uint16_t bus_age_ms = update_bus_age(flags);
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
@@ -212,7 +212,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   return std::sqrt(sum_norms(sample_.voltage) + sum_norms(sample_.mismatch)) + sample_.restraint_pu < kMaxReadingPu;
 }
 
-BusConditions BusMonitor::assess_conditions(const Reference& reference) {
+BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Reference& reference) {
   const ThreePhase superimposed_voltage = subtract_phasors(sample_.voltage, reference.get_voltage());
   const double lowest_voltage_pu = get_min_magnitude(sample_.voltage);
   if (lowest_voltage_pu > kHealthyVoltagePu) {

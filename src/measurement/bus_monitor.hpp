@@ -39,7 +39,7 @@ class BusMonitor {
   bool read_cores(const Measurement& measurement);
   bool read_sample(const Measurement& measurement);
   void advance_checkpoints(Tick tick, std::span<TerminalRecord> records);
-  BusConditions assess_conditions(const Reference& reference);
+  BusConditions assess_conditions(const BusMeasurement& bus, const Reference& reference);
   bool is_voltage_loss_unexplained(const Reference& reference) const;
   std::uint8_t compute_flags(const BusConditions& conditions, bool is_clock_good);
   std::uint16_t update_bus_age(std::uint8_t flags);
