@@ -391,7 +391,8 @@ void MasterAuthority::send_nominations(Timestamp now) {
     timers_.next_nomination_at += kNominationRoundLength / std::ssize(links);
     const SubstationLink& link = links[nomination_index_++ % links.size()];
     Nomination nomination = make_nomination(now);
-    nomination.obstacle = link.find_obstacle(area_.timing, now);
+    nomination.obstacle =
+        is_shadow_mode_ && is_latest_holder() ? CommandObstacle::shadow_mode : link.find_obstacle(area_.timing, now);
     if (link.reported_epoch < nomination.held_epoch) {
       nomination.proof = get_proof(link.node, now);
     }

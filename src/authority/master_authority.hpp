@@ -36,6 +36,8 @@ class MasterAuthority {
   /// Called once for each datagram of frames.
   void on_frame(const Envelope& envelope, Epoch reported_epoch);
   void set_config_mismatch(NodeId substation, bool has_mismatch);
+  /// While this master holds authority in shadow mode, its nominations report CommandObstacle::shadow_mode.
+  void set_shadow_mode(bool is_shadow_mode) { is_shadow_mode_ = is_shadow_mode; }
   /// Called once for each decision whose commands `substation` accepted, or received only after the deadline.
   void on_command_result(NodeId substation, bool is_late, Timestamp deadline);
   /// From then on, call renew_commitment() with each new clock reading, before any other use of that reading.
@@ -149,6 +151,7 @@ class MasterAuthority {
   bool is_bidding_ = false;
   bool can_peer_take_over_ = false;
   bool is_peer_silent_ = true;
+  bool is_shadow_mode_ = false;
   bool is_area_disturbed_ = false;
   std::size_t nomination_index_ = 0;
   Timestamp next_bid_at_;

@@ -63,7 +63,7 @@ class GapCheck {
     const TimeSpan span = TimeSpan{time, time}.widen_by(shift, shift + kOutageTolerance);
     const Duration start_time = analysis_.description.is_virtual_time ? kOutageTolerance : kRecoveryTime;
     return !timeline.is_disrupted(span.widen_by(start_time, 0s)) &&
-           !timeline.is_not_measuring(span.widen_by(kOutageTolerance, 0s)) &&
+           !timeline.is_feed_stalled(span.widen_by(kOutageTolerance, 0s)) &&
            has_sound_clock(analysis_, substation, area_, span.widen_by(kRecoveryTime, 0s));
   }
 

@@ -18,6 +18,8 @@ constexpr Duration kProcessingAllowance = 1ms;
 constexpr Duration kMaxWitnessDelay = 20ms;
 /// The longest planned path. The grants of a holder with longer witness paths outlast the deadline when it fails.
 constexpr Duration kMaxPlannedDelay = 9ms;
+/// From the loss of the witnesses until a peer grant starts: their last answer, the timeout, the request and the grant.
+constexpr Duration kPeerGrantDelay = 30ms;
 
 Duration get_delay_limit(const AreaConfig& area) { return area.timing.command_deadline - kProcessingAllowance; }
 
@@ -228,10 +230,34 @@ std::string FeasibilityJudge::find_master_failure(NodeId master, const Demand& d
   });
   const TimeSpan failure_span = had_holder && has_sent_decision(master, demand) ? span : add_recovery_time(span);
   std::string failure = find_failure_in_spans(master, area, span, failure_span);
-  if (failure.empty() && compute_majority_delay(master, area, span) > kMaxWitnessDelay) {
+  if (failure.empty() && compute_majority_delay(master, area, span) > kMaxWitnessDelay &&
+      !is_peer_grant_expected(area, {demand.span.from, span.until})) {
     return analysis_.get_node_name(master) + " did not reach a majority of the witnesses";
   }
   return failure;
+}
+
+bool FeasibilityJudge::is_peer_grant_expected(const AreaConfig& area, TimeSpan span) const {
+  span.from -= kPeerGrantDelay;
+  const auto hears_majority = [&](NodeId master, Timestamp time) {
+    const std::vector<NodeId> witnesses = get_witnesses(area, time);
+    const auto is_heard = [&](NodeId witness) {
+      return !analysis_.get_conditions(witness, master, time).is_cut &&
+             !analysis_.get_timeline(witness).is_down({time, time + 1us});
+    };
+    return 2 * std::ranges::count_if(witnesses, is_heard) > std::ssize(witnesses);
+  };
+  return std::ranges::all_of(area.masters, [&](NodeId master) {
+    for (Timestamp time = span.from; time <= span.until; time += 1ms) {
+      if (hears_majority(master, time)) {
+        return false;
+      }
+    }
+    const TimeSpan settling_span = span.widen_by(kReconnectionTime, 0s);
+    return find_node_failure(master, area, settling_span).empty() &&
+           get_usable_delay(analysis_.get_worst_conditions(master, get_peer_master(area, master), settling_span)) <
+               get_delay_limit(area);
+  });
 }
 
 std::string FeasibilityJudge::find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const {

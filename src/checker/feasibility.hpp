@@ -45,6 +45,9 @@ class FeasibilityJudge {
   /// Every CT of a bus section supervises the others. A line or transformer needs no VT.
   std::string find_instrument_failure(const ZoneConfig& zone, NodeId substation, TimeSpan span) const;
   std::string find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const;
+  /// Returns whether both masters ran and were connected, and neither had heard a majority of the witnesses for long
+  /// enough that one held a peer grant throughout `span`.
+  bool is_peer_grant_expected(const AreaConfig& area, TimeSpan span) const;
   /// Returns whether the holder failed so that no exclusive handover to `successor` could meet the deadline.
   bool is_handover_too_slow(NodeId successor, const Demand& demand, TimeSpan span) const;
   /// Returns whether `master` was down, paused or cut from a majority of the witnesses just after `time`.

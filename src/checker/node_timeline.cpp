@@ -13,6 +13,7 @@ NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
   std::vector<TimeSpan> suspended;
   std::vector<TimeSpan> disk_impaired;
   std::vector<TimeSpan> unmeasured;
+  std::vector<TimeSpan> feed_stalled;
   for (const InjectedEvent* event : events) {
     const TimeSpan span{event->at, event->until.value_or(kNever)};
     const bool is_killed = !down.empty() && down.back().until == kNever;
@@ -36,6 +37,9 @@ NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
       case InjectedAction::flood:
         suspended.push_back(span);
         break;
+      case InjectedAction::feed_stall:
+        feed_stalled.push_back(span);
+        break;
       case InjectedAction::disk_stall:
       case InjectedAction::disk_full:
         disk_impaired.push_back(span);
@@ -49,6 +53,7 @@ NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
     }
   }
   down_ = TimeSet(down);
+  feed_stalled_ = TimeSet(feed_stalled);
   suspended_ = TimeSet(suspended);
   disk_impaired_ = TimeSet(disk_impaired);
   unmeasured = TimeSet(unmeasured).get_spans();

@@ -21,6 +21,7 @@ class NodeTimeline {
   bool is_disrupted(TimeSpan span) const { return is_down(span) || suspended_.intersects(span); }
   /// Paused, or skipping the ticks that it measured before its clock stepped back, for longer than kMaxBridgedGap.
   bool is_not_measuring(TimeSpan span) const { return unmeasured_.intersects(span); }
+  bool is_feed_stalled(TimeSpan span) const { return feed_stalled_.intersects(span) && is_not_measuring(span); }
   /// Stalled or full.
   bool is_disk_impaired(TimeSpan span) const { return disk_impaired_.intersects(span); }
   /// Returns whether the restart that is nearest to `time` replaced the disk.
@@ -50,6 +51,7 @@ class NodeTimeline {
   TimeSet suspended_;
   TimeSet disk_impaired_;
   TimeSet unmeasured_;
+  TimeSet feed_stalled_;
   std::vector<const InjectedEvent*> restarts_;
   std::vector<const InjectedEvent*> clock_events_;
 };

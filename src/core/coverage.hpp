@@ -21,6 +21,10 @@ inline constexpr NodeId kMasterServiceId{0xFFFF};
 /// that was ahead has covered it before it began. Releases up to 0.5.0 ignore it.
 inline constexpr NodeId kRevokedCoverageId{0xFFFD};
 
+/// Takes the place of a substation in a master's CoverageEntry. No entry of that process covers a substation before the
+/// end of this one, because its clock may have been behind. Releases up to 0.5.0 ignore it.
+inline constexpr NodeId kMisdatedCoverageId{0xFFFC};
+
 /// The ticks from `from` up to, but not including, `until`.
 struct TickInterval {
   Tick from;

@@ -38,7 +38,8 @@ class AreaCoverage {
  private:
   using TickSet = boost::icl::interval_set<Tick::rep>;
 
-  void add_entry(const CoverageEntry& entry, Tick until);
+  /// The entry covers no substation before `valid_from`.
+  void add_entry(const CoverageEntry& entry, Tick valid_from, Tick until);
   TickSet find_covered_ticks(NodeId substation) const;
 
   std::map<NodeId, TickSet> covered_ticks_;

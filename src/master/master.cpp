@@ -182,6 +182,7 @@ bool Master::on_relay_request(const RelayRequest& request) {
 void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                          Timestamp evidence_at) {
   authority_.renew_commitment(now_, /*is_area_disturbed=*/true);
+  refusals_.on_decision(zone.id, evidence.tick);
   dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
   trace_recorder_.request_trace(zone, window, evidence.tick);
   cache_warmer_.on_decision(zone, evidence);
@@ -199,6 +200,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
   clock_monitor_.set_holder_missing(!clock_monitor_.is_good() && links_.is_holder_unheard());
   load_shedder_.on_timer(clock, drained_until);
+  authority_.set_shadow_mode(orders_.get_table().is_shadow_mode());
   authority_.on_timer(now_,
                       clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
   dispatcher_.on_timer(now_, drained_until);

@@ -8,10 +8,11 @@ namespace {
 constexpr Duration kNoticeInterval = 5ms;
 /// Records that are in flight cause younger candidates all the time.
 constexpr Duration kMinAnnouncedAge = 30ms;
+constexpr Duration kMaxUndetectedClockError = 5ms;
 
-/// Returns how long the sender of a notice keeps to it. The margin covers an undetected clock error.
+/// Returns how long the sender of a notice keeps to it.
 Duration get_notice_retention(const MasterConfig& config) {
-  return kRefusalNoticeLifetime + config.area.timing.command_deadline + 5ms;
+  return kRefusalNoticeLifetime + config.area.timing.command_deadline + kMaxUndetectedClockError;
 }
 
 /// A zone has at most one refusal for each window length. The margin covers a backlog of records.
@@ -39,12 +40,16 @@ void RefusalCoordinator::set_held_epoch(std::optional<Epoch> epoch) {
   is_holder_ = epoch.has_value();
   if (epoch && std::exchange(tenure_epoch_, *epoch) != *epoch) {
     tenure_start_ = clock_.time;
+    handover_notice_.reset();
   }
 }
 
 void RefusalCoordinator::on_clock_fault() {
   earlier_refusal_bound_ = to_tick(clock_.time - config_.area.timing.window_length);
   logged_refusals_.latest_starts.fill(earlier_refusal_bound_);
+  earlier_decision_bound_ = to_tick(clock_.time + kMaxUndetectedClockError);
+  logged_refusals_.latest_decision_ticks.fill(earlier_decision_bound_);
+  handover_notice_.reset();
   peer_notice_ = logged_refusals_;
   peer_notice_expiry_ = {};
   is_holder_ = false;
@@ -57,6 +62,17 @@ void RefusalCoordinator::on_notice(const Envelope& envelope, const RefusalNotice
     peer_notice_expiry_ = expiry;
     peer_notice_ = notice;
   }
+  if (!handover_notice_ && std::min(envelope.sent_at, envelope.received_at) > get_tenure_start()) {
+    handover_notice_ = notice;
+  }
+}
+
+Timestamp RefusalCoordinator::get_decision_bound(ZoneId zone) const {
+  if (!is_holder_ || !handover_notice_) {
+    return get_tenure_start();
+  }
+  return std::min<Timestamp>(tenure_start_,
+                             std::max(earlier_decision_bound_, handover_notice_->get_latest_decision_tick(zone)));
 }
 
 AlarmSet RefusalCoordinator::get_peer_log_alarms() const {

@@ -20,9 +20,11 @@ class RefusalCoordinator final : public ConflictHorizon {
   void on_clock_fault();
   void on_notice(const Envelope& envelope, const RefusalNotice& notice);
   AlarmSet get_peer_log_alarms() const;
+  void on_decision(ZoneId zone, Tick evidence_tick) { logged_refusals_.add_decision(zone, evidence_tick); }
 
   Timestamp get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const override;
   Timestamp get_tenure_start() const override { return is_holder_ ? tenure_start_ : kNever; }
+  Timestamp get_decision_bound(ZoneId zone) const override;
   bool may_refuse(const Window& window) const override;
 
   bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
@@ -63,6 +65,9 @@ class RefusalCoordinator final : public ConflictHorizon {
 
   /// Bounds the starts that this master refused before its start or its latest clock fault.
   Tick earlier_refusal_bound_;
+  /// The same for the ticks of its decisions.
+  Tick earlier_decision_bound_;
+  /// Also has the ticks of this master's decisions.
   RefusalNotice logged_refusals_;
   /// Both oldest first.
   boost::circular_buffer<SentNotice> sent_notices_;
@@ -71,6 +76,9 @@ class RefusalCoordinator final : public ConflictHorizon {
 
   RefusalNotice peer_notice_;
   Timestamp peer_notice_expiry_;
+  /// The first notice that the peer sent after its last command before this tenure. Later ones include the decisions
+  /// that it has only staged.
+  std::optional<RefusalNotice> handover_notice_;
 };
 
 }  // namespace wabp

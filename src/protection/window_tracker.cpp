@@ -358,7 +358,7 @@ bool WindowTracker::may_be_decided(Tick inception_bound, const Window& window) c
   }
   // An earlier window needs a tripping tick between `inception_bound` and the checkpoint that `window` follows.
   const Tick checkpoint_tick = get_checkpoint_tick(window.start - 1ms);
-  if (checkpoint_tick <= inception_bound || horizon_.get_tenure_start() <= inception_bound) {
+  if (checkpoint_tick <= inception_bound || horizon_.get_decision_bound(zone_.id) <= inception_bound) {
     return false;
   }
   return last_long_gap_tick_ > inception_bound ||

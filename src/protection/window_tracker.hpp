@@ -17,6 +17,8 @@ class ConflictHorizon {
   virtual Timestamp get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const = 0;
   /// Returns since when this master has held authority; kNever if it does not hold it.
   virtual Timestamp get_tenure_start() const = 0;
+  /// Returns an upper bound on the evidence tick of every decision of `zone` that another process has commanded.
+  virtual Timestamp get_decision_bound(ZoneId /*zone*/) const { return get_tenure_start(); }
   /// Returns false while a refusal of `window` must wait, because the peer may not yet allow for it.
   virtual bool may_refuse(const Window& window) const = 0;
 };

@@ -153,8 +153,17 @@ struct RefusalNotice {
   StaticVector<Window, 48> candidates;
   /// The alarms of the sender's log.
   AlarmSet log_alarms;
+  /// The sender has made no decision on evidence of a later tick than its zone's entry. Zones share the entries.
+  std::array<Tick, 32> latest_decision_ticks{};
 
   Tick get_latest_start(ZoneId zone) const { return latest_starts[to_underlying(zone) % latest_starts.size()]; }
+  Tick get_latest_decision_tick(ZoneId zone) const {
+    return latest_decision_ticks[to_underlying(zone) % latest_decision_ticks.size()];
+  }
+  void add_decision(ZoneId zone, Tick tick) {
+    latest_decision_ticks[to_underlying(zone) % latest_decision_ticks.size()] =
+        std::max(get_latest_decision_tick(zone), tick);
+  }
   bool covers_window(const Window& window) const {
     return window.start <= get_latest_start(window.zone) || std::ranges::count(as_span(candidates), window) > 0;
   }

@@ -14,3 +14,6 @@ wabp_add_host_scope_test(simulation Instruments BothCoresRegression.* */ErrorBou
 # Odd seeds have that scope already.
 wabp_add_host_scope_test(simulation Campaigns Campaign.Classic* */MixedCampaign.*/*0 */MixedCampaign.*/*2
                          */MixedCampaign.*/4 */MixedCampaign.*/6 */MixedCampaign.*/8)
+add_test(NAME simulation.ProcessScope.Campaigns
+         COMMAND simulation_tests --gtest_filter=Campaign.Classic*:*/MixedCampaign.*-*0:*2:*4:*6:*8)
+set_tests_properties(simulation.ProcessScope.Campaigns PROPERTIES ENVIRONMENT WABP_FAILURE_SCOPE=process TIMEOUT 600)

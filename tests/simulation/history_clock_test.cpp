@@ -2,7 +2,6 @@
 
 #include "history/area_coverage.hpp"
 #include "simulation/simulated_run.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -113,8 +112,10 @@ TEST_F(HistoryClock, AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap) {
 TEST_F(HistoryClock, AreaWhoseClocksResumeInsideAnOutageKeepsItsGap) {
   simulate_events(9000, format_area_step(4500, -2000, 2500) + format_outage("substations", 2000, 4600) +
                             format_outage("masters", 2000, 4600));
-  expect_known_failure("an area that starts with one wrong clock can hide a gap",
-                       [&] { EXPECT_EQ(measure_gaps(3s, 4s), 1000); });
+  EXPECT_EQ(measure_gaps(3s, 4s), 1000);
+  EXPECT_EQ(measure_gaps(2s, 4600ms), 2600);
+  EXPECT_EQ(measure_gaps(0s, 1s), 0);
+  EXPECT_EQ(measure_gaps(7100ms, 8s), 0);
 }
 
 TEST_F(HistoryClock, MasterThatStartsBehindDatesItsServiceAfterTheCorrection) {

@@ -7,9 +7,13 @@ namespace wabp {
 namespace {
 
 /// Simulates `text`, and expects a valid run without a violation: no healthy trip, unreported fault or second holder.
-SimulatedRun simulate_checked_scenario(const std::string& text) {
+SimulatedRun simulate_checked_scenario(const std::string& text, std::chrono::milliseconds line_trip_delay = {}) {
   const Scenario scenario = parse_scenario(text, "known_miss.toml");
-  SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
+  Plan plan = make_plan(scenario);
+  for (ZoneConfig& zone : plan.zones) {
+    zone.settings.trip_delay += zone.kind == ZoneKind::line ? line_trip_delay : 0ms;
+  }
+  SimulatedRun run{.record = simulate_scenario(scenario, plan).record};
   run.report = check_run(run.record);
   EXPECT_THAT(run.report.violations, testing::IsEmpty());
   EXPECT_THAT(run.report.invalid_reasons, testing::IsEmpty());
@@ -44,8 +48,8 @@ event = [{{at_ms = 1430, action = "fault", type = "abc", local_clear_ms = 60}},
   EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
 }
 
-TEST(KnownMisses, NewHolderRefusesWhatItsPeerDecides) {
-  constexpr std::string_view kScenario = R"(
+/// The standby takes over 60 ms before a fault in a lasting undervoltage. The argument is a further event.
+constexpr std::string_view kUndervoltageHandoverScenario = R"(
 seed = 25
 duration_ms = 700
 grid = {{substations = 8, one_core_percent = 0}}
@@ -55,18 +59,76 @@ event = [{{at_ms = 300, action = "shadow_on", duration_ms = 260}},
          {{at_ms = 578, action = "pause", target = "holder", scope = "host", duration_ms = 30}},
          {{at_ms = 657, action = "fault", relation = "adjacent", relative_to = "uncleared"}}, {}]
 )";
+
+TEST(NewHolder, DecidesDespiteAFrameGapBeforeItsTenure) {
   constexpr std::string_view kFrameGapEvent = R"({at_ms = 500, action = "cut", target = "standby", duration_ms = 25})";
-  const SimulatedRun control = simulate_checked_scenario(fmt::format(kScenario, ""));
+  const SimulatedRun control = simulate_checked_scenario(fmt::format(kUndervoltageHandoverScenario, ""));
   EXPECT_EQ(control.report.handovers.size(), 1);
   EXPECT_EQ(control.report.faults.at(1).outcome, FaultOutcome::on_time);
 
-  const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, kFrameGapEvent));
+  const SimulatedRun run = simulate_checked_scenario(fmt::format(kUndervoltageHandoverScenario, kFrameGapEvent));
   EXPECT_EQ(run.report.handovers.size(), 1);
   const FaultReport& fault = run.report.faults.at(1);
-  EXPECT_THAT(fault.outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
   EXPECT_TRUE(fault.is_saved);
   EXPECT_EQ(fault.miss_cause, "");
-  expect_known_failure("new holder with a frame gap", [&] { EXPECT_EQ(fault.outcome, FaultOutcome::on_time); });
+  EXPECT_EQ(fault.outcome, FaultOutcome::on_time);
+}
+
+TEST(KnownMisses, RestartedMasterRefusesAWindowFromBeforeItsStart) {
+  const auto simulate_restart = [](int at_ms) {
+    return simulate_checked_scenario(fmt::format(R"(
+seed = 1
+duration_ms = 700
+grid.substations = 8
+network.delay_ms = [2, 4]
+event = [{{at_ms = 500, action = "fault", type = "ag"}},
+         {{at_ms = {}, action = "restart", target = "standby"}},
+         {{at_ms = 600, action = "cut", target = "holder", one_way = true}}]
+)",
+                                                 at_ms),
+                                     250ms);
+  };
+  EXPECT_EQ(simulate_restart(100).report.faults.at(0).outcome, FaultOutcome::on_time);
+  const FaultOutcome outcome = simulate_restart(520).report.faults.at(0).outcome;
+  EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
+  expect_known_failure("window from before a restart", [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
+}
+
+TEST(KnownMisses, OneCoreRefusesAFaultNextToAnEndWithoutInfeed) {
+  const auto simulate_fault = [](int core_count, double position) {
+    return simulate_checked_scenario(fmt::format(R"(
+seed = 9300391
+duration_ms = 600
+grid = {{substations = 7, ct_cores = {}}}
+event = [{{at_ms = 600, action = "fault", element = "radial_line", type = "abc", position = {}}}]
+)",
+                                                 core_count, position))
+        .report.faults.at(0)
+        .outcome;
+  };
+  EXPECT_EQ(simulate_fault(2, 0.98), FaultOutcome::on_time);
+  EXPECT_EQ(simulate_fault(1, 0.9), FaultOutcome::on_time);
+  const FaultOutcome outcome = simulate_fault(1, 0.98);
+  EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::refused));
+  expect_known_failure("fault next to a one-core end without infeed",
+                       [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
+}
+
+TEST(KnownMisses, CloseInFaultIsRefusedAsMisalignedWithATripDelay) {
+  const std::string scenario = R"(
+seed = 9
+duration_ms = 4000
+grid.substations = 8
+event = [{at_ms = 200, action = "fault", type = "abc", position = 0.086, local_clear_ms = 120, reclose_after_ms = 100, repeat = 10, every_ms = 400}]
+)";
+  EXPECT_EQ(simulate_checked_scenario(scenario).count_outcomes(FaultOutcome::on_time), 10);
+  const SimulatedRun run = simulate_checked_scenario(scenario, 40ms);
+  EXPECT_GE(run.count_outcomes(FaultOutcome::on_time), 9);
+  for (const FaultReport& fault : run.report.faults) {
+    EXPECT_TRUE(fault.outcome == FaultOutcome::on_time || fault.refusal_reason == RefusalReason::misaligned);
+  }
+  expect_known_failure("close-in fault with a trip delay",
+                       [&] { EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 10); });
 }
 
 TEST(KnownMisses, FaultIsRefusedBesideAFailedVt) {

@@ -65,6 +65,27 @@ event = [{at_ms = 500, action = "cut", target = "witnesses:3", peer = "masters"}
   EXPECT_LT(run.report.handovers[0].gap, 20ms);
 }
 
+TEST(PeerGrant, LostWitnessesExcuseAMissOnlyIfTheMastersAreNotConnected) {
+  SimulatedRun run = simulate_late_trips(R"(
+seed = 3
+duration_ms = 500
+grid.substations = 30
+network.delay_ms = [2, 6]
+event = [{at_ms = 0, action = "cut", target = "holder", peer = "standby"},
+         {at_ms = 300, action = "cut", target = "witnesses:3", peer = "masters"},
+         {at_ms = 350, action = "fault", type = "abc"}]
+)");
+  ASSERT_EQ(run.report.faults.at(0).outcome, FaultOutcome::late);
+  EXPECT_THAT(run.report.faults[0].miss_cause, testing::HasSubstr("did not reach a majority of the witnesses"));
+  const AreaConfig& area = run.record.description->topology.areas.front();
+  for (PathTraffic& path : run.record.traffic.paths) {
+    for (PathSegment& segment : path.segments) {
+      segment.conditions.is_cut &= !is_master(area, path.source) || !is_master(area, path.destination);
+    }
+  }
+  EXPECT_EQ(check_run(run.record).faults.at(0).miss_cause, "");
+}
+
 TEST(PeerGrant, HolderCrashesOnLongPaths) {
   expect_timely_failover("delay_ms = [8, 9]", "action = 'kill', scope = 'process'", 0.99);
 }

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "simulation/simulated_run.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -56,6 +57,14 @@ TEST(MasterClock, SmallDriftOfAllSubstationsLeavesAHolder) {
   const SimulatedRun run =
       simulate_events("{at_ms = 0, action = 'clock_drift', target = 'substations', drift_ppm = 330},");
   EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 1);
+}
+
+TEST(MasterClock, DriftOfAllSubstationsPastTheirPathDelayLeavesAHolder) {
+  const SimulatedRun run = simulate_events(
+      "{at_ms = 0, action = 'clock_drift', target = 'substations', drift_ppm = 4000, duration_ms = 1500},");
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::unreported), 0);
+  expect_known_failure("common drift of most substations",
+                       [&] { EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 1); });
 }
 
 TEST(MasterClock, ErrorAtTheStartCausesNoOverlapOfTenures) {

@@ -42,6 +42,12 @@ int ScenarioBuilder::draw_log_uniform(int low, int high) {
   return static_cast<int>(std::lround(std::exp(random_.draw_uniform(std::log(low), std::log(high)))));
 }
 
+void ScenarioBuilder::vary_failure_scope() {
+  const char* scope = std::getenv("WABP_FAILURE_SCOPE");
+  has_host_failures_ =
+      document_["seed"].value_or(std::int64_t{}) % 2 != 0 && (scope == nullptr || std::string_view(scope) != "process");
+}
+
 void ScenarioBuilder::add_event(int at_ms, std::string_view action, toml::table keys) {
   keys.insert("at_ms", at_ms);
   keys.insert("action", action);

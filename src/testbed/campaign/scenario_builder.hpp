@@ -31,8 +31,9 @@ class ScenarioBuilder {
   void set_table(std::string_view name, toml::table table) { document_.insert_or_assign(name, std::move(table)); }
   /// Sets the area of the events that are added from now on.
   void select_area(int area) { area_ = area; }
-  /// With an odd seed, gives every later kill, restart and pause the scope `host`.
-  void vary_failure_scope() { has_host_failures_ = document_["seed"].value_or(std::int64_t{}) % 2 != 0; }
+  /// With an odd seed, gives every later kill, restart and pause the scope `host`, unless WABP_FAILURE_SCOPE is
+  /// `process`.
+  void vary_failure_scope();
   void add_event(int at_ms, std::string_view action, toml::table keys = {});
   /// Adds an event that occurs at a random instant of the decision on a fault at `at_ms`.
   void add_event_at_decision(int at_ms, std::string_view action, toml::table keys);
