@@ -32,10 +32,19 @@ const SignedOrder* find_area_order(std::span<const OrderTable* const> tables, Pr
 }  // namespace
 
 bool is_inherited_by(const OperatorOrder& order, const ZoneConfig& zone) {
-  return zone.former_areas && order.scope == OrderScope::area && is_inhibiting(order.action) &&
-         std::ranges::any_of(*zone.former_areas, [&](const FormerArea& former) {
-           return former.area == order.area && order.revision < former.until_revision;
-         });
+  return zone.former_areas && !zone.former_areas->empty() && order.scope == OrderScope::area &&
+         is_inhibiting(order.action) && order.revision < zone.former_areas->back().until_revision &&
+         find_owner(zone, order.revision) == order.area;
+}
+
+std::uint32_t find_departure_revision(const ZoneConfig& zone, AreaId area) {
+  std::uint32_t revision = 0;
+  if (zone.former_areas) {
+    for (const FormerArea& former : *zone.former_areas) {
+      revision = former.area == area ? former.until_revision : revision;
+    }
+  }
+  return revision;
 }
 
 const SignedOrder* find_superseding_order(std::span<const OrderTable* const> tables, const OperatorOrder& inherited,

@@ -6,8 +6,11 @@
 
 namespace wabp {
 
-/// Returns whether `order` is a block or shadow mode of an area that `zone` has left since the order was given.
+/// Returns whether `order` is a block or shadow mode of an area that then owned `zone`, which has moved since.
 bool is_inherited_by(const OperatorOrder& order, const ZoneConfig& zone);
+
+/// Returns the latest revision that moved `zone` out of `area`, or 0.
+std::uint32_t find_departure_revision(const ZoneConfig& zone, AreaId area);
 
 /// Returns the order of `tables` that ends the `inherited` one for `zone`, or nullptr: its reversal, or a later order
 /// on the same setting of the area that then owned the zone.

@@ -55,11 +55,11 @@ bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second) 
   return get_setting_key(first) == get_setting_key(second);
 }
 
-std::uint64_t get_table_key(const OperatorOrder& order, AreaId area) {
-  if (order.scope != OrderScope::area || order.area == area) {
+std::uint64_t get_table_key(const OperatorOrder& order) {
+  if (order.scope != OrderScope::area) {
     return get_setting_key(order);
   }
-  // Another area's order covers other zones under each revision.
+  // An area's order covers other zones under each revision.
   const std::uint64_t kind = sets_block(order) ? 1 : 2;
   return kind << 48U | std::uint64_t{to_underlying(order.area)} << 32U | order.revision;
 }
@@ -86,18 +86,33 @@ OrderTable::OrderTable(const AreaConfig& area, const std::vector<ZoneConfig>& zo
 }
 
 std::size_t OrderTable::find_setting_index(const OperatorOrder& order) const {
-  return std::ranges::find(settings_, get_table_key(order, area_.id), &Setting::key) - settings_.begin();
+  return std::ranges::find(settings_, get_table_key(order), &Setting::key) - settings_.begin();
 }
 
 const SignedOrder* OrderTable::find_setting_order(const OperatorOrder& order) const {
+  if (order.scope == OrderScope::area) {
+    const SignedOrder* latest = nullptr;
+    for_each_area_order([&](const SignedOrder& candidate) {
+      if (candidate.order.area == order.area && have_same_setting(candidate.order, order) &&
+          (latest == nullptr || is_later_order(candidate, *latest, area_.id))) {
+        latest = &candidate;
+      }
+    });
+    return latest;
+  }
   const std::size_t index = find_setting_index(order);
   return index == settings_.size() ? nullptr : &settings_[index].latest.signed_order;
 }
 
-bool OrderTable::is_newer(const SignedOrder& signed_order) const {
+bool OrderTable::is_current(const SignedOrder& signed_order) const {
   const SignedOrder* current = find_setting_order(signed_order.order);
+  return current != nullptr && *current == signed_order;
+}
+
+bool OrderTable::is_newer(const SignedOrder& signed_order) const {
+  const std::size_t index = find_setting_index(signed_order.order);
   return is_valid_setting(signed_order.order) &&
-         (current == nullptr || is_later_order(signed_order, *current, area_.id));
+         (index == settings_.size() || is_later_order(signed_order, settings_[index].latest.signed_order, area_.id));
 }
 
 bool OrderTable::is_verifiable(const SignedOrder& signed_order) const {
@@ -113,7 +128,15 @@ bool OrderTable::ends_inhibition(const OperatorOrder& order) const {
                                          : is_in_force;
 }
 
-void OrderTable::update_inheriting_zones() {
+void OrderTable::update_area_settings() {
+  if (const SignedOrder* latest = find_setting_order({.area = area_.id, .action = OrderAction::shadow_on})) {
+    is_shadow_mode_ = is_inhibiting(latest->order.action);
+  }
+  std::erase(block_keys_, get_block_key(OrderScope::area, 0));
+  if (const SignedOrder* latest = find_setting_order({.area = area_.id, .action = OrderAction::block});
+      latest != nullptr && is_inhibiting(latest->order.action)) {
+    block_keys_.push_back(get_block_key(OrderScope::area, 0));
+  }
   inheriting_zones_.clear();
   for (const ZoneConfig& zone : zones_) {
     if (zone.area == area_.id && has_inherited_order(std::array<const OrderTable*, 1>{this}, zone)) {
@@ -126,7 +149,7 @@ void OrderTable::store_order(const SignedOrder& signed_order) {
   const OperatorOrder& order = signed_order.order;
   const auto index = static_cast<std::uint32_t>(find_setting_index(order));
   if (index == settings_.size()) {
-    settings_.push_back({.key = get_table_key(order, area_.id), .is_durable = true});
+    settings_.push_back({.key = get_table_key(order), .is_durable = true});
     if (order.scope == OrderScope::area) {
       area_order_indices_.push_back(index);
     }
@@ -142,14 +165,10 @@ void OrderTable::store_order(const SignedOrder& signed_order) {
   std::erase(change_order_, index);
   change_order_.push_back(index);
   std::erase(block_keys_, setting.key);
-  if (order.action == OrderAction::block && setting.key == get_setting_key(order) &&
-      !targets_other_plant(order, zones_)) {
-    block_keys_.push_back(setting.key);
-  } else if (setting.key == kShadowModeKey) {
-    is_shadow_mode_ = order.action == OrderAction::shadow_on;
-  }
   if (order.scope == OrderScope::area) {
-    update_inheriting_zones();
+    update_area_settings();
+  } else if (order.action == OrderAction::block && !targets_other_plant(order, zones_)) {
+    block_keys_.push_back(setting.key);
   }
 }
 

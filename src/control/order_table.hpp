@@ -29,8 +29,8 @@ void for_each_concerned_breaker(const OperatorOrder& order, const std::vector<Zo
 /// Does not compare the orders' areas.
 bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second);
 
-/// Returns a value that is equal for the orders which replace each other in a table of `area`.
-std::uint64_t get_table_key(const OperatorOrder& order, AreaId area);
+/// Returns a value that is equal for the orders which replace each other in a table.
+std::uint64_t get_table_key(const OperatorOrder& order);
 
 /// Returns whether `first` takes precedence over `second` in `area`. One command gives its orders to several areas with
 /// one time, and each area prefers its own.
@@ -61,12 +61,14 @@ class OrderTable {
   /// Sets VersionedOrder::is_corroborated for the versions after `previous_version`, up to `last_version`.
   void corroborate_orders(std::uint32_t previous_version, std::uint32_t last_version);
 
-  /// Returns whether the order changes a setting of the area, on which the table holds neither it nor a later one.
+  /// Returns whether the order is a setting, and later than any in the table with its get_table_key().
   bool is_newer(const SignedOrder& signed_order) const;
   bool is_verifiable(const SignedOrder& signed_order) const;
   /// Returns whether `order` may end a block or the shadow mode that is in force.
   bool ends_inhibition(const OperatorOrder& order) const;
-  /// Returns the order that the table holds on the setting of `order`, or nullptr.
+  /// Returns whether `signed_order` is the result of find_setting_order().
+  bool is_current(const SignedOrder& signed_order) const;
+  /// Returns the latest order that the table holds on the setting of `order`, or nullptr.
   const SignedOrder* find_setting_order(const OperatorOrder& order) const;
   std::size_t get_capacity() const { return settings_.capacity(); }
 
@@ -126,7 +128,7 @@ class OrderTable {
   std::size_t find_setting_index(const OperatorOrder& order) const;
   /// Returns the first element of `change_order_` that was added after `version`.
   std::vector<std::uint32_t>::const_iterator find_next_change(std::uint32_t version) const;
-  void update_inheriting_zones();
+  void update_area_settings();
   void store_order(const SignedOrder& signed_order);
 
   const AreaConfig& area_;

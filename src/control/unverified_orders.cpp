@@ -6,9 +6,13 @@
 
 namespace wabp {
 
-bool UnverifiedOrders::has_same_key(const Entry& entry, const SignedOrder& signed_order) const {
-  return get_table_key(entry.signed_order.order, area_) == get_table_key(signed_order.order, area_);
+namespace {
+
+bool has_same_key(const UnverifiedOrders::Entry& entry, const SignedOrder& signed_order) {
+  return get_table_key(entry.signed_order.order) == get_table_key(signed_order.order);
 }
+
+}  // namespace
 
 UnverifiedOrders::Entry* UnverifiedOrders::add_holder(const SignedOrder& signed_order, std::size_t holder_index,
                                                       bool precedes_recovery) {

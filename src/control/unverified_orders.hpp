@@ -34,8 +34,6 @@ class UnverifiedOrders {
   const std::vector<Entry>& get_entries() const { return entries_; }
 
  private:
-  bool has_same_key(const Entry& entry, const SignedOrder& signed_order) const;
-
   AreaId area_;
   std::vector<Entry> entries_;
 };

@@ -11,8 +11,8 @@ class OfferedOrders {
   OfferedOrders(const MasterConfig& config, OrderTable& destination, LogService& log)
       : config_(config), destination_(destination), table_(config.area, config.zones, log) {}
 
-  /// Keeps the orders of `page` that an operator of the master's area has signed.
-  void add_orders(const OrderPage& page);
+  /// Keeps the orders of `offer` that an operator of the master's area has signed.
+  void add_orders(const OrderOffer& offer);
   /// Adds to the destination what transfer_blocks() would. That table must hold the area's own orders.
   void transfer_orders();
 

@@ -44,7 +44,7 @@ OrderReplicator::OrderReplicator(const MasterConfig& config, const SubstationLin
 }
 
 bool OrderReplicator::submit_order(const SignedOrder& signed_order) {
-  if (!replica_.table.merge_order(signed_order) || !replica_.table.find_version(signed_order)) {
+  if (!replica_.table.merge_order(signed_order) || !replica_.table.is_current(signed_order)) {
     return false;
   }
   if (std::ranges::count(tracked_orders_, signed_order, &TrackedOrder::signed_order) > 0) {
@@ -91,7 +91,7 @@ void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timest
 }
 
 void OrderReplicator::on_offer(NodeId substation, const OrderOffer& offer, Timestamp now) {
-  offered_orders_.add_orders(offer.page);
+  offered_orders_.add_orders(offer);
   send_message(substation, OrderOfferReceipt{offer.offer_id}, now);
 }
 
@@ -174,7 +174,7 @@ void OrderReplicator::update_confirmation(TrackedOrder& tracked) {
     return;
   }
   const std::optional<std::uint32_t> version = replica_.table.find_version(tracked.signed_order);
-  if (!version) {
+  if (!version || !replica_.table.is_current(tracked.signed_order)) {
     progress.is_superseded = true;
     return;
   }
@@ -262,7 +262,9 @@ void OrderReplicator::add_inherited_orders(MasterStatus& status) const {
 void OrderReplicator::add_status(MasterStatus& status) const {
   replica_.table.raise_alarms(status.alarms);
   replica_.table.fill_orders(status.active_orders, [&](const OperatorOrder& order) {
-    return is_inhibiting(order.action) && (order.scope != OrderScope::area || order.area == config_.area.id);
+    return is_inhibiting(order.action) &&
+           (order.scope != OrderScope::area ||
+            (order.area == config_.area.id && replica_.table.find_setting_order(order)->order == order));
   });
   add_inherited_orders(status);
   replica_.table.fill_orders(status.postdated_orders,

@@ -134,10 +134,14 @@ class OrderDistribution {
       const auto zones =
           recipient.running ? std::span(recipient.running->config.master.zones) : std::span<const ZoneConfig>();
       if (const auto zone = std::ranges::find_if(zones, is_moving); zone != zones.end()) {
-        add_failure(fmt::format(
-            R"(zone "{}" runs in area {}, but the given files have it in area {}, so the order covers other zones than )"
-            "those files show. Block each zone that moves, or give the order to both areas",
-            zone->name, to_underlying(zone->area), to_underlying(planned_areas.at(zone->id))));
+        add_moving_zone_failure(*zone, zone->area, planned_areas.at(zone->id));
+        return;
+      }
+    }
+    // The given files lack the former area if it is being merged into this one.
+    for (const OrderRecipient& recipient : recipients_) {
+      if (const ZoneConfig* zone = find_arriving_zone(recipient)) {
+        add_moving_zone_failure(*zone, zone->former_areas->back().area, zone->area);
         return;
       }
     }
@@ -145,6 +149,25 @@ class OrderDistribution {
       add_failure(fmt::format("area {} may still run a zone that moves to this area, {}", to_underlying(*area),
                               kUnansweredAdvice));
     }
+  }
+
+  /// Returns a zone that the given files move into the target area, and that its master `recipient` does not run yet.
+  const ZoneConfig* find_arriving_zone(const OrderRecipient& recipient) const {
+    for (const ZoneConfig& zone : recipient.master->get_catalog().get_master().zones) {
+      if (recipient.running && target_.areas.contains(zone.area) && zone.former_areas && !zone.former_areas->empty() &&
+          zone.former_areas->back().until_revision > recipient.running->config.master.area.revision.value_or(0) &&
+          recipient.running->catalog.find_zone(zone.id) == nullptr) {
+        return &zone;
+      }
+    }
+    return nullptr;
+  }
+
+  void add_moving_zone_failure(const ZoneConfig& zone, AreaId running_area, AreaId planned_area) {
+    add_failure(fmt::format(
+        R"(zone "{}" runs in area {}, but the given files have it in area {}, so the order covers other zones than )"
+        "those files show. Block each zone that moves, or give the order to both areas with the running files",
+        zone.name, to_underlying(running_area), to_underlying(planned_area)));
   }
 
   /// A substation whose files differ from the master's may still obey the former area of a zone.

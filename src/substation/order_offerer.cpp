@@ -1,5 +1,7 @@
 #include "substation/order_offerer.hpp"
 
+#include "control/inherited_orders.hpp"
+
 namespace wabp {
 namespace {
 
@@ -7,11 +9,28 @@ constexpr Duration kOfferRetryInterval = 2 * OrderLink::kRetryInterval;
 
 }  // namespace
 
-OrderOfferer::OrderOfferer(const OrderLink& link, MessageSender& sender, std::size_t table_count, Timestamp started_at)
+OrderOfferer::OrderOfferer(const OrderLink& link, MessageSender& sender, const SubstationConfig& config,
+                           Timestamp started_at)
     : link_(link),
       sender_(sender),
-      received_versions_(table_count),
+      config_(config),
+      received_versions_(config.areas.size() + 1),
       offer_{.offer_id = static_cast<std::uint64_t>(started_at.time_since_epoch().count())} {}
+
+std::uint32_t OrderOfferer::find_until_revision(const OrderTable& table, const OperatorOrder& order) const {
+  // The master may be unable to verify the reversal.
+  if (is_inhibiting(order.action) && !is_inhibiting(table.find_setting_order(order)->order.action)) {
+    return 0;
+  }
+  if (std::ranges::count(config_.areas, order.area, &AreaConfig::id) > 0) {
+    return OrderOffer::kCurrentRevision;
+  }
+  std::uint32_t revision = 0;
+  for (const ZoneConfig& zone : config_.zones) {
+    revision = std::max(revision, find_departure_revision(zone, order.area));
+  }
+  return revision;
+}
 
 void OrderOfferer::on_receipt(const OrderOfferReceipt& receipt) {
   if (receipt.offer_id == offer_.offer_id && !offer_.page.orders.empty()) {
@@ -29,6 +48,9 @@ void OrderOfferer::send_due_offer(std::span<const OrderTable* const> tables, con
   for (std::size_t index = 0; index < tables.size() && offer_.page.orders.empty(); ++index) {
     if (tables[index] != &own_table && received_versions_[index] < tables[index]->get_version()) {
       tables[index]->fill_page(received_versions_[index], offer_.page);
+      std::ranges::transform(
+          as_span(offer_.page.orders), offer_.until_revisions.begin(),
+          [&](const VersionedOrder& item) { return find_until_revision(*tables[index], item.signed_order.order); });
       offered_table_index_ = index;
       ++offer_.offer_id;
       sent_at_ = {};

@@ -8,16 +8,20 @@ namespace wabp {
 /// thus reaches the new area of its plant even if the plant's own substations have lost it.
 class OrderOfferer {
  public:
-  /// `link` leads to the master. It and `sender` must outlive the offerer.
-  OrderOfferer(const OrderLink& link, MessageSender& sender, std::size_t table_count, Timestamp started_at);
+  /// `link` leads to the master. All references must outlive the offerer.
+  OrderOfferer(const OrderLink& link, MessageSender& sender, const SubstationConfig& config, Timestamp started_at);
 
   void on_receipt(const OrderOfferReceipt& receipt);
-  /// `tables` are the same `table_count` in each call. `own_table`, that of the master's area, is not offered.
+  /// `tables` is StationServices::order_tables. `own_table`, that of the master's area, is not offered.
   void send_due_offer(std::span<const OrderTable* const> tables, const OrderTable& own_table, Timestamp now);
 
  private:
+  /// Returns an element of OrderOffer::until_revisions.
+  std::uint32_t find_until_revision(const OrderTable& table, const OperatorOrder& order) const;
+
   const OrderLink& link_;
   MessageSender& sender_;
+  const SubstationConfig& config_;
   std::uint64_t master_process_id_ = 0;
   /// For each table, the version up to which that process has received its orders.
   std::vector<std::uint32_t> received_versions_;

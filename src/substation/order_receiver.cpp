@@ -14,8 +14,8 @@ OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, c
       replica_(area, station.config.zones, OrderRole::substation, station.log, started_at),
       links_{OrderLink(replica_, area.masters[0], 0, station.endpoint),
              OrderLink(replica_, area.masters[1], 1, station.endpoint)},
-      offerers_{OrderOfferer(links_[0], station.endpoint, station.config.areas.size() + 1, started_at),
-                OrderOfferer(links_[1], station.endpoint, station.config.areas.size() + 1, started_at)} {
+      offerers_{OrderOfferer(links_[0], station.endpoint, station.config, started_at),
+                OrderOfferer(links_[1], station.endpoint, station.config, started_at)} {
   station.order_tables.push_back(&replica_.table);
   for (const AreaConfig& served_area : station.config.areas) {
     if (replica_.areas.size() < replica_.areas.capacity()) {

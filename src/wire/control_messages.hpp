@@ -86,8 +86,12 @@ struct TripTestResult {
 /// From a substation to a master: orders that it holds for other areas. The master selects those on its own plant.
 struct OrderOffer {
   static constexpr std::uint8_t kTypeCode = 99;
+  static constexpr std::uint32_t kCurrentRevision = UINT32_MAX;
   std::uint64_t offer_id = 0;
   OrderPage page;
+  /// For each order, the revision in which the sender left the order's area, or kCurrentRevision. The order may have
+  /// been lifted since, so it does not count for plant that moved later. With 0 it counts for none.
+  std::array<std::uint32_t, kMaxPageOrders> until_revisions{};
 };
 
 struct OrderOfferReceipt {

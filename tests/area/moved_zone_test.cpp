@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "area_harness/area_harness.hpp"
+#include "control/inherited_orders.hpp"
 #include "support/expected_failure.hpp"
 
 namespace wabp {
@@ -31,6 +32,19 @@ class MovedZoneTest : public testing::TestWithParam<OrderAction>, protected Area
   void kill_masters(AreaId killed_area) {
     for (const NodeId master : get_area(plan, killed_area).masters) {
       kill_node(master);
+    }
+  }
+  void kill_nodes_of_line() {
+    kill_masters(line.area);
+    for (const ZoneTerminal& end : line.terminals) {
+      kill_node(end.substation);
+    }
+  }
+  void start_killed_nodes() {
+    for (const auto& host : hosts) {
+      if (!host->process) {
+        start_node(host->id);
+      }
     }
   }
   void restart_with_empty_disk(NodeId node) {
@@ -69,6 +83,50 @@ TEST_P(MovedZoneTest, RepeatedOrderAndTheOwnersReversalBeforeTheMoveLeaveItCover
   apply_order(line.area, get_reversal(GetParam()), 0);
   apply_order(former_area, GetParam(), 1);
   EXPECT_EQ(count_trips_for_fault(), 0);
+}
+
+TEST_P(MovedZoneTest, OrderThatIsRepeatedBeforeTheOwnerHasItsFilesStillCoversIt) {
+  kill_nodes_of_line();
+  apply_order(former_area, GetParam(), 0);
+  apply_order(former_area, GetParam(), 1);
+  EXPECT_EQ(get_status(get_area(plan, former_area).masters[0]).active_orders.size(), 1);
+  start_killed_nodes();
+  EXPECT_EQ(count_trips_for_fault(), 0);
+}
+
+TEST_P(MovedZoneTest, LaterOrderOfAnAreaHoldsWhateverItsRevision) {
+  const OperatorOrder delayed{.area = line.area, .action = GetParam(), .issued_at = now, .revision = 2};
+  apply_order(line.area, GetParam(), 1);
+  apply_order(line.area, get_reversal(GetParam()), 0);
+  EXPECT_EQ(get_master(owner_master).submit_order(sign_order(delayed, operator_key)), OrderResult::superseded);
+  EXPECT_THAT(get_status(owner_master).active_orders, IsEmpty());
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_P(MovedZoneTest, OrderDoesNotReturnIfTheOwnerCannotVerifyItsReversal) {
+  const OperatorKey other_key{.name = "neighbor", .seed = {8}};
+  for (const auto& host : hosts) {
+    const auto add_operator = [&](AreaConfig& config) {
+      if (config.id == former_area) {
+        config.operators.push_back(make_operator_config(other_key));
+      }
+    };
+    add_operator(host->master_config.area);
+    std::ranges::for_each(host->substation_config.areas, add_operator);
+  }
+  kill_nodes_of_line();
+  apply_order(former_area, GetParam(), 0);
+  operator_key = other_key;
+  apply_order(former_area, get_reversal(GetParam()), 1);
+  start_killed_nodes();
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_F(MovedZoneTest, OrderCoversNoZoneThatItsAreaGotOnlyLater) {
+  ZoneConfig zone = line;
+  zone.former_areas = std::vector<FormerArea>{{line.area, 1}, {former_area, 2}};
+  EXPECT_FALSE(is_inherited_by({.area = former_area, .revision = 0}, zone));
+  EXPECT_TRUE(is_inherited_by({.area = former_area, .revision = 1}, zone));
 }
 
 TEST_P(MovedZoneTest, FormerAreasReversalRearmsItPermanently) {

@@ -268,6 +268,41 @@ TEST_F(OrderDistributionTest, AreaOrderIsNotConfirmedWhileTheFormerAreaStillRuns
               HasSubstr("area 1 may still run a zone"));
 }
 
+TEST_F(OrderDistributionTest, AreaOrderIsNotConfirmedBeforeTheRolloutOfAMerge) {
+  write_plan("run");
+  copy_plan();
+  revise_plan("copy", {"--areas", "1"});
+  for (const std::string master : {"area0-primary", "area0-standby", "area1-primary", "area1-standby"}) {
+    std::filesystem::create_directories(get_path("copy/nodes/" + master));
+  }
+  connect_copy();
+  restart_nodes();
+  EXPECT_THAT(run_order("copy", {"shadow", "on"}, 1), HasSubstr("but the given files have it in area"));
+}
+
+TEST_F(OrderDistributionTest, SubstationThatLeftAnAreaEarlierRevivesNoBlockAtAMerge) {
+  write_plan("run");
+  copy_plan();
+  exchange_tie_lines_in_copy();
+  // Dunmere leaves area 0 with this block in its log.
+  order_before_rollout({"block", "--zone", "L1"});
+  // No later order verifies after these logs are gone, as if the unblock's operator had been removed.
+  for (const auto& node : std::filesystem::directory_iterator(get_path("run/nodes"))) {
+    if (node.path().filename() != "Dunmere") {
+      std::filesystem::remove_all(node.path() / "data");
+    }
+  }
+  nlohmann::json plan = nlohmann::json::parse(directory.read_file("run/plan.json"));
+  std::ranges::copy(plan["areas"][0]["substations"], std::back_inserter(plan["areas"][1]["substations"]));
+  plan["areas"].erase(0);
+  plan["areas"][0]["tie_lines"].clear();
+  plan["constraints"]["max_area_size"] = 8;
+  directory.write_file("run/plan.json", plan.dump());
+  run_program({"wabp", "plan", "--verify", get_path("run"), "--output", get_path("run")});
+  restart_nodes();
+  EXPECT_FALSE(is_zone_blocked("L1"));
+}
+
 TEST_F(OrderDistributionTest, RevisionWithoutNodeFilesNeedsSkipBlockCheckAndRecordsItsMoves) {
   write_plan("run");
   std::filesystem::remove_all(get_path("run/nodes"));
