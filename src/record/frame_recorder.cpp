@@ -25,6 +25,9 @@ void FrameRecorder::record_frame(const DatagramObservation& datagram, const Data
                                   [](const TaggedRecord& tagged) { return tagged.record.is_usable(); });
 
   Slot& slot = history->get_slot(frame.tick);
+  if (slot.tick > frame.tick) {
+    history->displaced_offsets_us[slot.tick] = slot.delivery_offset_us;
+  }
   // A substation that restarts after a backward clock step measures a tick again.
   const Timestamp measured_at = frame.tick - (header.sent_at - datagram.sent_at);
   if (slot.tick != frame.tick ||
@@ -69,6 +72,8 @@ void FrameRecorder::store_trace(NodeId substation, NodeId master, Tick first_tic
     if (slot.tick > tick) {
       trace.first_tick = tick + 1ms;
       trace.delivery_offsets_us.clear();
+    } else if (slot.tick < tick && history->second->displaced_offsets_us.contains(tick)) {
+      trace.delivery_offsets_us.push_back(history->second->displaced_offsets_us.at(tick));
     } else {
       trace.delivery_offsets_us.push_back(slot.tick == tick ? slot.delivery_offset_us : FrameTrace::kNotSent);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
 
 #include "record/traffic_recorder.hpp"
@@ -31,6 +32,8 @@ class FrameRecorder {
 
   struct PathHistory {
     std::array<Slot, kHistoryLength.count()> slots{};
+    /// The delivery offsets that earlier ticks displaced from `slots` after a backward clock step.
+    std::map<Tick, std::int64_t> displaced_offsets_us;
     Timestamp latest_sent_at;
     bool is_ready = false;
 

@@ -46,6 +46,17 @@ TEST(TrafficRecorder, MergesRetransmissionsAndSplitsPathsByConditions) {
   EXPECT_EQ(record.paths.at(0).segments.size(), 2);
 }
 
+TEST(TrafficRecorder, KeepsADeliveryThroughABackwardStepOfItsSender) {
+  RecordedNetwork network;
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart);
+  // Both ticks have one index in the recorder's ring buffer.
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart - 1152ms}, kStart + 1ms);
+  network.send_message(kWest, kPrimary,
+                       Acknowledgement{{kWestLine, 1, kStart}, {.substation = kWest, .time = kStart + 2ms}},
+                       kStart + 2ms);
+  EXPECT_THAT(network.recorder.take_record().frame_traces.at(0).delivery_offsets_us, ElementsAre(kPathDelay / 1us));
+}
+
 TEST(TrafficRecorder, TracesOnlyTheFramesOfAcknowledgedWindowsAndCountsRepeatsOnce) {
   RecordedNetwork network;
   network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart);
