@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "closed_loop/harness/failure_sweep.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -9,6 +10,26 @@ TEST(PairedFailureTest, IgnoresTwoCoresThatReverseTogetherUnderLoad) {
   const SweepResult result = run_failure_sweep({.first_case = 889166, .case_count = 1, .has_paired_cases = true});
   ASSERT_EQ(result.cases.at(2).case_count, 1);
   EXPECT_EQ(result.cases.at(2).healthy_trip_count, 0) << result.details;
+}
+
+SweepResult run_one_core_pair(std::uint64_t seed) {
+  SweepResult result =
+      run_failure_sweep({.first_case = seed, .case_count = 1, .cores = CtCores::one, .has_paired_cases = true});
+  EXPECT_EQ(result.cases.at(2).case_count, 1);
+  return result;
+}
+
+TEST(PairedFailureTest, TwoOneCoreCtsThatFailInAnExternalFaultTripNoBus) {
+  for (const std::uint64_t seed : {581001439, 581004556, 581007504}) {
+    const SweepResult result = run_one_core_pair(seed);
+    EXPECT_EQ(result.cases.at(2).healthy_trip_count, 0) << result.details;
+  }
+}
+
+TEST(PairedFailureTest, TwoOneCoreCtsThatReverseAtAnInceptionTripNoLine) {
+  const SweepResult result = run_one_core_pair(585006982);
+  expect_known_failure("two one-core CTs that reverse at an inception trip their line",
+                       [&] { EXPECT_EQ(result.cases.at(2).healthy_trip_count, 0) << result.details; });
 }
 
 }  // namespace

@@ -61,6 +61,32 @@ TEST(OneCoreLineTest, SpuriousCurrentBesideAnUnmeteredFeederTripsNothing) {
   }
 }
 
+TEST(OneCoreLineTest, OpenCtThatClosesOntoABusFaultBeforeItsPositionChangesTripsNothing) {
+  for (const double resistance_pu : {0.001, 0.5}) {
+    const auto replay_closure = [&](double position_delay_ms) {
+      RadialGridCase grid{.core_count = 1,
+                          .loads_pu = {0.5, 0},
+                          .fault_position = 2,
+                          .faulted_phase_count = 3,
+                          .fault_resistance_pu = resistance_pu};
+      grid.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+        if (instrument == "BC@C" || (instrument == "C" && time_ms < grid.inception_ms)) {
+          samples = {};
+        }
+      };
+      grid.is_breaker_closed = [&](const std::string& instrument, double time_ms) {
+        return instrument != "BC@C" || time_ms > grid.inception_ms + position_delay_ms;
+      };
+      return replay_radial_grid(grid);
+    };
+    const RadialGridOutcome outcome = replay_closure(27);
+    EXPECT_THAT(outcome.trips, testing::IsEmpty()) << resistance_pu << " pu";
+    EXPECT_THAT(outcome.refusals, Contains("BC")) << resistance_pu << " pu";
+    // Behind a breaker that stays open, the fault is on the line.
+    EXPECT_THAT(replay_closure(RadialGridCase::kNeverMs).trips, ElementsAre("BC")) << resistance_pu << " pu";
+  }
+}
+
 TEST(OneCoreLineTest, VtThatHasAlwaysBeenReversedTripsNoHealthyZone) {
   for (const bool is_metered : {true, false}) {
     for (const double knee_pu : {5.0, 10.0, 20.0}) {

@@ -43,6 +43,8 @@ constexpr std::int64_t kSignatureTolerancePerMille = 15;
 constexpr std::int64_t kSettledStepPerMille = 40;
 /// The same if half of the differential current is an earlier error.
 constexpr std::int64_t kDistortedStepPerMille = kSettledStepPerMille / 2;
+/// A breaker conducts for up to this long before its position input reads closed.
+constexpr int kMaxPositionDelayMs = 30;
 
 template <class Function>
 IntegerPhases make_phases(Function compute_phase) {
@@ -161,7 +163,10 @@ class BranchCheck {
     if (end.is_ct_unverified() && !end.has_ct_evidence(kCtSteadyBit)) {
       return true;
     }
-    if (end.direction == Direction::open || (lacks_bus_sum(end) && exceeds_max_ct_gain(end))) {
+    if (end.direction == Direction::open) {
+      return may_position_be_late();
+    }
+    if (lacks_bus_sum(end) && exceeds_max_ct_gain(end)) {
       return false;
     }
     if (end.is_ct_unverified()) {
@@ -231,6 +236,13 @@ class BranchCheck {
  private:
   bool has_settled(std::int64_t max_step_per_mille = kSettledStepPerMille) const {
     return current_step_ < max_step_per_mille * compute_max_magnitude(operating_) / kPerMille;
+  }
+
+  /// A breaker that reads open may have closed onto a fault of its bus, through a CT that failed while it was open.
+  bool may_position_be_late() const {
+    return std::ranges::any_of(records_, [](const TerminalRecord* end) {
+      return is_disturbed(end->direction) && end->since_age_ms < kMaxPositionDelayMs;
+    });
   }
 
   /// For evidence that the substation derives from a straight ramp.
