@@ -9,6 +9,8 @@ breaker failures. So did load on the healthy poles, behind a position that had a
 is refused. At the sending end, an external fault and one that has spread give the same local readings, so a direction would not do.
 The load estimate also follows a steady current behind an open position.
 
+The test for a second open pole was [later deleted](voltage-dip-failed-healthy-poles.md).
+
 **Cost.** If a fault spreads after the trip, and only the first faulted pole opens, the stage is refused.
 
 **Test.** `BreakerMonitorTest.FaultCurrentOfAHealthyPoleIsOnlySuspectedAfterASinglePoleTrip`.

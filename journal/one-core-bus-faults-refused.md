@@ -1,4 +1,22 @@
-# With one core, every bus fault was refused
+# With one core, every bus fault is refused
+
+A proof of bus faults was built and then undone, because it tripped healthy buses.
+
+## Why no proof exists
+
+- **Found by:** a review of that proof, and `failure_sweep --paired`.
+- **Symptom:** A CT that read a spurious infeed during a fault behind it tripped its bus. So did two failed CTs in one external fault: 20 of 16,815 aimed cases.
+- **Cause:** A bus fault and a fault just behind CT k are at one node, so every instrument but k reads the same in both, far ends included.
+  If a failed k can read anything, it can read what it would in the bus fault. A rule that trips any fault of a bus with a closed
+  one-core terminal therefore trips that healthy bus too.
+- **Fix:** The proof is deleted, and status lists every bus with a one-core CT. A bus whose one-core terminals are all open could still be proven;
+  that rare case did not justify the code.
+- **Tests:** `OneCoreBusTest`, and `PairedFailureTest.TwoOneCoreCtsThatFailInAnExternalFaultTripNoBus`. No bus tripped in 29,329 fresh cases with two failures.
+- **Cost:** In 486 sweep faults without a failure, the refused bus faults rose from 134 to 224; the refused branch faults were 10 and 9.
+
+A branch at a metered bus differs: a wrong reading must also balance the bus sum, which takes one exact value instead of any infeed.
+
+## The undone proof
 
 - **Found by:** the review of the cost of [the one-core fix](one-core-positive-proof.md).
 - **Cause:** That fix let a failed CT read anything, and then no bus fault is provable. A failed CT multiplies its current by a gain: 0 or more, or -1.
@@ -21,10 +39,7 @@ With a fault current F, CT k reads its branch's current I in the first case, and
 Both have a collapsed or lowered voltage and infeeds in all other CTs, so neither is proof. The CT must fail at the inception, or without load.
 Release 0.5.0 accepted that risk for the first two rows. A second core on CT k alone removes it.
 
-The refused set is wider than these rows by the bounds on saturation. A single core that reads a spurious infeed, unrelated to its current,
-is outside this proof: during a fault just behind that CT it trips the bus. That takes one failed instrument, so it is an open bug.
-`BusFaultProofTest.SpuriousInfeedDuringAFaultBehindItsCtTripsNothing` is expected to fail. Its readings equal those of a bus fault, so a fix needs a further
-measurement or must refuse that fault too.
+The refused set was wider than these rows by the bounds on saturation.
 
 ## Options
 

@@ -6,7 +6,7 @@
   bus sum, although a bus fault can cancel a CT's error in it.
 - **Fix:** A zone trips only on proof that does not rest on one CT.
   - The onset, decay and saturation tests that tripped a bus are deleted. At first every bus fault was refused, as in the figures below;
-    [a later proof](one-core-bus-faults-refused.md) trips most of them.
+    [a later proof](one-core-bus-faults-refused.md) tripped most of them, and was undone.
   - A branch's end needs the voltages whenever it reads the other ends' current with a gain of -1, or from 0 to 2.
 - **Tests:** `OneCoreSweepTest.BusFaultThatCancelsTheErrorOfACtTripsNoBranch`; `FailureSweepTest.NoHealthyZoneTrips`, which had allowed three
   trips; `emt.one_core_failures`, which now covers every case. The tests that need the refused faults to trip are expected failures.

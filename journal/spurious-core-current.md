@@ -13,18 +13,17 @@ that opens under load is still named by its increment, also beside an unmetered 
 
 The breaker-failure stage read only the core with the larger current. A tester tripped a bus with 66 A in one core of an open breaker beside an
 unmetered feeder, and with 42 A, which is within the bus sum's tolerance, at a metered bus. This file once called that fixed, but neither the
-fix nor its test had been committed. A pole's current now needs a second source: the other core, or the sum of the bus's other CTs. The only core of a bus that is unmetered,
-or under 0.9 pu and thus perhaps faulted, counts alone for a steady overcurrent above half its rating. Otherwise the stage is refused. A spurious current also hides a dead time, so after 80 ms without
+fix nor its test had been committed. A pole's current now needs a second source: the other core, or the sum of the bus's other CTs. Otherwise the stage is refused. A spurious current also hides a dead time, so after 80 ms without
 confirmation no later current confirms the stage.
 
 **No rule can tell** a spurious current in the only core beside an unmetered feeder from a weak infeed through a stuck pole: no other instrument
 measures it, and a resistive fault leaves the voltage normal. An open position does not settle it, because a pole can arc behind parted contacts.
 
-**Open.** A spurious current of over half the rating in such a core still trips the bus, with one failed instrument.
-`BreakerFailureTest.SpuriousCurrentOverHalfTheCtRatingIsNoFailure` is expected to fail with one core and an unmetered feeder.
+At first a steady overcurrent above half the CT's rating counted alone there, and in an undervoltage. A spurious current of that size tripped the bus, so
+that exception is deleted; see `BreakerFailureTest.SpuriousCurrentOverHalfTheCtRatingIsNoFailure`.
 
-**Cost.** Beside an unmetered feeder, a stuck breaker with one working core is refused below half its CT's rating, or while that core is saturated.
-`LineEventTest.OneStuckPoleIsOneFailure` therefore fails with one core, as expected. At metered buses, 200 of 200 simulated stuck breakers tripped on
+**Cost.** A stuck breaker with one working core is refused beside an unmetered feeder, and on a faulted bus.
+`LineEventTest.OneStuckPoleIsOneFailure` and `BreakerFailureTest.StuckBreakerFails` therefore fail with one core beside such a feeder, as expected. At metered buses, 200 of 200 simulated stuck breakers tripped on
 time with either core count, before and after. The exclusion of cores had no cost in 4,585 injected failures on fresh transient cases: 99.75% of the
 faults tripped with an open core, before and after.
 
