@@ -3,30 +3,13 @@
 #include <numbers>
 
 #include "adapters/simulated/magnetizing_branch.hpp"
-#include "core/random.hpp"
 
 namespace wabp {
 namespace {
 
-double draw_log_uniform(Random& random, double low, double high) {
-  return low * std::pow(high / low, random.draw_uniform());
-}
-
 Phasor draw_impedance(Random& random, double min_reactance_pu, double max_reactance_pu) {
   const double reactance_pu = draw_log_uniform(random, min_reactance_pu, max_reactance_pu);
   return {reactance_pu / random.draw_uniform(6, 35), reactance_pu};
-}
-
-void draw_steady_state(Random& random, RecloseCase& result) {
-  result.grid.has_parallel_line = random.draw_bernoulli(0.3);
-  result.grid.is_feeder_b_metered = random.draw_bernoulli(0.85);
-  result.grid.line_impedance_pu = draw_impedance(random, 0.01, 0.1);
-  result.grid.line_susceptance_pu = result.grid.line_impedance_pu.imag() * (random.draw_bernoulli(0.5) ? 1.6 : 0.01);
-  for (std::size_t bus = 0; bus < result.network.feeders.size(); ++bus) {
-    const double voltage_pu = random.draw_bernoulli(std::array{1.0, 0.4, 0.8}[bus]) ? 1.03 : 0;
-    result.network.feeders[bus] = {std::polar(voltage_pu, random.draw_uniform(-0.15, 0.15)),
-                                   draw_impedance(random, 0.008, 0.1), draw_log_uniform(random, 0.1, 2)};
-  }
 }
 
 void draw_fault_sequence(Random& random, RecloseCase& result) {
@@ -79,6 +62,24 @@ SaturatingCore draw_core(Random& random, double knee_pu, double max_remanence) {
   return core;
 }
 
+}  // namespace
+
+double draw_log_uniform(Random& random, double low, double high) {
+  return low * std::pow(high / low, random.draw_uniform());
+}
+
+void draw_steady_state(Random& random, RecloseCase& result) {
+  result.grid.has_parallel_line = random.draw_bernoulli(0.3);
+  result.grid.is_feeder_b_metered = random.draw_bernoulli(0.85);
+  result.grid.line_impedance_pu = draw_impedance(random, 0.01, 0.1);
+  result.grid.line_susceptance_pu = result.grid.line_impedance_pu.imag() * (random.draw_bernoulli(0.5) ? 1.6 : 0.01);
+  for (std::size_t bus = 0; bus < result.network.feeders.size(); ++bus) {
+    const double voltage_pu = random.draw_bernoulli(std::array{1.0, 0.4, 0.8}[bus]) ? 1.03 : 0;
+    result.network.feeders[bus] = {std::polar(voltage_pu, random.draw_uniform(-0.15, 0.15)),
+                                   draw_impedance(random, 0.008, 0.1), draw_log_uniform(random, 0.1, 2)};
+  }
+}
+
 /// Cores are equal in all CTs, within each CT, or not at all. The knee is at least a fifth of the CT's peak current,
 /// which is about half of the symmetrical RMS value.
 void draw_instruments(Random& random, RecloseCase& result) {
@@ -110,8 +111,6 @@ void draw_instruments(Random& random, RecloseCase& result) {
     }
   };
 }
-
-}  // namespace
 
 RecloseCase draw_reclose_case(std::uint64_t seed) {
   Random random(seed);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "core/random.hpp"
 #include "replay/reclose_network.hpp"
 
 namespace wabp {
@@ -16,6 +17,12 @@ struct RecloseCase {
   /// From the inception.
   double reclose_delay_ms = 0;
 };
+
+double draw_log_uniform(Random& random, double low, double high);
+/// Draws the lines, the sources and the loads.
+void draw_steady_state(Random& random, RecloseCase& result);
+/// Simulates `result.network`, and sets `result.grid.distort_samples`.
+void draw_instruments(Random& random, RecloseCase& result);
 
 RecloseCase draw_reclose_case(std::uint64_t seed);
 

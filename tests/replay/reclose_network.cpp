@@ -57,8 +57,9 @@ class PhaseCircuit {
       add_line(network, grid, "BC2", 5);
     }
     if (network.faulted_bus_index) {
-      branches_.push_back({"fault", *network.faulted_bus_index, kGroundNode, network.fault_resistance, 0,
-                           network.fault_closures[phase_]});
+      const std::size_t bus = *network.faulted_bus_index;
+      branches_.push_back({grid.is_feeder_fault ? "feeder@" + get_bus_name(bus) : "fault", bus, kGroundNode,
+                           network.fault_resistance, 0, network.fault_closures[phase_]});
     }
     for (Branch& branch : branches_) {
       if (network.breaker_closures.contains(branch.instrument)) {
