@@ -36,14 +36,25 @@ PhaseSet draw_fault_phases(Random& random) {
   return draw_element(random, std::array{1U, 2U, 4U, 1U, 2U, 4U, 3U, 6U, 7U, 7U});
 }
 
+PoleClosures make_closures(PhaseSet phases, ContactClosure closure) {
+  PoleClosures closures;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
+    closures[phase].resize(phases[phase] ? 1 : 0, closure);
+  }
+  return closures;
+}
+
 /// The breakers of `element` clear its fault. `energizing_ct`, unless empty, closes onto it, and the others stay open.
-void draw_clearing(Random& random, const std::string& element, const std::string& energizing_ct, RecloseCase& primary) {
+void draw_clearing(Random& random, const std::string& element, const std::string& energizing_ct, double delay_ms,
+                   RecloseCase& primary) {
   const double inception_ms = primary.grid.inception_ms;
-  const double part_ms = inception_ms + random.draw_uniform(45, 80);
+  const double part_ms = inception_ms + delay_ms + random.draw_uniform(45, 80);
   for (const std::string& ct : list_cts(primary.grid, element)) {
     ContactClosure closure{.part_ms = part_ms + random.draw_uniform(0, 15)};
-    if (!energizing_ct.empty()) {
-      closure.close_ms = ct == energizing_ct ? inception_ms : RadialGridCase::kNeverMs;
+    if (ct == energizing_ct) {
+      closure.close_ms = inception_ms;
+    } else if (!energizing_ct.empty()) {
+      closure.close_ms = RadialGridCase::kNeverMs;
     }
     primary.network.breaker_closures[ct].fill({closure});
   }
@@ -71,10 +82,39 @@ CoreFailure draw_core_failure(Random& random, const RadialGridCase& grid, const 
 
 /// Returns the time from the failure to the inception. A disagreement of the cores counts as standing after 1 s.
 double draw_failure_lead_ms(Random& random) {
-  const auto [low_ms, high_ms] = draw_element(
-      random, std::array<std::pair<double, double>, 7>{
-                  {{5000, 5000}, {1000, 1200}, {900, 1000}, {30, 300}, {2, 30}, {-2, 2}, {-60, -2}}});
+  const auto [low_ms, high_ms] =
+      draw_element(random, std::array<std::pair<double, double>, 7>{
+                               {{5000, 5000}, {1000, 1200}, {900, 1000}, {30, 300}, {2, 30}, {-2, 2}, {-60, -2}}});
   return random.draw_uniform(low_ms, high_ms);
+}
+
+/// Returns CoreFailureCase::faulted_zone.
+std::string draw_fault_location(Random& random, const std::string& element, RadialGridCase& grid,
+                                RecloseNetwork& network) {
+  std::string zone = element;
+  if (element.size() == 1) {
+    network.faulted_bus_index = element[0] - 'A';
+    grid.is_feeder_fault = random.draw_bernoulli(0.35);
+    zone = grid.is_feeder_fault || (element == "B" && !grid.is_feeder_b_metered) ? "" : element + " 220kV";
+  } else {
+    network.faulted_line = element;
+    network.fault_position = std::clamp(random.draw_uniform(-0.2, 1.2), 0.01, 0.99);
+  }
+  network.fault_resistance = draw_log_uniform(random, 1e-3, 0.4);
+  return zone;
+}
+
+/// Adds a load step or a feeder's fault that begins in the 250 ms before the inception. Returns its description.
+std::string draw_earlier_event(Random& random, RecloseCase& primary) {
+  auto& [bus_index, resistance, closures] = primary.network.switched_resistance;
+  bus_index = random.draw_index(3);
+  resistance = draw_log_uniform(random, 0.01, 5);
+  const double close_ms = primary.grid.inception_ms - draw_log_uniform(random, 30, 250);
+  // Only a load outlasts the inception.
+  const double part_ms = resistance > 0.5 ? RadialGridCase::kNeverMs : (close_ms + primary.grid.inception_ms) / 2;
+  closures = make_closures(draw_fault_phases(random), {close_ms, part_ms});
+  return fmt::format(", after {:.3f} pu at bus {} from {:+.0f} ms", resistance, bus_index,
+                     close_ms - primary.grid.inception_ms);
 }
 
 }  // namespace
@@ -99,53 +139,52 @@ RadialGridCase add_core_failure(RadialGridCase grid, const CoreFailure& failure)
 
 CoreFailureCase draw_core_failure_case(std::uint64_t seed) {
   Random random(seed);
-  RecloseCase primary{.grid = {.faulted_phase_count = 0, .starts_failure_timers = true}};
+  RecloseCase primary{.grid = {.faulted_phase_count = 0}};
   RadialGridCase& grid = primary.grid;
   RecloseNetwork& network = primary.network;
   draw_steady_state(random, primary);
   draw_loading(random, network);
   grid.is_feeder_b_metered = random.draw_bernoulli(0.7);
   const double lead_ms = draw_failure_lead_ms(random);
-  grid.inception_ms = std::clamp(lead_ms, 0.0, 1200.0) + random.draw_uniform(300, 332);
+  const bool has_earlier_event = random.draw_bernoulli(0.3);
+  grid.inception_ms = std::clamp(lead_ms, has_earlier_event ? 250.0 : 0.0, 1200.0) + random.draw_uniform(300, 332);
 
   const std::string element = draw_element(random, std::array{"A", "B", "B", "C", "C", "AB", "BC", "BC"});
-  std::string zone = element;
-  if (element.size() == 1) {
-    network.faulted_bus_index = element[0] - 'A';
-    grid.is_feeder_fault = random.draw_bernoulli(0.35);
-    zone = grid.is_feeder_fault || (element == "B" && !grid.is_feeder_b_metered) ? "" : element + " 220kV";
-  } else {
-    network.faulted_line = element;
-    network.fault_position = std::clamp(random.draw_uniform(-0.2, 1.2), 0.01, 0.99);
-  }
-  network.fault_resistance = draw_log_uniform(random, 1e-3, 0.4);
+  const std::string zone = draw_fault_location(random, element, grid, network);
   ContactClosure fault{grid.inception_ms};
   // The CT that faces the source at A.
   std::string energizing_ct;
+  double delay_ms = 0;
   if (grid.is_feeder_fault) {
     fault.part_ms = grid.inception_ms + draw_log_uniform(random, 40, 600);
   } else {
     if (random.draw_bernoulli(0.15)) {
       energizing_ct = list_cts(grid, element).at(element == "B" || element == "C" ? 1 : 0);
+    } else if (network.fault_resistance > 0.1 && random.draw_bernoulli(0.5)) {
+      delay_ms = draw_log_uniform(random, 100, 2000);
+      network.fault_rise_time_ms = random.draw_bernoulli(0.5) ? delay_ms : 0;
     }
-    draw_clearing(random, element, energizing_ct, primary);
+    draw_clearing(random, element, energizing_ct, delay_ms, primary);
   }
-  grid.duration_ms = (grid.is_feeder_fault ? fault.part_ms : grid.inception_ms + 200) + 200;
+  // No breaker responds to a trip, so each would fail in a longer fault.
+  grid.starts_failure_timers = delay_ms == 0;
+  const double fault_duration_ms = grid.is_feeder_fault ? fault.part_ms - grid.inception_ms : delay_ms + 100;
+  grid.duration_ms = grid.inception_ms + fault_duration_ms + 250;
   const PhaseSet phases = draw_fault_phases(random);
-  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    network.fault_closures[phase].resize(phases[phase] ? 1 : 0, fault);
-  }
+  network.fault_closures = make_closures(phases, fault);
+  const std::string earlier_event = has_earlier_event ? draw_earlier_event(random, primary) : "";
   CoreFailure failure = draw_core_failure(random, grid, element, phases);
   failure.start_ms = grid.inception_ms - lead_ms;
   draw_instruments(random, primary);
   const std::string description = fmt::format(
-      "seed {}: fault of {}{}, phases {}, {:.3f} pu, at {:.0f} ms{}{}; {} core {}, phases {}, gain {:.2f}, spurious "
+      "seed {}: fault of {}{}, phases {}, {:.3f} pu, at {:.0f} ms for {:.0f} ms{}{}{}{}; {} core {}, phases {}, gain "
+      "{:.2f}, spurious "
       "{:.2f} pu, at {:+.0f} ms",
       seed, grid.is_feeder_fault ? "feeder@" : "", element, phases.to_string(), network.fault_resistance,
-      grid.inception_ms, energizing_ct.empty() ? "" : ", energized", grid.is_feeder_b_metered ? "" : ", B unmetered",
-      failure.instrument, failure.core_index, failure.phases.to_string(), failure.gain,
-      std::abs(failure.spurious_current_pu), -lead_ms);
-  return {std::move(grid), failure, zone, description};
+      grid.inception_ms, fault_duration_ms, network.fault_rise_time_ms > 0 ? ", growing" : "", earlier_event,
+      energizing_ct.empty() ? "" : ", energized", grid.is_feeder_b_metered ? "" : ", B unmetered", failure.instrument,
+      failure.core_index, failure.phases.to_string(), failure.gain, std::abs(failure.spurious_current_pu), -lead_ms);
+  return {std::move(grid), failure, zone, fault_duration_ms, description};
 }
 
 }  // namespace wabp

@@ -26,6 +26,8 @@ struct CoreFailureCase {
   CoreFailure failure;
   /// Empty for the fault of a feeder, or of a bus with an unmetered feeder.
   std::string faulted_zone;
+  /// From the inception until local relays have cleared the fault.
+  double fault_duration_ms = 0;
   std::string description;
 };
 

@@ -65,7 +65,10 @@ class PhaseCircuit {
       if (network.breaker_closures.contains(branch.instrument)) {
         branch.closures = network.breaker_closures.at(branch.instrument)[phase_];
       }
+      branch.rise_time_ms = branch.instrument == "fault" ? network.fault_rise_time_ms : 0;
     }
+    const auto& [bus, resistance, closures] = network.switched_resistance;
+    branches_.push_back({"feeder@" + get_bus_name(bus), bus, kGroundNode, resistance, 0, closures[phase_]});
   }
 
   void advance_step(int step) {
@@ -115,6 +118,7 @@ class PhaseCircuit {
     Phasor source_voltage{};
     std::vector<ContactClosure> closures{ContactClosure{}};
     std::size_t closure_index = 0;
+    double rise_time_ms = 0;
     /// 0 while the contact is open.
     double conductance = 0;
     double current = 0;
@@ -144,8 +148,9 @@ class PhaseCircuit {
         continue;
       }
       const auto [close_ms, part_ms] = branch.closures[branch.closure_index];
-      if (branch.conductance == 0 && time_ms >= close_ms) {
-        branch.conductance = 1 / (branch.impedance.real() + branch.impedance.imag() / kStepAngle);
+      const double share = std::min((time_ms - close_ms + kStepMs) / std::max(branch.rise_time_ms, kStepMs / 2), 1.0);
+      if (time_ms >= close_ms && (branch.conductance == 0 || share < 1)) {
+        branch.conductance = share / (branch.impedance.real() + branch.impedance.imag() / kStepAngle);
         has_changed = true;
       } else if (time_ms > part_ms && branch.current * branch.previous_current <= kChoppingCurrent * kChoppingCurrent) {
         branch.conductance = 0;

@@ -35,6 +35,14 @@ struct RecloseNetwork {
   double fault_position = 0.5;
   double fault_resistance = 0;
   PoleClosures fault_closures;
+  /// The fault's conductance grows linearly for this long after its first closure.
+  double fault_rise_time_ms = 0;
+  /// A load or a second fault behind the CT of a feeder.
+  struct SwitchedResistance {
+    std::size_t bus_index = 0;
+    double resistance = 1;
+    PoleClosures closures;
+  } switched_resistance;
   /// By instrument. The other breakers stay closed.
   std::map<std::string, PoleClosures> breaker_closures;
 };

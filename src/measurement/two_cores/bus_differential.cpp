@@ -115,6 +115,7 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
       last_unbalanced_ticks_[phase] = tick_;
     }
   }
+  has_been_balanced_ |= is_balanced();
   update_external_latch(cts, voltage);
   external_until_ = is_skewed_onset ? tick_ + kExternalHoldTime : external_until_;
   is_external_by_own_cores_ |= is_skewed_onset;
@@ -246,6 +247,10 @@ PhaseSet BusDifferential::find_verified_phases() const { return find_recovered_p
 bool BusDifferential::would_reveal_failure(const CoreMonitor& core) const {
   return 2 * get_min_magnitude(core.get_reading().current) >
          std::ranges::max_element(sums_, {}, &Sums::tolerance_pu)->tolerance_pu;
+}
+
+bool BusDifferential::exceeds_documented_pickup() const {
+  return get_mismatch(PhaseSet{}.set()) > kDocumentedPickupMultiple * kBalancedPickupRatio * pickup_pu_;
 }
 
 double BusDifferential::get_mismatch(PhaseSet phases) const {

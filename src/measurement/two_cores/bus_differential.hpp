@@ -17,6 +17,10 @@ class BusDifferential {
 
   /// Returns whether the currents sum to zero within the accuracy of the CTs.
   bool is_balanced() const { return std::ranges::max(last_unbalanced_ticks_) < tick_; }
+  /// Returns whether is_balanced() has held at any tick.
+  bool has_been_balanced() const { return has_been_balanced_; }
+  /// Returns whether the mismatch is that of a fault which must be reported.
+  bool exceeds_documented_pickup() const;
   /// Returns whether the currents would not sum to zero if `ct` contributed its other core.
   bool is_unbalanced_by_other_core(const CtMonitor& ct) const;
   /// Returns the current that a fault would have to draw from the bus section.
@@ -65,6 +69,7 @@ class BusDifferential {
   OnsetDetector onsets_;
   Tick external_until_;
   bool is_external_by_own_cores_ = false;
+  bool has_been_balanced_ = false;
   std::array<Tick, 3> last_unbalanced_ticks_{};
   /// The last tick at which every CT had been linear for a cycle, and carried no more than its load.
   Tick last_linear_tick_;

@@ -12,6 +12,8 @@ constexpr double kAccuracyStepRatio = 0.25;
 constexpr int kRecoveryTickCount = 100;
 constexpr double kRecoveryNoiseMultiple = 4;
 constexpr int kRefutationTickCount = 8;
+/// A three-phase fault's offsets begin with at least 0.7 of its RMS current in each direction, and then decay.
+constexpr double kMinFaultOffsetRatio = 0.1;
 /// No instrument reads this much. The limit also rejects values that are not finite.
 constexpr double kMaxCoreReadingPu = 1e6;
 
@@ -23,11 +25,26 @@ bool is_usable(const CoreMeasurement& core) {
   return core.is_valid && sum_pu < kMaxCoreReadingPu;
 }
 
+/// Returns whether `core` reads a three-phase fault's current that `open_core` lacks. That has a DC offset at any
+/// inception angle, unlike a test set's current, and no residual, unlike a ground loop's.
+bool has_three_phase_fault_current(const CoreMeasurement& core, const CoreMeasurement& open_core) {
+  PhaseSamples offsets_pu;
+  std::ranges::transform(core.dc_offset, open_core.dc_offset, offsets_pu.begin(), std::minus{});
+  const auto [lowest_pu, highest_pu] = std::ranges::minmax(offsets_pu);
+  const auto& [a, b, c] = core.current;
+  const double current_pu = get_max_magnitude(core.current);
+  // Only a source without waveforms leaves it exactly 0.
+  const bool is_offset_measured = core.dc_offset != PhaseSamples{};
+  return get_magnitude(a + b + c) < kAccuracyRatio * current_pu &&
+         (!is_offset_measured || std::min(-lowest_pu, highest_pu) > kMinFaultOffsetRatio * current_pu);
+}
+
 }  // namespace
 
 bool CtMonitor::add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage,
                                 TerminalState state) {
   tick_ = voltage.get_tick();
+  is_voltage_disturbed_ = voltage.is_disturbed();
   const std::array<const CoreMeasurement*, kCoreCount> readings{&measurement, &*measurement.second_core};
   std::bitset<kCoreCount> unusable_cores;
   for (std::size_t index = 0; index < kCoreCount; ++index) {
@@ -122,11 +139,8 @@ void CtMonitor::compare_cores(const VoltageMonitor& voltage) {
 std::optional<std::size_t> CtMonitor::find_open_core(std::optional<std::size_t> balanced_core) const {
   for (std::size_t index = 0; index < kCoreCount; ++index) {
     const CoreMonitor& other = cores_[1 - index];
-    // A ground loop couples a residual current, and a test set is not connected to a bay in service.
-    const auto& [a, b, c] = other.get_reading().current;
     const bool feeds_dead_bus =
-        has_lost_voltage_under_load_ &&
-        get_magnitude(a + b + c) < kAccuracyRatio * get_max_magnitude(other.get_reading().current);
+        has_lost_voltage_under_load_ && has_three_phase_fault_current(other.get_reading(), cores_[index].get_reading());
     if (balanced_core != 1 - index && !feeds_dead_bus) {
       continue;
     }
@@ -140,14 +154,28 @@ std::optional<std::size_t> CtMonitor::find_open_core(std::optional<std::size_t> 
   return std::nullopt;
 }
 
-void CtMonitor::select_core(std::optional<std::size_t> balanced_core, bool is_conclusive) {
+bool CtMonitor::may_hide_infeed(std::size_t balanced_core, bool has_onset) const {
+  const ThreePhase& current = cores_[balanced_core].get_reading().current;
+  const ThreePhase& other_current = cores_[1 - balanced_core].get_reading().current;
+  const ThreePhase difference = subtract_phasors(current, other_current);
+  const std::size_t phase =
+      wabp::find_largest_phase({std::norm(difference[0]), std::norm(difference[1]), std::norm(difference[2])});
+  return get_magnitude(current[phase]) <
+         noise_pu_ + (has_onset ? (1 + kAccuracyRatio) * get_magnitude(other_current[phase]) : 0);
+}
+
+/// An old disagreement says nothing about a fault that has just begun.
+bool CtMonitor::may_be_in_fault() const {
+  return is_voltage_disturbed_ || (was_voltage_disturbed_ && tick_ <= disagreement_start_ + kMaxFaultDuration);
+}
+
+void CtMonitor::select_core(std::optional<std::size_t> balanced_core, bool is_conclusive, bool is_ambiguous) {
   if (!has_disagreement_ || unusable_core_) {
     favored_since_ = Tick::max();
     return;
   }
   if (excluded_core_) {
-    failed_core_ =
-        tick_ > disagreement_start_ + kMaxFaultDuration || !was_voltage_disturbed_ ? excluded_core_ : std::nullopt;
+    failed_core_ = may_be_in_fault() ? std::nullopt : excluded_core_;
     return;
   }
   std::optional<std::size_t> refuted_core = find_open_core(balanced_core);
@@ -157,7 +185,8 @@ void CtMonitor::select_core(std::optional<std::size_t> balanced_core, bool is_co
   refutation_count_ =
       refuted_core && refuted_core == refuted_core_ && tick_ >= refutable_from_ ? refutation_count_ + 1 : 0;
   refuted_core_ = refuted_core;
-  favored_since_ = balanced_core == preferred_core_ ? std::min(favored_since_, tick_) : Tick::max();
+  const bool is_favored = balanced_core == preferred_core_ && !is_ambiguous && !is_voltage_disturbed_;
+  favored_since_ = is_favored ? std::min(favored_since_, tick_) : Tick::max();
   if (balanced_core) {
     preferred_core_ = *balanced_core;
   } else if (std::ranges::max(last_unequal_ticks_) == tick_) {
@@ -165,8 +194,7 @@ void CtMonitor::select_core(std::optional<std::size_t> balanced_core, bool is_co
     preferred_core_ = sum_norms(cores_[0].get_reading().current) > sum_norms(cores_[1].get_reading().current) ? 0 : 1;
   }
   // A bus fault can balance the sum with the wrong core, so the sum decides only where there was no fault.
-  if (favored_since_ <= tick_ - kErrorHoldTime &&
-      (!was_voltage_disturbed_ || tick_ > disagreement_start_ + kMaxFaultDuration)) {
+  if (favored_since_ <= tick_ - kErrorHoldTime && !may_be_in_fault()) {
     failed_core_ = 1 - preferred_core_;
   }
 }

@@ -30,7 +30,11 @@ class CtMonitor {
   bool add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage, TerminalState state);
   /// `balanced_core` is the only core with which the bus section's currents sum to zero, if there is one.
   /// `is_conclusive`: no bus fault can have caused the other core's mismatch.
-  void select_core(std::optional<std::size_t> balanced_core, bool is_conclusive);
+  /// `is_ambiguous`: a bus fault whose infeed `balanced_core` misses gives the same readings, however long they last.
+  void select_core(std::optional<std::size_t> balanced_core, bool is_conclusive, bool is_ambiguous = false);
+  /// Returns whether `balanced_core` reads no more than the other core, as it would if it had failed at the infeed of a
+  /// bus fault. Without `has_onset`, the mismatch is as old as the measurements, and only a reading of 0 counts.
+  bool may_hide_infeed(std::size_t balanced_core, bool has_onset) const;
 
   /// Returns that core, or the other if it is out of use.
   const CoreMonitor& get_core(std::size_t index) const { return cores_[index == excluded_core_ ? 1 - index : index]; }
@@ -51,6 +55,7 @@ class CtMonitor {
 
  private:
   std::optional<std::size_t> find_open_core(std::optional<std::size_t> balanced_core) const;
+  bool may_be_in_fault() const;
   void withdraw_refutation();
   void compare_increments(const VoltageMonitor& voltage);
   void compare_cores(const VoltageMonitor& voltage);
@@ -80,7 +85,8 @@ class CtMonitor {
   /// Both cores carried current at its first tick; and the bus section has been de-energized since.
   bool began_under_load_ = false;
   bool has_lost_voltage_under_load_ = false;
-  /// Since when the bus sum has favored the preferred core.
+  bool is_voltage_disturbed_ = false;
+  /// Since when the bus sum has favored the preferred core, with no sign of a fault.
   Tick favored_since_ = Tick::max();
   /// Each phase's ticks of agreement under current since its last disagreement.
   std::array<int, 3> agreement_counts_{};

@@ -113,19 +113,43 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
 
 void TwoCoreSupervisor::select_cores(std::optional<std::size_t> balanced_core) {
   const bool has_one_disagreement = std::ranges::count_if(cts_, &CtMonitor::has_disagreement) == 1;
-  const bool is_conclusive = balanced_core && has_one_disagreement && excludes_bus_fault(1 - *balanced_core);
+  const bool is_resistive =
+      balanced_core && voltage_.is_resistive(differentials_[1 - *balanced_core].get_fault_current());
+  const bool is_conclusive = balanced_core && has_one_disagreement && !is_resistive && are_cores_settled();
+  bool has_ambiguous_ct = false;
   for (CtMonitor& ct : cts_) {
     // If several CTs disagree, the other set's mismatch may be the error of another CT.
     const bool is_attributable =
-        balanced_core && (has_one_disagreement || differentials_[*balanced_core].is_unbalanced_by_other_core(ct));
-    ct.select_core(is_attributable ? balanced_core : std::nullopt, is_conclusive);
+        balanced_core && ct.has_disagreement() &&
+        (has_one_disagreement || differentials_[*balanced_core].is_unbalanced_by_other_core(ct));
+    const bool is_ambiguous =
+        is_attributable && is_resistive &&
+        ct.may_hide_infeed(*balanced_core, differentials_[1 - *balanced_core].has_been_balanced());
+    ct.select_core(is_attributable ? balanced_core : std::nullopt, is_conclusive, is_ambiguous);
+    has_ambiguous_ct |= is_ambiguous;
+  }
+  if (!has_ambiguous_ct) {
+    ambiguous_since_ = Tick::max();
+  } else if (differentials_[1 - *balanced_core].exceeds_documented_pickup()) {
+    ambiguous_since_ = std::min(ambiguous_since_, voltage_.get_tick());
   }
 }
 
-bool TwoCoreSupervisor::excludes_bus_fault(std::size_t core_index) const {
+bool TwoCoreSupervisor::are_cores_settled() const {
   return std::ranges::all_of(
-             cts_, [](const CtMonitor& ct) { return ct.get_core(0).is_settled() && ct.get_core(1).is_settled(); }) &&
-         !voltage_.is_resistive(differentials_[core_index].get_fault_current());
+      cts_, [](const CtMonitor& ct) { return ct.get_core(0).is_settled() && ct.get_core(1).is_settled(); });
+}
+
+/// A failed core can balance its set in a bus fault, which must then be reported although it cannot trip.
+bool TwoCoreSupervisor::may_core_hide_fault() const {
+  const Tick settled_tick = voltage_.get_tick() - kErrorHoldTime;
+  if (ambiguous_since_ < settled_tick) {
+    // A fault that grows slowly leaves the voltage undisturbed. It is reported once, for as long as a sudden one.
+    return voltage_.is_disturbed() || ambiguous_since_ > settled_tick - kMaxReferenceAge;
+  }
+  return voltage_.is_disturbed() && std::ranges::any_of(differentials_, [](const BusDifferential& set) {
+           return !set.is_balanced() && !set.has_measured_through_current();
+         });
 }
 
 /// A CT that has lost both cores balances the bus section again while it carries no current, so the suspicion lasts.
@@ -148,12 +172,7 @@ void TwoCoreSupervisor::supervise_single_cores() {
 void TwoCoreSupervisor::update_verdict(PhaseSet fault_current_phases) {
   const Tick tick = voltage_.get_tick();
   last_faulted_tick_ = verdict_.state == BusState::faulted ? tick : last_faulted_tick_;
-  // A failed core can balance its set in a bus fault, which must then be reported although it cannot trip.
-  const bool may_hide_fault =
-      voltage_.is_disturbed() && std::ranges::any_of(differentials_, [](const BusDifferential& set) {
-        return !set.is_balanced() && !set.has_measured_through_current();
-      });
-  if (!may_hide_fault && std::ranges::any_of(differentials_, &BusDifferential::is_balanced)) {
+  if (!may_core_hide_fault() && std::ranges::any_of(differentials_, &BusDifferential::is_balanced)) {
     last_balanced_tick_ = tick;
     // A dead bus takes no load, so its fault lasts while a breaker feeds it, even with less than the tolerance.
     const auto carries_current = [](const CtMonitor& ct) { return ct.get_preferred_core().carries_current(); };

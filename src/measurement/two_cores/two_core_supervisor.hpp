@@ -46,7 +46,8 @@ class TwoCoreSupervisor {
 
   bool add_currents(const BusMeasurement& bus, std::span<const TerminalMeasurement* const> measurements);
   void select_cores(std::optional<std::size_t> balanced_core);
-  bool excludes_bus_fault(std::size_t core_index) const;
+  bool are_cores_settled() const;
+  bool may_core_hide_fault() const;
   void supervise_single_cores();
   void update_verdict(PhaseSet fault_current_phases);
   PhaseSet find_linear_phases(const CtMonitor& ct) const;
@@ -68,6 +69,8 @@ class TwoCoreSupervisor {
   Tick last_balanced_tick_;
   Tick last_unbalanced_tick_;
   Tick last_faulted_tick_;
+  /// Since when one set has had the mismatch of a bus fault that a failed core may hide from the other set.
+  Tick ambiguous_since_ = Tick::max();
   /// The voltage has been disturbed during the present mismatch.
   bool may_be_faulted_ = false;
 };
