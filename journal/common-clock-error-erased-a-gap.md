@@ -15,8 +15,11 @@ Revoking after every backward step was rejected: a date that is briefly a year b
 an interval of another process of that master. Covering no tick before the log's end was rejected: one run that was a year ahead would cause a year's gap. So was intersecting
 whole runs, which voids the time that a forward step spanned. A master whose clock was never trusted also corrects the start of its service at a step; it had claimed the earlier hours.
 
-**Still open.** If all clocks resume inside the outage, every input equals that of a shorter outage and a later forward step, so no rule can tell. The gap then shows at the correction instead.
-A break that the repeated time covers only in part is shortened likewise.
+**Clocks that resume inside the outage.** Every input equals that of a shorter outage and a later wrong step, so the history shows the gaps of both. Once a master trusts a forward step of over 0.1 s,
+it marks the start of its own coverage as misdated. Revoking that time for every process was tried first, and voided 1.3 s that an earlier process had rightly covered.
+Cost: a wrong forward step of a whole area in a master's first hour adds a gap of at most that hour.
+
+**Still open.** Until the correction, no input shows the error, so no rule can show the gap. It also stays hidden if a master restarts before the correction, or runs for an hour first.
 
 **Tests.** `HistoryClock.AreaWhoseClocksRepeatAnOutageKeepsItsGap` and `AreaWhoseClocksWereAheadHidesNoLaterOutage`,
-`AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, `MasterThatStartsBehindDatesItsServiceAfterTheCorrection`. Expected to fail: `AreaWhoseClocksResumeInsideAnOutageKeepsItsGap`.
+`AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, `MasterThatStartsBehindDatesItsServiceAfterTheCorrection`. `AreaWhoseClocksResumeInsideAnOutageKeepsItsGap`. Expected to fail: `UncorrectedClocksThatResumeInsideAnOutageKeepItsGap`.

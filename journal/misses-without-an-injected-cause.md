@@ -29,12 +29,8 @@ could then already have refused it, or the peer decided it. That is the rule aga
 scenarios 0.5.0 has 19 refusals without a cause, against 21. Not changed.
 
 **The holder refused what its peer decided, 3 of the 12 late** (14/323, 26/105, 33/42). Each fault began within 100 ms of a handover. In the first, the new holder had a
-gap in its frames and no conclusive checkpoint after it, so it could not exclude an earlier decision of its peer. The peer could. A fix must let
-the peer vouch for its own tenure, which changes the protocol, and was not tried.
-In 33/42 the new holder had just restarted, and refused as `before_start`; that variant has no test.
-
-`KnownMisses.NewHolderRefusesWhatItsPeerDecides` is the expected failure. A bolted fault stays uncleared in shadow mode, the standby is cut off for 25 ms and later
-takes over, and an adjacent fault begins 60 ms after that. The former holder decides it, and the new one refuses it as `window_closed`. Without the cut it is on time.
+gap in its frames and no conclusive checkpoint after it, so it could not exclude an earlier decision of its peer. The peer could.
+See [new-holder-refused-what-its-peer-decided.md](new-holder-refused-what-its-peer-decided.md).
 
 | Other late faults | Cause |
 |---|---|

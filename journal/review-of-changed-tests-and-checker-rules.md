@@ -33,8 +33,8 @@ Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and ev
 - [Repaired](checker-counted-a-failed-trip-on-time.md): `trip_output_failed` and `interrupted` counted as on time.
 - Accepted: `feed_stall` excuses a gap only in a run that is invalid.
 - Accepted: a missing catalog is excused only after an injected disk fault, and at the end only if no log holds it.
-- Open: a backward clock step of under 1.05 s excuses a gap of its own length plus 0.1 s. The substation sends nothing
-  then and the history shows the gap, so no silence is hidden, but the loss of protection is no longer a violation.
+- Removed: the further excuse for a gap after a backward clock step. Only the excuses of 0.5.0 remain, whose substations were silent after steps of up to 2 s.
+- Stricter: lost witnesses are no cause of a miss once connected masters have both lacked them for 30 ms.
 
 ## Elastic clock
 - Repaired: a computation or wait in the decision thread failed no real-process test, because the clock is held.
@@ -62,4 +62,5 @@ All 59 mutants ran, 45 at 7ca45cc and the rest at 1a690b0. One no longer matched
 ## The reviewer's own changes
 A second reviewer (a model) read them. The outcome rule and the audit's rules are stricter.
 - Open: the audit's self-test skips runs whose peer grants were all undelivered.
-- Open: after a peer grant, `TestArea::is_superseded` passes a grantee's staged decision of an old epoch, which 0.5.0 rejected. It hides no second holder.
+- Open: after a peer grant, `TestArea::is_superseded` passes a grantee's staged decision of an old epoch, which 0.5.0 rejected. It does so only while every later epoch is the grantee's too.
+  `NeverGiveTwoEpochsWithoutPeerGrants` runs the histories of 0.5.0 with no such exception.

@@ -17,6 +17,6 @@ bids too made `standby_notice_is_too_slow.toml` late, so only the holder adds it
 - An error that asymmetry cancels gives exactly the timestamps of a right clock on symmetric paths, so no rule on them can find it. A lease counted from the bid's send time needs no common clock,
   but delays each takeover by a further path delay of 2 to 9 ms, which the deadline lacks.
 - The kernel's estimate grows by 0.5 ms a second between the time daemon's updates, and is 16 s without one. Distrust on it would stop right masters, so it only raises an alarm.
-- Once most substations have drifted by more than their path delay, the masters still take the blame. They then cannot prove which side is right.
+- Once most substations have drifted by more than their path delay, the masters still take the blame. Every timestamp then equals that of two masters that drifted the other way, so they cannot prove which side is right.
 
-**Tests:** `MasterClock.ErrorAtTheStartCausesNoOverlapOfTenures`, `SmallDriftOfAllSubstationsLeavesAHolder`. Expected to fail: `ClockMonitorTest.AMasterThatStartsPastItsErrorBoundIsNotTrusted`.
+**Tests:** `MasterClock.ErrorAtTheStartCausesNoOverlapOfTenures`, `SmallDriftOfAllSubstationsLeavesAHolder`. Expected to fail: `ClockMonitorTest.AMasterThatStartsPastItsErrorBoundIsNotTrusted`, `MasterClock.DriftOfAllSubstationsPastTheirPathDelayLeavesAHolder`.

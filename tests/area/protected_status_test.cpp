@@ -198,6 +198,16 @@ TEST_F(DetourStatus, SubstationWithAnotherKeyThanTheHolderIsUnprotected) {
   EXPECT_FALSE(run_fault());
 }
 
+TEST_F(ProtectedStatus, HolderThatStartsInShadowModeIsUnprotected) {
+  get_host(standby).master_config.area.starts_in_shadow_mode = true;
+  replace_node(standby);
+  run_for(1s);
+  EXPECT_EQ(find_reason(summarize_masters({primary})), "");
+  ASSERT_EQ(submit_order(primary, {.action = OrderAction::handover, .target = to_underlying(primary)}),
+            OrderResult::accepted);
+  expect_reason("shadow_mode");
+}
+
 TEST_F(ProtectedStatus, SubstationThatStartsInShadowModeIsUnprotected) {
   get_host(end).substation_config.areas[0].starts_in_shadow_mode = true;
   replace_node(end);

@@ -2,6 +2,7 @@
 
 #include "history/area_coverage.hpp"
 #include "simulation/simulated_run.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -116,6 +117,14 @@ TEST_F(HistoryClock, AreaWhoseClocksResumeInsideAnOutageKeepsItsGap) {
   EXPECT_EQ(measure_gaps(2s, 4600ms), 2600);
   EXPECT_EQ(measure_gaps(0s, 1s), 0);
   EXPECT_EQ(measure_gaps(7100ms, 8s), 0);
+}
+
+TEST_F(HistoryClock, UncorrectedClocksThatResumeInsideAnOutageKeepItsGap) {
+  simulate_events(9000, format_area_step(4500, -2000, 9000) + format_outage("substations", 2000, 4600) +
+                            format_outage("masters", 2000, 4600));
+  EXPECT_EQ(measure_gaps(2s, 2500ms), 500);
+  expect_known_failure("an area that starts with one wrong clock hides a gap until the correction",
+                       [&] { EXPECT_EQ(measure_gaps(3s, 4s), 1000); });
 }
 
 TEST_F(HistoryClock, MasterThatStartsBehindDatesItsServiceAfterTheCorrection) {

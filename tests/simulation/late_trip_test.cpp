@@ -145,6 +145,21 @@ event = [{{at_ms = 430, action = "fault", type = "abc", local_clear_ms = 60}},
   expect_known_failure("stall just as the standby fails", [&] { EXPECT_EQ(share, 1); });
 }
 
+TEST(KnownLateTrips, BothHostsStallRepeatedly) {
+  constexpr std::string_view kScenario = R"(
+seed = 1
+duration_ms = 3200
+grid.substations = 16
+network = {{delay_ms = [2, 9], jitter_ms = 3}}
+event = [{{at_ms = 100, action = "storm", count = 50, duration_ms = 3000}},
+         {{at_ms = 100, action = "pause", scope = "host", target = "area0-primary", duration_ms = {0}, repeat = 63, every_ms = 47}},
+         {{at_ms = 100, action = "pause", scope = "host", target = "area0-standby", duration_ms = {0}, repeat = 49, every_ms = 61}}]
+)";
+  EXPECT_GE(compute_on_time_share(fmt::format(kScenario, 1)), 0.98);
+  const double share = compute_on_time_share(fmt::format(kScenario, 16));
+  expect_known_failure("stalls of both hosts", [&] { EXPECT_GE(share, 0.98); });
+}
+
 TEST(KnownLateTrips, LoneMasterReachesHalfOfItsSubstations) {
   const double share = compute_on_time_share(R"(
 seed = 3
