@@ -1,6 +1,7 @@
 #include "catalog/identity_check.hpp"
 #include "control/target_location.hpp"
 #include "planner/revision_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -45,6 +46,19 @@ TEST_F(DivergedPlan, NoBlockOfAnyReleasePassesToAParallelCircuit) {
     EXPECT_TRUE(targets_other_plant(diverged, second.master.zones));
     EXPECT_FALSE(targets_other_plant(common, second.master.zones));
   }
+}
+
+TEST_F(DivergedPlan, NoBlockPassesToAnUntaggedParallelCircuit) {
+  // Release 0.5.0 writes neither `location` nor `plant_tag`.
+  OperatorOrder block = make_block(add_circuits({"Twin"}), "Twin", OrderScope::zone);
+  block.location = std::nullopt;
+  std::vector<ZoneConfig> zones = add_circuits({"Triplet"}).master.zones;
+  ASSERT_TRUE(targets_other_plant(block, zones));
+  for (ZoneConfig& zone : zones) {
+    zone.plant_tag = {};
+  }
+  expect_known_failure("a block moves between copies that 0.5.0 revised",
+                       [&] { EXPECT_TRUE(targets_other_plant(block, zones)); });
 }
 
 TEST_F(DivergedPlan, LogIsRefusedIfItsCircuitHasAnotherId) {

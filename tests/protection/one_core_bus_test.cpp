@@ -4,6 +4,7 @@
 
 #include "core/phasor_math.hpp"
 #include "protection/line_model.hpp"
+#include "support/ct_cores_test.hpp"
 
 namespace wabp {
 namespace {
@@ -60,6 +61,20 @@ std::optional<int> find_bus_trip_ms(const ThreeTerminalBus& bus) {
   return std::nullopt;
 }
 
+/// Expects the refusal of a bus fault, whose trip within `max_trip_ms` is a known failure.
+void expect_known_bus_refusal(const ThreeTerminalBus& bus, int max_trip_ms) {
+  const std::optional<int> trip_ms = find_bus_trip_ms(bus);
+  EXPECT_EQ(trip_ms, std::nullopt);
+  expect_known_failure(kOneCoreRefusalIssue,
+                       [&] { EXPECT_THAT(trip_ms, testing::Optional(testing::Le(max_trip_ms))); });
+}
+
+TEST(OneCoreBusTest, UnequalInfeedsTripWithinTwoCycles) { expect_known_bus_refusal({}, 40); }
+
+TEST(OneCoreBusTest, SaturationOfTheLargestInfeedDoesNotPreventTheTrip) {
+  expect_known_bus_refusal({.distortion_ratio = 0.5}, 40);
+}
+
 TEST(OneCoreBusTest, FaultBehindACtWithAnyGainTripsNothing) {
   for (const double gain : {-1.0, 0.0, 0.02, 0.1, 0.5, 2.0, 5.0}) {
     for (const double voltage_pu : {0.0, 0.6}) {
@@ -73,6 +88,7 @@ TEST(OneCoreBusTest, FaultBehindACtWithAnyGainTripsNothing) {
 TEST(OneCoreBusTest, SaturatedInfeedDoesNotHideAReversedCt) {
   EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {-8, -6, -26}, .distortion_ratio = 0.2}), std::nullopt);
   EXPECT_EQ(find_bus_trip_ms({.fault_readings_pu = {-17, -6, -26}}), std::nullopt);
+  expect_known_bus_refusal({.fault_readings_pu = {-8, -6, -26}}, 90);
 }
 
 TEST(OneCoreBusTest, TwoCtsThatFailInOneExternalFaultTripNothing) {
@@ -108,14 +124,14 @@ TEST(OneCoreBusTest, SecondCoreOfOneCtProvesNothingAboutTheOthers) {
   bus.second_core_pu = 26;
   EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
   bus.second_core_pu = 0;
-  EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
+  expect_known_bus_refusal(bus, 30);
 }
 
 TEST(OneCoreBusTest, OpenPositionOfOneBreakerProvesNothingAboutTheOthers) {
   ThreeTerminalBus bus{.loads_pu = {-1, 1, 0}, .fault_readings_pu = {-20, -6, 0}, .closing_ms = 50};
   EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
   bus.closing_ms = 1000;
-  EXPECT_EQ(find_bus_trip_ms(bus), std::nullopt);
+  expect_known_bus_refusal(bus, 60);
 }
 
 TEST(OneCoreBusTest, CtThatHasCarriedNoLoadProvesNothing) {

@@ -214,8 +214,9 @@ TEST_P(LineEventTest, DeclaredReactorIsSwitchedAndTheLineStaysProtected) {
     EXPECT_THAT(replay_switching("594,300", 3, closing_ms, 0).trips, IsEmpty());
   }
   EXPECT_THAT(replay_switching("594,100", 1, kEventMs, 3).trips, ElementsAre("L"));
-  EXPECT_THAT(replay_switching("594", 3, kEventMs, 0).refusals,
-              testing::Contains(testing::Field(&ReplayedRefusal::zone, "L")))
+  const ReplayOutcome undeclared = replay_switching("594", 3, kEventMs, 0);
+  EXPECT_THAT(undeclared.trips, IsEmpty());
+  EXPECT_THAT(undeclared.refusals, testing::Contains(testing::Field(&ReplayedRefusal::zone, "L")))
       << "an undeclared reactor must show the risk";
 }
 

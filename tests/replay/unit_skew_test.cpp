@@ -49,22 +49,26 @@ auto is_trip_within(std::string_view zone, double max_delay_ms) {
   return testing::ElementsAre(testing::AllOf(zone, testing::Field(&ZoneEvent::delay_ms, testing::Le(max_delay_ms))));
 }
 
-void expect_trips_after_skew_bound(double max_unloaded_line_delay_ms) {
-  for (const auto& [load_pu, max_delay_ms] : {std::pair(1.0, 3.0), std::pair(0.0, 8.0)}) {
-    RadialGridCase grid{.has_bay_units = true, .loads_pu = {load_pu, load_pu}, .fault_position = 0.5};
-    EXPECT_THAT(replay_radial_grid(grid).trips,
-                is_trip_within("AB", load_pu > 0 ? max_delay_ms : max_unloaded_line_delay_ms))
-        << load_pu << " pu";
-    grid.fault_position = 1;
-    EXPECT_THAT(replay_radial_grid(grid).trips, is_trip_within("B 220kV", max_delay_ms)) << load_pu << " pu";
-  }
-}
-
 TEST(BayUnitTest, FaultsTripOnceTheyHaveOutlastedTheSkewBound) {
-  expect_known_failure("an unloaded line without positions is slow", [] { expect_trips_after_skew_bound(8); });
+  expect_known_failure("an unloaded line without positions is slow", [] {
+    for (const auto& [load_pu, max_delay_ms] : {std::pair(1.0, 3.0), std::pair(0.0, 8.0)}) {
+      RadialGridCase grid{.has_bay_units = true, .loads_pu = {load_pu, load_pu}, .fault_position = 0.5};
+      EXPECT_THAT(replay_radial_grid(grid).trips, is_trip_within("AB", max_delay_ms)) << load_pu << " pu";
+      grid.fault_position = 1;
+      EXPECT_THAT(replay_radial_grid(grid).trips, is_trip_within("B 220kV", max_delay_ms)) << load_pu << " pu";
+    }
+  });
 }
 
-TEST(BayUnitTest, FaultOfAnUnloadedLineAlsoOutlastsTheAngleOfAnOpenBreaker) { expect_trips_after_skew_bound(14); }
+TEST(BayUnitTest, FaultOfAnUnloadedLineAlsoOutlastsTheAngleOfAnOpenBreaker) {
+  const auto replay_fault = [](double load_pu, double position) {
+    return replay_radial_grid({.has_bay_units = true, .loads_pu = {load_pu, load_pu}, .fault_position = position});
+  };
+  EXPECT_THAT(replay_fault(1, 0.5).trips, is_trip_within("AB", 3));
+  EXPECT_THAT(replay_fault(1, 1).trips, is_trip_within("B 220kV", 3));
+  EXPECT_THAT(replay_fault(0, 0.5).trips, is_trip_within("AB", 14));
+  EXPECT_THAT(replay_fault(0, 1).trips, is_trip_within("B 220kV", 8));
+}
 
 TEST(BayUnitTest, BusFaultTripsThroughALagOfOneUnit) {
   EXPECT_THAT(replay_radial_grid({.has_bay_units = true, .fault_position = 1, .clock_lags_ms = {{"AB@B", 1}}}).trips,

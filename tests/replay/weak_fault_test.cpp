@@ -106,6 +106,13 @@ TEST_P(WeakFaultTest, FaultOfACableIsReportedDespiteABlownVtFuse) {
   }
 }
 
+TEST_P(WeakFaultTest, BalancedFaultAtNormalVoltageTrips) {
+  grid.faulted_phase_count = 3;
+  EXPECT_THAT(collect_reports(), testing::AllOf(testing::Contains("AB"), testing::Each("AB")));
+  expect_known_failure("a balanced fault under 2.3 pu is refused",
+                       [&] { EXPECT_THAT(replay_radial_grid(grid).trips, testing::Contains("AB")); });
+}
+
 TEST_P(WeakFaultTest, GradualBalancedFaultIsReportedBesideLargeReactors) {
   grid.reactor_mvar = 300;
   grid.faulted_phase_count = 3;
