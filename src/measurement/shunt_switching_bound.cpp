@@ -85,9 +85,17 @@ bool ShuntSwitchingBound::is_resistive(const TerminalChange& change, Duration ag
   if (age > kMinSettledAge) {
     return has_fault_power_factor(change.voltage, change.current_change);
   }
-  const WaveformSums& sums = *std::ranges::max_element(waveform_sums_, {}, &WaveformSums::squared_current);
-  return age > kMinCorrelationAge &&
-         std::abs(sums.energy) > kMinResistiveCorrelation * std::sqrt(sums.squared_current * sums.squared_voltage);
+  const auto is_correlated = [](const std::array<WaveformSums, 3>& loops) {
+    const WaveformSums& sums = *std::ranges::max_element(loops, {}, &WaveformSums::squared_current);
+    return std::abs(sums.energy) > kMinResistiveCorrelation * std::sqrt(sums.squared_current * sums.squared_voltage);
+  };
+  return age > kMinCorrelationAge && (is_correlated(ground_loop_sums_) || is_correlated(phase_loop_sums_));
+}
+
+void ShuntSwitchingBound::WaveformSums::add_sample(double voltage_pu, double current_pu) {
+  energy += voltage_pu * current_pu;
+  squared_voltage += voltage_pu * voltage_pu;
+  squared_current += current_pu * current_pu;
 }
 
 bool ShuntSwitchingBound::may_be_switching(const TerminalChange& change, Duration age) const {
@@ -121,18 +129,17 @@ void ShuntSwitchingBound::update_bound(const TerminalChange& change) {
   if (!change.is_disturbed) {
     is_refuted_ = is_refutation_final_ = false;
     peak_change_pu_ = 0;
-    waveform_sums_ = {};
+    ground_loop_sums_ = phase_loop_sums_ = {};
     last_undisturbed_tick_ = change.tick;
     return;
   }
   const Duration age = change.tick - last_undisturbed_tick_;
   for (std::size_t phase = 0; age <= kMaxIncrementAge && phase < voltage.size(); ++phase) {
-    const double voltage_pu = (voltage[phase] + previous_voltage[phase]) / 2;
-    const double current_pu = change.current_increment[phase];
-    WaveformSums& sums = waveform_sums_[phase];
-    sums.energy += voltage_pu * current_pu;
-    sums.squared_voltage += voltage_pu * voltage_pu;
-    sums.squared_current += current_pu * current_pu;
+    const auto get_voltage = [&](std::size_t index) { return (voltage[index] + previous_voltage[index]) / 2; };
+    const PhaseSamples& current = change.current_increment;
+    const std::size_t next = (phase + 1) % voltage.size();
+    ground_loop_sums_[phase].add_sample(get_voltage(phase), current[phase]);
+    phase_loop_sums_[phase].add_sample(get_voltage(phase) - get_voltage(next), current[phase] - current[next]);
   }
   is_refuted_ = is_refutation_final_ || !may_be_switching(change, age);
   // Ringing can carry a phasor past any limit for a moment.

@@ -40,11 +40,13 @@ class ShuntSwitchingBound {
   double get_bound() const;
 
  private:
-  /// Of one phase's voltage and current increment, over the ticks of the event's first cycle.
+  /// Of one loop's voltage and current increment, over the ticks of the event's first cycle.
   struct WaveformSums {
     double energy = 0;
     double squared_voltage = 0;
     double squared_current = 0;
+
+    void add_sample(double voltage_pu, double current_pu);
   };
 
   /// Returns false while the angle of the current's change is not yet known.
@@ -58,7 +60,9 @@ class ShuntSwitchingBound {
   bool is_refuted_ = false;
   bool is_refutation_final_ = false;
   double peak_change_pu_ = 0;
-  std::array<WaveformSums, 3> waveform_sums_{};
+  /// From each phase to ground, and to the next phase.
+  std::array<WaveformSums, 3> ground_loop_sums_{};
+  std::array<WaveformSums, 3> phase_loop_sums_{};
   PhaseSamples previous_voltage_{};
 };
 

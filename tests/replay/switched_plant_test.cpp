@@ -17,6 +17,8 @@ struct ShuntCircuit {
   double inductive_reactance_pu = 0;
   double capacitive_reactance_pu = 0;
   std::size_t phase_count = 3;
+  /// Instead, two such circuits in series join phases B and C.
+  bool is_between_phases = false;
 };
 
 /// Switches plant that the plan lacks, with its transient. The parameters are RadialGridCase::core_count and the
@@ -41,7 +43,11 @@ class SwitchedPlantTest : public testing::TestWithParam<std::tuple<std::size_t, 
       const double time_ms = static_cast<double>(step) * kStepMs - static_cast<double>(phase) * 20 / 3;
       const double current_pu = states[step - 1].current_pu;
       capacitor_voltage_pu += shunt.capacitive_reactance_pu * current_pu * kRadiansPerMs * kStepMs;
-      const double source_pu = std::numbers::sqrt2 * std::cos(kRadiansPerMs * time_ms);
+      // Between B and C, the circuits meet at minus half of A's voltage.
+      const double star_gain = phase == 0 ? 1 : -0.5;
+      const double star_pu =
+          shunt.is_between_phases ? star_gain * std::cos(kRadiansPerMs * static_cast<double>(step) * kStepMs) : 0;
+      const double source_pu = std::numbers::sqrt2 * (std::cos(kRadiansPerMs * time_ms) - star_pu);
       const double slope_pu = (source_pu - impedance.real() * current_pu - capacitor_voltage_pu) / impedance.imag();
       states[step] = {current_pu + slope_pu * kRadiansPerMs * kStepMs, slope_pu};
     }
@@ -161,6 +167,24 @@ TEST_P(SwitchedPlantTwoCoreTest, PlantThatIsEnergizedWithItsBusTripsNothing) {
     }
   }
   EXPECT_THAT(trips, IsEmpty());
+}
+
+TEST_P(SwitchedPlantTwoCoreTest, ResistiveFaultBetweenTwoPhasesTripsWithinACycle) {
+  for (const double inception_ms : {200.0, 202.5, 205.0, 207.5}) {
+    grid.inception_ms = inception_ms;
+    EXPECT_THAT(replay_switching({.resistance_pu = 0.25, .is_between_phases = true}, inception_ms).trips,
+                ElementsAre(testing::AllOf(zone, testing::Field(&ZoneEvent::delay_ms, testing::Lt(20)))));
+  }
+}
+
+TEST_P(SwitchedPlantTwoCoreTest, FlashoverOfAWeakBalancedFaultTrips) {
+  grid.faulted_phase_count = 3;
+  grid.inception_ms = 350;
+  grid.duration_ms = 600;
+  const RadialGridOutcome outcome = replay_switching({.resistance_pu = 0.7}, 200);
+  EXPECT_THAT(outcome.refusals, Contains(zone));
+  expect_known_failure("the flashover of a refused balanced fault is refused",
+                       [&] { EXPECT_THAT(outcome.trips, ElementsAre(zone)); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Zones, SwitchedPlantTest, testing::Combine(testing::Values(1, 2), testing::Values(0.5, 1)));
