@@ -33,6 +33,7 @@ Random series circuits with 0.5 to 10% of voltage change, pole intervals up to 2
 
 **Cost.** A fault that changes the voltage by under 12% takes about 9 ms in one phase, and 14 to 29 ms in more. That is new for buses, and for lines from 2.3 pu at an end. A balanced bus fault under 2.3 pu is refused.
 The bus fault of `SecondHarmonicLoadTest.WeakBusFaultTrips` takes 12 ms, so its limit of 10 ms is now an expected failure. The transient figures are [with the pulse fix](long-or-large-pulse-tripped-its-zone.md).
+An independent tester (a model) found two more refusals in random cases, both with saturating CTs: a transformer fault with one core, and a line fault with an open pole and a failed CT. Neither was traced.
 
 **Tests.** `SwitchedPlantTest`, `SwitchedPlantTwoCoreTest.TransientsOfAWeakGridAreRefused`, `PlantDataTest.UndeclaredReactorOf300MvarDoesNotTrip` and `UndeclaredBusPlantTest` failed without the fix.
 `CapacitorThatRaisesTheVoltageByATenthTripsNothing` is expected to fail. `LineEventTest.DeclaredReactorIsSwitchedAndTheLineStaysProtected` had required this healthy trip as its control, and now requires the refusal.

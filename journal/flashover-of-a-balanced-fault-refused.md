@@ -1,0 +1,13 @@
+# The flashover of a weak balanced fault is refused
+
+**Found by** an independent tester (a model), in the [fix for undeclared plant](undeclared-plant-tripped-its-zone.md).
+
+**Symptom.** A balanced bus fault of 1.4 pu is refused, as the load that it equals must be. It becomes bolted 150 ms later, and is refused again, as `bad_quality`. Before that fix, it tripped while weak.
+A line refuses it too.
+
+**Cause.** The bus's standing mismatch counts as a failed CT, which only a balanced bus ends. A line has no healthy checkpoint left.
+
+**Open.** No fix was built. Ending that state at a voltage collapse would be unsafe: a wrongly wired CT also gives a balanced mismatch when its load is switched on, and a large one at the next external fault.
+The fix that caused this stays, because it prevents a healthy trip.
+
+**Test.** `SwitchedPlantTwoCoreTest.FlashoverOfAWeakBalancedFaultTrips`, an expected failure.
