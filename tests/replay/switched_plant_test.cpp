@@ -158,6 +158,19 @@ TEST_P(SwitchedPlantTwoCoreTest, CapacitorThatRaisesTheVoltageByATenthTripsNothi
                        [&] { EXPECT_THAT(outcome.trips, IsEmpty()); });
 }
 
+TEST_P(SwitchedPlantTwoCoreTest, LargeOrUnbalancedPlantTripsNothing) {
+  const std::map<std::string, ShuntCircuit> shunts{
+      {"a load of 300 MW", {.resistance_pu = 0.33}},
+      {"a load on two phases", {.resistance_pu = 1, .phase_count = 2}},
+      {"a reactor on one phase", {.inductive_reactance_pu = 1, .phase_count = 1}},
+      {"a reactor that lowers the voltage by 25%", {.inductive_reactance_pu = 3 * get_impedance(position).imag()}}};
+  for (const auto& [description, shunt] : shunts) {
+    const std::vector<ZoneEvent> trips = replay_switching(shunt, 200).trips;
+    EXPECT_THAT(trips, testing::Each(zone)) << description;
+    expect_known_failure(description + " trips its zone", [&] { EXPECT_THAT(trips, IsEmpty()); });
+  }
+}
+
 TEST_P(SwitchedPlantTwoCoreTest, PlantThatIsEnergizedWithItsBusTripsNothing) {
   is_dead_before_closing = true;
   std::vector<ZoneEvent> trips;
