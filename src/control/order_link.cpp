@@ -31,6 +31,23 @@ bool OrderLink::on_message(const OrderSync& message) {
   return is_new_process;
 }
 
+void OrderLink::add_rejected_block(const SignedOrder& signed_order) {
+  if (!is_inhibiting(signed_order.order.action) || std::ranges::count(as_span(rejected_blocks_), signed_order) > 0) {
+    return;
+  }
+  if (rejected_blocks_.size() < rejected_blocks_.capacity()) {
+    rejected_blocks_.push_back(signed_order);
+  } else {
+    has_unlisted_rejected_block_ = true;
+  }
+}
+
+bool OrderLink::has_rejected_order() const {
+  const auto is_missing = [&](const SignedOrder& block) { return replica_->table.is_newer(block); };
+  return progress_.rejected_version != 0 &&
+         (has_unlisted_rejected_block_ || std::ranges::any_of(as_span(rejected_blocks_), is_missing));
+}
+
 void OrderLink::merge_page(const OrderSync& message) {
   const OrderPage& page = message.page;
   OrderTable& table = replica_->table;
@@ -47,6 +64,7 @@ void OrderLink::merge_page(const OrderSync& message) {
     } else {
       progress_.rejected_version = std::max(progress_.rejected_version, version);
       progress_.has_rejected_reversal |= table.ends_inhibition(signed_order.order);
+      add_rejected_block(signed_order);
     }
   }
   if (page.orders.empty() || must_pull_again) {

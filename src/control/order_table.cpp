@@ -120,7 +120,9 @@ bool OrderTable::is_verifiable(const SignedOrder& signed_order) const {
 }
 
 bool OrderTable::ends_inhibition(const OperatorOrder& order) const {
-  if (is_inhibiting(order.action) || !is_valid_setting(order)) {
+  const SignedOrder* current = find_setting_order(order);
+  if (is_inhibiting(order.action) || !is_valid_setting(order) ||
+      (current != nullptr && current->order.issued_at > order.issued_at)) {
     return false;
   }
   const bool is_in_force = sets_block(order) ? has_block(order.scope, order.target) : is_shadow_mode_;

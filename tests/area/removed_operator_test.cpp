@@ -149,6 +149,43 @@ TEST_F(RemovedOperatorTest, LoneMasterAndOtherSubstationsRestoreAWholeTableToAnE
   EXPECT_EQ(read_entries<OrderEntry>(substation).size(), plan.zones.size());
 }
 
+TEST_F(RemovedOperatorTest, OrderThatTheMasterAppliedLaterLeavesNoUnknownOrders) {
+  const std::vector<NodeId>& substations = area.substations;
+  // Release 0.4.0 stored an order only at the masters and the substations that it concerned.
+  const auto log_order = [&](std::uint32_t zone, const std::vector<NodeId>& holders) {
+    const SignedOrder order = sign_order({.scope = OrderScope::zone, .target = zone, .issued_at = now}, new_key);
+    for (const NodeId holder : holders) {
+      get_host(holder).log->append_entry(OrderEntry{order});
+    }
+  };
+  kill_node(standby);
+  log_order(0, {primary, substations[0]});
+  log_order(1, {substations[1], substations[2]});
+  run_for(100ms);
+  restart_node(primary);
+  run_for(1s);
+  const MasterStatus status = get_status(primary);
+  EXPECT_EQ(status.active_orders.size(), 2);
+  EXPECT_EQ(std::ranges::count(status.substations, true, &SubstationLinkStatus::are_orders_unknown), 0);
+}
+
+TEST_F(RemovedOperatorTest, SupersededReversalOfAnEarlierRevisionLeavesNoUnknownOrders) {
+  apply_order(OrderAction::shadow_off);
+  remove_operator_everywhere();
+  kill_node(standby);
+  operator_key = new_key;
+  ASSERT_EQ(submit_order(primary, {.action = OrderAction::shadow_on, .revision = 1}), OrderResult::accepted);
+  run_for(200ms);
+  const OrderEntry latest = read_entries<OrderEntry>(substation).back();
+  kill_node(primary);
+  restart_node(substation, MemoryLogStore{});
+  get_host(substation).log->append_entry(latest);
+  run_for(100ms);
+  start_node(primary);
+  run_for(1s);
+  EXPECT_FALSE(get_link_status().are_orders_unknown);
+}
+
 TEST_F(RemovedOperatorTest, ShadowOffSurvivesEmptyDisks) {
   apply_order(OrderAction::shadow_off);
   for (const PlanNode& node : plan.nodes) {
