@@ -14,4 +14,4 @@ A restart or clock fault of either master raises the bound to that time. Authori
 **Still open.** Until that notice arrives, one path delay plus 5 ms after the handover, the new holder has the same inputs whether or not its peer commanded. A restarted master also refuses a
 window from before its start as `before_start`: its previous process may have commanded or refused it without reaching a disk or the peer.
 
-**Tests.** `NewHolder.DecidesDespiteAFrameGapBeforeItsTenure`. Expected to fail: `KnownMisses.RestartedMasterRefusesAWindowFromBeforeItsStart`.
+**Tests.** `NewHolder.DecidesDespiteAFrameGapBeforeItsTenure`, `DecisionBound.*`. Expected to fail: `KnownMisses.RestartedMasterRefusesAWindowFromBeforeItsStart`.

@@ -1,0 +1,62 @@
+#include <gtest/gtest.h>
+
+#include "master/refusal_coordinator.hpp"
+#include "monitoring/recording_log_service.hpp"
+
+namespace wabp {
+namespace {
+
+/// A master that has held authority since kTenureStart.
+class DecisionBound : public testing::Test, protected MessageSender {
+ protected:
+  static constexpr Tick kProcessStart{1000s};
+  static constexpr Tick kTenureStart = kProcessStart + 10s;
+  static constexpr ZoneId kDecidedZone{1};
+  static constexpr ZoneId kUndecidedZone{2};
+
+  DecisionBound() { start_tenure(Epoch{2}, kTenureStart); }
+
+  Timestamp send_message(NodeId /*destination*/, const Message& /*message*/, Timestamp now) override { return now; }
+
+  void start_tenure(Epoch epoch, Timestamp time) {
+    coordinator.set_clock({.time = time});
+    coordinator.set_held_epoch(epoch);
+  }
+
+  void deliver_notice(Timestamp sent_at, Tick decision_tick) {
+    RefusalNotice notice;
+    notice.add_decision(kDecidedZone, decision_tick);
+    coordinator.on_notice({NodeId{}, sent_at, sent_at + 5ms}, notice);
+  }
+
+  MasterConfig config;
+  ClockMonitor clock_monitor{config.area, 0, {.time = kProcessStart}};
+  SubstationLinks links{config, *this, clock_monitor};
+  RecordingLogService log;
+  RefusalCoordinator coordinator{config, links, *this, log, {.time = kProcessStart}};
+};
+
+TEST_F(DecisionBound, ComesFromTheFirstNoticeSentAfterTheHandover) {
+  deliver_notice(kTenureStart - 1ms, kTenureStart - 1s);
+  EXPECT_EQ(coordinator.get_decision_bound(kDecidedZone), kTenureStart);
+  deliver_notice(kTenureStart + 4ms, kTenureStart - 3ms);
+  deliver_notice(kTenureStart + 9ms, kTenureStart + 5ms);
+  EXPECT_EQ(coordinator.get_decision_bound(kDecidedZone), kTenureStart - 3ms);
+}
+
+TEST_F(DecisionBound, CoversThisMastersPreviousProcess) {
+  deliver_notice(kTenureStart + 4ms, kTenureStart - 3ms);
+  EXPECT_GE(coordinator.get_decision_bound(kUndecidedZone), kProcessStart);
+  EXPECT_LT(coordinator.get_decision_bound(kUndecidedZone), kProcessStart + 10ms);
+}
+
+TEST_F(DecisionBound, EndsWithTheTenure) {
+  deliver_notice(kTenureStart + 4ms, kTenureStart - 3ms);
+  coordinator.set_held_epoch(std::nullopt);
+  EXPECT_EQ(coordinator.get_decision_bound(kUndecidedZone), kNever);
+  start_tenure(Epoch{4}, kTenureStart + 1s);
+  EXPECT_EQ(coordinator.get_decision_bound(kUndecidedZone), kTenureStart + 1s);
+}
+
+}  // namespace
+}  // namespace wabp
