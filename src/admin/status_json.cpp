@@ -111,7 +111,6 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
   std::map<NodeId, CommandObstacle> obstacles;
   const std::set<TerminalId> unmetered_terminals = find_terminals_with(CoreCondition::unmetered, config, status);
   const std::set<TerminalId> single_core_terminals = find_terminals_with(CoreCondition::single_core, config, status);
-  const std::set<TerminalId> verifiable_terminals = find_terminals_with(CoreCondition::verifiable, config, status);
   for (const SubstationLinkStatus& link : status.substations) {
     if (link.obstacle != CommandObstacle::none) {
       obstacles[link.substation] = link.obstacle;
@@ -165,8 +164,7 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
                unmetered != zone.terminals.end()) {
       zones.push_back(make_unprotected_zone(zone, "unmetered_feeder", unmetered->substation));
     } else if (zone.kind == ZoneKind::bus && std::ranges::any_of(zone.terminals, [&](const ZoneTerminal& member) {
-                 return single_core_terminals.contains(member.terminal) &&
-                        !verifiable_terminals.contains(member.terminal);
+                 return single_core_terminals.contains(member.terminal);
                })) {
       zones.push_back(make_unprotected_zone(zone, "single_core", zone.terminals.front().substation));
     }
