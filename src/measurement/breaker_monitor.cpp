@@ -35,14 +35,14 @@ constexpr double kMaxSubsidenceShare = 0.2;
 constexpr double kMinSubsidenceDistortion = 0.3;
 /// Within kInterruptionTime, the tick current of a sinusoid reaches 0.6 of its phasor. A subsidence current does not.
 constexpr double kMinFlowShare = 0.4;
-/// A lower load may fall under the detector without an interruption.
-constexpr double kMinLoadDetectorMultiple = 4;
 /// Below this in every phase, a bus may have had no source, so that a reclosure carried no current.
 constexpr double kDeenergizedVoltagePu = 0.03;
 /// A source's current into a ground fault is about a third positive sequence, up to 45 degrees from kFaultLoopAngle.
 constexpr double kMinPositiveInfeedShare = 0.15;
 /// Cosine of the largest angle between a fault loop's impedance and kFaultLoopAngle: 45 degrees and a margin of 10.
 constexpr double kMinFaultLoopCosine = 0.57;
+/// After a single-pole clearing, a lower load may exceed the detector in only one of the closed poles.
+constexpr double kMinLonePoleDetectorMultiple = 4;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
@@ -51,6 +51,16 @@ bool has_positive_infeed(const ThreePhase& current, const BreakerConditions& con
   const Phasor voltage = compute_positive_sequence(conditions.voltage.value_or(ThreePhase{}));
   return project_phasor(multiply_phasor(voltage, std::conj(compute_positive_sequence(current))), kFaultLoopAngle) >
          kMinPositiveInfeedShare * get_magnitude(voltage) * get_max_magnitude(current);
+}
+
+/// Returns the only pole that carries current, if there is one.
+PhaseSet find_lone_pole(const ThreePhase& current, double detector_pu) {
+  PhaseSet poles;
+  for (std::size_t pole = 0; pole < poles.size(); ++pole) {
+    poles[pole] = get_magnitude(current[pole]) > kMinLonePoleDetectorMultiple * detector_pu &&
+                  sum_norms(current) - std::norm(current[pole]) < detector_pu * detector_pu;
+  }
+  return poles;
 }
 
 PhaseSet find_weak_infeed_poles(const ThreePhase& current, const BreakerConditions& conditions) {
@@ -202,15 +212,9 @@ PhaseSet BreakerMonitor::detect_hidden_flow(Tick tick, const BreakerConditions& 
     return {};
   }
   // Once the other breakers of the bus are open, its sum prefers a core that reads 0.
-  PhaseSet poles =
+  const PhaseSet poles =
       window_start_ ? PhaseSet{} : detect_flow(tick, reading->larger_core, timer_->last_larger_core_flow_ticks);
-  // The failure of another CT leaves only its load.
-  if (conditions.has_failed_ct) {
-    const ThreePhase& current = reading->bus_remainder.current;
-    poles |= detect_flow(tick, reading->bus_remainder, timer_->last_remainder_flow_ticks) &
-             (find_overcurrent_poles(current, conditions) | find_weak_infeed_poles(current, conditions));
-  }
-  return poles;
+  return poles | detect_flow(tick, reading->bus_remainder, timer_->last_remainder_flow_ticks);
 }
 
 PhaseSet BreakerMonitor::update_expiry(Tick tick, PhaseSet conducting_poles) {
@@ -324,6 +328,15 @@ bool BreakerMonitor::classify_returned_current(Tick tick, PhaseSet poles, const 
   return feeds_tripped_zone(poles & find_weak_infeed_poles(current, conditions), current, conditions);
 }
 
+bool BreakerMonitor::update_suspicion(Tick tick, PhaseSet suspected_poles) {
+  FailureTimer& timer = *timer_;
+  // A unipolar current pauses in each cycle, and a tick without the flag would cancel the master's candidate.
+  if (suspected_poles.any()) {
+    timer.suspected_until = tick + (tick >= timer.expiry ? kFilterSettlingTime : 1ms);
+  }
+  return tick < timer.suspected_until;
+}
+
 bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, const PoleCurrents& currents,
                                   const BreakerConditions& conditions) {
   FailureTimer& timer = *timer_;
@@ -333,10 +346,14 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
       faulted_poles & currents.alternating & detect_flow(tick, reading, timer.last_flow_ticks);
   timer.was_closed |= is_position_closed_;
   const PhaseSet tripped_poles = update_expiry(tick, conducting_poles);
-  PhaseSet confirmed_poles = conducting_poles & confirm_poles(tick, conditions) & tripped_poles;
+  const PhaseSet verified_poles = confirm_poles(tick, conditions);
+  PhaseSet confirmed_poles = conducting_poles & verified_poles & tripped_poles;
   timer.has_opened |= !is_position_closed_ && conducting_poles.none();
   timer.has_failure_current = false;
-  if ((faulted_poles & detect_hidden_flow(tick, conditions)).any() && (faulted_poles & currents.alternating).none()) {
+  // No clearing leaves one pole closed, whether its current is load or that of a weak fault.
+  const PhaseSet suspected_poles = (faulted_poles & detect_hidden_flow(tick, conditions)) |
+                                   (verified_poles & find_lone_pole(current, thresholds_pu_.detector));
+  if ((faulted_poles & currents.alternating).none() && update_suspicion(tick, suspected_poles)) {
     timer.is_current_confirmed = false;
     timer.has_failure_current = tick >= timer.expiry;
     timer.has_failed |= timer.has_failure_current;

@@ -17,8 +17,6 @@ struct BreakerConditions {
   bool is_bus_unbalanced = false;
   /// If null, the terminal's own reading is taken as correct.
   const RedundantReading* redundant_reading = nullptr;
-  /// The bus section's mismatch is that of a failed CT, which may be the terminal's.
-  bool has_failed_ct = false;
 };
 
 /// One breaker's poles, its last trip and its breaker-failure timer. The position input may be absent, late or wrong,
@@ -75,6 +73,8 @@ class BreakerMonitor {
     Tick last_current_tick;
     /// The last tick with `is_current_confirmed`.
     Tick last_confirmed_tick = last_current_tick;
+    /// Until this tick, a pole may conduct although no faulted one reads an alternating current.
+    Tick suspected_until{};
     PhaseSet faulted_phases{};
     /// For each pole, the timeout after its first trip or after a later closure. Tick::max() without a trip.
     PoleTicks pole_expiries{Tick::max(), Tick::max(), Tick::max()};
@@ -119,6 +119,8 @@ class BreakerMonitor {
   /// Returns whether a current that has returned in the faulted `poles` may be the tripped fault's.
   bool classify_returned_current(Tick tick, PhaseSet poles, const ThreePhase& current,
                                  const BreakerConditions& conditions);
+  /// Returns whether `tick` precedes the updated FailureTimer::suspected_until.
+  bool update_suspicion(Tick tick, PhaseSet suspected_poles);
   PhaseSet find_faulted_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
   /// Returns whether another fault may have taken the current from a breaker that is still closed.
   bool may_be_masked(Tick tick, const BreakerConditions& conditions) const;

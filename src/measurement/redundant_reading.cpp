@@ -48,9 +48,14 @@ RedundantReading compute_redundant_reading(const TerminalMeasurement& measuremen
   RedundantReading reading{.bus_remainder = compute_bus_remainder(sample, position)};
   sort_cores(measurement, second_core, reading);
   for (std::size_t phase = 0; phase < sample.mismatch.size(); ++phase) {
-    if (get_magnitude(reading.bus_remainder.current[phase]) >= get_magnitude(sample.mismatch[phase])) {
+    // In a bus fault, the remainder of an open breaker is as large as the mismatch.
+    if (std::min(get_magnitude(reading.bus_remainder.current[phase]),
+                 get_magnitude(sample.currents[position][phase])) >= get_magnitude(sample.mismatch[phase])) {
       copy_phase(reading.bus_remainder, phase, reading.bus_balance);
     }
+  }
+  if (measurement.is_valid && second_core.is_valid) {
+    reading.bus_remainder = reading.bus_balance;
   }
   return reading;
 }

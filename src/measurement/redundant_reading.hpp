@@ -13,7 +13,7 @@ struct RedundantReading {
   CoreMeasurement bus_balance{};
   /// The larger core of each phase; 0 unless two cores are valid.
   CoreMeasurement larger_core{};
-  /// `bus_balance`, also in the phases where it contradicts the terminal's reading.
+  /// `bus_balance`. With one valid core, which may have opened, also in the phases where it contradicts that core.
   CoreMeasurement bus_remainder{};
 };
 

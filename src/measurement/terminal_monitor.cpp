@@ -173,8 +173,7 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
   const double current_pu = get_max_magnitude(measurement.current);
   if (breaker_.on_sample(bus.sample.tick, measurement,
                          {bus.has_failed_vt ? std::nullopt : std::optional(bus.sample.voltage), load_pu_.value_or(0),
-                          bus.verdict.state != BusState::balanced, input.redundant_reading,
-                          bus.verdict.state == BusState::ct_failed})) {
+                          bus.verdict.state != BusState::balanced, input.redundant_reading})) {
     discard_cleared_fault(thresholds_pu_.pickup, record);
   }
   const Direction direction = compute_direction(superimposed_current, current_pu, bus);

@@ -204,6 +204,33 @@ TEST_F(BreakerMonitorTest, WeakInfeedAfterALongPauseIsSuspectedOnlyWithUndervolt
   }
 }
 
+TEST_F(BreakerMonitorTest, LonePoleAtNormalVoltageIsSuspectedAlthoughTheTripDidNotNameIt) {
+  for (const double other_pole_pu : {0.0, 0.9}) {
+    monitor.discard_trip();
+    monitor.on_trip(tick, tick, 0b010);
+    advance_time(50ms, {{.current = {0.9, 12, 0.9}}});
+    EXPECT_TRUE(advance_time(100ms, {{.current = {other_pole_pu, 0, 0.9}}}, false).empty());
+    EXPECT_EQ(monitor.get_suspected_failure_start().has_value(), other_pole_pu == 0);
+  }
+}
+
+TEST_F(BreakerMonitorTest, UnipolarCurrentIsSuspectedOnlyIfTheOtherCtsShowIt) {
+  TerminalMeasurement inrush = make_measurement(2);
+  inrush.distortion_pu = {1.2, 1.2, 1.2};
+  for (const double remainder_pu : {0.0, 2.0}) {
+    RedundantReading reading{.bus_remainder = make_measurement(remainder_pu)};
+    redundant_reading = &reading;
+    monitor.discard_trip();
+    monitor.on_trip(tick, tick);
+    advance_time(70ms, make_measurement(50));
+    EXPECT_TRUE(advance_time(60ms, inrush, false).empty());
+    EXPECT_EQ(monitor.get_suspected_failure_start().has_value(), remainder_pu > 0);
+    reading.bus_remainder.tick_current = {};
+    advance_time(10ms, inrush, false);
+    EXPECT_EQ(monitor.get_suspected_failure_start().has_value(), remainder_pu > 0);
+  }
+}
+
 TEST_F(BreakerMonitorTest, FlashoverAfterAnyPauseIsAFailureOrEndsTheTrip) {
   TerminalMeasurement flashover = make_measurement(10);
   flashover.is_breaker_closed = false;

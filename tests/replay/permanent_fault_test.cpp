@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <numbers>
 
 #include "replay/reclose_network.hpp"
 #include "support/expected_failure.hpp"
@@ -56,6 +57,7 @@ class PermanentFaultTest : public testing::Test {
       }
       if (instrument == "AB@A" && core_index == 0 && time_ms > ct_failure_ms) {
         std::fill_n(samples.begin(), failed_ct_phase_count, 0);
+        samples[0] += spurious_peak_pu * std::sin(time_ms * std::numbers::pi / 10);
       }
     };
     return replay_radial_grid(grid);
@@ -76,6 +78,8 @@ class PermanentFaultTest : public testing::Test {
   /// This many phases of the first core of AB@A read 0 after `ct_failure_ms`.
   std::size_t failed_ct_phase_count = 0;
   double ct_failure_ms = 420;
+  /// From the same time, in phase A of that core.
+  double spurious_peak_pu = 0;
 };
 
 TEST_F(PermanentFaultTest, StuckBusBreakerIsReportedWithOneOpenCore) {
@@ -95,6 +99,22 @@ TEST_F(PermanentFaultTest, StuckLineBreakerIsRefusedIfItsOnlyCoreOpens) {
   network.breaker_closures.erase("AB@A");
   set_position_inputs(network, kPositionDelayMs, grid);
   EXPECT_THAT(collect_events("AB"), has_failure_stage);
+  ct_failure_ms = 460;
+  network.fault_resistance = 1;
+  network.feeders[1] = {1.03, kSourceImpedancePu, 3};
+  EXPECT_THAT(collect_events("AB"), has_failure_stage);
+}
+
+TEST_F(PermanentFaultTest, BusFaultConfirmsNoSpuriousCurrentOfAnOpenBreaker) {
+  grid.duration_ms = 640;
+  configure_bus_fault();
+  network.breaker_closures = {{"AB@A", network.breaker_closures.at("feeder@A")}};
+  set_position_inputs(network, kPositionDelayMs, grid);
+  for (const double peak_pu : {-1.0, 1.0}) {
+    spurious_peak_pu = peak_pu;
+    EXPECT_THAT(replay_network().trips,
+                testing::ElementsAre("A 220kV", Field(&ZoneEvent::zone, testing::HasSubstr("feeder at A"))));
+  }
 }
 
 TEST_F(PermanentFaultTest, BusFaultIsReportedIfACoreOfItsUnloadedInfeedIsOpen) {
