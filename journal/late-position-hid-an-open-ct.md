@@ -10,3 +10,4 @@
 **What no rule can tell.** If the position stays open while a pole conducts, and that pole's only core reads 0, a bus fault still trips the line.
 Two instruments have then failed. The currents are those of a line fault at an open breaker, and the voltages those of a simultaneous
 bus fault. A position that is over 30 ms late counts as failed. The 30 ms are also shortened if the other end had already picked up.
+No expected failure states this case: its readings are those of the line fault that the test above requires to trip.
