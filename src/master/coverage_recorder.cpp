@@ -50,7 +50,7 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   const LogStatus log_status = log_.get_status();
   const bool has_lost_entries =
       std::exchange(log_loss_count_, log_status.get_loss_count()) != log_status.get_loss_count();
-  update_order_interval(clock, authority.get_status(clock.time), has_lost_entries);
+  update_order_interval(clock, is_clock_good, authority.get_held_epoch(clock.time).has_value(), has_lost_entries);
   if (has_lost_entries) {
     discard_intervals();
     intact_from_ = to_tick(clock.time);
@@ -82,17 +82,16 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   }
 }
 
-void CoverageRecorder::update_order_interval(const ClockReading& clock, const MasterAuthorityStatus& authority,
+void CoverageRecorder::update_order_interval(const ClockReading& clock, bool is_clock_good, bool holds_authority,
                                              bool has_lost_entries) {
   const bool follows_peer = std::exchange(has_heard_peer_log_, false) && log_.get_status().is_history_complete;
-  // An area whose nodes are still starting has no epoch.
-  const bool is_informed = authority.holds_authority || authority.epoch == Epoch{} || follows_peer;
+  const bool is_informed = holds_authority || follows_peer;
   if (has_lost_entries || clock.monotonic - informed_monotonic_.value_or(clock.monotonic) > kMaxUninformedTime) {
     orders_from_ = Tick::max();
   }
   if (is_informed) {
     informed_monotonic_ = clock.monotonic;
-    orders_from_ = std::min(orders_from_, to_tick(clock.time));
+    orders_from_ = is_clock_good ? std::min(orders_from_, to_tick(clock.time)) : orders_from_;
   }
 }
 

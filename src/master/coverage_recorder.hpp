@@ -49,7 +49,8 @@ class CoverageRecorder {
   };
 
   void add_interval(Link& link, TickInterval added) const;
-  void update_order_interval(const ClockReading& clock, const MasterAuthorityStatus& authority, bool has_lost_entries);
+  void update_order_interval(const ClockReading& clock, bool is_clock_good, bool holds_authority,
+                             bool has_lost_entries);
   /// Returns the start of the interval of `link` that reaches `settled_until_`.
   std::optional<Tick> find_open_start(const Link& link) const;
   bool is_closed_and_unlogged(const Interval& interval) const;
@@ -74,7 +75,7 @@ class CoverageRecorder {
   std::optional<Tick> service_from_;
   std::optional<InitialCoverage> initial_coverage_;
   /// Earlier orders may be missing from the log. Tick::max() while the peer may accept orders unknown to this master.
-  Tick orders_from_;
+  Tick orders_from_ = Tick::max();
   Tick logged_orders_from_;
   /// When this master last held authority or followed its peer's log.
   std::optional<Duration> informed_monotonic_;

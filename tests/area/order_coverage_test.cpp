@@ -68,6 +68,20 @@ TEST_F(OrderCoverageTest, StandbyThatIsCutFromItsPeerDoesNotCoverALostOrder) {
   expect_gap_around_order();
 }
 
+TEST_F(OrderCoverageTest, StandbyThatStartsIsolatedDoesNotCoverALostOrder) {
+  set_peer_delay(1h);
+  for (const NodeId substation : area.substations) {
+    extra_delays[{substation, standby}] = extra_delays[{standby, substation}] = 1h;
+  }
+  kill_node(standby);
+  run_for(100ms);
+  start_node(standby);
+  submit_trip_test();
+  replace_holder_disk();
+  extra_delays.clear();
+  expect_gap_around_order();
+}
+
 TEST_F(OrderCoverageTest, RunningMasterDoesNotCoverTheTimeBeforeItLostEntries) {
   kill_node(standby);
   run_for(1s);
