@@ -11,3 +11,5 @@ A line refuses it too.
 The fix that caused this stays, because it prevents a healthy trip.
 
 **Test.** `SwitchedPlantTwoCoreTest.FlashoverOfAWeakBalancedFaultTrips`, an expected failure.
+
+**Lead.** In one of that tester's random cases, a balanced line fault of 1 pu during a swing had its first row 350 ms after its inception, also before that fix. It was not traced.

@@ -11,7 +11,7 @@ shows a shift of 160 degrees as one of 20.
 No rotation changes the magnitudes of the sequence currents, so a fault still trips if the ends' currents differ enough.
 
 **What no rule can tell.** With a reversed VT, no load and a shift within 12 degrees of half a turn, the voltages are those of the planned angle. A through
-current then enters at both ends, as that of a fault does which both feed equally.
+current then enters at both ends, as that of a fault does which both feed equally. This is derived, not observed: a reviewer (a model) got no trip in 48 such cases, so it has no expected failure.
 
 **Cost.** While the angle is unverified, a fault is refused if its current is under 2.5 times the weaker end's: both ends feed it, in a ratio under 1.5. None of 780 transient cases
 was refused for that.
