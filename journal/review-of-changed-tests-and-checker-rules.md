@@ -61,6 +61,26 @@ All 59 mutants ran, 45 at 7ca45cc and the rest at 1a690b0. One no longer matched
 
 ## The reviewer's own changes
 A second reviewer (a model) read them. The outcome rule and the audit's rules are stricter.
-- Open: the audit's self-test skips runs whose peer grants were all undelivered.
+- Since closed: the audit's self-test skips runs whose peer grants were all undelivered.
 - Open: after a peer grant, `TestArea::is_superseded` passes a grantee's staged decision of an old epoch, which 0.5.0 rejected. It does so only while every later epoch is the grantee's too.
   `NeverGiveTwoEpochsWithoutPeerGrants` runs the histories of 0.5.0 with no such exception.
+
+## From 3fb03bd
+A further independent reviewer (a model) read every changed test, helper, generator and checker rule. No seed or workload of an existing test changed,
+and each assertion against a healthy trip, silence or lost data still runs outside an expected failure.
+
+| Change | Verdict |
+|---|---|
+| Five assertions that a one-core bus trips were deleted or inverted | Repaired: they are expected failures in `OneCoreBusTest`, beside the refusal |
+| `BayUnitTest.FaultsTripOnceTheyHaveOutlastedTheSkewBound` had moved into a helper | Repaired: it has its former body |
+| The control of `DeclaredReactorIsSwitchedAndTheLineStaysProtected` demanded a healthy trip, and now a refusal | Accepted. It now also demands that nothing trips |
+| Five tests of a one-core bus fault, and `emt.one_core_switching`, became expected failures | Accepted: their companions demand the refusals and no healthy trip |
+| The tests of `has_verifiable_infeed` and of the two conditions for listing a one-core bus were deleted; `TripsABoltedBusFault...` now demands a refusal | Accepted: every such bus is listed, and `TripsBoltedAndResistiveBusFaults` keeps the trip as an expected failure |
+| One assertion each became an expected failure in `StuckBreakerFails`, `StuckPoleFailsAlthough...`, `FaultCurrentOfAHealthyPole...`, `LineWithoutChargingData...`, `WeakBusFaultTrips` and `OffsetTripsNoNeighboringLine` | Accepted, although edited in place: the other assertions still run, and the refusal or the new delay is demanded |
+| The set-up of `UnlinkedFiles` repeats a deletion after `ENOTEMPTY` | Accepted: the same files must exist and are deleted, and any other error fails |
+| The checker excuses a missing catalog that was refilled | Accepted: only after an injected disk fault, and in no final log while another holds it |
+| A backward clock step excuses no gap; lost witnesses excuse no miss once a peer grant is due; `TestArea::is_superseded`; the audit's self-test uses sent peer grants | Stricter |
+| The recorder keeps a delivery through a backward clock step | Accepted: it keeps only what it observed |
+| `RecloseNetwork` and `SwitchedPlantTest` gained options | Accepted: the defaults give the former cases |
+
+The reviewer added expected failures for three known issues: a refused balanced fault, an isolated master's rejected order, and a block between untagged circuits.
