@@ -83,4 +83,4 @@ and each assertion against a healthy trip, silence or lost data still runs outsi
 | The recorder keeps a delivery through a backward clock step | Accepted: it keeps only what it observed |
 | `RecloseNetwork` and `SwitchedPlantTest` gained options | Accepted: the defaults give the former cases |
 
-The reviewer added expected failures for three known issues: a refused balanced fault, an isolated master's rejected order, and a block between untagged circuits.
+The reviewer added expected failures for four known issues: a refused balanced fault, a phase shifter's fault at an unverified angle, an isolated master's rejected order, and a block between untagged circuits.

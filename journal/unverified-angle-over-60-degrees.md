@@ -17,4 +17,4 @@ current then enters at both ends, as that of a fault does which both feed equall
 was refused for that.
 
 **Tests.** `UnmeasuredTapTest.ExternalFaultTripsNothingAtAnyAngle` and `UnmeasuredTapTwoCoreTest.AngleOver60DegreesTripsNothing` failed without the fix.
-`FaultWithOneInfeedTripsAtAnUnverifiedAngle` shows that a fault still trips.
+`FaultWithOneInfeedTripsAtAnUnverifiedAngle` shows that a fault still trips, and `FaultWithTwoInfeedsTripsAtAnUnverifiedAngle` holds the cost as an expected failure.

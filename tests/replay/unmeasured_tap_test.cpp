@@ -4,6 +4,7 @@
 #include "grid/grid_fixtures.hpp"
 #include "planner/planner.hpp"
 #include "replay/record_replay.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -40,11 +41,11 @@ class UnmeasuredTapTest : public testing::TestWithParam<bool> {
     const double travel = std::clamp(std::floor((time_ms - 180) / 70), 0.0, 5.0) / 5;
     const Phasor tap = std::polar(1 + travel * (ratio - 1), travel * angle_degrees * std::numbers::pi / 180);
     const Phasor fault = time_ms < kInceptionMs ? 0 : 1.0 / Phasor(0.06, 0.08);
-    const Phasor through_fault = is_internal_fault ? 0 : fault;
+    const Phasor through_fault = is_internal_fault ? -second_infeed_ratio * fault : fault;
     const Phasor outflow = (load_pu + through_fault) / std::conj(tap);
     // The tap turns the negative sequence the other way.
     const Phasor negative = -fault * (is_internal_fault ? 1 : tap / std::conj(tap));
-    const Phasor through_negative = is_internal_fault ? 0 : negative;
+    const Phasor through_negative = is_internal_fault ? -second_infeed_ratio * negative : negative;
     const Phasor voltage = 1.0 - kSourceImpedancePu * (load_pu + fault);
     const Phasor negative_voltage = -kSourceImpedancePu * negative;
     const ThreePhase first = combine_sequences(load_pu + fault, negative);
@@ -92,6 +93,8 @@ class UnmeasuredTapTest : public testing::TestWithParam<bool> {
 
   bool has_remote_end = false;
   bool is_internal_fault = false;
+  /// In an internal fault, the second end's infeed divided by the first end's.
+  double second_infeed_ratio = 0;
   double ratio = 1;
   double angle_degrees = 0;
   double load_pu = 0;
@@ -143,6 +146,16 @@ TEST_P(UnmeasuredTapTwoCoreTest, FaultWithOneInfeedTripsAtAnUnverifiedAngle) {
     has_remote_end = is_remote;
     EXPECT_THAT(replay_fault(), ElementsAre("T")) << "has_remote_end " << has_remote_end;
   }
+}
+
+TEST_P(UnmeasuredTapTwoCoreTest, FaultWithTwoInfeedsTripsAtAnUnverifiedAngle) {
+  is_internal_fault = true;
+  second_infeed_ratio = 0.8;
+  EXPECT_THAT(replay_fault(), ElementsAre("T"));
+  vt_gain = 0;
+  const std::vector<ReplayedTrip> trips = replay_fault();
+  EXPECT_THAT(trips, testing::Each("T"));
+  expect_known_failure("a phase shifter's fault needs a measured angle", [&] { EXPECT_THAT(trips, ElementsAre("T")); });
 }
 
 INSTANTIATE_TEST_SUITE_P(SecondCores, UnmeasuredTapTwoCoreTest, testing::Values(true),

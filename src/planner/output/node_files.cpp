@@ -104,8 +104,8 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
       !std::ranges::equal(exact_terminals, expected.terminals, {}, &TerminalConfig::has_source,
                           &TerminalConfig::has_source)) {
     warnings.push_back(fmt::format(
-        "{0} has a one-core CT and lacks has_source = false on a radial branch, so it may refuse bus faults; write its "
-        "files with: wabp plan --verify {1} --output {1}",
+        "{0} has a one-core CT and lacks has_source = false on a radial branch, so it may refuse more faults; write "
+        "its files with: wabp plan --verify {1} --output {1}",
         node.name, directory.string()));
   }
   const auto ignore_absent_key = [&](auto member) {
