@@ -8,4 +8,4 @@
 as it would at the close of a suspect window. A master that loses over 55 ms of frames during a pickup cannot exclude a fault, and the standby's coverage is lost in its crash.
 The gap is then right, and the checker does not allow for a burst of random loss. The campaign's runs were not traced, and the checker is unchanged.
 
-**Test.** None.
+**Test.** Expected to fail: `HistoryClock.HolderCoversABriefLossOfFramesWhileItsStandbyRestarts`, which has that cut.

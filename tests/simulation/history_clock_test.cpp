@@ -11,10 +11,10 @@ namespace {
 class HistoryClock : public testing::Test {
  protected:
   /// `events` are inline tables, each followed by a comma.
-  void simulate_events(int duration_ms, const std::string& events) {
+  void simulate_events(int duration_ms, const std::string& events, int substation_count = 6) {
     const Scenario scenario = parse_scenario(
-        fmt::format("seed = 1\nduration_ms = {}\ngrid.substations = 6\nnetwork.delay_ms = [2, 4]\nevent = [{}]",
-                    duration_ms, events),
+        fmt::format("seed = 1\nduration_ms = {}\ngrid.substations = {}\nnetwork.delay_ms = [2, 4]\nevent = [{}]",
+                    duration_ms, substation_count, events),
         "clock.toml");
     record_ = simulate_scenario(scenario, make_plan(scenario)).record;
   }
@@ -150,6 +150,19 @@ TEST_F(HistoryClock, SubstationDatesARefusalWithoutItsDistrustedStep) {
 TEST_F(HistoryClock, SubstationThatStartsWithAWrongClockDatesARefusalCorrectly) {
   simulate_fault_under_step(3'600'000, format_outage("terminal:first", 900, 1100));
   expect_true_refusal_times();
+}
+
+TEST_F(HistoryClock, HolderCoversABriefLossOfFramesWhileItsStandbyRestarts) {
+  const std::string events =
+      "{at_ms = 1000, action = 'fault', type = 'abc', repeat = 2, every_ms = 650},"
+      "{at_ms = 1450, action = 'cut', target = 's0000', peer = 'holder', one_way = true, duration_ms = 75},";
+  simulate_events(5000, events, 8);
+  EXPECT_EQ(measure_gaps(0s, 4s), 0);
+  simulate_events(5000,
+                  events + format_outage("area0-standby", 1010, 1120) + format_outage("area0-standby", 1660, 1770), 8);
+  EXPECT_EQ(measure_gaps(0s, 1400ms), 0);
+  EXPECT_EQ(measure_gaps(1600ms, 4s), 0);
+  expect_known_failure("gap after lost frames", [&] { EXPECT_EQ(measure_gaps(1400ms, 1600ms), 0); });
 }
 
 // The step takes the masters further from their peers, so they distrust their clocks for a minute.
