@@ -45,10 +45,13 @@ class ZoneEvaluation {
                  ? make_candidate(find_pickup_start().value_or(tick_), RefusalReason::contradictory_evidence)
                  : RuleResult{};
     }
-    if (!exceeds_pickup(settings_, records_, kDropoutPercent)) {
-      return {.is_healthy = true};
+    const RuleResult result = exceeds_pickup(settings_, records_, kDropoutPercent) ? evaluate_unbalanced_branch()
+                                                                                   : RuleResult{.is_healthy = true};
+    // The core that a substation prefers may be the failed one, and balance a faulted branch.
+    if (result.is_healthy && operates_with_disagreeing_core(settings_, records_) && find_pickup_start()) {
+      return make_candidate(find_pickup_start(), get_contradiction_reason());
     }
-    return evaluate_unbalanced_branch();
+    return result;
   }
 
   /// Not inlined, which keeps the code for the many healthy zones compact.

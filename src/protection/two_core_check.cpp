@@ -112,6 +112,19 @@ CoreRestraint find_external_restraint(ZoneRecords records) {
   return restraint;
 }
 
+/// Returns whether some choice of cores gives the differential the result `is_operating`.
+bool has_core_choice(const ZoneSettings& settings, ZoneRecords records, bool is_operating) {
+  const CoreRestraint restraint = find_core_restraint(records);
+  return any_core_choice(records, [&](const auto& choice) {
+    Differential differential(settings);
+    differential.set_restraint(restraint);
+    for (const PhaseCurrents* currents : choice) {
+      differential.add_terminal(*currents);
+    }
+    return differential.exceeds_threshold(100) == is_operating;
+  });
+}
+
 }  // namespace
 
 std::size_t count_two_core_ends(ZoneRecords records) {
@@ -127,15 +140,13 @@ CoreRestraint find_core_restraint(ZoneRecords records) {
 }
 
 bool operates_with_every_core(const ZoneSettings& settings, ZoneRecords records) {
-  const CoreRestraint restraint = find_core_restraint(records);
-  return !any_core_choice(records, [&](const auto& choice) {
-    Differential differential(settings);
-    differential.set_restraint(restraint);
-    for (const PhaseCurrents* currents : choice) {
-      differential.add_terminal(*currents);
-    }
-    return !differential.exceeds_threshold(100);
-  });
+  return !has_core_choice(settings, records, false);
+}
+
+bool operates_with_disagreeing_core(const ZoneSettings& settings, ZoneRecords records) {
+  return std::ranges::any_of(records,
+                             [](const TerminalRecord* end) { return end->cores && end->cores->other_currents; }) &&
+         has_core_choice(settings, records, true);
 }
 
 }  // namespace wabp

@@ -36,5 +36,7 @@ bool any_core_choice(ZoneRecords records, Predicate predicate) {
 
 /// Returns whether the differential operates whichever core of each end is right.
 bool operates_with_every_core(const ZoneSettings& settings, ZoneRecords records);
+/// Returns whether an end's cores disagree, and the differential operates with some choice of them.
+bool operates_with_disagreeing_core(const ZoneSettings& settings, ZoneRecords records);
 
 }  // namespace wabp

@@ -5,6 +5,7 @@
 
 #include "protection/fault_free.hpp"
 #include "protection/one_core/ct_error_check.hpp"
+#include "protection/two_core_check.hpp"
 #include "protection/weak_fault.hpp"
 
 namespace wabp {
@@ -183,7 +184,9 @@ void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reaso
   if (!candidate_ || !(is_complete_bus || summary.has_usable_evidence())) {
     return;
   }
-  if (exceeds_pickup(make_reporting_settings(zone_.settings), records, kDropoutPercent)) {
+  const ZoneSettings reporting_settings = make_reporting_settings(zone_.settings);
+  if (exceeds_pickup(reporting_settings, records, kDropoutPercent) ||
+      (is_branch_zone(zone_) && operates_with_disagreeing_core(reporting_settings, records))) {
     last_confirmed_tick_ = std::max(last_confirmed_tick_, tick);
   }
   for (std::size_t index = 0; is_branch_zone(zone_) && index < records.size(); ++index) {

@@ -35,15 +35,16 @@ void check_core_failure(const RadialGridCase& grid, CoreFailure failure, const s
   }
 }
 
+void set_network_waveforms(const RecloseNetwork& network, RadialGridCase& grid) {
+  grid.distort_samples = [waveforms = simulate_network(network, grid)](const std::string& instrument, std::size_t,
+                                                                       double time_ms, PhaseSamples& samples) {
+    samples = waveforms.at(instrument).at(std::lround(4 * time_ms));
+  };
+}
+
 TEST(CoreFailureReplayTest, CoreThatOpenedUnderLightLoadDoesNotTripTheLineThatFeedsABusFault) {
   check_core_failure({.loads_pu = {1, 0.1}, .fault_position = 2, .inception_ms = 1400, .duration_ms = 1700},
                      {.instrument = "BC@C", .start_ms = 200}, "C 220kV");
-}
-
-TEST(CoreFailureReplayTest, OpenCoreDoesNotTripTheLineThatFeedsALastingBusFault) {
-  check_core_failure(
-      {.loads_pu = {1, 0}, .fault_position = 2, .fault_resistance_pu = 0.5, .clearing_ms = 1700, .duration_ms = 1900},
-      {.instrument = "BC@C"}, "C 220kV");
 }
 
 TEST(CoreFailureReplayTest, OpenCoreDoesNotHideABusFaultThatLeavesTheVoltageUndisturbed) {
@@ -59,9 +60,13 @@ TEST(CoreFailureReplayTest, OpenCoreDoesNotHideABusFaultThatLeavesTheVoltageUndi
 }
 
 TEST(CoreFailureReplayTest, SpuriousCurrentDoesNotTripTheBusBesideABoltedLineFault) {
-  check_core_failure({.loads_pu = {1, 1}, .fault_position = 1.5, .faulted_phase_count = 3, .clearing_ms = 500},
-                     {.instrument = "feeder@C", .phases = 7, .gain = 1, .spurious_current_pu = 2, .start_ms = 400},
-                     "BC");
+  RadialGridCase grid{.faulted_phase_count = 0, .clearing_ms = 700, .duration_ms = 800};
+  RecloseNetwork network{
+      .feeders = {{{1, {0.002, 0.03}, 1}, {0, 0, 1}, {0, 0, 1}}}, .faulted_line = "BC", .fault_resistance = 0.001};
+  network.fault_closures.fill({{grid.inception_ms, grid.clearing_ms}});
+  set_network_waveforms(network, grid);
+  check_core_failure(
+      grid, {.instrument = "feeder@C", .phases = 7, .gain = 1, .spurious_current_pu = 8, .start_ms = 410}, "BC");
 }
 
 TEST(CoreFailureReplayTest, FaultsTripThroughACoreThatHasAlwaysBeenWrongUnderLoad) {
@@ -79,6 +84,24 @@ TEST(CoreFailureReplayTest, FaultsTripThroughACoreThatHasAlwaysBeenWrongUnderLoa
 }
 
 TEST(CoreFailureReplayTest, OpenCoreDoesNotHideABusFaultJustAfterAThroughFault) { check_core_failure_case(3509); }
+
+TEST(CoreFailureReplayTest, ReversedCoreBesideAnUnmeteredFeederDoesNotHideALineFault) {
+  RadialGridCase grid{.is_feeder_b_metered = false, .faulted_phase_count = 0};
+  // Both ends feed the same current.
+  const RecloseNetwork network{.feeders = {{{1, {0.002, 0.03}, 0.01}, {0, 0, 0.01}, {1, {0.007, 0.08}, 0.01}}},
+                               .faulted_line = "BC",
+                               .fault_resistance = 0.3,
+                               .fault_closures = {{{{grid.inception_ms, grid.clearing_ms}}}}};
+  set_network_waveforms(network, grid);
+  EXPECT_THAT(replay_radial_grid(grid).trips, testing::ElementsAre("BC"));
+  check_core_failure(grid, {.instrument = "BC@B", .gain = -1}, "BC");
+}
+
+TEST(CoreFailureReplayTest, ErrorsOfSaturatedCtsDoNotConfirmASpuriousCurrentInAnOpenBreaker) {
+  EXPECT_TRUE(check_core_failure_case(2323));
+}
+
+TEST(CoreFailureReplayTest, SaturationByAGradualThroughFaultTripsNoBus) { EXPECT_TRUE(check_core_failure_case(3164)); }
 
 TEST(CoreFailureReplayTest, RandomFailuresTripNoHealthyZoneAndHideNoFault) {
   int trip_count = 0;

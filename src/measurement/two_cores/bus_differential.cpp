@@ -205,7 +205,9 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   is_picked_up &= !may_be_external() ||
                   mismatch_pu > kDocumentedPickupMultiple * pickup_pu_ + kOffsetErrorRatio * through_peaks_pu_[phase];
   bool is_distorted = false;
-  for (const CtMonitor& ct : is_picked_up&& may_be_external() ? cts : std::span<const CtMonitor>{}) {
+  // A through current that grows slowly saturates a CT without an onset, and leaves increments below the mismatch.
+  const bool may_be_saturated = is_picked_up && (may_be_external() || peak_restraint_pu_ < mismatch_pu);
+  for (const CtMonitor& ct : may_be_saturated ? cts : std::span<const CtMonitor>{}) {
     const CoreMonitor& core = ct.get_core(core_index_);
     const Phasor current = core.get_reading().current[phase];
     if ((core.is_distorted(phase) || ct.get_preferred_core().may_be_blocked(phase)) &&
