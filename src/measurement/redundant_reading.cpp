@@ -5,6 +5,8 @@
 namespace wabp {
 namespace {
 
+/// The errors of saturated CTs can add up to a spurious current's magnitude, so its angle must agree too.
+constexpr double kMinBalanceToMismatchRatio = 2;
 /// The errors of class 5P, as a share of the sum of the currents' magnitudes.
 constexpr double kBusSumErrorRatio = 0.025;
 
@@ -50,7 +52,8 @@ RedundantReading compute_redundant_reading(const TerminalMeasurement& measuremen
   for (std::size_t phase = 0; phase < sample.mismatch.size(); ++phase) {
     // In a bus fault, the remainder of an open breaker is as large as the mismatch.
     if (std::min(get_magnitude(reading.bus_remainder.current[phase]),
-                 get_magnitude(sample.currents[position][phase])) >= get_magnitude(sample.mismatch[phase])) {
+                 get_magnitude(sample.currents[position][phase])) >=
+        kMinBalanceToMismatchRatio * get_magnitude(sample.mismatch[phase])) {
       copy_phase(reading.bus_remainder, phase, reading.bus_balance);
     }
   }
