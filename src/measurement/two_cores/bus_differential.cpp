@@ -206,7 +206,8 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
                   mismatch_pu > kDocumentedPickupMultiple * pickup_pu_ + kOffsetErrorRatio * through_peaks_pu_[phase];
   bool is_distorted = false;
   // A through current that grows slowly saturates a CT without an onset, and leaves increments below the mismatch.
-  const bool may_be_saturated = is_picked_up && (may_be_external() || peak_restraint_pu_ < mismatch_pu);
+  last_sudden_tick_ = is_picked_up && peak_restraint_pu_ > mismatch_pu ? tick_ : last_sudden_tick_;
+  const bool may_be_saturated = is_picked_up && (may_be_external() || tick_ > last_sudden_tick_ + kExternalHoldTime);
   for (const CtMonitor& ct : may_be_saturated ? cts : std::span<const CtMonitor>{}) {
     const CoreMonitor& core = ct.get_core(core_index_);
     const Phasor current = core.get_reading().current[phase];

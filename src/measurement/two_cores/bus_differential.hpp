@@ -79,6 +79,8 @@ class BusDifferential {
   std::array<double, 3> recent_through_restraints_pu_{};
   std::array<OffsetLossBound, 3> offset_losses_;
   double peak_restraint_pu_ = 0;
+  /// The last tick at which `peak_restraint_pu_` exceeded a mismatch that had picked up.
+  Tick last_sudden_tick_;
   /// For how many consecutive ticks each element has picked up.
   int incremental_count_ = 0;
   std::array<int, 3> phasor_counts_{};
