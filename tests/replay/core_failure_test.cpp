@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "replay/core_failure_case.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -67,6 +68,22 @@ TEST(CoreFailureReplayTest, SpuriousCurrentDoesNotTripTheBusBesideABoltedLineFau
   set_network_waveforms(network, grid);
   check_core_failure(
       grid, {.instrument = "feeder@C", .phases = 7, .gain = 1, .spurious_current_pu = 8, .start_ms = 410}, "BC");
+}
+
+TEST(CoreFailureReplayTest, FaultRecordInjectedIntoOneCoreDoesNotTripADeadBus) {
+  RadialGridCase grid{.faulted_phase_count = 0, .clearing_ms = 700, .duration_ms = 800};
+  RecloseNetwork network{.faulted_line = "BC", .fault_resistance = 0.001};
+  network.feeders = {{{1, {0.002, 0.03}, 1}, {0, 0, 1}, {0, 0, 1}}};
+  network.fault_closures.fill({{grid.inception_ms, grid.clearing_ms}});
+  grid.distort_samples = [waveforms = simulate_network(network, grid)](const std::string& instrument, std::size_t core,
+                                                                       double time_ms, PhaseSamples& samples) {
+    const bool is_injected = instrument == "feeder@C" && core == 0 && time_ms >= 400;
+    samples = waveforms.at(is_injected ? "AB@B" : instrument).at(std::lround(4 * time_ms));
+  };
+  const RadialGridOutcome outcome = replay_radial_grid(grid);
+  ASSERT_THAT(outcome.trips, testing::Each(testing::AnyOf(testing::Eq("BC"), testing::Eq("C 220kV"))));
+  expect_known_failure("a fault's record in one core trips a bus that another fault has left without voltage",
+                       [&] { EXPECT_THAT(outcome.trips, testing::Each("BC")); });
 }
 
 TEST(CoreFailureReplayTest, FaultsTripThroughACoreThatHasAlwaysBeenWrongUnderLoad) {
