@@ -66,13 +66,14 @@ A second reviewer (a model) read them. The outcome rule and the audit's rules ar
   `NeverGiveTwoEpochsWithoutPeerGrants` runs the histories of 0.5.0 with no such exception.
 
 ## From 3fb03bd
-A further independent reviewer (a model) read every changed test, helper, generator and checker rule. No seed or workload of an existing test changed,
+A further independent reviewer (a model) read every changed test, helper, generator and checker rule. After the repairs below, existing tests have their seeds and workloads,
 and each assertion against a healthy trip, silence or lost data still runs outside an expected failure.
 
 | Change | Verdict |
 |---|---|
 | Five assertions that a one-core bus trips were deleted or inverted | Repaired: they are expected failures in `OneCoreBusTest`, beside the refusal |
 | `BayUnitTest.FaultsTripOnceTheyHaveOutlastedTheSkewBound` had moved into a helper | Repaired: it has its former body |
+| In `CoreFailureReplayTest`, one test against a healthy trip was deleted and one got another workload | Repaired: both are restored and pass. The new workload has its own test |
 | The control of `DeclaredReactorIsSwitchedAndTheLineStaysProtected` demanded a healthy trip, and now a refusal | Accepted. It now also demands that nothing trips |
 | Five tests of a one-core bus fault, and `emt.one_core_switching`, became expected failures | Accepted: their companions demand the refusals and no healthy trip |
 | The tests of `has_verifiable_infeed` and of the two conditions for listing a one-core bus were deleted; `TripsABoltedBusFault...` now demands a refusal | Accepted: every such bus is listed, and `TripsBoltedAndResistiveBusFaults` keeps the trip as an expected failure |

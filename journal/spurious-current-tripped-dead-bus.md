@@ -10,6 +10,6 @@
 Removing the rule instead refused the fault of `TwoCoreRegression.CtThatFailsAtTheInceptionTripsOnlyTheFaultedZone`.
 A test set that plays a fault's record into a loaded CT during such a fault gives that test's samples, so no rule can separate the two.
 
-**Test.** `CoreFailureReplayTest.SpuriousCurrentDoesNotTripTheBusBesideABoltedLineFault`. `FaultRecordInjectedIntoOneCoreDoesNotTripADeadBus` is expected to fail.
+**Test.** `CoreFailureReplayTest.LargeSpuriousCurrentDoesNotTripTheBusBesideALastingLineFault`. `FaultRecordInjectedIntoOneCoreDoesNotTripADeadBus` is expected to fail.
 
 **Cost:** a bolted bus fault through an open core is refused if its offset decays to a tenth within about 40 ms; [measured together](open-core-tripped-feeding-branch.md).

@@ -48,6 +48,12 @@ TEST(CoreFailureReplayTest, CoreThatOpenedUnderLightLoadDoesNotTripTheLineThatFe
                      {.instrument = "BC@C", .start_ms = 200}, "C 220kV");
 }
 
+TEST(CoreFailureReplayTest, OpenCoreDoesNotTripTheLineThatFeedsALastingBusFault) {
+  check_core_failure(
+      {.loads_pu = {1, 0}, .fault_position = 2, .fault_resistance_pu = 0.5, .clearing_ms = 1700, .duration_ms = 1900},
+      {.instrument = "BC@C"}, "C 220kV");
+}
+
 TEST(CoreFailureReplayTest, OpenCoreDoesNotHideABusFaultThatLeavesTheVoltageUndisturbed) {
   check_core_failure({.loads_pu = {1, 0},
                       .source_impedance_pu = {0.001, 0.01},
@@ -61,6 +67,12 @@ TEST(CoreFailureReplayTest, OpenCoreDoesNotHideABusFaultThatLeavesTheVoltageUndi
 }
 
 TEST(CoreFailureReplayTest, SpuriousCurrentDoesNotTripTheBusBesideABoltedLineFault) {
+  check_core_failure({.loads_pu = {1, 1}, .fault_position = 1.5, .faulted_phase_count = 3, .clearing_ms = 500},
+                     {.instrument = "feeder@C", .phases = 7, .gain = 1, .spurious_current_pu = 2, .start_ms = 400},
+                     "BC");
+}
+
+TEST(CoreFailureReplayTest, LargeSpuriousCurrentDoesNotTripTheBusBesideALastingLineFault) {
   RadialGridCase grid{.faulted_phase_count = 0, .clearing_ms = 700, .duration_ms = 800};
   RecloseNetwork network{
       .feeders = {{{1, {0.002, 0.03}, 1}, {0, 0, 1}, {0, 0, 1}}}, .faulted_line = "BC", .fault_resistance = 0.001};
