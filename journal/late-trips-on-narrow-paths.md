@@ -1,0 +1,17 @@
+# A storm on narrow paths makes a few trips late
+
+**Found by** `GoodClocks.AsymmetryAndQueueingDelayNoFault`, which had 99 of 100 faults on time at 7be0ad6, and passed before and after.
+
+**Cause.** Both masters decided in time, but no master was granted authority from 4,853 to 4,866 ms, and the one that commanded only from 4,871 ms. On paths of 10 Mbit/s, a witness's grants
+share a queue with its frames. That run had ten handovers without any failure.
+
+**Measured** with `narrow_paths.toml` and the seeds 101 to 112, which have 1,200 faults:
+
+| Build | Not on time | Handovers |
+|---|---|---|
+| 3fb03bd | 7 | 78 |
+| deda59c | 17 | 117 |
+| 7be0ad6 | 17 | 117 |
+| 7be0ad6 without the masters' probes, and with one decision tick in a notice | 11 | 89 |
+
+**Open.** No fix was tried. The test's seed passes by chance, so any change of the traffic can fail it. Sending grants ahead of frames in the path's queue is the fix to try.
