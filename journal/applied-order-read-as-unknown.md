@@ -11,3 +11,6 @@
 **Cost:** About 1 KiB for each link.
 
 **Test:** `RemovedOperatorTest.OrderThatTheMasterAppliedLaterLeavesNoUnknownOrders` and `SupersededReversalOfAnEarlierRevisionLeavesNoUnknownOrders`.
+
+**Still open:** The same upgrade on real processes still listed five tripping lines as `orders_unknown`. The likely cause, not confirmed: their substations keep a listed
+operator's block of another line, because a removed operator's unblock needs both masters, and the status then lists all their zones.

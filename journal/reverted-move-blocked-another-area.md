@@ -6,8 +6,7 @@
 
 **Cause:** An order covered every zone that left its area later, even one that had yet to enter it.
 
-**Fix:** It covers only the zones that its area owned under the order's revision.
+**Fix:** None. Covering only the zones of the order's own revision [armed a blocked zone](arrived-zone-left-its-areas-block.md), and was undone.
+The files are equal whether or not the first move ran, so the zone stays blocked, and the status shows it.
 
-**Cost:** None: only the comparison changed.
-
-**Test:** `MovedZoneTest.OrderCoversNoZoneThatItsAreaGotOnlyLater`.
+**Test:** `MovedZoneTest.OrderCoversNoZoneThatItsAreaGotOnlyLater`, an expected failure.

@@ -32,9 +32,8 @@ const SignedOrder* find_area_order(std::span<const OrderTable* const> tables, Pr
 }  // namespace
 
 bool is_inherited_by(const OperatorOrder& order, const ZoneConfig& zone) {
-  return zone.former_areas && !zone.former_areas->empty() && order.scope == OrderScope::area &&
-         is_inhibiting(order.action) && order.revision < zone.former_areas->back().until_revision &&
-         find_owner(zone, order.revision) == order.area;
+  return order.scope == OrderScope::area && is_inhibiting(order.action) &&
+         order.revision < find_departure_revision(zone, order.area);
 }
 
 std::uint32_t find_departure_revision(const ZoneConfig& zone, AreaId area) {

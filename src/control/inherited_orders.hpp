@@ -6,7 +6,7 @@
 
 namespace wabp {
 
-/// Returns whether `order` is a block or shadow mode of an area that then owned `zone`, which has moved since.
+/// Returns whether `order` is a block or shadow mode of an area that `zone` has left since the order was given.
 bool is_inherited_by(const OperatorOrder& order, const ZoneConfig& zone);
 
 /// Returns the latest revision that moved `zone` out of `area`, or 0.
