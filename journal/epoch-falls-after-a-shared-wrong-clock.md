@@ -15,8 +15,8 @@
 - Waiting for the epoch's time leaves the area unprotected for the size of the error.
 
 An independent tester (a model) also saw a fall of 0.3 s after a step of 1.8 s, 0.4 s after an epoch's start, with a restart of the standby 0.1 s later. A new process does not know
-the latest epoch, so it does not wait. Not tried: having the substations keep and report an epoch that is up to 1.3 s ahead. That variant has no test.
+the latest epoch, so it does not wait. Not tried: having the substations keep and report an epoch that is up to 1.3 s ahead.
 
 No command of the higher epoch executes after the correction, because its datagram is stale.
 
-**Test:** `EpochRegression.NoEpochFallsAfterAllClocksWereAhead`, expected to fail.
+**Tests:** `EpochRegression.NoEpochFallsAfterAllClocksWereAhead` and `KnownMisses.EpochFallsAfterAShortBackwardStepAndAStandbyRestart`, both expected to fail.

@@ -11,7 +11,7 @@ A restart or clock fault of either master raises the bound to that time. Authori
 
 **Cost.** 192 bytes in each notice, 200 times a second.
 
-**Still open.** Until that notice arrives, one path delay plus 5 ms after the handover, the new holder has the same inputs whether or not its peer commanded. A restarted master also refuses a
+**Still open.** Until that notice arrives, one path delay plus 5 ms after the handover or later if the peer is stalled or cut off, the new holder has the same inputs whether or not its peer commanded. A restarted master also refuses a
 window from before its start as `before_start`: its previous process may have commanded or refused it without reaching a disk or the peer.
 
-**Tests.** `NewHolder.DecidesDespiteAFrameGapBeforeItsTenure`, `DecisionBound.*`. Expected to fail: `KnownMisses.RestartedMasterRefusesAWindowFromBeforeItsStart`.
+**Tests.** `NewHolder.DecidesDespiteAFrameGapBeforeItsTenure`, `DecisionBound.*`. Expected to fail: `NewHolder.DecidesBeforeThePeersFirstNotice` and `KnownMisses.RestartedMasterRefusesAWindowFromBeforeItsStart`.

@@ -74,6 +74,79 @@ TEST(NewHolder, DecidesDespiteAFrameGapBeforeItsTenure) {
   EXPECT_EQ(fault.outcome, FaultOutcome::on_time);
 }
 
+TEST(NewHolder, DecidesBeforeThePeersFirstNotice) {
+  // The second fault is detected at 684 ms. The cut of the holder causes the handover and drops its notices for 30 ms.
+  constexpr std::string_view kScenario = R"(
+seed = 25
+duration_ms = 700
+grid = {{substations = 8, one_core_percent = 0}}
+network.delay_ms = [2, 4]
+event = [{{at_ms = 300, action = "shadow_on", duration_ms = 260}},
+         {{at_ms = 478, action = "fault", name = "uncleared", type = "abc", resistance_ohm = 0, position = 0.02}},
+         {{at_ms = {}, action = "cut", target = "holder", one_way = true, duration_ms = 30}},
+         {{at_ms = 657, action = "fault", relation = "adjacent", relative_to = "uncleared"}}, {}]
+)";
+  constexpr std::string_view kFrameGapEvent = R"({at_ms = 500, action = "cut", target = "standby", duration_ms = 25})";
+  for (const std::string& control : {fmt::format(kScenario, 657, ""), fmt::format(kScenario, 645, kFrameGapEvent)}) {
+    EXPECT_EQ(simulate_checked_scenario(control).report.faults.at(1).outcome, FaultOutcome::on_time) << control;
+  }
+
+  const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, 657, kFrameGapEvent));
+  EXPECT_EQ(run.report.handovers.size(), 1);
+  const FaultOutcome outcome = run.report.faults.at(1).outcome;
+  EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
+  expect_known_failure("a new holder refuses before its peer's first notice",
+                       [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
+}
+
+TEST(KnownMisses, StormOnLowBandwidthPathsHasLateTrips) {
+  // The network of regressions/narrow_paths.toml, with one storm of 200 ms instead of five of 1,000 ms.
+  constexpr std::string_view kScenario = R"(
+seed = {}
+duration_ms = 300
+grid = {{substations = 60, areas = 1}}
+network = {{delay_ms = [2, 9], jitter_ms = 0.2, loss_percent = 0.1, loss_burst_length = 2, bandwidth_mbit_s = {}}}
+event = [{{at_ms = 100, action = "storm", count = 20, duration_ms = 200}}]
+)";
+  EXPECT_EQ(simulate_checked_scenario(fmt::format(kScenario, 101, 100)).count_outcomes(FaultOutcome::on_time), 20);
+
+  // One seed can pass by chance, so the issue is fixed only if all eight have no late trip.
+  std::size_t late_count = 0;
+  for (int seed = 101; seed <= 108 && late_count == 0; ++seed) {
+    const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, seed, 10));
+    late_count = run.count_outcomes(FaultOutcome::late);
+    EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time) + late_count, 20) << "seed " << seed;
+  }
+  expect_known_failure("leases lapse on paths of 10 Mbit/s", [&] { EXPECT_EQ(late_count, 0); });
+}
+
+TEST(KnownMisses, EpochFallsAfterAShortBackwardStepAndAStandbyRestart) {
+  const auto simulate_backward_step = [](std::string_view extra_event) {
+    // The restart at 2,000 ms starts an epoch about 0.4 s before the step.
+    constexpr std::string_view kScenario = R"(
+seed = 1
+duration_ms = 6000
+grid.substations = 6
+network.delay_ms = [2, 4]
+event = [{{at_ms = 2000, action = "restart", target = "masters"}},
+         {{at_ms = 2500, action = "clock_step", target = "masters", offset_ms = -1800}},
+         {{at_ms = 2500, action = "clock_step", target = "substations", offset_ms = -1800}}, {}]
+)";
+    const Scenario scenario = parse_scenario(fmt::format(kScenario, extra_event), "known_miss.toml");
+    const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+    EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
+    EXPECT_GE(report.handovers.size(), 2);
+    return report.violations;
+  };
+  EXPECT_THAT(simulate_backward_step(""), testing::IsEmpty());
+
+  const auto violations = simulate_backward_step(R"({at_ms = 2600, action = "restart", target = "standby"})");
+  EXPECT_THAT(violations,
+              testing::Each(testing::Field(&Violation::detail, testing::HasSubstr("after the higher epoch"))));
+  expect_known_failure("the epoch falls if a master restarts just after a backward step",
+                       [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
+}
+
 TEST(KnownMisses, RestartedMasterRefusesAWindowFromBeforeItsStart) {
   const auto simulate_restart = [](int at_ms) {
     return simulate_checked_scenario(fmt::format(R"(
