@@ -198,7 +198,10 @@ class HttpServer::Listener {
     thread_.join();
   }
 
-  SocketAddress get_local_address() const { return local_address_; }
+  SocketAddress get_local_address() const {
+    const std::scoped_lock lock(address_mutex_);
+    return local_address_;
+  }
 
   void retry_blocking_task(Duration interval, std::function<bool()> task) {
     asio::post(site_.blocking_pool, [this, interval, task = std::move(task)] {
@@ -221,10 +224,15 @@ class HttpServer::Listener {
     timer->async_wait([timer, task = std::move(task)](ErrorCode) { task(); });
   }
 
+  void set_local_address(const SocketAddress& address) {
+    const std::scoped_lock lock(address_mutex_);
+    local_address_ = address;
+  }
+
   void start_listening(ListenRetry retry) {
     if (const SocketAddress* address = resolver_.find_address(NodeId{})) {
       require_token_beyond_loopback(config_, *address);
-      local_address_ = *address;
+      set_local_address(*address);
       open_acceptor(*address, retry);
       return;
     }
@@ -241,7 +249,7 @@ class HttpServer::Listener {
     const tcp::endpoint endpoint(asio::ip::address_v4(address.host), address.port);
     try {
       acceptor_ = tcp::acceptor(context_, endpoint);
-      local_address_ = {address.host, acceptor_.local_endpoint().port()};
+      set_local_address({address.host, acceptor_.local_endpoint().port()});
       if (retry != ListenRetry::never) {
         spdlog::info("HTTP on {}", to_string(get_local_address()));
       }
@@ -290,7 +298,8 @@ class HttpServer::Listener {
   PeerResolver resolver_;
   asio::io_context context_;
   tcp::acceptor acceptor_;
-  std::atomic<SocketAddress> local_address_;
+  mutable std::mutex address_mutex_;
+  SocketAddress local_address_;
   Site site_;
   std::thread thread_;
 };
