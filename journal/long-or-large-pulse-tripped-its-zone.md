@@ -28,3 +28,5 @@ two paths of 6 ms leave 3 ms for detection. To wait for the end of a longer puls
 A fault that saturates CTs within 2 ms could trip only before that, and can now be refused: seed 100616 of `RecloseSaturationTest.OffsetTripsNoNeighboringLine`, whose trip is now an expected failure.
 
 **Tests.** Both `ZonePulseTest` cases failed without the fix. Of 1,200 random pulses of 2 to 200 pu within these limits, none tripped. `LongPulseTest.PulseOf5MsTripsNothing` stays an expected failure.
+So is `PulseDuringDisturbanceTest.LargeShortPulseTripsNothing`: 70 pu for 3 ms, 10 ms into an external fault through 0.5 pu, trips a line or a bus.
+A longer pulse against the voltage has no such test: none of about 60 variants tripped both zones.

@@ -1,0 +1,77 @@
+#include <gmock/gmock.h>
+
+#include "replay/reclose_network.hpp"
+#include "support/expected_failure.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::Contains;
+
+/// A permanent ground fault of phase A. Each test has a passing control before its expected failure.
+class UnreportedFaultTest : public testing::Test {
+ protected:
+  UnreportedFaultTest() {
+    network.fault_resistance = 0.01;
+    network.fault_closures[0] = {{.close_ms = grid.inception_ms}};
+  }
+
+  void open_breaker(const std::string& instrument, double part_ms) {
+    network.breaker_closures[instrument].fill({{.part_ms = part_ms}});
+  }
+
+  /// Returns the trips and the refusals.
+  std::vector<ZoneEvent> collect_events() {
+    grid.distort_samples = [this, waveforms = simulate_network(network, grid)](
+                               const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+      samples = instrument == open_ct ? PhaseSamples{} : waveforms.at(instrument).at(std::lround(4 * time_ms));
+    };
+    RadialGridOutcome outcome = replay_radial_grid(grid);
+    std::ranges::copy(outcome.refusals, std::back_inserter(outcome.trips));
+    return outcome.trips;
+  }
+
+  RadialGridCase grid{.line_impedance_pu = {0.0028, 0.028},
+                      .faulted_phase_count = 0,
+                      .duration_ms = 900,
+                      .starts_failure_timers = true};
+  RecloseNetwork network;
+  /// The instrument that always reads 0, if any.
+  std::string open_ct;
+};
+
+TEST_F(UnreportedFaultTest, BusFaultThroughAnOpenOneCoreCtIsReportedInItsZone) {
+  grid.core_count = 1;
+  network.feeders = {{{0, 0, 0.01}, {0, 0, 1.5}, {1.03, {0.002, 0.03}, 0.01}}};
+  network.faulted_bus_index = 0;
+  open_breaker("AB@B", 480);
+  set_position_inputs(network, 5, grid);
+  EXPECT_THAT(collect_events(), Contains("A 220kV"));
+  open_ct = "AB@A";
+  const std::vector<ZoneEvent> events = collect_events();
+  EXPECT_THAT(events, Contains("AB"));
+  expect_known_failure("a bus fault through an open one-core CT has no row in its zone",
+                       [&] { EXPECT_THAT(events, Contains("A 220kV")); });
+}
+
+TEST_F(UnreportedFaultTest, BriefFlashoverWithinACycleOfClearingIsReported) {
+  network.feeders = {{{1.03, {0.002, 0.03}, 0.01}, {0, 0, 0.2}, {0, 0, 0.2}}};
+  network.faulted_line = "AB";
+  open_breaker("AB@A", 450);
+  open_breaker("AB@B", 450);
+  // The position stays open during the flashover.
+  set_position_inputs(network, 5, grid);
+  const auto has_second_report =
+      Contains(testing::Field(&ZoneEvent::zone, testing::HasSubstr("AB"))).Times(testing::Ge(2));
+  ContactClosure& flashover = network.breaker_closures["AB@A"][0].emplace_back();
+  flashover = {550, 580};
+  EXPECT_THAT(collect_events(), has_second_report);
+  flashover = {470, 500};
+  const std::vector<ZoneEvent> events = collect_events();
+  EXPECT_THAT(events, Contains("AB"));
+  expect_known_failure("a brief flashover within a cycle of clearing has no row",
+                       [&] { EXPECT_THAT(events, has_second_report); });
+}
+
+}  // namespace
+}  // namespace wabp
