@@ -11,3 +11,5 @@
 - **Cause:** `may_position_be_late` in `src/protection/one_core/ct_error_check.cpp` counts 30 ms from a terminal's pickup,
   which an earlier event may have caused.
 - **Fix:** None was tried. [The earlier fix](late-position-hid-an-open-ct.md) is incomplete.
+- **Test:** `OneCoreSwitchingTest.OpenCtThatClosesOntoABusFaultAfterAnEarlierPickupTripsNothing`, an expected failure. It uses the variant
+  that closes BC at B, with a three-phase fault of 0.5 pu. BC trips 24 ms after it closes at C, and not without the earlier closing.

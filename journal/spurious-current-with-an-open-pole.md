@@ -11,3 +11,5 @@
 - **Cause:** `may_be_spurious` in `src/protection/one_core/ct_error_check.cpp` takes any voltage residual as proof of a fault.
   The bus VT does not measure the line behind an open pole, so the voltage across that pole is such a residual.
 - **Fix:** None was tried. [The earlier fix](spurious-current-beside-unmetered-feeder.md) is incomplete.
+- **Test:** `OneCoreSwitchingTest.SpuriousCurrentInAnOpenPoleTripsNothing`, an expected failure. Its open pole and its unmetered source are at B.
+  Neither the open pole nor the spurious current trips alone.

@@ -1,0 +1,61 @@
+#include <gmock/gmock.h>
+#include <cmath>
+#include <numbers>
+
+#include "replay/reclose_network.hpp"
+#include "support/expected_failure.hpp"
+
+namespace wabp {
+namespace {
+
+TEST(OneCoreSwitchingTest, SpuriousCurrentInAnOpenPoleTripsNothing) {
+  const auto replay_opening = [](double opening_ms, double spurious_current_pu) {
+    RadialGridCase grid{.core_count = 1, .is_feeder_b_metered = false, .faulted_phase_count = 0};
+    RecloseNetwork network;
+    network.feeders = {{{1, {0.002, 0.03}, 0}, {std::polar(1.0, 0.1), {0.002, 0.03}, 1}, {0, {0.002, 0.03}, 0.2}}};
+    PoleClosures& poles = network.breaker_closures["AB@B"];
+    poles.fill({ContactClosure{}});
+    poles[0][0].part_ms = opening_ms;
+    set_position_inputs(network, 5, grid);
+    const InstrumentWaveforms waveforms = simulate_network(network, grid);
+    grid.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+      samples = waveforms.at(instrument).at(std::lround(4 * time_ms));
+      if (instrument == "AB@B" && time_ms > grid.inception_ms) {
+        samples[0] += spurious_current_pu * std::numbers::sqrt2 * std::sin(time_ms * std::numbers::pi / 10 + 5);
+      }
+    };
+    return replay_radial_grid(grid);
+  };
+  EXPECT_THAT(replay_opening(RadialGridCase::kNeverMs, 0.5).trips, testing::IsEmpty());
+  EXPECT_THAT(replay_opening(355, 0).trips, testing::IsEmpty());
+  const RadialGridOutcome outcome = replay_opening(355, 0.5);
+  expect_known_failure("a spurious current trips a one-core line with an open pole",
+                       [&] { EXPECT_THAT(outcome.trips, testing::IsEmpty()); });
+}
+
+TEST(OneCoreSwitchingTest, OpenCtThatClosesOntoABusFaultAfterAnEarlierPickupTripsNothing) {
+  const auto replay_closure = [](double energization_ms) {
+    RadialGridCase grid{.core_count = 1, .faulted_phase_count = 0};
+    RecloseNetwork network;
+    network.feeders = {{{1, {0.001, 0.015}, 0}, {0, {0.002, 0.03}, 1}, {0, {0.002, 0.03}, 0.01}}};
+    network.faulted_bus_index = 2;
+    network.fault_resistance = 0.5;
+    network.fault_closures.fill({{.close_ms = 0}});
+    network.breaker_closures["BC@B"].fill({{.close_ms = energization_ms}});
+    network.breaker_closures["BC@C"].fill({{grid.inception_ms, grid.inception_ms + 80}});
+    grid.line_susceptance_pu = 0.08;
+    set_position_inputs(network, 27, grid);
+    const InstrumentWaveforms waveforms = simulate_network(network, grid);
+    grid.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+      samples = instrument == "BC@C" ? PhaseSamples{} : waveforms.at(instrument).at(std::lround(4 * time_ms));
+    };
+    return replay_radial_grid(grid);
+  };
+  EXPECT_THAT(replay_closure(-RadialGridCase::kNeverMs).trips, testing::IsEmpty());
+  const RadialGridOutcome outcome = replay_closure(339);
+  expect_known_failure("an earlier pickup skips the wait for a late position",
+                       [&] { EXPECT_THAT(outcome.trips, testing::IsEmpty()); });
+}
+
+}  // namespace
+}  // namespace wabp
