@@ -16,3 +16,5 @@ revision, the trip is `on_time`.
 the unblock, and `OrderReplica::add_holder()` lets such an order lift a verified one only if both masters offer it.
 
 **Fix:** None tried yet.
+
+**Test:** `RemovedOperatorTest.EmptyDiskDoesNotReviveAnAreaBlockOfAnEarlierRevision`, an expected failure.

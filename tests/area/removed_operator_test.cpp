@@ -242,5 +242,26 @@ TEST_F(RemovedOperatorTest, ListedOperatorsBlockIsLiftedOnlyByBothMastersAndTheS
   EXPECT_FALSE(get_link_status().are_orders_unknown);
 }
 
+TEST_F(RemovedOperatorTest, EmptyDiskDoesNotReviveAnAreaBlockOfAnEarlierRevision) {
+  for (const PlanNode& node : plan.nodes) {
+    get_area_config(node.id).operators.push_back(make_operator_config(new_key));
+  }
+  const OperatorKey removed_key = std::exchange(operator_key, new_key);
+  ASSERT_EQ(submit_order(primary, {.action = OrderAction::block, .scope = OrderScope::area}), OrderResult::accepted);
+  run_for(200ms);
+  operator_key = removed_key;
+  ASSERT_EQ(submit_order(primary, {.action = OrderAction::unblock, .scope = OrderScope::area, .revision = 1}),
+            OrderResult::accepted);
+  run_for(200ms);
+  remove_operator_everywhere();
+  ASSERT_THAT(get_status(primary).active_orders, IsEmpty());
+  ASSERT_FALSE(has_alarm(substation, Alarm::operator_block));
+  kill_node(standby);
+  restart_node(substation, MemoryLogStore{});
+  const std::size_t trip_count = count_trips_after_fault();
+  EXPECT_GE(trip_count, 1);
+  expect_known_failure("a new disk revives a lifted area block", [&] { EXPECT_EQ(trip_count, 2); });
+}
+
 }  // namespace
 }  // namespace wabp
