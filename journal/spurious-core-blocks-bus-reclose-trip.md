@@ -11,3 +11,5 @@ The feeder recloses from 486 to 586 ms. With a spurious 2 pu, or none, that trip
 **Cause.** Probable, not bisected: the sound core reads less than the spurious one, so `CtMonitor` finds them ambiguous and excludes neither. `may_core_hide_fault` then keeps the first verdict while the bus is dead.
 
 **Open.** No fix has been tried.
+
+**Test.** `KnownRefusalTest.RecloseOntoABusFaultTripsWithASpuriousCurrentInOneCore` is expected to fail. Its replay has 50 Hz and uncoupled phases, and gives the same refusal with a spurious 20 pu at 153 degrees. With 10 pu it trips.

@@ -10,3 +10,5 @@ A b-c-ground fault of AB at B through 0.005 pu starts at 101.4 ms. Poles a and c
 **Cause.** At the trip, 4 ms after the inception, `find_faulted_phases` evidently names only phase c. `BreakerMonitor::on_trip` then gives pole b no expiry, so its current is never confirmed.
 
 **Open.** No fix has been tried.
+
+**Test.** `KnownRefusalTest.EitherStuckPoleOfATwoPhaseFaultTripsTheFailureStage` is expected to fail. In its replay, 20 of 40 inception times over half a cycle leave one of the two poles refused.
