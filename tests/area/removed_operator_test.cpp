@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "admin/status_json.hpp"
 #include "area_harness/area_harness.hpp"
 
 namespace wabp {
@@ -261,6 +262,43 @@ TEST_F(RemovedOperatorTest, EmptyDiskDoesNotReviveAnAreaBlockOfAnEarlierRevision
   const std::size_t trip_count = count_trips_after_fault();
   EXPECT_GE(trip_count, 1);
   expect_known_failure("a new disk revives a lifted area block", [&] { EXPECT_EQ(trip_count, 2); });
+}
+
+TEST_F(RemovedOperatorTest, ZoneThatTripsDoesNotReadOrdersUnknownForAnotherLinesBlock) {
+  const auto other_line = std::ranges::find_if(plan.zones, [&](const ZoneConfig& zone) {
+    return zone.kind == ZoneKind::line && std::ranges::count(zone.breakers, breaker, &ZoneTerminal::terminal) == 0 &&
+           std::ranges::count(zone.breakers, substation, &ZoneTerminal::substation) > 0;
+  });
+  ASSERT_NE(other_line, plan.zones.end());
+  for (const PlanNode& node : plan.nodes) {
+    get_area_config(node.id).operators.push_back(make_operator_config(new_key));
+  }
+  const auto apply_zone_order = [&](OrderAction action) {
+    const OperatorOrder order{.action = action, .scope = OrderScope::zone, .target = to_underlying(other_line->id)};
+    ASSERT_EQ(submit_order(primary, order), OrderResult::accepted);
+    run_for(200ms);
+  };
+  const OperatorKey removed_key = std::exchange(operator_key, new_key);
+  apply_zone_order(OrderAction::block);
+  // `backup` has the block without its reversal, which is the suspected state after an upgrade from 0.4.0.
+  const MemoryLogStore backup = get_host(substation).disk;
+  operator_key = removed_key;
+  apply_zone_order(OrderAction::unblock);
+  remove_operator_everywhere();
+  kill_node(standby);
+  restart_node(substation, backup);
+  run_for(2s);
+  const MasterStatus status = get_status(primary);
+  ASSERT_THAT(status.active_orders, IsEmpty());
+  std::string_view reason;
+  for (const UnprotectedZone& unprotected : find_unprotected_zones(get_host(primary).master_config, status)) {
+    if (unprotected.zone->kind == ZoneKind::line &&
+        std::ranges::count(unprotected.zone->breakers, breaker, &ZoneTerminal::terminal) > 0) {
+      reason = unprotected.reason;
+    }
+  }
+  ASSERT_EQ(count_trips_after_fault(), 2);
+  expect_known_failure("a zone that trips reads orders_unknown", [&] { EXPECT_NE(reason, "orders_unknown"); });
 }
 
 }  // namespace
