@@ -1,21 +1,15 @@
 # A weak fault just after a line's far end opens has no row
 
-Open. An independent tester (a model) found it with the daemons and a time-domain network.
+**Found by** an independent tester (a model), on the real programs.
 
-Symptom: the fault has neither a trip nor a refusal, and the history says that it is complete (RULE2, TIME1, HIST2).
+**Symptom.** The fault has neither a trip nor a refusal, and the history reads complete.
 
-Steps, at 220 kV and 50 Hz, in per unit of 100 MVA, with two cores and no position inputs:
+**Steps.** Lines AB and BC at 220 kV, over Sampled Values. 50 Hz, two cores, no positions, no load, and a source of 0.03 pu (X/R 10) at A. AB has 250 km, reactors of 11 Mvar and no declared charging; BC has 40 km.
+AB opens at B at 160 ms. A ground fault of AB through 1 pu starts at 210 ms, and A opens at 280 ms. If B stays closed, the fault has a row. If the fault stays, a row starts 90 ms late.
 
-1. AB is a 250 km line (0.0175 + j0.175) with an 11 Mvar reactor at each end. Its susceptance of 0.35 is not declared.
-   BC is a 40 km line. The only source is 1.03 behind j0.03 at A, and there is no load.
-2. Open AB at B at 160 ms, which de-energizes B.
-3. At 210 ms, ground phase A in the middle of AB through 1 pu.
-4. Open AB at A at 280 ms. AB has no row.
+**Cause.** The fault is under the bound for unknown charging. Probably `measure_mismatch` finds no normal checkpoint after the opening.
 
-If the fault stays, a row starts 90 ms late. The control case leaves out step 2.
+**Open.** No fix has been tried.
 
-Cause, from the tester's reading of the code: the current is under the bound for unknown charging in
-`src/protection/differential.cpp`. Probably `measure_mismatch()` in `weak_fault.cpp` finds no normal checkpoint after
-the far end opens; that part is not confirmed.
-
-No fix has been tried.
+Expected-failure test: `FaultUnderChargingBoundTest.FaultAfterTheFarEndOpensIsReported`. Its fault resistance is 1.5 pu,
+because its uncoupled network gives a refusal at 1 pu. There the fault has no row even if it lasts 300 ms.

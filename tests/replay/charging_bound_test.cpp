@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include "replay/reclose_network.hpp"
+#include "support/expected_failure.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::Field;
+
+/// A ground fault on AB draws less current than the bound on the line's charging current.
+class FaultUnderChargingBoundTest : public testing::Test {
+ protected:
+  /// Returns the trips and the refusals. The simulated lines have `net_susceptance_pu`, whatever the plan declares.
+  std::vector<ZoneEvent> collect_events(double net_susceptance_pu) {
+    RadialGridCase simulated_grid = grid;
+    simulated_grid.line_susceptance_pu = net_susceptance_pu;
+    grid.distort_samples = [waveforms = simulate_network(network, simulated_grid)](
+                               const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+      samples = waveforms.at(instrument).at(std::lround(4 * time_ms));
+    };
+    auto [events, refusals, impaired_zones] = replay_radial_grid(grid);
+    events.insert(events.end(), refusals.begin(), refusals.end());
+    return events;
+  }
+
+  RadialGridCase grid{.faulted_phase_count = 0, .duration_ms = 1500};
+  RecloseNetwork network;
+};
+
+TEST_F(FaultUnderChargingBoundTest, WeakEndRecloseIsReported) {
+  // The cable's susceptance less that of its two reactors.
+  constexpr double kNetSusceptancePu = 0.42;
+  grid.line_impedance_pu = {0.002, 0.015};
+  grid.line_susceptance_pu = 1.5;
+  grid.reactor_mvar = 54;
+  network.feeders = {{{1.03, {0.003, 0.03}, 0.3}, {1.02, {0.004, 0.06}, 0.3}, {1.02, {0.003, 0.03}, 0.8}}};
+  network.faulted_line = "AB";
+  network.fault_position = 0.99;
+  network.fault_resistance = 0.001;
+  network.fault_closures[1] = {{.close_ms = grid.inception_ms}};
+  network.breaker_closures["AB@A"].fill({{.part_ms = 470}});
+  network.breaker_closures["AB@B"].fill({{.part_ms = 477}, {1086, 1176}});
+  // BC is open at B, so the source at B is the only infeed of the reclose.
+  network.breaker_closures["BC@B"] = {};
+  set_position_inputs(network, 5, grid);
+  const auto has_reclose_report = Contains(AllOf("AB", Field(&ZoneEvent::delay_ms, testing::Gt(600))));
+  EXPECT_THAT(collect_events(kNetSusceptancePu), has_reclose_report);
+
+  network.feeders[1].source_impedance = {0.03, 0.68};
+  const std::vector<ZoneEvent> events = collect_events(kNetSusceptancePu);
+  EXPECT_THAT(events, Contains(AllOf("AB", Field(&ZoneEvent::delay_ms, testing::Lt(15)),
+                                     Field(&ZoneEvent::refusal_reason, std::nullopt))));
+  expect_known_failure("a weak end's reclosure onto a cable fault has no row",
+                       [&] { EXPECT_THAT(events, has_reclose_report); });
+}
+
+TEST_F(FaultUnderChargingBoundTest, FaultAfterTheFarEndOpensIsReported) {
+  // The line's undeclared susceptance less that of its two reactors.
+  constexpr double kNetSusceptancePu = 0.13;
+  grid.line_impedance_pu = {0.0175, 0.175};
+  grid.line_susceptance_pu = 0;
+  grid.reactor_mvar = 11;
+  network.feeders = {{{1.03, {0.003, 0.03}, 0.001}, {0, 0, 0.001}, {0, 0, 0.001}}};
+  network.faulted_line = "AB";
+  network.fault_resistance = 1.5;
+  network.fault_closures[0] = {{.close_ms = grid.inception_ms}};
+  network.breaker_closures["AB@A"].fill({{.part_ms = grid.inception_ms + 70}});
+  EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB"));
+
+  network.breaker_closures["AB@B"].fill({{.part_ms = grid.inception_ms - 50}});
+  const std::vector<ZoneEvent> events = collect_events(kNetSusceptancePu);
+  expect_known_failure("a weak fault just after a line's far end opens has no row",
+                       [&] { EXPECT_THAT(events, Contains("AB")); });
+}
+
+}  // namespace
+}  // namespace wabp
