@@ -133,6 +133,9 @@ struct TrafficRecorder::Parts {
       authority.record_grant(header, datagram.sent_at, *grant);
     } else if (const auto* peer_grant = std::get_if<PeerGrant>(&message)) {
       authority.record_peer_grant(header, datagram.sent_at, *peer_grant);
+    } else if (const auto* appointment = std::get_if<Appointment>(&message);
+               appointment != nullptr && header.sender == datagram.source) {
+      peer_obstacles[appointment->area][{header.sender, header.receiver}] = appointment->peer_obstacle;
     } else if (const auto* command = std::get_if<Command>(&message)) {
       record_command(datagram, header, command->content, false);
     } else if (const auto* staged = std::get_if<StagedDecision>(&message)) {
@@ -151,6 +154,7 @@ struct TrafficRecorder::Parts {
   AuthorityRecorder authority{record};
   Message message;
   boost::unordered_flat_map<std::pair<NodeId, NodeId>, PathState> paths;
+  std::map<AreaId, boost::unordered_flat_map<std::pair<NodeId, NodeId>, CommandObstacle>> peer_obstacles;
   // These grow with the run, so they are trees: rehashing a large table would stall the emulator.
   std::map<CommandKey, CommandTraffic*> commands;
   std::map<std::tuple<Window, NodeId, TerminalId>, BreakerCommand*> breaker_commands;
@@ -180,9 +184,11 @@ AreaActivity TrafficRecorder::get_area_activity(AreaId area, Timestamp now) cons
       return parts_->frames.is_ready(substation, master, now - kActivityTimeout);
     });
   };
+  const auto is_redundant = [](const auto& path) { return path.second == CommandObstacle::none; };
   return {{parts_->authority.get_activity(config.masters[0]), parts_->authority.get_activity(config.masters[1])},
           static_cast<std::uint32_t>(std::ranges::count_if(config.substations, is_ready) +
-                                     std::ranges::count_if(config.tie_substations, is_ready))};
+                                     std::ranges::count_if(config.tie_substations, is_ready)),
+          static_cast<std::uint32_t>(std::ranges::count_if(parts_->peer_obstacles[area], is_redundant))};
 }
 
 TrafficRecord TrafficRecorder::take_record() {
@@ -196,6 +202,7 @@ void merge_area_activity(AreaActivity& total, const AreaActivity& part) {
     }
   }
   total.ready_substation_count += part.ready_substation_count;
+  total.redundant_path_count += part.redundant_path_count;
 }
 
 std::optional<NodeId> get_holder(const AreaConfig& area, const AreaActivity& activity) {
@@ -208,6 +215,10 @@ bool is_protected(const AreaConfig& area, const AreaActivity& activity, Timestam
   return std::min({primary.bid_at, standby.bid_at, std::max(primary.claimed_at, standby.claimed_at)}) >
              now - kActivityTimeout &&
          activity.ready_substation_count == area.substations.size() + area.tie_substations.size();
+}
+
+bool is_redundancy_confirmed(const AreaConfig& area, const AreaActivity& activity) {
+  return activity.redundant_path_count == area.masters.size() * (area.substations.size() + area.tie_substations.size());
 }
 
 }  // namespace wabp

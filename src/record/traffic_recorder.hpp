@@ -32,6 +32,8 @@ struct AreaActivity {
   std::array<MasterActivity, 2> masters{};
   /// Substations, including tie substations, whose recent frames have good quality and an adopted epoch.
   std::uint32_t ready_substation_count = 0;
+  /// Paths from a substation to a master whose latest Appointment says that the other master can command it too.
+  std::uint32_t redundant_path_count = 0;
 };
 
 /// Adds the activity that the recorder of another shard or host saw.
@@ -43,6 +45,10 @@ std::optional<NodeId> get_holder(const AreaConfig& area, const AreaActivity& act
 /// Returns whether `area` has a holder, a bidding standby, and frames of good quality with an adopted epoch from every
 /// substation.
 bool is_protected(const AreaConfig& area, const AreaActivity& activity, Timestamp now);
+
+/// Returns whether every substation has told each master that its peer can command it. Until then, a watchdog revokes
+/// no stall.
+bool is_redundancy_confirmed(const AreaConfig& area, const AreaActivity& activity);
 
 /// The independent observer of the network. Not thread-safe: use one for each emulator shard, and pass all datagrams
 /// of one source to the same recorder, in the order in which they were sent.

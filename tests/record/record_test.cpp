@@ -99,6 +99,25 @@ TEST(TrafficRecorder, ReportsProtectionAcrossShardsOnlyWithStandbyAndGoodFrames)
   EXPECT_FALSE(is_protected(area, get_activity(), kStart));
 }
 
+TEST(TrafficRecorder, ConfirmsRedundancyOnlyOnceEverySubstationReportsItToBothMasters) {
+  RecordedNetwork network;
+  const AreaConfig& area = network.topology.areas[0];
+  const auto is_confirmed = [&] {
+    AreaActivity activity;
+    merge_area_activity(activity, network.recorder.get_area_activity(area.id, kStart));
+    return is_redundancy_confirmed(area, activity);
+  };
+  for (const NodeId master : area.masters) {
+    for (const NodeId substation : area.substations) {
+      network.send_message(substation, master, Appointment{.area = area.id}, kStart);
+      EXPECT_FALSE(is_confirmed());
+      network.send_message(substation, master, Appointment{.area = area.id, .peer_obstacle = CommandObstacle::none},
+                           kStart);
+    }
+  }
+  EXPECT_TRUE(is_confirmed());
+}
+
 class RunDirectory : public testing::Test {
  protected:
   void expect_input_error(const std::string& text) const {

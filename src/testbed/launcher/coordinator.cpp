@@ -15,6 +15,8 @@ namespace wabp {
 namespace {
 
 constexpr std::chrono::seconds kProtectionTimeout{45};
+/// A scenario's network may leave a master without a timely path, so the run also starts after this time.
+constexpr Duration kRedundancyTimeout = 1s;
 constexpr std::chrono::seconds kFinishTimeout{300};
 /// A larger error would consume the witnesses' grant margin.
 constexpr Duration kMaxClockError = 2ms;
@@ -127,6 +129,10 @@ class Coordinator final : Testbed {
                                            kProtectionTimeout.count(), describe_unprotected_area().value_or(""),
                                            setup_.output_directory.string()));
     }
+    const auto is_redundant = [this](const AreaConfig& area) {
+      return is_redundancy_confirmed(area, get_activity(area.id));
+    };
+    await_startup_step([&] { return std::ranges::all_of(setup_.plan.areas, is_redundant); }, kRedundancyTimeout);
     fmt::print(stderr, "Every area is protected after {:.1f} s; running the scenario for {:g} s\n",
                to_milliseconds(read_monotonic_time() - started_at) / 1000,
                to_milliseconds(setup_.scenario.duration) / 1000);
