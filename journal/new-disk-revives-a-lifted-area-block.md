@@ -1,4 +1,4 @@
-# A substation with a new disk applies a lifted block of its area
+# A substation with a new disk applied a lifted block of its area
 
 **Found by:** an independent tester (a model), on real processes.
 
@@ -15,6 +15,9 @@ revision, the trip is `on_time`.
 **Cause:** `get_table_key()` keeps an area's order for each revision, so the lifted block stays in the table and is replicated. The substation verifies and applies it. It cannot verify
 the unblock, and `OrderReplica::add_holder()` lets such an order lift a verified one only if both masters offer it.
 
-**Fix:** None tried yet.
+**Fix:** An area's reversal removes that area's earlier blocks of every revision from the table, and a table accepts none of them afterwards. They covered no zone any more, so nothing
+is armed by that. It replaces the mark that a substation put on a lifted order in its offers.
 
-**Test:** `RemovedOperatorTest.EmptyDiskDoesNotReviveAnAreaBlockOfAnEarlierRevision`, an expected failure.
+**Cost:** None: no format changes, and tables hold fewer orders.
+
+**Test:** `RemovedOperatorTest.EmptyDiskDoesNotReviveAnAreaBlockOfAnEarlierRevision`.

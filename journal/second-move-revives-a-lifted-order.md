@@ -1,11 +1,16 @@
-# A second move revives a lifted block of an area
+# A second move revived a lifted block of an area
 
 **Found by:** an independent tester (a model).
 
-**Symptom:** An area is blocked for one tie line's move, unblocked, and blocked again for another's. The first line then reads `operator_block` too, until either area is unblocked.
+**Symptom:** An area was blocked for one tie line's move, unblocked, and blocked again for another's. The first line then read `operator_block` too, until either area was unblocked.
 
-**Cause:** The second block has the unblock's revision and replaces it, so the first block has no reversal in the table.
+**Cause:** The second block had the unblock's revision and replaced it, so the first block had no reversal in the table.
 
-**Fix:** None tried yet. A table would have to keep each revision's latest reversal beside its latest order.
+**Fix:** A table keeps each revision's latest reversal beside a later block. Revision 0 needs none, so the tables of a plan without moves are unchanged.
 
-**Test:** `MovedZoneTest.SecondMoveRevivesNoLiftedBlock`, an expected failure.
+Now only a reversal ends an inherited order, and only that of the order's area or of a later owner. Any later order of any owner did before, even the unblock of an area that
+the zone had yet to leave for the blocked one, which armed it.
+
+**Cost:** Up to two more orders in a table for each revision that moves a zone.
+
+**Test:** `MovedZoneTest.SecondMoveRevivesNoLiftedBlock`, `ReversalOfAnEarlierOwnerLeavesItCovered` and `TablesAreEqualForEveryPermutationOfAnAreasOrders`.

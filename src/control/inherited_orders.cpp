@@ -49,9 +49,10 @@ std::uint32_t find_departure_revision(const ZoneConfig& zone, AreaId area) {
 const SignedOrder* find_superseding_order(std::span<const OrderTable* const> tables, const OperatorOrder& inherited,
                                           const ZoneConfig& zone) {
   return find_area_order(tables, [&](const OperatorOrder& order) {
-    const bool is_reversal = order.area == inherited.area && !is_inhibiting(order.action);
-    return have_same_setting(order, inherited) && order.issued_at > inherited.issued_at &&
-           (is_reversal || order.area == find_owner(zone, order.revision));
+    const bool is_from_later_owner = order.revision >= find_departure_revision(zone, inherited.area) &&
+                                     order.area == find_owner(zone, order.revision);
+    return order.action == get_reversal(inherited.action) && order.issued_at > inherited.issued_at &&
+           (order.area == inherited.area || is_from_later_owner);
   });
 }
 

@@ -12,8 +12,8 @@ bool is_inherited_by(const OperatorOrder& order, const ZoneConfig& zone);
 /// Returns the latest revision that moved `zone` out of `area`, or 0.
 std::uint32_t find_departure_revision(const ZoneConfig& zone, AreaId area);
 
-/// Returns the order of `tables` that ends the `inherited` one for `zone`, or nullptr: its reversal, or a later order
-/// on the same setting of the area that then owned the zone.
+/// Returns the order of `tables` that ends the `inherited` one for `zone`, or nullptr: its reversal in its own area,
+/// or in the area that owned the zone after it had left.
 const SignedOrder* find_superseding_order(std::span<const OrderTable* const> tables, const OperatorOrder& inherited,
                                           const ZoneConfig& zone);
 

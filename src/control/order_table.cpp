@@ -34,6 +34,12 @@ bool is_valid_setting(const OperatorOrder& order) {
   return sets_block(order) || (is_setting(order.action) && order.scope == OrderScope::area);
 }
 
+/// Returns whether `reversal` lifts `inhibition` for every zone, whatever their revisions. Both have OrderScope::area.
+bool lifts_area_order(const SignedOrder& reversal, const SignedOrder& inhibition) {
+  return is_inhibiting(inhibition.order.action) && reversal.order.action == get_reversal(inhibition.order.action) &&
+         reversal.order.area == inhibition.order.area && is_later_order(reversal, inhibition, reversal.order.area);
+}
+
 }  // namespace
 
 bool covers_breaker(const OperatorOrder& order, ZoneId zone, TerminalId breaker) {
@@ -59,8 +65,10 @@ std::uint64_t get_table_key(const OperatorOrder& order) {
   if (order.scope != OrderScope::area) {
     return get_setting_key(order);
   }
-  // An area's order covers other zones under each revision.
-  const std::uint64_t kind = sets_block(order) ? 1 : 2;
+  // An area's order covers other zones under each revision. So a later block must not replace the reversal that
+  // rearmed the zones of an earlier revision.
+  const bool may_lift_earlier_revision = !is_inhibiting(order.action) && order.revision > 0;
+  const std::uint64_t kind = (sets_block(order) ? 1 : 2) + (may_lift_earlier_revision ? 2 : 0);
   return kind << 48U | std::uint64_t{to_underlying(order.area)} << 32U | order.revision;
 }
 
@@ -111,7 +119,11 @@ bool OrderTable::is_current(const SignedOrder& signed_order) const {
 
 bool OrderTable::is_newer(const SignedOrder& signed_order) const {
   const std::size_t index = find_setting_index(signed_order.order);
-  return is_valid_setting(signed_order.order) &&
+  bool is_lifted = false;
+  if (signed_order.order.scope == OrderScope::area) {
+    for_each_area_order([&](const SignedOrder& other) { is_lifted |= lifts_area_order(other, signed_order); });
+  }
+  return is_valid_setting(signed_order.order) && !is_lifted &&
          (index == settings_.size() || is_later_order(signed_order, settings_[index].latest.signed_order, area_.id));
 }
 
@@ -147,8 +159,29 @@ void OrderTable::update_area_settings() {
   }
 }
 
+void OrderTable::remove_lifted_orders(const SignedOrder& reversal) {
+  for (std::size_t position = area_order_indices_.size(); position-- > 0;) {
+    const std::uint32_t index = area_order_indices_[position];
+    if (!lifts_area_order(reversal, settings_[index].latest.signed_order)) {
+      continue;
+    }
+    digest_ ^= get_order_id(settings_[index].latest.signed_order);
+    volatile_count_ -= settings_[index].is_durable ? 0 : 1;
+    settings_.erase(settings_.begin() + index);
+    for (std::vector<std::uint32_t>* indices : {&change_order_, &area_order_indices_}) {
+      std::erase(*indices, index);
+      for (std::uint32_t& other_index : *indices) {
+        other_index -= other_index > index ? 1 : 0;
+      }
+    }
+  }
+}
+
 void OrderTable::store_order(const SignedOrder& signed_order) {
   const OperatorOrder& order = signed_order.order;
+  if (order.scope == OrderScope::area) {
+    remove_lifted_orders(signed_order);
+  }
   const auto index = static_cast<std::uint32_t>(find_setting_index(order));
   if (index == settings_.size()) {
     settings_.push_back({.key = get_table_key(order), .is_durable = true});
@@ -217,8 +250,8 @@ void OrderTable::restore_order(const SignedOrder& signed_order, bool is_durable)
   if (is_newer(signed_order)) {
     store_order(signed_order);
   }
-  Setting& setting = settings_[find_setting_index(signed_order.order)];
-  if (is_durable && setting.latest.signed_order == signed_order && !std::exchange(setting.is_durable, true)) {
+  if (is_durable && find_version(signed_order) &&
+      !std::exchange(settings_[find_setting_index(signed_order.order)].is_durable, true)) {
     --volatile_count_;
   }
 }

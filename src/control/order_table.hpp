@@ -61,7 +61,8 @@ class OrderTable {
   /// Sets VersionedOrder::is_corroborated for the versions after `previous_version`, up to `last_version`.
   void corroborate_orders(std::uint32_t previous_version, std::uint32_t last_version);
 
-  /// Returns whether the order is a setting, and later than any in the table with its get_table_key().
+  /// Returns whether the order is a setting, and later than any in the table with its get_table_key(). An area's block
+  /// or shadow order must also be later than that area's reversals of any revision, which remove it from the table.
   bool is_newer(const SignedOrder& signed_order) const;
   bool is_verifiable(const SignedOrder& signed_order) const;
   /// Returns whether `order` may end a block or the shadow mode that is in force.
@@ -89,11 +90,12 @@ class OrderTable {
   /// Returns the version after which one page holds all remaining orders.
   std::uint32_t get_last_page_start() const;
 
-  /// Visits the blocks and shadow orders of whole areas, and their reversals. `visit` may add orders.
+  /// Visits the blocks and shadow orders of whole areas, and their reversals. `visit` may add orders; if that removes
+  /// a lifted one, another may be skipped.
   template <class Visitor>
   void for_each_area_order(Visitor visit) const {
     // NOLINTNEXTLINE(modernize-loop-convert): an added order may invalidate iterators.
-    for (std::size_t index = 0, count = area_order_indices_.size(); index < count; ++index) {
+    for (std::size_t index = 0; index < area_order_indices_.size(); ++index) {
       visit(settings_[area_order_indices_[index]].latest.signed_order);
     }
   }
@@ -129,6 +131,7 @@ class OrderTable {
   /// Returns the first element of `change_order_` that was added after `version`.
   std::vector<std::uint32_t>::const_iterator find_next_change(std::uint32_t version) const;
   void update_area_settings();
+  void remove_lifted_orders(const SignedOrder& reversal);
   void store_order(const SignedOrder& signed_order);
 
   const AreaConfig& area_;

@@ -17,11 +17,7 @@ OrderOfferer::OrderOfferer(const OrderLink& link, MessageSender& sender, const S
       received_versions_(config.areas.size() + 1),
       offer_{.offer_id = static_cast<std::uint64_t>(started_at.time_since_epoch().count())} {}
 
-std::uint32_t OrderOfferer::find_until_revision(const OrderTable& table, const OperatorOrder& order) const {
-  // The master may be unable to verify the reversal.
-  if (is_inhibiting(order.action) && !is_inhibiting(table.find_setting_order(order)->order.action)) {
-    return 0;
-  }
+std::uint32_t OrderOfferer::find_until_revision(const OperatorOrder& order) const {
   if (std::ranges::count(config_.areas, order.area, &AreaConfig::id) > 0) {
     return OrderOffer::kCurrentRevision;
   }
@@ -48,9 +44,8 @@ void OrderOfferer::send_due_offer(std::span<const OrderTable* const> tables, con
   for (std::size_t index = 0; index < tables.size() && offer_.page.orders.empty(); ++index) {
     if (tables[index] != &own_table && received_versions_[index] < tables[index]->get_version()) {
       tables[index]->fill_page(received_versions_[index], offer_.page);
-      std::ranges::transform(
-          as_span(offer_.page.orders), offer_.until_revisions.begin(),
-          [&](const VersionedOrder& item) { return find_until_revision(*tables[index], item.signed_order.order); });
+      std::ranges::transform(as_span(offer_.page.orders), offer_.until_revisions.begin(),
+                             [&](const VersionedOrder& item) { return find_until_revision(item.signed_order.order); });
       offered_table_index_ = index;
       ++offer_.offer_id;
       sent_at_ = {};

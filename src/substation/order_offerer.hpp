@@ -17,7 +17,7 @@ class OrderOfferer {
 
  private:
   /// Returns an element of OrderOffer::until_revisions.
-  std::uint32_t find_until_revision(const OrderTable& table, const OperatorOrder& order) const;
+  std::uint32_t find_until_revision(const OperatorOrder& order) const;
 
   const OrderLink& link_;
   MessageSender& sender_;

@@ -15,15 +15,18 @@ class MovedZoneTest : public testing::TestWithParam<OrderAction>, protected Area
  protected:
   MovedZoneTest()
       : AreaHarness("[[event]]\naction = 'fault'\nname = 'f'\nelement = 'tie_line'\ntype = 'abc'\nat_ms = 3000", 2) {
+    set_former_areas({{former_area, 1}});
+  }
+
+  void set_former_areas(const std::vector<FormerArea>& former_areas) {
     for (const auto& host : hosts) {
       for (auto* zones : {&host->master_config.zones, &host->substation_config.zones}) {
         if (const auto zone = std::ranges::find(*zones, line.id, &ZoneConfig::id); zone != zones->end()) {
-          zone->former_areas = std::vector<FormerArea>{{former_area, 1}};
+          zone->former_areas = former_areas;
         }
       }
     }
   }
-
   void apply_order(AreaId order_area, OrderAction action, std::uint32_t revision) {
     const OperatorOrder order{.area = order_area, .action = action, .revision = revision};
     ASSERT_EQ(submit_order(get_area(plan, order_area).masters[0], order), OrderResult::accepted);
@@ -146,8 +149,39 @@ TEST_F(MovedZoneTest, SecondMoveRevivesNoLiftedBlock) {
   apply_order(former_area, OrderAction::block, 0);
   apply_order(former_area, OrderAction::unblock, 1);
   apply_order(former_area, OrderAction::block, 1);
-  const std::size_t trip_count = count_trips_for_fault();
-  expect_known_failure("a second move revives a lifted block", [&] { EXPECT_EQ(trip_count, 2); });
+  EXPECT_EQ(count_trips_for_fault(), 2);
+  const MasterStatus status = get_status(owner_master);
+  EXPECT_EQ(std::ranges::count(status.inherited_actions, OrderAction::block), status.zones.size() - 1);
+}
+
+TEST_P(MovedZoneTest, ReversalOfAnEarlierOwnerLeavesItCovered) {
+  set_former_areas({{line.area, 1}, {former_area, 2}});
+  apply_order(former_area, GetParam(), 0);
+  apply_order(line.area, get_reversal(GetParam()), 0);
+  EXPECT_EQ(count_trips_for_fault(), 0);
+}
+
+TEST_P(MovedZoneTest, TablesAreEqualForEveryPermutationOfAnAreasOrders) {
+  const OrderAction reversal = get_reversal(GetParam());
+  std::vector<SignedOrder> orders;
+  for (const auto& [action, revision] : std::vector<std::pair<OrderAction, std::uint32_t>>{
+           {GetParam(), 0}, {GetParam(), 1}, {reversal, 1}, {GetParam(), 1}, {GetParam(), 2}}) {
+    const Timestamp issued_at = now + orders.size() * 1ms;
+    orders.push_back(
+        sign_order({.area = area.id, .action = action, .issued_at = issued_at, .revision = revision}, operator_key));
+  }
+  const std::vector<SignedOrder> expected(orders.begin() + 2, orders.end());
+  do {
+    OrderTable table(area, plan.zones, *get_host(owner_master).log);
+    for (const bool is_durable : {false, true}) {
+      std::ranges::for_each(orders, [&](const SignedOrder& order) { table.restore_order(order, is_durable); });
+    }
+    OrderPage page;
+    table.fill_page(0, page);
+    ASSERT_TRUE(std::ranges::is_permutation(as_span(page.orders), expected, {}, &VersionedOrder::signed_order));
+    ASSERT_EQ(table.get_digest(), get_order_id(expected[0]) ^ get_order_id(expected[1]) ^ get_order_id(expected[2]));
+    ASSERT_TRUE(table.is_durable());
+  } while (std::ranges::next_permutation(orders, {}, [](const auto& item) { return item.order.issued_at; }).found);
 }
 
 TEST_P(MovedZoneTest, FormerAreasReversalRearmsItPermanently) {

@@ -259,9 +259,8 @@ TEST_F(RemovedOperatorTest, EmptyDiskDoesNotReviveAnAreaBlockOfAnEarlierRevision
   ASSERT_FALSE(has_alarm(substation, Alarm::operator_block));
   kill_node(standby);
   restart_node(substation, MemoryLogStore{});
-  const std::size_t trip_count = count_trips_after_fault();
-  EXPECT_GE(trip_count, 1);
-  expect_known_failure("a new disk revives a lifted area block", [&] { EXPECT_EQ(trip_count, 2); });
+  EXPECT_EQ(count_trips_after_fault(), 2);
+  EXPECT_FALSE(get_link_status().are_orders_unknown);
 }
 
 TEST_F(RemovedOperatorTest, ZoneThatTripsDoesNotReadOrdersUnknownForAnotherLinesBlock) {
