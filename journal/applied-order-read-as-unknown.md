@@ -12,7 +12,4 @@
 
 **Test:** `RemovedOperatorTest.OrderThatTheMasterAppliedLaterLeavesNoUnknownOrders` and `SupersededReversalOfAnEarlierRevisionLeavesNoUnknownOrders`.
 
-**Still open:** The same upgrade on real processes still listed five tripping lines as `orders_unknown`. The likely cause, not confirmed: their substations keep a listed
-operator's block of another line, because a removed operator's unblock needs both masters, and the status then lists all their zones.
-
-`RemovedOperatorTest.ZoneThatTripsDoesNotReadOrdersUnknownForAnotherLinesBlock` is expected to fail. It shows the false status through an old disk; the cause after an upgrade is unconfirmed.
+A [second cause](local-block-made-all-zones-unknown.md) was fixed later.

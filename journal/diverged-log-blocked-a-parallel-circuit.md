@@ -13,7 +13,9 @@ because the block would lapse.
 A hash of the current name was rejected: a rename by hand would have lifted the block.
 
 No fix exists for copies that 0.5.0 itself revised. It recorded no rename, so the logs and files of "Twin was renamed Triplet" equal those of "another copy added Triplet".
-The block then stays on the id, and the status names the plant. An area that has only the bus of a tie line's breaker does not know its tag either.
+Release 0.5.0 confirms this on `examples/small-grid`: both histories give byte-identical plan directories, also after each has then added a new Twin. The block belongs on
+Triplet in the first and not in the second, so no reader is right in both, and refusing the log would stop the nodes of all plant that 0.5.0 renamed.
+The block stays on the id, and the status names the plant. An area that has only the bus of a tie line's breaker does not know its tag either.
 
 **Cost:** 5 bytes an order.
 

@@ -6,7 +6,18 @@
 
 **Cause:** No node that the new area hears has the order, so their state equals that in which none was given.
 
-**Fix:** None yet. A moved zone would have to stay blocked until its area has logged that it heard the former area's orders. That would leave it unprotected
-whenever the former area is gone, has never run, or has had its logs moved away.
+**Fix:** A master commands a moved zone only once a substation has recovered the former area's orders and offered all of them. It waits only if a substation that it has heard
+still serves that area, so a merged area delays nothing. Meanwhile the zone reads `orders_unknown`. An unblock of the new area, given after the move, ends the wait for good.
+A starting master is not fit while those offers arrive: with 40 orders in the former area it was otherwise fit 28 ms before it could trip the zone.
 
-**Test:** `MovedZoneTest.BlockHoldsIfNoNodeOfTheNewAreaCanLearnIt`, an expected failure.
+A log entry that the former area has been heard was rejected: that area can confirm a block after it, until its masters have their new files.
+
+**Cost:** Moved zones are unprotected if the holder and all substations of both areas have restarted while neither master of the former area runs, or before it has ever run.
+In an area of 8 substations, a restarted master recovers after 31 ms and is fit after 63 ms; it has 4 orders of the former area after 37 ms, and 40 after 91 ms.
+A substation of several areas sends each master up to one more offer for each area.
+
+**Still open:** If the master hears no substation that serves the former area, and those that came from it have lost their disks, its inputs equal those of the first start of a plan that was
+revised before it was deployed. It has no key for any node that holds the block. It must trip in the one case and not in the other, so only an operator's order after every such start could
+tell them apart. The block is also missed once an unblock of the new area has ended the wait.
+
+**Test:** `MovedZoneTest.BlockHoldsIfNoNodeOfTheNewAreaCanLearnIt` and the four after it. `BlockHoldsIfNoSubstationOfTheNewAreaServesTheFormerOne` is an expected failure.

@@ -105,7 +105,7 @@ std::vector<OperatorOrder> list_effective_orders(const MasterConfig& config, con
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
   std::set<NodeId> mismatched_substations;
-  std::set<NodeId> recovering_substations;
+  std::map<NodeId, BlockTargetList> unknown_targets;
   const std::set<NodeId> substations_without_output = find_substations_with(Alarm::trip_output_failed, status);
   const std::set<NodeId> shadowed_substations = find_substations_with(Alarm::shadow_mode, status);
   std::map<NodeId, CommandObstacle> obstacles;
@@ -119,7 +119,7 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
       mismatched_substations.insert(link.substation);
     }
     if (link.are_orders_unknown) {
-      recovering_substations.insert(link.substation);
+      unknown_targets[link.substation] = link.locally_blocked_targets;
     }
   }
   const std::vector<OperatorOrder> orders = list_effective_orders(config, status);
@@ -130,6 +130,14 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
         std::ranges::find_first_of(zone.breakers, mismatched_substations, {}, &ZoneTerminal::substation);
     const auto inherits_order = [&](OrderAction action) {
       return index < status.inherited_actions.size() && status.inherited_actions[index] == action;
+    };
+    const auto has_unknown_orders = [&](const ZoneTerminal& breaker) {
+      const auto is_covered = [&](const BlockTarget& target) {
+        return covers_breaker({.scope = target.scope, .target = target.id}, zone.id, breaker.terminal);
+      };
+      const auto targets = unknown_targets.find(breaker.substation);
+      return targets != unknown_targets.end() &&
+             (targets->second.empty() || std::ranges::any_of(as_span(targets->second), is_covered));
     };
     if (is_blocked(zone, orders) || inherits_order(OrderAction::block)) {
       zones.push_back({&zone, get_name(Alarm::operator_block)});
@@ -143,10 +151,11 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
       zones.push_back({&zone, get_name(impairment->reason), impairment->substations});
     } else if (mismatched != zone.breakers.end()) {
       zones.push_back(make_unprotected_zone(zone, get_name(Alarm::config_mismatch), mismatched->substation));
-    } else if (const auto recovering =
-                   std::ranges::find_first_of(zone.breakers, recovering_substations, {}, &ZoneTerminal::substation);
+    } else if (const auto recovering = std::ranges::find_if(zone.breakers, has_unknown_orders);
                recovering != zone.breakers.end()) {
       zones.push_back(make_unprotected_zone(zone, get_name(Alarm::orders_unknown), recovering->substation));
+    } else if (index < status.awaits_former_area.size() && status.awaits_former_area[index]) {
+      zones.push_back({&zone, get_name(Alarm::orders_unknown)});
     } else if (const auto failed =
                    std::ranges::find_first_of(zone.breakers, substations_without_output, {}, &ZoneTerminal::substation);
                failed != zone.breakers.end()) {

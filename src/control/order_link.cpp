@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace wabp {
+namespace {
+
+void add_block_target(BlockTarget target, BlockTargetList& targets) {
+  if (std::ranges::count(as_span(targets), target) > 0) {
+    return;
+  }
+  if (targets.size() < targets.capacity()) {
+    targets.push_back(target);
+  } else {
+    targets.back() = {.scope = OrderScope::area};
+  }
+}
+
+}  // namespace
 
 bool OrderLink::on_message(const OrderSync& message) {
   const bool is_new_process = message.state.process_id != remote_.process_id;
@@ -42,10 +56,20 @@ void OrderLink::add_rejected_block(const SignedOrder& signed_order) {
   }
 }
 
-bool OrderLink::has_rejected_order() const {
-  const auto is_missing = [&](const SignedOrder& block) { return replica_->table.is_newer(block); };
-  return progress_.rejected_version != 0 &&
-         (has_unlisted_rejected_block_ || std::ranges::any_of(as_span(rejected_blocks_), is_missing));
+BlockTargetList OrderLink::list_remote_blocks(bool has_block_alarm) const {
+  BlockTargetList targets = remote_.receiver.rejected_reversals;
+  if (!has_block_alarm || progress_.rejected_version == 0) {
+    return targets;
+  }
+  for (const SignedOrder& block : rejected_blocks_) {
+    if (replica_->table.is_newer(block)) {
+      add_block_target({block.order.scope, block.order.target}, targets);
+    }
+  }
+  if (has_unlisted_rejected_block_) {
+    add_block_target({.scope = OrderScope::area}, targets);
+  }
+  return targets;
 }
 
 void OrderLink::merge_page(const OrderSync& message) {
@@ -63,7 +87,9 @@ void OrderLink::merge_page(const OrderSync& message) {
       must_pull_again = true;  // The page is from before the read quorum, or a query is pending.
     } else {
       progress_.rejected_version = std::max(progress_.rejected_version, version);
-      progress_.has_rejected_reversal |= table.ends_inhibition(signed_order.order);
+      if (const OperatorOrder& order = signed_order.order; table.ends_inhibition(order) && table.has_target(order)) {
+        add_block_target({order.scope, order.target}, progress_.rejected_reversals);
+      }
       add_rejected_block(signed_order);
     }
   }
@@ -86,9 +112,12 @@ void OrderLink::update_progress() {
     progress_.merged_version = remote_.version;
     progress_.rejected_version = 0;
   }
-  if (progress_.rejected_version == 0 || !replica_->table.has_inhibition()) {
-    progress_.has_rejected_reversal = false;
-  }
+  const auto is_lifted = [&](const BlockTarget& target) {
+    return progress_.rejected_version == 0 || !replica_->table.has_inhibition() ||
+           (target.scope != OrderScope::area && !replica_->table.has_block(target.scope, target.id));
+  };
+  BlockTargetList& reversals = progress_.rejected_reversals;
+  reversals.erase(std::remove_if(reversals.begin(), reversals.end(), is_lifted), reversals.end());
   if (can_corroborate() && remote_.digest == replica_->table.get_digest()) {
     replica_->table.corroborate_orders(0, replica_->table.get_version());
   } else if (can_corroborate()) {

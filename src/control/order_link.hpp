@@ -43,8 +43,9 @@ class OrderLink {
   bool has_merged_state() const { return progress_.merged_version >= remote_.version; }
   /// Both tables hold everything of the other.
   bool is_synchronized() const;
-  /// Returns whether the other node may hold a block that this one has not applied, because it cannot verify it.
-  bool has_rejected_order() const;
+  /// Returns the targets that only the other node may be blocking, because it cannot verify their reversal or this node
+  /// cannot verify their block. The latter count only with `has_block_alarm`, the other node's Alarm::operator_block.
+  BlockTargetList list_remote_blocks(bool has_block_alarm) const;
   /// Each returns the highest own sequence number after whose receipt the other node, having read its log or having
   /// recovered, held nothing that this table lacks.
   std::uint64_t get_log_read_sequence() const { return log_read_sequence_; }

@@ -26,6 +26,9 @@ struct SubstationLinkStatus {
   bool has_current_orders = false;
   /// It or the master has yet to recover them, so the master cannot have its breakers tripped.
   bool are_orders_unknown = false;
+  /// If not empty, `are_orders_unknown` holds only for these targets, which the substation blocks and the master does
+  /// not.
+  BlockTargetList locally_blocked_targets;
   /// The areas whose commands it executes. Empty until it has answered a message about orders.
   AreaList areas;
   /// Its answer to the latest trip test.
@@ -85,6 +88,8 @@ struct MasterStatus {
   std::vector<OperatorOrder> active_orders;
   /// In the order of MasterConfig::zones: the `block` or `shadow_on` that a zone has inherited from a former area.
   std::vector<std::optional<OrderAction>> inherited_actions;
+  /// In the same order; see OrderReplicator::awaits_former_area().
+  std::vector<bool> awaits_former_area;
   /// The latest orders on their settings for which is_postdated() holds.
   std::vector<OperatorOrder> postdated_orders;
   std::vector<OrderProgress> recent_orders;

@@ -34,9 +34,11 @@ void OfferedOrders::add_orders(const OrderOffer& offer) {
       table_.restore_order(offered, true);
     }
   }
+  add_areas(as_span(offer.completed_areas), completed_areas_);
 }
 
 void OfferedOrders::transfer_orders() {
+  transferred_area_count_ = completed_areas_.size();
   const std::uint32_t version = table_.get_version() + destination_.get_version();
   if (table_.get_version() == 0 || std::exchange(transferred_version_, version) == version) {
     return;

@@ -15,6 +15,11 @@ class OfferedOrders {
   void add_orders(const OrderOffer& offer);
   /// Adds to the destination what transfer_blocks() would. That table must hold the area's own orders.
   void transfer_orders();
+  /// Returns whether a substation that had recovered the orders of `area` has offered all of them, and
+  /// transfer_orders() has run since.
+  bool has_transferred_area(AreaId area) const {
+    return std::ranges::count(as_span(completed_areas_).first(transferred_area_count_), area) > 0;
+  }
 
  private:
   const MasterConfig& config_;
@@ -22,6 +27,9 @@ class OfferedOrders {
   OrderTable table_;
   /// The sum of both tables' versions at the latest transfer.
   std::uint32_t transferred_version_ = 0;
+  /// The union of all OrderOffer::completed_areas, and its size at the latest transfer.
+  AreaList completed_areas_;
+  std::size_t transferred_area_count_ = 0;
 };
 
 }  // namespace wabp

@@ -77,6 +77,10 @@ void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timest
   Link& link = index ? links_[*index] : links_.back();
   const std::uint32_t previous_version = replica_.table.get_version();
   if (link.exchange.on_message(message)) {
+    served_areas_.clear();
+    for (const Link& other : links_) {
+      add_areas(as_span(other.exchange.get_state().areas), served_areas_);
+    }
     link.recovery_round = 0;
     if (index && !message.state.has_recovered) {
       link.recovery_round = latest_recovery_round_ = start_round();
@@ -92,6 +96,11 @@ void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timest
 
 void OrderReplicator::on_offer(NodeId substation, const OrderOffer& offer, Timestamp now) {
   offered_orders_.add_orders(offer);
+  // Only the offers that follow a start without a pause count, so that a holder does not become unfit.
+  if ((!replica_.has_recovered || is_catching_up(now)) && !offer.page.orders.empty() &&
+      std::ranges::any_of(config_.zones, [&](const ZoneConfig& zone) { return awaits_former_area(zone); })) {
+    received_offer_at_ = now;
+  }
   send_message(substation, OrderOfferReceipt{offer.offer_id}, now);
 }
 
@@ -238,8 +247,24 @@ bool OrderReplicator::knows_orders_of(NodeId substation) const {
   return replica_.has_recovered || (replica_.has_awaited_log && get_link(substation).get_recovered_sequence() > 0);
 }
 
+bool OrderReplicator::awaits_former_area(const ZoneConfig& zone) const {
+  return zone.former_areas && std::ranges::any_of(*zone.former_areas, [&](const FormerArea& former) {
+           if (former.area == config_.area.id || std::ranges::count(as_span(served_areas_), former.area) == 0 ||
+               offered_orders_.has_transferred_area(former.area)) {
+             return false;
+           }
+           bool is_unblocked = false;
+           replica_.table.for_each_area_order([&](const SignedOrder& candidate) {
+             const OperatorOrder& order = candidate.order;
+             is_unblocked |= order.area == config_.area.id && order.action == OrderAction::unblock &&
+                             order.revision >= former.until_revision;
+           });
+           return !is_unblocked;
+         });
+}
+
 bool OrderReplicator::is_catching_up(Timestamp now) const {
-  return !replica_.has_awaited_log ||
+  return !replica_.has_awaited_log || std::chrono::abs(now - received_offer_at_) < OrderLink::kRetryInterval ||
          (!replica_.has_recovered && std::chrono::abs(now - received_order_at_) < OrderLink::kRetryInterval);
 }
 
@@ -267,15 +292,22 @@ void OrderReplicator::add_status(MasterStatus& status) const {
             (order.area == config_.area.id && replica_.table.find_setting_order(order)->order == order));
   });
   add_inherited_orders(status);
+  status.awaits_former_area.resize(config_.zones.size());
+  for (std::size_t index = 0; index < config_.zones.size(); ++index) {
+    status.awaits_former_area[index] = awaits_former_area(config_.zones[index]);
+  }
   replica_.table.fill_orders(status.postdated_orders,
                              [&](const OperatorOrder& order) { return is_postdated(order, status.time); });
   status.alarms.raise_if(Alarm::orders_unknown, !replica_.has_recovered);
   for (SubstationLinkStatus& link : status.substations) {
     const OrderLink& exchange = get_link(link.substation);
     link.has_current_orders = exchange.is_synchronized() && exchange.get_state().receiver.rejected_version == 0;
-    link.are_orders_unknown = !knows_orders_of(link.substation) || !exchange.get_state().has_recovered ||
-                              exchange.get_state().receiver.has_rejected_reversal ||
-                              (exchange.has_rejected_order() && link.alarms.contains(Alarm::operator_block));
+    const bool has_recovered = knows_orders_of(link.substation) && exchange.get_state().has_recovered;
+    link.locally_blocked_targets = exchange.list_remote_blocks(link.alarms.contains(Alarm::operator_block));
+    if (!has_recovered) {
+      link.locally_blocked_targets.clear();
+    }
+    link.are_orders_unknown = !has_recovered || !link.locally_blocked_targets.empty();
     link.areas = exchange.get_state().areas;
   }
   status.recent_orders.resize(kTrackedOrderCount);

@@ -30,6 +30,9 @@ class OrderReplicator final : private MessageSender {
   const OrderTable& get_table() const { return replica_.table; }
   /// Returns whether the table is known to hold every confirmed order that concerns `substation`.
   bool knows_orders_of(NodeId substation) const;
+  /// Returns whether `zone` may have a block from a former area that a substation serves, but whose orders none has
+  /// yet recovered and offered. An unblock of the master's area after the zone's move ends the wait.
+  bool awaits_former_area(const ZoneConfig& zone) const;
   /// True while the master reads its log, or is receiving orders that it has yet to recover.
   bool is_catching_up(Timestamp now) const;
   /// `status.substations` must already be filled.
@@ -83,6 +86,8 @@ class OrderReplicator final : private MessageSender {
   OfferedOrders offered_orders_;
   /// In the order of SubstationLinks, then the peer.
   std::vector<Link> links_;
+  /// The union of the links' OrderSyncState::areas.
+  AreaList served_areas_;
   std::vector<std::uint64_t> sequences_;
   std::uint64_t latest_recovery_round_ = 1;
   std::uint64_t completed_recovery_round_ = 0;
@@ -97,6 +102,8 @@ class OrderReplicator final : private MessageSender {
   PullLimiter pull_limiter_;
   /// When a message last added an order to the table.
   Timestamp received_order_at_;
+  /// When an offer last brought orders after the start while awaits_former_area() held for a zone.
+  Timestamp received_offer_at_;
   std::size_t next_link_index_ = 0;
   Timestamp last_scan_at_;
 };

@@ -28,30 +28,44 @@ std::uint32_t OrderOfferer::find_until_revision(const OperatorOrder& order) cons
   return revision;
 }
 
+void OrderOfferer::clear_offer() {
+  offer_.page.orders.clear();
+  offer_.completed_areas.clear();
+  ++offer_.offer_id;
+  sent_at_ = {};
+}
+
 void OrderOfferer::on_receipt(const OrderOfferReceipt& receipt) {
-  if (receipt.offer_id == offer_.offer_id && !offer_.page.orders.empty()) {
-    received_versions_[offered_table_index_] = offer_.page.orders.back().version;
-    offer_.page.orders.clear();
+  if (receipt.offer_id != offer_.offer_id || !is_awaiting_receipt()) {
+    return;
   }
+  if (offer_.page.orders.empty()) {
+    completed_area_count_ = offer_.completed_areas.size();
+  } else {
+    received_versions_[offered_table_index_] = offer_.page.orders.back().version;
+  }
+  clear_offer();
 }
 
 void OrderOfferer::send_due_offer(std::span<const OrderTable* const> tables, const OrderTable& own_table,
-                                  Timestamp now) {
+                                  const AreaList& recovered_areas, Timestamp now) {
   if (const std::uint64_t id = link_.get_state().process_id; std::exchange(master_process_id_, id) != id) {
     std::ranges::fill(received_versions_, 0);
-    offer_.page.orders.clear();
+    completed_area_count_ = 0;
+    clear_offer();
   }
-  for (std::size_t index = 0; index < tables.size() && offer_.page.orders.empty(); ++index) {
+  for (std::size_t index = 0; index < tables.size() && !is_awaiting_receipt(); ++index) {
     if (tables[index] != &own_table && received_versions_[index] < tables[index]->get_version()) {
       tables[index]->fill_page(received_versions_[index], offer_.page);
       std::ranges::transform(as_span(offer_.page.orders), offer_.until_revisions.begin(),
                              [&](const VersionedOrder& item) { return find_until_revision(item.signed_order.order); });
       offered_table_index_ = index;
-      ++offer_.offer_id;
-      sent_at_ = {};
     }
   }
-  if (!offer_.page.orders.empty() && std::chrono::abs(now - sent_at_) >= kOfferRetryInterval) {
+  if (config_.areas.size() > 1 && !is_awaiting_receipt() && completed_area_count_ < recovered_areas.size()) {
+    offer_.completed_areas = recovered_areas;
+  }
+  if (is_awaiting_receipt() && std::chrono::abs(now - sent_at_) >= kOfferRetryInterval) {
     sent_at_ = now;
     sender_.send_message(link_.get_node(), offer_, now);
   }

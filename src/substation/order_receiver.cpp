@@ -18,9 +18,7 @@ OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, c
                 OrderOfferer(links_[1], station.endpoint, station.config, started_at)} {
   station.order_tables.push_back(&replica_.table);
   for (const AreaConfig& served_area : station.config.areas) {
-    if (replica_.areas.size() < replica_.areas.capacity()) {
-      replica_.areas.push_back(served_area.id);
-    }
+    add_areas(std::array{served_area.id}, replica_.areas);
   }
 }
 
@@ -127,8 +125,11 @@ void OrderReceiver::on_timer(Timestamp now) {
     }
   }
   send_queries(now);
+  if (has_recovered()) {
+    add_areas(std::array{area_.id}, station_.recovered_areas);
+  }
   for (OrderOfferer& offerer : offerers_) {
-    offerer.send_due_offer(station_.order_tables, replica_.table, now);
+    offerer.send_due_offer(station_.order_tables, replica_.table, station_.recovered_areas, now);
   }
 }
 

@@ -25,6 +25,8 @@ struct StationServices {
   RecordHistory history;
   /// One for each area, and one for the areas that the substation has left.
   std::vector<const OrderTable*> order_tables;
+  /// The areas whose orders the substation has recovered.
+  AreaList recovered_areas;
 };
 
 }  // namespace wabp

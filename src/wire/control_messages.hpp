@@ -23,6 +23,17 @@ struct OrderPage {
   StaticVector<VersionedOrder, kMaxPageOrders> orders;
 };
 
+/// OperatorOrder::scope and OperatorOrder::target.
+struct BlockTarget {
+  OrderScope scope = OrderScope::area;
+  std::uint32_t id = 0;
+
+  bool operator==(const BlockTarget&) const = default;
+};
+
+/// On overflow, the last element becomes the whole area.
+using BlockTargetList = StaticVector<BlockTarget, 4>;
+
 /// How far one node has come in the order table of another's process.
 struct OrderMergeProgress {
   std::uint64_t process_id = 0;
@@ -33,11 +44,20 @@ struct OrderMergeProgress {
   std::uint32_t stored_version = 0;
   /// The latest of them that failed verification, or 0.
   std::uint32_t rejected_version = 0;
-  /// The node is keeping a block or shadow mode that a rejected order ends.
-  bool has_rejected_reversal = false;
+  /// The targets at the node's zones for which it is keeping a block or shadow mode that a rejected order ends.
+  BlockTargetList rejected_reversals;
 };
 
 using AreaList = StaticVector<AreaId, 32>;
+
+/// Appends those of `areas` that `list` lacks, up to its capacity.
+inline void add_areas(std::span<const AreaId> areas, AreaList& list) {
+  for (const AreaId area : areas) {
+    if (list.size() < list.capacity() && std::ranges::count(as_span(list), area) == 0) {
+      list.push_back(area);
+    }
+  }
+}
 
 struct OrderSyncState {
   std::uint64_t process_id = 0;
@@ -92,6 +112,8 @@ struct OrderOffer {
   /// For each order, the revision in which the sender left the order's area, or kCurrentRevision. The order may have
   /// been lifted since, so it does not count for plant that moved later. With 0 it counts for none.
   std::array<std::uint32_t, kMaxPageOrders> until_revisions{};
+  /// The areas whose orders the sender has recovered, and the master has received in earlier offers.
+  AreaList completed_areas;
 };
 
 struct OrderOfferReceipt {

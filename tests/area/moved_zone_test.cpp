@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "admin/status_json.hpp"
 #include "area_harness/area_harness.hpp"
 #include "control/inherited_orders.hpp"
 #include "support/expected_failure.hpp"
@@ -54,6 +55,26 @@ class MovedZoneTest : public testing::TestWithParam<OrderAction>, protected Area
     kill_node(node);
     get_host(node).disk = {};
     start_node(node);
+  }
+  /// Stops the former area's masters, empties the disks of the substations of both areas, and starts `owner_master`.
+  void start_owner_without_former_orders() {
+    kill_masters(former_area);
+    for (const auto& host : hosts) {
+      if (host->substation_config.areas.size() > 1) {
+        restart_with_empty_disk(host->id);
+      }
+    }
+    start_node(owner_master);
+  }
+  std::vector<ZoneId> list_zones_with(std::string_view reason) {
+    std::vector<ZoneId> zones;
+    for (const UnprotectedZone& unprotected :
+         find_unprotected_zones(get_host(owner_master).master_config, get_status(owner_master))) {
+      if (unprotected.reason == reason) {
+        zones.push_back(unprotected.zone->id);
+      }
+    }
+    return zones;
   }
   std::size_t count_trips_for_fault() {
     run_for(started_at + 3100ms - now);
@@ -220,15 +241,73 @@ TEST_P(MovedZoneTest, OrderHoldsAtEmptyDisksWithoutTheFormerArea) {
 TEST_F(MovedZoneTest, BlockHoldsIfNoNodeOfTheNewAreaCanLearnIt) {
   kill_masters(line.area);
   apply_order(former_area, OrderAction::block, 0);
-  kill_masters(former_area);
-  for (const auto& host : hosts) {
-    if (host->substation_config.areas.size() > 1) {
-      restart_with_empty_disk(host->id);
+  start_owner_without_former_orders();
+  EXPECT_EQ(count_trips_for_fault(), 0);
+  EXPECT_THAT(list_zones_with("orders_unknown"), testing::ElementsAre(line.id));
+  start_killed_nodes();
+  run_for(500ms);
+  EXPECT_EQ(read_entries<DecisionEntry>(owner_master).size(), 1);
+  EXPECT_THAT(list_zones_with("operator_block"), testing::ElementsAre(line.id));
+}
+
+TEST_F(MovedZoneTest, ZoneWithoutABlockTripsOnceAMasterOfTheFormerAreaHasRun) {
+  kill_masters(line.area);
+  start_owner_without_former_orders();
+  run_for(1s);
+  start_node(get_area(plan, former_area).masters[1]);
+  run_for(500ms);
+  kill_node(get_area(plan, former_area).masters[1]);
+  restart_with_empty_disk(owner_master);
+  EXPECT_EQ(count_trips_for_fault(), 2);
+  EXPECT_THAT(list_zones_with("orders_unknown"), IsEmpty());
+}
+
+TEST_F(MovedZoneTest, OwnersUnblockAfterTheMoveArmsAZoneWhoseFormerAreaStaysDown) {
+  kill_masters(line.area);
+  start_owner_without_former_orders();
+  run_for(1s);
+  apply_order(line.area, OrderAction::unblock, 0);
+  EXPECT_THAT(list_zones_with("orders_unknown"), testing::ElementsAre(line.id));
+  apply_order(line.area, OrderAction::unblock, 1);
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_F(MovedZoneTest, RestartedMasterIsFitOnlyOnceItHasTheFormerAreasOrders) {
+  for (const ZoneConfig& zone : plan.zones) {
+    if (zone.area == former_area) {
+      submit_order(get_area(plan, former_area).masters[0],
+                   {.area = former_area, .scope = OrderScope::zone, .target = to_underlying(zone.id)});
     }
   }
-  start_node(owner_master);
+  run_for(500ms);
+  restart_with_empty_disk(owner_master);
+  for (const Timestamp deadline = now + 200ms; !get_status(owner_master).authority.is_fit; run_for(1ms)) {
+    ASSERT_LT(now, deadline);
+  }
+  EXPECT_THAT(get_status(owner_master).awaits_former_area, testing::Each(false));
+}
+
+TEST_F(MovedZoneTest, ZoneTripsIfItsFormerAreaNoLongerExists) {
+  set_former_areas({{AreaId{2}, 1}});
+  kill_masters(line.area);
+  start_owner_without_former_orders();
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_F(MovedZoneTest, BlockHoldsIfNoSubstationOfTheNewAreaServesTheFormerOne) {
+  kill_masters(line.area);
+  apply_order(former_area, OrderAction::block, 0);
+  for (const auto& host : hosts) {
+    if (std::vector<AreaConfig>& areas = host->substation_config.areas; areas.size() > 1) {
+      kill_node(host->id);
+      host->disk = {};
+      std::erase_if(areas, [&](const AreaConfig& served) { return served.id == former_area; });
+    }
+  }
+  start_killed_nodes();
   const std::size_t trip_count = count_trips_for_fault();
-  expect_known_failure("a moved block needs a substation that still has it", [&] { EXPECT_EQ(trip_count, 0); });
+  expect_known_failure("a moved block needs a substation that has it or serves its area",
+                       [&] { EXPECT_EQ(trip_count, 0); });
 }
 
 TEST_F(MovedZoneTest, RefusalThatWasNotMergedBeforeAMoveReachesTheAreaOfItsTime) {

@@ -290,14 +290,19 @@ TEST_F(RemovedOperatorTest, ZoneThatTripsDoesNotReadOrdersUnknownForAnotherLines
   const MasterStatus status = get_status(primary);
   ASSERT_THAT(status.active_orders, IsEmpty());
   std::string_view reason;
+  std::vector<ZoneId> unknown_zones;
   for (const UnprotectedZone& unprotected : find_unprotected_zones(get_host(primary).master_config, status)) {
     if (unprotected.zone->kind == ZoneKind::line &&
         std::ranges::count(unprotected.zone->breakers, breaker, &ZoneTerminal::terminal) > 0) {
       reason = unprotected.reason;
     }
+    if (unprotected.reason == "orders_unknown") {
+      unknown_zones.push_back(unprotected.zone->id);
+    }
   }
   ASSERT_EQ(count_trips_after_fault(), 2);
-  expect_known_failure("a zone that trips reads orders_unknown", [&] { EXPECT_NE(reason, "orders_unknown"); });
+  EXPECT_NE(reason, "orders_unknown");
+  EXPECT_THAT(unknown_zones, testing::ElementsAre(other_line->id));
 }
 
 }  // namespace
