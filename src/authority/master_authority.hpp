@@ -75,6 +75,8 @@ class MasterAuthority {
   /// Returns what keeps this master's commands from executing at `substation`. A standby adds what keeps the holder's
   /// from executing, even with its relay.
   CommandObstacle find_command_obstacle(NodeId substation, Timestamp now) const;
+  /// Returns whether the witnesses hear the peer although a path between the masters has failed.
+  bool is_cut_from_peer(Timestamp now) const { return now >= timers_.peer_answering_until && is_peer_fit(now); }
   MasterAuthorityStatus get_status(Timestamp now) const;
 
  private:

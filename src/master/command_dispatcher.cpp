@@ -266,7 +266,14 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
   has_backlog_ = now - drained_until > kMaxBacklogForEarlyCopies;
   for (std::size_t index = open_decisions_.size(); index-- > 0;) {
     OpenDecision& decision = open_decisions_[index];
-    const bool is_window_closed = drained_until >= decision.close_at + kAcknowledgementTimeout;
+    // The peer may command the window under a target's other settings, whose trip delay this master does not know.
+    const auto has_alternate_settings = [this](const Target& target) {
+      return links_.has_alternate_settings(target.substation);
+    };
+    const Duration closed_duration = drained_until - decision.close_at - kAcknowledgementTimeout;
+    const bool is_window_closed =
+        closed_duration >= kMaxTripDelay ||
+        (closed_duration >= 0ms && std::ranges::none_of(as_span(decision.targets), has_alternate_settings));
     if (is_window_closed ||
         std::all_of(decision.targets.begin(), decision.targets.end(), std::mem_fn(&Target::has_accepted))) {
       close_decision(index, is_window_closed);

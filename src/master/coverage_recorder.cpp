@@ -13,6 +13,8 @@ constexpr Duration kMaxInitialCorrectionDelay = 1h;
 constexpr Duration kMinInitialCorrection = 100ms;
 /// Longer than a handover. The peer's orders of a shorter lapse are merged just after it.
 constexpr Duration kMaxUninformedTime = 500ms;
+/// Lets this master merge the entries that its peer wrote during a longer lapse.
+constexpr Duration kBacklogMergeTime = 1s;
 
 }  // namespace
 
@@ -50,7 +52,7 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   const LogStatus log_status = log_.get_status();
   const bool has_lost_entries =
       std::exchange(log_loss_count_, log_status.get_loss_count()) != log_status.get_loss_count();
-  update_order_interval(clock, is_clock_good, authority.get_held_epoch(clock.time).has_value(), has_lost_entries);
+  update_order_interval(clock, is_clock_good, authority, has_lost_entries);
   if (has_lost_entries) {
     discard_intervals();
     intact_from_ = to_tick(clock.time);
@@ -82,16 +84,26 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   }
 }
 
-void CoverageRecorder::update_order_interval(const ClockReading& clock, bool is_clock_good, bool holds_authority,
-                                             bool has_lost_entries) {
+void CoverageRecorder::update_order_interval(const ClockReading& clock, bool is_clock_good,
+                                             const MasterAuthority& authority, bool has_lost_entries) {
   const bool follows_peer = std::exchange(has_heard_peer_log_, false) && log_.get_status().is_history_complete;
-  const bool is_informed = holds_authority || follows_peer;
+  const bool is_informed =
+      !authority.is_cut_from_peer(clock.time) && (authority.get_held_epoch(clock.time) || follows_peer);
   if (has_lost_entries || clock.monotonic - informed_monotonic_.value_or(clock.monotonic) > kMaxUninformedTime) {
+    resumable_orders_from_ = has_lost_entries ? Tick::max() : std::min(resumable_orders_from_, orders_from_);
     orders_from_ = Tick::max();
   }
   if (is_informed) {
     informed_monotonic_ = clock.monotonic;
     orders_from_ = is_clock_good ? std::min(orders_from_, to_tick(clock.time)) : orders_from_;
+  }
+}
+
+void CoverageRecorder::on_peer_incarnation(Incarnation incarnation, Timestamp now) {
+  if (std::exchange(peer_incarnation_, incarnation) != incarnation) {
+    resumable_orders_from_ = Tick::max();
+  } else if (orders_from_ < to_tick(now - kBacklogMergeTime)) {
+    orders_from_ = std::min(orders_from_, std::exchange(resumable_orders_from_, Tick::max()));
   }
 }
 
@@ -160,7 +172,7 @@ bool CoverageRecorder::has_unlogged_change() const {
 CoverageEntry CoverageRecorder::make_entry(Tick until) const {
   CoverageEntry entry{config_.id, config_.area.id, until, {{kMasterServiceId, service_from_.value_or(until)}}};
   if (orders_from_ > service_from_) {
-    entry.substations.push_back({kMasterServiceId, orders_from_});
+    entry.substations.push_back({kMasterServiceId, std::min(orders_from_, until)});
   }
   return entry;
 }

@@ -14,6 +14,7 @@ class CoverageRecorder {
   /// The substation of link `link_index` measured throughout `interval` and had nothing to report.
   void on_quiet_interval(std::size_t link_index, TickInterval interval) { add_interval(links_[link_index], interval); }
   void on_peer_log_message() { has_heard_peer_log_ = true; }
+  void on_peer_incarnation(Incarnation incarnation, Timestamp now);
   /// Every window that starts before `reported_until` has been appended to the log, if it is to be reported.
   void on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick, bool is_clock_good,
                 const MasterAuthority& authority);
@@ -49,7 +50,7 @@ class CoverageRecorder {
   };
 
   void add_interval(Link& link, TickInterval added) const;
-  void update_order_interval(const ClockReading& clock, bool is_clock_good, bool holds_authority,
+  void update_order_interval(const ClockReading& clock, bool is_clock_good, const MasterAuthority& authority,
                              bool has_lost_entries);
   /// Returns the start of the interval of `link` that reaches `settled_until_`.
   std::optional<Tick> find_open_start(const Link& link) const;
@@ -76,8 +77,11 @@ class CoverageRecorder {
   std::optional<InitialCoverage> initial_coverage_;
   /// Earlier orders may be missing from the log. Tick::max() while the peer may accept orders unknown to this master.
   Tick orders_from_ = Tick::max();
+  /// `orders_from_` before a lapse. It holds again if the peer's log outlasts the lapse.
+  Tick resumable_orders_from_ = Tick::max();
+  Incarnation peer_incarnation_{};
   Tick logged_orders_from_;
-  /// When this master last held authority or followed its peer's log.
+  /// When this master last held authority or followed its peer's log, and was not cut from a running peer.
   std::optional<Duration> informed_monotonic_;
   /// Since the latest update.
   bool has_heard_peer_log_ = false;

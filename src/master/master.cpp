@@ -89,6 +89,9 @@ bool Master::on_common_message(const Envelope& envelope, const T& message) {
     log_.on_message(envelope.sender, message);
     if (envelope.sender == peer_) {
       coverage_.on_peer_log_message();
+      if constexpr (std::is_same_v<T, LogConfirmation>) {
+        coverage_.on_peer_incarnation(message.incarnation, now_);
+      }
     }
     return true;
   } else if constexpr (std::is_same_v<T, OrderSync>) {
@@ -302,8 +305,10 @@ void Master::fill_status(MasterStatus& status) const {
   }
   alarms.raise_if(Alarm::history_incomplete, !status.log.is_history_complete);
   alarms.raise_if(Alarm::datagrams_rejected, now_ < endpoint_.get_last_rejection_time() + kAlarmHoldTime);
+  alarms.raise_if(Alarm::config_mismatch, links_.has_deadline_mismatch());
   alarms.raise_if(Alarm::no_holder, links_.is_holder_unheard());
-  alarms.raise_if(Alarm::standby_unavailable, !status.authority.is_fit || !status.authority.is_peer_fit);
+  alarms.raise_if(Alarm::standby_unavailable,
+                  !status.authority.is_fit || !status.authority.is_peer_fit || authority_.is_cut_from_peer(now_));
   for (const WitnessStatus& witness : status.authority.witnesses) {
     alarms.raise_if(Alarm::witness_unreachable, !witness.is_heard);
   }

@@ -66,6 +66,12 @@ bool SubstationLinks::is_holder_unheard() const {
   return balance > 0;
 }
 
+bool SubstationLinks::has_deadline_mismatch() const {
+  return std::ranges::any_of(links_, [this](const Link& link) {
+    return link.has_deadline_mismatch && clock_monitor_.get_monotonic_time() < link.heartbeat_expiry;
+  });
+}
+
 void SubstationLinks::on_frame(std::size_t index, const Frame& frame) {
   Link& link = links_[index];
   const Tick tick = frame.tick;
@@ -103,6 +109,8 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
   link.cores = heartbeat.cores;
   link.unshared_quiet_interval = heartbeat.unshared_quiet_interval;
   link.duplicate_master = heartbeat.duplicate_master;
+  link.has_deadline_mismatch = heartbeat.deadlines != find_nondefault_deadlines(timing_);
+  link.has_alternate_settings = !heartbeat.alternate_hashes.empty();
   link.alternate_mask = 0;
   for (const auto& [hash, alternate_hash] : heartbeat.alternate_hashes) {
     if (link.zone_digest != heartbeat.zone_digests[1] && std::ranges::binary_search(zone_hashes_, alternate_hash)) {

@@ -43,6 +43,11 @@ class SubstationLinks {
 
   /// Returns whether most of the area's own substations with a recent heartbeat report Alarm::no_holder.
   bool is_holder_unheard() const;
+  /// Returns whether a substation with a recent heartbeat has another command deadline or window length.
+  bool has_deadline_mismatch() const;
+  bool has_alternate_settings(NodeId substation) const {
+    return links_[indices_.at(substation)].has_alternate_settings;
+  }
 
   void on_frame(std::size_t index, const Frame& frame);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
@@ -95,6 +100,8 @@ class SubstationLinks {
     CoreReport cores;
     std::optional<NodeId> duplicate_master;
     bool has_config_mismatch = false;
+    bool has_deadline_mismatch = false;
+    bool has_alternate_settings = false;
   };
 
   const TimingSettings& timing_;

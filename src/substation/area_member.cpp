@@ -127,7 +127,8 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
       .cores = station_.core_reporter.make_report(area_index_, station_.monitor),
       .duplicate_master = duplicate && is_master(area_, *duplicate) ? duplicate : std::nullopt,
       .alternate_hashes = list_alternate_hashes(zones_),
-      .key_fingerprints = select_key_fingerprints()};
+      .key_fingerprints = select_key_fingerprints(),
+      .deadlines = find_nondefault_deadlines(area_.timing)};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     const std::size_t master_index = get_master_index(area_, master);

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "core/alarm.hpp"
+#include "core/config.hpp"
 #include "core/core_report.hpp"
 #include "core/decision.hpp"
 #include "core/log_entry.hpp"
@@ -141,7 +142,17 @@ struct SubstationHeartbeat {
   std::optional<TickInterval> unshared_quiet_interval;
   /// For the other substations of the sender's zones, in turn.
   KeyFingerprintList key_fingerprints;
+  /// The sender's find_nondefault_deadlines().
+  std::optional<std::array<Duration, 2>> deadlines;
 };
+
+/// Returns the command deadline and window length, on which an area's nodes must agree, unless both are the defaults.
+inline std::optional<std::array<Duration, 2>> find_nondefault_deadlines(const TimingSettings& timing) {
+  constexpr TimingSettings kDefaults;
+  const std::array deadlines{timing.command_deadline, timing.window_length};
+  return deadlines == std::array{kDefaults.command_deadline, kDefaults.window_length} ? std::nullopt
+                                                                                      : std::optional(deadlines);
+}
 
 /// Periodic, from each master to its peer.
 struct RefusalNotice {

@@ -11,30 +11,33 @@ class OrderCoverageTest : public testing::Test, protected AreaHarness {
  protected:
   OrderCoverageTest() : AreaHarness("") { run_for(2s); }
 
-  /// A trip test is logged by the holder alone.
-  void submit_trip_test() {
+  /// A trip test is logged only by the master that accepts it.
+  void submit_trip_test() { submit_trip_test(holder); }
+  void submit_trip_test(NodeId master) {
     run_for(1s);
     ordered_at = now;
-    ASSERT_EQ(submit_order(holder, {.action = OrderAction::trip_test}), OrderResult::accepted);
+    ASSERT_EQ(submit_order(master, {.action = OrderAction::trip_test}), OrderResult::accepted);
     run_for(2s);
   }
 
-  void replace_holder_disk() {
-    kill_node(holder);
+  void replace_holder_disk() { replace_disk(holder); }
+  void replace_disk(NodeId master) {
+    kill_node(master);
     const MemoryLogStore empty_store;
-    get_host(holder).disk = empty_store;
-    start_node(holder);
+    get_host(master).disk = empty_store;
+    start_node(master);
   }
 
   void set_peer_delay(Duration delay) { extra_delays[{holder, standby}] = extra_delays[{standby, holder}] = delay; }
 
-  std::vector<CoverageGap> find_order_gaps() {
+  std::vector<CoverageGap> find_order_gaps() { return find_gaps({kMasterServiceId}); }
+  std::vector<CoverageGap> find_gaps(const std::set<NodeId>& nodes) {
     run_for(4s);
     const MasterStatus status = get_status(standby);
     AreaCoverage coverage;
     coverage.add_entries(read_entries<CoverageEntry>(standby), standby, status.covered_until,
                          status.extended_entry_end);
-    return coverage.find_gaps({kMasterServiceId}, {to_tick(started_at), to_tick(now - 1s)});
+    return coverage.find_gaps(nodes, {to_tick(started_at), to_tick(now - 1s)});
   }
 
   void expect_gap_around_order() {
@@ -106,6 +109,34 @@ TEST_F(OrderCoverageTest, CutAndLaterLossOfOneMasterLeaveNoGap) {
   run_for(2s);
   replace_holder_disk();
   EXPECT_THAT(find_order_gaps(), testing::IsEmpty());
+}
+
+TEST_F(OrderCoverageTest, HolderThatIsCutFromItsPeerDoesNotCoverALostOrder) {
+  set_peer_delay(1h);
+  submit_trip_test(standby);
+  replace_disk(standby);
+  set_peer_delay(0s);
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, StandbyWhoseRequestsAreLostDoesNotCoverALostOrder) {
+  extra_delays[{standby, holder}] = 1h;
+  run_for(2s);
+  submit_trip_test();
+  replace_holder_disk();
+  extra_delays.clear();
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, StandbyThatIsCutFromItsPeerStillCoversTheSubstations) {
+  set_peer_delay(1h);
+  EXPECT_THAT(find_gaps({area.substations.begin(), area.substations.end()}), testing::IsEmpty());
+}
+
+TEST_F(OrderCoverageTest, StandbyStillCoversTheSubstationsWhileTheHoldersDiskStalls) {
+  get_host(holder).disk.set_stalled(true);
+  run_for(2s);
+  EXPECT_THAT(find_gaps({area.substations.begin(), area.substations.end()}), testing::IsEmpty());
 }
 
 }  // namespace

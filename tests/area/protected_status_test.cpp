@@ -5,6 +5,7 @@
 #include "admin/area_summary.hpp"
 #include "admin/status_json.hpp"
 #include "area_harness/area_harness.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -185,6 +186,24 @@ TEST_F(DetourStatus, SlowForwardingIsUnprotected) {
   run_for(1s);
   EXPECT_EQ(find_reason(summarize_masters({primary, standby})), "missing_frames");
   EXPECT_FALSE(run_fault());
+}
+
+TEST_F(DetourStatus, UnheardSubstationWithOtherSettingsThanTheHolderIsUnprotected) {
+  delay_paths({end}, {primary}, kCut);
+  std::ranges::find(get_host(end).substation_config.zones, line, &ZoneConfig::id)->settings.pickup_milli_pu += 10;
+  std::ranges::find(get_host(standby).master_config.zones, line, &ZoneConfig::id)->settings.pickup_milli_pu += 10;
+  const NodeId far_end = std::ranges::find(plan.zones, line, &ZoneConfig::id)->terminals.back().substation;
+  ZoneConfig& far_zone = *std::ranges::find(get_host(far_end).substation_config.zones, line, &ZoneConfig::id);
+  far_zone.alternate_settings.emplace(far_zone.settings).pickup_milli_pu += 10;
+  for (const NodeId node : {end, far_end, standby}) {
+    kill_node(node);
+    start_node(node);
+  }
+  run_for(2s);
+  ASSERT_EQ(get_holder(), primary);
+  const std::string reason = find_reason(summarize_masters({primary, standby}));
+  EXPECT_FALSE(run_fault());
+  expect_known_failure("a cut hides the holder's mismatch", [&] { EXPECT_NE(reason, ""); });
 }
 
 TEST_F(DetourStatus, SubstationWithAnotherKeyThanTheHolderIsUnprotected) {

@@ -67,6 +67,46 @@ TEST_F(RollingChangeTest, MismatchRaisesAnAlarmAndNeverTrips) {
   EXPECT_EQ(count_remote_trips(), 0);
 }
 
+TEST(RollingChange, OtherDeadlineOfTheStandbyRaisesAnAlarm) {
+  AreaHarness harness("");
+  const NodeId standby = get_peer_master(harness.area, harness.get_holder());
+  const auto has_alarm_with = [&](const TimingSettings& timing) {
+    harness.kill_node(standby);
+    harness.get_host(standby).master_config.area.timing = timing;
+    harness.start_node(standby);
+    harness.run_for(500ms);
+    return harness.get_status(standby).alarms.contains(Alarm::config_mismatch);
+  };
+  EXPECT_TRUE(has_alarm_with({.command_deadline = 40ms}));
+  EXPECT_TRUE(has_alarm_with({.window_length = 120ms}));
+  EXPECT_FALSE(has_alarm_with({.stream_hold = 300ms}));
+}
+
+TEST(RollingChange, StandbyWithAShorterTripDelayLogsNoLateOutcome) {
+  AreaHarness harness("[[event]]\nat_ms = 10000\naction = 'fault'\ntype = 'abc'\n");
+  const NodeId primary = harness.area.masters[0];
+  for (const NodeId substation : harness.area.substations) {
+    for (ZoneConfig& zone : harness.get_host(substation).substation_config.zones) {
+      zone.alternate_settings.emplace(zone.settings).trip_delay = 200ms;
+    }
+    harness.replace_node(substation);
+  }
+  for (ZoneConfig& zone : harness.get_host(primary).master_config.zones) {
+    zone.settings.trip_delay = 200ms;
+  }
+  harness.replace_node(primary);
+  harness.replace_node(harness.area.masters[1]);
+  while (harness.grid.get_record().faults.empty()) {
+    harness.run_for(100ms);
+  }
+  harness.run_for(1500ms);
+  ASSERT_EQ(harness.get_holder(), primary);
+  EXPECT_EQ(harness.count_faults_cleared_by(TripOrigin::wabp), 1);
+  const std::vector<OutcomeEntry> outcomes = harness.read_entries<OutcomeEntry>(primary);
+  EXPECT_EQ(std::ranges::count(outcomes, Outcome::late, &OutcomeEntry::outcome), 0);
+  EXPECT_GT(std::ranges::count(outcomes, Outcome::on_time, &OutcomeEntry::outcome), 0);
+}
+
 /// The parameters are the kind of the zones that lack a breaker at one master, and whether that master is the holder.
 class ChangedZoneTest : public testing::TestWithParam<std::tuple<ZoneKind, bool>>, protected AreaHarness {
  protected:

@@ -26,7 +26,7 @@ SCHEMAS = {
     "ForwardedEvidence": "tick:tick records:*Tagged",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q _:Q _:+I",
-    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:*10s",
+    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:*10s _:?16s",
     "RefusalNotice": "_:384s _:*Window _:I _:192s",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:43s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?41s",
