@@ -109,6 +109,8 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, Tick valid_from, Tick u
 
 void AreaCoverage::add_outage(NodeId substation, TickInterval ticks) {
   outages_[substation] += make_interval(ticks.from, ticks.until);
+  // Such a log does not show whether the masters ran meanwhile.
+  outages_[kMasterServiceId] += make_interval(ticks.from, ticks.until);
   legacy_ticks_ += make_interval(ticks.from, ticks.until);
   end_ = std::max(end_.value_or(ticks.until), ticks.until);
 }

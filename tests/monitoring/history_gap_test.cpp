@@ -179,6 +179,16 @@ TEST_F(HistoryGaps, LogsOfTheReleaseBeforeCoverageEntriesOpenWithTheirOutagesAsG
   ])"));
 }
 
+TEST_F(HistoryGaps, AuditTrailOfTheReleaseBeforeCoverageEntriesHasItsOutagesAsGaps) {
+  clients = find_masters(WABP_SOURCE_DIRECTORY "/tests/monitoring/data/outages-0.4.0");
+  sources = get_history_sources(clients);
+  MergedHistory history(sources, PageQuery{});
+  history.select_orders();
+  EXPECT_EQ(describe_completeness(history)["gaps"], OrderedJson::parse(R"([
+      {"area": 0, "from": "2026-12-31T23:59:57.948Z", "until": "2027-01-01T00:00:02.438Z", "substations": []}
+  ])"));
+}
+
 TEST_F(HistoryGaps, QueryAnswersIfALogVanishesOrIsReplacedBetweenTwoPages) {
   std::vector<LogEntry> entries;
   for (int number = 1; number <= 1500; ++number) {
