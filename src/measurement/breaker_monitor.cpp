@@ -63,12 +63,16 @@ PhaseSet find_lone_pole(const ThreePhase& current, double detector_pu) {
   return poles;
 }
 
-PhaseSet find_weak_infeed_poles(const ThreePhase& current, const BreakerConditions& conditions) {
+PhaseSet find_undervoltage_poles(const BreakerConditions& conditions) {
   PhaseSet poles;
   for (std::size_t pole = 0; conditions.voltage && pole < poles.size(); ++pole) {
     poles[pole] = get_magnitude((*conditions.voltage)[pole]) < kMaxMaskingVoltagePu;
   }
-  return has_positive_infeed(current, conditions) ? poles : PhaseSet{};
+  return poles;
+}
+
+PhaseSet find_weak_infeed_poles(const ThreePhase& current, const BreakerConditions& conditions) {
+  return has_positive_infeed(current, conditions) ? find_undervoltage_poles(conditions) : PhaseSet{};
 }
 
 }  // namespace
@@ -96,13 +100,17 @@ Tick BreakerMonitor::compute_expiry(Timestamp start) const {
   return std::chrono::ceil<std::chrono::milliseconds>(start + failure_timeout_);
 }
 
+bool BreakerMonitor::is_retention_over(Tick tick) const {
+  return tick > tripped_at_ + failure_timeout_ + kTripRetention;
+}
+
 void BreakerMonitor::discard_trip() {
   window_start_.reset();
   timer_.reset();
 }
 
 bool BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement, const BreakerConditions& conditions) {
-  if (tick > tripped_at_ + failure_timeout_ + kTripRetention) {
+  if (is_retention_over(tick) && !(timer_ && timer_->has_fed_tripped_bus)) {
     discard_trip();
   }
   const bool was_closed = is_closed();
@@ -283,7 +291,8 @@ PhaseSet BreakerMonitor::find_faulted_poles(const ThreePhase& current, const Bre
       poles.set(pole);
     }
   }
-  return poles | find_overcurrent_poles(current, conditions);
+  return poles | find_overcurrent_poles(current, conditions) |
+         (may_be_single_pole ? find_weak_infeed_poles(current, conditions) : PhaseSet{});
 }
 
 bool BreakerMonitor::feeds_tripped_zone(PhaseSet poles, const ThreePhase& current,
@@ -325,7 +334,8 @@ bool BreakerMonitor::classify_returned_current(Tick tick, PhaseSet poles, const 
     return true;
   }
   // A weak infeed can be under twice the load. Only its undervoltage shows the fault, so it stays unconfirmed.
-  return feeds_tripped_zone(poles & find_weak_infeed_poles(current, conditions), current, conditions);
+  return timer_->has_fed_tripped_bus ||
+         feeds_tripped_zone(poles & find_weak_infeed_poles(current, conditions), current, conditions);
 }
 
 bool BreakerMonitor::update_suspicion(Tick tick, PhaseSet suspected_poles) {
@@ -353,7 +363,10 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
   // No clearing leaves one pole closed, whether its current is load or that of a weak fault.
   const PhaseSet suspected_poles = (faulted_poles & detect_hidden_flow(tick, conditions)) |
                                    (verified_poles & find_lone_pole(current, thresholds_pu_.detector));
-  if ((faulted_poles & currents.alternating).none() && update_suspicion(tick, suspected_poles)) {
+  timer.is_return_unresolved |=
+      timer.has_fed_tripped_bus && ((faulted_poles & currents.present).none() || is_retention_over(tick));
+  if (timer.is_return_unresolved ||
+      ((faulted_poles & currents.alternating).none() && update_suspicion(tick, suspected_poles))) {
     timer.is_current_confirmed = false;
     timer.has_failure_current = tick >= timer.expiry;
     timer.has_failed |= timer.has_failure_current;
@@ -367,6 +380,9 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
     timer.returned_at = timer.returned_at.value_or(tick);
     timer.expiry = timer.has_failed ? timer.expiry : std::max(timer.expiry, tick);
     if (tick < *timer.returned_at + (window_start_ ? kFilterSettlingTime : failure_timeout_)) {
+      timer.has_fed_tripped_bus |= !timer.has_failed && tick >= *timer.returned_at + kFilterSettlingTime &&
+                                   conditions.is_bus_unbalanced &&
+                                   (faulted_poles & currents.alternating & find_undervoltage_poles(conditions)).any();
       return true;
     }
     if (!classify_returned_current(tick, faulted_poles & currents.alternating, current, conditions)) {
@@ -374,6 +390,7 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
     }
     timer.returned_at.reset();
     timer.has_returned = true;
+    timer.has_fed_tripped_bus = false;
   }
   if (timer.has_returned && window_start_) {
     confirmed_poles &= find_forward_fault_poles(current, conditions);

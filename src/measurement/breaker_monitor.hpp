@@ -96,11 +96,16 @@ class BreakerMonitor {
     bool has_failure_current = false;
     /// The current has returned after a pause as long as a dead time.
     bool has_returned = false;
+    /// The current since `returned_at` has fed a fault of the tripped bus, and has not yet lasted for the timeout.
+    bool has_fed_tripped_bus = false;
+    /// That current or the trip's retention has ended first, so the breaker is either stuck or has reclosed.
+    bool is_return_unresolved = false;
     /// A faulted pole is proven to conduct the tripped fault's current at the latest tick.
     bool is_current_confirmed = false;
   };
 
   Tick compute_expiry(Timestamp start) const;
+  bool is_retention_over(Tick tick) const;
   void update_poles(Tick tick, const TerminalMeasurement& measurement);
   PoleCurrents classify_currents(const TerminalMeasurement& measurement);
   /// Returns whether the breaker has closed again after an interruption that its position confirmed.

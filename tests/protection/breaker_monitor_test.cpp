@@ -263,6 +263,46 @@ TEST_F(BreakerMonitorTest, RecloseOntoAFaultedBusGetsTheWholeTimeout) {
   EXPECT_EQ(advance_time(130ms, make_measurement(-10)), std::set{kTripTick + 430ms});
 }
 
+TEST_F(BreakerMonitorTest, CurrentThatReturnsIntoAFaultedBusIsSuspectedWhateverItsDuration) {
+  const auto count_suspected_ticks = [this](std::chrono::milliseconds pause, Duration duration, bool is_bus_faulted) {
+    monitor.discard_trip();
+    monitor.on_trip(std::nullopt, tick, 0b111);
+    advance_time(50ms, make_measurement(-0.5));
+    advance_time(pause, make_measurement(0));
+    int tick_count = 0;
+    for (const Tick start = tick; tick < start + 300ms; tick += 1ms) {
+      const bool has_current = tick < start + duration;
+      monitor.on_sample(tick, make_measurement(has_current ? -0.3 : 0),
+                        {make_balanced(0.05), load_pu, has_current && is_bus_faulted});
+      EXPECT_EQ(monitor.get_failure_start(), std::nullopt);
+      tick_count += monitor.get_suspected_failure_start() ? 1 : 0;
+    }
+    advance_time(300ms, make_measurement(0));
+    EXPECT_FALSE(monitor.has_timer());
+    return tick_count;
+  };
+  for (const auto& [pause, duration] : {std::pair(240ms, 55ms), {150ms, 200ms}, {400ms, 200ms}}) {
+    // A master cancels the candidate of a flag that lasts 20 ms or less.
+    EXPECT_GT(count_suspected_ticks(pause, duration, true), 20) << pause.count();
+    EXPECT_EQ(count_suspected_ticks(pause, duration, false), 0) << pause.count();
+  }
+}
+
+TEST_F(BreakerMonitorTest, UntrippedPoleThatFeedsTheLineAtAnUndervoltageIsSuspected) {
+  for (const auto& [current_pu, voltage_pu] : {std::pair(1.4, 0.6), {1.4, 0.85}, {-1.4, 0.6}}) {
+    monitor.discard_trip();
+    monitor.on_trip(tick, tick, 0b001);
+    advance_time(50ms, make_measurement(1.5));
+    TerminalMeasurement measurement = make_measurement(current_pu);
+    measurement.current[0] = measurement.tick_current[0] = 0;
+    for (const Tick end_tick = tick + 100ms; tick < end_tick; tick += 1ms) {
+      monitor.on_sample(tick, measurement, {make_balanced(voltage_pu), load_pu});
+      EXPECT_EQ(monitor.get_failure_start(), std::nullopt);
+    }
+    EXPECT_EQ(monitor.get_suspected_failure_start().has_value(), current_pu > 0 && voltage_pu < 0.7);
+  }
+}
+
 TEST_F(BreakerMonitorTest, OnlyTheFaultedPoleOfAWeakFaultFails) {
   for (const double stuck_current_pu : {0.0, 0.8}) {
     monitor.discard_trip();
