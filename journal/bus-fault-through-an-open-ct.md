@@ -1,9 +1,9 @@
-# A bus fault through an open one-core CT has no row in its own zone
+# A bus fault through an open one-core CT had no row in its own zone
 
 - **Found by:** a developer (a model), in replay. It has not been run on the real programs.
-- **Symptom:** A bus's first fault is refused only in the neighboring line's zone.
-- **Steps:** One core. Line AB is the only infeed of bus A, whose load is 0.01 pu, and its CT at A reads 0. A ground fault of bus A through 0.01 pu lasts 80 ms.
-  AB is refused as `contradictory_evidence`, and A has no row. With a sound CT, or a load of 0.1 pu that exposes the open one, A is refused.
-- **Cause:** The bus's measured currents still balance. They are those of a line fault just outside a sound CT, as in a [flashover through such a CT](flashover-through-an-open-ct.md).
-- **Open:** No fix has been tried.
-- **Test:** `UnreportedFaultTest.BusFaultThroughAnOpenOneCoreCtIsReportedInItsZone`, an expected failure with a passing control.
+- **Symptom:** Line AB was the only infeed of the unloaded bus A, and its one core at A read 0. A ground fault of A was refused only as a fault of AB.
+- **Cause:** The bus's measured currents still balance, so the CT counted as verified. The line is refused because that CT may be open, but only the bus behind an unverified CT was refused with it.
+- **Fix:** So is the bus behind a closed one-core end that has lost its voltage without a change of its current.
+- **Tried:** Without the undervoltage, a weak fault of a radial line refused its healthy bus too. A bus fault that leaves over 0.7 pu is therefore still refused in the line's zone only.
+- **Test:** `UnreportedFaultTest.BusFaultThroughAnOpenOneCoreCtIsReportedInItsZone`.
+- **Cost:** A refused line fault next to such an end gives the same readings, and so a second refusal. No trip changes, because a bus with one core never trips.

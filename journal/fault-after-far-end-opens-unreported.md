@@ -1,15 +1,19 @@
-# A weak fault just after a line's far end opens has no row
+# A weak fault just after a line's far end opened had no row
 
 **Found by** an independent tester (a model), on the real programs.
 
-**Symptom.** The fault has neither a trip nor a refusal, and the history reads complete.
+**Symptom.** A line of 250 km without declared charging opened at its far end. A ground fault of 1 pu followed 50 ms later, for 70 ms. It had neither a trip nor a refusal, and the history read complete.
 
-**Steps.** Lines AB and BC at 220 kV, over Sampled Values. 50 Hz, two cores, no positions, no load, and a source of 0.03 pu (X/R 10) at A. AB has 250 km, reactors of 11 Mvar and no declared charging; BC has 40 km.
-AB opens at B at 160 ms. A ground fault of AB through 1 pu starts at 210 ms, and A opens at 280 ms. If B stays closed, the fault has a row. If the fault stays, a row starts 90 ms late.
+The fault is under the bound for unknown charging, so only its active current reports it. Random cases showed three causes:
 
-**Cause.** The fault is under the bound for unknown charging. Probably `measure_mismatch` finds no normal checkpoint after the opening.
+| Cause | Fix |
+|---|---|
+| Without a position input, the dead far bus makes its checkpoints inconclusive, and `measure_mismatch` rejected them | It accepts one that has no current |
+| From 85% of the tripping characteristic, the periodic check left the fault to the fault rule. Under a large bound, that rule reports only from nearly 100% | It leaves only a fault over 100% |
+| The opening raises the error bound, and so the tolerance of the voltage angle, to over 10 degrees | Up to 30 degrees are accepted, with a threshold that rises in proportion |
 
-**Open.** No fix has been tried.
+**Test.** `FaultUnderChargingBoundTest.FaultAfterTheFarEndOpensIsReported`.
 
-Expected-failure test: `FaultUnderChargingBoundTest.FaultAfterTheFarEndOpensIsReported`. Its fault resistance is 1.5 pu,
-because its uncoupled network gives a refusal at 1 pu. There the fault has no row even if it lasts 300 ms.
+**Cost.** No trip changes. Random switching of such lines with sound instruments gave no new row in 400 cases.
+
+**Limit.** The active current must show at two checkpoints in a row, which takes a fault of up to 80 ms. One checkpoint can hold a switching transient.

@@ -43,6 +43,8 @@ constexpr double kMinPositiveInfeedShare = 0.15;
 constexpr double kMinFaultLoopCosine = 0.57;
 /// After a single-pole clearing, a lower load may exceed the detector in only one of the closed poles.
 constexpr double kMinLonePoleDetectorMultiple = 4;
+/// A reignition at a current zero, or a saturated CT, gives a shorter pause of a pole's tick current.
+constexpr Duration kMinFlashoverPause = 10ms;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
@@ -77,7 +79,8 @@ PhaseSet find_weak_infeed_poles(const ThreePhase& current, const BreakerConditio
 
 }  // namespace
 
-void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time, PhaseSet faulted_phases) {
+void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time, TripPhases phases) {
+  const PhaseSet faulted_phases{phases.to_ulong()};
   tripped_at_ = time;
   if (window_start) {
     window_start_ = window_start;
@@ -93,6 +96,7 @@ void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time, P
     }
   }
   timer_->faulted_phases |= faulted_phases;
+  timer_->possibly_faulted_phases = (phases >> faulted_phases.size()).to_ulong();
   timer_->was_closed |= is_position_closed_;
 }
 
@@ -110,7 +114,7 @@ void BreakerMonitor::discard_trip() {
 }
 
 bool BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement, const BreakerConditions& conditions) {
-  if (is_retention_over(tick) && !(timer_ && timer_->has_fed_tripped_bus)) {
+  if (is_retention_over(tick) && !(timer_ && timer_->has_pending_return)) {
     discard_trip();
   }
   const bool was_closed = is_closed();
@@ -123,7 +127,7 @@ bool BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
   if (is_closed() && !was_closed) {
     steady_from_ = tick + kSettlingTime;
   }
-  update_poles(tick, measurement);
+  update_poles(tick, measurement, conditions.load_pu);
   if (timer_ && !update_timer(tick, measurement, currents, conditions)) {
     timer_.reset();
     // A position that missed the interruption will not report the reclosure either.
@@ -148,7 +152,8 @@ bool BreakerMonitor::detect_reclosure(Tick tick, bool is_position_closed, const 
   return has_current_returned || (has_position_closed && (!timer_ || timer_->has_opened));
 }
 
-void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement) {
+void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement, double load_pu) {
+  const double max_load_pu = kMaxLoadRatio * load_pu + thresholds_pu_.detector;
   const double detector_norm = thresholds_pu_.detector * thresholds_pu_.detector;
   lacks_tick_currents_ = measurement.tick_current == ThreePhase{} && measurement.second_harmonic_pu == 0;
   for (std::size_t pole = 0; pole < open_poles_.size(); ++pole) {
@@ -157,6 +162,7 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
     if (std::norm(measurement.tick_current[pole]) > detector_norm || lacks_tick_currents_) {
       last_current_ticks_[pole] = tick;
     }
+    last_load_ticks_[pole] = norm <= max_load_pu * max_load_pu ? tick : last_load_ticks_[pole];
     // A pole can complete a closing stroke that began before its trip.
     const bool may_have_closed =
         norm > detector_norm && tick > std::exchange(last_phasor_ticks_[pole], tick) + kMinDeadTime;
@@ -238,6 +244,26 @@ PhaseSet BreakerMonitor::update_expiry(Tick tick, PhaseSet conducting_poles) {
     timer.expiry = std::max(timer.expiry, earliest_expiry);
   }
   return tripped_poles;
+}
+
+PhaseSet BreakerMonitor::find_late_faulted_pole(const ThreePhase& current) const {
+  PhaseSet poles;
+  for (std::size_t pole = 0; window_start_ && pole < poles.size(); ++pole) {
+    poles[pole] =
+        last_load_ticks_[pole] + 1ms >= *window_start_ && last_load_ticks_[pole] < *window_start_ + kFilterSettlingTime;
+  }
+  return poles & timer_->possibly_faulted_phases & find_lone_pole(current, thresholds_pu_.detector);
+}
+
+bool BreakerMonitor::detect_flashover(Tick tick, PhaseSet conducting_poles) {
+  const double min_peak_pu = std::max(kMinFaultedPoleShare * std::ranges::max(peak_currents_pu_),
+                                      kMinLonePoleDetectorMultiple * thresholds_pu_.detector);
+  for (std::size_t pole = 0; timer_->was_closed && !is_position_closed_ && pole < conducting_poles.size(); ++pole) {
+    if (peak_currents_pu_[pole] > min_peak_pu && tick >= last_current_ticks_[pole] + kMinFlashoverPause) {
+      timer_->interrupted_poles.set(pole);
+    }
+  }
+  return (timer_->interrupted_poles & conducting_poles).any();
 }
 
 PhaseSet BreakerMonitor::find_forward_fault_poles(const ThreePhase& current,
@@ -322,6 +348,9 @@ bool BreakerMonitor::update_paused_timer(Tick tick, const BreakerConditions& con
   timer.returned_at.reset();
   timer.paused_voltage = conditions.voltage.value_or(ThreePhase{});
   timer.expiry = timer.has_failed ? timer.expiry : std::max(timer.expiry, tick + 1ms);
+  if (timer.has_pending_return) {
+    return true;
+  }
   // detect_reclosure() takes only a later flashover for a new fault.
   return is_closed() ? tick + 1ms < timer.expiry || may_be_masked(tick, conditions)
                      : tick < timer.last_current_tick + kFilterSettlingTime;
@@ -334,7 +363,7 @@ bool BreakerMonitor::classify_returned_current(Tick tick, PhaseSet poles, const 
     return true;
   }
   // A weak infeed can be under twice the load. Only its undervoltage shows the fault, so it stays unconfirmed.
-  return timer_->has_fed_tripped_bus ||
+  return timer_->has_pending_return ||
          feeds_tripped_zone(poles & find_weak_infeed_poles(current, conditions), current, conditions);
 }
 
@@ -347,6 +376,27 @@ bool BreakerMonitor::update_suspicion(Tick tick, PhaseSet suspected_poles) {
   return tick < timer.suspected_until;
 }
 
+bool BreakerMonitor::defer_returned_current(Tick tick, PhaseSet poles, const BreakerConditions& conditions) {
+  FailureTimer& timer = *timer_;
+  // The breaker may have reclosed onto a dead bus. If that bus is still faulted, it needs the time for a new trip.
+  timer.returned_at = timer.returned_at.value_or(tick);
+  timer.expiry = timer.has_failed ? timer.expiry : std::max(timer.expiry, tick);
+  if (tick >= *timer.returned_at + (window_start_ ? kFilterSettlingTime : failure_timeout_)) {
+    return false;
+  }
+  timer.has_pending_return |= tick >= *timer.returned_at + kFilterSettlingTime && conditions.is_bus_unbalanced &&
+                              (poles & find_undervoltage_poles(conditions)).any();
+  return true;
+}
+
+bool BreakerMonitor::update_pending_return(Tick tick, PhaseSet present_poles) {
+  FailureTimer& timer = *timer_;
+  timer.has_pending_return &= timer.is_return_unresolved || !timer.has_failed;
+  timer.is_return_unresolved |=
+      timer.has_pending_return && tick >= timer.expiry && (present_poles.none() || is_retention_over(tick));
+  return timer.is_return_unresolved;
+}
+
 bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, const PoleCurrents& currents,
                                   const BreakerConditions& conditions) {
   FailureTimer& timer = *timer_;
@@ -355,7 +405,7 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
   const PhaseSet conducting_poles =
       faulted_poles & currents.alternating & detect_flow(tick, reading, timer.last_flow_ticks);
   timer.was_closed |= is_position_closed_;
-  const PhaseSet tripped_poles = update_expiry(tick, conducting_poles);
+  const PhaseSet tripped_poles = update_expiry(tick, conducting_poles) | find_late_faulted_pole(current);
   const PhaseSet verified_poles = confirm_poles(tick, conditions);
   PhaseSet confirmed_poles = conducting_poles & verified_poles & tripped_poles;
   timer.has_opened |= !is_position_closed_ && conducting_poles.none();
@@ -363,9 +413,8 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
   // No clearing leaves one pole closed, whether its current is load or that of a weak fault.
   const PhaseSet suspected_poles = (faulted_poles & detect_hidden_flow(tick, conditions)) |
                                    (verified_poles & find_lone_pole(current, thresholds_pu_.detector));
-  timer.is_return_unresolved |=
-      timer.has_fed_tripped_bus && ((faulted_poles & currents.present).none() || is_retention_over(tick));
-  if (timer.is_return_unresolved ||
+  timer.has_pending_return |= detect_flashover(tick, conducting_poles & verified_poles);
+  if (update_pending_return(tick, faulted_poles & currents.present) ||
       ((faulted_poles & currents.alternating).none() && update_suspicion(tick, suspected_poles))) {
     timer.is_current_confirmed = false;
     timer.has_failure_current = tick >= timer.expiry;
@@ -376,13 +425,7 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
     return update_paused_timer(tick, conditions);
   }
   if (follows_dead_time(tick)) {
-    // The breaker may have reclosed onto a dead bus. If that bus is still faulted, it needs the time for a new trip.
-    timer.returned_at = timer.returned_at.value_or(tick);
-    timer.expiry = timer.has_failed ? timer.expiry : std::max(timer.expiry, tick);
-    if (tick < *timer.returned_at + (window_start_ ? kFilterSettlingTime : failure_timeout_)) {
-      timer.has_fed_tripped_bus |= !timer.has_failed && tick >= *timer.returned_at + kFilterSettlingTime &&
-                                   conditions.is_bus_unbalanced &&
-                                   (faulted_poles & currents.alternating & find_undervoltage_poles(conditions)).any();
+    if (defer_returned_current(tick, faulted_poles & currents.alternating, conditions)) {
       return true;
     }
     if (!classify_returned_current(tick, faulted_poles & currents.alternating, current, conditions)) {
@@ -390,7 +433,7 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
     }
     timer.returned_at.reset();
     timer.has_returned = true;
-    timer.has_fed_tripped_bus = false;
+    timer.has_pending_return = false;
   }
   if (timer.has_returned && window_start_) {
     confirmed_poles &= find_forward_fault_poles(current, conditions);

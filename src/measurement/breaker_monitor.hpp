@@ -26,9 +26,9 @@ class BreakerMonitor {
   BreakerMonitor(Duration failure_timeout, const CurrentThresholds& thresholds_pu)
       : failure_timeout_(failure_timeout), thresholds_pu_(thresholds_pu) {}
 
-  /// `window_start` is set if the trip is for a fault on the terminal's own element. `faulted_phases` is empty if they
-  /// are unknown.
-  void on_trip(std::optional<Tick> window_start, Timestamp time, PhaseSet faulted_phases = {});
+  /// `window_start` is set if the trip is for a fault on the terminal's own element. `phases` is empty if they are
+  /// unknown.
+  void on_trip(std::optional<Tick> window_start, Timestamp time, TripPhases phases = {});
   /// Stops the breaker-failure timer and discards the tripped window.
   void discard_trip();
   /// Returns whether the breaker has just closed again, or flashed over, after a trip of its own element.
@@ -76,6 +76,9 @@ class BreakerMonitor {
     /// Until this tick, a pole may conduct although no faulted one reads an alternating current.
     Tick suspected_until{};
     PhaseSet faulted_phases{};
+    PhaseSet possibly_faulted_phases{};
+    /// The poles that have interrupted the fault's current while the position read open.
+    PhaseSet interrupted_poles{};
     /// For each pole, the timeout after its first trip or after a later closure. Tick::max() without a trip.
     PoleTicks pole_expiries{Tick::max(), Tick::max(), Tick::max()};
     /// The last tick at which each pole's current flowed: in the terminal's reading, and in each RedundantReading.
@@ -96,9 +99,10 @@ class BreakerMonitor {
     bool has_failure_current = false;
     /// The current has returned after a pause as long as a dead time.
     bool has_returned = false;
-    /// The current since `returned_at` has fed a fault of the tripped bus, and has not yet lasted for the timeout.
-    bool has_fed_tripped_bus = false;
-    /// That current or the trip's retention has ended first, so the breaker is either stuck or has reclosed.
+    /// A current has returned through one of `interrupted_poles` or into the tripped bus's fault, and its stage is not
+    /// yet due.
+    bool has_pending_return = false;
+    /// That current or the trip's retention has ended first, so the stage is refused.
     bool is_return_unresolved = false;
     /// A faulted pole is proven to conduct the tripped fault's current at the latest tick.
     bool is_current_confirmed = false;
@@ -106,7 +110,7 @@ class BreakerMonitor {
 
   Tick compute_expiry(Timestamp start) const;
   bool is_retention_over(Tick tick) const;
-  void update_poles(Tick tick, const TerminalMeasurement& measurement);
+  void update_poles(Tick tick, const TerminalMeasurement& measurement, double load_pu);
   PoleCurrents classify_currents(const TerminalMeasurement& measurement);
   /// Returns whether the breaker has closed again after an interruption that its position confirmed.
   bool detect_reclosure(Tick tick, bool is_position_closed, const PoleCurrents& currents);
@@ -124,6 +128,10 @@ class BreakerMonitor {
   /// Returns whether a current that has returned in the faulted `poles` may be the tripped fault's.
   bool classify_returned_current(Tick tick, PhaseSet poles, const ThreePhase& current,
                                  const BreakerConditions& conditions);
+  /// Returns whether a current that has returned in the faulted `poles` is too recent to classify.
+  bool defer_returned_current(Tick tick, PhaseSet poles, const BreakerConditions& conditions);
+  /// Returns the updated FailureTimer::is_return_unresolved. `present_poles` are the faulted poles with current.
+  bool update_pending_return(Tick tick, PhaseSet present_poles);
   /// Returns whether `tick` precedes the updated FailureTimer::suspected_until.
   bool update_suspicion(Tick tick, PhaseSet suspected_poles);
   PhaseSet find_faulted_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
@@ -137,6 +145,11 @@ class BreakerMonitor {
   /// Postpones the stage until one of `conducting_poles` has had its whole timeout. Returns the poles that had to
   /// open: after a single-pole trip, the others may carry load or feed an external fault.
   PhaseSet update_expiry(Tick tick, PhaseSet conducting_poles);
+  /// Returns the pole that conducts alone, if its phase may have been faulted at the trip, and its overcurrent has
+  /// lasted since the fault's first cycle. Neither a voltage dip nor a later external fault gives all three.
+  PhaseSet find_late_faulted_pole(const ThreePhase& current) const;
+  /// Returns whether one of `conducting_poles` has flashed over after its interruption. Call it once a tick.
+  bool detect_flashover(Tick tick, PhaseSet conducting_poles);
   /// Returns the poles whose `current` cannot be that of a bus or a line that has been energized again.
   PhaseSet find_forward_fault_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
 
@@ -158,6 +171,8 @@ class BreakerMonitor {
   std::array<Tick, 3> last_phasor_ticks_{};
   /// For each pole, the last tick at which it was in PoleCurrents::alternating.
   std::array<Tick, 3> last_alternating_ticks_{};
+  /// For each pole, the last tick whose current may have been load.
+  std::array<Tick, 3> last_load_ticks_{};
   /// For each pole, the largest current since the timer started.
   std::array<double, 3> peak_currents_pu_{};
   PhaseSet open_poles_;

@@ -69,10 +69,10 @@ std::size_t BusMonitor::get_history_length(const std::vector<Terminal>& terminal
   return length;
 }
 
-void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time, PhaseSet faulted_phases) {
+void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time, TripPhases phases) {
   for (Terminal& terminal : terminals_) {
     if (terminal.index == terminal_index) {
-      terminal.monitor.on_trip(window, time, faulted_phases);
+      terminal.monitor.on_trip(window, time, phases);
     }
   }
 }

@@ -20,7 +20,7 @@ class BusMonitor {
   void update_records(const Measurement& measurement, bool is_clock_good, std::span<const TapCorrection> taps,
                       std::span<TerminalRecord> records);
   /// Has no effect if SubstationConfig::terminals[`terminal_index`] is on another bus section.
-  void on_trip(std::size_t terminal_index, const Window& window, Timestamp time, PhaseSet faulted_phases);
+  void on_trip(std::size_t terminal_index, const Window& window, Timestamp time, TripPhases phases);
   void discard_trips();
   /// Returns nothing for a terminal of another bus section.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;

@@ -10,6 +10,8 @@ namespace wabp {
 
 using TerminalSet = std::bitset<kMaxZoneTerminals>;
 using PhaseSet = std::bitset<3>;
+/// The result of find_faulted_phases(). Bits 0 to 2: the phase is faulted. Bits 3 to 5: it may be.
+using TripPhases = std::bitset<6>;
 
 /// A current, or a CT's error, stays in the phasor filter for at most this long.
 inline constexpr std::chrono::milliseconds kFilterSettlingTime = 20ms;

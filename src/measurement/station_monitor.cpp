@@ -77,12 +77,12 @@ void StationMonitor::update_breaker_digests() {
   }
 }
 
-void StationMonitor::on_trip(TerminalId breaker, const Window& window, Timestamp time, PhaseSet faulted_phases) {
+void StationMonitor::on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases) {
   const auto record = std::find_if(records_.begin(), records_.end(), [breaker](const TerminalRecord& candidate) {
     return candidate.terminal == breaker;
   });
   for (BusMonitor& bus : buses_) {
-    bus.on_trip(record - records_.begin(), window, time, faulted_phases);
+    bus.on_trip(record - records_.begin(), window, time, phases);
   }
 }
 

@@ -26,9 +26,9 @@ class StationMonitor {
   /// Clears MonitorState::is_starting, for a process that continues the measurements of its predecessor.
   void skip_startup() { remaining_startup_time_ = {}; }
 
-  /// Starts the breaker-failure timer of `breaker`, which was tripped for `window` at `time`. `faulted_phases` is
+  /// Starts the breaker-failure timer of `breaker`, which was tripped for `window` at `time`. `phases` is
   /// empty if they are unknown.
-  void on_trip(TerminalId breaker, const Window& window, Timestamp time, PhaseSet faulted_phases = {});
+  void on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases = {});
   /// Stops every breaker-failure timer.
   void discard_trips();
 

@@ -113,8 +113,8 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
   }
 }
 
-void TerminalMonitor::on_trip(const Window& window, Timestamp time, PhaseSet faulted_phases) {
-  breaker_.on_trip(window.zone == element_zone_ ? std::optional(window.start) : std::nullopt, time, faulted_phases);
+void TerminalMonitor::on_trip(const Window& window, Timestamp time, TripPhases phases) {
+  breaker_.on_trip(window.zone == element_zone_ ? std::optional(window.start) : std::nullopt, time, phases);
 }
 
 void TerminalMonitor::update_invalid_record(Tick tick, const TerminalMeasurement& measurement, TerminalRecord& record) {

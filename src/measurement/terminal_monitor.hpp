@@ -52,7 +52,7 @@ class TerminalMonitor {
  public:
   TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal);
 
-  void on_trip(const Window& window, Timestamp time, PhaseSet faulted_phases);
+  void on_trip(const Window& window, Timestamp time, TripPhases phases);
   void discard_trip() { breaker_.discard_trip(); }
   bool has_failure_timer() const { return breaker_.has_timer(); }
 

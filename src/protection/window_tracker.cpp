@@ -134,9 +134,10 @@ void WindowTracker::on_periodic_records(Tick tick, ZoneRecords records, Timestam
   const bool is_reported =
       std::max(get_last_fault_tick(), refused_until_) + kCheckpointInterval >= first_mismatch_tick_;
   // A trip delay keeps a picked-up fault without a candidate.
-  const bool may_trip = summary.has_disturbed_terminal() &&
-                        make_differential(zone_.settings, records).exceeds_characteristic(kDropoutPercent);
-  if (!is_reported && !may_trip && !summary.has_flag(TerminalFlag::tripped)) {
+  const bool may_trip =
+      summary.has_disturbed_terminal() && make_differential(zone_.settings, records).exceeds_characteristic(100);
+  const bool is_tripped = summary.has_flag(TerminalFlag::tripped) && !interruption_.follows_interruption(tick);
+  if (!is_reported && !may_trip && !is_tripped) {
     add_hidden_candidate(
         {{zone_.id, 1, tick}, RefusalReason::contradictory_evidence, find_deficient_substations(records)}, tick, now);
   }
@@ -190,7 +191,10 @@ void WindowTracker::on_suspected_fault(const Window& window, RefusalReason reaso
     last_confirmed_tick_ = std::max(last_confirmed_tick_, tick);
   }
   for (std::size_t index = 0; is_branch_zone(zone_) && index < records.size(); ++index) {
-    if (reason == RefusalReason::contradictory_evidence && records[index]->is_ct_unverified() &&
+    // The only core of an unloaded bus's infeed can be open without unbalancing that bus.
+    const bool may_be_open = !records[index]->cores && records[index]->direction == Direction::weak_infeed &&
+                             records[index]->has_flag(TerminalFlag::undervoltage);
+    if (reason == RefusalReason::contradictory_evidence && (records[index]->is_ct_unverified() || may_be_open) &&
         records[index]->has_flag(TerminalFlag::breaker_closed)) {
       candidate_->unverified_cts.set(index);
     }

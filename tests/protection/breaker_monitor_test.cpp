@@ -112,6 +112,19 @@ TEST_F(BreakerMonitorTest, VoltageDipThatTakesTheLoadOfOneHealthyPoleIsNoFailure
   EXPECT_TRUE(advance_time(100ms, {{.current = {0, 1, 1}}}, false).empty());
 }
 
+TEST_F(BreakerMonitorTest, PossiblyFaultedPoleFailsOnlyAloneAndWithOvercurrentFromTheFirstCycle) {
+  const auto count_failures = [this](double early_current_pu, double third_pole_pu) {
+    monitor.discard_trip();
+    advance_time(50ms, make_measurement(1), false);
+    monitor.on_trip(tick, tick, 0b010'001);
+    advance_time(50ms, {{.current = {20, early_current_pu, 1}}});
+    return advance_time(100ms, {{.current = {0, 8, third_pole_pu}}}).size();
+  };
+  EXPECT_EQ(count_failures(8, 0), 1);
+  EXPECT_EQ(count_failures(8, 1), 0);
+  EXPECT_EQ(count_failures(1, 0), 0);
+}
+
 TEST_F(BreakerMonitorTest, PolesThatASecondTripAddsGetTheWholeTimeout) {
   for (const double first_pole_pu : {0.0, 10.0}) {
     monitor.discard_trip();

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "replay/reclose_network.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -53,8 +52,16 @@ TEST_F(FaultUnderChargingBoundTest, WeakEndRecloseIsReported) {
   const std::vector<ZoneEvent> events = collect_events(kNetSusceptancePu);
   EXPECT_THAT(events, Contains(AllOf("AB", Field(&ZoneEvent::delay_ms, testing::Lt(15)),
                                      Field(&ZoneEvent::refusal_reason, std::nullopt))));
-  expect_known_failure("a weak end's reclosure onto a cable fault has no row",
-                       [&] { EXPECT_THAT(events, has_reclose_report); });
+  EXPECT_THAT(events, has_reclose_report);
+
+  // The open end still reports its trip.
+  network.breaker_closures["AB@B"].fill({{.part_ms = 477}, {780, 870}});
+  set_position_inputs(network, 5, grid);
+  const auto has_early_report = Contains(AllOf("AB", Field(&ZoneEvent::delay_ms, testing::Gt(300))));
+  EXPECT_THAT(collect_events(kNetSusceptancePu), has_early_report);
+
+  network.fault_closures[1][0].part_ms = 500;
+  EXPECT_THAT(collect_events(kNetSusceptancePu), testing::Not(has_early_report));
 }
 
 TEST_F(FaultUnderChargingBoundTest, FaultAfterTheFarEndOpensIsReported) {
@@ -71,9 +78,18 @@ TEST_F(FaultUnderChargingBoundTest, FaultAfterTheFarEndOpensIsReported) {
   EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB"));
 
   network.breaker_closures["AB@B"].fill({{.part_ms = grid.inception_ms - 50}});
-  const std::vector<ZoneEvent> events = collect_events(kNetSusceptancePu);
-  expect_known_failure("a weak fault just after a line's far end opens has no row",
-                       [&] { EXPECT_THAT(events, Contains("AB")); });
+  for (const double resistance_pu : {1.5, 1.3, 1.15, 1.05, 1.0, 0.9}) {
+    network.fault_resistance = resistance_pu;
+    EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB")) << resistance_pu;
+  }
+
+  // The interrupted load raises the tolerance of the voltage angle.
+  network.feeders[1].load_conductance = 1.8;
+  network.fault_resistance = 1.5;
+  EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB"));
+
+  network.fault_closures = {};
+  EXPECT_THAT(collect_events(kNetSusceptancePu), testing::IsEmpty());
 }
 
 }  // namespace

@@ -68,7 +68,23 @@ TEST_F(KnownRefusalTest, EitherStuckPoleOfATwoPhaseFaultTripsTheFailureStage) {
 
   const std::vector<ZoneEvent> trips = collect_trips('b');
   ASSERT_THAT(trips, Contains("AB"));
-  expect_known_failure("a stuck pole of a two-phase fault is refused", [&] { EXPECT_THAT(trips, has_failure_stage); });
+  EXPECT_THAT(trips, has_failure_stage);
+}
+
+TEST_F(KnownRefusalTest, SimultaneousExternalFaultInTheOnlyConductingPoleIsNoFailure) {
+  set_line_length(40);
+  grid.duration_ms = 650;
+  network.feeders = {{{1.03, {0.003, 0.03}, 0.01}, {0, 0, 0.01}, {0, 0, 0.01}}};
+  network.breaker_closures["BC@B"] = {};
+  network.faulted_line = "AB";
+  set_fault("c", 401.25, 0.005);
+  for (const char* instrument : {"AB@A", "AB@B"}) {
+    network.breaker_closures[instrument] = {{{ContactClosure{}}, {ContactClosure{}}, {{.part_ms = 452}}}};
+  }
+  for (const double close_ms : {390.0, 401.25, 405.0}) {
+    network.switched_resistance = {1, 0.005, {{{}, {{.close_ms = close_ms}}, {}}}};
+    EXPECT_THAT(replay_network().trips, testing::ElementsAre("AB")) << close_ms;
+  }
 }
 
 TEST_F(KnownRefusalTest, RecloseOntoABusFaultTripsWithASpuriousCurrentInOneCore) {

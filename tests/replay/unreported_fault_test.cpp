@@ -1,14 +1,13 @@
 #include <gmock/gmock.h>
 
 #include "replay/reclose_network.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
 
 using testing::Contains;
 
-/// A permanent ground fault of phase A. Each test has a passing control before its expected failure.
+/// A permanent ground fault of phase A.
 class UnreportedFaultTest : public testing::Test {
  protected:
   UnreportedFaultTest() {
@@ -50,8 +49,12 @@ TEST_F(UnreportedFaultTest, BusFaultThroughAnOpenOneCoreCtIsReportedInItsZone) {
   open_ct = "AB@A";
   const std::vector<ZoneEvent> events = collect_events();
   EXPECT_THAT(events, Contains("AB"));
-  expect_known_failure("a bus fault through an open one-core CT has no row in its zone",
-                       [&] { EXPECT_THAT(events, Contains("A 220kV")); });
+  EXPECT_THAT(events, Contains("A 220kV"));
+
+  open_ct.clear();
+  network.faulted_bus_index.reset();
+  network.faulted_line = "AB";
+  EXPECT_THAT(collect_events(), testing::ElementsAre("AB"));
 }
 
 TEST_F(UnreportedFaultTest, BriefFlashoverWithinACycleOfClearingIsReported) {
@@ -69,8 +72,9 @@ TEST_F(UnreportedFaultTest, BriefFlashoverWithinACycleOfClearingIsReported) {
   flashover = {470, 500};
   const std::vector<ZoneEvent> events = collect_events();
   EXPECT_THAT(events, Contains("AB"));
-  expect_known_failure("a brief flashover within a cycle of clearing has no row",
-                       [&] { EXPECT_THAT(events, has_second_report); });
+  EXPECT_THAT(events, has_second_report);
+  network.breaker_closures["AB@A"][0].pop_back();
+  EXPECT_THAT(collect_events(), testing::ElementsAre("AB"));
 }
 
 }  // namespace

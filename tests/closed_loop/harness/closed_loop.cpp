@@ -196,7 +196,7 @@ class ClosedLoop final : public DecisionListener {
   std::deque<DecisionEngine> engines_;
   /// By TerminalId.
   std::vector<const TerminalRecord*> current_records_;
-  std::multimap<Tick, std::tuple<ZoneTerminal, Window, PhaseSet>> trips_;
+  std::multimap<Tick, std::tuple<ZoneTerminal, Window, TripPhases>> trips_;
   std::set<Window> commanded_windows_;
   std::set<Window> rule_windows_;
   LoopHistory history_;
