@@ -6,10 +6,12 @@
 
 **Cause.** A balanced current into a dead bus counted as proof that the other core, which read 0, was open.
 
-**Fix.** That current must also have DC offsets of both signs, as a three-phase fault's has at any angle. A source without waveforms, which only the simulator is, keeps the earlier rule.
-Removing the rule instead refused the fault of `TwoCoreRegression.CtThatFailsAtTheInceptionTripsOnlyTheFaultedZone`.
-A test set that plays a fault's record into a loaded CT during such a fault gives that test's samples, so no rule can separate the two.
+**First fix.** That current also had to have DC offsets of both signs, as a three-phase fault's has. A test set that played a fault's record into one core still tripped the bus.
 
-**Test.** `CoreFailureReplayTest.LargeSpuriousCurrentDoesNotTripTheBusBesideALastingLineFault`. `FaultRecordInjectedIntoOneCoreDoesNotTripADeadBus` is expected to fail.
+**Fix.** No property of one core's current refutes the other. The core that reads 0 must itself have changed alone, under load, in the last tick before the voltage changed
+or the cores disagreed. A healthy core changes only with the primary current. Deleting the rule instead refused the fault of
+`TwoCoreRegression.CtThatFailsAtTheInceptionTripsOnlyTheFaultedZone`, whose core opens 1 ms before it. So did the threshold of an onset, which exceeds that load.
 
-**Cost:** a bolted bus fault through an open core is refused if its offset decays to a tenth within about 40 ms; [measured together](open-core-tripped-feeding-branch.md).
+**Tests.** `CoreFailureReplayTest.LargeSpuriousCurrentDoesNotTripTheBusBesideALastingLineFault` and `.FaultRecordInjectedIntoOneCoreDoesNotTripADeadBus`.
+
+**Cost:** a bolted three-phase bus fault is refused if a core of its only infeed opens at the inception, or just before it under a load below about 0.1 pu. The substation's samples then equal those of the played record.

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "replay/core_failure_case.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -94,8 +93,7 @@ TEST(CoreFailureReplayTest, FaultRecordInjectedIntoOneCoreDoesNotTripADeadBus) {
   };
   const RadialGridOutcome outcome = replay_radial_grid(grid);
   ASSERT_THAT(outcome.trips, testing::Each(testing::AnyOf(testing::Eq("BC"), testing::Eq("C 220kV"))));
-  expect_known_failure("a fault's record in one core trips a bus that another fault has left without voltage",
-                       [&] { EXPECT_THAT(outcome.trips, testing::Each("BC")); });
+  EXPECT_THAT(outcome.trips, testing::Each("BC"));
 }
 
 TEST(CoreFailureReplayTest, FaultsTripThroughACoreThatHasAlwaysBeenWrongUnderLoad) {

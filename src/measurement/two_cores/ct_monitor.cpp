@@ -12,8 +12,6 @@ constexpr double kAccuracyStepRatio = 0.25;
 constexpr int kRecoveryTickCount = 100;
 constexpr double kRecoveryNoiseMultiple = 4;
 constexpr int kRefutationTickCount = 8;
-/// A three-phase fault's offsets begin with at least 0.7 of its RMS current in each direction, and then decay.
-constexpr double kMinFaultOffsetRatio = 0.1;
 /// No instrument reads this much. The limit also rejects values that are not finite.
 constexpr double kMaxCoreReadingPu = 1e6;
 
@@ -25,26 +23,13 @@ bool is_usable(const CoreMeasurement& core) {
   return core.is_valid && sum_pu < kMaxCoreReadingPu;
 }
 
-/// Returns whether `core` reads a three-phase fault's current that `open_core` lacks. That has a DC offset at any
-/// inception angle, unlike a test set's current, and no residual, unlike a ground loop's.
-bool has_three_phase_fault_current(const CoreMeasurement& core, const CoreMeasurement& open_core) {
-  PhaseSamples offsets_pu;
-  std::ranges::transform(core.dc_offset, open_core.dc_offset, offsets_pu.begin(), std::minus{});
-  const auto [lowest_pu, highest_pu] = std::ranges::minmax(offsets_pu);
-  const auto& [a, b, c] = core.current;
-  const double current_pu = get_max_magnitude(core.current);
-  // Only a source without waveforms leaves it exactly 0.
-  const bool is_offset_measured = core.dc_offset != PhaseSamples{};
-  return get_magnitude(a + b + c) < kAccuracyRatio * current_pu &&
-         (!is_offset_measured || std::min(-lowest_pu, highest_pu) > kMinFaultOffsetRatio * current_pu);
-}
-
 }  // namespace
 
 bool CtMonitor::add_measurement(const TerminalMeasurement& measurement, const VoltageMonitor& voltage,
                                 TerminalState state) {
   tick_ = voltage.get_tick();
   is_voltage_disturbed_ = voltage.is_disturbed();
+  is_bus_dead_ = voltage.is_dead();
   const std::array<const CoreMeasurement*, kCoreCount> readings{&measurement, &*measurement.second_core};
   std::bitset<kCoreCount> unusable_cores;
   for (std::size_t index = 0; index < kCoreCount; ++index) {
@@ -81,8 +66,24 @@ void CtMonitor::withdraw_refutation() {
   }
 }
 
+/// Returns a core whose waveform has changed in this tick, while the other core reads a steady load.
+std::optional<std::size_t> CtMonitor::find_changed_core() const {
+  for (std::size_t index = 0; index < kCoreCount; ++index) {
+    const CoreMonitor& other = cores_[1 - index];
+    if (get_max_value(cores_[index].get_reading().increment) > 2 * noise_pu_ &&
+        get_max_value(other.get_reading().increment) < noise_pu_ / 2 && other.carries_current() &&
+        !other.may_have_offset()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
 void CtMonitor::compare_increments(const VoltageMonitor& voltage) {
   comparison_.add_readings(cores_, voltage);
+  if (voltage.is_unchanged() && !voltage.is_disturbed() && tick_ > last_disagreement_tick_ + kErrorHoldTime) {
+    first_changed_core_ = find_changed_core();
+  }
   if (excluded_core_) {
     return;
   }
@@ -128,9 +129,7 @@ void CtMonitor::compare_cores(const VoltageMonitor& voltage) {
   if (tick_ > last_disagreement_tick_ + kErrorHoldTime) {
     disagreement_start_ = tick_;
     was_voltage_disturbed_ = false;
-    began_under_load_ = first.carries_current() && second.carries_current();
   }
-  has_lost_voltage_under_load_ = began_under_load_ && voltage.is_dead();
   last_disagreement_tick_ = tick_;
   was_voltage_disturbed_ |= voltage.is_disturbed();
 }
@@ -139,8 +138,8 @@ void CtMonitor::compare_cores(const VoltageMonitor& voltage) {
 std::optional<std::size_t> CtMonitor::find_open_core(std::optional<std::size_t> balanced_core) const {
   for (std::size_t index = 0; index < kCoreCount; ++index) {
     const CoreMonitor& other = cores_[1 - index];
-    const bool feeds_dead_bus =
-        has_lost_voltage_under_load_ && has_three_phase_fault_current(other.get_reading(), cores_[index].get_reading());
+    // A healthy core of a dead bus reads 0 too, so only its own earlier change refutes it.
+    const bool feeds_dead_bus = is_bus_dead_ && first_changed_core_ == index;
     if (balanced_core != 1 - index && !feeds_dead_bus) {
       continue;
     }

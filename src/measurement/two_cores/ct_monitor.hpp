@@ -55,6 +55,7 @@ class CtMonitor {
 
  private:
   std::optional<std::size_t> find_open_core(std::optional<std::size_t> balanced_core) const;
+  std::optional<std::size_t> find_changed_core() const;
   bool may_be_in_fault() const;
   void withdraw_refutation();
   void compare_increments(const VoltageMonitor& voltage);
@@ -82,9 +83,9 @@ class CtMonitor {
   Tick disagreement_start_;
   Tick last_disagreement_tick_;
   bool was_voltage_disturbed_ = false;
-  /// Both cores carried current at its first tick; and the bus section has been de-energized since.
-  bool began_under_load_ = false;
-  bool has_lost_voltage_under_load_ = false;
+  /// find_changed_core() at the last tick before the cores disagreed or the voltage changed.
+  std::optional<std::size_t> first_changed_core_;
+  bool is_bus_dead_ = false;
   bool is_voltage_disturbed_ = false;
   /// Since when the bus sum has favored the preferred core, with no sign of a fault.
   Tick favored_since_ = Tick::max();
