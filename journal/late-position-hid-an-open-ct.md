@@ -7,7 +7,4 @@
 - **Test:** `OneCoreLineTest.OpenCtThatClosesOntoABusFaultBeforeItsPositionChangesTripsNothing`. The first case is now refused.
 - **Cost:** A branch with an open one-core end trips 30 ms after its pickup at the earliest.
 
-**What no rule can tell.** If the position stays open while a pole conducts, and that pole's only core reads 0, a bus fault still trips the line.
-Two instruments have then failed. The currents are those of a line fault at an open breaker, and the voltages those of a simultaneous
-bus fault. A position that is over 30 ms late counts as failed. The 30 ms are also shortened if the other end had already picked up.
-No expected failure states this case: its readings are those of the line fault that the test above requires to trip.
+The wait left a wrong position and [an earlier pickup](earlier-pickup-skips-position-wait.md) uncovered. [A test of the voltages](wrong-position-hid-an-open-ct.md) has replaced it.

@@ -80,6 +80,8 @@ inline constexpr std::uint8_t kSaturationVisibleBit = 1U << 4U;
 inline constexpr std::uint8_t kExternalFaultBit = 1U << 5U;
 /// The terminal's own breaker has just closed.
 inline constexpr std::uint8_t kBreakerSwitchedBit = 1U << 6U;
+/// The bus voltage has fallen below its pre-fault reference. Set only beside an unmetered feeder.
+inline constexpr std::uint8_t kVoltageDropBit = 1U << 7U;
 inline constexpr std::int64_t kImpedanceShareUnits = 256;
 
 /// What the fault rule needs to check a branch's currents against its voltages.
@@ -91,10 +93,10 @@ struct BranchVoltages {
   std::uint8_t impedance_share = 0;
   /// The largest change of a phase current in the last tick, with the exponent of the record's currents.
   /// Negative if the phasors are estimated from waveforms, whose transients ripple; it is then the recent peak,
-  /// and with TerminalRecord::is_ct_doubtful() at least the step of the voltages above.
+  /// and with TerminalRecord::is_ct_doubtful() or Direction::open at least the step of the voltages above.
   std::int16_t current_step = 0;
-  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 to 6: kCtSteadyBit to
-  /// kBreakerSwitchedBit.
+  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 to 7: kCtSteadyBit to
+  /// kVoltageDropBit.
   std::uint8_t ct_evidence = 0;
 
   bool operator==(const BranchVoltages&) const = default;

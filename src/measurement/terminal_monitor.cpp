@@ -214,7 +214,8 @@ void TerminalMonitor::add_voltages(const BusConditions& bus, std::uint8_t ct_evi
     record.currents.overcurrent_phases |= kHasVoltagesBit;
     double step_pu = inceptions_.get_step_bound();
     // A waveform's transient can show in the voltage before it does in any current.
-    if (step_pu < 0 && record.is_ct_doubtful()) {
+    if ((step_pu < 0 && record.is_ct_doubtful()) ||
+        (record.direction == Direction::open && !record.is_ct_unverified())) {
       step_pu = std::min(step_pu,
                          -get_max_magnitude(compensator_.divide_by_impedance(bus.voltage_step).value_or(ThreePhase{})));
     }

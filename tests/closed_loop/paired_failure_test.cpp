@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "closed_loop/harness/failure_sweep.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -27,9 +26,10 @@ TEST(PairedFailureTest, TwoOneCoreCtsThatFailInAnExternalFaultTripNoBus) {
 }
 
 TEST(PairedFailureTest, TwoOneCoreCtsThatReverseAtAnInceptionTripNoLine) {
-  const SweepResult result = run_one_core_pair(585006982);
-  expect_known_failure("two one-core CTs that reverse at an inception trip their line",
-                       [&] { EXPECT_EQ(result.cases.at(2).healthy_trip_count, 0) << result.details; });
+  for (const std::uint64_t seed : {585006982, 588008999}) {
+    const SweepResult result = run_one_core_pair(seed);
+    EXPECT_EQ(result.cases.at(2).healthy_trip_count, 0) << result.details;
+  }
 }
 
 }  // namespace

@@ -82,8 +82,36 @@ TEST(OneCoreLineTest, OpenCtThatClosesOntoABusFaultBeforeItsPositionChangesTrips
     const RadialGridOutcome outcome = replay_closure(27);
     EXPECT_THAT(outcome.trips, testing::IsEmpty()) << resistance_pu << " pu";
     EXPECT_THAT(outcome.refusals, Contains("BC")) << resistance_pu << " pu";
-    // Behind a breaker that stays open, the fault is on the line.
-    EXPECT_THAT(replay_closure(RadialGridCase::kNeverMs).trips, ElementsAre("BC")) << resistance_pu << " pu";
+    // Bus C has the voltage of the line's end, so a position that stays open may be wrong.
+    const RadialGridOutcome wrong_position_outcome = replay_closure(RadialGridCase::kNeverMs);
+    EXPECT_THAT(wrong_position_outcome.trips, testing::IsEmpty()) << resistance_pu << " pu";
+    EXPECT_THAT(wrong_position_outcome.refusals, Contains("BC")) << resistance_pu << " pu";
+  }
+}
+
+TEST(OneCoreLineTest, FaultOfAnOpenEndedLineTrips) {
+  for (const auto& [position, resistance_pu, is_bus_live] :
+       {std::tuple(2.0, 0.001, true), {2.0, 0.5, true}, {2.0, 0.5, false}, {1.5, 0.001, false}}) {
+    RadialGridCase grid{.core_count = 1,
+                        .loads_pu = {0.5, 0},
+                        .fault_position = position,
+                        .faulted_phase_count = 3,
+                        .fault_resistance_pu = resistance_pu};
+    grid.distort_samples = [bus_voltages = std::vector<PhaseSamples>(), is_live = is_bus_live](
+                               const std::string& instrument, std::size_t, double, PhaseSamples& samples) mutable {
+      constexpr std::size_t kCycleSampleCount = 80;
+      if (instrument == "BC@C" || (instrument == "C" && !is_live)) {
+        samples = {};
+      } else if (instrument == "C") {
+        // Another source holds the pre-fault voltage.
+        samples =
+            bus_voltages.size() < kCycleSampleCount ? samples : bus_voltages[bus_voltages.size() - kCycleSampleCount];
+        bus_voltages.push_back(samples);
+      }
+    };
+    grid.is_breaker_closed = [](const std::string& instrument, double) { return instrument != "BC@C"; };
+    EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"))
+        << resistance_pu << " pu at " << position << ", live bus: " << is_bus_live;
   }
 }
 

@@ -2,8 +2,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "replay/reclose_network.hpp"
-#include "support/expected_failure.hpp"
+#include "replay/open_pole_case.hpp"
 
 namespace wabp {
 namespace {
@@ -29,8 +28,7 @@ TEST(OneCoreSwitchingTest, SpuriousCurrentInAnOpenPoleTripsNothing) {
   EXPECT_THAT(replay_opening(RadialGridCase::kNeverMs, 0.5).trips, testing::IsEmpty());
   EXPECT_THAT(replay_opening(355, 0).trips, testing::IsEmpty());
   const RadialGridOutcome outcome = replay_opening(355, 0.5);
-  expect_known_failure("a spurious current trips a one-core line with an open pole",
-                       [&] { EXPECT_THAT(outcome.trips, testing::IsEmpty()); });
+  EXPECT_THAT(outcome.trips, testing::IsEmpty());
 }
 
 TEST(OneCoreSwitchingTest, OpenCtThatClosesOntoABusFaultAfterAnEarlierPickupTripsNothing) {
@@ -53,8 +51,34 @@ TEST(OneCoreSwitchingTest, OpenCtThatClosesOntoABusFaultAfterAnEarlierPickupTrip
   };
   EXPECT_THAT(replay_closure(-RadialGridCase::kNeverMs).trips, testing::IsEmpty());
   const RadialGridOutcome outcome = replay_closure(339);
-  expect_known_failure("an earlier pickup skips the wait for a late position",
-                       [&] { EXPECT_THAT(outcome.trips, testing::IsEmpty()); });
+  EXPECT_THAT(outcome.trips, testing::IsEmpty());
+}
+
+TEST(OneCoreSwitchingTest, BusFaultThroughAnOpenCtWithAnOpenPositionTripsNothing) {
+  for (const std::uint64_t seed : {14, 40, 117, 233, 325}) {
+    const RadialGridOutcome outcome = replay_radial_grid(draw_open_position_case(seed, false));
+    EXPECT_THAT(outcome.trips, testing::IsEmpty()) << "seed " << seed;
+    EXPECT_THAT(outcome.refusals, testing::Contains("BC")) << "seed " << seed;
+  }
+}
+
+TEST(OneCoreSwitchingTest, SpuriousCurrentWhilePolesOpenOrRecloseTripsNothing) {
+  for (const std::uint64_t seed : {10, 20, 24, 26, 43, 51, 74, 106, 108, 223, 341}) {
+    EXPECT_THAT(replay_radial_grid(draw_open_pole_case(seed, false)).trips, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+TEST(OneCoreSwitchingTest, LineFaultsInTheSameGridsAreTrippedOrRefused) {
+  for (const auto draw_case : {draw_open_position_case, draw_open_pole_case}) {
+    int trip_count = 0;
+    for (std::uint64_t seed = 0; seed < 20; ++seed) {
+      const RadialGridOutcome outcome = replay_radial_grid(draw_case(seed, true));
+      EXPECT_THAT(outcome.trips, testing::Each("BC")) << "seed " << seed;
+      EXPECT_THAT(outcome.trips.empty() ? outcome.refusals : outcome.trips, testing::Contains("BC")) << "seed " << seed;
+      trip_count += outcome.trips.empty() ? 0 : 1;
+    }
+    EXPECT_GE(trip_count, 6);
+  }
 }
 
 }  // namespace

@@ -142,12 +142,18 @@ void OneCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   if (sample.has_unmetered_feeder && is_disturbed(record.direction) && ct.status == CtStatus::verified) {
     ct.status = CtStatus::steady;
   }
+  if (sample.has_unmetered_feeder && input.bus.is_voltage_disturbed &&
+      has_voltage_fallen(sample.voltage, input.bus.superimposed_voltage)) {
+    ct.evidence |= kVoltageDropBit;
+  }
   if (ct.status != CtStatus::verified) {
     record.currents.overcurrent_phases |= kCtUnverifiedBit;
   }
   if (is_disturbed(record.direction) || record.is_ct_unverified() ||
       (record.has_flag(TerminalFlag::undervoltage) && record.has_flag(TerminalFlag::breaker_closed))) {
     monitor.add_voltages(input.bus, collect_evidence(position, ct, monitor, record), record);
+  } else if (record.direction == Direction::open) {
+    monitor.add_voltages(input.bus, 0, record);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "protection/one_core/ct_error_check.hpp"
 
+#include <bit>
+
 namespace wabp {
 namespace {
 
@@ -43,8 +45,16 @@ constexpr std::int64_t kSignatureTolerancePerMille = 15;
 constexpr std::int64_t kSettledStepPerMille = 40;
 /// The same if half of the differential current is an earlier error.
 constexpr std::int64_t kDistortedStepPerMille = kSettledStepPerMille / 2;
-/// A breaker conducts for up to this long before its position input reads closed.
-constexpr int kMaxPositionDelayMs = 30;
+/// 1 - Z1 / Z0 for a zero-sequence impedance of five times the positive-sequence one.
+constexpr std::int64_t kMaxCouplingPerMille = 800;
+/// The mutual admittance of such a branch's phases, over their self-admittance.
+constexpr std::int64_t kMaxMutualAdmittancePerMille = 364;
+/// No local relay and breaker interrupt a fault sooner.
+constexpr int kMinClearingTimeMs = 40;
+/// The ends pick up within this time of the start of a ramp.
+constexpr int kInceptionDurationMs = 3;
+/// The load that leaves the phasor filter makes the ends' steps differ by this share of their sum.
+constexpr std::int64_t kEqualStepPerMille = 100;
 
 template <class Function>
 IntegerPhases make_phases(Function compute_phase) {
@@ -97,9 +107,15 @@ IntegerPhases remove_clock_rotation(const IntegerPhases& voltages, const Integer
                           -kMaxRotationPerMille, kMaxRotationPerMille);
 }
 
-IntegerPhases remove_zero_sequence(const IntegerPhases& phasors) {
-  const IntegerPhasor zero_sequence = scale_phasor(phasors[0] + phasors[1] + phasors[2], 1, 3);
-  return make_phases([&](std::size_t phase) { return phasors[phase] - zero_sequence; });
+IntegerPhases select_phases(const IntegerPhases& phasors, unsigned phases) {
+  return make_phases([&](std::size_t phase) { return (phases >> phase & 1U) != 0 ? phasors[phase] : IntegerPhasor{}; });
+}
+
+/// Returns `phases` of `phasors` minus their mean, which is the zero sequence if they are all three.
+IntegerPhases remove_common_mode(const IntegerPhases& phasors, unsigned phases) {
+  const auto [a, b, c] = select_phases(phasors, phases);
+  const IntegerPhasor mean = scale_phasor(a + b + c, 1, std::max(std::popcount(phases), 1));
+  return select_phases(subtract_phases(phasors, {mean, mean, mean}), phases);
 }
 
 /// Bounds the compensation of the charging current, which a failed CT does not affect.
@@ -119,6 +135,9 @@ bool has_lagging_loss(IntegerPhasor reading, IntegerPhasor current) {
 
 /// Returns a bound on the change of the end's currents in the last tick.
 std::int64_t get_current_step(const TerminalRecord& end) {
+  if (end.direction == Direction::open && !end.cores && !end.is_ct_unverified()) {
+    return 0;
+  }
   const int omitted_step = end.cores ? end.currents.error_bound : 0;
   return std::abs(end.has_voltages() ? end.voltages.current_step : omitted_step) * get_scale(end.currents);
 }
@@ -141,7 +160,7 @@ class BranchCheck {
  public:
   /// Only `operating_phases` count as faulted, because a CT's error can operate one while saturation restrains a
   /// larger.
-  BranchCheck(ZoneRecords records, unsigned operating_phases) : records_(records) {
+  BranchCheck(ZoneRecords records, unsigned operating_phases) : records_(records), operating_phases_(operating_phases) {
     for (const TerminalRecord* end : records) {
       differential_ =
           make_phases([&](std::size_t phase) { return differential_[phase] + decode_phase(end->currents, phase); });
@@ -150,21 +169,28 @@ class BranchCheck {
       has_failed_vt_ |= end->has_flag(TerminalFlag::instrument_failed) && end->has_flag(TerminalFlag::breaker_closed) &&
                         !end->is_ct_unverified();
     }
-    operating_ = make_phases([&](std::size_t phase) {
-      return (operating_phases >> phase & 1U) != 0 ? differential_[phase] : IntegerPhasor{};
-    });
+    operating_ = select_phases(differential_, operating_phases);
+  }
+
+  /// Returns whether an error of the end's CT can explain the differential current.
+  bool may_have_failed(const TerminalRecord& end) const {
+    if (end.cores) {
+      return false;
+    }
+    if (end.direction == Direction::open && !end.is_ct_unverified()) {
+      return !has_failed_vt_ && may_conduct_unmeasured(end);
+    }
+    if (!is_suspect(end)) {
+      return lacks_bus_sum(end) && may_be_spurious(end);
+    }
+    return !is_cleared_by_voltages(end, get_impedance_error(end)) ||
+           (lacks_bus_sum(end) && may_have_open_pole(end) && may_be_spurious(end));
   }
 
   /// Returns whether the currents alone leave doubt about the end's CT.
   bool is_suspect(const TerminalRecord& end) const {
-    if (end.cores) {
-      return false;
-    }
-    if (end.is_ct_unverified() && !end.has_ct_evidence(kCtSteadyBit)) {
+    if (end.is_ct_unverified() && (!end.has_ct_evidence(kCtSteadyBit) || end.direction == Direction::open)) {
       return true;
-    }
-    if (end.direction == Direction::open) {
-      return may_position_be_late();
     }
     if (lacks_bus_sum(end) && exceeds_max_ct_gain(end)) {
       return false;
@@ -183,7 +209,7 @@ class BranchCheck {
     // currents therefore clear a CT only if no gain turns the other ends' current into its reading.
     const bool is_external = may_have_external_fault(end);
     if (resembles_open_ct(end, is_external ? get_max_charging(end) : 0) || equals_reversed_ct(end) ||
-        may_hide_saturation(end)) {
+        has_reversed_ramp(end) || may_hide_saturation(end)) {
       return true;
     }
     if (is_external && !(has_settled() && end.has_ct_evidence(kCtSteadyBit)) &&
@@ -204,14 +230,31 @@ class BranchCheck {
 
   /// Without a bus sum, any reading may be a spurious current, unless the voltages are not those of a healthy branch.
   /// The residual's direction is not tested: only a second failure, that of a VT, could falsify it too.
-  /// Its zero sequence is left out, because that impedance is often estimated, and mutual coupling adds to it.
   bool may_be_spurious(const TerminalRecord& end) const {
-    return !end.cores && lacks_bus_sum(end) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
-      const IntegerPhases residual =
-          remove_clock_rotation(remove_zero_sequence(decode_phases(end.voltages)),
-                                remove_zero_sequence(compute_voltage_difference(end, *other)));
+    return !has_radial_fault(end) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
       return are_voltages_comparable(end, *other) &&
-             compute_max_magnitude(residual) > compute_tolerance(end, *other, kImpedanceErrorPerMille);
+             compute_max_magnitude(compute_conducting_residual(end, compute_voltage_difference(end, *other))) >
+                 compute_tolerance(end, *other, kImpedanceErrorPerMille);
+    });
+  }
+
+  /// A position that reads open may be late or wrong, and the CT may have opened unnoticed while it carried no current.
+  /// The end's bus then has the voltage that the other ends give for a healthy branch.
+  bool may_conduct_unmeasured(const TerminalRecord& end) const {
+    TerminalRecord closed_end = end;
+    closed_end.voltages.impedance_share = estimate_open_share();
+    return !end.has_voltages() || std::ranges::none_of(records_, [&](const TerminalRecord* other) {
+      const IntegerPhases residual = compute_conducting_residual(end, compute_voltage_difference(closed_end, *other));
+      const std::size_t phase = find_largest_phase(residual);
+      // The voltage across a pole that has just interrupted opposes the current, which is still in the phasor filter.
+      const bool may_be_interruption =
+          -compute_dot_product(residual[phase], differential_[phase]) >
+          std::abs(compute_dot_product(residual[phase], get_quadrature(differential_[phase])));
+      const std::int64_t voltage_ripple =
+          kRippleStepMultiple * std::abs(end.voltages.current_step) * get_scale(end.currents);
+      return other->voltages.impedance_share != 0 && !may_be_interruption &&
+             compute_magnitude(residual[phase]) >
+                 compute_tolerance(end, *other, kMaxImpedanceErrorPerMille) + voltage_ripple;
     });
   }
 
@@ -238,11 +281,97 @@ class BranchCheck {
     return current_step_ < max_step_per_mille * compute_max_magnitude(operating_) / kPerMille;
   }
 
-  /// A breaker that reads open may have closed onto a fault of its bus, through a CT that failed while it was open.
-  bool may_position_be_late() const {
-    return std::ranges::any_of(records_, [](const TerminalRecord* end) {
-      return is_disturbed(end->direction) && end->since_age_ms < kMaxPositionDelayMs;
-    });
+  /// An open end omits its BranchVoltages::impedance_share, but the shares of all ends add up to 1.
+  std::uint8_t estimate_open_share() const {
+    std::int64_t remainder = kImpedanceShareUnits;
+    std::int64_t omitted_count = 0;
+    for (const TerminalRecord* end : records_) {
+      remainder -= end->voltages.impedance_share;
+      omitted_count += end->voltages.impedance_share == 0 ? 1 : 0;
+    }
+    return std::clamp<std::int64_t>(remainder / std::max<std::int64_t>(omitted_count, 1), 0, kImpedanceShareUnits - 1);
+  }
+
+  /// Returns the current that leaves a healthy branch at `end`, according to the other ends.
+  IntegerPhases compute_through_current(const TerminalRecord& end) const {
+    return subtract_phases(differential_, decode_phases(end.currents));
+  }
+
+  /// Bounds compute_through_current() at an open pole.
+  std::int64_t bound_open_pole_current() const {
+    return kCurrentNoise + get_max_charging(*std::ranges::min(
+                               records_, {}, [](const TerminalRecord* end) { return get_max_charging(*end); }));
+  }
+
+  /// Returns the phases in which the end's poles must have conducted for a cycle if the branch is healthy.
+  unsigned find_conducting_phases(const TerminalRecord& end) const {
+    const bool is_open = end.direction == Direction::open;
+    const IntegerPhases currents = is_open ? operating_ : compute_through_current(end);
+    const std::int64_t min_current =
+        std::max(is_open ? 0 : bound_open_pole_current(),
+                 (current_step_ - get_current_step(end)) * kPerMille / kSettledStepPerMille);
+    unsigned phases = 0;
+    for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+      phases |= compute_magnitude(currents[phase]) > min_current ? 1U << phase : 0U;
+    }
+    return phases;
+  }
+
+  /// A pole of a healthy branch has either no current or no voltage across it. Returns the part of `voltage_difference`
+  /// that contradicts this. Its common mode is left out: an open pole couples into it, as does a parallel circuit, and
+  /// the zero-sequence impedance is often estimated.
+  IntegerPhases compute_conducting_residual(const TerminalRecord& end, const IntegerPhases& voltage_difference) const {
+    const unsigned phases = find_conducting_phases(end);
+    const IntegerPhases voltages = decode_phases(end.voltages);
+    if (!std::has_single_bit(phases)) {
+      return select_phases(
+          remove_clock_rotation(remove_common_mode(voltages, phases), remove_common_mode(voltage_difference, phases)),
+          operating_phases_);
+    }
+    const IntegerPhases coupling = select_phases(remove_common_mode(voltage_difference, kAllPhases), phases);
+    const std::int64_t max_per_mille =
+        std::min(kMaxCouplingPerMille, kMaxMutualAdmittancePerMille *
+                                           compute_max_magnitude(select_phases(voltage_difference, ~phases)) /
+                                           (compute_max_magnitude(coupling) + 1));
+    const IntegerPhases residual = remove_component(voltage_difference, coupling, 0, max_per_mille);
+    return select_phases(remove_clock_rotation(select_phases(voltages, phases), residual), phases & operating_phases_);
+  }
+
+  /// Returns whether the other ends' current in an operating phase may have ended, or begun, since a checkpoint.
+  bool may_have_open_pole(const TerminalRecord& end) const {
+    const IntegerPhases currents = compute_through_current(end);
+    const unsigned phases = operating_phases_ & ~find_conducting_phases(end);
+    for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+      for (std::size_t index = 0; (phases >> phase & 1U) != 0 && index < end.checkpoints.size(); ++index) {
+        IntegerPhasor earlier;
+        for (const TerminalRecord* other : records_) {
+          const bool has_checkpoint = other != &end && index < other->checkpoints.size();
+          earlier += has_checkpoint ? decode_phase(other->checkpoints[index].currents, phase) : IntegerPhasor{};
+        }
+        const std::int64_t deviation =
+            compute_max_magnitude(remove_component({currents[phase]}, {earlier}, 0, kPerMille)) -
+            kRipplePerMille * compute_magnitude(earlier) / kPerMille;
+        if (std::min(deviation, compute_magnitude(earlier)) < bound_open_pole_current()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /// An end without a source loses its current and its voltage in a fault, as it does behind an open pole of `end`.
+  /// Only the fault lowers the voltage at `end` at the same time.
+  bool has_radial_fault(const TerminalRecord& end) const {
+    const auto get_voltage_norm = [&](const TerminalRecord& record) {
+      return compute_norm(decode_phase(record.voltages, get_fault_phase()));
+    };
+    const auto has_just_lost_voltage = [&](const TerminalRecord* other) {
+      return other->since_age_ms < kMinClearingTimeMs && is_disturbed(other->direction) &&
+             !other->checkpoints.empty() && other->checkpoints.back().get_condition() == CheckpointCondition::normal &&
+             get_voltage_norm(*other) <= get_voltage_norm(end);
+    };
+    return end.has_ct_evidence(kVoltageDropBit) && std::ranges::all_of(records_, has_just_lost_voltage) &&
+           is_cleared_by_voltages(end, get_impedance_error(end));
   }
 
   /// For evidence that the substation derives from a straight ramp.
@@ -297,8 +426,7 @@ class BranchCheck {
 
   std::int64_t compute_tolerance(const TerminalRecord& end, const TerminalRecord& other,
                                  std::int64_t impedance_error_per_mille) const {
-    const IntegerPhases through_current =
-        make_phases([&](std::size_t phase) { return differential_[phase] - decode_phase(end.currents, phase); });
+    const IntegerPhases through_current = compute_through_current(end);
     const std::int64_t largest_current =
         std::max(compute_max_magnitude(through_current), compute_max_magnitude(decode_phases(other.currents)));
     const bool may_other_be_wrong = other.has_flag(TerminalFlag::bus_unbalanced) ||
@@ -404,6 +532,17 @@ class BranchCheck {
                                along * 4 / 3, transform_phasor);
   }
 
+  /// If a disturbance preceded the ramp of the differential current, no checkpoint need hold the current that a
+  /// reversal leaves in the phasor filter. The reversed CT's step still equals that of the other ends.
+  bool has_reversed_ramp(const TerminalRecord& end) const {
+    const bool has_earlier_disturbance = std::ranges::any_of(records_, [&](const TerminalRecord* record) {
+      return is_disturbed(record->direction) &&
+             (record->since_age_ms - kInceptionDurationMs) * current_step_ > compute_max_magnitude(operating_);
+    });
+    return has_earlier_disturbance && !has_settled() &&
+           std::abs(2 * get_current_step(end) - current_step_) < kEqualStepPerMille * current_step_ / kPerMille;
+  }
+
   /// Saturation makes a reversed CT read less than the other ends' current, and lead it by under 45 degrees.
   bool resembles_saturated_reversed_ct(const TerminalRecord& end) const {
     const std::size_t phase = get_fault_phase();
@@ -435,6 +574,7 @@ class BranchCheck {
   }
 
   ZoneRecords records_;
+  unsigned operating_phases_;
   IntegerPhases differential_{};
   /// `differential_` in the operating phases, and 0 in the others.
   IntegerPhases operating_{};
@@ -449,10 +589,7 @@ class BranchCheck {
 
 bool may_be_ct_error(ZoneRecords records, unsigned operating_phases) {
   const BranchCheck check(records, operating_phases);
-  return std::ranges::any_of(records, [&](const TerminalRecord* end) {
-    return check.is_suspect(*end) ? !check.is_cleared_by_voltages(*end, check.get_impedance_error(*end))
-                                  : check.may_be_spurious(*end);
-  });
+  return std::ranges::any_of(records, [&](const TerminalRecord* end) { return check.may_have_failed(*end); });
 }
 
 SaturationEvidence collect_saturation_evidence(ZoneRecords records) {
