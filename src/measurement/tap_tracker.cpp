@@ -26,8 +26,12 @@ constexpr int kMaxUnobservedTickCount = 100;
 constexpr double kMinVerifyingCurrentPu = 0.1;
 /// Of the through current: the range of an ordinary tap changer.
 constexpr double kMaxVerifyingMismatchRatio = 0.2;
+/// The ratio errors of two protection VTs, and of two class 5P CTs at a fault current.
+constexpr double kThroughMagnitudeTolerance = 0.16;
 /// 12 degrees.
 constexpr double kMaxTapStepRatio = 0.21;
+/// 60 degrees.
+constexpr double kMaxPolarityMismatchRatio = 1;
 /// That of half a turn, which bounds the error of any angle.
 constexpr double kMaxMismatchRatio = 2;
 /// In each tick: 11 degrees in 100 ms. No tap changer is faster, and a fault trips sooner.
@@ -92,10 +96,11 @@ void TapTracker::update_correction(const Measurement& measurement, std::span<Tap
     return;
   }
   verify_factor(first_current, second_current, has_voltage_factor);
+  update_polarity(first_current, second_current);
   const double current_ratio = mismatch_ratio_ + (has_voltage_factor ? 0 : kMaxTapStepRatio);
-  const double voltage_ratio = get_magnitude(1.0 - factor_ / voltage_factor_);
+  const double voltage_ratio = compute_voltage_mismatch_ratio();
   // A reversed VT hides half a turn, so the voltages bound the error only if they agree with `factor_`.
-  const bool is_bounded = is_verified_ && voltage_ratio < kMaxVerifyingMismatchRatio;
+  const bool is_bounded = is_verified_ && voltage_ratio < kMaxVerifyingMismatchRatio && !may_be_half_turn_;
   const double error_ratio =
       (is_bounded ? std::max(voltage_ratio, current_ratio) : kMaxMismatchRatio) + bound_clock_rotation(measurement);
   const double gain = get_magnitude(voltage_factor_);
@@ -134,6 +139,26 @@ void TapTracker::verify_factor(const ThreePhase& first_current, const ThreePhase
     mismatch_ratio_ = kMaxVerifyingMismatchRatio;
   }
   is_verified_ |= has_voltage_factor;
+}
+
+double TapTracker::compute_voltage_mismatch_ratio() const { return get_magnitude(1.0 - factor_ / voltage_factor_); }
+
+void TapTracker::update_polarity(const ThreePhase& first_current, const ThreePhase& second_current) {
+  const Phasor first = std::conj(factor_) * compute_positive_sequence(first_current);
+  const Phasor second = compute_positive_sequence(second_current);
+  const double through_pu = std::min(get_magnitude(first), get_magnitude(second));
+  if (through_pu <= kMinVerifyingCurrentPu) {
+    // A tap that moves by half a turn passes through angles that the voltages show, with either polarity.
+    is_polarity_verified_ &= is_verified_ && compute_voltage_mismatch_ratio() < kMaxPolarityMismatchRatio;
+    may_be_half_turn_ = false;
+    return;
+  }
+  is_polarity_verified_ |= get_magnitude(first + second) < kMaxVerifyingMismatchRatio * through_pu;
+  // No phase shift changes these magnitudes. The flag is latched, because a CT may saturate later.
+  const auto [smaller_pu, larger_pu] = std::minmax(
+      {get_magnitude(voltage_factor_) * std::sqrt(sum_norms(first_current)), std::sqrt(sum_norms(second_current))});
+  may_be_half_turn_ =
+      !is_polarity_verified_ && (may_be_half_turn_ || smaller_pu > (1 - kThroughMagnitudeTolerance) * larger_pu);
 }
 
 /// With the right factor f, conj(f) I1 = -I2, and V1 / f = V2 - Z I2.

@@ -48,6 +48,10 @@ class TapTracker {
   bool update_factor(const WindingPhasors& first, const WindingPhasors& second);
   /// Updates `is_verified_` and `mismatch_ratio_`.
   void verify_factor(const ThreePhase& first_current, const ThreePhase& second_current, bool has_voltage_factor);
+  /// Returns the difference between `factor_` and `voltage_factor_`, as a share of the latter.
+  double compute_voltage_mismatch_ratio() const;
+  /// Updates `is_polarity_verified_` and `may_be_half_turn_`.
+  void update_polarity(const ThreePhase& first_current, const ThreePhase& second_current);
   /// Returns the part of the factor's angle, in radians, that may be a clock error.
   double bound_clock_rotation(const Measurement& measurement) const;
 
@@ -60,6 +64,10 @@ class TapTracker {
   double mismatch_ratio_ = 0;
   /// Whether the voltages or the currents have shown the factor since the tap could last move unobserved.
   bool is_verified_ = false;
+  /// Whether a through current has shown the sign of `factor_`. The voltages cannot, because a VT may be reversed.
+  bool is_polarity_verified_ = false;
+  /// Whether the present currents may pass through a transformer whose factor has the opposite sign.
+  bool may_be_half_turn_ = false;
   /// Consecutive ticks with neither usable voltages nor a through current.
   int unobserved_tick_count_ = 0;
 };

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "adapters/simulated/magnetizing_branch.hpp"
 #include "core/phasor_math.hpp"
+#include "core/terminal_ratings.hpp"
 #include "grid/grid_fixtures.hpp"
 #include "planner/planner.hpp"
 #include "replay/record_replay.hpp"
@@ -15,6 +17,17 @@ using testing::IsEmpty;
 ThreePhase combine_sequences(Phasor positive, Phasor negative) {
   const Phasor lag = std::polar(1.0, -2 * std::numbers::pi / 3);
   return {positive + negative, positive * lag + negative / lag, positive / lag + negative * lag};
+}
+
+/// Saturates the CT whose phase A is `first_channel`, counted from 1.
+void saturate_ct(std::size_t first_channel, double knee_pu, ComtradeRecord& record) {
+  const double knee_a = knee_pu * get_base_current_a(220);
+  for (std::size_t phase = 0; phase < PhaseSamples{}.size(); ++phase) {
+    MagnetizingBranch branch(0);
+    for (auto& sample : record.analog_channels.at(first_channel - 1 + phase).values) {
+      sample -= knee_a * branch.advance_flux(sample / knee_a, std::numbers::pi / 40);
+    }
+  }
 }
 
 /// Transformer T is planned with a ratio of 1, and its first bus has the source. Its tap moves in five steps from
@@ -38,9 +51,9 @@ class UnmeasuredTapTest : public testing::TestWithParam<bool> {
 
   /// Returns both buses, and the currents of L, of T at each bus, and of each feeder.
   StationPhasors compute_phasors(double time_ms) const {
-    const double travel = std::clamp(std::floor((time_ms - 180) / 70), 0.0, 5.0) / 5;
+    const double travel = is_shifted_from_start ? 1 : std::clamp(std::floor((time_ms - 180) / 70), 0.0, 5.0) / 5;
     const Phasor tap = std::polar(1 + travel * (ratio - 1), travel * angle_degrees * std::numbers::pi / 180);
-    const Phasor fault = time_ms < kInceptionMs ? 0 : 1.0 / Phasor(0.06, 0.08);
+    const Phasor fault = time_ms < kInceptionMs ? 0 : fault_gain / Phasor(0.06, 0.08);
     const Phasor through_fault = is_internal_fault ? -second_infeed_ratio * fault : fault;
     const Phasor outflow = (load_pu + through_fault) / std::conj(tap);
     // The tap turns the negative sequence the other way.
@@ -53,7 +66,8 @@ class UnmeasuredTapTest : public testing::TestWithParam<bool> {
     const ThreePhase second_voltage =
         combine_sequences(tap * (voltage - kSeriesImpedancePu * (load_pu + through_fault)),
                           std::conj(tap) * (negative_voltage - kSeriesImpedancePu * through_negative));
-    return {{combine_sequences(voltage, negative_voltage), scale_phasors(second_voltage, time_ms < 120 ? 1 : vt_gain)},
+    const double gain = time_ms < 120 && !is_shifted_from_start ? 1 : vt_gain;
+    return {{combine_sequences(voltage, negative_voltage), scale_phasors(second_voltage, gain)},
             {{}, first, second, scale_phasors(first, -1), scale_phasors(second, -1)}};
   }
 
@@ -66,6 +80,9 @@ class UnmeasuredTapTest : public testing::TestWithParam<bool> {
                               : all;
       }));
       stations.back().has_second_cores = GetParam();
+    }
+    if (second_knee_pu) {
+      saturate_ct(stations.back().first_channels.at(has_remote_end ? 2 : 4), *second_knee_pu, stations.back().record);
     }
     return replay_records(make_transformer_plan(), stations);
   }
@@ -93,6 +110,8 @@ class UnmeasuredTapTest : public testing::TestWithParam<bool> {
 
   bool has_remote_end = false;
   bool is_internal_fault = false;
+  /// Multiplies the fault's sequence currents of 10 pu.
+  double fault_gain = 1;
   /// In an internal fault, the second end's infeed divided by the first end's.
   double second_infeed_ratio = 0;
   double ratio = 1;
@@ -100,6 +119,10 @@ class UnmeasuredTapTest : public testing::TestWithParam<bool> {
   double load_pu = 0;
   /// Of the second bus, from 120 ms.
   double vt_gain = 1;
+  /// The tap and the VT have their final values from the first sample.
+  bool is_shifted_from_start = false;
+  /// Of the CT of T at the second bus, which is otherwise linear.
+  std::optional<double> second_knee_pu;
 };
 
 TEST_P(UnmeasuredTapTest, TransformerWithinASubstationTripsOnlyForItsOwnFault) {
@@ -136,6 +159,38 @@ TEST_P(UnmeasuredTapTest, ExternalFaultTripsNothingAtAnyAngle) {
           << angle_degrees << " degrees, VT gain " << vt_gain << ", has_remote_end " << has_remote_end;
     }
   }
+}
+
+TEST_P(UnmeasuredTapTest, HalfTurnThatAReversedVtHidesTripsNothing) {
+  vt_gain = -1;
+  for (const bool is_from_start : {false, true}) {
+    is_shifted_from_start = is_from_start;
+    for (const auto& tap : {std::pair{0.88, 180.0}, {1.02, 169.0}, {0.9, -174.0}, {1.1, 177.0}, {1.0, -165.0}}) {
+      std::tie(ratio, angle_degrees) = tap;
+      EXPECT_THAT(replay_fault(), IsEmpty()) << angle_degrees << " degrees, is_from_start " << is_from_start;
+    }
+  }
+}
+
+TEST_P(UnmeasuredTapTest, HalfTurnThatAReversedVtHidesTripsNothingWithASaturatedCt) {
+  vt_gain = -1;
+  ratio = 0.9;
+  angle_degrees = -174;
+  for (const bool is_remote : {false, true}) {
+    has_remote_end = is_remote;
+    for (const double knee_pu : {5, 12, 20}) {
+      second_knee_pu = knee_pu;
+      EXPECT_THAT(replay_fault(), IsEmpty()) << "knee " << knee_pu << " pu, has_remote_end " << has_remote_end;
+    }
+  }
+}
+
+TEST_P(UnmeasuredTapTwoCoreTest, FaultWithEqualInfeedsTripsOnceALoadHasVerifiedTheAngle) {
+  is_internal_fault = true;
+  second_infeed_ratio = 1;
+  fault_gain = 0.4;
+  load_pu = 0.15;
+  EXPECT_THAT(replay_fault(), ElementsAre("T"));
 }
 
 TEST_P(UnmeasuredTapTwoCoreTest, FaultWithOneInfeedTripsAtAnUnverifiedAngle) {
