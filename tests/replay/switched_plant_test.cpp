@@ -154,8 +154,12 @@ TEST_P(SwitchedPlantTwoCoreTest, TransientsOfAWeakGridAreRefused) {
 TEST_P(SwitchedPlantTwoCoreTest, CapacitorThatRaisesTheVoltageByATenthTripsNothing) {
   const Phasor impedance = get_impedance(position);
   const RadialGridOutcome outcome = replay_switching({.capacitive_reactance_pu = 9 * impedance.imag()}, 200);
-  expect_known_failure("a very large undeclared capacitor trips its zone",
-                       [&] { EXPECT_THAT(outcome.trips, IsEmpty()); });
+  const auto expect_no_trip = [&] { EXPECT_THAT(outcome.trips, IsEmpty()); };
+  if (zone == "AB") {
+    expect_no_trip();
+  } else {
+    expect_known_failure("a very large undeclared capacitor trips its zone", expect_no_trip);
+  }
 }
 
 TEST_P(SwitchedPlantTwoCoreTest, LargeOrUnbalancedPlantTripsNothing) {

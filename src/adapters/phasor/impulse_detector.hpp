@@ -34,11 +34,15 @@ class ImpulseDetector {
   double frequency_hz_;
   Duration window_length_;
   double previous_increment_ = 0;
+  /// The decaying maximum of the increment's change between two samples.
+  double max_step_ = 0;
+  /// The increment before the front of the present pulse. `peak_` and `area_` are relative to it.
+  double baseline_ = 0;
   /// The signed peak of the present pulse, or 0 between pulses, and its integral over time in seconds.
   double peak_ = 0;
   double area_ = 0;
-  /// Present for a window after a pulse whose peak was too high for an arrester.
-  std::optional<Timestamp> large_pulse_expiry_;
+  /// Whether the present pulse reached `peak_` as quickly as a surge does.
+  bool has_surge_rise_ = false;
   /// Oldest first.
   StaticVector<Impulse, 8> impulses_;
   /// The bounds for `impulses_`, and for the present pulse.
