@@ -26,6 +26,8 @@ constexpr double kVtStepPu = 0.2;
 /// A smaller trend is noise, and is not subtracted.
 constexpr double kMinTrendVoltagePu = 0.005;
 constexpr double kMinTrendPickupMultiple = 2;
+/// A younger trend may be the start of an event that has not yet exceeded the limits above.
+constexpr std::chrono::milliseconds kMinTrendDuration = 3ms;
 /// After an event, its decaying DC offset is in the increments for this long.
 constexpr std::chrono::milliseconds kOffsetDecayTime = 100ms;
 
@@ -106,7 +108,8 @@ void SwingFilter::hold_trends() {
     }
   }
   has_current_event_ = false;
-  active_until_ = has_trend ? tick_ + kErrorHoldTime : Tick{};
+  trend_since_ = has_trend ? std::min(trend_since_, tick_) : Tick::max();
+  active_until_ = trend_since_ <= tick_ - kMinTrendDuration ? tick_ + kErrorHoldTime : Tick{};
 }
 
 BusMeasurement SwingFilter::filter_bus(BusMeasurement measurement) const {

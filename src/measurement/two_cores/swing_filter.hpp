@@ -62,6 +62,8 @@ class SwingFilter {
   Tick tick_;
   /// The last tick at which an increment differed from its prediction.
   Tick last_event_tick_;
+  /// Since when every call of hold_trends() has found a trend.
+  Tick trend_since_ = Tick::max();
   Tick active_until_;
   /// A current has differed from its prediction since the trends were last held.
   bool has_current_event_ = false;
