@@ -121,10 +121,11 @@ TEST_F(KnownRefusalTest, BalancedResistiveFaultOfALoadedLineTrips) {
   EXPECT_THAT(replay_network().trips, Contains("AB"));
 
   set_fault("abc", 290, 0.23);
-  const RadialGridOutcome outcome = replay_network();
-  EXPECT_THAT(outcome.trips.empty() ? outcome.refusals : outcome.trips, Contains("AB"));
-  expect_known_failure("a balanced resistive fault of a loaded line is refused",
-                       [&] { EXPECT_THAT(outcome.trips, Contains("AB")); });
+  EXPECT_THAT(replay_network().trips, Contains("AB"));
+
+  // The first half wave is so short that the tick of its onset holds its crest.
+  set_fault("a", 304, 0.23);
+  EXPECT_THAT(replay_network().trips, Contains("AB"));
 }
 
 }  // namespace

@@ -25,6 +25,9 @@ constexpr int kIncrementalTickCount = 2;
 /// From an event to its last onset.
 constexpr std::chrono::milliseconds kMaxLinearAge = 3ms;
 
+/// Within this time of its first mismatch, a swing's CT loses no more at any instant than its RMS current.
+constexpr std::chrono::milliseconds kMaxSlightSaturationAge = 10ms;
+
 constexpr std::size_t kMaxExchangedCores = 4;
 
 constexpr int kPhasorTickCount = 4;
@@ -151,7 +154,7 @@ void BusDifferential::update_external_latch(std::span<const CtMonitor> cts, cons
       may_be_blocked |= ct.get_core(core_index_).may_be_blocked(phase);
     }
   }
-  bool is_external = voltage.follows_gap() || (is_unipolar && find_verified_phases().all());
+  bool is_external = update_overload(cts) || voltage.follows_gap() || (is_unipolar && find_verified_phases().all());
   is_external_by_own_cores_ = is_external || has_measured_through_current();
   if (onsets_.detect_onset(tick_, sums.increment_restraint_pu, threshold_pu)) {
     const double ratio = std::abs(sums.increment_pu) / sums.increment_restraint_pu;
@@ -179,6 +182,17 @@ void BusDifferential::update_external_latch(std::span<const CtMonitor> cts, cons
   }
 }
 
+/// A swing can saturate a CT without any onset.
+bool BusDifferential::update_overload(std::span<const CtMonitor> cts) {
+  if (find_verified_phases().all()) {
+    const auto is_overloaded = [this](const CtMonitor& ct) { return ct.get_core(core_index_).is_overloaded(); };
+    const double through_pu = std::ranges::max_element(sums_, {}, &Sums::restraint_pu)->restraint_pu / 2;
+    overload_pu_ = std::ranges::any_of(cts, is_overloaded) ? through_pu : 0;
+    last_verified_tick_ = tick_;
+  }
+  return tick_ > last_verified_tick_ + kMaxSlightSaturationAge && std::exchange(overload_pu_, 0) > 0;
+}
+
 /// Compares the means of the last two ticks, which hold less of a line's oscillations than one tick does.
 PhaseSet BusDifferential::update_incremental_element(const std::array<Sums, 3>& previous_sums) {
   peak_restraint_pu_ *= kPeakRetention;
@@ -190,8 +204,8 @@ PhaseSet BusDifferential::update_incremental_element(const std::array<Sums, 3>& 
   for (std::size_t phase = 0; phase < sums_.size() && !may_be_external(); ++phase) {
     phases[phase] =
         std::abs(sums_[phase].increment_pu + previous_sums[phase].increment_pu) / 2 >
-        kDocumentedPickupMultiple * pickup_pu_ + std::max(kIncrementalSlope * peak_restraint_pu_,
-                                                          kOffsetLossCrestFactor * offset_losses_[phase].get_bound());
+        kDocumentedPickupMultiple * pickup_pu_ + std::max({kIncrementalSlope * peak_restraint_pu_, overload_pu_,
+                                                           kOffsetLossCrestFactor * offset_losses_[phase].get_bound()});
   }
   incremental_count_ = phases.any() ? incremental_count_ + 1 : 0;
   return incremental_count_ >= kIncrementalTickCount ? phases : PhaseSet{};
@@ -207,7 +221,8 @@ bool BusDifferential::update_phasor_element(std::span<const CtMonitor> cts, std:
   bool is_distorted = false;
   // A through current that grows slowly saturates a CT without an onset, and leaves increments below the mismatch.
   last_sudden_tick_ = is_picked_up && peak_restraint_pu_ > mismatch_pu ? tick_ : last_sudden_tick_;
-  const bool may_be_saturated = is_picked_up && (may_be_external() || tick_ > last_sudden_tick_ + kExternalHoldTime);
+  const bool may_be_saturated =
+      is_picked_up && (may_be_external() || overload_pu_ > 0 || tick_ > last_sudden_tick_ + kExternalHoldTime);
   for (const CtMonitor& ct : may_be_saturated ? cts : std::span<const CtMonitor>{}) {
     const CoreMonitor& core = ct.get_core(core_index_);
     const Phasor current = core.get_reading().current[phase];

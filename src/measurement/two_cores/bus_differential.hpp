@@ -58,6 +58,8 @@ class BusDifferential {
   };
 
   void update_external_latch(std::span<const CtMonitor> cts, const VoltageMonitor& voltage);
+  /// Updates `overload_pu_`. Returns true once for each mismatch that began under an overload and has lasted.
+  bool update_overload(std::span<const CtMonitor> cts);
   PhaseSet update_incremental_element(const std::array<Sums, 3>& previous_sums);
   bool update_phasor_element(std::span<const CtMonitor> cts, std::size_t phase);
 
@@ -73,6 +75,10 @@ class BusDifferential {
   std::array<Tick, 3> last_unbalanced_ticks_{};
   /// The last tick at which every CT had been linear for a cycle, and carried no more than its load.
   Tick last_linear_tick_;
+  /// The last tick at which every phase had been balanced for a cycle.
+  Tick last_verified_tick_;
+  /// The through current at that tick if it was recent and a CT was overloaded, and otherwise 0.
+  double overload_pu_ = 0;
   /// The decaying peak of the increments that passed through the bus section.
   std::array<double, 3> through_peaks_pu_{};
   /// The same for the sum of their magnitudes, with a decay within a few ticks.

@@ -38,6 +38,7 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   const bool follows_gap = voltage.follows_gap() || !reading_.is_valid;
   update_phase_history(reading);
   const PhaseSamples previous_increment = reading_.increment;
+  const bool was_overloaded = is_overloaded();
   reading_ = reading;
   low_voltage_phases_ = voltage.find_low_phases();
   const double leakage_pu = voltage.is_swinging() ? kHeavyDistortionRatio * get_max_magnitude(reading.current) : 0;
@@ -50,10 +51,9 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
     last_symmetric_tick_ = tick_;
   }
   const double increment_pu = get_max_value(reading.increment);
-  const double power = voltage.compute_power(reading.increment);
   const double threshold_pu = get_onset_threshold();
   // A pole that closes is an event in front of the terminal, but may pass the current of a fault behind it.
-  const bool is_forward = !state.may_be_closing && voltage.is_forward(reading.increment, power);
+  const bool is_forward = update_direction(voltage, previous_increment) && !state.may_be_closing;
   if (onsets_.detect_onset(tick_, has_ended(find_largest_phase(reading.increment)) ? 0 : increment_pu, threshold_pu)) {
     classify_onset(is_forward, voltage);
   }
@@ -66,11 +66,10 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   const bool is_active = state.has_overcurrent || increment_pu > threshold_pu;
   // Inrush repeats in each cycle, so it has no increment, and may grow without an onset.
   const bool may_pass_inrush = is_unipolar() && (may_be_external() || !may_have_offset());
+  update_overload(was_overloaded);
   if (follows_gap || may_pass_inrush || (may_be_external() && is_active)) {
     external_until_ = tick_ + kExternalHoldTime;
   }
-  // An onset's direction may be that of an earlier event or of a failing VT. The energy since then corrects it.
-  energy_ = kEnergyRetention * energy_ + power;
   // A pole that closes into a fault behind the terminal raises the voltage, so a collapse proves a fault in front.
   if (tick_ < idle_pole_onset_ + kErrorHoldTime && voltage.find_low_phases().any() && energy_ < 0 &&
       tick_ >= through_end_) {
@@ -80,6 +79,27 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   update_through_bounds(previous_increment, may_be_reverse,
                         is_active || std::ranges::max(last_distorted_ticks_) == tick_);
   update_offsets();
+}
+
+bool CoreMonitor::update_direction(const VoltageMonitor& voltage, const PhaseSamples& previous_increment) {
+  const PhaseSamples& increment = reading_.increment;
+  const double power = voltage.compute_power(increment);
+  // An onset's direction may be that of an earlier event or of a failing VT. The energy since then corrects it.
+  energy_ = kEnergyRetention * energy_ + power;
+  const bool was_forward = std::exchange(has_forward_power_, voltage.is_forward(increment, power));
+  const std::size_t phase = find_largest_phase(increment);
+  const bool has_risen = previous_increment[phase] * (increment[phase] - previous_increment[phase]) > 0;
+  return has_forward_power_ ||
+         (was_forward && has_risen && energy_ < 0 && voltage.is_forward_rise(phase, increment[phase]));
+}
+
+/// A swing can saturate a CT without any onset.
+void CoreMonitor::update_overload(bool was_overloaded) {
+  has_through_overload_ =
+      is_overloaded() && (was_overloaded ? has_through_overload_ : tick_ > forward_rise_end_ + kExternalHoldTime);
+  if (has_through_overload_) {
+    external_until_ = tick_ + kExternalHoldTime;
+  }
 }
 
 void CoreMonitor::update_offsets() {
@@ -193,6 +213,10 @@ bool CoreMonitor::has_collapsed(std::size_t phase) const {
 }
 
 bool CoreMonitor::carries_current() const { return get_max_magnitude(reading_.current) > thresholds_pu_.detector; }
+
+bool CoreMonitor::is_overloaded() const {
+  return thresholds_pu_.rating > 0 && get_max_magnitude(reading_.current) > thresholds_pu_.rating;
+}
 
 bool CoreMonitor::is_settled() const {
   return !is_distorted(0) && !is_distorted(1) && !is_distorted(2) &&

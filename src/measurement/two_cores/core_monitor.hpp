@@ -47,6 +47,8 @@ class CoreMonitor {
     return tick_ < last_heavily_distorted_ticks_[phase] + kDistortionHoldTime;
   }
   bool has_overcurrent() const { return has_overcurrent_; }
+  /// Returns whether the current exceeds the CT's rating, so that it may saturate the core without a DC offset.
+  bool is_overloaded() const;
   /// Returns whether the DC offset of an overcurrent may be flowing.
   bool may_have_offset() const { return tick_ < offset_until_; }
   /// Returns whether the current has had a second harmonic for over a cycle, and a DC component before the last cycle.
@@ -86,6 +88,10 @@ class CoreMonitor {
   bool has_ended(std::size_t phase) const;
   /// `reading_` must still be the previous reading.
   void update_phase_history(const CoreMeasurement& reading);
+  /// Updates `energy_`, and returns whether the increment of `reading_` is that of an event in front of the terminal.
+  bool update_direction(const VoltageMonitor& voltage, const PhaseSamples& previous_increment);
+  /// `was_overloaded` is is_overloaded() of the previous reading.
+  void update_overload(bool was_overloaded);
   void update_offsets();
   void classify_onset(bool is_forward, const VoltageMonitor& voltage);
   void update_through_bounds(const PhaseSamples& previous_increment, bool may_be_reverse, bool is_active);
@@ -96,6 +102,8 @@ class CoreMonitor {
   std::array<double, 3> peaks_pu_{};
   /// A decaying sum of the power that the increments took into the element. It is positive for an event behind.
   double energy_ = 0;
+  /// VoltageMonitor::is_forward() at the latest tick.
+  bool has_forward_power_ = false;
   OnsetDetector onsets_;
   Tick tick_;
   Tick external_until_;
@@ -108,6 +116,8 @@ class CoreMonitor {
   std::array<OffsetLossBound, 3> offset_losses_;
   PhaseSet low_voltage_phases_;
   bool has_overcurrent_ = false;
+  /// The present overload began without an onset in front of the terminal.
+  bool has_through_overload_ = false;
   std::array<double, 3> through_bounds_pu_{};
   /// The largest phase current when `through_bounds_pu_` were last 0.
   double through_load_pu_ = 0;

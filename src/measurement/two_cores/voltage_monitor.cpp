@@ -29,7 +29,7 @@ void VoltageMonitor::add_sample(Tick tick, const BusMeasurement& measurement, do
   is_swinging_ = is_swinging;
   follows_gap_ = tick != std::exchange(tick_, tick) + 1ms;
   voltage_ = has_failed_vt ? ThreePhase{} : measurement.voltage;
-  increment_ = measurement.increment;
+  previous_increment_ = std::exchange(increment_, measurement.increment);
   const auto& [a, b, c] = measurement.voltage;
   const bool is_unsettled = has_failed_vt || get_magnitude(a + b + c) > kMaxSettledResidualPu ||
                             get_max_value(increment_) > kEventIncrementPu || (!is_swinging && find_low_phases().any());
@@ -71,6 +71,12 @@ bool VoltageMonitor::is_forward(const PhaseSamples& current_increment, double po
   // The sum alone could rest on the other phases while the faulted phase's VT has failed.
   return increment_[phase] * current_increment[phase] < -kDisturbancePu * std::abs(current_increment[phase]) &&
          power < 0;
+}
+
+/// The mean of two ticks' voltages belongs to the change of the current between them. The later voltage alone has
+/// already reversed in the tick that holds the current's crest.
+bool VoltageMonitor::is_forward_rise(std::size_t phase, double current_increment_pu) const {
+  return (increment_[phase] + previous_increment_[phase]) * current_increment_pu < 0;
 }
 
 }  // namespace wabp

@@ -32,6 +32,8 @@ class VoltageMonitor {
   /// Returns whether a current's increment at an onset points to an event in front of its terminal.
   /// `power` is compute_power(`current_increment`).
   bool is_forward(const PhaseSamples& current_increment, double power) const;
+  /// Returns whether the voltage of `phase` opposes a current increment that has risen since the previous tick.
+  bool is_forward_rise(std::size_t phase, double current_increment_pu) const;
   /// Returns false if an earlier event or a failed VT may have falsified is_forward().
   bool was_settled() const { return tick_ >= settled_from_; }
 
@@ -43,6 +45,7 @@ class VoltageMonitor {
   /// 0 behind a failed VT.
   ThreePhase voltage_{};
   PhaseSamples increment_{};
+  PhaseSamples previous_increment_{};
   /// Newest first: whether the voltage was low or had just changed.
   std::bitset<kOnsetDelay + 1> unsettled_ticks_;
   /// Before this tick, the increment may belong to an earlier event than an onset's.
