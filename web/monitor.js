@@ -171,6 +171,10 @@ function createMapPanel({holders, witnesses, unknownAreas, markedZones}) {
 
 function showMap(areas) {
   const markZone = (row, mark) => [getZoneKey(row.zone_id, row.zone), mark];
+  const plannedNames = new Map([...gridMap.lines, ...gridMap.substation_zones].map((zone) => [zone.zone_id, zone.name]));
+  // A revision keeps a zone's id, but may have renamed it ahead of the rollout.
+  const unprotectedZones = areas.flatMap((area) => area.unprotected_zones.map(
+    (row) => (area.plan_id && area.plan_id === gridMap.plan_id ? {...row, zone: plannedNames.get(row.zone_id)} : row)));
   updatePanel("map", {
     mapId: gridMap.id,
     holders: areas.map((area) => area.holder),
@@ -178,8 +182,7 @@ function showMap(areas) {
     unknownAreas: findUnknownAreas(areas),
     markedZones: [
       ...(historyFeed.answer?.decisions ?? []).map((decision) => markZone(decision, "faulted")),
-      ...collectRows(areas, "unprotected_zones").map(
-        (zone) => markZone(zone, zone.reason === "operator_block" ? "blocked" : "unprotected")),
+      ...unprotectedZones.map((zone) => markZone(zone, zone.reason === "operator_block" ? "blocked" : "unprotected")),
     ],
   }, createMapPanel);
 }

@@ -150,7 +150,8 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
                          {"standby_fit", nullptr},
                          {"unsaved_decisions", nullptr},
                          {"command_deadline_ms", to_milliseconds(catalog.get_area().timing.command_deadline)},
-                         {"zone_count", nullptr}};
+                         {"zone_count", nullptr},
+                         {"plan_id", nullptr}};
   for (const char* key :
        {"witnesses", "active_orders", "alarms", "unreachable_substations", "unprotected_zones", "errors"}) {
     summary[key] = OrderedJson::array();
@@ -169,6 +170,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
   summary["unsaved_decisions"] =
       std::max(statuses.front().at("unsaved_decisions"), statuses.back().at("unsaved_decisions"));
   summary["zone_count"] = statuses.front().at("zone_count");
+  summary["plan_id"] = statuses.front().value("plan_id", OrderedJson());
   summary["active_orders"] = statuses.front().at("active_orders");
   summary["alarms"] = collect_alarms(catalog, statuses);
   summary["unreachable_substations"] = collect_unreachable_substations(statuses);

@@ -8,6 +8,9 @@ nlohmann::ordered_json make_grid_map_json(const Plan& plan) {
               {"lines", Json::array()},
               {"substation_zones", Json::array()},
               {"masters", Json::array()}};
+  if (const std::optional<std::string>& plan_id = plan.registry.plan_id) {
+    map["plan_id"] = *plan_id;
+  }
   for (const PlanNode& node : plan.nodes) {
     const Position& position = plan.grid.substations[node.substation].position;
     map[node.is_master ? "masters" : "substations"].push_back({{"name", node.name},

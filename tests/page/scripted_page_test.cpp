@@ -42,6 +42,11 @@ class ScriptedPage : public testing::Test {
     area_.update(members);
   }
 
+  void set_map(const json& map) {
+    const std::scoped_lock lock(mutex_);
+    map_ = map;
+  }
+
   void update_history(const json& members) {
     const std::scoped_lock lock(mutex_);
     history_.update(members);
@@ -68,7 +73,10 @@ class ScriptedPage : public testing::Test {
  private:
   json make_answer(const httplib::Request& request) const {
     if (request.matches[1] == "areas") {
-      return {{"time", "1970-01-01T00:00:09.000Z"}, {"areas", json::array({area_})}};
+      return {{"time", "1970-01-01T00:00:09.000Z"}, {"areas", json::array({area_})}, {"map_id", map_["id"]}};
+    }
+    if (request.matches[1] == "map") {
+      return map_;
     }
     json answer = history_;
     bool is_listed = !request.has_param("before");
@@ -88,6 +96,7 @@ class ScriptedPage : public testing::Test {
       "standby_fit": true, "command_deadline_ms": 15, "witnesses": [], "active_orders": [], "alarms": [],
       "unprotected_zones": [], "errors": []})");
   json history_ = json::parse(R"({"logs_merged": true, "errors": [], "gaps": [], "decisions": []})");
+  json map_ = json::parse(R"({"id": null})");
   std::multimap<int, json, std::greater<>> rows_;
   std::mutex mutex_;
   httplib::Server server_;
@@ -137,6 +146,18 @@ TEST_F(ScriptedPage, ARefreshDuringAClickKeepsTheLink) {
   browser->wait_for_text("#decisions", HasSubstr("second"));
   click_element("#timeline p button");
   browser->wait_for_text("#timeline", HasSubstr("Latest fault: second"));
+}
+
+TEST_F(ScriptedPage, MapMarksARenamedBlockedZoneOnlyOfItsOwnPlan) {
+  set_map(json::parse(R"({"id": "1", "plan_id": "own", "masters": [], "substation_zones": [],
+      "substations": [{"name": "A", "area": 0, "substation": 0, "x_km": 0, "y_km": 0},
+                      {"name": "B", "area": 0, "substation": 1, "x_km": 10, "y_km": 10}],
+      "lines": [{"zone_id": 7, "name": "Renamed", "substations": [0, 1]}]})"));
+  update_area(json::parse(R"({"plan_id": "own",
+      "unprotected_zones": [{"zone_id": 7, "zone": "AB", "reason": "operator_block", "substations": []}]})"));
+  browser->wait_for_text("#map path.warning", HasSubstr("Renamed"));
+  update_area({{"plan_id", "other"}});
+  browser->wait_for_text("#map path.warning", "");
 }
 
 TEST_F(ScriptedPage, DeadMastersAreNotShownAsWell) {
