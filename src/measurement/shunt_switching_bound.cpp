@@ -76,7 +76,7 @@ ShuntSwitchingBound::ShuntSwitchingBound(std::optional<double> impedance_pu)
     : max_reactive_current_pu_(
           impedance_pu ? kMaxLineDropPu / std::max(*impedance_pu, kMaxLineDropPu / kReactiveLimits.current_pu) : 0) {}
 
-bool ShuntSwitchingBound::is_resistive(const TerminalChange& change, Duration age) const {
+bool ShuntSwitchingBound::is_resistive(const TerminalChange& change, Duration age, bool is_single_phase) const {
   if (!change.voltage_samples) {
     // Only the step shows a fault that overlaps an earlier event.
     return has_fault_power_factor(change.voltage, change.current_change) ||
@@ -89,7 +89,9 @@ bool ShuntSwitchingBound::is_resistive(const TerminalChange& change, Duration ag
     const WaveformSums& sums = *std::ranges::max_element(loops, {}, &WaveformSums::squared_current);
     return std::abs(sums.energy) > kMinResistiveCorrelation * std::sqrt(sums.squared_current * sums.squared_voltage);
   };
-  return age > kMinCorrelationAge && (is_correlated(ground_loop_sums_) || is_correlated(phase_loop_sums_));
+  // A single pole has conducted since the event began, so its correlation is valid sooner.
+  return (is_single_phase || age > kMinCorrelationAge) &&
+         (is_correlated(ground_loop_sums_) || is_correlated(phase_loop_sums_));
 }
 
 void ShuntSwitchingBound::WaveformSums::add_sample(double voltage_pu, double current_pu) {
@@ -104,12 +106,15 @@ bool ShuntSwitchingBound::may_be_switching(const TerminalChange& change, Duratio
   std::ranges::sort(currents_pu);
   const auto [smallest_pu, median_pu, largest_pu] = currents_pu;
   const double current_pu = is_ringing(change) ? largest_pu : std::max(largest_pu, estimate_final_change(change));
-  const bool has_fault_angle = current_pu > max_reactive_current_pu_ || is_resistive(change, age);
+  const bool is_single_phase = age > kPoleClosingTime && median_pu < kMinSecondPoleRatio * largest_pu;
+  const bool has_fault_angle = current_pu > max_reactive_current_pu_ || is_resistive(change, age, is_single_phase);
   const SwitchingLimits& limits = has_fault_angle ? kLoadLimits : kReactiveLimits;
   if (current_pu >= limits.current_pu || age >= kMaxSwitchingAge) {
     return false;
   }
-  if (is_ringing(change)) {
+  // No fault raises every phase's voltage.
+  if (is_ringing(change) ||
+      (!has_fault_angle && get_min_magnitude(change.voltage) > std::max(reference_voltage_pu_, 1.0))) {
     return change.voltage_change_pu < kMaxRingingVoltageChangePu;
   }
   // A step predicts the settled change. A waveform's later ones also come from ringing.
@@ -118,8 +123,8 @@ bool ShuntSwitchingBound::may_be_switching(const TerminalChange& change, Duratio
                                       : change.voltage_step_pu >= kMaxFilterStepRatio * limits.voltage_pu;
   const bool is_voltage_normal = get_min_magnitude(change.voltage) > kMinOperatingVoltagePu - limits.voltage_pu &&
                                  change.voltage_change_pu < limits.voltage_pu && !is_voltage_falling;
-  const bool is_unbalanced = (age > kPoleClosingTime && median_pu < kMinSecondPoleRatio * largest_pu) ||
-                             (age > kMinSettledAge && has_fault_angle && smallest_pu < kMinBalanceRatio * largest_pu);
+  const bool is_unbalanced =
+      has_fault_angle && (is_single_phase || (age > kMinSettledAge && smallest_pu < kMinBalanceRatio * largest_pu));
   return is_voltage_normal && (!is_unbalanced || age > kMaxSettledAge);
 }
 
@@ -131,6 +136,7 @@ void ShuntSwitchingBound::update_bound(const TerminalChange& change) {
     peak_change_pu_ = 0;
     ground_loop_sums_ = phase_loop_sums_ = {};
     last_undisturbed_tick_ = change.tick;
+    reference_voltage_pu_ = get_max_magnitude(change.voltage);
     return;
   }
   const Duration age = change.tick - last_undisturbed_tick_;

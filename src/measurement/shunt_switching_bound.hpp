@@ -50,12 +50,14 @@ class ShuntSwitchingBound {
   };
 
   /// Returns false while the angle of the current's change is not yet known.
-  bool is_resistive(const TerminalChange& change, Duration age) const;
+  bool is_resistive(const TerminalChange& change, Duration age, bool is_single_phase) const;
   bool may_be_switching(const TerminalChange& change, Duration age) const;
 
   /// A fault of the zone that takes less, at a normal voltage, is resistive.
   double max_reactive_current_pu_;
   Tick last_undisturbed_tick_;
+  /// The largest phase voltage at that tick.
+  double reference_voltage_pu_ = 0;
   /// Whether the present event has shown a sign that switching does not give, and whether that holds to its end.
   bool is_refuted_ = false;
   bool is_refutation_final_ = false;

@@ -122,6 +122,12 @@ TEST_P(SwitchedPlantTest, ReactorWithAnOpenPoleIsRefused) {
   expect_refusal({.inductive_reactance_pu = 0.5, .phase_count = 2});
 }
 
+TEST_P(SwitchedPlantTest, ReactorOnOnePhaseIsRefused) {
+  for (const double rating_pu : {1, 4}) {
+    expect_refusal({.inductive_reactance_pu = 1 / rating_pu, .phase_count = 1});
+  }
+}
+
 TEST_P(SwitchedPlantTest, LaterFaultIsReported) {
   grid.faulted_phase_count = 1;
   for (const double inception_ms : {450, 800, 1500}) {
@@ -154,11 +160,11 @@ TEST_P(SwitchedPlantTwoCoreTest, TransientsOfAWeakGridAreRefused) {
 TEST_P(SwitchedPlantTwoCoreTest, CapacitorThatRaisesTheVoltageByATenthTripsNothing) {
   const Phasor impedance = get_impedance(position);
   const RadialGridOutcome outcome = replay_switching({.capacitive_reactance_pu = 9 * impedance.imag()}, 200);
-  const auto expect_no_trip = [&] { EXPECT_THAT(outcome.trips, IsEmpty()); };
+  EXPECT_THAT(outcome.trips, IsEmpty());
   if (zone == "AB") {
-    expect_no_trip();
-  } else {
-    expect_known_failure("a very large undeclared capacitor trips its zone", expect_no_trip);
+    const std::vector<ZoneEvent> trips =
+        replay_switching({.capacitive_reactance_pu = 9 * impedance.imag()}, 205.3).trips;
+    expect_known_failure("a very large undeclared capacitor trips its zone", [&] { EXPECT_THAT(trips, IsEmpty()); });
   }
 }
 
@@ -166,7 +172,6 @@ TEST_P(SwitchedPlantTwoCoreTest, LargeOrUnbalancedPlantTripsNothing) {
   const std::map<std::string, ShuntCircuit> shunts{
       {"a load of 300 MW", {.resistance_pu = 0.33}},
       {"a load on two phases", {.resistance_pu = 1, .phase_count = 2}},
-      {"a reactor on one phase", {.inductive_reactance_pu = 1, .phase_count = 1}},
       {"a reactor that lowers the voltage by 25%", {.inductive_reactance_pu = 3 * get_impedance(position).imag()}}};
   for (const auto& [description, shunt] : shunts) {
     const std::vector<ZoneEvent> trips = replay_switching(shunt, 200).trips;
