@@ -2,7 +2,6 @@
 #include <numbers>
 
 #include "replay/core_failure_case.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -106,8 +105,7 @@ TEST_F(KnownRefusalTest, RecloseOntoABusFaultTripsWithASpuriousCurrentInOneCore)
   failure.spurious_current_pu = make_phasor(20, 153);
   const std::vector<ZoneEvent> trips = replay_network(failure).trips;
   ASSERT_THAT(trips, has_bus_trip(testing::Lt(15)));
-  expect_known_failure("a spurious current in one of two cores blocks the trip of a reclosed bus",
-                       [&] { EXPECT_THAT(trips, has_reclose_trip); });
+  EXPECT_THAT(trips, has_reclose_trip);
 }
 
 TEST_F(KnownRefusalTest, BalancedResistiveFaultOfALoadedLineTrips) {

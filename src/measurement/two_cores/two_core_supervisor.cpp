@@ -140,8 +140,22 @@ bool TwoCoreSupervisor::are_cores_settled() const {
       cts_, [](const CtMonitor& ct) { return ct.get_core(0).is_settled() && ct.get_core(1).is_settled(); });
 }
 
+/// A mismatch that preceded a tripped fault, and remains on the dead and isolated bus section, is not that fault's.
+bool TwoCoreSupervisor::has_disagreement_outlasted_fault() const {
+  return last_faulted_tick_ >= verdict_.onset && last_agreement_tick_ + kMaxReferenceAge < verdict_.onset &&
+         voltage_.is_dead() && are_breakers_open();
+}
+
+bool TwoCoreSupervisor::are_breakers_open() const {
+  return std::ranges::all_of(
+      terminals_, [this](const Terminal& terminal) { return terminal.last_open_tick == voltage_.get_tick(); });
+}
+
 /// A failed core can balance its set in a bus fault, which must then be reported although it cannot trip.
 bool TwoCoreSupervisor::may_core_hide_fault() const {
+  if (has_disagreement_outlasted_fault()) {
+    return false;
+  }
   const Tick settled_tick = voltage_.get_tick() - kErrorHoldTime;
   if (ambiguous_since_ < settled_tick) {
     // A fault that grows slowly leaves the voltage undisturbed. It is reported once, for as long as a sudden one.
@@ -172,6 +186,8 @@ void TwoCoreSupervisor::supervise_single_cores() {
 void TwoCoreSupervisor::update_verdict(PhaseSet fault_current_phases) {
   const Tick tick = voltage_.get_tick();
   last_faulted_tick_ = verdict_.state == BusState::faulted ? tick : last_faulted_tick_;
+  last_agreement_tick_ =
+      std::ranges::all_of(differentials_, &BusDifferential::is_balanced) ? tick : last_agreement_tick_;
   if (!may_core_hide_fault() && std::ranges::any_of(differentials_, &BusDifferential::is_balanced)) {
     last_balanced_tick_ = tick;
     // A dead bus takes no load, so its fault lasts while a breaker feeds it, even with less than the tolerance.
@@ -185,9 +201,8 @@ void TwoCoreSupervisor::update_verdict(PhaseSet fault_current_phases) {
   }
   // A pole that has parted conducts a DC offset until its first zero, unseen by the phasors. Its end shows in them for
   // a cycle, and belongs to the earlier fault. A longer mismatch is a flashover.
-  const auto is_open = [tick](const Terminal& terminal) { return terminal.last_open_tick == tick; };
   if (verdict_.state == BusState::balanced && tick < last_faulted_tick_ + kMaxOffsetDuration &&
-      tick <= last_balanced_tick_ + kFilterSettlingTime && std::ranges::all_of(terminals_, is_open)) {
+      tick <= last_balanced_tick_ + kFilterSettlingTime && are_breakers_open()) {
     return;
   }
   last_unbalanced_tick_ = tick;

@@ -47,6 +47,8 @@ class TwoCoreSupervisor {
   bool add_currents(const BusMeasurement& bus, std::span<const TerminalMeasurement* const> measurements);
   void select_cores(std::optional<std::size_t> balanced_core);
   bool are_cores_settled() const;
+  bool are_breakers_open() const;
+  bool has_disagreement_outlasted_fault() const;
   bool may_core_hide_fault() const;
   void supervise_single_cores();
   void update_verdict(PhaseSet fault_current_phases);
@@ -69,6 +71,8 @@ class TwoCoreSupervisor {
   Tick last_balanced_tick_;
   Tick last_unbalanced_tick_;
   Tick last_faulted_tick_;
+  /// The last tick at which both sets were balanced.
+  Tick last_agreement_tick_;
   /// Since when one set has had the mismatch of a bus fault that a failed core may hide from the other set.
   Tick ambiguous_since_ = Tick::max();
   /// The voltage has been disturbed during the present mismatch.
