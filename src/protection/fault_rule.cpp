@@ -13,10 +13,14 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr int kOperatePercent = 100;
+/// The least differential current, as a share of the characteristic, whose window may follow marginal checkpoints.
+/// Noise around the pickup then starts no second window.
+constexpr int kFlashoverPercent = 200;
 /// Exceeds the ratio errors of healthy CTs.
 constexpr std::int32_t kReportingSlopePercent = 10;
 
-enum class CheckpointState : std::uint8_t { healthy, unknown, faulted };
+/// A `marginal` checkpoint lies between the dropout and the characteristic.
+enum class CheckpointState : std::uint8_t { healthy, marginal, unknown, faulted };
 
 class ZoneEvaluation {
  public:
@@ -196,23 +200,34 @@ class ZoneEvaluation {
     if (!differential.exceeds_characteristic(kDropoutPercent)) {
       return CheckpointState::healthy;
     }
+    if (!differential.exceeds_characteristic(kOperatePercent) &&
+        !make_checkpoint_differential(make_reporting_settings(settings_), records_, index)
+             .exceeds_characteristic(kDropoutPercent)) {
+      return CheckpointState::marginal;
+    }
     return differential.exceeds_threshold(kOperatePercent) ? CheckpointState::faulted : CheckpointState::unknown;
   }
 
   /// Returns the first change of any terminal's current after the last healthy checkpoint that precedes every faulted
-  /// one. Past checkpoints never change, so every tick of one fault gives the same result.
+  /// one. Past checkpoints never change, so every tick of one fault gives the same result. Two marginal
+  /// checkpoints in a row show a current that is neither tripped nor reported, so the second counts as healthy.
   std::optional<Tick> find_fault_start() const {
     std::optional<std::size_t> healthy_index;
+    bool is_marginal = false;
+    CheckpointState older_state = CheckpointState::unknown;
     for (std::size_t index = get_checkpoint_count(settings_); index-- > 0;) {
       const CheckpointState state = classify_checkpoint(index);
       if (state == CheckpointState::faulted) {
         break;
       }
-      if (state == CheckpointState::healthy) {
+      if (state == CheckpointState::healthy || (state == CheckpointState::marginal && older_state == state)) {
         healthy_index = index;
+        is_marginal = state == CheckpointState::marginal;
       }
+      older_state = state;
     }
-    if (!healthy_index) {
+    if (!healthy_index ||
+        (is_marginal && !make_differential(settings_, records_).exceeds_characteristic(kFlashoverPercent))) {
       return std::nullopt;
     }
     milliseconds offset = kCheckpointInterval;

@@ -19,11 +19,9 @@ TEST(RestrainedFaultTest, FlashoverOfAFaultJustUnderThePickupTrips) {
     return replay_radial_grid(grid);
   };
   EXPECT_THAT(replay_flashover(0.16).trips, testing::ElementsAre("AB"));
-  const RadialGridOutcome outcome = replay_flashover(0.19);
-  EXPECT_THAT(outcome.trips, testing::Each("AB"));
-  EXPECT_THAT(outcome.trips.empty() ? outcome.refusals : outcome.trips, testing::Contains("AB"));
-  expect_known_failure("the flashover of a fault just under the pickup is refused",
-                       [&] { EXPECT_THAT(outcome.trips, testing::ElementsAre("AB")); });
+  for (const double current_pu : {0.17, 0.18, 0.19, 0.195, 0.22}) {
+    EXPECT_THAT(replay_flashover(current_pu).trips, testing::ElementsAre("AB")) << current_pu << " pu";
+  }
 }
 
 TEST(RestrainedFaultTest, GroundFaultThatRaisesTheSoundPhasesTripsWithinACycle) {
