@@ -26,6 +26,8 @@ struct CheckpointMismatch {
   BranchCurrents::Phases phases;
   /// Raised in proportion to an angle tolerance above kMaxReferenceTolerance.
   std::int64_t shunt_bound = 0;
+  /// The same if every end had the largest end's bound.
+  std::int64_t symmetric_shunt_bound = 0;
   /// The least active current that is reported.
   std::int64_t threshold = 0;
 };
@@ -62,6 +64,7 @@ std::optional<CheckpointMismatch> measure_mismatch(const ZoneSettings& settings,
   int tolerance = kMaxSwitchingTolerance;
   BranchCurrents currents;
   std::int64_t shunt_bound = 0;
+  std::int64_t max_end_bound = 0;
   for (const TerminalRecord* record : records.first(std::min(records.size(), kMaxZoneTerminals))) {
     if (index >= record->checkpoints.size()) {
       return std::nullopt;
@@ -78,12 +81,14 @@ std::optional<CheckpointMismatch> measure_mismatch(const ZoneSettings& settings,
     }
     currents.add_end(checkpoint.currents);
     shunt_bound += get_charging_bound(checkpoint.currents);
+    max_end_bound = std::max(max_end_bound, get_charging_bound(checkpoint.currents));
   }
   if (!voltage_angle) {
     return std::nullopt;
   }
   return CheckpointMismatch{currents.compute_relative_mismatch(*voltage_angle),
                             shunt_bound * tolerance / kMaxReferenceTolerance,
+                            max_end_bound * std::ssize(records) * tolerance / kMaxReferenceTolerance,
                             compute_reporting_threshold(settings, currents)};
 }
 
@@ -97,6 +102,16 @@ bool has_active_unbalance(const CheckpointMismatch& mismatch) {
   return std::abs(active[0] + active[2] - 2 * active[1]) >
          std::max({mismatch.threshold, mismatch.shunt_bound * kUnbalancedShuntPercent / 100,
                    (max_reactive - min_reactive) * kActiveShuntPercent / 100});
+}
+
+/// Returns whether every phase draws an active current. A load turns the ends' voltages in opposite directions from the
+/// reference, so that error cancels as far as the reactive current shows all their shunts in the same state.
+bool has_balanced_active_current(const CheckpointMismatch& mismatch) {
+  return std::ranges::all_of(mismatch.phases, [&](IntegerPhasor phase) {
+    return phase.real >
+           std::max({mismatch.threshold, mismatch.shunt_bound * kUnbalancedShuntPercent / 100,
+                     (mismatch.symmetric_shunt_bound - std::abs(phase.imaginary)) * kActiveShuntPercent / 100});
+  });
 }
 
 /// A shunt that is switched changes the reactive current most, and one that is not has the same error at both times.
@@ -155,7 +170,8 @@ bool has_active_mismatch(const ZoneSettings& settings, ZoneRecords records, std:
   }
   const std::optional<CheckpointMismatch> oldest =
       measure_mismatch(settings, records, get_checkpoint_count(settings) - 1);
-  return has_active_unbalance(*mismatch) || (oldest && has_active_step(*mismatch, *oldest));
+  return has_active_unbalance(*mismatch) || (records.size() == 2 && has_balanced_active_current(*mismatch)) ||
+         (oldest && has_active_step(*mismatch, *oldest));
 }
 
 bool has_reportable_mismatch(const ZoneSettings& settings, ZoneRecords records) {

@@ -22,6 +22,25 @@ class WeakFaultTest : public testing::TestWithParam<std::size_t> {
     return outcome.trips;
   }
 
+  /// Switches on the reactors of AB at `stations`, such as "AB". Their currents lead by `angle_error_radians`.
+  void connect_reactors(const std::string& stations, double angle_error_radians = 0) {
+    grid.distort_samples = [=, this](const std::string& instrument, std::size_t, double time_ms,
+                                     PhaseSamples& samples) {
+      const char station = instrument.back();
+      if (instrument.size() == 1 || instrument.starts_with("BC") || stations.find(station) == std::string::npos) {
+        return;
+      }
+      const Phasor impedance_pu = grid.source_impedance_pu + (station == 'B' ? grid.line_impedance_pu : 0);
+      const Phasor voltage = 1.0 - impedance_pu * (grid.loads_pu[0] + grid.loads_pu[1]);
+      const double lead_ms = (std::arg(voltage) + angle_error_radians) * 10 / std::numbers::pi;
+      const double current_pu =
+          (instrument.starts_with("AB") ? -1 : 1) * std::abs(voltage) * grid.reactor_mvar / kBaseMva;
+      for (std::size_t phase = 0; phase < samples.size(); ++phase) {
+        samples[phase] += current_pu * sample_leading_phasor(phase, time_ms + lead_ms);
+      }
+    };
+  }
+
   RadialGridCase grid{.core_count = GetParam(),
                       .loads_pu = {1, 0.5},
                       .fault_position = 0.5,
@@ -119,8 +138,25 @@ TEST_P(WeakFaultTest, GradualBalancedFaultIsReportedBesideLargeReactors) {
   grid.fault_resistance_pu = 2.3;
   grid.rise_time_ms = 400;
   grid.duration_ms = 1100;
+  EXPECT_THAT(collect_reports(), testing::Contains("AB"));
+  connect_reactors("AB");
+  EXPECT_THAT(collect_reports(), testing::Contains("AB"));
+  connect_reactors("A");
   expect_known_failure("a gradual balanced fault beside large line reactors has no row",
                        [&] { EXPECT_THAT(collect_reports(), testing::Contains("AB")); });
+}
+
+TEST_P(WeakFaultTest, LoadedLineIsNotReportedInAnyStateOfItsReactors) {
+  grid.reactor_mvar = 400;
+  grid.faulted_phase_count = 0;
+  grid.duration_ms = 400;
+  for (const char* stations : {"", "A", "B", "AB"}) {
+    for (const auto& [load_pu, error_radians] : {std::pair{0.0, 0.05}, {1.5, 0.05}, {1.5, -0.05}}) {
+      grid.loads_pu.fill(load_pu);
+      connect_reactors(stations, error_radians);
+      EXPECT_THAT(collect_reports(), testing::IsEmpty()) << "reactors at " << stations << ", load " << load_pu;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Cores, WeakFaultTest, testing::Values(1, 2), testing::PrintToStringParamName());
