@@ -12,8 +12,7 @@ It is a bound and no block, so a flashover still trips.
 Removing the pulse from the samples would also have avoided the refusal that remains. It was rejected: a through pulse that only one end
 removes, or the spike of a saturated CT, would become a false differential current.
 
-**Limit.** Longer pulses have [their own fix](open-end-arrester-trips-line.md). An impulse is not recognized on top of another
-event's first cycle, unless it is over three times that event's current.
+**Limit.** Longer pulses have [their own fix](open-end-arrester-trips-line.md). So has an impulse [on top of another event](long-or-large-pulse-tripped-its-zone.md#during-another-disturbance).
 
 **Cost.** On 1,008 transient cases, together with the arrester, open-breaker and tap fixes. Times are for single faults in steady state.
 

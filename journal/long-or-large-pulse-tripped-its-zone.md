@@ -28,5 +28,30 @@ two paths of 6 ms leave 3 ms for detection. To wait for the end of a longer puls
 A fault that saturates CTs within 2 ms could trip only before that, and can now be refused: seed 100616 of `RecloseSaturationTest.OffsetTripsNoNeighboringLine`, whose trip is now an expected failure.
 
 **Tests.** Both `ZonePulseTest` cases failed without the fix. Of 1,200 random pulses of 2 to 200 pu within these limits, none tripped. `LongPulseTest.PulseOf5MsTripsNothing` stays an expected failure.
-So is `PulseDuringDisturbanceTest.LargeShortPulseTripsNothing`: 70 pu for 3 ms, 10 ms into an external fault through 0.5 pu, trips a line or a bus.
-A longer pulse against the voltage has no such test: none of about 60 variants tripped both zones.
+
+## During another disturbance
+
+70 pu for 3 ms, 10 ms into an external fault, tripped a line or a bus. So did a pulse just before such a fault. `PulseBound` saw no recovery, and `ImpulseDetector` added the fault's half wave to the pulse's area.
+
+**Fix.** `ImpulseDetector` starts a new pulse, from the present increment, at a step of three times the recent steps. A large pulse counts after its end if it rose as quickly as a half sine of 3 ms.
+That replaces the rule for an event's first pulse.
+
+| Rule | Trips by 1,200 pulses of 1.8 to 3 ms | Of 600 faults with saturating CTs: over 10 ms | Not tripped |
+|---|---|---|---|
+| Before | 89 | 26 | 7 |
+| Rejected: any first pulse by its width | not run on this set | 46 | 10 |
+| By its rise | 7 | 27 | 8 |
+| And from its front | 0 | 28 | 8 |
+| And for later pulses | not run on this set | 29 | 8 |
+
+**Cost.** 1,848 transient cases (`generate --seed 83100 --fault-count 4 --switching-count 2 --sequence-count 3 --draws 6`), together with the fixes for swings, phase shifters, undeclared plant and loaded lines. None had a healthy trip or a miss.
+
+| | Refused of 1,332, before and after | Single faults, p50 / p99 ms before | After |
+|---|---|---|---|
+| Two cores | 56 | 3.3 / 7.6 | 3.3 / 8.0 |
+| One core | 465 | 16.4 / 47.1 | 16.4 / 47.1 |
+
+**Tests.** The first three `PulseDuringDisturbanceTest` cases failed without the fix.
+
+**Open, without a proof.** Two pulses 20 to 30 ms apart tripped a line in 4 of about 300 random pairs, before and after the fix. At one cycle their increments cancel. `TwoPulsesACycleApartTripNothing` is expected to fail.
+Without the recovery in `PulseBound` 12 tripped, so that stays. A pulse of over 3 ms against the voltage has no bound during another disturbance either (`LongPulseAgainstTheVoltageTripsNothing`).

@@ -8,8 +8,12 @@
 From -200 ms, the second core of AB at A reads a spurious 10 pu at 333 degrees in all phases. A ground fault of bus A through 0.02 pu starts at 107.1 ms and trips; the feeder opens at 155.8 ms and AB at 168.2 ms.
 The feeder recloses from 486 to 586 ms. With a spurious 2 pu, or none, that trips.
 
-**Cause.** Probable, not bisected: the sound core reads less than the spurious one, so `CtMonitor` finds them ambiguous and excludes neither. `may_core_hide_fault` then keeps the first verdict while the bus is dead.
+**Cause.** The spurious current has the angle of a resistive bus fault, so `CtMonitor` excludes neither core. `may_core_hide_fault` then kept the first verdict while the bus was dead.
 
-**Open.** No fix has been tried.
+**Fix.** A mismatch in one set no longer prolongs a tripped fault if it is over 96 ms older than that fault, the bus is dead, and every breaker reads open. A core that fails during the fault is treated as before, so its flashover is still reported.
 
-**Test.** `KnownRefusalTest.RecloseOntoABusFaultTripsWithASpuriousCurrentInOneCore` is expected to fail. Its replay has 50 Hz and uncoupled phases, and gives the same refusal with a spurious 20 pu at 153 degrees. With 10 pu it trips.
+**Limit.** Without position inputs, or on a bus that keeps a voltage, the fix does not apply.
+
+**Cost.** Together with the other fixes for plant conditions, [no more transient cases were refused](long-or-large-pulse-tripped-its-zone.md#during-another-disturbance).
+
+**Test.** `KnownRefusalTest.RecloseOntoABusFaultTripsWithASpuriousCurrentInOneCore` failed without the fix. Its replay has 50 Hz, uncoupled phases and a spurious 20 pu at 153 degrees.
