@@ -42,7 +42,7 @@ That replaces the rule for an event's first pulse.
 | Rejected: any first pulse by its width | not run on this set | 46 | 10 |
 | By its rise | 7 | 27 | 8 |
 | And from its front | 0 | 28 | 8 |
-| And for later pulses | not run on this set | 29 | 8 |
+| And for later pulses, with the other fixes below | 0 | 29 | 7 |
 
 **Cost.** 1,848 transient cases (`generate --seed 83100 --fault-count 4 --switching-count 2 --sequence-count 3 --draws 6`), together with the fixes for swings, phase shifters, undeclared plant and loaded lines. None had a healthy trip or a miss.
 
@@ -53,5 +53,5 @@ That replaces the rule for an event's first pulse.
 
 **Tests.** The first three `PulseDuringDisturbanceTest` cases failed without the fix.
 
-**Open, without a proof.** Two pulses 20 to 30 ms apart tripped a line in 4 of about 300 random pairs, before and after the fix. At one cycle their increments cancel. `TwoPulsesACycleApartTripNothing` is expected to fail.
-Without the recovery in `PulseBound` 12 tripped, so that stays. A pulse of over 3 ms against the voltage has no bound during another disturbance either (`LongPulseAgainstTheVoltageTripsNothing`).
+**Open, without a proof.** Two pulses 20 to 30 ms apart tripped a line in 4 of about 300 random pairs before the fix, and in 1 after it. At one cycle their increments cancel. `TwoPulsesACycleApartTripNothing` is expected to fail.
+Without the recovery in `PulseBound` 10 tripped, so that stays. A pulse of over 3 ms against the voltage has no bound during another disturbance either (`LongPulseAgainstTheVoltageTripsNothing`).

@@ -2,15 +2,15 @@
 #include <numbers>
 
 #include "replay/radial_grid_replay.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
 
-/// Adds a half sine in phase A of `zone`, at the voltage's crest: first alone, then during a fault on the feeder of C.
-/// `current_pu` leaves the grid; it and `voltage_change_pu` are peaks.
-void expect_no_pulse_trip(const std::string& zone, double current_pu, double voltage_change_pu, double width_ms,
-                          double inception_ms = 190, double fault_resistance_pu = 0.5) {
-  SCOPED_TRACE(zone);
+/// Returns a grid without a fault, and with a half sine in phase A of `zone` at `pulse_count` consecutive crests of the
+/// voltage. `current_pu` leaves the grid; it and `voltage_change_pu` are peaks.
+RadialGridCase make_pulse_case(const std::string& zone, double current_pu, double voltage_change_pu, double width_ms,
+                               int pulse_count = 1) {
   const std::map<std::string, double> peaks_pu{
       {"AB@A", current_pu / 2},      {"feeder@A", -current_pu / 2}, {"AB@B", (zone == "AB" ? 0.5 : -0.5) * current_pu},
       {"feeder@B", -current_pu / 2}, {"A", voltage_change_pu / 2},  {"B", voltage_change_pu}};
@@ -18,14 +18,28 @@ void expect_no_pulse_trip(const std::string& zone, double current_pu, double vol
                       .fault_position = 2,
                       .is_feeder_fault = true,
                       .faulted_phase_count = 0,
-                      .fault_resistance_pu = fault_resistance_pu,
-                      .inception_ms = inception_ms,
+                      .fault_resistance_pu = 0.5,
+                      .inception_ms = 190,
                       .duration_ms = 300};
-  grid.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
-    if (std::abs(time_ms - 200) < width_ms / 2 && peaks_pu.contains(instrument)) {
-      samples[0] += peaks_pu.at(instrument) * std::cos(std::numbers::pi * (time_ms - 200) / width_ms);
+  grid.distort_samples = [=](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+    for (int index = 0; index < pulse_count; ++index) {
+      const double offset_ms = time_ms - 200 - 20 * index;
+      if (std::abs(offset_ms) < width_ms / 2 && peaks_pu.contains(instrument)) {
+        samples[0] += peaks_pu.at(instrument) * std::cos(std::numbers::pi * offset_ms / width_ms);
+      }
     }
   };
+  return grid;
+}
+
+/// Replays one pulse: first alone, then with a fault on the feeder of C.
+void expect_no_pulse_trip(const std::string& zone, double current_pu, double voltage_change_pu, double width_ms,
+                          double inception_ms = 190, double fault_resistance_pu = 0.5) {
+  SCOPED_TRACE(zone);
+  RadialGridCase grid = make_pulse_case(zone, current_pu, voltage_change_pu, width_ms);
+  grid.inception_ms = inception_ms;
+  grid.clearing_ms = inception_ms + 60;
+  grid.fault_resistance_pu = fault_resistance_pu;
   EXPECT_THAT(replay_radial_grid(grid).trips, testing::IsEmpty());
   grid.faulted_phase_count = 1;
   EXPECT_THAT(replay_radial_grid(grid).trips, testing::IsEmpty())
@@ -46,6 +60,23 @@ TEST(PulseDuringDisturbanceTest, PulseJustBeforeAnExternalFaultTripsNothing) {
   for (const double inception_ms : {200, 205, 209}) {
     expect_no_pulse_trip("AB", 130, -1.2, 2.8, inception_ms, 0.03);
   }
+}
+
+TEST(PulseDuringDisturbanceTest, TwoPulsesACycleApartTripNothing) {
+  const std::vector<ZoneEvent> trips = replay_radial_grid(make_pulse_case("AB", 70, -1.2, 2, 2)).trips;
+  EXPECT_THAT(trips, testing::Each("AB"));
+  expect_known_failure("two pulses a cycle apart trip their line", [&] { EXPECT_THAT(trips, testing::IsEmpty()); });
+}
+
+TEST(PulseDuringDisturbanceTest, LongPulseAgainstTheVoltageTripsNothing) {
+  RadialGridCase grid = make_pulse_case("AB", -70, 0.4, 5);
+  grid.faulted_phase_count = 1;
+  grid.inception_ms = 165;
+  grid.clearing_ms = 225;
+  const std::vector<ZoneEvent> trips = replay_radial_grid(grid).trips;
+  EXPECT_THAT(trips, testing::Each("AB"));
+  expect_known_failure("a pulse of over 3 ms during another disturbance trips its zone",
+                       [&] { EXPECT_THAT(trips, testing::IsEmpty()); });
 }
 
 }  // namespace
