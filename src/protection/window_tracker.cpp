@@ -122,6 +122,10 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
 void WindowTracker::on_periodic_records(Tick tick, ZoneRecords records, Timestamp now) {
   const RecordSummary summary(records);
   standing_differential_.add_records(zone_.settings, tick, summary);
+  open_ct_.add_records(tick, summary);
+  if (open_ct_.may_hide_fault(records)) {
+    add_hidden_candidate({{zone_.id, 1, tick}, RefusalReason::contradictory_evidence}, tick, now);
+  }
   if (!summary.has_usable_evidence() || summary.has_flag(TerminalFlag::bus_faulted) ||
       !has_unexplained_mismatch(zone_.settings, tick, summary)) {
     return;
@@ -404,12 +408,16 @@ void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received
   candidate_->opened_at = received_at;
 }
 
-void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
+bool WindowTracker::is_tick_reported(Tick tick) const {
   // The rule stops tripping a fault that lasts. When local relays clear it, the change of its current is no new fault.
   const bool is_decided = !follows_reclose(tick) && !interruption_.follows_interruption(tick) &&
                           (tick <= last_fault_tick_ || (last_fault_tick_ > fault_free_tick_ &&
                                                         tick < get_last_fault_tick() + timing_.window_length));
-  if (tick <= last_answered_tick_ || tick < refused_until_ || is_decided) {
+  return tick < refused_until_ || is_decided;
+}
+
+void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
+  if (tick <= last_answered_tick_ || is_tick_reported(tick)) {
     return;
   }
   if (!candidate_) {
@@ -428,13 +436,14 @@ void WindowTracker::add_candidate(const Refusal& refusal, Tick tick, Timestamp r
 }
 
 void WindowTracker::add_hidden_candidate(const Refusal& refusal, Tick tick, Timestamp received_at) {
-  if (candidate_) {
+  if (is_tick_reported(tick)) {
     return;
   }
   const Tick last_answered_tick = std::exchange(last_answered_tick_, Tick{});
   add_candidate(refusal, tick, received_at);
   last_answered_tick_ = last_answered_tick;
-  last_confirmed_tick_ = candidate_ ? std::max(last_confirmed_tick_, tick) : last_confirmed_tick_;
+  // A pending candidate may only have been waiting for the records of later ticks.
+  last_confirmed_tick_ = std::max({last_confirmed_tick_, tick, get_candidate_window().start});
 }
 
 void WindowTracker::on_clock_fault(Timestamp now) {

@@ -5,6 +5,7 @@
 
 #include "protection/fault_rule.hpp"
 #include "protection/interruption_tracker.hpp"
+#include "protection/one_core/open_ct_tracker.hpp"
 #include "protection/standing_differential.hpp"
 
 namespace wabp {
@@ -34,7 +35,7 @@ class WindowTracker {
   std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at);
 
   /// Takes a branch's complete records at intervals, whether or not a terminal is picked up. Refuses a differential
-  /// current once, unless a trip or a refusal already reports it.
+  /// current once, unless a trip or a refusal already reports it. Also refuses a fault that an open CT may hide.
   void on_periodic_records(Tick tick, ZoneRecords records, Timestamp now);
 
   /// Notes that the records between `previous_tick` and `tick` of the terminal of `record` have not arrived.
@@ -88,6 +89,8 @@ class WindowTracker {
   /// Adds a candidate for records that give no decision although the zone may be faulted.
   void on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, const RecordSummary& summary,
                           Timestamp received_at);
+  /// Returns whether a refusal or a decision already covers a fault at `tick`.
+  bool is_tick_reported(Tick tick) const;
   /// Returns whether a terminal reports that the candidate's fault was tripped.
   bool is_candidate_tripped(Tick tick, ZoneRecords records) const;
   /// Cancels the candidate. If this master did not decide the executed window, that window becomes the candidate,
@@ -163,6 +166,7 @@ class WindowTracker {
   std::optional<Candidate> candidate_;
   InterruptionTracker interruption_;
   StandingDifferential standing_differential_;
+  OpenCtTracker open_ct_;
 };
 
 }  // namespace wabp

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "replay/reclose_network.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -54,6 +55,10 @@ TEST_F(FaultUnderChargingBoundTest, WeakEndRecloseIsReported) {
                                      Field(&ZoneEvent::refusal_reason, std::nullopt))));
   EXPECT_THAT(events, has_reclose_report);
 
+  // The newest ticks always lack a record, so the line has a candidate that the next frame answers.
+  grid.path_delays_ms = {3, 0, 0};
+  EXPECT_THAT(collect_events(kNetSusceptancePu), has_reclose_report);
+
   // The open end still reports its trip.
   network.breaker_closures["AB@B"].fill({{.part_ms = 477}, {780, 870}});
   set_position_inputs(network, 5, grid);
@@ -87,6 +92,10 @@ TEST_F(FaultUnderChargingBoundTest, FaultAfterTheFarEndOpensIsReported) {
   network.feeders[1].load_conductance = 1.8;
   network.fault_resistance = 1.5;
   EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB"));
+
+  network.fault_closures[0][0].part_ms = grid.inception_ms + 25;
+  expect_known_failure("a brief fault under the charging bound has no row",
+                       [&] { EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB")); });
 
   network.fault_closures = {};
   EXPECT_THAT(collect_events(kNetSusceptancePu), testing::IsEmpty());

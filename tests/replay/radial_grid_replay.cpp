@@ -198,6 +198,8 @@ class RadialGridReplay final : public DecisionListener {
   RadialGridOutcome run_ticks() {
     const RadialWaveforms waveforms(grid_);
     DecisionEngine engine(master_, kReplayStart, *this, kSoleMasterHorizon);
+    // By arrival time.
+    std::multimap<int, std::tuple<NodeId, Tick, std::vector<TaggedRecord>>> frames;
     Tick tick;
     for (int time_ms = 1; time_ms < grid_.duration_ms; ++time_ms) {
       tick = kReplayStart + time_ms * 1ms;
@@ -206,7 +208,11 @@ class RadialGridReplay final : public DecisionListener {
             monitors_[index].process_measurement(*process_buses_[index].measure_tick(waveforms, time_ms), true);
         std::vector<TaggedRecord> tagged(records.size());
         std::ranges::transform(records, tagged.begin(), [](const auto& record) { return TaggedRecord{record}; });
-        engine.on_records(static_cast<NodeId>(index), tick, tagged, tick);
+        frames.emplace(time_ms + grid_.path_delays_ms[index], std::tuple(static_cast<NodeId>(index), tick, tagged));
+      }
+      for (; !frames.empty() && frames.begin()->first == time_ms; frames.erase(frames.begin())) {
+        const auto& [source, frame_tick, records] = frames.begin()->second;
+        engine.on_records(source, frame_tick, records, tick);
       }
       engine.on_timer(tick);
     }

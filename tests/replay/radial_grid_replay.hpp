@@ -44,6 +44,8 @@ struct RadialGridCase {
   double duration_ms = 700;
   /// A decision starts the breaker-failure timers of its breakers.
   bool starts_failure_timers = false;
+  /// From A, B and C to the master.
+  std::array<int, 3> path_delays_ms{};
 
   /// By instrument: how much later than their counts say its unit takes the samples.
   std::map<std::string, double> clock_lags_ms{};

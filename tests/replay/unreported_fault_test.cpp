@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "replay/reclose_network.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -51,10 +52,45 @@ TEST_F(UnreportedFaultTest, BusFaultThroughAnOpenOneCoreCtIsReportedInItsZone) {
   EXPECT_THAT(events, Contains("AB"));
   EXPECT_THAT(events, Contains("A 220kV"));
 
+  for (const double resistance_pu : {0.04, 0.07, 0.15, 1.0}) {
+    network.fault_resistance = resistance_pu;
+    EXPECT_THAT(collect_events(), Contains("A 220kV")) << resistance_pu;
+  }
+
+  network.fault_resistance = 0.01;
   open_ct.clear();
   network.faulted_bus_index.reset();
   network.faulted_line = "AB";
   EXPECT_THAT(collect_events(), testing::ElementsAre("AB"));
+}
+
+TEST_F(UnreportedFaultTest, LineFaultThroughAnOpenCtIsReportedBesideAnUnmeteredFeeder) {
+  grid.core_count = 1;
+  grid.is_feeder_b_metered = false;
+  network.feeders = {{{1.03, {0.002, 0.03}, 0.01}, {0, 0, 1}, {0, 0, 0.1}}};
+  network.faulted_bus_index = 1;
+  grid.is_feeder_fault = true;
+  open_breaker("feeder@B", 480);
+  EXPECT_THAT(collect_events(), testing::Not(Contains("BC")));
+
+  network.faulted_bus_index.reset();
+  network.faulted_line = "BC";
+  network.breaker_closures.clear();
+  open_breaker("BC@B", 480);
+  open_ct = "BC@B";
+  const auto has_report_after = [](double delay_ms) {
+    return Contains(testing::AllOf("BC", testing::Field(&ZoneEvent::delay_ms, testing::Gt(delay_ms))));
+  };
+  EXPECT_THAT(collect_events(), has_report_after(0));
+
+  grid.duration_ms = 1300;
+  network.breaker_closures["BC@B"].fill({{.part_ms = 480}, {1000, 1080}});
+  set_position_inputs(network, 5, grid);
+  EXPECT_THAT(collect_events(), has_report_after(590));
+
+  network.feeders[2].load_conductance = 0.01;
+  expect_known_failure("an unloaded line's fault through an open CT has no row beside an unmetered feeder",
+                       [&] { EXPECT_THAT(collect_events(), has_report_after(0)); });
 }
 
 TEST_F(UnreportedFaultTest, BriefFlashoverWithinACycleOfClearingIsReported) {
