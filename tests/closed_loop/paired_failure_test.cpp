@@ -32,5 +32,13 @@ TEST(PairedFailureTest, TwoOneCoreCtsThatReverseAtAnInceptionTripNoLine) {
   }
 }
 
+TEST(PairedFailureTest, TwoOneCoreCtsThatReverseTheWaveformOfAThroughFaultTripNoLine) {
+  SweepOptions options{.first_case = 590004622, .case_count = 1, .cores = CtCores::one, .has_paired_cases = true};
+  options.has_fourier_filter = options.has_dc_offset = true;
+  const SweepResult result = run_failure_sweep(options);
+  ASSERT_EQ(result.cases.at(2).case_count, 1);
+  EXPECT_EQ(result.cases.at(2).healthy_trip_count, 0) << result.details;
+}
+
 }  // namespace
 }  // namespace wabp

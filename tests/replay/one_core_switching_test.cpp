@@ -3,6 +3,7 @@
 #include <numbers>
 
 #include "replay/open_pole_case.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -55,7 +56,7 @@ TEST(OneCoreSwitchingTest, OpenCtThatClosesOntoABusFaultAfterAnEarlierPickupTrip
 }
 
 TEST(OneCoreSwitchingTest, BusFaultThroughAnOpenCtWithAnOpenPositionTripsNothing) {
-  for (const std::uint64_t seed : {14, 40, 117, 233, 325}) {
+  for (const std::uint64_t seed : {14, 40, 117, 233, 325, 10295, 12967, 20789}) {
     const RadialGridOutcome outcome = replay_radial_grid(draw_open_position_case(seed, false));
     EXPECT_THAT(outcome.trips, testing::IsEmpty()) << "seed " << seed;
     EXPECT_THAT(outcome.refusals, testing::Contains("BC")) << "seed " << seed;
@@ -63,9 +64,24 @@ TEST(OneCoreSwitchingTest, BusFaultThroughAnOpenCtWithAnOpenPositionTripsNothing
 }
 
 TEST(OneCoreSwitchingTest, SpuriousCurrentWhilePolesOpenOrRecloseTripsNothing) {
-  for (const std::uint64_t seed : {10, 20, 24, 26, 43, 51, 74, 106, 108, 223, 341}) {
+  for (const std::uint64_t seed :
+       {10, 20, 24, 26, 43, 51, 74, 106, 108, 223, 341, 10577, 11010, 11804, 12255, 20202, 21835, 22100}) {
     EXPECT_THAT(replay_radial_grid(draw_open_pole_case(seed, false)).trips, testing::IsEmpty()) << "seed " << seed;
   }
+}
+
+TEST(OneCoreSwitchingTest, SpuriousCurrentThatBeginsWithABusFaultAsAPoleOpensTripsNothing) {
+  const RadialGridOutcome outcome = replay_radial_grid(draw_open_pole_case(22292, false));
+  ASSERT_THAT(outcome.trips, testing::Each("BC"));
+  expect_known_failure("a spurious current in an open pole that begins with a fault behind it trips its line",
+                       [&] { EXPECT_THAT(outcome.trips, testing::IsEmpty()); });
+}
+
+TEST(OneCoreSwitchingTest, OpenCtWithAnOpenPositionAnOpenPoleAndAWrongImpedanceTripsNothing) {
+  const RadialGridOutcome outcome = replay_radial_grid(draw_open_position_case(31149, false));
+  ASSERT_THAT(outcome.trips, testing::Each("BC"));
+  expect_known_failure("an open pole and a wrong zero-sequence impedance let an open CT trip its line",
+                       [&] { EXPECT_THAT(outcome.trips, testing::IsEmpty()); });
 }
 
 TEST(OneCoreSwitchingTest, LineFaultsInTheSameGridsAreTrippedOrRefused) {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kDecayTestAge = 8;
 constexpr double kDecayNoisePu = 0.011;
+constexpr double kMinVoltageDropPu = 0.02;
 /// A failed CT's error equals the bus mismatch, apart from the ratio errors of the healthy CTs.
 constexpr double kMismatchMargin = 1.25;
 constexpr double kHealthyCtErrorRatio = 0.02;
@@ -41,6 +42,13 @@ double compute_voltage_ratio(const ThreePhase& voltage, const ThreePhase& earlie
     }
   }
   return std::sqrt(ratio);
+}
+
+/// Compares magnitudes, because an opening pole rotates the voltage.
+bool has_voltage_drop(const ThreePhase& voltage, const ThreePhase& change) {
+  return !std::ranges::equal(voltage, change, [](Phasor phase_voltage, Phasor phase_change) {
+    return get_magnitude(phase_voltage) > get_magnitude(phase_voltage - phase_change) - kMinVoltageDropPu;
+  });
 }
 
 bool are_parallel(const TerminalConfig& first, const TerminalConfig& second) {
@@ -142,8 +150,7 @@ void OneCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   if (sample.has_unmetered_feeder && is_disturbed(record.direction) && ct.status == CtStatus::verified) {
     ct.status = CtStatus::steady;
   }
-  if (sample.has_unmetered_feeder && input.bus.is_voltage_disturbed &&
-      has_voltage_fallen(sample.voltage, input.bus.superimposed_voltage)) {
+  if (sample.has_unmetered_feeder && has_voltage_drop(sample.voltage, input.bus.superimposed_voltage)) {
     ct.evidence |= kVoltageDropBit;
   }
   if (ct.status != CtStatus::verified) {

@@ -45,10 +45,10 @@ constexpr std::int64_t kSignatureTolerancePerMille = 15;
 constexpr std::int64_t kSettledStepPerMille = 40;
 /// The same if half of the differential current is an earlier error.
 constexpr std::int64_t kDistortedStepPerMille = kSettledStepPerMille / 2;
-/// 1 - Z1 / Z0 for a zero-sequence impedance of five times the positive-sequence one.
-constexpr std::int64_t kMaxCouplingPerMille = 800;
-/// The mutual admittance of such a branch's phases, over their self-admittance.
-constexpr std::int64_t kMaxMutualAdmittancePerMille = 364;
+/// The share of two open poles' residuals that couples into the third phase if Z0 is 5 Z1.
+constexpr std::int64_t kMaxCouplingPerMille = 572;
+/// What a CT loses, as a share of its reading, if a second one saturates alike and hides it from the bus sum.
+constexpr std::int64_t kHiddenLossPerMille = 750;
 /// No local relay and breaker interrupt a fault sooner.
 constexpr int kMinClearingTimeMs = 40;
 /// The ends pick up within this time of the start of a ramp.
@@ -231,10 +231,22 @@ class BranchCheck {
   /// Without a bus sum, any reading may be a spurious current, unless the voltages are not those of a healthy branch.
   /// The residual's direction is not tested: only a second failure, that of a VT, could falsify it too.
   bool may_be_spurious(const TerminalRecord& end) const {
+    const IntegerPhases currents = compute_through_current(end);
+    const IntegerPhases voltages = decode_phases(end.voltages);
     return !has_radial_fault(end) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
+      const IntegerPhases residual = compute_conducting_residual(end, compute_voltage_difference(end, *other));
+      const std::size_t phase = find_largest_phase(residual);
+      // A pole that has just opened changes the voltage by at most the share by which it changes the current.
+      const std::int64_t opening_residual = compute_magnitude(voltages[phase]) *
+                                            (current_step_ - get_current_step(end)) /
+                                            (compute_magnitude(currents[phase]) + 1);
+      const bool may_other_saturate =
+          end.direction == Direction::reverse && other->has_ct_evidence(kExternalFaultBit) &&
+          (other->currents.overcurrent_phases >> phase & 1U) != 0 && compute_fault_residual(end, *other) == 0;
       return are_voltages_comparable(end, *other) &&
-             compute_max_magnitude(compute_conducting_residual(end, compute_voltage_difference(end, *other))) >
-                 compute_tolerance(end, *other, kImpedanceErrorPerMille);
+             compute_magnitude(residual[phase]) >
+                 compute_tolerance(end, *other, may_other_saturate ? kHiddenLossPerMille : kImpedanceErrorPerMille) +
+                     opening_residual;
     });
   }
 
@@ -299,20 +311,22 @@ class BranchCheck {
 
   /// Bounds compute_through_current() at an open pole.
   std::int64_t bound_open_pole_current() const {
-    return kCurrentNoise + get_max_charging(*std::ranges::min(
-                               records_, {}, [](const TerminalRecord* end) { return get_max_charging(*end); }));
+    // In an undervoltage, get_max_charging() may cover only half of an unfaulted phase's charging current.
+    const auto bound_charging = [](const TerminalRecord* end) {
+      return (end->has_flag(TerminalFlag::undervoltage) ? 2 : 1) * get_max_charging(*end);
+    };
+    return kCurrentNoise + bound_charging(std::ranges::min(records_, {}, bound_charging));
   }
 
   /// Returns the phases in which the end's poles must have conducted for a cycle if the branch is healthy.
   unsigned find_conducting_phases(const TerminalRecord& end) const {
-    const bool is_open = end.direction == Direction::open;
-    const IntegerPhases currents = is_open ? operating_ : compute_through_current(end);
-    const std::int64_t min_current =
-        std::max(is_open ? 0 : bound_open_pole_current(),
-                 (current_step_ - get_current_step(end)) * kPerMille / kSettledStepPerMille);
+    const unsigned faulted_phases = end.direction == Direction::open ? operating_phases_ : 0;
+    const IntegerPhases currents = compute_through_current(end);
+    const std::int64_t min_settled_current = (current_step_ - get_current_step(end)) * kPerMille / kSettledStepPerMille;
     unsigned phases = 0;
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-      phases |= compute_magnitude(currents[phase]) > min_current ? 1U << phase : 0U;
+      const std::int64_t charging = (faulted_phases >> phase & 1U) != 0 ? 0 : bound_open_pole_current();
+      phases |= compute_magnitude(currents[phase]) > std::max(min_settled_current, charging) ? 1U << phase : 0U;
     }
     return phases;
   }
@@ -323,23 +337,37 @@ class BranchCheck {
   IntegerPhases compute_conducting_residual(const TerminalRecord& end, const IntegerPhases& voltage_difference) const {
     const unsigned phases = find_conducting_phases(end);
     const IntegerPhases voltages = decode_phases(end.voltages);
+    const auto compute_differential_mode = [&](unsigned closed_poles) {
+      return select_phases(remove_clock_rotation(remove_common_mode(voltages, closed_poles),
+                                                 remove_common_mode(voltage_difference, closed_poles)),
+                           phases & operating_phases_);
+    };
     if (!std::has_single_bit(phases)) {
-      return select_phases(
-          remove_clock_rotation(remove_common_mode(voltages, phases), remove_common_mode(voltage_difference, phases)),
-          operating_phases_);
+      return compute_differential_mode(phases);
     }
-    const IntegerPhases coupling = select_phases(remove_common_mode(voltage_difference, kAllPhases), phases);
-    const std::int64_t max_per_mille =
-        std::min(kMaxCouplingPerMille, kMaxMutualAdmittancePerMille *
-                                           compute_max_magnitude(select_phases(voltage_difference, ~phases)) /
-                                           (compute_max_magnitude(coupling) + 1));
-    const IntegerPhases residual = remove_component(voltage_difference, coupling, 0, max_per_mille);
-    return select_phases(remove_clock_rotation(select_phases(voltages, phases), residual), phases & operating_phases_);
+    const auto [a, b, c] = select_phases(voltage_difference, ~phases);
+    const IntegerPhasor coupling = a + b + c;
+    const IntegerPhases residual = remove_component(
+        voltage_difference, select_phases({coupling, coupling, coupling}, phases), -kMaxCouplingPerMille, 0);
+    // The other poles may also be closed without a load.
+    const IntegerPhases closed_residual = compute_differential_mode(kAllPhases);
+    const IntegerPhases open_residual =
+        select_phases(remove_clock_rotation(select_phases(voltages, phases), residual), phases & operating_phases_);
+    return compute_max_magnitude(closed_residual) < compute_max_magnitude(open_residual) ? closed_residual
+                                                                                         : open_residual;
   }
 
   /// Returns whether the other ends' current in an operating phase may have ended, or begun, since a checkpoint.
   bool may_have_open_pole(const TerminalRecord& end) const {
     const IntegerPhases currents = compute_through_current(end);
+    // The fit of a clock error moves an open pole's residual into the other phases.
+    const bool is_residual_in_fault = std::ranges::all_of(records_, [&](const TerminalRecord* other) {
+      return !are_voltages_comparable(end, *other) ||
+             (operating_phases_ >> find_largest_phase(compute_voltage_difference(end, *other)) & 1U) != 0;
+    });
+    if (!is_residual_in_fault) {
+      return true;
+    }
     const unsigned phases = operating_phases_ & ~find_conducting_phases(end);
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
       for (std::size_t index = 0; (phases >> phase & 1U) != 0 && index < end.checkpoints.size(); ++index) {
@@ -366,11 +394,13 @@ class BranchCheck {
       return compute_norm(decode_phase(record.voltages, get_fault_phase()));
     };
     const auto has_just_lost_voltage = [&](const TerminalRecord* other) {
-      return other->since_age_ms < kMinClearingTimeMs && is_disturbed(other->direction) &&
-             !other->checkpoints.empty() && other->checkpoints.back().get_condition() == CheckpointCondition::normal &&
+      return std::abs(other->since_age_ms - end.since_age_ms) <= 2 * kInceptionDurationMs &&
+             is_disturbed(other->direction) && !other->checkpoints.empty() &&
+             other->checkpoints.back().get_condition() == CheckpointCondition::normal &&
              get_voltage_norm(*other) <= get_voltage_norm(end);
     };
-    return end.has_ct_evidence(kVoltageDropBit) && std::ranges::all_of(records_, has_just_lost_voltage) &&
+    return end.direction == Direction::forward && end.since_age_ms < kMinClearingTimeMs &&
+           end.has_ct_evidence(kVoltageDropBit) && std::ranges::all_of(records_, has_just_lost_voltage) &&
            is_cleared_by_voltages(end, get_impedance_error(end));
   }
 
@@ -533,14 +563,18 @@ class BranchCheck {
   }
 
   /// If a disturbance preceded the ramp of the differential current, no checkpoint need hold the current that a
-  /// reversal leaves in the phasor filter. The reversed CT's step still equals that of the other ends.
+  /// reversal leaves in the phasor filter. The reversed CT's step still equals that of the other ends,
+  /// unless it has reversed the waveform of a through fault.
   bool has_reversed_ramp(const TerminalRecord& end) const {
     const bool has_earlier_disturbance = std::ranges::any_of(records_, [&](const TerminalRecord* record) {
       return is_disturbed(record->direction) &&
              (record->since_age_ms - kInceptionDurationMs) * current_step_ > compute_max_magnitude(operating_);
     });
-    return has_earlier_disturbance && !has_settled() &&
-           std::abs(2 * get_current_step(end) - current_step_) < kEqualStepPerMille * current_step_ / kPerMille;
+    const bool has_through_ripple =
+        ripple_ > 0 && may_have_external_fault(end) && (end.get_reverse_fault_phases() >> get_fault_phase() & 1U) != 0;
+    const bool has_equal_steps =
+        std::abs(2 * get_current_step(end) - current_step_) < kEqualStepPerMille * current_step_ / kPerMille;
+    return has_earlier_disturbance && !has_settled() && (has_equal_steps || has_through_ripple);
   }
 
   /// Saturation makes a reversed CT read less than the other ends' current, and lead it by under 45 degrees.
