@@ -1,6 +1,8 @@
 #include "config/config_validation.hpp"
 
+#include <arpa/inet.h>
 #include <algorithm>
+#include <sstream>
 
 #include "config/toml_location.hpp"
 #include "config/toml_writer.hpp"
@@ -104,15 +106,25 @@ void validate_zone(const ZoneConfig& zone, const TomlLocation& location, Termina
                                           "{} terminals of the zone are in other substations; expected at most {}",
                                           remote_count, kMaxZoneSubstations - 1);
   });
+  if (zone.former_areas) {
+    location["former_areas"].for_each_element(
+        *zone.former_areas, [](const FormerArea& former, const TomlLocation& element) {
+          element["until_revision"].check_condition(former.until_revision > 0, "must be positive");
+        });
+  }
   validate_zone_settings(zone.settings, location["settings"]);
   if (zone.alternate_settings) {
     validate_zone_settings(*zone.alternate_settings, location["alternate_settings"]);
   }
 }
 
+void validate_address(const std::string& address, const TomlLocation& location) {
+  location.check_condition(is_valid_address(address),
+                           "expected \"host:port\" with a host name or an IPv4 address without leading zeros");
+}
+
 void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peers, const TomlLocation& location) {
-  location["listen_address"].check_condition(parse_address_port(runtime.listen_address).has_value(),
-                                             "expected \"host:port\"");
+  validate_address(runtime.listen_address, location["listen_address"]);
   location["data_directory"].check_condition(!runtime.data_directory.empty(), "expected a path");
   location["key_file"].check_condition(!runtime.key_file.empty(), "expected a path");
   location["realtime_priority"].check_condition(runtime.realtime_priority >= 0 && runtime.realtime_priority <= 99,
@@ -121,7 +133,7 @@ void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peer
   location["replication_mbit_s"].check_condition(runtime.replication_mbit_s.value_or(2) >= 2, "expected at least 2");
   const NodeSet peers = location["peers"].collect_unique_ids(runtime.peers);
   location["peers"].for_each_element(runtime.peers, [](const PeerAddress& peer, const TomlLocation& element) {
-    element["address"].check_condition(parse_address_port(peer.address).has_value(), "expected \"host:port\"");
+    validate_address(peer.address, element["address"]);
   });
   for (const NodeId node : required_peers) {
     location["peers"].check_condition(peers.contains(node), "the address of node {} is missing", to_underlying(node));
@@ -203,6 +215,27 @@ bool is_hexadecimal(std::string_view text, std::size_t digit_count) {
   return text.size() == digit_count && text.find_first_not_of("0123456789abcdefABCDEF") == std::string_view::npos;
 }
 
+bool is_valid_address(const std::string& address) {
+  if (!parse_address_port(address)) {
+    return false;
+  }
+  const std::string host = address.substr(0, address.rfind(':'));
+  if (host.find_first_not_of("0123456789.") != std::string::npos) {
+    return std::ranges::all_of(host, [](unsigned char character) {
+      return std::isalnum(character) != 0 || character == '.' || character == '-' || character == '_';
+    });
+  }
+  std::istringstream stream(host);
+  for (std::string number; std::getline(stream, number, '.');) {
+    // The resolver reads "010" as octal, which is 8.
+    if (number.starts_with('0') && number.find_first_not_of('0') < number.size() - 1) {
+      return false;
+    }
+  }
+  in_addr native{};
+  return ::inet_aton(host.c_str(), &native) != 0;
+}
+
 void validate_config(const MasterDaemonConfig& config, const toml::table& document) {
   const MasterConfig& master = config.master;
   const TomlLocation location = TomlLocation(document)["master"];
@@ -220,6 +253,7 @@ void validate_config(const MasterDaemonConfig& config, const toml::table& docume
   });
   nodes.erase(master.id);
   validate_runtime(config.runtime, nodes, TomlLocation(document)["runtime"]);
+  validate_address(config.admin.listen_address, TomlLocation(document)["admin"]["listen_address"]);
 }
 
 void validate_config(const SubstationDaemonConfig& config, const toml::table& document) {
@@ -247,6 +281,13 @@ void validate_config(const SubstationDaemonConfig& config, const toml::table& do
     });
   });
   validate_runtime(config.runtime, masters, TomlLocation(document)["runtime"]);
+  if (config.admin) {
+    validate_address(config.admin->listen_address, TomlLocation(document)["admin"]["listen_address"]);
+  }
+  if (config.equipment.simulated) {
+    validate_address(config.equipment.simulated->distributor_address,
+                     TomlLocation(document)["equipment"]["simulated"]["distributor_address"]);
+  }
 }
 
 }  // namespace wabp

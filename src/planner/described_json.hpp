@@ -70,6 +70,14 @@ class JsonReader {
     }
   }
 
+  /// Throws if this object has a key that is not in `known_keys`.
+  void check_keys(std::initializer_list<std::string_view> known_keys) const {
+    check_value(json_->is_object(), "an object");
+    for (const auto& item : json_->items()) {
+      get_member(item.key()).check_value(std::ranges::count(known_keys, item.key()) > 0, "no such key");
+    }
+  }
+
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] std::size_t get_size() const { return json_->size(); }
   [[nodiscard]] bool has_member(const std::string& key) const { return json_->contains(key); }

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "config/config_validation.hpp"
@@ -110,6 +111,8 @@ CommunicationGraph read_communication(const JsonReader& root, NameTable sites, s
 }
 
 AreaLayout read_layout(const JsonReader& area, const NameTable& substations, const NameTable& branches) {
+  area.check_keys({"id", "masters", "witnesses", "substations", "tie_lines", "late_substations", "timing", "authority",
+                   "operators", "starts_in_shadow_mode"});
   AreaLayout layout{
       substations.resolve_pair(area.get_member("masters")), substations.resolve_names(area.get_member("witnesses")),
       substations.resolve_names(area.get_member("substations")), branches.resolve_names(area.get_member("tie_lines"))};
@@ -154,6 +157,24 @@ void read_settings(const JsonReader& root, Plan& plan) {
   }
 }
 
+/// Rejects a name in the grid's `table` that the registry spells differently, because its plant would get new ids.
+void check_registered_names(const JsonReader& root, const std::string& table) {
+  std::set<std::string> names;
+  std::map<std::string, std::string> spellings;
+  for (const JsonReader& identity : root.get_member("ids").get_member(table).get_elements()) {
+    const auto name = identity.get_member("name").decode_value<std::string>();
+    names.insert(name);
+    spellings[fold_name(name)] = name;
+  }
+  for (const JsonReader& element : root.get_member("grid").get_member(table).get_elements()) {
+    const JsonReader json = element.get_member("name");
+    if (const auto name = json.decode_value<std::string>(); !names.contains(name)) {
+      const std::string& spelling = spellings[fold_name(name)];
+      json.check_value(spelling.empty(), fmt::format(R"("{}", with the letter case and spaces of /ids)", spelling));
+    }
+  }
+}
+
 /// A plan of a release up to 0.4.0 has no registry. Its ids were indices, which an empty registry assigns again.
 IdRegistry read_registry(const JsonReader& root) {
   if (!root.has_member("ids")) {
@@ -163,6 +184,9 @@ IdRegistry read_registry(const JsonReader& root) {
   for (const JsonReader& substation : root.get_member("ids").get_member("substations").get_elements()) {
     const JsonReader name = substation.get_member("node_name");
     name.check_value(name.decode_value<std::string>().find_first_of("/.") == std::string::npos, "a file name");
+  }
+  for (const char* table : {"substations", "buses", "branches"}) {
+    check_registered_names(root, table);
   }
   return registry;
 }
@@ -186,10 +210,28 @@ Plan read_plan(const JsonReader& root) {
   return plan;
 }
 
+/// The parser would keep only the last value of a repeated key.
+void check_unique_keys(std::string_view text, const std::string& file_name) {
+  using Event = OrderedJson::parse_event_t;
+  std::vector<std::set<std::string>> object_keys;
+  std::ignore = OrderedJson::parse(text, [&](int /*depth*/, Event event, const OrderedJson& value) {
+    if (event == Event::object_start) {
+      object_keys.emplace_back();
+    } else if (event == Event::object_end) {
+      object_keys.pop_back();
+    } else if (event == Event::key && !object_keys.back().insert(value.get<std::string>()).second) {
+      throw InputError(fmt::format("{}: an object has the key {:.100} twice", file_name, value.dump()));
+    }
+    // With a callback, the parser scans an array after each of its objects, so none is kept.
+    return event != Event::object_end;
+  });
+}
+
 }  // namespace
 
 Plan parse_plan(std::string_view text, const std::string& file_name) {
   try {
+    check_unique_keys(text, file_name);
     return read_plan({OrderedJson::parse(text), file_name + ": "});
   } catch (const OrderedJson::exception& error) {
     const std::string_view message = error.what();

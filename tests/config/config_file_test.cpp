@@ -80,6 +80,29 @@ TEST_F(ConfigFile, ErrorsNameFileLineAndValue) {
   }
 }
 
+TEST_F(ConfigFile, MalformedAddressIsRejectedWithItsLine) {
+  for (const std::string address : {"127.0.0.1", ":80", " 127.0.0.1:80", "127.0.0.1\u00A0:80", "127.0.0.256:80",
+                                    "127.0.0.010:80", "http://localhost:80"}) {
+    EXPECT_THAT([&] { read_edited_example("127.0.0.1:7002", address); }, throws_input_error("master.toml:26: listen_"));
+    EXPECT_THAT([&] { read_edited_example("127.0.0.1:7001", address); }, throws_input_error("master.toml:31: address"));
+    const std::string admin = fmt::format("[admin]\nlisten_address = '{}'\n[runtime]", address);
+    EXPECT_THAT([&] { read_edited_example("[runtime]", admin); }, throws_input_error("master.toml:26: listen_address"));
+    SubstationDaemonConfig config = make_substation_example();
+    config.equipment.simulated = {.distributor_address = address};
+    write_config_file(file, config);
+    EXPECT_THAT([&] { read_substation_config(file); }, throws_input_error(": distributor_address = "));
+  }
+  for (const std::string address : {"0.0.0.0:0", "127.000.000.001:80", "master_1.area-0.example:80"}) {
+    EXPECT_EQ(read_edited_example("127.0.0.1:7002", address).runtime.listen_address, address);
+  }
+}
+
+TEST_F(ConfigFile, FormerAreaWithoutARevisionIsRejected) {
+  EXPECT_NO_THROW(read_edited_example("settings =", "former_areas = [{ area = 1, until_revision = 1 }]\nsettings ="));
+  EXPECT_THAT([&] { read_edited_example("settings =", "former_areas = [{ area = 1 }]\nsettings ="); },
+              throws_input_error("master.toml:23: until_revision is not set"));
+}
+
 TEST_F(ConfigFile, SubstationConfigRoundTrips) {
   const SubstationDaemonConfig expected = make_substation_example();
   write_config_file(file, expected);

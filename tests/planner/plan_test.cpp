@@ -1,5 +1,8 @@
+#include <gmock/gmock.h>
+#include <boost/algorithm/string/replace.hpp>
 #include <set>
 
+#include "core/errors.hpp"
 #include "grid/grid_fixtures.hpp"
 #include "planner/node_config.hpp"
 #include "planner/path_model.hpp"
@@ -101,6 +104,22 @@ TEST(PlanFile, RoundTripKeepsSettings) {
   EXPECT_EQ(copy.zones[3].settings.trip_delay, 40ms);
   EXPECT_EQ(copy.areas[1].authority.grant_margin, 4500us);
   EXPECT_EQ(format_plan(copy), format_plan(plan));
+}
+
+TEST(PlanFile, AmbiguousEditIsRejected) {
+  const Plan plan = make_three_area_plan();
+  const std::string bus = plan.grid.buses.at(0).name;
+  const std::vector<std::array<std::string, 3>> cases = {
+      {R"("operators")", R"("starts_in_shadow_mode": true, "operators")", R"(key "starts_in_shadow_mode" twice)"},
+      {R"("operators")", R"("command_deadline_ms": 20, "operators")", "/areas/0/command_deadline_ms: found 20"},
+      {"late_substations", "late_substation", "/areas/0/late_substation: "},
+      {'"' + bus, '"' + boost::replace_first_copy(bus, " ", "\u00A0"), "/grid/buses/0/name: "},
+  };
+  for (const auto& edit : cases) {
+    const std::string text = boost::replace_first_copy(format_plan(plan), edit[0], edit[1]);
+    EXPECT_THAT([&] { parse_plan(text, "plan.json"); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr(edit[2])));
+  }
 }
 
 }  // namespace

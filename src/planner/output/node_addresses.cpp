@@ -1,9 +1,9 @@
 #include "planner/output/node_addresses.hpp"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "config/config_validation.hpp"
 #include "core/address_text.hpp"
 #include "core/errors.hpp"
 #include "grid/input_file.hpp"
@@ -17,14 +17,6 @@ constexpr std::size_t kDefaultFirstPort = 10'000;
 constexpr std::size_t kMaxPort = 65'535;
 
 std::string make_loopback_address(std::size_t port) { return fmt::format("127.0.0.1:{}", port); }
-
-/// Does not resolve a name, which only the nodes' hosts may know.
-bool is_valid_host(const std::string& host) {
-  in_addr address{};
-  return host.find_first_not_of("0123456789.") == std::string::npos
-             ? ::inet_aton(host.c_str(), &address) != 0
-             : host.find_first_of(" \t:/,;@[]") == std::string::npos;
-}
 
 /// Returns "" for a node without a row.
 std::vector<std::string> read_address_table(const Plan& plan, const std::filesystem::path& path) {
@@ -44,8 +36,10 @@ std::vector<std::string> read_address_table(const Plan& plan, const std::filesys
       row.throw_error(kNodeColumn, "is a duplicate");
     }
     address = row.get_required_text("address");
-    if (!is_valid_host(address.substr(0, address.rfind(':'))) || parse_address_port(address).value_or(0) == 0) {
-      row.throw_error("address", "is not host:port with a host name or IPv4 address, and a port from 1 to 65535");
+    if (!is_valid_address(address) || parse_address_port(address).value_or(0) == 0) {
+      row.throw_error(
+          "address",
+          "is not host:port with a host name or an IPv4 address without leading zeros, and a port from 1 to 65535");
     }
   }
   return addresses;
