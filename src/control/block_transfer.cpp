@@ -37,6 +37,13 @@ void transfer_target_block(std::span<const OrderTable* const> tables, OrderScope
 
 void transfer_inherited_orders(std::span<const OrderTable* const> tables, const ZoneConfig& zone,
                                OrderTable& destination) {
+  for_each_initial_shadow_order(zone, [&](const OperatorOrder& initial) {
+    const SignedOrder* superseding = find_superseding_order(tables, initial, zone);
+    if (superseding != nullptr &&
+        is_inherited_order_active(std::array<const OrderTable*, 1>{&destination}, initial, zone)) {
+      destination.merge_order(*superseding);
+    }
+  });
   for (const OrderTable* table : tables) {
     table->for_each_area_order([&](const SignedOrder& inherited) {
       if (!is_inherited_by(inherited.order, zone) ||

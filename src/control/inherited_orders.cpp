@@ -61,9 +61,16 @@ bool is_inherited_order_active(std::span<const OrderTable* const> tables, const 
   return is_inherited_by(order, zone) && find_superseding_order(tables, order, zone) == nullptr;
 }
 
+bool has_initial_shadow_mode(std::span<const OrderTable* const> tables, const ZoneConfig& zone) {
+  bool is_active = false;
+  for_each_initial_shadow_order(
+      zone, [&](const OperatorOrder& order) { is_active |= is_inherited_order_active(tables, order, zone); });
+  return is_active;
+}
+
 bool has_inherited_order(std::span<const OrderTable* const> tables, const ZoneConfig& zone) {
   const auto is_active = [&](const OperatorOrder& order) { return is_inherited_order_active(tables, order, zone); };
-  return zone.former_areas && find_area_order(tables, is_active) != nullptr;
+  return zone.former_areas && (find_area_order(tables, is_active) != nullptr || has_initial_shadow_mode(tables, zone));
 }
 
 }  // namespace wabp

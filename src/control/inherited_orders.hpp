@@ -21,7 +21,25 @@ const SignedOrder* find_superseding_order(std::span<const OrderTable* const> tab
 bool is_inherited_order_active(std::span<const OrderTable* const> tables, const OperatorOrder& order,
                                const ZoneConfig& zone);
 
-/// Returns whether is_inherited_order_active() holds for any order of `tables`.
+/// Visits an unsigned `shadow_on`, earlier than any order, for each area that `zone` last left in its initial shadow
+/// mode.
+template <class Visitor>
+void for_each_initial_shadow_order(const ZoneConfig& zone, Visitor visit) {
+  if (!zone.former_areas) {
+    return;
+  }
+  for (const FormerArea& former : *zone.former_areas) {
+    if (former.was_in_initial_shadow_mode.value_or(false) &&
+        former.until_revision == find_departure_revision(zone, former.area)) {
+      visit(OperatorOrder{.area = former.area, .action = OrderAction::shadow_on});
+    }
+  }
+}
+
+/// Returns whether is_inherited_order_active() holds for any of those.
+bool has_initial_shadow_mode(std::span<const OrderTable* const> tables, const ZoneConfig& zone);
+
+/// Returns whether it holds for any of those, or for any order of `tables`.
 bool has_inherited_order(std::span<const OrderTable* const> tables, const ZoneConfig& zone);
 
 }  // namespace wabp

@@ -91,6 +91,7 @@ OrderTable::OrderTable(const AreaConfig& area, const std::vector<ZoneConfig>& zo
   block_keys_.reserve(setting_count);
   area_order_indices_.reserve(kReservedExtraSettings);
   inheriting_zones_.reserve(zones.size());
+  update_area_settings();
 }
 
 std::size_t OrderTable::find_setting_index(const OperatorOrder& order) const {

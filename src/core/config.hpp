@@ -32,8 +32,10 @@ struct FormerArea {
   AreaId area{};
   /// The revision that moved the zone out of `area`; see AreaConfig::revision.
   std::uint32_t until_revision = 0;
+  /// When the move was planned, `area` was in shadow mode by AreaConfig::starts_in_shadow_mode alone.
+  std::optional<bool> was_in_initial_shadow_mode;
 };
-BOOST_DESCRIBE_STRUCT(FormerArea, (), (area, until_revision))
+BOOST_DESCRIBE_STRUCT(FormerArea, (), (area, until_revision, was_in_initial_shadow_mode))
 
 struct ZoneConfig {
   ZoneId id{};

@@ -270,6 +270,11 @@ bool OrderReplicator::is_catching_up(Timestamp now) const {
 
 void OrderReplicator::add_inherited_orders(MasterStatus& status) const {
   status.inherited_actions.assign(config_.zones.size(), std::nullopt);
+  for (std::size_t index = 0; index < config_.zones.size(); ++index) {
+    if (has_initial_shadow_mode(std::array{&replica_.table}, config_.zones[index])) {
+      status.inherited_actions[index] = OrderAction::shadow_on;
+    }
+  }
   replica_.table.for_each_area_order([&](const SignedOrder& candidate) {
     bool is_active = false;
     for (std::size_t index = 0; index < config_.zones.size(); ++index) {

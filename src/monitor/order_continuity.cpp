@@ -41,6 +41,15 @@ std::string find_order_source_error(const MasterClient& master) {
   return "";
 }
 
+bool is_order_on_zone(const OperatorOrder& order, const ZoneConfig& zone) {
+  return order.scope == OrderScope::zone && order.target == to_underlying(zone.id);
+}
+
+bool is_order_on_terminal(const OperatorOrder& order, const ZoneConfig& zone) {
+  return order.scope == OrderScope::breaker &&
+         std::ranges::count(zone.terminals, TerminalId{order.target}, &ZoneTerminal::terminal) > 0;
+}
+
 class OrderContinuityCheck {
  public:
   OrderContinuityCheck(const MasterClients& masters, const Plan& plan, const std::set<ZoneId>& renumbered_zones)
@@ -51,24 +60,35 @@ class OrderContinuityCheck {
         old_zones_[zone.id] = &zone;
       }
     }
+    const std::span<const RemovedZone> removed_zones = get_removed_zones(plan.registry);
     for (const AreaConfig& area : plan.areas) {
       for (ZoneConfig& zone : make_master_daemon_config(plan, area.masters[0], {}).master.zones) {
         for (const ZoneTerminal& breaker : zone.breakers) {
           breaker_areas_[breaker.terminal].insert(zone.area);
         }
         zone_areas_[zone.id] = zone.area;
+        if (const auto removed = std::ranges::find(removed_zones, zone.id, &RemovedZone::zone);
+            removed != removed_zones.end()) {
+          returning_zones_.emplace_back(zone).area = removed->area;
+        }
       }
       starts_in_shadow_mode_[plan.permanent_ids.get_id(area.id)] = area.starts_in_shadow_mode;
     }
   }
 
-  void check_areas() {
+  /// Returns the result of check_order_continuity().
+  std::set<AreaId> check_areas() {
     for (const auto& [id, zone] : old_zones_) {
       check_zone(*zone);
       for (const ZoneTerminal& breaker : zone->breakers) {
         check_breaker(zone->area, breaker.terminal);
       }
+      check_former_areas(*zone);
     }
+    for (const ZoneConfig& zone : returning_zones_) {
+      check_zone(zone);
+    }
+    return initial_shadow_areas_;
   }
 
  private:
@@ -87,10 +107,7 @@ class OrderContinuityCheck {
       return;
     }
     for (const OperatorOrder& order : read_state(zone.area).orders) {
-      const bool is_target = order.scope == OrderScope::zone && order.target == to_underlying(zone.id);
-      const bool is_on_breaker =
-          order.scope == OrderScope::breaker &&
-          std::ranges::count(zone.terminals, TerminalId{order.target}, &ZoneTerminal::terminal) > 0;
+      const bool is_target = is_order_on_zone(order, zone);
       if (is_gone && is_target) {
         throw_conflict(order, kGoneAdvice);
       }
@@ -98,13 +115,32 @@ class OrderContinuityCheck {
         throw_conflict(order, fmt::format(R"(zone "{}" moves to area {}. {})", zone.name,
                                           to_underlying(new_area->second), kRepeatAdvice));
       }
-      if (renumbered_zones_.contains(zone.id) && (is_target || is_on_breaker)) {
+      if (renumbered_zones_.contains(zone.id) && (is_target || is_order_on_terminal(order, zone))) {
         throw InputError(describe_renumbered_circuit(zone.name, "a block"));
       }
     }
     if (!is_gone && new_area->second != zone.area) {
       check_shadow_mode(zone, new_area->second);
       check_stale_block(new_area->second, OrderScope::zone, to_underlying(zone.id));
+    }
+  }
+
+  /// Until a move is rolled out, only the former area has a block. It would follow its plant, but not to another id.
+  void check_former_areas(const ZoneConfig& zone) {
+    const bool is_gone = !zone_areas_.contains(zone.id);
+    if (!zone.former_areas || (!is_gone && !renumbered_zones_.contains(zone.id))) {
+      return;
+    }
+    for (const FormerArea& former : *zone.former_areas) {
+      for (const OperatorOrder& order : read_state(former.area).orders) {
+        if (!is_order_on_zone(order, zone) && !is_order_on_terminal(order, zone)) {
+          continue;
+        }
+        if (is_gone) {
+          throw_conflict(order, kGoneAdvice);
+        }
+        throw InputError(describe_renumbered_circuit(zone.name, "a block"));
+      }
     }
   }
 
@@ -128,6 +164,9 @@ class OrderContinuityCheck {
           R"(zone "{}" moves from area {} to area {}, and would {} shadow mode without an order. Put both areas in one )"
           "mode first, with `wabp shadow` or, for a new area, with starts_in_shadow_mode in plan.json",
           zone.name, to_underlying(zone.area), to_underlying(new_area), was_shadowed ? "leave" : "enter"));
+    }
+    if (was_shadowed && !read_state(zone.area).ordered_shadow_mode) {
+      initial_shadow_areas_.insert(zone.area);
     }
   }
 
@@ -217,6 +256,9 @@ class OrderContinuityCheck {
   const std::set<ZoneId>& renumbered_zones_;
   std::map<AreaId, std::vector<const MasterClient*>> area_masters_;
   std::map<ZoneId, const ZoneConfig*> old_zones_;
+  /// The zones that an earlier revision removed and the new plan has again, each with its last owner as `area`.
+  std::vector<ZoneConfig> returning_zones_;
+  std::set<AreaId> initial_shadow_areas_;
   /// In the new plan: each zone's owner, and the areas that command each breaker.
   std::map<ZoneId, AreaId> zone_areas_;
   std::map<TerminalId, std::set<AreaId>> breaker_areas_;
@@ -226,10 +268,10 @@ class OrderContinuityCheck {
 
 }  // namespace
 
-void check_order_continuity(const std::filesystem::path& directory, const Plan& plan,
-                            const std::set<ZoneId>& renumbered_zones) {
+std::set<AreaId> check_order_continuity(const std::filesystem::path& directory, const Plan& plan,
+                                        const std::set<ZoneId>& renumbered_zones) {
   const MasterClients masters = find_masters(directory);
-  OrderContinuityCheck(masters, plan, renumbered_zones).check_areas();
+  return OrderContinuityCheck(masters, plan, renumbered_zones).check_areas();
 }
 
 }  // namespace wabp

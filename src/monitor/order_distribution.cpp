@@ -104,7 +104,20 @@ class OrderDistribution {
     }
     add_recipients(list_all_areas());
     const auto owner = std::ranges::find_if(recipients_, runs_zone);
-    return owner != recipients_.end() ? std::set{owner->master->get_catalog().get_area().id} : target_.areas;
+    if (owner != recipients_.end()) {
+      return {owner->master->get_catalog().get_area().id};
+    }
+    for (const OrderRecipient& recipient : recipients_) {
+      const ZoneConfig* zone = recipient.master->get_catalog().find_zone(ZoneId{order_.target});
+      if (recipient.running && zone != nullptr && zone->former_areas && !zone->former_areas->empty()) {
+        add_failure(
+            fmt::format("area {} may still run this zone, but its masters are not in the given files or do not answer. "
+                        "Give the order with the files that they run",
+                        to_underlying(zone->former_areas->back().area)));
+        break;
+      }
+    }
+    return target_.areas;
   }
 
   std::set<AreaId> list_all_areas() const {

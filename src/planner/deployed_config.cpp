@@ -48,7 +48,7 @@ void apply_registry(const Plan& plan, Config& config) {
     std::vector<FormerArea> former_areas;
     for (const ZoneMove& move : get_zone_moves(plan)) {
       if (std::ranges::count(move.zones, zone.id) > 0) {
-        former_areas.push_back({move.from_area, move.revision});
+        former_areas.push_back({move.from_area, move.revision, move.was_in_initial_shadow_mode});
       }
     }
     if (!former_areas.empty()) {

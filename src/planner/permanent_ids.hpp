@@ -65,8 +65,17 @@ struct ZoneMove {
   AreaId from_area{};
   AreaId to_area{};
   std::vector<ZoneId> zones;
+  /// See FormerArea::was_in_initial_shadow_mode.
+  std::optional<bool> was_in_initial_shadow_mode;
 };
-BOOST_DESCRIBE_STRUCT(ZoneMove, (), (revision, from_area, to_area, zones))
+BOOST_DESCRIBE_STRUCT(ZoneMove, (), (revision, from_area, to_area, zones, was_in_initial_shadow_mode))
+
+/// A zone that the plan no longer has, and the area that last owned it.
+struct RemovedZone {
+  ZoneId zone{};
+  AreaId area{};
+};
+BOOST_DESCRIBE_STRUCT(RemovedZone, (), (zone, area))
 
 /// Every id that a plan has ever assigned. A removed element keeps its entry, so its id goes to no other element. Of
 /// two entries that match an element, the later one holds.
@@ -80,8 +89,14 @@ struct IdRegistry {
   std::vector<TerminalIdentity> terminals;
   /// Oldest first.
   std::optional<std::vector<ZoneMove>> zone_moves;
+  std::optional<std::vector<RemovedZone>> removed_zones;
 };
-BOOST_DESCRIBE_STRUCT(IdRegistry, (), (plan_id, substations, areas, buses, branches, terminals, zone_moves))
+BOOST_DESCRIBE_STRUCT(IdRegistry, (),
+                      (plan_id, substations, areas, buses, branches, terminals, zone_moves, removed_zones))
+
+inline std::span<const RemovedZone> get_removed_zones(const IdRegistry& registry) {
+  return registry.removed_zones ? std::span(*registry.removed_zones) : std::span<const RemovedZone>();
+}
 
 /// The permanent id of each of a plan's elements, by its index.
 struct PermanentIds {

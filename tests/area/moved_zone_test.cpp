@@ -66,6 +66,12 @@ class MovedZoneTest : public testing::TestWithParam<OrderAction>, protected Area
     }
     start_node(owner_master);
   }
+  void restart_with_inherited_initial_shadow_mode() {
+    set_former_areas({{.area = former_area, .until_revision = 1, .was_in_initial_shadow_mode = true}});
+    kill_nodes_of_line();
+    start_killed_nodes();
+    run_for(1s);
+  }
   std::vector<ZoneId> list_zones_with(std::string_view reason) {
     std::vector<ZoneId> zones;
     for (const UnprotectedZone& unprotected :
@@ -308,6 +314,27 @@ TEST_F(MovedZoneTest, BlockHoldsIfNoSubstationOfTheNewAreaServesTheFormerOne) {
   const std::size_t trip_count = count_trips_for_fault();
   expect_known_failure("a moved block needs a substation that has it or serves its area",
                        [&] { EXPECT_EQ(trip_count, 0); });
+}
+
+TEST_F(MovedZoneTest, InitialShadowModeCoversAZoneWhoseNewAreaWasArmedBeforeTheMove) {
+  apply_order(line.area, OrderAction::shadow_off, 0);
+  restart_with_inherited_initial_shadow_mode();
+  EXPECT_THAT(list_zones_with("shadow_mode"), testing::ElementsAre(line.id));
+  EXPECT_EQ(count_trips_for_fault(), 0);
+}
+
+TEST_F(MovedZoneTest, FormerAreasShadowOffEndsItsInitialShadowMode) {
+  apply_order(former_area, OrderAction::shadow_off, 0);
+  restart_with_inherited_initial_shadow_mode();
+  EXPECT_THAT(list_zones_with("shadow_mode"), IsEmpty());
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_F(MovedZoneTest, OwnersShadowOffAfterTheMoveEndsAnInheritedInitialShadowMode) {
+  restart_with_inherited_initial_shadow_mode();
+  EXPECT_TRUE(get_status(owner_master).alarms.contains(Alarm::operator_block));
+  apply_order(line.area, OrderAction::shadow_off, 1);
+  EXPECT_EQ(count_trips_for_fault(), 2);
 }
 
 TEST_F(MovedZoneTest, RefusalThatWasNotMergedBeforeAMoveReachesTheAreaOfItsTime) {

@@ -29,6 +29,17 @@ LayoutEditor::LayoutEditor(const Plan& previous, const ElementMatching& matching
       }
     }
   }
+  for (const RemovedZone& removed : get_removed_zones(matching.registry)) {
+    const auto identity = std::ranges::find(matching.registry.branches, removed.zone, &BranchIdentity::zone);
+    const auto owner = std::ranges::find(previous.permanent_ids.areas, removed.area);
+    if (identity == matching.registry.branches.end() || owner == previous.permanent_ids.areas.end()) {
+      continue;
+    }
+    if (const auto branch = std::ranges::find(input.grid.branches, identity->name, &Branch::name);
+        branch != input.grid.branches.end()) {
+      previous_owners_[branch - input.grid.branches.begin()] = owner - previous.permanent_ids.areas.begin();
+    }
+  }
   for (BranchIndex branch = 0; branch < matching.branches.size(); ++branch) {
     if (const std::optional<BranchIndex> match = matching.branches[branch]) {
       previous_owners_[*match] = to_underlying(get_branch_zone(previous, branch).area);

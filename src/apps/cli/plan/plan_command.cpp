@@ -47,16 +47,17 @@ std::string update_directory(const PlanArguments& arguments, const Plan* previou
                              const PlanAssessment& assessment) {
   const std::filesystem::path directory = arguments.output_directory;
   const ExistingNodes existing = read_existing_nodes(directory, (previous != nullptr ? *previous : plan).registry);
+  std::set<AreaId> initial_shadow_areas;
   if ((previous != nullptr || !index_area_configs(existing).empty()) && !arguments.skips_block_check) {
     std::set<ZoneId> renumbered_zones;
     for (const ZoneId zone : previous != nullptr ? find_renumbered_circuits(*previous, plan, arguments.revision.renames)
                                                  : std::vector<ZoneId>{}) {
       renumbered_zones.insert(previous->permanent_ids.get_id(zone));
     }
-    check_order_continuity(directory, plan, renumbered_zones);
+    initial_shadow_areas = check_order_continuity(directory, plan, renumbered_zones);
   }
   adopt_operators(existing, directory, plan);
-  record_zone_moves(existing, previous, plan);
+  record_zone_moves(existing, previous, initial_shadow_areas, plan);
   const NodeFileUpdate update(plan, existing, directory, arguments.addresses);
   const bool is_reported =
       arguments.change && arguments.change->is_resumed() &&
