@@ -101,6 +101,19 @@ std::vector<OperatorOrder> list_effective_orders(const MasterConfig& config, con
   return orders;
 }
 
+/// `unknown_targets` has SubstationLinkStatus::locally_blocked_targets for each substation with `are_orders_unknown`.
+std::vector<ZoneTerminal>::const_iterator find_breaker_with_unknown_orders(
+    const ZoneConfig& zone, const std::map<NodeId, BlockTargetList>& unknown_targets) {
+  return std::ranges::find_if(zone.breakers, [&](const ZoneTerminal& breaker) {
+    const auto is_covered = [&](const BlockTarget& target) {
+      return covers_breaker({.scope = target.scope, .target = target.id}, zone.id, breaker.terminal);
+    };
+    const auto targets = unknown_targets.find(breaker.substation);
+    return targets != unknown_targets.end() &&
+           (targets->second.empty() || std::ranges::any_of(as_span(targets->second), is_covered));
+  });
+}
+
 }  // namespace
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
@@ -131,14 +144,6 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
     const auto inherits_order = [&](OrderAction action) {
       return index < status.inherited_actions.size() && status.inherited_actions[index] == action;
     };
-    const auto has_unknown_orders = [&](const ZoneTerminal& breaker) {
-      const auto is_covered = [&](const BlockTarget& target) {
-        return covers_breaker({.scope = target.scope, .target = target.id}, zone.id, breaker.terminal);
-      };
-      const auto targets = unknown_targets.find(breaker.substation);
-      return targets != unknown_targets.end() &&
-             (targets->second.empty() || std::ranges::any_of(as_span(targets->second), is_covered));
-    };
     if (is_blocked(zone, orders) || inherits_order(OrderAction::block)) {
       zones.push_back({&zone, get_name(Alarm::operator_block)});
     } else if (status.alarms.contains(Alarm::shadow_mode) || inherits_order(OrderAction::shadow_on)) {
@@ -151,7 +156,7 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
       zones.push_back({&zone, get_name(impairment->reason), impairment->substations});
     } else if (mismatched != zone.breakers.end()) {
       zones.push_back(make_unprotected_zone(zone, get_name(Alarm::config_mismatch), mismatched->substation));
-    } else if (const auto recovering = std::ranges::find_if(zone.breakers, has_unknown_orders);
+    } else if (const auto recovering = find_breaker_with_unknown_orders(zone, unknown_targets);
                recovering != zone.breakers.end()) {
       zones.push_back(make_unprotected_zone(zone, get_name(Alarm::orders_unknown), recovering->substation));
     } else if (index < status.awaits_former_area.size() && status.awaits_former_area[index]) {

@@ -1,6 +1,7 @@
 #include "catalog/catalog.hpp"
 #include "control/order_signature.hpp"
 #include "planner/revision_fixture.hpp"
+#include "runtime/udp_socket.hpp"
 #include "storage/threaded_log_service.hpp"
 
 namespace wabp {
@@ -12,7 +13,15 @@ class ZoneOwner : public RevisionTest {
   ZoneOwner() {
     grid_path = get_path("grid");
     std::filesystem::copy(WABP_SOURCE_DIRECTORY "/examples/small-grid", grid_path);
-    plan_grid({"--areas", "2", "--min-area-size", "3", "--min-master-distance-km", "10"});
+    // The planner binds a master's address to learn whether it is stopped.
+    std::string addresses = "node,address\n";
+    int host_number = 0;
+    for (const char* node : {"Aldwick", "Brenmoor", "Calder", "Dunmere", "Elstow", "Farrow", "Glenholt", "Höllental",
+                             "area0-primary", "area0-standby", "area1-primary", "area1-standby"}) {
+      addresses += fmt::format("{},127.1.0.{}:{}\n", node, ++host_number, port_reservation_.get_local_address().port);
+    }
+    plan_grid({"--addresses", directory.write_file("addresses.csv", addresses), "--areas", "2", "--min-area-size", "3",
+               "--min-master-distance-km", "10"});
   }
 
   MasterDaemonConfig read_area_master(int area) const {
@@ -49,6 +58,9 @@ class ZoneOwner : public RevisionTest {
                      make_log_catalog(make_catalog(config), ""))
         ->append_entry(OrderEntry{sign_order(order, read_operator_key(get_path("run/operator.key")))});
   }
+
+ private:
+  UdpSocket port_reservation_{SocketAddress{}};
 };
 
 TEST_F(ZoneOwner, TieLineReturnsToItsLastOwner) {
