@@ -109,8 +109,8 @@ TEST_P(RandomFailures, NeverGiveTwoHoldersAroundPeerGrants) {
   EXPECT_TRUE(area.run_decision(0));
 }
 
-TEST_P(RandomFailures, NeverGiveTwoHoldersWithWatchdogs) {
-  Random random(GetParam(), GTEST_FLAG_GET(random_seed) + 2);
+void expect_exclusion_with_watchdogs(int seed, int gtest_seed) {
+  Random random(seed, gtest_seed + 2);
   TestArea area(3 + random.draw_index(11), draw_duration(random, 9), random.draw_bits());
   area.enable_watchdogs();
   for (int round = 0; round < 8; ++round) {
@@ -132,6 +132,16 @@ TEST_P(RandomFailures, NeverGiveTwoHoldersWithWatchdogs) {
   }
   area.run_for(1s);
   EXPECT_TRUE(area.run_decision(0));
+}
+
+TEST_P(RandomFailures, NeverGiveTwoHoldersWithWatchdogs) {
+  expect_exclusion_with_watchdogs(GetParam(), GTEST_FLAG_GET(random_seed));
+}
+
+TEST(WatchdogHistories, SecondEpochUnderOnePeerGrantIsNoSecondHolder) {
+  for (const auto& [seed, gtest_seed] : {std::pair{11, 1}, {23, 1}, {24, 2}, {29, 3}}) {
+    expect_exclusion_with_watchdogs(seed, gtest_seed);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFailures, testing::Range(0, 40));

@@ -44,6 +44,8 @@ struct TestArea::TestNode : MessageSender {
       area.claim_ends_[bid->epoch] = bid->held_until - clock_error;
     } else if (const auto* peer_grant = std::get_if<PeerGrant>(&message)) {
       area.retirements_.emplace(peer_grant->retired_epoch, peer_grant->from);
+      Timestamp& grant_end = area.peer_grant_ends_[peer_grant->retired_epoch];
+      grant_end = std::max(grant_end, peer_grant->until);
     }
     std::visit([&](const auto& alternative) { send_alternative(destination, alternative); }, message);
     return now;
@@ -78,13 +80,21 @@ struct TestArea::TestNode : MessageSender {
   bool is_superseded(Epoch epoch) const {
     const NodeId owner = get_epoch_master(area.config_, epoch);
     const bool is_staged = staged_epochs.contains(owner) && staged_epochs.at(owner) == epoch;
-    const bool owns_later_epochs = std::ranges::all_of(area.epoch_starts_, [&](const EpochStart& start) {
-      return start.epoch <= epoch || get_epoch_master(area.config_, start.epoch) == owner;
-    });
+    const bool owns_later_epochs = area.owns_later_epochs(epoch);
     return std::any_of(area.retirements_.lower_bound(epoch), area.retirements_.end(), [&](const auto& retirement) {
       const bool is_grantee = get_epoch_master(area.config_, retirement.first) != owner;
       return area.now_ >= retirement.second && (!is_staged || (is_grantee && owns_later_epochs));
     });
+  }
+
+  /// A peer grant permits all of the grantee's epochs above its floor. Returns the latest started epoch if this
+  /// substation permits it too and authority has not left the master of `held_epoch`; otherwise `held_epoch`.
+  Epoch resolve_peer_granted_epoch(Epoch held_epoch) const {
+    const Epoch latest_epoch = area.get_latest_epoch();
+    const bool is_same_grant = latest_epoch > held_epoch && area.owns_later_epochs(held_epoch) &&
+                               area.is_peer_granted(held_epoch) &&
+                               substation->is_epoch_held(latest_epoch, read_clock());
+    return is_same_grant ? latest_epoch : held_epoch;
   }
 
   std::optional<Epoch> find_held_epoch() const {
@@ -92,7 +102,7 @@ struct TestArea::TestNode : MessageSender {
       for (auto granted = area.causes_.lower_bound(substation->get_current_epoch()); granted != area.causes_.end();
            ++granted) {
         if (substation->is_epoch_held(granted->first, read_clock()) && !is_superseded(granted->first)) {
-          return granted->first;
+          return resolve_peer_granted_epoch(granted->first);
         }
       }
     }
@@ -325,23 +335,51 @@ void TestArea::release_decision(TestNode& substation) {
   for (const auto& [master, epoch] : substation.staged_epochs) {
     if (!executed_at_ && substation.substation->adopt_held_epoch(epoch, substation.read_clock())) {
       executed_at_ = now_;
+      check_release(substation, epoch);
     }
   }
 }
 
+bool TestArea::owns_later_epochs(Epoch epoch) const {
+  return std::ranges::all_of(epoch_starts_, [&](const EpochStart& start) {
+    return start.epoch <= epoch || get_master_index(start.epoch) == get_master_index(epoch);
+  });
+}
+
+bool TestArea::is_peer_granted(Epoch epoch) const {
+  return std::any_of(retirements_.begin(), retirements_.lower_bound(epoch), [&](const auto& retirement) {
+    return get_master_index(retirement.first) != get_master_index(epoch) && retirement.second <= now_ &&
+           now_ < peer_grant_ends_.at(retirement.first);
+  });
+}
+
+void TestArea::check_release(const TestNode& substation, Epoch epoch) {
+  const std::size_t master_index = get_master_index(epoch);
+  ASSERT_TRUE(owns_later_epochs(epoch)) << "at node " << substation.index;
+  ASSERT_GT(epoch, released_epochs_[1 - master_index]) << "at node " << substation.index;
+  for (const auto& other : nodes_) {
+    ASSERT_EQ(get_master_index(other->find_held_epoch().value_or(epoch)), master_index) << "at node " << other->index;
+  }
+  released_epochs_[master_index] = std::max(released_epochs_[master_index], epoch);
+}
+
 void TestArea::check_epochs(const TestNode& node) {
   const std::optional<Epoch> epoch = node.find_held_epoch();
-  const Epoch highest_epoch = epoch_starts_.empty() ? Epoch{} : epoch_starts_.back().epoch;
-  if (!epoch || epoch == highest_epoch) {
+  if (!epoch) {
+    return;
+  }
+  ASSERT_GT(*epoch, released_epochs_[1 - get_master_index(*epoch)]) << "at node " << node.index;
+  const Epoch highest_epoch = get_latest_epoch();
+  if (epoch == highest_epoch) {
     return;
   }
   ASSERT_GT(*epoch, highest_epoch) << "at node " << node.index;
   const Duration gap = now_ - claim_ends_[highest_epoch];
   ASSERT_GE(gap, Duration{}) << "at node " << node.index;
+  epoch_starts_.push_back({*epoch, now_, gap, causes_[*epoch]});
   for (const auto& other : nodes_) {
     ASSERT_GE(other->find_held_epoch().value_or(*epoch), *epoch) << "at node " << other->index;
   }
-  epoch_starts_.push_back({*epoch, now_, gap, causes_[*epoch]});
 }
 
 }  // namespace wabp

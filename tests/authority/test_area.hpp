@@ -15,7 +15,7 @@ using NodeIndexes = std::vector<std::size_t>;
 
 /// The authority state machines of one area in virtual time. Substations have the lowest node indexes, and the first
 /// of them are witnesses. Adds a test failure if any node regards an epoch as held after a higher one has been held,
-/// which covers two holders at one instant.
+/// which covers two holders at one instant. One master's consecutive epochs under one peer grant count as its latest.
 class TestArea {
  public:
   struct Path {
@@ -77,6 +77,13 @@ class TestArea {
   void send_frames(TestNode& substation);
   void send_decision(TestNode& master, std::size_t target, Timestamp deadline);
   void release_decision(TestNode& substation);
+  Epoch get_latest_epoch() const { return epoch_starts_.empty() ? Epoch{} : epoch_starts_.back().epoch; }
+  /// Returns whether every started epoch above `epoch` belongs to the same master.
+  bool owns_later_epochs(Epoch epoch) const;
+  /// Returns whether a peer grant that has been sent permits `epoch` at the present true time.
+  bool is_peer_granted(Epoch epoch) const;
+  /// Fails if any node regards the other master as the holder, or if that master has used an epoch above `epoch`.
+  void check_release(const TestNode& substation, Epoch epoch);
   void check_epochs(const TestNode& node);
 
   AreaConfig config_;
@@ -91,6 +98,10 @@ class TestArea {
   std::map<Epoch, Timestamp> claim_ends_;
   /// PeerGrant::from by PeerGrant::retired_epoch.
   std::map<Epoch, Timestamp> retirements_;
+  /// The latest PeerGrant::until by PeerGrant::retired_epoch.
+  std::map<Epoch, Timestamp> peer_grant_ends_;
+  /// The highest epoch of a released staged decision, indexed like AreaConfig::masters.
+  std::array<Epoch, 2> released_epochs_{};
   std::optional<Timestamp> executed_at_;
   std::size_t message_count_ = 0;
   bool has_watchdogs_ = false;
