@@ -23,9 +23,6 @@ constexpr Duration kMaxHandoverHoldTime = 200ms;
 constexpr Duration kContestedEpochTimeout = 100ms;
 /// The grant for an older bid can end with the bid, before it arrives. Such bids would only keep the peer out.
 constexpr Duration kMaxBidDelay = 2 * kMaxWitnessDelay;
-/// After a backward step of the area's clocks, a master waits this long to pass the latest epoch, instead of lowering
-/// it.
-constexpr Duration kMaxEpochWait = 1300ms;
 
 /// A path without margin counts for the holder alone, so that jitter cannot move authority back and forth.
 int count_gained_substations(const Connectivity& successor, const Connectivity& holder) {
@@ -142,10 +139,7 @@ void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Time
 }
 
 void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
-  const auto is_epoch_slightly_ahead = [&] {
-    return is_from_future(started_epoch_, area_, now) && !is_from_future(started_epoch_, area_, now + kMaxEpochWait);
-  };
-  if (is_fit && !membership_.is_voting() && !is_epoch_slightly_ahead()) {
+  if (is_fit && !membership_.is_voting() && !is_slightly_ahead(started_epoch_, area_, now)) {
     membership_.resume_at(now);
     timers_.voting_since = now;
     started_epoch_ = is_from_future(started_epoch_, area_, now) ? Epoch{} : started_epoch_;

@@ -21,4 +21,18 @@ bool is_from_future(Serial serial, const AreaConfig& area, Timestamp now) {
   return serial > make_serial<Serial>(now + 2 * area.authority.clock_error_bound, 1);
 }
 
+/// Returns the instant at which a master selected `epoch`.
+inline Timestamp get_selection_time(Epoch epoch) {
+  return Timestamp{static_cast<std::int64_t>(to_underlying(epoch) / 2) * 1us};
+}
+
+/// After a backward step of the area's clocks, masters and witnesses wait this long to pass the latest epoch, instead
+/// of lowering it.
+inline constexpr Duration kMaxEpochWait = 1300ms;
+
+/// Returns whether `epoch` is from the future by at most kMaxEpochWait.
+inline bool is_slightly_ahead(Epoch epoch, const AreaConfig& area, Timestamp now) {
+  return is_from_future(epoch, area, now) && !is_from_future(epoch, area, now + kMaxEpochWait);
+}
+
 }  // namespace wabp

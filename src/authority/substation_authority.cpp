@@ -152,11 +152,14 @@ void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp
 
 void SubstationAuthority::resume_at(Timestamp now) {
   is_clock_good_ = true;
+  // A restarted master does not know the latest epoch, so the witness's quarantine lasts until the clock has passed it.
+  witness_.resume_at(is_slightly_ahead(current_epoch_, area_, now)
+                         ? std::max(now, get_selection_time(current_epoch_) - get_max_grant_length(area_))
+                         : now);
   // Only an area whose clocks were all ahead leaves such an epoch. It would make every command stale until its time.
   if (is_from_future(current_epoch_, area_, now)) {
     current_epoch_ = {};
   }
-  witness_.resume_at(now);
   voting_from_ = now + kWitnessLeaseLength + 2 * area_.authority.clock_error_bound;
 }
 

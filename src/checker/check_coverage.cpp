@@ -14,6 +14,38 @@ namespace {
 constexpr Duration kSampleInterval = 50ms;
 /// A running master dates the start of a substation's outage at least this exactly.
 constexpr Duration kOutageTolerance = 100ms;
+/// From the end of one window of a lasting pickup until the substation has logged its refusal of the next.
+constexpr Duration kMaxSuspectDelay = 400ms;
+
+/// Returns when a zone of `substation` picked up that a master lacked because of a grid change.
+TimeSet find_unshared_pickups(const RunAnalysis& analysis, const AreaConfig& area, NodeId substation) {
+  std::vector<TimeSpan> spans;
+  const auto add_refusal = [&](const LogEntry& log_entry, ByteSpan /*bytes*/) {
+    const auto* entry = std::get_if<RefusalEntry>(&log_entry);
+    if (entry == nullptr || entry->reporter != substation || entry->refusal.reason != RefusalReason::config_mismatch) {
+      return;
+    }
+    const Window& window = entry->refusal.window;
+    const ZoneConfig& zone = analysis.get_zone(window.zone);
+    const auto is_during_change = [&](const RemovedTerminal& removal) {
+      return removal.from <= window.start && window.start < removal.until;
+    };
+    if (zone.area == area.id && std::ranges::any_of(analysis.record.removed_terminals, is_during_change)) {
+      const Timestamp close_at = window.start + zone.settings.trip_delay + area.timing.window_length;
+      // A restart loses the refusals of the pickup's later windows.
+      const auto killed_at = analysis.get_timeline(substation).find_kill({close_at, close_at + kMaxSuspectDelay});
+      spans.push_back({window.start - kOutageTolerance, killed_at.value_or(close_at)});
+    }
+  };
+  if (!analysis.record.removed_terminals.empty()) {
+    for (const NodeLog* log : collect_all_logs(analysis.record)) {
+      if (log->node == substation) {
+        log->for_each_entry(add_refusal);
+      }
+    }
+  }
+  return TimeSet(spans);
+}
 
 /// Finds the injected cause of each gap in the history of one area.
 class GapCheck {
@@ -33,11 +65,12 @@ class GapCheck {
 
   /// Returns an instant of `gap` that some node could have covered.
   std::optional<Timestamp> find_coverable_time(NodeId substation, TimeSpan gap) const {
+    const TimeSet unshared_pickups = find_unshared_pickups(analysis_, area_, substation);
     for (Timestamp time = std::max(gap.from, analysis_.description.started_at); time < gap.until;
          time += kSampleInterval) {
       const TimeSpan logging_span{time, time + get_logging_delay(time)};
       const auto can_master_cover = [&](NodeId master) {
-        return can_log(master, logging_span) &&
+        return !unshared_pickups.intersects({time, time}) && can_log(master, logging_span) &&
                has_sound_path(analysis_, substation, master,
                               TimeSpan{time, time}.widen_by(kRecoveryTime, kRecoveryTime));
       };

@@ -106,7 +106,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   const auto on_frame = [&](const Frame& frame) {
     engine_.on_records(envelope.sender, frame.tick, as_span(frame.records), envelope.received_at);
     if (is_plausible_tick(frame.tick, envelope.received_at)) {
-      links_.on_frame(link_index, frame);
+      links_.on_frame(link_index, frame, envelope.received_at);
     }
     frame_count_ += frame.part_index == 0 ? 1 : 0;
     reported_epoch = frame.epoch;

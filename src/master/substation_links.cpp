@@ -12,6 +12,8 @@ constexpr int kHeartbeatsPerCall = 2;
 constexpr Duration kExpeditedSpacing = 15us;
 /// A longer gap between frames breaks a run.
 constexpr Duration kMaxFrameGap = 55ms;
+/// Coverage begins this long after the start of a run, and thus not before its first frame has arrived.
+constexpr Duration kMaxRunStartAge = kCheckpointInterval;
 constexpr Duration kReachabilityTimeout = 150ms;
 
 }  // namespace
@@ -72,11 +74,14 @@ bool SubstationLinks::has_deadline_mismatch() const {
   });
 }
 
-void SubstationLinks::on_frame(std::size_t index, const Frame& frame) {
+void SubstationLinks::on_frame(std::size_t index, const Frame& frame, Timestamp received_at) {
   Link& link = links_[index];
   const Tick tick = frame.tick;
+  // The ticks of a clock that is behind would cover the outage before them, so a run starts by this master's clock.
+  const Tick earliest_start = to_tick(received_at - kMaxRunStartAge);
   if (std::chrono::abs(tick - link.last_tick) > kMaxFrameGap) {
     link.start_frame_run(tick);
+    link.measured_from = std::max(tick, earliest_start);
   } else if (tick > link.last_tick) {
     link.previous_measured_tick = link.get_measured_until();
     link.last_tick = tick;
@@ -85,11 +90,16 @@ void SubstationLinks::on_frame(std::size_t index, const Frame& frame) {
     link.last_unmeasured_tick = std::max(link.last_unmeasured_tick, tick);
   }
   if (link.last_unmeasured_tick > link.previous_measured_tick && tick > link.previous_measured_tick + kMaxBridgedGap) {
-    link.measured_from = std::max(link.measured_from, link.last_unmeasured_tick);
+    link.measured_from = std::max({link.measured_from, link.last_unmeasured_tick, earliest_start});
+  }
+  // After a backward step, a substation measures nothing until its next tick is new, so only the frames' age jumps.
+  const Duration age = received_at - tick;
+  if (age - std::exchange(link.frame_age, age) > kMaxBridgedGap && link.alarms.contains(Alarm::clock_fault)) {
+    link.measured_from = std::max(link.measured_from, earliest_start);
   }
   // However short a restart is, it loses the timers and the reference of the direction elements.
   if (!frame.records.empty() && frame.records.front().record.monitor_state.is_starting) {
-    link.measured_from = std::max(link.measured_from, tick);
+    link.measured_from = std::max({link.measured_from, tick, earliest_start});
   }
 }
 

@@ -49,7 +49,7 @@ class SubstationLinks {
     return links_[indices_.at(substation)].has_alternate_settings;
   }
 
-  void on_frame(std::size_t index, const Frame& frame);
+  void on_frame(std::size_t index, const Frame& frame, Timestamp received_at);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
   void on_clock_fault();
   void end_frame_runs();
@@ -89,6 +89,8 @@ class SubstationLinks {
     Tick previous_measured_tick;
     /// The start of get_frame_run().
     Tick measured_from;
+    /// The latest frame's receive time minus its tick.
+    Duration frame_age{};
     /// The end of the latest window of on_sole_report().
     Tick sole_report_until;
     /// The latest unbroken interval in which the heartbeats show that the substation wrote no refusal.

@@ -21,10 +21,17 @@ void CoverageReporter::on_measurement(Tick tick) {
 
 void CoverageReporter::on_suspect(TickInterval window) {
   // One bus section can pick up while another is unmeasured.
-  if (const Tick until = std::min(window.from, last_measured_tick_.value_or(Tick{})); quiet_from_ < until) {
+  const Tick until = std::min(window.from, last_measured_tick_.value_or(Tick{}));
+  if (std::max(quiet_from_, suspect_until_) < until) {
     previous_quiet_interval_ = {quiet_from_, until};
   }
-  quiet_from_ = std::max(quiet_from_, window.until);
+  suspect_until_ = std::max(suspect_until_, window.until);
+}
+
+void CoverageReporter::on_pickup(Tick tick) {
+  if (tick < suspect_until_) {
+    quiet_from_ = std::max(quiet_from_, tick + 1ms);
+  }
 }
 
 void CoverageReporter::on_delegated_report(TickInterval window) {
@@ -43,6 +50,10 @@ void CoverageReporter::on_master_coverage(TickInterval interval) {
 }
 
 void CoverageReporter::on_timer(Tick first_pending_start) {
+  // An interval that began now would keep its early start if the error were slewed away.
+  if (station_.clock_monitor.is_behind_peers()) {
+    discard_intervals();
+  }
   was_clock_trusted_ |= station_.clock_monitor.is_good();
   own_interval_.until = std::min(last_measured_tick_.value_or(Tick{}), first_pending_start);
   if (delegated_ && delegated_->from <= first_pending_start) {
@@ -60,16 +71,19 @@ void CoverageReporter::on_timer(Tick first_pending_start) {
 }
 
 void CoverageReporter::on_clock_fault() {
-  if (std::chrono::abs(station_.clock_monitor.get_last_step()) <= kMaxBridgedStep) {
-    return;
+  if (std::chrono::abs(station_.clock_monitor.get_last_step()) > kMaxBridgedStep) {
+    discard_intervals();
   }
+}
+
+void CoverageReporter::discard_intervals() {
   log_own_interval();
   was_clock_trusted_ = false;
   repeated_until_ = station_.clock_monitor.get_trusted_until();
   last_measured_tick_.reset();
   delegated_.reset();
   previous_quiet_interval_ = own_interval_ = {};
-  quiet_from_ = logged_until_ = master_covered_until_ = unconfirmed_until_ = {};
+  quiet_from_ = suspect_until_ = logged_until_ = master_covered_until_ = unconfirmed_until_ = {};
   required_until_ = Tick{1ms};
 }
 
@@ -88,7 +102,7 @@ void CoverageReporter::resume_interval(Tick tick) {
 
 TickInterval CoverageReporter::get_quiet_interval() const {
   const TickInterval present{quiet_from_, last_measured_tick_.value_or(Tick{})};
-  return present.is_empty() ? previous_quiet_interval_ : present;
+  return present.is_empty() || present.until <= suspect_until_ ? previous_quiet_interval_ : present;
 }
 
 void CoverageReporter::log_own_interval() {

@@ -13,6 +13,8 @@ class CoverageReporter {
   void on_measurement(Tick tick);
   /// A zone may be faulted in `window`.
   void on_suspect(TickInterval window);
+  /// Call it for every tick at which any terminal is picked up, after on_suspect().
+  void on_pickup(Tick tick);
   /// The report of a suspect that ends at `until` is in this substation's log.
   void on_own_report(Tick until) { required_until_ = std::max(required_until_, until); }
   /// The report of the suspect `window`, if it needs one, is left to a master.
@@ -35,13 +37,18 @@ class CoverageReporter {
  private:
   /// Logs the own interval unless it is logged already, masters cover it or the log has lost entries.
   void log_own_interval();
+  /// Logs the own interval, and then drops every stored tick.
+  void discard_intervals();
 
   StationServices& station_;
   AreaId area_;
   std::optional<Tick> last_measured_tick_;
-  /// The start of the present interval without a suspect, which may lie ahead, and the previous such interval.
+  /// The start of the present interval without a pickup in a suspect's window, which may lie ahead, and the previous
+  /// such interval.
   Tick quiet_from_;
   TickInterval previous_quiet_interval_;
+  /// The latest end of a suspect's window. Until then, heartbeats carry `previous_quiet_interval_`.
+  Tick suspect_until_;
   /// The substation measured throughout, and its own log has every report.
   TickInterval own_interval_;
   /// Encloses the delegated suspects that end the own interval once every earlier suspect is resolved.

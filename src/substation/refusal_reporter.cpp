@@ -33,13 +33,19 @@ RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& are
 }
 
 void RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> records) {
-  last_tick_ = tick;
+  if (tick <= std::exchange(last_tick_, tick)) {
+    // A window that a wrong clock dated must not suppress a pickup when its ticks repeat.
+    for (Tick& covered_until : covered_until_) {
+      covered_until = std::min(covered_until, tick);
+    }
+  }
   if (!station_.monitor.is_picked_up()) {
     return;
   }
   for (std::size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
     detect_suspect(zone_index, tick, records);
   }
+  coverage_.on_pickup(tick);
 }
 
 void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::span<const TerminalRecord> records) {
@@ -56,7 +62,7 @@ void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::spa
 void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {
   // Consecutive suspect windows cover a long pickup, because a second fault may begin during it.
   Tick& covered_until = covered_until_[zone_index];
-  if (tick < covered_until && covered_until < tick + kMaxReportDelay) {
+  if (tick < covered_until) {
     return;
   }
   if (suspects_.size() == suspects_.capacity()) {
@@ -150,6 +156,7 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
 
 void RefusalReporter::on_clock_fault(Timestamp now) {
   masters_heard_at_ = {now, {}};
+  holder_heard_at_ = std::min(holder_heard_at_, now);
   last_refusal_at_ = std::min(last_refusal_at_, now);
   for (Suspect& suspect : suspects_) {
     suspect.report_at = now + area_.timing.window_length + kHeartbeatTimeout;

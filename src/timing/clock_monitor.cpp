@@ -68,11 +68,16 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   if (clock.monotonic >= next_comparison_) {
     next_comparison_ = clock.monotonic + kComparisonInterval;
     rotate_minima();
-    const Duration majority_offset = find_majority_offset(&PeerClock::get_offset);
-    update_state(majority_offset);
-    update_uncertainty(majority_offset);
+    majority_offset_ = find_majority_offset(&PeerClock::get_offset);
+    update_state(majority_offset_);
+    update_uncertainty(majority_offset_);
   }
   return has_stepped || (was_good && !is_good_);
+}
+
+bool ClockMonitor::is_behind_peers() const {
+  const Duration start_error = trusted_until_ == Tick{} ? estimate_error() : Duration{};
+  return !is_approximately_right() && std::min(majority_offset_, start_error) < -kMaxBridgedStep;
 }
 
 void ClockMonitor::trust_clock() {

@@ -37,6 +37,8 @@ class ClockMonitor {
   bool is_good() const { return is_good_; }
   /// Returns whether the clock is good, or is distrusted only for an error that is too small to misdate a log entry.
   bool is_approximately_right() const { return is_good_ || is_approximately_right_; }
+  /// Returns whether the clock is distrusted, and its peers show it to be over kMaxBridgedStep behind.
+  bool is_behind_peers() const;
   Duration get_monotonic_time() const { return last_reading_.monotonic; }
   /// For a process that replaces one whose clock was good.
   void trust_clock();
@@ -83,6 +85,7 @@ class ClockMonitor {
   std::vector<Duration> offsets_;
   ClockReading last_reading_;
   Duration last_step_{};
+  Duration majority_offset_{};
   bool is_good_ = false;
   bool is_approximately_right_ = false;
   bool is_holder_missing_ = false;

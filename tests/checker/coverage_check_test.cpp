@@ -175,6 +175,26 @@ TEST_F(CoverageCheck, StallOfTheGridSimulatorExplainsOnlyItsOwnGap) {
   expect_violation(Promise::p4, "although a node could cover");
 }
 
+TEST_F(CoverageCheck, PickupOfAnUnsharedZoneExplainsOnlyItsOwnGapDuringAGridChange) {
+  record.grid.faults.clear();
+  add_refusal(kWest, {kWindow, RefusalReason::config_mismatch});
+  const auto has_needless_gap = [&](Duration from, Duration until) {
+    logs[kPrimary] = {};
+    add_gap(kPrimary, {kWest}, to_tick(kInception + from), to_tick(kInception + until));
+    return std::ranges::any_of(check_record().violations, [](const Violation& violation) {
+      return violation.detail.find("although a node could cover") != std::string::npos;
+    });
+  };
+  EXPECT_TRUE(has_needless_gap(-30ms, 90ms));
+  record.removed_terminals.push_back({TerminalId{2}, kStart, kEnd});
+  EXPECT_FALSE(has_needless_gap(-30ms, 90ms));
+  EXPECT_TRUE(has_needless_gap(-150ms, 90ms));
+  EXPECT_TRUE(has_needless_gap(-30ms, 400ms));
+  add_outage({kWest}, kInception + 400ms, kInception + 400ms);
+  EXPECT_FALSE(has_needless_gap(-30ms, 400ms));
+  EXPECT_TRUE(has_needless_gap(-30ms, 600ms));
+}
+
 TEST_F(CoverageCheck, RunningSubstationMustCoverAnOutageOfBothMasters) {
   record.grid.faults.clear();
   add_outage({kPrimary, kStandby}, kStart + 3s, kStart + 4s);

@@ -79,6 +79,8 @@ class HistoryClock : public testing::Test {
     ASSERT_THAT(list_substation_refusal_starts(), testing::Not(testing::IsEmpty()));
   }
 
+  std::vector<Violation> find_violations() const { return check_run(record_).violations; }
+
   void expect_true_refusal_times() const {
     EXPECT_THAT(list_substation_refusal_starts(),
                 testing::Each(testing::AllOf(testing::Ge(get_tick(2499ms)), testing::Lt(get_tick(3500ms)))));
@@ -127,6 +129,14 @@ TEST_F(HistoryClock, UncorrectedClocksThatResumeInsideAnOutageKeepItsGap) {
                        [&] { EXPECT_EQ(measure_gaps(3s, 4s), 1000); });
 }
 
+TEST_F(HistoryClock, MastersThatRestartBeforeTheCorrectionKeepTheGap) {
+  simulate_events(11000, format_area_step(4500, -2000, 4500) + format_outage("substations", 2000, 4600) +
+                             format_outage("masters", 2000, 4600) + format_outage("masters", 8000, 8100));
+  EXPECT_EQ(measure_gaps(2s, 2500ms), 500);
+  expect_known_failure("a restart before the correction of a common clock error hides a gap",
+                       [&] { EXPECT_EQ(measure_gaps(3s, 4s), 1000); });
+}
+
 TEST_F(HistoryClock, MasterThatStartsBehindDatesItsServiceAfterTheCorrection) {
   simulate_events(
       5000, format_outage("masters", 1000, 2000) +
@@ -162,7 +172,64 @@ TEST_F(HistoryClock, HolderCoversABriefLossOfFramesWhileItsStandbyRestarts) {
                   events + format_outage("area0-standby", 1010, 1120) + format_outage("area0-standby", 1660, 1770), 8);
   EXPECT_EQ(measure_gaps(0s, 1400ms), 0);
   EXPECT_EQ(measure_gaps(1600ms, 4s), 0);
-  expect_known_failure("gap after lost frames", [&] { EXPECT_EQ(measure_gaps(1400ms, 1600ms), 0); });
+  EXPECT_EQ(measure_gaps(1400ms, 1600ms), 0);
+}
+
+// Only the standby receives the pickup. It confirms it, and crashes before it has logged its coverage.
+TEST_F(HistoryClock, PickupThatOnlyACrashedStandbyReceivedIsAGap) {
+  simulate_events(5000,
+                  "{at_ms = 1000, action = 'fault', type = 'abc'},"
+                  "{at_ms = 980, action = 'cut', target = 's0000', peer = 'holder', one_way = true, duration_ms = 150}," +
+                      format_outage("area0-standby", 1300, 1400),
+                  8);
+  EXPECT_EQ(measure_gaps(0s, 950ms), 0);
+  EXPECT_EQ(measure_gaps(1005ms, 1045ms), 40);
+  EXPECT_EQ(measure_gaps(1200ms, 4s), 0);
+  expect_known_failure("gap after a lost pickup and a crash", [&] { EXPECT_EQ(measure_gaps(0s, 4s), 0); });
+}
+
+TEST_F(HistoryClock, SubstationThatRestartsWithItsClockBehindKeepsItsGap) {
+  for (const int offset_ms : {0, -300, -600, -900}) {
+    SCOPED_TRACE(offset_ms);
+    const std::string step = fmt::format(
+        "{{at_ms = 2100, action = 'clock_step', target = 's0000', offset_ms = {}, duration_ms = 3000}},", offset_ms);
+    simulate_events(7500, format_outage("s0000", 2000, 2600) + (offset_ms != 0 ? step : ""));
+    EXPECT_EQ(measure_gaps(0s, 1900ms), 0);
+    EXPECT_EQ(measure_gaps(2s, 2600ms), 600);
+    EXPECT_EQ(measure_gaps(2750ms, 4s), 0);
+  }
+}
+
+TEST_F(HistoryClock, SubstationWhoseStartErrorIsSlewedAwayKeepsItsGap) {
+  simulate_events(11000,
+                  format_outage("s0000", 1000, 1600) +
+                      "{at_ms = 1100, action = 'clock_step', target = 's0000', offset_ms = -400},"
+                      "{at_ms = 2000, action = 'clock_drift', target = 's0000', drift_ppm = 80000, duration_ms = 5000},");
+  EXPECT_EQ(measure_gaps(1s, 1600ms), 600);
+  EXPECT_EQ(measure_gaps(1750ms, 10s), 0);
+}
+
+TEST_F(HistoryClock, TimeThatASubstationSkipsOrPausesWithItsClockBehindIsAGap) {
+  simulate_events(6000,
+                  "{at_ms = 500, action = 'clock_step', target = 's0000', offset_ms = -800},"
+                  "{at_ms = 3000, action = 'pause', target = 's0000', duration_ms = 500},");
+  EXPECT_EQ(measure_gaps(520ms, 1280ms), 760);
+  EXPECT_EQ(measure_gaps(1400ms, 2100ms), 0);
+  EXPECT_EQ(measure_gaps(3s, 3400ms), 400);
+  EXPECT_EQ(measure_gaps(3600ms, 4500ms), 0);
+}
+
+TEST_F(HistoryClock, PickupUnderAClockThatWasAheadSuppressesNoLaterRefusal) {
+  for (const int fault_ms : {3300, 4310}) {
+    simulate_events(
+        7000, format_outage("masters", 2800, 5000) +
+                  fmt::format("{{at_ms = 1000, action = 'clock_step', target = 'terminal:first', offset_ms = 3000, "
+                              "duration_ms = 900}},"
+                              "{{at_ms = 1300, action = 'fault', name = 'first', element = 'bus', local_clear_ms = 80}},"
+                              "{{at_ms = {}, action = 'fault', relative_to = 'first', local_clear_ms = 40}},",
+                              fault_ms));
+    EXPECT_THAT(find_violations(), testing::IsEmpty()) << fault_ms;
+  }
 }
 
 // The step takes the masters further from their peers, so they distrust their clocks for a minute.

@@ -110,6 +110,65 @@ TEST(PeerGrant, RevokedHolderResumesWhileTheWitnessesStillGrantIt) {
   EXPECT_THAT(check_run(run.record).violations, has_p5_violation);
 }
 
+/// Expects a fault at `control_ms` to be on time despite `events`, and one at `fault_ms` to be a known miss.
+/// `events` are inline tables, each followed by a comma.
+void expect_protection_lapse(std::string_view issue, std::string_view events, int fault_ms, int control_ms) {
+  constexpr std::string_view kScenario = R"(
+seed = 4
+duration_ms = {2}
+grid = {{substations = 30, one_core_percent = 0}}
+network.delay_ms = [2, 9]
+event = [{0} {{at_ms = {1}, action = "fault", name = "probe", element = "bus", type = "abc", local_clear_ms = 60}}]
+)";
+  EXPECT_EQ(compute_on_time_share(fmt::format(kScenario, events, control_ms, control_ms)), 1);
+  const double share = compute_on_time_share(fmt::format(kScenario, events, fault_ms, control_ms));
+  expect_known_failure(issue, [&] { EXPECT_EQ(share, 1); });
+}
+
+TEST(KnownLateTrips, WitnessesAreCutOffDuringADecision) {
+  expect_protection_lapse("no holder until the peer grant",
+                          "{at_ms = 300, action = 'cut', target = 'witnesses:3', peer = 'masters'},", 300, 325);
+}
+
+TEST(KnownLateTrips, WitnessesAreCutOffFromSeparatedMasters) {
+  expect_protection_lapse("no holder until the witnesses are replaced",
+                          "{at_ms = 0, action = 'cut', target = 'holder', peer = 'standby'},"
+                          "{at_ms = 300, action = 'cut', target = 'witnesses:3', peer = 'masters'},",
+                          400, 900);
+}
+
+TEST(KnownLateTrips, SubstationRestartsJustBeforeAFault) {
+  expect_protection_lapse("plain restart", "{at_ms = 300, action = 'restart', target = 'terminal:probe'},", 305, 600);
+}
+
+TEST(KnownLateTrips, LoneMasterReturnsBeforeMostSubstations) {
+  expect_protection_lapse("outage of the whole area",
+                          "{at_ms = 100, action = 'kill', target = 'masters'},"
+                          "{at_ms = 100, action = 'kill', target = 'substations'},"
+                          "{at_ms = 200, action = 'restart', target = 'area0-primary'},"
+                          "{at_ms = 200, action = 'restart', target = 'terminal:probe'},"
+                          "{at_ms = 1500, action = 'restore_nodes'},",
+                          1000, 2300);
+}
+
+TEST(KnownLateTrips, HolderPausesBesideASlowStandby) {
+  constexpr std::string_view kScenario = R"(
+seed = 4
+duration_ms = 3250
+grid = {{substations = 10, one_core_percent = 0}}
+network.delay_ms = [2, 9]
+event = [{{at_ms = 500, action = "fault", {0}}},
+         {{at_ms = 0, action = "impair", target = "standby", extra_delay_ms = {1}, duration_ms = 650, {0}}},
+         {{at_ms = 500, {2}, target = "holder", on = "decision", duration_ms = 12, timeout_ms = 50, {0}}}]
+)";
+  constexpr std::string_view kRepetition = "repeat = 5, every_ms = 650";
+  for (const std::string_view failure : {"action = 'pause', scope = 'host'", "action = 'cut'"}) {
+    EXPECT_EQ(compute_on_time_share(fmt::format(kScenario, kRepetition, 0.1, failure)), 1) << failure;
+    const double share = compute_on_time_share(fmt::format(kScenario, kRepetition, 6, failure));
+    expect_known_failure("holder fails beside a slow standby", [&] { EXPECT_EQ(share, 1); });
+  }
+}
+
 TEST(KnownLateTrips, HostCrashesOnLongPaths) {
   expect_late_failover("host failure during a decision", "delay_ms = [8, 9]", "action = 'kill', scope = 'host'", 0.99);
 }
