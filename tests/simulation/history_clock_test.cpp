@@ -177,11 +177,12 @@ TEST_F(HistoryClock, HolderCoversABriefLossOfFramesWhileItsStandbyRestarts) {
 
 // Only the standby receives the pickup. It confirms it, and crashes before it has logged its coverage.
 TEST_F(HistoryClock, PickupThatOnlyACrashedStandbyReceivedIsAGap) {
-  simulate_events(5000,
-                  "{at_ms = 1000, action = 'fault', type = 'abc'},"
-                  "{at_ms = 980, action = 'cut', target = 's0000', peer = 'holder', one_way = true, duration_ms = 150}," +
-                      format_outage("area0-standby", 1300, 1400),
-                  8);
+  simulate_events(
+      5000,
+      "{at_ms = 1000, action = 'fault', type = 'abc'},"
+      "{at_ms = 980, action = 'cut', target = 's0000', peer = 'holder', one_way = true, duration_ms = 150}," +
+          format_outage("area0-standby", 1300, 1400),
+      8);
   EXPECT_EQ(measure_gaps(0s, 950ms), 0);
   EXPECT_EQ(measure_gaps(1005ms, 1045ms), 40);
   EXPECT_EQ(measure_gaps(1200ms, 4s), 0);
@@ -201,10 +202,10 @@ TEST_F(HistoryClock, SubstationThatRestartsWithItsClockBehindKeepsItsGap) {
 }
 
 TEST_F(HistoryClock, SubstationWhoseStartErrorIsSlewedAwayKeepsItsGap) {
-  simulate_events(11000,
-                  format_outage("s0000", 1000, 1600) +
-                      "{at_ms = 1100, action = 'clock_step', target = 's0000', offset_ms = -400},"
-                      "{at_ms = 2000, action = 'clock_drift', target = 's0000', drift_ppm = 80000, duration_ms = 5000},");
+  simulate_events(
+      11000, format_outage("s0000", 1000, 1600) +
+                 "{at_ms = 1100, action = 'clock_step', target = 's0000', offset_ms = -400},"
+                 "{at_ms = 2000, action = 'clock_drift', target = 's0000', drift_ppm = 80000, duration_ms = 5000},");
   EXPECT_EQ(measure_gaps(1s, 1600ms), 600);
   EXPECT_EQ(measure_gaps(1750ms, 10s), 0);
 }
@@ -222,12 +223,13 @@ TEST_F(HistoryClock, TimeThatASubstationSkipsOrPausesWithItsClockBehindIsAGap) {
 TEST_F(HistoryClock, PickupUnderAClockThatWasAheadSuppressesNoLaterRefusal) {
   for (const int fault_ms : {3300, 4310}) {
     simulate_events(
-        7000, format_outage("masters", 2800, 5000) +
-                  fmt::format("{{at_ms = 1000, action = 'clock_step', target = 'terminal:first', offset_ms = 3000, "
-                              "duration_ms = 900}},"
-                              "{{at_ms = 1300, action = 'fault', name = 'first', element = 'bus', local_clear_ms = 80}},"
-                              "{{at_ms = {}, action = 'fault', relative_to = 'first', local_clear_ms = 40}},",
-                              fault_ms));
+        7000,
+        format_outage("masters", 2800, 5000) +
+            fmt::format("{{at_ms = 1000, action = 'clock_step', target = 'terminal:first', offset_ms = 3000, "
+                        "duration_ms = 900}},"
+                        "{{at_ms = 1300, action = 'fault', name = 'first', element = 'bus', local_clear_ms = 80}},"
+                        "{{at_ms = {}, action = 'fault', relative_to = 'first', local_clear_ms = 40}},",
+                        fault_ms));
     EXPECT_THAT(find_violations(), testing::IsEmpty()) << fault_ms;
   }
 }
