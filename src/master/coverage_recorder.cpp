@@ -86,23 +86,31 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
 
 void CoverageRecorder::update_order_interval(const ClockReading& clock, bool is_clock_good,
                                              const MasterAuthority& authority, bool has_lost_entries) {
-  const bool follows_peer = std::exchange(has_heard_peer_log_, false) && log_.get_status().is_history_complete;
+  const LogStatus log_status = log_.get_status();
+  const bool follows_peer = std::exchange(has_heard_peer_log_, false) && log_status.is_history_complete;
   const bool is_informed =
       !authority.is_cut_from_peer(clock.time) && (authority.get_held_epoch(clock.time) || follows_peer);
   if (has_lost_entries || clock.monotonic - informed_monotonic_.value_or(clock.monotonic) > kMaxUninformedTime) {
-    resumable_orders_from_ = has_lost_entries ? Tick::max() : std::min(resumable_orders_from_, orders_from_);
-    orders_from_ = Tick::max();
+    const bool are_logs_intact = !has_lost_entries && informed_incarnation_ == peer_incarnation_;
+    resumable_orders_from_ = are_logs_intact ? std::min(resumable_orders_from_, orders_from_) : Tick::max();
+    orders_from_ = merging_from_ = Tick::max();
   }
   if (is_informed) {
     informed_monotonic_ = clock.monotonic;
-    orders_from_ = is_clock_good ? std::min(orders_from_, to_tick(clock.time)) : orders_from_;
+    informed_incarnation_ = peer_incarnation_;
+    const Tick tick = is_clock_good ? to_tick(clock.time) : Tick::max();
+    orders_from_ = std::min(orders_from_, tick);
+    merging_from_ = std::min(merging_from_, tick);
+  }
+  if (!log_status.is_history_complete || log_status.is_disk_failed || log_status.is_disk_stalled) {
+    merging_from_ = Tick::max();
   }
 }
 
 void CoverageRecorder::on_peer_incarnation(Incarnation incarnation, Timestamp now) {
   if (std::exchange(peer_incarnation_, incarnation) != incarnation) {
     resumable_orders_from_ = Tick::max();
-  } else if (orders_from_ < to_tick(now - kBacklogMergeTime)) {
+  } else if (merging_from_ < to_tick(now - kBacklogMergeTime)) {
     orders_from_ = std::min(orders_from_, std::exchange(resumable_orders_from_, Tick::max()));
   }
 }

@@ -80,6 +80,10 @@ class CoverageRecorder {
   /// `orders_from_` before a lapse. It holds again if the peer's log outlasts the lapse.
   Tick resumable_orders_from_ = Tick::max();
   Incarnation peer_incarnation_{};
+  /// `peer_incarnation_` at `informed_monotonic_`.
+  Incarnation informed_incarnation_{};
+  /// Since when this master is informed and its log can merge the peer's, or Tick::max().
+  Tick merging_from_ = Tick::max();
   Tick logged_orders_from_;
   /// When this master last held authority or followed its peer's log, and was not cut from a running peer.
   std::optional<Duration> informed_monotonic_;

@@ -2,6 +2,7 @@
 
 #include "area_harness/area_harness.hpp"
 #include "history/area_coverage.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -126,6 +127,48 @@ TEST_F(OrderCoverageTest, StandbyWhoseRequestsAreLostDoesNotCoverALostOrder) {
   replace_holder_disk();
   extra_delays.clear();
   expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, NewHolderThatCannotMergeDoesNotCoverALostOrder) {
+  get_host(standby).disk.set_full(true);
+  run_for(2s);
+  submit_trip_test();
+  ASSERT_EQ(submit_order(holder, {.action = OrderAction::handover, .target = to_underlying(holder)}),
+            OrderResult::accepted);
+  run_for(2s);
+  replace_holder_disk();
+  get_host(standby).disk.set_full(false);
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, PausedStandbyThatHearsTheNewLogFirstDoesNotCoverALostOrder) {
+  std::unique_ptr<Node> paused_process = std::move(get_host(standby).process);
+  submit_trip_test();
+  replace_holder_disk();
+  std::vector<std::uint8_t> confirmation;
+  alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    if (Message message;
+        MessageReader(datagram).read_message(message) && std::holds_alternative<LogConfirmation>(message)) {
+      confirmation = datagram;
+    }
+  };
+  run_for(500ms);
+  alter_datagram = nullptr;
+  ASSERT_FALSE(confirmation.empty());
+  paused_process->on_datagram(confirmation, now, read_clock());
+  get_host(standby).process = std::move(paused_process);
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, HolderDoesNotCoverAnOrderThatItsPeerNeverSynced) {
+  get_host(standby).disk.set_full(true);
+  submit_trip_test(standby);
+  kill_node(standby);
+  get_host(standby).disk.set_full(false);
+  start_node(standby);
+  const std::vector<CoverageGap> gaps = find_order_gaps();
+  ASSERT_TRUE(read_entries<OrderEntry>(standby).empty());
+  expect_known_failure("a standby's unsynced trip test is lost without a gap", [&] { EXPECT_FALSE(gaps.empty()); });
 }
 
 TEST_F(OrderCoverageTest, StandbyThatIsCutFromItsPeerStillCoversTheSubstations) {
