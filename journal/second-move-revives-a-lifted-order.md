@@ -9,7 +9,7 @@
 **Fix:** A table keeps each revision's latest reversal beside a later block. Revision 0 needs none, so the tables of a plan without moves are unchanged.
 
 Now only a reversal ends an inherited order, and only that of the order's area or of a later owner. Any later order of any owner did before, even the unblock of an area that
-the zone had yet to leave for the blocked one, which armed it.
+the zone had yet to leave for the blocked one, which armed it. An independent tester (a model) showed that on real processes too.
 
 **Cost:** Up to two more orders in a table for each revision that moves a zone.
 

@@ -101,7 +101,17 @@ std::vector<OperatorOrder> list_effective_orders(const MasterConfig& config, con
   return orders;
 }
 
-/// `unknown_targets` has SubstationLinkStatus::locally_blocked_targets for each substation with `are_orders_unknown`.
+/// Returns SubstationLinkStatus::locally_blocked_targets for each substation with `are_orders_unknown`.
+std::map<NodeId, BlockTargetList> index_unknown_targets(const MasterStatus& status) {
+  std::map<NodeId, BlockTargetList> targets;
+  for (const SubstationLinkStatus& link : status.substations) {
+    if (link.are_orders_unknown) {
+      targets[link.substation] = link.locally_blocked_targets;
+    }
+  }
+  return targets;
+}
+
 std::vector<ZoneTerminal>::const_iterator find_breaker_with_unknown_orders(
     const ZoneConfig& zone, const std::map<NodeId, BlockTargetList>& unknown_targets) {
   return std::ranges::find_if(zone.breakers, [&](const ZoneTerminal& breaker) {
@@ -118,7 +128,7 @@ std::vector<ZoneTerminal>::const_iterator find_breaker_with_unknown_orders(
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
   std::set<NodeId> mismatched_substations;
-  std::map<NodeId, BlockTargetList> unknown_targets;
+  const std::map<NodeId, BlockTargetList> unknown_targets = index_unknown_targets(status);
   const std::set<NodeId> substations_without_output = find_substations_with(Alarm::trip_output_failed, status);
   const std::set<NodeId> shadowed_substations = find_substations_with(Alarm::shadow_mode, status);
   std::map<NodeId, CommandObstacle> obstacles;
@@ -130,9 +140,6 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
     }
     if (link.has_config_mismatch) {
       mismatched_substations.insert(link.substation);
-    }
-    if (link.are_orders_unknown) {
-      unknown_targets[link.substation] = link.locally_blocked_targets;
     }
   }
   const std::vector<OperatorOrder> orders = list_effective_orders(config, status);

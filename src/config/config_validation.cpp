@@ -221,9 +221,7 @@ bool is_valid_address(const std::string& address) {
   }
   const std::string host = address.substr(0, address.rfind(':'));
   if (host.find_first_not_of("0123456789.") != std::string::npos) {
-    return std::ranges::all_of(host, [](unsigned char character) {
-      return std::isalnum(character) != 0 || character == '.' || character == '-' || character == '_';
-    });
+    return host.find_first_of(" \t:/,;@[]") == std::string::npos && host.find("\u00A0") == std::string::npos;
   }
   std::istringstream stream(host);
   for (std::string number; std::getline(stream, number, '.');) {

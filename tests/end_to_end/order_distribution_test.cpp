@@ -278,6 +278,9 @@ TEST_F(OrderDistributionTest, AreaOrderIsNotConfirmedBeforeTheRolloutOfAMerge) {
   connect_copy();
   restart_nodes();
   EXPECT_THAT(run_order("copy", {"shadow", "on"}, 1), HasSubstr("but the given files have it in area"));
+  const nlohmann::json plan = nlohmann::json::parse(directory.read_file("copy/plan.json"));
+  const std::string moved_zone = "id:" + plan["ids"]["zone_moves"][0]["zones"][0].dump();
+  EXPECT_THAT(run_order("copy", {"block", "--zone", moved_zone}, 1), HasSubstr("may still run this zone"));
 }
 
 TEST_F(OrderDistributionTest, SubstationThatLeftAnAreaEarlierRevivesNoBlockAtAMerge) {

@@ -3,6 +3,7 @@
 #include "planner/revision_fixture.hpp"
 #include "runtime/udp_socket.hpp"
 #include "storage/threaded_log_service.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -99,6 +100,16 @@ TEST_F(ZoneOwner, RevisionFindsABlockInTheFormerArea) {
   order.issued_at += 1s;
   log_order(order);
   plan_grid();
+}
+
+TEST_F(ZoneOwner, RevisionFindsABlockInAnAreaThatIsBeingMerged) {
+  move_tie_line(1);
+  log_order({.area = AreaId{1}, .scope = OrderScope::zone, .target = to_underlying(read_tie_line().id)});
+  // The files equal those of a merge that was planned before the block.
+  plan_grid({"--areas", "1", "--skip-block-check"});
+  ASSERT_EQ(read_tie_line().area, AreaId{0});
+  edit_lines("\nL4,", "\nRenamed,");
+  expect_known_failure("a second revision misses a merged area's block", [&] { plan_grid({}, 2); });
 }
 
 TEST_F(ZoneOwner, MoveRecordsAShadowModeThatNoOrderHasSet) {
