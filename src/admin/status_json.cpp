@@ -124,6 +124,12 @@ std::vector<ZoneTerminal>::const_iterator find_breaker_with_unknown_orders(
   });
 }
 
+/// Returns the default value if `values` has no entry at `index`.
+template <class T>
+T get_zone_value(const std::vector<T>& values, std::size_t index) {
+  return index < values.size() ? values[index] : T{};
+}
+
 }  // namespace
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
@@ -149,7 +155,7 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
     const auto mismatched =
         std::ranges::find_first_of(zone.breakers, mismatched_substations, {}, &ZoneTerminal::substation);
     const auto inherits_order = [&](OrderAction action) {
-      return index < status.inherited_actions.size() && status.inherited_actions[index] == action;
+      return get_zone_value(status.inherited_actions, index) == action;
     };
     if (is_blocked(zone, orders) || inherits_order(OrderAction::block)) {
       zones.push_back({&zone, get_name(Alarm::operator_block)});
@@ -166,7 +172,7 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
     } else if (const auto recovering = find_breaker_with_unknown_orders(zone, unknown_targets);
                recovering != zone.breakers.end()) {
       zones.push_back(make_unprotected_zone(zone, get_name(Alarm::orders_unknown), recovering->substation));
-    } else if (index < status.awaits_former_area.size() && status.awaits_former_area[index]) {
+    } else if (get_zone_value(status.awaits_former_area, index)) {
       zones.push_back({&zone, get_name(Alarm::orders_unknown)});
     } else if (const auto failed =
                    std::ranges::find_first_of(zone.breakers, substations_without_output, {}, &ZoneTerminal::substation);

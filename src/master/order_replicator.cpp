@@ -303,7 +303,8 @@ void OrderReplicator::add_status(MasterStatus& status) const {
   }
   replica_.table.fill_orders(status.postdated_orders,
                              [&](const OperatorOrder& order) { return is_postdated(order, status.time); });
-  status.alarms.raise_if(Alarm::orders_unknown, !replica_.has_recovered);
+  status.alarms.raise_if(Alarm::orders_unknown,
+                         !replica_.has_recovered || std::ranges::count(status.awaits_former_area, true) > 0);
   for (SubstationLinkStatus& link : status.substations) {
     const OrderLink& exchange = get_link(link.substation);
     link.has_current_orders = exchange.is_synchronized() && exchange.get_state().receiver.rejected_version == 0;

@@ -250,8 +250,10 @@ TEST_F(MovedZoneTest, BlockHoldsIfNoNodeOfTheNewAreaCanLearnIt) {
   start_owner_without_former_orders();
   EXPECT_EQ(count_trips_for_fault(), 0);
   EXPECT_THAT(list_zones_with("orders_unknown"), testing::ElementsAre(line.id));
+  EXPECT_TRUE(get_status(owner_master).alarms.contains(Alarm::orders_unknown));
   start_killed_nodes();
   run_for(500ms);
+  EXPECT_FALSE(get_status(owner_master).alarms.contains(Alarm::orders_unknown));
   EXPECT_EQ(read_entries<DecisionEntry>(owner_master).size(), 1);
   EXPECT_THAT(list_zones_with("operator_block"), testing::ElementsAre(line.id));
 }

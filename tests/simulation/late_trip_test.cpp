@@ -137,8 +137,8 @@ TEST(KnownLateTrips, WitnessesAreCutOffFromSeparatedMasters) {
                           400, 900);
 }
 
-TEST(KnownLateTrips, SubstationRestartsJustBeforeAFault) {
-  expect_protection_lapse("plain restart", "{at_ms = 300, action = 'restart', target = 'terminal:probe'},", 305, 600);
+TEST(KnownLateTrips, SubstationRestartsAsAFaultBegins) {
+  expect_protection_lapse("plain restart", "{at_ms = 300, action = 'restart', target = 'terminal:probe'},", 299, 600);
 }
 
 TEST(KnownLateTrips, LoneMasterReturnsBeforeMostSubstations) {
