@@ -12,6 +12,9 @@ The periodic check resumes once the tripped fault has been interrupted.
 
 **Tried.** Without proof of an earlier voltage, energizing a line behind a dead VT was refused too. The checkpoint must therefore have a voltage angle.
 
-**Test.** `FaultUnderChargingBoundTest.WeakEndRecloseIsReported`. Of 400 random weak recloses onto lines with a large shunt current, 160 had no row, and none has now.
+**Test.** `FaultUnderChargingBoundTest.WeakEndRecloseIsReported`. Of 400 random weak recloses onto lines with a large shunt current, 160 had no row, and 8 have none now, with path delays of 3 ms.
+
+**Open.** Those 8 lasted 55 to 90 ms. In the three that were traced, ringing or an invalid tick restarted the 20 ms; an invalid tick also expires the checkpoints' angles.
+The test's last case, a reclose that is too brief for those 20 ms, is expected to fail.
 
 **Cost.** No trip changes. Such a line can be refused if it is energized within 0.1 s before a fault behind its bus, or behind one fuse that has blown unnoticed.

@@ -67,6 +67,12 @@ TEST_F(FaultUnderChargingBoundTest, WeakEndRecloseIsReported) {
 
   network.fault_closures[1][0].part_ms = 500;
   EXPECT_THAT(collect_events(kNetSusceptancePu), testing::Not(has_early_report));
+
+  network.fault_closures[1] = {{.close_ms = grid.inception_ms}};
+  network.breaker_closures["AB@B"].fill({{.part_ms = 477}, {1086, 1101}});
+  set_position_inputs(network, 5, grid);
+  expect_known_failure("a weak end's brief reclosure onto a cable fault has no row",
+                       [&] { EXPECT_THAT(collect_events(kNetSusceptancePu), has_reclose_report); });
 }
 
 TEST_F(FaultUnderChargingBoundTest, FaultAfterTheFarEndOpensIsReported) {

@@ -22,9 +22,13 @@ class UnreportedFaultTest : public testing::Test {
 
   /// Returns the trips and the refusals.
   std::vector<ZoneEvent> collect_events() {
-    grid.distort_samples = [this, waveforms = simulate_network(network, grid)](
-                               const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+    grid.distort_samples = [this, waveforms = simulate_network(network, grid)](const std::string& instrument,
+                                                                               std::size_t core_index, double time_ms,
+                                                                               PhaseSamples& samples) {
       samples = instrument == open_ct ? PhaseSamples{} : waveforms.at(instrument).at(std::lround(4 * time_ms));
+      if (instrument == reversed_ct && core_index == 0) {
+        std::ranges::transform(samples, samples.begin(), std::negate{});
+      }
     };
     RadialGridOutcome outcome = replay_radial_grid(grid);
     std::ranges::copy(outcome.refusals, std::back_inserter(outcome.trips));
@@ -38,6 +42,8 @@ class UnreportedFaultTest : public testing::Test {
   RecloseNetwork network;
   /// The instrument that always reads 0, if any.
   std::string open_ct;
+  /// The instrument whose first core has always been reversed, if any.
+  std::string reversed_ct;
 };
 
 TEST_F(UnreportedFaultTest, BusFaultThroughAnOpenOneCoreCtIsReportedInItsZone) {
@@ -91,6 +97,27 @@ TEST_F(UnreportedFaultTest, LineFaultThroughAnOpenCtIsReportedBesideAnUnmeteredF
   network.feeders[2].load_conductance = 0.01;
   expect_known_failure("an unloaded line's fault through an open CT has no row beside an unmetered feeder",
                        [&] { EXPECT_THAT(collect_events(), has_report_after(0)); });
+}
+
+TEST_F(UnreportedFaultTest, FaultWithEqualInfeedsIsReportedWithAReversedCoreBesideAnUnmeteredFeeder) {
+  grid.is_feeder_b_metered = false;
+  network.feeders = {{{1.03, {0.002, 0.03}, 0.01}, {1.03, {0.002, 0.03}, 0.01}, {0, 0, 0.01}}};
+  network.faulted_line = "AB";
+  for (const std::size_t core_count : {1, 2}) {
+    SCOPED_TRACE(core_count);
+    grid.core_count = core_count;
+    if (core_count == 2) {
+      grid.duration_ms = 3000;
+      network.fault_resistance = 0.5;
+      network.fault_rise_time_ms = 4000;
+    }
+    reversed_ct.clear();
+    EXPECT_THAT(collect_events(), Contains("AB"));
+    reversed_ct = "AB@B";
+    const std::vector<ZoneEvent> events = collect_events();
+    expect_known_failure("a reversed core beside an unmetered feeder hides a fault with equal infeeds",
+                         [&] { EXPECT_THAT(events, Contains("AB")); });
+  }
 }
 
 TEST_F(UnreportedFaultTest, BriefFlashoverWithinACycleOfClearingIsReported) {
