@@ -21,3 +21,6 @@ revised before it was deployed. It has no key for any node that holds the block.
 tell them apart. The block is also missed once an unblock of the new area has ended the wait.
 
 **Test:** `MovedZoneTest.BlockHoldsIfNoNodeOfTheNewAreaCanLearnIt` and the four after it. `BlockHoldsIfNoSubstationOfTheNewAreaServesTheFormerOne` is an expected failure.
+
+A second tester (a model) showed that a restarted standby could wait in this way under the status `protected`, after a restart of only the shared substations. A master that waits now raises `orders_unknown`.
+A handover to it is still accepted, and its trip tests still pass.

@@ -137,8 +137,11 @@ TEST(KnownLateTrips, WitnessesAreCutOffFromSeparatedMasters) {
                           400, 900);
 }
 
-TEST(KnownLateTrips, SubstationRestartsAsAFaultBegins) {
-  expect_protection_lapse("plain restart", "{at_ms = 300, action = 'restart', target = 'terminal:probe'},", 299, 600);
+TEST(KnownLateTrips, FaultDuringASubstationsRestart) {
+  expect_protection_lapse("plain restart",
+                          "{at_ms = 300, action = 'kill', target = 'terminal:probe'},"
+                          "{at_ms = 400, action = 'restore_nodes'},",
+                          305, 700);
 }
 
 TEST(KnownLateTrips, LoneMasterReturnsBeforeMostSubstations) {
