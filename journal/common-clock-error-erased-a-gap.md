@@ -22,4 +22,4 @@ Cost: a wrong forward step of a whole area in a master's first hour adds a gap o
 **Still open.** Until the correction, no input shows the error, so no rule can show the gap. It also stays hidden if a master restarts before the correction, or runs for an hour first.
 
 **Tests.** `HistoryClock.AreaWhoseClocksRepeatAnOutageKeepsItsGap` and `AreaWhoseClocksWereAheadHidesNoLaterOutage`,
-`AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, `MasterThatStartsBehindDatesItsServiceAfterTheCorrection`. `AreaWhoseClocksResumeInsideAnOutageKeepsItsGap`. Expected to fail: `UncorrectedClocksThatResumeInsideAnOutageKeepItsGap`.
+`AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, `MasterThatStartsBehindDatesItsServiceAfterTheCorrection`. `AreaWhoseClocksResumeInsideAnOutageKeepsItsGap`. Expected to fail: `UncorrectedClocksThatResumeInsideAnOutageKeepItsGap` and `MastersThatRestartBeforeTheCorrectionKeepTheGap`.

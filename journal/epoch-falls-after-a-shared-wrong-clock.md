@@ -15,8 +15,10 @@
 - Waiting for the epoch's time leaves the area unprotected for the size of the error.
 
 An independent tester (a model) also saw a fall of 0.3 s after a step of 1.8 s, 0.4 s after an epoch's start, with a restart of the standby 0.1 s later. A new process does not know
-the latest epoch, so it does not wait. Not tried: having the substations keep and report an epoch that is up to 1.3 s ahead.
+the latest epoch, so it does not wait. Witnesses now grant nothing until their clocks have passed an epoch that is up to 1.3 s ahead. The area then has no holder for
+1.36 s, as without the restart. This only postpones grants; no Spin model has backward steps. The epoch still falls if both masters restart, because they need no witness.
 
 No command of the higher epoch executes after the correction, because its datagram is stale.
 
-**Tests:** `EpochRegression.NoEpochFallsAfterAllClocksWereAhead` and `KnownMisses.EpochFallsAfterAShortBackwardStepAndAStandbyRestart`, both expected to fail.
+**Tests:** `EpochRegression.NoEpochFallsAfterAllClocksWereAhead` and `KnownMisses.EpochFallsAfterAShortBackwardStepAndARestartOfBothMasters`, both expected to fail;
+`ShortBackwardStep.LowersNoEpochIfOneMasterRestarts`.

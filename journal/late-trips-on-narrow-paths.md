@@ -14,7 +14,10 @@ share a queue with its frames. That run had ten handovers without any failure.
 | 7be0ad6 | 17 | 117 |
 | 7be0ad6 without the masters' probes, and with one decision tick in a notice | 11 | 89 |
 
-**Open.** No fix was tried. The test's seed passes by chance, so any change of the traffic can fail it. Sending grants ahead of frames in the path's queue is the fix to try.
+A second comparison on those seeds gave 14 misses and 128 handovers with 0.5.0, 16 and 122 with 0.6.0, and 9 and 92 without probes. The probes share no queue with the grants,
+but shift the send times and the random draws. Two copies of a critical frame instead of four gave 4 and 64; that was not adopted, because the copies protect a handover against loss.
+
+**Open.** The test's seed passes by chance, so any change of the traffic can fail it. Sending grants ahead of frames in the path's queue is the fix to try.
 
 **Test.** `KnownMisses.StormOnLowBandwidthPathsHasLateTrips`, expected to fail. It shortens the run to one storm of 20 faults in 200 ms, in which six of the seeds 101 to 108 have a late trip.
 It stops at the first such seed. Its control at 100 Mbit/s has every fault on time.

@@ -4,8 +4,13 @@
 
 **Symptom.** One substation has a gap of 5 to 87 ms, although it and the holder ran. Every fault was on time and reported, but the checker reports the gap under P4.
 
-**Probable cause.** A one-way cut of 75 ms from an end of the faulted line to the holder, 450 ms after the fault, gives such a gap, and only if the standby restarts. It ends inside the cut,
-as it would at the close of a suspect window. A master that loses over 55 ms of frames during a pickup cannot exclude a fault, and the standby's coverage is lost in its crash.
-The gap is then right, and the checker does not allow for a burst of random loss. The campaign's runs were not traced, and the checker is unchanged.
+**Cause.** In the traced run, a burst of loss took over 55 ms of frames from the holder at the end of a pickup, and the standby crashed before it logged its coverage.
+A heartbeat's quiet interval bridges lost frames, but began only at the close of the suspect's window, up to 90 ms after the pickup.
 
-**Test.** Expected to fail: `HistoryClock.HolderCoversABriefLossOfFramesWhileItsStandbyRestarts`, which has that cut.
+**Fix.** The quiet interval begins after the last picked-up tick. Heartbeats carry the previous interval until the window closes, as before. The traffic is unchanged.
+
+**Measured.** 3 of the 60 runs still fail: 8000007, 8000041 and 8000059, with gaps of 5, 40 and 4 ms.
+
+**Open.** If picked-up frames are lost too, no log covers them, so the gap must be shown. Not tried: sending them again. The checker is unchanged.
+
+**Tests.** `HistoryClock.HolderCoversABriefLossOfFramesWhileItsStandbyRestarts`. Expected to fail: `HistoryClock.PickupThatOnlyACrashedStandbyReceivedIsAGap`.
