@@ -3,6 +3,7 @@
 #include "protection/fault_rule.hpp"
 #include "protection/faulted_phases.hpp"
 #include "substation/decision_verifier.hpp"
+#include "substation/trip_preconditions.hpp"
 
 namespace wabp {
 
@@ -128,8 +129,8 @@ Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timesta
       verdict != Verdict::executed) {
     return verdict;
   }
-  if (!order_receiver_.has_recovered()) {
-    return Verdict::orders_unknown;
+  if (const std::optional<Verdict> error = find_readiness_error(*zone.config, order_receiver_)) {
+    return *error;
   }
   const Timestamp last_timely_time =
       std::min(content.deadline, get_window_close_time(window, *zone.find_settings(content.config_hash), area_.timing));

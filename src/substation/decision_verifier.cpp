@@ -1,15 +1,10 @@
 #include "substation/decision_verifier.hpp"
 
 #include "protection/fault_rule.hpp"
+#include "substation/trip_preconditions.hpp"
 
 namespace wabp {
 namespace {
-
-bool has_valid_tag(const TaggedRecord& tagged, Tick tick, NodeId source, const TagAuthenticator& authenticator) {
-  return std::ranges::any_of(as_span(tagged.tags), [&](const Tag& tag) {
-    return authenticator.verify_tag(tag, TagDomain::terminal_record, source, tick, tagged.record);
-  });
-}
 
 /// The other breakers on the bus of a failed breaker are verified only by the substation that has them.
 bool has_expected_breakers(const Decision& decision, const LocalZone& zone, const SubstationConfig& config) {
@@ -55,16 +50,14 @@ std::optional<Verdict> collect_evidence(const ProvenDecision& content, const Loc
 
 Verdict verify_decision(const ProvenDecision& content, const LocalZone& zone, const TimingSettings& timing,
                         const StationServices& station, Timestamp now, Evidence& evidence) {
-  const ZoneSettings* settings = zone.find_settings(content.config_hash);
-  if (settings == nullptr || !has_expected_breakers(content.decision, zone, station.config)) {
+  if (!has_expected_breakers(content.decision, zone, station.config)) {
     return Verdict::config_mismatch;
   }
-  if (!station.clock_monitor.is_good()) {
-    return Verdict::bad_clock;
+  if (const std::optional<Verdict> error =
+          find_command_error(zone, content.config_hash, content.deadline, station, now)) {
+    return *error;
   }
-  if (now > content.deadline) {
-    return Verdict::past_deadline;
-  }
+  const ZoneSettings* settings = zone.find_settings(content.config_hash);
   if (now >= get_window_close_time(content.decision.window, *settings, timing)) {
     return Verdict::window_closed;
   }

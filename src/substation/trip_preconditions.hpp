@@ -1,0 +1,22 @@
+#pragma once
+
+#include "substation/local_zone.hpp"
+#include "substation/order_receiver.hpp"
+#include "substation/station_services.hpp"
+
+namespace wabp {
+
+// The conditions of a trip that do not depend on a fault. Commands and dry runs both pass through these functions, so a
+// condition that is added here also shows in the status.
+
+/// Checks the settings, the clock and the deadline. A command's evidence is verified only if these hold.
+std::optional<Verdict> find_command_error(const LocalZone& zone, ConfigHash config_hash, Timestamp deadline,
+                                          const StationServices& station, Timestamp now);
+
+/// Checks that the substation may act on a valid command for `zone`.
+std::optional<Verdict> find_readiness_error(const ZoneConfig& zone, const OrderReceiver& order_receiver);
+
+/// Returns whether one of the tags of `tagged` shows that `source` measured it at `tick`.
+bool has_valid_tag(const TaggedRecord& tagged, Tick tick, NodeId source, const TagAuthenticator& authenticator);
+
+}  // namespace wabp
