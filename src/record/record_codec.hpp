@@ -31,24 +31,27 @@ concept Resizable = requires(T& items) {
   items.resize(0);
 };
 
-/// Returns how many leading fields of `T` a record stores. The others identify plant across the revisions of a plan,
-/// and a scenario does not use them.
-template <class T>
-constexpr std::size_t get_recorded_field_count() {
-  constexpr std::size_t kFieldCount = boost::pfr::tuple_size_v<T>;
-  if (std::is_same_v<T, OperatorOrder> || std::is_same_v<T, ZoneConfig>) {
-    return kFieldCount - 2;
-  }
-  return std::is_same_v<T, AreaConfig> ? kFieldCount - 1 : kFieldCount;
-}
-
-template <class T, class Visitor>
-void for_each_recorded_field(T& value, Visitor visit) {
-  boost::pfr::for_each_field(value, [&](auto& field, std::size_t index) {
-    if (index < get_recorded_field_count<std::remove_const_t<T>>()) {
-      visit(field);
+/// The layout of the current record version. A field that is appended to a recorded struct becomes part of it, and of
+/// the schema in tools/audit/formats.py; earlier_records.cpp keeps the released layouts.
+struct CurrentRecordLayout {
+  /// Returns how many leading fields of `T` a record stores. The others identify plant across the revisions of a plan,
+  /// and a scenario does not use them.
+  template <class T>
+  static constexpr std::size_t get_field_count() {
+    if (std::is_same_v<T, OperatorOrder>) {
+      return 7;
     }
-  });
+    if (std::is_same_v<T, ZoneConfig>) {
+      return 8;
+    }
+    return std::is_same_v<T, AreaConfig> ? 9 : boost::pfr::tuple_size_v<T>;
+  }
+};
+
+template <class Layout, class T, class Visitor>
+void for_each_recorded_field(T& value, Visitor visit) {
+  [&]<std::size_t... kIndices>(std::index_sequence<kIndices...>) { (visit(boost::pfr::get<kIndices>(value)), ...); }
+  (std::make_index_sequence<Layout::template get_field_count<std::remove_const_t<T>>()>());
 }
 
 template <class T>
@@ -65,11 +68,15 @@ void encode_record_value(const T& value, std::vector<std::uint8_t>& output) {
     if constexpr (Resizable<T>) {
       encode_record_value(static_cast<std::uint32_t>(value.size()), output);
     }
-    for (const auto& item : value) {
-      encode_record_value(item, output);
+    if constexpr (std::is_same_v<T, std::vector<std::uint8_t>>) {
+      output.insert(output.end(), value.begin(), value.end());
+    } else {
+      for (const auto& item : value) {
+        encode_record_value(item, output);
+      }
     }
   } else {
-    for_each_recorded_field(value, [&](const auto& field) { encode_record_value(field, output); });
+    for_each_recorded_field<CurrentRecordLayout>(value, [&](const auto& field) { encode_record_value(field, output); });
   }
 }
 
@@ -80,7 +87,7 @@ inline void check_remaining_size(ByteSpan input, std::size_t size) {
 }
 
 /// Consumes `value` from the front of `input`. Throws std::length_error at malformed input.
-template <class T>
+template <class Layout = CurrentRecordLayout, class T>
 void decode_record_value(ByteSpan& input, T& value) {
   if constexpr (std::is_same_v<T, bool>) {
     std::uint8_t byte = 0;
@@ -94,7 +101,7 @@ void decode_record_value(ByteSpan& input, T& value) {
     bool has_value = false;
     decode_record_value(input, has_value);
     if (has_value) {
-      decode_record_value(input, value.emplace());
+      decode_record_value<Layout>(input, value.emplace());
     }
   } else if constexpr (RecordSequence<T>) {
     if constexpr (Resizable<T>) {
@@ -104,10 +111,10 @@ void decode_record_value(ByteSpan& input, T& value) {
       value.resize(item_count);
     }
     for (auto& item : value) {
-      decode_record_value(input, item);
+      decode_record_value<Layout>(input, item);
     }
   } else {
-    for_each_recorded_field(value, [&](auto& field) { decode_record_value(input, field); });
+    for_each_recorded_field<Layout>(value, [&](auto& field) { decode_record_value<Layout>(input, field); });
   }
 }
 

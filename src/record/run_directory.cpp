@@ -9,6 +9,7 @@
 
 #include "core/errors.hpp"
 #include "files/file_writer.hpp"
+#include "record/earlier_records.hpp"
 #include "record/record_codec.hpp"
 
 namespace wabp {
@@ -20,58 +21,8 @@ constexpr std::string_view kRecordExtension = ".record";
 
 struct FileHeader {
   std::array<char, 8> magic{'w', 'a', 'b', 'p', '-', 'r', 'u', 'n'};
-  std::uint32_t version = 6;
+  std::uint32_t version = kRecordVersion;
 };
-
-constexpr std::uint32_t kOldestVersion = 3;
-
-/// A FrameTrace of versions 3 to 5.
-struct FrameTrace32 {
-  NodeId substation{};
-  NodeId master{};
-  Tick first_tick;
-  std::vector<std::int32_t> delivery_offsets_us;
-};
-
-std::int64_t widen_delivery_offset(std::int32_t offset_us) {
-  switch (offset_us) {
-    case INT32_MIN:
-      return FrameTrace::kNotSent;
-    case INT32_MIN + 1:
-      return FrameTrace::kMultipart;
-    case INT32_MAX:
-      return FrameTrace::kDropped;
-    default:
-      return offset_us;
-  }
-}
-
-/// Version 6 widened FrameTrace::delivery_offsets_us and added RunRecord::removed_terminals.
-void decode_earlier_version(ByteSpan& input, std::uint32_t version, RunRecord& record) {
-  const auto decode_fields = [&](std::uint32_t first_version, auto&... fields) {
-    if (version >= first_version) {
-      (decode_record_value(input, fields), ...);
-    }
-  };
-  GridRecord& grid = record.grid;
-  TrafficRecord& traffic = record.traffic;
-  std::vector<FrameTrace32> traces;
-  decode_fields(3, record.description, record.hosts, grid.faults, grid.breaker_operations, grid.instrument_failures);
-  decode_fields(4, grid.stuck_breaker_gaps);
-  decode_fields(5, grid.disturbances);
-  decode_fields(3, record.events, traffic.paths, traffic.commands, traffic.acknowledgements, traces, traffic.claims,
-                traffic.grants, traffic.confirmations, traffic.frame_counts);
-  decode_fields(5, traffic.breaker_commands);
-  decode_fields(3, record.final_logs, record.archived_logs, record.invalid_reasons, record.unexpected_exits);
-  decode_fields(4, record.trip_signals);
-  decode_fields(5, record.orders);
-  for (const FrameTrace32& trace : traces) {
-    FrameTrace& widened =
-        traffic.frame_traces.emplace_back(FrameTrace{trace.substation, trace.master, trace.first_tick});
-    std::ranges::transform(trace.delivery_offsets_us, std::back_inserter(widened.delivery_offsets_us),
-                           widen_delivery_offset);
-  }
-}
 
 void write_compressed_file(const fs::path& path, ByteSpan bytes) {
   write_file_atomically(path, [&](std::FILE* stream) {
@@ -109,14 +60,14 @@ RunRecord read_record_file(const fs::path& path) {
   if (header.magic != FileHeader{}.magic) {
     throw InputError(fmt::format("{}: not a wabp run record", path.string()));
   }
-  if (header.version < kOldestVersion || header.version > FileHeader{}.version) {
+  if (header.version < kOldestRecordVersion || header.version > FileHeader{}.version) {
     throw InputError(fmt::format("{}: record version {} is not supported; expected {}", path.string(), header.version,
                                  FileHeader{}.version));
   }
   RunRecord record;
   try {
     if (header.version < FileHeader{}.version) {
-      decode_earlier_version(input, header.version, record);
+      decode_earlier_record(input, header.version, record);
     } else {
       decode_record_value(input, record);
     }

@@ -5,6 +5,7 @@
 #include "record/record_codec.hpp"
 #include "record/recorded_network.hpp"
 #include "record/run_directory.hpp"
+#include "replication/log_record.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace wabp {
@@ -158,6 +159,32 @@ TEST(EarlierRecord, Version5OpensWhole) {
   EXPECT_EQ(offsets_us.erase(FrameTrace::kDropped), 1);
   EXPECT_FALSE(offsets_us.empty());
   EXPECT_THAT(offsets_us, testing::Each(testing::AllOf(testing::Gt(0), testing::Lt(200'000))));
+}
+
+// Release 0.6.0 wrote data/version-6 for the scenario of version 5.
+TEST(EarlierRecord, Version6OpensWhole) {
+  const RunRecord record = read_run_record(WABP_SOURCE_DIRECTORY "/tests/record/data/version-6");
+  EXPECT_EQ(record.description->topology.areas.at(0).authority.clock_error_bound, 100us);
+  EXPECT_EQ(record.description->topology.zones.back().settings.pickup_milli_pu, 200);
+  EXPECT_EQ(record.grid.faults.size(), 4);
+  EXPECT_EQ(record.final_logs.size(), 8);
+  EXPECT_EQ(record.archived_logs.size(), 10);
+  EXPECT_EQ(record.orders.at(0).order.scope, OrderScope::breaker);
+  EXPECT_EQ(record.orders.at(0).answers.size(), 2);
+}
+
+TEST(NodeLog, StoresATraceAsTheHashOfItsOriginalEntry) {
+  TraceEntry trace{.window = {kWestLine, 1, kStart}, .first_tick = kStart};
+  trace.samples.resize(kMaxTraceSamples);
+  const ByteVector original = encode_entry(trace);
+  NodeLog log;
+  log.append_entry(trace);
+  log.append_encoded_entry(original);
+  EXPECT_LT(log.encoded_entries.size(), original.size() / 10);
+  std::vector<std::uint64_t> hashes;
+  log.for_each_entry(
+      [&](const LogEntry& entry, ByteSpan bytes) { hashes.push_back(compute_original_hash(entry, bytes)); });
+  EXPECT_THAT(hashes, ElementsAre(compute_log_hash(original), compute_log_hash(original)));
 }
 
 TEST_F(RunDirectory, RejectsIncompleteAndMixedRuns) {
