@@ -31,6 +31,8 @@ class MasterAuthority {
                   Timestamp start);
   MasterAuthority(const MasterAuthority&) = delete;
 
+  /// Called for each authentic datagram, before its messages.
+  void on_datagram(Timestamp received_at, Timestamp now);
   /// Takes messages from substations and from the peer master.
   void on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   /// Called once for each datagram of frames.

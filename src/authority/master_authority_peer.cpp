@@ -23,6 +23,12 @@ bool has_priority(const PeerGrantRequest& request, std::size_t sender_index, con
 
 }  // namespace
 
+void MasterAuthority::on_datagram(Timestamp received_at, Timestamp now) {
+  if (!granter_.record_reception(std::min(received_at, now))) {
+    retire_epoch();
+  }
+}
+
 void MasterAuthority::renew_commitment(Timestamp now, bool is_area_disturbed) {
   is_area_disturbed_ = is_area_disturbed;
   // With this length, the claims of successive bids overlap.
@@ -109,6 +115,9 @@ void MasterAuthority::on_peer_grant_request(const Envelope& envelope, const Peer
 }
 
 void MasterAuthority::on_peer_grant(const Envelope& envelope, const PeerGrant& grant, Timestamp now) {
+  if (is_superseded(grant, started_epoch_)) {
+    return;
+  }
   if (!is_holding(now)) {
     next_bid_at_ = now;
   }

@@ -16,6 +16,11 @@ bool PeerLease::accept_grant(const AreaConfig& area, const Envelope& envelope, c
   return true;
 }
 
+bool is_superseded(const PeerGrant& grant, Epoch started_epoch) {
+  return started_epoch > grant.retired_epoch &&
+         get_master_index(started_epoch) == get_master_index(grant.retired_epoch);
+}
+
 void send_tagged_peer_grant(const AreaConfig& area, PeerGrant grant, const TagAuthenticator& authenticator,
                             MessageSender& sender, Timestamp now) {
   const NodeId grantee = get_peer_master(area, get_epoch_master(area, grant.retired_epoch));

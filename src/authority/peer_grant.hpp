@@ -30,6 +30,9 @@ struct PeerLease {
   }
 };
 
+/// Returns whether the granter has started `started_epoch` since `grant`, which is then void.
+bool is_superseded(const PeerGrant& grant, Epoch started_epoch);
+
 /// Sends `grant` to the granter's peer, with a tag for each substation.
 void send_tagged_peer_grant(const AreaConfig& area, PeerGrant grant, const TagAuthenticator& authenticator,
                             MessageSender& sender, Timestamp now);

@@ -1,11 +1,15 @@
 #include "authority/peer_granter.hpp"
 
+#include <utility>
+
 #include "authority/serial.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr Duration kMinRenewalInterval = 3ms;
+/// A master's address stays with one process for at least this time, so a shorter silence is no move.
+constexpr Duration kMinAddressMoveInterval = 2s;
 
 }  // namespace
 
@@ -24,12 +28,21 @@ void PeerGranter::start_quarantine(Timestamp now) {
   }
 }
 
+bool PeerGranter::record_reception(Timestamp received_at) {
+  if (received_at - std::exchange(last_received_at_, received_at) < kMinAddressMoveInterval) {
+    return true;
+  }
+  abstaining_until_ = std::max(abstaining_until_, received_at + get_peer_grant_horizon(area_));
+  renewable_grant_.reset();
+  return false;
+}
+
 bool PeerGranter::extend_commitment(const Commitment& commitment, bool is_holder, bool may_revoke_on_stall,
                                     const ClockUncertainty& uncertainty) {
   const Timestamp until = std::max(committed_until_, commitment.until);
   if (watchdog_page_ != nullptr) {
     watchdog_page_->send_heartbeat(may_revoke_on_stall);
-    if (!watchdog_page_->extend_commitment({commitment.epoch, until}, is_holder)) {
+    if (!watchdog_page_->extend_commitment({commitment.epoch, until}, is_holder && can_grant_from(until))) {
       revoked_until_ = committed_until_ + WatchdogPage::kMaxRounding + kPeerGrantLength +
                        2 * area_.authority.clock_error_bound + uncertainty.ahead;
       renewable_grant_.reset();
@@ -56,11 +69,14 @@ void PeerGranter::truncate_watchdog_grant(Timestamp now, const ClockUncertainty&
 
 void PeerGranter::send_grant(Timestamp now, const ClockUncertainty& uncertainty) {
   const Duration error_bound = area_.authority.clock_error_bound;
+  const Timestamp start = std::max(committed_until_, now + uncertainty.behind);
+  if (!can_grant_from(start)) {
+    return;
+  }
   if (!is_abstaining(now)) {
     // Epochs follow the clock, so this one also exceeds those from before a restart.
-    renewable_grant_ = PeerGrant{.area = area_.id,
-                                 .retired_epoch = make_serial<Epoch>(now, master_index_),
-                                 .from = std::max(committed_until_, now + uncertainty.behind) + error_bound};
+    renewable_grant_ = PeerGrant{
+        .area = area_.id, .retired_epoch = make_serial<Epoch>(now, master_index_), .from = start + error_bound};
   } else if (!renewable_grant_ || now < next_renewal_at_) {
     return;
   }

@@ -6,7 +6,8 @@
 
 namespace wabp {
 
-/// Makes and keeps a master's promises not to command. The references must outlive it.
+/// Makes and keeps a master's promises not to command, which also bind its other processes; see
+/// spec/replaced_process.pml. The references must outlive it.
 class PeerGranter {
  public:
   PeerGranter(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator, MessageSender& sender,
@@ -14,6 +15,9 @@ class PeerGranter {
 
   /// Forgets every stored time, and abstains until any grant from before `now` has ended.
   void start_quarantine(Timestamp now);
+  /// Records that the master's address delivered to this process at `received_at`. Returns false if another process
+  /// may have had the address before; the caller must then abandon its epoch.
+  [[nodiscard]] bool record_reception(Timestamp received_at);
   void attach_watchdog(WatchdogPage& page) { watchdog_page_ = &page; }
   /// No later grant starts before `commitment.until`. Returns false if the watchdog has granted already; the caller
   /// must then abandon its epoch. The watchdog grants only for a master that `is_holder`.
@@ -32,11 +36,15 @@ class PeerGranter {
   Timestamp get_earliest_revocation() const { return watchdog_page_ != nullptr ? committed_until_ : kNever; }
 
  private:
+  /// Returns whether a grant from `start` ends before any other process of this master can leave its quarantine.
+  bool can_grant_from(Timestamp start) const { return start <= last_received_at_ + area_.timing.command_deadline; }
+
   const AreaConfig& area_;
   std::size_t master_index_;
   const TagAuthenticator& authenticator_;
   MessageSender& sender_;
   WatchdogPage* watchdog_page_ = nullptr;
+  Timestamp last_received_at_;
   /// On a clock within the error bound.
   Timestamp committed_until_;
   Timestamp abstaining_until_;

@@ -28,8 +28,10 @@ void SubstationAuthority::on_message(const Envelope& envelope, const AuthorityMe
   } else if (const auto* nomination = std::get_if<Nomination>(&message)) {
     on_nomination(envelope, *nomination, now);
   } else if (const auto* peer_grant = std::get_if<PeerGrant>(&message)) {
-    peer_leases_[1 - get_master_index(area_, envelope.sender)].accept_grant(area_, envelope, *peer_grant);
-    adopt_granted_epoch(now);
+    if (!is_superseded(*peer_grant, current_epoch_)) {
+      peer_leases_[1 - get_master_index(area_, envelope.sender)].accept_grant(area_, envelope, *peer_grant);
+      adopt_granted_epoch(now);
+    }
   } else if (has_witness(voter_.get_lease().witnesses, self_)) {
     if (const auto* bid = std::get_if<Bid>(&message)) {
       witness_.on_bid(envelope, *bid);

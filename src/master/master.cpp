@@ -68,6 +68,7 @@ void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockRe
   if (!envelope) {
     return;
   }
+  authority_.on_datagram(received_at, now_);
   if (const std::optional<std::size_t> link_index = links_.find_index(envelope->sender)) {
     clock_monitor_.on_datagram(*link_index, *envelope);
     dispatch_substation_messages(datagram, *envelope, *link_index);

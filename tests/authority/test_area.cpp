@@ -113,7 +113,9 @@ struct TestArea::TestNode : MessageSender {
   std::size_t index;
   TagAuthenticator authenticator;
   std::shared_ptr<TestWatchdog> watchdog;
-  std::optional<MasterAuthority> master;
+  std::unique_ptr<MasterAuthority> master;
+  std::shared_ptr<TestWatchdog> frozen_watchdog;
+  std::unique_ptr<MasterAuthority> frozen_master;
   std::optional<SubstationAuthority> substation;
   std::vector<std::pair<Envelope, Delivery>> receive_queue;
   std::map<NodeId, Epoch> staged_epochs;
@@ -160,7 +162,8 @@ void TestArea::restart_node(std::size_t node) {
   if (node < get_primary()) {
     target.substation.emplace(config_, to_node_id(node), target.authenticator, target, target.read_clock());
   } else {
-    target.master.emplace(config_, to_node_id(node), target.authenticator, target, target.read_clock());
+    target.master =
+        std::make_unique<MasterAuthority>(config_, to_node_id(node), target.authenticator, target, target.read_clock());
     if (has_watchdogs_) {
       target.watchdog = std::make_shared<TestWatchdog>(config_, target.authenticator, target);
       target.master->attach_watchdog(target.watchdog->page);
@@ -177,7 +180,8 @@ void TestArea::enable_watchdogs() {
 }
 
 void TestArea::poll_watchdog(TestNode& node, const std::shared_ptr<TestWatchdog>& watchdog) {
-  if (watchdog->watchdog.poll_master({node.read_clock(), now_.time_since_epoch()}, node.watchdog != watchdog)) {
+  if (node.frozen_watchdog == watchdog ||
+      watchdog->watchdog.poll_master({node.read_clock(), now_.time_since_epoch()}, node.watchdog != watchdog)) {
     events_.emplace(now_ + watchdog->watchdog.get_poll_interval(),
                     [this, &node, watchdog] { poll_watchdog(node, watchdog); });
   }
@@ -188,6 +192,23 @@ void TestArea::kill_node(std::size_t node) {
   nodes_[node]->watchdog.reset();
   nodes_[node]->substation.reset();
   nodes_[node]->receive_queue.clear();
+}
+
+void TestArea::swap_processes(std::size_t master) {
+  TestNode& target = *nodes_[master];
+  std::swap(target.master, target.frozen_master);
+  std::swap(target.watchdog, target.frozen_watchdog);
+  target.receive_queue.clear();
+  if (!target.master) {
+    restart_node(master);
+  }
+}
+
+void TestArea::stop_frozen_process(std::size_t master) {
+  TestNode& target = *nodes_[master];
+  target.frozen_master->renew_commitment(target.read_clock(), true);
+  target.frozen_master.reset();
+  target.frozen_watchdog.reset();
 }
 
 void TestArea::pause_node(std::size_t node, Duration duration) {
@@ -229,7 +250,7 @@ std::optional<Duration> TestArea::run_decision(std::size_t target) {
   return executed_at_ ? std::optional(*executed_at_ - start) : std::nullopt;
 }
 
-MasterAuthority& TestArea::get_master(std::size_t node) { return nodes_[node]->master.value(); }
+MasterAuthority& TestArea::get_master(std::size_t node) { return *nodes_[node]->master; }
 
 SubstationAuthority& TestArea::get_substation(std::size_t node) { return nodes_[node]->substation.value(); }
 
@@ -269,6 +290,9 @@ void TestArea::run_node(TestNode& node) {
     node.master->renew_commitment(node.read_clock(), true);
   }
   for (const auto& [envelope, delivery] : std::exchange(node.receive_queue, {})) {
+    if (node.master) {
+      node.master->on_datagram(envelope.received_at, node.read_clock());
+    }
     delivery(node, envelope);
   }
   const Timestamp time = node.read_clock();

@@ -41,6 +41,10 @@ class TestArea {
   /// Restarts both masters with a watchdog, which no kill or pause affects, in an area that is always disturbed.
   void enable_watchdogs();
   void kill_node(std::size_t node);
+  /// Freezes the master's process with its watchdog, and moves its address to the one frozen before, or to a new one.
+  void swap_processes(std::size_t master);
+  /// The frozen process reads its clock once more and exits, and its watchdog resumes.
+  void stop_frozen_process(std::size_t master);
   void pause_node(std::size_t node, Duration duration);
   /// The node knows that its clock is bad while `offset` is not zero.
   void set_clock_offset(std::size_t node, Duration offset);

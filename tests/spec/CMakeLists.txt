@@ -8,7 +8,7 @@ function(add_negative_control model macro variable)
   set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "assertion violated[^\n]*${variable}")
 endfunction()
 
-foreach(model grants membership)
+foreach(model grants membership replaced_process)
   add_test(NAME spec.${model} COMMAND ${spec_directory}/check.sh ${spec_directory}/${model}.pml)
 endforeach()
 
@@ -19,6 +19,10 @@ add_negative_control(grants SKIP_EPOCH_FROM_CLOCK has_holder)
 add_negative_control(grants SKIP_VACANCY_TIMEOUT has_holder)
 add_negative_control(membership SKIP_JOINT_QUORUM are_sets_disjoint)
 add_negative_control(membership SKIP_MASTER_QUARANTINE are_sets_disjoint)
+foreach(rule REVOCATION_LIMIT GRANT_LIMIT SILENCE_QUARANTINE)
+  add_negative_control(replaced_process SKIP_${rule} has_two_holders)
+endforeach()
+add_negative_control(replaced_process REACH_TAKEOVER is_reached)
 
 # The default bounds take 40 s. These still reach a counterexample for each rule.
 add_test(NAME spec.peer_grant COMMAND ${spec_directory}/check.sh ${spec_directory}/peer_grant.pml -DEPOCH_BUDGET=1)
