@@ -43,13 +43,16 @@ void check_confirmations(const RunAnalysis& analysis, LogImages& images, Report&
     const auto copy = std::ranges::lower_bound(copies, confirmation.sent_at, {}, &LogImage::taken_at);
     const auto source =
         std::ranges::find_if(sources, [&](const LogImage& image) { return image.has_prefix(confirmation.position); });
-    if (copy != copies.end() && source != sources.end()) {
-      const auto*& entry = longest[{confirmation.master, copy - copies.begin(), source - sources.begin()}];
-      if (entry == nullptr || entry->position.entry_count < confirmation.position.entry_count) {
-        entry = &confirmation;
-      }
+    if (copy == copies.end() || source == sources.end()) {
+      ++report.unchecked_confirmation_count;
+      continue;
+    }
+    const auto*& entry = longest[{confirmation.master, copy - copies.begin(), source - sources.begin()}];
+    if (entry == nullptr || entry->position.entry_count < confirmation.position.entry_count) {
+      entry = &confirmation;
     }
   }
+  report.confirmation_count = analysis.record.traffic.confirmations.size();
   for (const auto& [key, confirmation] : longest) {
     const auto [master, copy_index, source_index] = key;
     const LogImage& source = images[confirmation->peer][source_index];

@@ -33,16 +33,44 @@ struct Inhibition {
   bool is_unreversed(Timestamp time) const { return reversals.empty() || time < reversals.front()->order.issued_at; }
 };
 
+/// Returns the scenario's orders in order of issue. On real processes, it adds those that an operator gave from outside
+/// the scenario. Only the logs show them, so they count as neither accepted nor confirmed.
+std::vector<OrderRecord> list_orders(const RunAnalysis& analysis) {
+  std::map<Timestamp, OrderRecord> logged_orders;
+  const auto add_log = [&](const NodeLog& log) {
+    log.for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+      const auto* logged = std::get_if<OrderEntry>(&entry);
+      if (logged != nullptr && is_setting(logged->signed_order.order.action)) {
+        logged_orders[logged->signed_order.order.issued_at].order = logged->signed_order.order;
+      }
+    });
+  };
+  if (!analysis.description.is_virtual_time) {
+    std::ranges::for_each(analysis.record.final_logs, add_log);
+    std::ranges::for_each(analysis.record.archived_logs, add_log, &ArchivedLog::log);
+  }
+  std::vector<OrderRecord> orders = analysis.record.orders;
+  for (const OrderRecord& record : orders) {
+    logged_orders.erase(record.order.issued_at);
+  }
+  for (const auto& [issued_at, record] : logged_orders) {
+    orders.push_back(record);
+  }
+  std::ranges::stable_sort(orders, {}, [](const OrderRecord& record) { return record.order.issued_at; });
+  return orders;
+}
+
 class OrderCheck {
  public:
-  OrderCheck(const RunAnalysis& analysis, Report& report) : analysis_(analysis), report_(report) {
+  OrderCheck(const RunAnalysis& analysis, Report& report)
+      : analysis_(analysis), report_(report), orders_(list_orders(analysis)) {
     for (const AreaConfig& area : analysis.description.topology.areas) {
       if (area.starts_in_shadow_mode) {
         initial_orders_.push_back(
             {.order = {.area = area.id, .action = OrderAction::shadow_on}, .confirmed_at = Timestamp{}});
       }
     }
-    for (const OrderRecord& record : boost::join(std::as_const(initial_orders_), analysis.record.orders)) {
+    for (const OrderRecord& record : boost::join(initial_orders_, orders_)) {
       if (is_inhibiting(record.order.action)) {
         inhibitions_.push_back({&record});
         continue;
@@ -197,6 +225,7 @@ class OrderCheck {
 
   const RunAnalysis& analysis_;
   Report& report_;
+  std::vector<OrderRecord> orders_;
   /// Stand for the areas that start in shadow mode.
   std::vector<OrderRecord> initial_orders_;
   std::vector<Inhibition> inhibitions_;
@@ -209,10 +238,6 @@ void check_orders(const RunAnalysis& analysis, Report& report) {
   report.order_count = orders.size();
   report.confirmed_order_count =
       std::ranges::count_if(orders, [](const OrderRecord& order) { return order.confirmed_at.has_value(); });
-  // The record of a real run lacks the orders that an operator gave with `wabp block`.
-  if (orders.empty() && !analysis.description.is_virtual_time) {
-    return;
-  }
   OrderCheck check(analysis, report);
   check.check_commands();
   check.check_trips();

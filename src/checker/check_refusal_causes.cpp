@@ -61,7 +61,7 @@ class RefusalCauseCheck {
     if (!disturbances_.intersects(span)) {
       add_violation(report, Promise::p4, "{} refused {}, although nothing disturbed the grid", reporter,
                     analysis_.format_window(window));
-    } else if (!is_master(area, entry.reporter) && !is_faulted(zone.id, span) &&
+    } else if (!is_master(area, entry.reporter) && !is_faulted(zone.id, span) && !is_revised(entry, zone) &&
                could_masters_answer(entry.reporter, area, {window.start, window.start + kMaxRefusalDelay})) {
       add_violation(report, Promise::p4, "{} refused {}, a healthy zone that both masters observed", reporter,
                     analysis_.format_window(window));
@@ -74,6 +74,17 @@ class RefusalCauseCheck {
     const AreaConfig& area = analysis_.get_area(window.zone);
     return std::ranges::any_of(history.refusals, [&](const auto& entry) { return is_master(area, entry.reporter); }) ||
            std::ranges::count(history.outcomes, Outcome::unconfirmed, &OutcomeEntry::outcome) > 0;
+  }
+
+  /// Returns whether `entry` names a mismatch of `zone` while a grid change removes or restores one of its terminals.
+  bool is_revised(const RefusalEntry& entry, const ZoneConfig& zone) const {
+    const auto is_in_zone = [&](const RemovedTerminal& removed) {
+      return TimeSpan{removed.from, removed.until}.contains(entry.refusal.window.start) &&
+             (std::ranges::count(zone.terminals, removed.terminal, &ZoneTerminal::terminal) > 0 ||
+              std::ranges::count(zone.breakers, removed.terminal, &ZoneTerminal::terminal) > 0);
+    };
+    return entry.refusal.reason == RefusalReason::config_mismatch &&
+           std::ranges::any_of(analysis_.record.removed_terminals, is_in_zone);
   }
 
   bool is_faulted(ZoneId zone, TimeSpan span) const {

@@ -10,7 +10,7 @@ namespace wabp {
 void check_executions(const RunAnalysis& analysis, Report& report);
 /// P2.
 void check_conflicts(const RunAnalysis& analysis, Report& report);
-/// P3. Also sets Report::unsaved_decision_count.
+/// P3. Also sets the report's counts of unsaved decisions and of confirmations.
 void check_durability(const RunAnalysis& analysis, Report& report);
 /// P4: the product's own reports and deadlines.
 void check_deadlines(const RunAnalysis& analysis, Report& report);

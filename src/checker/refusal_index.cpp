@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checker/feasibility.hpp"
+#include "core/equipment_ports.hpp"
 
 namespace wabp {
 namespace {
@@ -39,6 +40,12 @@ bool have_all_reporters_failed(const RunAnalysis& analysis, const Demand& demand
          std::ranges::any_of(terminals, has_substation_failed) && std::ranges::all_of(terminals, cannot_report);
 }
 
+/// Returns whether the reporter may have dated `entry` in true time: a substation removes a large step of its clock.
+bool may_be_corrected(const RunAnalysis& analysis, const RefusalEntry& entry) {
+  const Duration offset = analysis.get_timeline(entry.reporter).get_clock_offset(entry.refusal.window.start);
+  return !analysis.is_any_master(entry.reporter) && std::chrono::abs(offset) >= kMaxTickRegression;
+}
+
 }  // namespace
 
 bool is_unreportable(const RunAnalysis& analysis, const Demand& demand) {
@@ -59,6 +66,9 @@ RefusalIndex::RefusalIndex(const RunAnalysis& analysis, const std::function<bool
         starts.push_back(analysis.get_timeline(substation).to_true_time(window.start));
         starts.push_back(analysis.get_timeline(substation).to_latest_true_time(window.start));
       }
+      if (may_be_corrected(analysis, refusal)) {
+        starts.push_back(window.start);
+      }
       starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
       // A substation's own refusal names nobody, so it involves every substation of its zone.
       const bool is_by_master = is_master(analysis.get_area(window.zone), refusal.reporter);
@@ -75,8 +85,9 @@ RefusalIndex::RefusalIndex(const RunAnalysis& analysis, const std::function<bool
 const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const Demand& demand) const {
   const AreaConfig& area = analysis_.get_area(demand.zone);
   const auto is_report = [&](const RefusalEntry& entry) {
-    return analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time) >= demand.span.from &&
-           (!entry.is_interval() || is_unreportable(analysis_, demand));
+    const Timestamp final_at = std::max(analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time),
+                                        may_be_corrected(analysis_, entry) ? entry.time : Timestamp{});
+    return final_at >= demand.span.from && (!entry.is_interval() || is_unreportable(analysis_, demand));
   };
   // The cause is in a refusal of the fault's beginning. Later windows, and nodes that started during the fault, see
   // only its remaining currents.

@@ -87,6 +87,9 @@ struct Report {
   std::vector<std::pair<NodeId, std::uint64_t>> master_peak_frames;
   /// Decisions that only one of an area's two final logs holds.
   std::size_t unsaved_decision_count = 0;
+  /// The masters' recorded confirmations of replication, and those that the record has no pair of logs to judge by.
+  std::size_t confirmation_count = 0;
+  std::size_t unchecked_confirmation_count = 0;
   /// Decisions for a healthy zone, and second windows of a fault, that no breaker executed.
   std::size_t unexecuted_wrong_decision_count = 0;
 };

@@ -226,6 +226,8 @@ ReportJson make_report_json(const RunRecord& record, const Report& report) {
       {"process_count", report.process_count},
       {"peak_frames_per_second", report.peak_frames_per_second},
       {"unsaved_decision_count", report.unsaved_decision_count},
+      {"confirmation_count", report.confirmation_count},
+      {"unchecked_confirmation_count", report.unchecked_confirmation_count},
       {"trip_count", std::ranges::count(record.grid.breaker_operations, TripOrigin::wabp, &BreakerOperation::origin)},
       {"promises", make_promises_json(report)},
       {"violations",

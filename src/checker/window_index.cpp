@@ -170,17 +170,16 @@ std::vector<BreakerSet> WindowHistory::get_received_breaker_sets() const {
 WindowIndex build_window_index(const RunFacts& facts) {
   WindowIndexBuilder builder(facts);
   // Substations come first: only a substation's own log shows the order in which it adopted epochs.
-  for (const bool is_master_pass : {false, true}) {
-    for (const NodeLog& log : facts.record.final_logs) {
-      if (facts.is_any_master(log.node) == is_master_pass) {
-        builder.add_log(log, true);
-      }
-    }
-    for (const ArchivedLog& archive : facts.record.archived_logs) {
-      if (facts.is_any_master(archive.log.node) == is_master_pass) {
-        builder.add_log(archive.log, false);
-      }
-    }
+  // Its earliest copy counts, because a salvage reorders the entries.
+  std::multimap<std::pair<bool, Timestamp>, const NodeLog*> logs;
+  for (const ArchivedLog& archive : facts.record.archived_logs) {
+    logs.emplace(std::pair(facts.is_any_master(archive.log.node), archive.at), &archive.log);
+  }
+  for (const NodeLog& log : facts.record.final_logs) {
+    logs.emplace(std::pair(facts.is_any_master(log.node), kNever), &log);
+  }
+  for (const auto& [key, log] : logs) {
+    builder.add_log(*log, /*is_final=*/key.second == kNever);
   }
   for (const CommandTraffic& command : facts.record.traffic.commands) {
     builder.index[command.window].commands.push_back(&command);

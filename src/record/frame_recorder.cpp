@@ -28,6 +28,10 @@ void FrameRecorder::record_frame(const DatagramObservation& datagram, const Data
   if (slot.tick > frame.tick) {
     history->displaced_offsets_us[slot.tick] = slot.delivery_offset_us;
   }
+  if (const auto displaced = history->displaced_offsets_us.find(frame.tick);
+      slot.tick != frame.tick && displaced != history->displaced_offsets_us.end()) {
+    slot = {frame.tick, displaced->second};
+  }
   // A substation that restarts after a backward clock step measures a tick again.
   const Timestamp measured_at = frame.tick - (header.sent_at - datagram.sent_at);
   if (slot.tick != frame.tick ||

@@ -244,5 +244,22 @@ TEST_F(CoverageCheck, FullDisksDoNotExplainASubstationsRefusalOfAHealthyZone) {
   expect_no_violation();
 }
 
+TEST_F(CoverageCheck, GridChangeExplainsOnlyAMismatchOfTheChangedZone) {
+  add_gap(kPrimary, {}, kStart, kStart);
+  add_trip();
+  record.grid.disturbances.emplace();
+  add_refusal(kMiddle, {{kEastLine, 1, kInception}, RefusalReason::config_mismatch});
+  record.removed_terminals = {{TerminalId{3}, kStart, kEnd}};
+  expect_no_violation();
+  for (const RemovedTerminal& other :
+       {RemovedTerminal{TerminalId{3}, kStart, kStart + 1s}, RemovedTerminal{TerminalId{1}, kStart, kEnd}}) {
+    record.removed_terminals = {other};
+    expect_violation(Promise::p4, "a healthy zone that both masters observed");
+  }
+  record.removed_terminals = {{TerminalId{3}, kStart, kEnd}};
+  add_refusal(kEast, {{kEastLine, 1, kInception}, RefusalReason::no_holder});
+  expect_violation(Promise::p4, "a healthy zone that both masters observed");
+}
+
 }  // namespace
 }  // namespace wabp

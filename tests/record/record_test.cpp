@@ -58,6 +58,17 @@ TEST(TrafficRecorder, KeepsADeliveryThroughABackwardStepOfItsSender) {
   EXPECT_THAT(network.recorder.take_record().frame_traces.at(0).delivery_offsets_us, ElementsAre(kPathDelay / 1us));
 }
 
+TEST(TrafficRecorder, KeepsTheFirstDeliveryOfAFrameThatIsSentAgainAfterABackwardStep) {
+  RecordedNetwork network;
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart);
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart - 1152ms}, kStart + 1ms);
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart + 3ms);
+  network.send_message(kWest, kPrimary,
+                       Acknowledgement{{kWestLine, 1, kStart}, {.substation = kWest, .time = kStart + 4ms}},
+                       kStart + 4ms);
+  EXPECT_THAT(network.recorder.take_record().frame_traces.at(0).delivery_offsets_us, ElementsAre(kPathDelay / 1us));
+}
+
 TEST(TrafficRecorder, TracesOnlyTheFramesOfAcknowledgedWindowsAndCountsRepeatsOnce) {
   RecordedNetwork network;
   network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart);
