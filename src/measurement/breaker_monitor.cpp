@@ -140,6 +140,9 @@ bool BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
 
 bool BreakerMonitor::detect_reclosure(Tick tick, bool is_position_closed, const PoleCurrents& currents) {
   const bool has_position_closed = !std::exchange(is_position_closed_, is_position_closed) && is_position_closed;
+  // The position and the currents agree, however short the dead time was.
+  const bool was_open_without_current = std::ranges::max(last_current_ticks_) <= last_closed_tick_;
+  last_closed_tick_ = is_position_closed ? tick : last_closed_tick_;
   bool has_current_returned = false;
   for (std::size_t pole = 0; pole < currents.alternating.size(); ++pole) {
     if (currents.alternating[pole]) {
@@ -149,7 +152,7 @@ bool BreakerMonitor::detect_reclosure(Tick tick, bool is_position_closed, const 
   }
   conducts_while_open_ =
       !is_position_closed && (has_current_returned || (conducts_while_open_ && currents.present.any()));
-  return has_current_returned || (has_position_closed && (!timer_ || timer_->has_opened));
+  return has_current_returned || (has_position_closed && (!timer_ || timer_->has_opened || was_open_without_current));
 }
 
 void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurement, double load_pu) {
@@ -321,22 +324,6 @@ PhaseSet BreakerMonitor::find_faulted_poles(const ThreePhase& current, const Bre
          (may_be_single_pole ? find_weak_infeed_poles(current, conditions) : PhaseSet{});
 }
 
-bool BreakerMonitor::feeds_tripped_zone(PhaseSet poles, const ThreePhase& current,
-                                        const BreakerConditions& conditions) const {
-  if (!window_start_ || !conditions.voltage) {
-    return poles.any() && conditions.is_bus_unbalanced;
-  }
-  Phasor power;
-  double voltage_rise_pu = 0;
-  for (std::size_t pole = 0; pole < poles.size(); ++pole) {
-    power += poles[pole] ? multiply_phasor((*conditions.voltage)[pole], std::conj(current[pole])) : 0;
-    voltage_rise_pu +=
-        poles[pole] ? get_magnitude((*conditions.voltage)[pole]) - get_magnitude(timer_->paused_voltage[pole]) : 0;
-  }
-  return voltage_rise_pu > kMinUnmaskingRisePu &&
-         project_phasor(power, kFaultLoopAngle) > -kCloseInFaultVoltagePu * get_max_magnitude(current);
-}
-
 bool BreakerMonitor::follows_dead_time(Tick tick) const { return tick > timer_->last_current_tick + kMinDeadTime; }
 
 bool BreakerMonitor::may_be_masked(Tick tick, const BreakerConditions& conditions) const {
@@ -356,15 +343,23 @@ bool BreakerMonitor::update_paused_timer(Tick tick, const BreakerConditions& con
                      : tick < timer.last_current_tick + kFilterSettlingTime;
 }
 
-bool BreakerMonitor::classify_returned_current(Tick tick, PhaseSet poles, const ThreePhase& current,
-                                               const BreakerConditions& conditions) {
-  if (feeds_tripped_zone(find_overcurrent_poles(current, conditions), current, conditions)) {
-    timer_->last_confirmed_tick = tick;
-    return true;
+BreakerMonitor::ReturnedCurrent BreakerMonitor::classify_returned_current(const ThreePhase& current,
+                                                                          const BreakerConditions& conditions) const {
+  const PhaseSet poles = find_overcurrent_poles(current, conditions);
+  if (!window_start_ || !conditions.voltage) {
+    return poles.any() && conditions.is_bus_unbalanced ? ReturnedCurrent::tripped_fault : ReturnedCurrent::unknown;
   }
-  // A weak infeed can be under twice the load. Only its undervoltage shows the fault, so it stays unconfirmed.
-  return timer_->has_pending_return ||
-         feeds_tripped_zone(poles & find_weak_infeed_poles(current, conditions), current, conditions);
+  Phasor power;
+  double voltage_rise_pu = 0;
+  for (std::size_t pole = 0; pole < poles.size(); ++pole) {
+    power += poles[pole] ? multiply_phasor((*conditions.voltage)[pole], std::conj(current[pole])) : 0;
+    voltage_rise_pu +=
+        poles[pole] ? get_magnitude((*conditions.voltage)[pole]) - get_magnitude(timer_->paused_voltage[pole]) : 0;
+  }
+  if (poles.none() || project_phasor(power, kFaultLoopAngle) <= -kCloseInFaultVoltagePu * get_max_magnitude(current)) {
+    return ReturnedCurrent::unknown;
+  }
+  return voltage_rise_pu > kMinUnmaskingRisePu ? ReturnedCurrent::tripped_fault : ReturnedCurrent::new_fault;
 }
 
 bool BreakerMonitor::update_suspicion(Tick tick, PhaseSet suspected_poles) {
@@ -386,6 +381,7 @@ bool BreakerMonitor::defer_returned_current(Tick tick, PhaseSet poles, const Bre
   }
   timer.has_pending_return |= tick >= *timer.returned_at + kFilterSettlingTime && conditions.is_bus_unbalanced &&
                               (poles & find_undervoltage_poles(conditions)).any();
+  timer.has_pending_return |= poles.any() && is_retention_over(tick + 1ms);
   return true;
 }
 
@@ -428,9 +424,15 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
     if (defer_returned_current(tick, faulted_poles & currents.alternating, conditions)) {
       return true;
     }
-    if (!classify_returned_current(tick, faulted_poles & currents.alternating, current, conditions)) {
-      return false;
+    if (const ReturnedCurrent kind = classify_returned_current(current, conditions);
+        kind != ReturnedCurrent::tripped_fault) {
+      // A new fault has its own window and timer, and a subsidence current shows an interruption.
+      timer.has_pending_return |= kind == ReturnedCurrent::unknown && (faulted_poles & currents.alternating).any();
+      timer.is_return_unresolved = timer.has_pending_return;
+      timer.returned_at.reset();
+      return timer.is_return_unresolved;
     }
+    timer.last_confirmed_tick = tick;
     timer.returned_at.reset();
     timer.has_returned = true;
     timer.has_pending_return = false;

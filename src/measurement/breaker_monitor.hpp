@@ -59,6 +59,10 @@ class BreakerMonitor {
  private:
   using PoleTicks = std::array<Tick, 3>;
 
+  /// A current that follows a pause as long as a dead time. Load after a reclosure equals the weak infeed of a stuck
+  /// breaker, so both are `unknown`.
+  enum class ReturnedCurrent { tripped_fault, new_fault, unknown };
+
   struct PoleCurrents {
     /// The poles whose phasor exceeds the detector.
     PhaseSet present;
@@ -66,7 +70,7 @@ class BreakerMonitor {
     PhaseSet alternating;
   };
 
-  /// Exists from a trip until its fault is known to have been interrupted.
+  /// Exists from a trip until an interruption, a breaker-failure stage or its refusal, or the window of a new fault.
   struct FailureTimer {
     Tick expiry;
     /// The last tick at which a faulted pole carried current that cannot be that of a reclosure.
@@ -99,10 +103,9 @@ class BreakerMonitor {
     bool has_failure_current = false;
     /// The current has returned after a pause as long as a dead time.
     bool has_returned = false;
-    /// A current has returned through one of `interrupted_poles` or into the tripped bus's fault, and its stage is not
-    /// yet due.
+    /// A current has returned that needs a stage or its refusal, and that stage is not yet due.
     bool has_pending_return = false;
-    /// That current or the trip's retention has ended first, so the stage is refused.
+    /// That current is ReturnedCurrent::unknown, or it or the trip's retention has ended first. The stage is refused.
     bool is_return_unresolved = false;
     /// A faulted pole is proven to conduct the tripped fault's current at the latest tick.
     bool is_current_confirmed = false;
@@ -125,9 +128,7 @@ class BreakerMonitor {
                     const BreakerConditions& conditions);
   /// The same, at a tick without current in any faulted pole.
   bool update_paused_timer(Tick tick, const BreakerConditions& conditions);
-  /// Returns whether a current that has returned in the faulted `poles` may be the tripped fault's.
-  bool classify_returned_current(Tick tick, PhaseSet poles, const ThreePhase& current,
-                                 const BreakerConditions& conditions);
+  ReturnedCurrent classify_returned_current(const ThreePhase& current, const BreakerConditions& conditions) const;
   /// Returns whether a current that has returned in the faulted `poles` is too recent to classify.
   bool defer_returned_current(Tick tick, PhaseSet poles, const BreakerConditions& conditions);
   /// Returns the updated FailureTimer::is_return_unresolved. `present_poles` are the faulted poles with current.
@@ -155,14 +156,13 @@ class BreakerMonitor {
 
   /// Returns the poles whose current is too high to be load.
   PhaseSet find_overcurrent_poles(const ThreePhase& current, const BreakerConditions& conditions) const;
-  /// Returns whether any of `poles` is set, and their `current` flows into the tripped zone. Requires `timer_`.
-  bool feeds_tripped_zone(PhaseSet poles, const ThreePhase& current, const BreakerConditions& conditions) const;
 
   Duration failure_timeout_;
   CurrentThresholds thresholds_pu_;
   std::optional<Tick> window_start_;
   std::optional<FailureTimer> timer_;
   Timestamp tripped_at_;
+  Tick last_closed_tick_;
   Tick steady_from_;
   Tick conducting_from_;
   /// For each pole, the last tick whose own current exceeded the detector.

@@ -203,7 +203,7 @@ TEST_F(BreakerMonitorTest, FaultCurrentAfterALongPauseIsTheFailureOfTheSameFault
   EXPECT_EQ(monitor.get_window_start(), kTripTick);
 }
 
-TEST_F(BreakerMonitorTest, WeakInfeedAfterALongPauseIsSuspectedOnlyWithUndervoltage) {
+TEST_F(BreakerMonitorTest, WeakCurrentAfterALongPauseIsSuspectedAndNeverConfirmed) {
   for (const auto& [current_pu, voltage_pu] : {std::pair(0.9, 0.3), {0.9, 1.0}, {-0.9, 0.3}}) {
     monitor.discard_trip();
     monitor.on_trip(tick, tick, 0b111);
@@ -213,7 +213,36 @@ TEST_F(BreakerMonitorTest, WeakInfeedAfterALongPauseIsSuspectedOnlyWithUndervolt
       monitor.on_sample(tick, make_measurement(current_pu), {make_balanced(voltage_pu), load_pu});
       EXPECT_EQ(monitor.get_failure_start(), std::nullopt);
     }
-    EXPECT_EQ(monitor.get_suspected_failure_start().has_value(), current_pu > 0 && voltage_pu < 1);
+    EXPECT_TRUE(monitor.get_suspected_failure_start()) << current_pu << ' ' << voltage_pu;
+  }
+}
+
+TEST_F(BreakerMonitorTest, NoTimerEndsUnreportedWhileACurrentFlows) {
+  for (const bool is_line_trip : {true, false}) {
+    for (auto pause = 10ms; pause < 450ms; pause += 6ms) {
+      monitor.discard_trip();
+      monitor.on_trip(is_line_trip ? std::optional(tick) : std::nullopt, tick, 0b111);
+      advance_time(50ms, make_measurement(1.5));
+      advance_time(pause, make_measurement(0));
+      int suspected_tick_count = 0;
+      while (monitor.has_timer()) {
+        advance_time(1ms, make_measurement(0.4), false);
+        suspected_tick_count += monitor.get_suspected_failure_start() ? 1 : 0;
+      }
+      EXPECT_GE(suspected_tick_count, 75) << is_line_trip << ' ' << pause.count();
+    }
+  }
+}
+
+TEST_F(BreakerMonitorTest, OpenPositionWithoutCurrentEndsTheTripHoweverBriefly) {
+  for (const auto dead_time : {1ms, 2ms}) {
+    for (const double open_current_pu : {0.001, 10.0}) {
+      monitor.discard_trip();
+      monitor.on_trip(tick, tick, 0b111);
+      advance_time(40ms, make_measurement(10));
+      advance_time(dead_time, {{.current = make_balanced(10), .tick_current = make_balanced(open_current_pu)}, false});
+      EXPECT_EQ(advance_time(200ms, make_measurement(1), false).size(), open_current_pu > 1 ? 1 : 0);
+    }
   }
 }
 
@@ -297,7 +326,8 @@ TEST_F(BreakerMonitorTest, CurrentThatReturnsIntoAFaultedBusIsSuspectedWhateverI
   for (const auto& [pause, duration] : {std::pair(240ms, 55ms), {150ms, 200ms}, {400ms, 200ms}}) {
     // A master cancels the candidate of a flag that lasts 20 ms or less.
     EXPECT_GT(count_suspected_ticks(pause, duration, true), 20) << pause.count();
-    EXPECT_EQ(count_suspected_ticks(pause, duration, false), 0) << pause.count();
+    // On a balanced bus, only a current that is interrupted again within the timeout needs no refusal.
+    EXPECT_EQ(count_suspected_ticks(pause, duration, false), duration < 120ms ? 0 : 80) << pause.count();
   }
 }
 

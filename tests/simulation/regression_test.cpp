@@ -51,7 +51,8 @@ INSTANTIATE_TEST_SUITE_P(
                                      "open_ct_hides_line_fault", "fast_reclose_onto_bus_fault",
                                      "fast_reclose_with_open_end", "fast_reclose_without_checkpoint",
                                      "fast_reclose_with_stuck_breaker", "all_nodes_crash_before_logging",
-                                     "stuck_breaker_without_current", "last_master_restarts_during_area_outage",
+                                     "stuck_breaker_without_current", "reclose_after_one_tick",
+                                     "last_master_restarts_during_area_outage",
                                      "substations_restart_long_after_masters"),
                      list_core_counts()),
     get_regression_name);

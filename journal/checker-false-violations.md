@@ -1,0 +1,18 @@
+# Five false violations of the checker
+
+A false violation hides real ones: two of these read as breaches of P1, and stayed untraced for a release. Each
+correction is as narrow as its cause. Its test also gives the nearest real violation, which must still be found.
+
+| False report | Cause | Correction | Wider option, rejected |
+|---|---|---|---|
+| P1: no master had the frame (mixed seed 17000667) | A clock stepped back by 1.6 s for 2 ms. The earlier ticks displaced the frame from the recorder's ring, and the frame's second copy then took the slot as new | A tick that reclaims its slot resumes from the displaced delivery | The lesser of both deliveries in the trace. It would count the first pass's delivery for a tick that a restarted substation measured again |
+| P1: executed under an older epoch | A salvage appends entries in file order, and the final log was read before the archived ones | Logs are read in order of time, so an entry's earliest copy gives its position | Sorting by the entries' times, which clock steps reorder; skipping salvaged logs |
+| P4: neither decided nor refused | A substation removes a step of 1.05 s or more from its refusal's date, and the checker removed it again | For such a reporter and error only, the date also counts as it stands | Both readings for every refusal |
+| P4: a healthy zone refused (mixed seed 18003329) | `config_mismatch` is the documented answer during a grid change | Accepted for a zone with a removed terminal or breaker, while it is removed | Accepting that reason always, or any reason during a grid change |
+| P7: inhibited with no order | An operator's own `wabp block` is not in the scenario | On real processes, the logs' other orders count as given and never as confirmed | The released exemption: no P7 check at all for a real run without scenario orders. It is deleted |
+
+`check_confirmations` skipped a confirmation without a word if no recorded log of the peer had the confirmed prefix, as
+after a lost disk. The report now has `unchecked_confirmation_count` beside `confirmation_count`.
+
+**Limit.** The checker verifies no signature, so on real processes it would accept an order that a node had invented and
+logged. In virtual time it would not.
