@@ -40,3 +40,11 @@ endforeach()
 foreach(state FAST_RELEASE RENEWAL EXTENSION RETURN)
   add_negative_control(peer_grant REACH_${state} is_reached -DEPOCH_BUDGET=1)
 endforeach()
+
+add_test(NAME spec.rollout COMMAND ${spec_directory}/check.sh ${spec_directory}/rollout.pml)
+foreach(rule OWNERSHIP_ID MERGE_BEFORE_COUNT MOVED_ANSWER COMPLETENESS RELEASE_AT_BREAKER COPY_CONFIRMATION CLOSING LOCK
+             ABORT_RELEASE)
+  add_negative_control(rollout SKIP_${rule} has_blocked_trip)
+endforeach()
+add_negative_control(rollout SKIP_DISK_QUORUM has_blocked_trip)
+add_negative_control(rollout REACH_MOVED_BLOCK is_reached)
