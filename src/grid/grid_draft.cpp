@@ -1,6 +1,6 @@
 #include "grid/grid_draft.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 #include <map>
@@ -8,6 +8,7 @@
 
 #include "core/errors.hpp"
 #include "grid/coordinate_layout.hpp"
+#include "grid/series_capacitor_check.hpp"
 #include "grid/source_completion.hpp"
 #include "grid/station_layout_check.hpp"
 #include "grid/typical_equipment.hpp"
@@ -96,6 +97,20 @@ void derive_lengths(GridDraft& draft) {
   }
   add_assumption(grid, derived_count, grid.branches.size(),
                  "branches are lines with no length: derived from coordinates, else from impedance, else 30 km");
+}
+
+void apply_line_types(GridDraft& draft) {
+  GridModel& grid = draft.grid;
+  std::vector<std::string> names;
+  for (const auto& [index, parameters] : draft.line_types) {
+    Branch& line = grid.branches[index];
+    line.sections[0] =
+        make_line_section(parameters, line.sections[0].length_km, grid.buses[line.buses[0]].base_kv, grid.frequency_hz);
+    names.push_back(line.name);
+  }
+  add_named_assumption(grid, names, grid.branches.size(),
+                       "branches are lines with a type but no length: impedance and charging follow from the derived "
+                       "length; a cable needs its true length, or it can trip");
 }
 
 void derive_impedance(const GridModel& grid, const Branch& branch, BranchSection& section) {
@@ -214,6 +229,11 @@ void add_assumption(GridModel& grid, std::size_t count, std::size_t total, std::
   }
 }
 
+void add_named_assumption(GridModel& grid, const std::vector<std::string>& names, std::size_t total,
+                          std::string_view description) {
+  add_assumption(grid, names.size(), total, fmt::format("{} ({})", description, fmt::join(names, ", ")));
+}
+
 void add_omission_count(GridModel& grid, std::size_t in_service_count, std::size_t total, std::string_view noun) {
   add_assumption(grid, total - in_service_count, total, fmt::format("{} are out of service and were left out", noun));
 }
@@ -236,9 +256,11 @@ GridModel complete_grid(GridDraft draft) {
     grid.frequency_hz = 60;
     grid.assumptions.emplace_back("The input has no frequency: assumed as 60 Hz (see --frequency).");
   }
+  check_series_capacitors(draft);
   check_station_layouts(draft);
   derive_base_voltages(grid);
   derive_lengths(draft);
+  apply_line_types(draft);
   derive_sequence_data(grid);
   add_assumption(grid,
                  std::ranges::count(grid.branches, BranchKind::transformer, &Branch::kind) - draft.vector_group_count,

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "grid/grid_model.hpp"
+#include "grid/typical_equipment.hpp"
 
 namespace wabp {
 
@@ -29,6 +31,8 @@ struct GridDraft {
   std::vector<BusLocation> bus_locations;
   /// The number of transformers for which the input gives a vector group.
   std::size_t vector_group_count = 0;
+  /// The parameters of each line that has a type but no length.
+  std::map<BranchIndex, LineParameters> line_types;
   /// Communication sites that are not substations.
   std::vector<GridSubstation> repeaters;
   /// Pairs of another identifier by which the link table may refer to a substation or repeater, and its name.
@@ -43,6 +47,10 @@ GridModel complete_grid(GridDraft draft);
 
 /// Records "<count> of <total> <description>" as an assumption of `grid`, unless `count` is 0.
 void add_assumption(GridModel& grid, std::size_t count, std::size_t total, std::string_view description);
+
+/// Like add_assumption(), for the elements `names`, which it lists.
+void add_named_assumption(GridModel& grid, const std::vector<std::string>& names, std::size_t total,
+                          std::string_view description);
 
 /// Records how many of `total` elements were left out because they are out of service.
 void add_omission_count(GridModel& grid, std::size_t in_service_count, std::size_t total, std::string_view noun);

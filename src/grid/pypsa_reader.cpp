@@ -15,6 +15,8 @@ constexpr ColumnNames kNameColumn = "name";
 constexpr double kDefaultFrequencyHz = 50;
 constexpr double kMinRatio = 0.1;
 constexpr double kMaxRatio = 10;
+/// Per kilometer. The standard overhead lines have up to 16.5 nF, and the cables 112 nF or more.
+constexpr double kMaxOverheadCapacitanceNf = 30;
 
 /// Typical values in place of a type's would trip a cable, or a transformer with a phase shift.
 template <class Type>
@@ -47,6 +49,9 @@ class PypsaReader {
                    "lines have a num_parallel above 1: each is assumed to be one zone with one breaker at each end");
     read_table("transformer_types", &PypsaReader::read_transformer_type);
     read_table("transformers", &PypsaReader::read_transformer);
+    const std::size_t row_count = grid.branches.size() + unbuilt_branches_.size() + non_ac_branches_.size();
+    add_named_assumption(grid, unbuilt_branches_, row_count, "branches have num_parallel = 0 and were left out");
+    add_named_assumption(grid, non_ac_branches_, row_count, "branches end at a bus that is not AC and were left out");
     read_table("generators", &PypsaReader::read_generator);
     read_table("storage_units", &PypsaReader::read_generator);
     read_table("loads", &PypsaReader::read_load);
@@ -115,16 +120,18 @@ class PypsaReader {
   }
 
   /// Returns nothing for a branch that is not AC or has no circuit.
-  [[nodiscard]] std::optional<Branch> read_branch(const CsvRow& row, BranchKind kind) const {
+  [[nodiscard]] std::optional<Branch> read_branch(const CsvRow& row, BranchKind kind) {
     const std::optional<BusIndex> first = find_bus(row, "bus0");
     const std::optional<BusIndex> second = find_bus(row, "bus1");
+    const std::string name = std::string(get_name(kind)) + " " + row.get_required_text(kNameColumn);
     if (!first || !second || get_circuit_count(row) == 0) {
+      (first && second ? unbuilt_branches_ : non_ac_branches_).push_back(name);
       return std::nullopt;
     }
     if (first == second) {
       row.throw_error("bus1", "is also bus0");
     }
-    return Branch{.name = std::string(get_name(kind)) + " " + row.get_required_text(kNameColumn),
+    return Branch{.name = name,
                   .kind = kind,
                   .buses = {*first, *second},
                   .sections = {{}},
@@ -136,6 +143,25 @@ class PypsaReader {
     return row.get_text("type").empty() ? 1 : row.get_number("num_parallel", 0).value_or(1);
   }
 
+  void apply_line_type(const CsvRow& row, Branch& line) {
+    const LineParameters& type = get_type(line_types_, row, "line_types.csv");
+    const LineParameters parameters{type.impedance_ohm / get_circuit_count(row),
+                                    type.capacitance_nf * get_circuit_count(row)};
+    BranchSection& section = line.sections[0];
+    if (section.length_km > 0) {
+      section = make_line_section(parameters, section.length_km, draft_.grid.buses[line.buses[0]].base_kv,
+                                  draft_.grid.frequency_hz);
+      return;
+    }
+    const auto has_position = [&](BusIndex bus) { return draft_.bus_locations[bus].position.has_value(); };
+    if (type.capacitance_nf > kMaxOverheadCapacitanceNf && !std::ranges::all_of(line.buses, has_position)) {
+      row.throw_error(kNameColumn,
+                      "is a cable with neither a length nor coordinates, so its charging current is "
+                      "unknown; give its length");
+    }
+    draft_.line_types[draft_.grid.branches.size()] = parameters;
+  }
+
   void read_line(const CsvRow& row) {
     std::optional<Branch> line = read_branch(row, BranchKind::line);
     if (!line) {
@@ -145,10 +171,7 @@ class PypsaReader {
     BranchSection& section = line->sections[0];
     section.length_km = row.get_number("length", 0).value_or(0);
     if (!row.get_text("type").empty()) {
-      section = make_line_section(get_type(line_types_, row, "line_types.csv"), section.length_km, base_kv,
-                                  draft_.grid.frequency_hz);
-      section.impedance_pu /= get_circuit_count(row);
-      section.susceptance_pu *= get_circuit_count(row);
+      apply_line_type(row, *line);
     } else {
       section.impedance_pu = get_complex(row, "r", "x") / get_base_impedance_ohm(base_kv);
       section.susceptance_pu = row.get_number("b").value_or(0) * get_base_impedance_ohm(base_kv);
@@ -251,6 +274,8 @@ class PypsaReader {
   std::map<std::string, TransformerType> transformer_types_ = get_standard_transformer_types();
   double type_frequency_hz_ = kDefaultFrequencyHz;
   std::size_t multi_circuit_count_ = 0;
+  std::vector<std::string> unbuilt_branches_;
+  std::vector<std::string> non_ac_branches_;
 };
 
 }  // namespace

@@ -43,7 +43,7 @@ void check_station_layouts(GridDraft& draft) {
   GridModel& grid = draft.grid;
   std::vector<BusConnections> connections(grid.buses.size());
   boost::disjoint_sets_with_storage<> coupled_buses(grid.buses.size());
-  std::vector<std::string_view> coupler_names;
+  std::vector<std::string> coupler_names;
   for (const Branch& branch : grid.branches) {
     const bool is_coupler = is_bus_coupler(draft, branch);
     for (const BusIndex bus : branch.buses) {
@@ -70,10 +70,10 @@ void check_station_layouts(GridDraft& draft) {
                          fmt::format("bus \"{}\" joins one element to {} breakers", bus.name, coupler_count));
     }
   }
-  add_assumption(grid, coupler_names.size(), grid.branches.size(),
-                 fmt::format("branches are bus couplers: each terminal is assumed to stay on its bus, so block both "
-                             "bus zones before a bay is transferred ({})",
-                             fmt::join(coupler_names, ", ")));
+  add_named_assumption(
+      grid, coupler_names, grid.branches.size(),
+      "branches are bus couplers: each terminal is assumed to stay on its bus, so block both bus zones "
+      "before a bay is transferred");
 }
 
 }  // namespace wabp

@@ -36,6 +36,18 @@ TEST(StationLayout, NotesABusCoupler) {
               Contains(HasSubstr("block both bus zones before a bay is transferred (Q10)")));
 }
 
+TEST(StationLayout, RefusesASeriesCapacitorByName) {
+  for (const char* row : {"SC1,N1,BB1,0.1,-35\n", "SC1,N1,BB1,,-35\n", "SC1,N1,BB1,,-1\n"}) {
+    EXPECT_THAT([&] { import_files(make_station_files(row)); },
+                throws_input_error(R"("SC1" has a negative reactance within substation "Alpha")"));
+  }
+}
+
+TEST(StationLayout, NotesANegativeReactanceBetweenSubstations) {
+  EXPECT_THAT(import_files(make_station_files("SC2,B,C,,-35\n")).grid.assumptions,
+              Contains(testing::ContainsRegex("^1 of 4 branches are lines with a negative reactance.*SC2")));
+}
+
 TEST(StationLayout, RefusesThreeWindingsAndNotesATertiary) {
   const auto import_transformer = [](const std::string& cells) {
     Files files = make_station_files("");

@@ -242,5 +242,47 @@ TEST(PypsaTables, RefusesAnUnknownType) {
   EXPECT_THAT([] { import_typed_network("", "other,0"); }, throws_input_error("transformers.csv:2: type \"other\""));
 }
 
+GridModel import_pypsa_line(const std::string& row, const std::string& coordinates = "11,51") {
+  return import_files({{"buses.csv", "name,v_nom,x,y,carrier\na,110,10,51\nb,110," + coordinates + "\nd,110,9,51,DC\n"},
+                       {"lines.csv", "name,bus0,bus1,type,length,num_parallel\n" + row + "\nbase,a,b\n"}})
+      .grid;
+}
+
+TEST(PypsaTables, NamesEachBranchThatIsLeftOut) {
+  EXPECT_THAT(import_pypsa_line("planned,a,b,243-AL1/39-ST1A 110.0,90,0").assumptions,
+              Contains("1 of 2 branches have num_parallel = 0 and were left out (line planned)."));
+  EXPECT_THAT(import_pypsa_line("pole,a,d").assumptions, Contains(HasSubstr("not AC and were left out (line pole)")));
+}
+
+TEST(PypsaTables, ACableWithoutALengthKeepsItsType) {
+  const std::string row = "cable,a,b,N2XS(FL)2Y 1x300 RM/35 64/110 kV,,2";
+  const GridModel grid = import_pypsa_line(row);
+  const BranchSection& section = grid.branches.at(0).sections[0];
+  EXPECT_NEAR(section.length_km, 80.5, 0.1);
+  EXPECT_NEAR(section.susceptance_pu, 2 * 314.16 * 144e-9 * section.length_km * 121, 1e-4);
+  EXPECT_NEAR(section.impedance_pu.imag(), 0.144 / 2 * section.length_km / 121, 1e-9);
+  EXPECT_THAT(grid.assumptions, Contains(HasSubstr("a cable needs its true length, or it can trip (line cable)")));
+  EXPECT_THAT([&] { import_pypsa_line(row, ","); },
+              throws_input_error(R"(lines.csv:2: name "cable" is a cable with neither a length nor coordinates)"));
+}
+
+TEST(PypsaTables, KnowsTheStandardTypesOf110KvAndAbove) {
+  for (const auto& [type, reactance_ohm_per_km] : std::map<std::string, double>{{"48-AL1/8-ST1A 110.0", 0.46},
+                                                                                {"70-AL1/11-ST1A 110.0", 0.45},
+                                                                                {"94-AL1/15-ST1A 110.0", 0.44},
+                                                                                {"122-AL1/20-ST1A 110.0", 0.43},
+                                                                                {"490-AL1/64-ST1A 110.0", 0.37},
+                                                                                {"679-AL1/86-ST1A 110.0", 0.36},
+                                                                                {"679-AL1/86-ST1A 220.0", 0.275},
+                                                                                {"679-AL1/86-ST1A 380.0", 0.25},
+                                                                                {"Al/St 490/64 4-bundle 380.0", 0.16},
+                                                                                {"HTLS 4-bundle 380.0", 0.26}}) {
+    // A length of 121 km equals the base impedance in ohms.
+    EXPECT_NEAR(import_pypsa_line("typed,a,b," + type + ",121").branches.at(0).sections[0].impedance_pu.imag(),
+                reactance_ohm_per_km, 1e-9)
+        << type;
+  }
+}
+
 }  // namespace
 }  // namespace wabp
