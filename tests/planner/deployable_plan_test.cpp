@@ -58,6 +58,15 @@ TEST_F(DeployablePlan, AnAddressThatCannotWorkIsRefused) {
   plan_address("127.0.0.1:7000", 0);
 }
 
+TEST_F(DeployablePlan, AnUnknownAddressColumnIsRefused) {
+  const auto plan_columns = [&](const std::string& headers, int expected_exit_status) {
+    const std::string table = "node,address," + headers + "\nA,127.0.0.1:7000,127.0.0.2:7000\n";
+    return plan_grid({"--addresses", directory.write_file("addresses.csv", table)}, expected_exit_status);
+  };
+  EXPECT_THAT(plan_columns("backup_address,admin_address", 2), HasSubstr("no effect: backup_address, admin_address"));
+  plan_columns("Comment", 0);
+}
+
 TEST_F(DeployablePlan, NoBooleanOfTheTripDataSetMovesWhenATerminalGoesOrReturns) {
   append_config(kGooseTable);
   std::vector<std::string> expected{"spare: L1 at A 220kV", "L2 at A 220kV", "L4 at A 220kV", "feeder at A 220kV"};

@@ -1,6 +1,6 @@
 #include "planner/output/node_addresses.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <algorithm>
 
 #include "config/config_validation.hpp"
@@ -17,6 +17,19 @@ constexpr std::size_t kDefaultFirstPort = 10'000;
 constexpr std::size_t kMaxPort = 65'535;
 
 std::string make_loopback_address(std::size_t port) { return fmt::format("127.0.0.1:{}", port); }
+
+/// Another column may hold addresses that the user expects the nodes to use.
+void reject_unknown_columns(const CsvTable& table) {
+  std::vector<std::string> headers = table.get_unused_headers();
+  std::erase_if(headers, [](const std::string& header) {
+    return matches_label(header, "name|substation|comment|comments|note|notes|remark|remarks|description");
+  });
+  if (!headers.empty() && !table.get_rows().empty()) {
+    throw InputError(
+        fmt::format("{}: these columns are unknown and would have no effect: {}; expected node, address and comment",
+                    table.get_file_name(), fmt::join(headers, ", ")));
+  }
+}
 
 /// Returns "" for a node without a row.
 std::vector<std::string> read_address_table(const Plan& plan, const std::filesystem::path& path) {
@@ -42,6 +55,7 @@ std::vector<std::string> read_address_table(const Plan& plan, const std::filesys
           "is not host:port with a host name or an IPv4 address without leading zeros, and a port from 1 to 65535");
     }
   }
+  reject_unknown_columns(table);
   return addresses;
 }
 
