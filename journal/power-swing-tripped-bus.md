@@ -24,7 +24,7 @@ phasor element, and only while the increments stayed below the mismatch. A swing
 
 None of those faults was refused. With one core, no swing tripped.
 
-**Limit.** The remaining trip has a knee of 1.05 times the rated current, so its mismatch begins before the phasor reaches the rating. A protection CT's knee is at 5 or more times its rating; `ct_rating_a` must be given for a CT far smaller than the default.
+**Limit.** The remaining trip has a knee of 1.05 times the rated current, so its mismatch begins before the phasor reaches the rating. A protection CT's knee is at 5 or more times its rating; `ct_rating_a` must be given for a CT far smaller than the default. Such a CT is outside the conditions of P6, and the planner [refuses a measuring class](ct-accuracy-classes.md).
 
 **Cost.** Under an overload, a bus fault whose peak is below the through current takes over 23 ms or is refused.
 

@@ -38,7 +38,7 @@ Random series circuits with 0.5 to 10% of voltage change, pole intervals up to 2
 | A reactor of reactance X in a transformer's zone | A short circuit of an unmetered tertiary winding with the leakage reactance X, or in one phase of some turns, for all time |
 | A reactor at a line's end whose X is below the line's, while the far end is open | A bolted fault at the reactance X along the line, for all time |
 
-**Open, without a proof.** These trip although their readings differ from a fault's by then:
+**Outside the conditions of P6,** which [requires the plan to list all plant](ct-accuracy-classes.md). These trip although their readings differ from a fault's by then:
 
 | Plant | Why it stays |
 |---|---|

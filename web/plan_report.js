@@ -139,6 +139,7 @@ fillElement(document.body, {}, [
   createListSection("What to add or upgrade", advice),
   createListSection("Warnings", warnings),
   createListSection("Derived and assumed data", plan.assumptions),
+  createListSection("CTs of unknown class, which must be of a protection class", plan.results.unknown_class_cts),
   createListSection("Current thresholds", plan.thresholds),
   createMapSection(),
   createZoneSection(),

@@ -40,14 +40,16 @@ struct GridSubstation {
 };
 BOOST_DESCRIBE_STRUCT(GridSubstation, (), (name, position))
 
-/// In primary amperes; 0 if unknown. See CurrentThresholds.
 struct CurrentTransformer {
+  /// In primary amperes; 0 if unknown. See CurrentThresholds.
   double rating_a = 0;
   double noise_a = 0;
+  /// As the input spells it; see classify_ct_class.
+  std::optional<std::string> accuracy_class;
 
   bool operator==(const CurrentTransformer&) const = default;
 };
-BOOST_DESCRIBE_STRUCT(CurrentTransformer, (), (rating_a, noise_a))
+BOOST_DESCRIBE_STRUCT(CurrentTransformer, (), (rating_a, noise_a, accuracy_class))
 
 struct Bus {
   std::string name;

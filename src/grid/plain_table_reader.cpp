@@ -34,13 +34,13 @@ Winding parse_winding(const std::string& letters) {
 }
 
 /// A column with an end's prefix takes precedence over the column for all ends.
-BranchEnd read_end(const CsvRow& row, const Branch& branch, std::size_t end_index) {
+BranchEnd read_end(const CsvRow& row, const Branch& branch, std::size_t end_index, const std::string& bus_name) {
   constexpr std::array kPrefixes{"from_", "to_", "third_", "fourth_"};
   constexpr double kMaxReactorMvar = 2000;
-  BranchEnd end;
+  BranchEnd end{read_current_transformer(row, {"", kPrefixes.at(end_index)}, [&] {
+    return fmt::format(R"(the zones "{}" and "{}")", branch.name, bus_name);
+  })};
   for (const std::string_view prefix : {"", kPrefixes.at(end_index)}) {
-    const CurrentTransformer ct = read_current_transformer(row, prefix);
-    end.ct = {ct.rating_a > 0 ? ct.rating_a : end.ct.rating_a, ct.noise_a > 0 ? ct.noise_a : end.ct.noise_a};
     if (branch.kind == BranchKind::line) {
       const std::optional<double> reactor_mvar =
           row.get_number(fmt::format("{0}reactor_mvar|{0}shunt reactor mvar|{0}line reactor mvar", prefix),
@@ -169,7 +169,7 @@ class PlainTableReader {
     check_off_nominal_ratio(row, branch.ratio, buses[branch.buses[0]].base_kv / buses[branch.buses[1]].base_kv);
     branch.phase_shift_degrees = row.get_number(kPhaseShiftColumn, -360, 360).value_or(0);
     for (std::size_t index = 0; index < branch.buses.size(); ++index) {
-      branch.ends.push_back(read_end(row, branch, index));
+      branch.ends.push_back(read_end(row, branch, index, buses[branch.buses[index]].name));
     }
     if (std::ranges::count(branch.ends, BranchEnd{}) == std::ssize(branch.ends)) {
       branch.ends.clear();

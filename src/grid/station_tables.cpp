@@ -7,6 +7,7 @@
 
 #include "core/errors.hpp"
 #include "core/measurement.hpp"
+#include "grid/ct_class.hpp"
 
 namespace wabp {
 namespace {
@@ -21,24 +22,46 @@ constexpr ColumnNames kEastColumn = "x_km|x|easting km";
 constexpr ColumnNames kNorthColumn = "y_km|y|northing km";
 constexpr ColumnNames kFrequencyColumn = "frequency_hz|frequency|hz";
 constexpr double kMaxCoordinateKm = 20'000;
+constexpr double kMaxCtRatingA = 100'000;
 
 std::optional<double> read_voltage(const CsvRow& row, ColumnNames column) { return row.get_number(column, 0.1, 1500); }
 
-}  // namespace
-
-CurrentTransformer read_current_transformer(const CsvRow& row, std::string_view prefix) {
-  constexpr double kMaxRatingA = 100'000;
-  CurrentTransformer ct{
-      row.get_number(fmt::format("{0}ct_rating_a|{0}ct rating|{0}ct primary a", prefix), 1, kMaxRatingA).value_or(0),
-      row.get_number(fmt::format("{}ct_noise_a", prefix), 1e-3, kMaxRatingA).value_or(0)};
+std::optional<double> read_ct_rating_a(const CsvRow& row, std::string_view prefix) {
+  const std::optional<double> rating_a =
+      row.get_number(fmt::format("{0}ct_rating_a|{0}ct rating|{0}ct primary a", prefix), 1, kMaxCtRatingA);
   const std::string ratio_column = fmt::format("{}ct_ratio", prefix);
-  if (const std::string ratio = row.get_text(ratio_column); ct.rating_a == 0 && !ratio.empty()) {
+  if (const std::string ratio = row.get_text(ratio_column); !rating_a && !ratio.empty()) {
     static const std::regex kPattern("([1-9][0-9]{1,4}) ?A? ?[/:] ?[125] ?A?");
     std::smatch match;
     if (!std::regex_match(ratio, match, kPattern)) {
       row.throw_error(ratio_column, "is not a ratio of amperes such as 3000/1 or 1200:5");
     }
-    ct.rating_a = std::stod(match[1]);
+    return std::stod(match[1]);
+  }
+  return rating_a;
+}
+
+}  // namespace
+
+CurrentTransformer read_current_transformer(const CsvRow& row, std::initializer_list<std::string_view> prefixes,
+                                            const std::function<std::string()>& get_zone_names) {
+  CurrentTransformer ct;
+  std::string class_column;
+  for (const std::string_view prefix : prefixes) {
+    ct.rating_a = read_ct_rating_a(row, prefix).value_or(ct.rating_a);
+    ct.noise_a = row.get_number(fmt::format("{}ct_noise_a", prefix), 1e-3, kMaxCtRatingA).value_or(ct.noise_a);
+    const std::string column =
+        fmt::format("{0}ct_class|{0}ct accuracy class|{0}ct accuracy|{0}accuracy class|ct class {0}", prefix);
+    if (const std::string designation = row.get_text(column); !designation.empty()) {
+      ct.accuracy_class = designation;
+      class_column = column;
+    }
+  }
+  if (const std::optional<std::string> error = find_ct_class_error(ct.accuracy_class.value_or(""))) {
+    row.throw_error(class_column, fmt::format("{}. wabp does not arm {} with this CT", *error, get_zone_names()));
+  }
+  if (classify_ct_class(ct.accuracy_class.value_or("")) == CtPurpose::unknown) {
+    ct.accuracy_class.reset();
   }
   return ct;
 }
@@ -143,7 +166,12 @@ void StationTables::read_injections(const CsvRow& row, const std::function<BusIn
     const BusIndex bus = get_bus();
     draft_.grid.buses[bus].load_pu += load_mva / kBaseMva;
   }
-  if (const CurrentTransformer ct = read_current_transformer(row, "feeder_"); ct != CurrentTransformer{}) {
+  const auto get_zone_name = [&] {
+    const BusIndex bus = get_bus();
+    return fmt::format(R"(the zone "{}")", draft_.grid.buses[bus].name);
+  };
+  if (const CurrentTransformer ct = read_current_transformer(row, {"feeder_"}, get_zone_name);
+      ct != CurrentTransformer{}) {
     const BusIndex bus = get_bus();
     draft_.grid.buses[bus].feeder_ct = ct;
   }

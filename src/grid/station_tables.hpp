@@ -12,8 +12,10 @@ inline constexpr ColumnNames kBusesFile = "buses|bus";
 inline constexpr ColumnNames kVoltageColumn = "kv|voltage kv|base kv|nominal kv|v nom|vn kv|voltage level|voltage";
 inline constexpr ColumnNames kSubstationColumn = "substation|substation id|substation name|station|site";
 
-/// Reads the columns of a CT whose names start with `prefix`.
-CurrentTransformer read_current_transformer(const CsvRow& row, std::string_view prefix);
+/// Reads the columns of a CT whose names start with one of `prefixes`; a later prefix takes precedence. Throws
+/// InputError, which names `get_zone_names()`, if its class is not a protection class.
+CurrentTransformer read_current_transformer(const CsvRow& row, std::initializer_list<std::string_view> prefixes,
+                                            const std::function<std::string()>& get_zone_names);
 
 /// Reads the substations and buses of a set of plain tables into a draft, and resolves references to them.
 class StationTables {

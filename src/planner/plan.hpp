@@ -64,6 +64,9 @@ struct Plan {
   PlanConstraints constraints;
   /// If set, PathModel maps the link delays onto this range.
   std::optional<DelayRange> delay_range;
+  /// The trip delay of each line, transformer and bus zone without one of its own; nullopt if the user never gave one.
+  /// Change it with set_default_trip_delay.
+  std::optional<Duration> default_trip_delay;
   /// The substations, then the primary and the standby of each area.
   std::vector<PlanNode> nodes;
   std::vector<AreaConfig> areas;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "config/config_validation.hpp"
+#include "grid/ct_class.hpp"
 #include "grid/grid_draft.hpp"
 #include "grid/input_file.hpp"
 #include "grid/name_folding.hpp"
@@ -10,6 +11,7 @@
 #include "planner/id_assignment.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
+#include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -48,6 +50,13 @@ class NameTable {
   std::unordered_map<std::string, std::uint32_t> indices_;
 };
 
+void check_ct_class(const JsonReader& json, const CurrentTransformer& ct) {
+  if (const std::optional<std::string> error = find_ct_class_error(ct.accuracy_class.value_or(""))) {
+    throw InputError(
+        fmt::format(R"({}: the accuracy_class "{:.100}" {})", json.get_location(), *ct.accuracy_class, *error));
+  }
+}
+
 void check_branch(const JsonReader& json, const Branch& branch, std::size_t bus_count) {
   const std::set<BusIndex> ends(branch.buses.begin(), branch.buses.end());
   json.check_value(ends.size() == branch.buses.size() && ends.size() >= 2 && ends.size() <= kMaxZoneSubstations &&
@@ -60,6 +69,9 @@ void check_branch(const JsonReader& json, const Branch& branch, std::size_t bus_
   for (const BranchSection& section : branch.sections) {
     json.check_value(section.impedance_pu != 0.0 && section.zero_sequence_impedance_pu != 0.0, "nonzero impedances");
   }
+  for (const BranchEnd& end : branch.ends) {
+    check_ct_class(json, end.ct);
+  }
 }
 
 GridModel read_grid(const JsonReader& json) {
@@ -71,6 +83,7 @@ GridModel read_grid(const JsonReader& json) {
   std::size_t index = 0;
   for (const JsonReader& bus : json.get_member("buses").get_elements()) {
     bus.get_member("base_kv").check_value(grid.buses[index].base_kv > 0, "a positive voltage");
+    check_ct_class(bus, grid.buses[index].feeder_ct);
     bus.get_member("substation")
         .check_value(grid.buses[index++].substation < grid.substations.size(), "an index into the substations");
   }
@@ -141,6 +154,13 @@ void read_settings(const JsonReader& root, Plan& plan) {
     area.operators = json.get_member("operators").decode_value<std::vector<OperatorConfig>>();
     area.starts_in_shadow_mode = json.get_member("starts_in_shadow_mode").decode_value<bool>();
     validate_settings(area, json.get_location());
+  }
+  if (root.has_member("protection")) {
+    const JsonReader protection = root.get_member("protection");
+    protection.check_keys({"trip_delay_ms"});
+    const auto trip_delay = protection.get_member("trip_delay_ms").decode_value<Duration>();
+    validate_settings(ZoneSettings{.trip_delay = trip_delay}, protection.get_location());
+    set_default_trip_delay(plan, trip_delay);
   }
   for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
     entry.check_value(entry.get_size() == (entry.has_member("alternate_settings") ? 3 : 2),

@@ -4,7 +4,7 @@
 #include "planner/described_json.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
-#include "planner/zone_builder.hpp"
+#include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -36,14 +36,24 @@ OrderedJson encode_areas(const Plan& plan) {
   return areas;
 }
 
+/// Omits the trip delay if it equals `inherited_delay`, so that it follows an edit of the plan's default.
+OrderedJson encode_zone_settings(const ZoneSettings& settings, Duration inherited_delay) {
+  OrderedJson json = encode_json(settings);
+  if (settings.trip_delay == inherited_delay) {
+    json.erase("trip_delay_ms");
+  }
+  return json;
+}
+
 OrderedJson encode_zone_overrides(const Plan& plan) {
   OrderedJson overrides = OrderedJson::array();
   for (const ZoneConfig& zone : plan.zones) {
-    if (has_override(zone)) {
-      overrides.push_back({{"zone", zone.name}, {"settings", encode_json(zone.settings)}});
+    if (has_override(plan, zone)) {
+      const Duration default_delay = get_default_settings(plan, zone.kind).trip_delay;
+      overrides.push_back({{"zone", zone.name}, {"settings", encode_zone_settings(zone.settings, default_delay)}});
     }
     if (zone.alternate_settings) {
-      overrides.back()["alternate_settings"] = encode_json(*zone.alternate_settings);
+      overrides.back()["alternate_settings"] = encode_zone_settings(*zone.alternate_settings, zone.settings.trip_delay);
     }
   }
   return overrides;
@@ -76,6 +86,9 @@ OrderedJson encode_plan(const Plan& plan) {
   }
   if (plan.delay_range) {
     document["delay_range"] = encode_json(*plan.delay_range);
+  }
+  if (plan.default_trip_delay) {
+    document["protection"] = {{"trip_delay_ms", encode_json(*plan.default_trip_delay)}};
   }
   return document;
 }

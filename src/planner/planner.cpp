@@ -8,6 +8,7 @@
 #include "planner/partition/tie_refinement.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/witness_selection.hpp"
+#include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -59,6 +60,7 @@ PlanAttempt attempt_plan(const GridInput& input, const PartitionProblem& problem
   Plan plan = assemble_plan(input, make_layouts(problem, find_partition(problem, options, seed)));
   plan.constraints = options.constraints;
   plan.delay_range = options.delay_range;
+  set_default_trip_delay(plan, options.default_trip_delay);
   options.report_progress("selecting master hosts and witnesses");
   const CutAnalysis cuts(plan.communication);
   const SitingResult siting =

@@ -15,6 +15,8 @@ struct PlannerOptions {
   /// Default: the count that puts the mean area size in the middle of its limits.
   std::optional<std::size_t> area_count;
   std::optional<DelayRange> delay_range;
+  /// See Plan::default_trip_delay. A revision without it keeps the existing plan's.
+  std::optional<Duration> default_trip_delay;
   PartitionMethod method = PartitionMethod::optimized;
   /// Scales the number of search steps.
   double search_effort = 1;

@@ -6,6 +6,7 @@
 
 #include "core/errors.hpp"
 #include "core/terminal_ratings.hpp"
+#include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -148,7 +149,7 @@ void add_terminals(Plan& plan) {
 
 void add_zone(Plan& plan, ZoneConfig zone) {
   zone.id = static_cast<ZoneId>(plan.zones.size());
-  zone.settings = get_default_settings(zone.kind);
+  zone.settings = get_default_settings(plan, zone.kind);
   plan.zones.push_back(std::move(zone));
 }
 
@@ -198,13 +199,6 @@ void add_terminals_and_zones(Plan& plan, const std::vector<AreaId>& branch_owner
   for (const PlanTerminal& terminal : plan.terminals) {
     add_zone(plan, make_breaker_failure_zone(plan, terminal));
   }
-}
-
-ZoneSettings get_default_settings(ZoneKind kind) {
-  if (kind == ZoneKind::line) {
-    return kDefaultLineSettings;
-  }
-  return kind == ZoneKind::transformer ? kDefaultTransformerSettings : kDefaultBusSettings;
 }
 
 }  // namespace wabp

@@ -53,6 +53,15 @@ TEST(ScenarioReader, CtsHaveTwoCoresUnlessTheGridSaysOtherwise) {
   }
 }
 
+TEST(ScenarioReader, TheTripDelayAppliesToEachFirstStage) {
+  const Plan plan =
+      make_plan(parse_scenario("duration_ms = 1\ngrid.substations = 10\nprotection.trip_delay_ms = 80", "delay.toml"));
+  ASSERT_FALSE(plan.zones.empty());
+  for (const ZoneConfig& zone : plan.zones) {
+    EXPECT_EQ(zone.settings.trip_delay, zone.kind == ZoneKind::breaker_failure ? 0ms : 80ms) << zone.name;
+  }
+}
+
 void expect_input_error(const std::string& second_line, const std::string& expected_message) {
   EXPECT_THAT([&] { make_plan(parse_scenario("duration_ms = 100\n" + second_line, "bad.toml")); },
               testing::ThrowsMessage<InputError>(testing::StartsWith("bad.toml:2: " + expected_message)));
@@ -69,6 +78,7 @@ TEST(ScenarioReader, NamesLineAndValueOfInvalidSettings) {
   expect_input_error("network = {delay_ms = [9, 2]}", "delay_ms = [ 9, 2 ]");
   expect_input_error("network = {loss_percent = 101}", "loss_percent = 101");
   expect_input_error("authority = {bid_interval_ms = 0}", "bid_interval_ms = 0");
+  expect_input_error("protection = {trip_delay_ms = 257}", "trip_delay_ms = 257");
   expect_input_error("[event]", "event = {...}: expected [[event]]");
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "planner/assessment/ct_class_check.hpp"
 #include "planner/assessment/link_advice.hpp"
 #include "planner/partition/lower_bound.hpp"
 #include "planner/plan_assembly.hpp"
@@ -25,6 +26,7 @@ PlanAssessment assess_plan(const Plan& plan) {
   PlanAssessment assessment{.summary = compute_plan_metrics(plan),
                             .violations = check_constraints(plan, cuts),
                             .warnings = list_witness_warnings(plan, cuts),
+                            .unknown_class_cts = list_unknown_class_cts(plan),
                             .zones = predict_latencies(plan, cuts)};
   assessment.advice = make_advice(plan, assessment.violations);
   assessment.late_zone_count = std::ranges::count_if(assessment.zones, [&](const ZonePrediction& zone) {

@@ -19,6 +19,8 @@ struct PlanAssessment {
   std::vector<ConstraintViolation> violations;
   std::vector<std::string> advice;
   std::vector<std::string> warnings;
+  /// The terminals whose CT has no known accuracy class.
+  std::vector<std::string> unknown_class_cts;
   /// The zones that miss their area's command deadline in at least one of the predicted cases.
   std::size_t late_zone_count = 0;
   /// Worst first.
@@ -28,7 +30,8 @@ struct PlanAssessment {
   double lower_bound_ms = 0;
 };
 BOOST_DESCRIBE_STRUCT(PlanAssessment, (),
-                      (summary, violations, advice, warnings, late_zone_count, zones, comparison, lower_bound_ms))
+                      (summary, violations, advice, warnings, unknown_class_cts, late_zone_count, zones, comparison,
+                       lower_bound_ms))
 
 PlanAssessment assess_plan(const Plan& plan);
 

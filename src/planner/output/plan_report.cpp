@@ -9,6 +9,7 @@
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
 #include "planner/storm_traffic.hpp"
+#include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -78,6 +79,25 @@ std::string format_comparison(const PlanAssessment& assessment) {
                             100 * (assessment.summary.worst_path_delay_ms / assessment.lower_bound_ms - 1));
 }
 
+std::string format_unknown_class_cts(const Plan& plan, const std::vector<std::string>& names) {
+  constexpr std::size_t kMaxNameCount = 5;
+  if (names.empty()) {
+    return "";
+  }
+  const std::size_t listed_count = std::min(kMaxNameCount, names.size());
+  return fmt::format("note: {} of {} CTs have an unknown class (ct_class); each must be of a protection class: {}{}\n",
+                     names.size(), plan.terminals.size(), fmt::join(std::span(names).first(listed_count), ", "),
+                     listed_count < names.size() ? ", and more in the report" : "");
+}
+
+std::string describe_trip_delays(const Plan& plan) {
+  const auto override_count = std::ranges::count_if(plan.zones, [&](const ZoneConfig& zone) {
+    return zone.settings.trip_delay != get_default_settings(plan, zone.kind).trip_delay;
+  });
+  return fmt::format("trip delay: {:g} ms by default; zones with another: {}",
+                     to_milliseconds(plan.default_trip_delay.value_or(0ms)), override_count);
+}
+
 }  // namespace
 
 void write_plan_reports(const Plan& plan, const PlanAssessment& assessment, const std::filesystem::path& directory,
@@ -91,8 +111,9 @@ void write_plan_reports(const Plan& plan, const PlanAssessment& assessment, cons
 
 std::string format_plan_summary(const Plan& plan, const PlanAssessment& assessment) {
   const PlanMetrics& metrics = assessment.summary;
-  std::string text =
-      format_list("note", plan.grid.assumptions) + format_list("thresholds", describe_current_thresholds(plan));
+  std::string text = format_list("note", plan.grid.assumptions) +
+                     format_unknown_class_cts(plan, assessment.unknown_class_cts) +
+                     format_list("thresholds", describe_current_thresholds(plan)) + describe_trip_delays(plan) + "\n";
   text += fmt::format("{}: {} substations in {} {} ({} to {} each), {} tie lines, {} Hz\n", plan.grid.name,
                       metrics.substation_count, metrics.area_count, metrics.area_count == 1 ? "area" : "areas",
                       metrics.min_area_size, metrics.max_area_size, metrics.tie_line_count, plan.grid.frequency_hz);

@@ -7,7 +7,7 @@
 #include "planner/revision/derived_data.hpp"
 #include "planner/revision/layout_repair.hpp"
 #include "planner/revision/numbered_names.hpp"
-#include "planner/zone_builder.hpp"
+#include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -104,13 +104,15 @@ class PlanReviser {
     Plan plan = assemble_plan(input_, layouts, matching_.registry);
     plan.constraints = options_.constraints;
     plan.delay_range = previous_.delay_range;
+    set_default_trip_delay(plan, previous_.default_trip_delay);
     for (ZoneConfig& zone : plan.zones) {
       const auto match = previous_zones_.find(plan.permanent_ids.get_id(zone.id));
-      if (match != previous_zones_.end() && has_override(*match->second)) {
+      if (match != previous_zones_.end() && has_override(previous_, *match->second)) {
         zone.settings = match->second->settings;
         zone.alternate_settings = match->second->alternate_settings;
       }
     }
+    set_default_trip_delay(plan, options_.default_trip_delay);
     return plan;
   }
 
@@ -144,7 +146,7 @@ void mark_late_substations(const Plan& previous, const AreaConfig& previous_area
 void check_zones(const Plan& previous, const Plan& plan, const Renames& renames) {
   const auto zones = index_permanent_zones(plan);
   for (const ZoneConfig& zone : previous.zones) {
-    if (has_override(zone) && !zones.contains(previous.permanent_ids.get_id(zone.id))) {
+    if (has_override(previous, zone) && !zones.contains(previous.permanent_ids.get_id(zone.id))) {
       throw InputError(fmt::format(
           R"(zone "{}" has an entry in zone_overrides, but the grid no longer has it. If its element was renamed, pass )"
           "--rename OLD NEW; if it was removed, delete the entry from plan.json",
@@ -154,8 +156,9 @@ void check_zones(const Plan& previous, const Plan& plan, const Renames& renames)
   for (const ZoneId id : find_renumbered_circuits(previous, plan, renames)) {
     const ZoneConfig& zone = previous.zones[to_underlying(id)];
     const Branch& branch = plan.grid.branches[to_underlying(zones.at(previous.permanent_ids.get_id(id))->id)];
-    if (has_override(zone) || !has_same_plant_data(branch, previous.grid.branches[to_underlying(id)])) {
-      throw InputError(describe_renumbered_circuit(zone.name, has_override(zone) ? "an override" : "other data"));
+    if (has_override(previous, zone) || !has_same_plant_data(branch, previous.grid.branches[to_underlying(id)])) {
+      throw InputError(
+          describe_renumbered_circuit(zone.name, has_override(previous, zone) ? "an override" : "other data"));
     }
   }
 }

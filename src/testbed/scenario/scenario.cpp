@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "core/errors.hpp"
+#include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -66,6 +67,7 @@ std::size_t ScenarioEvent::count_occurrences_until(Duration end) const {
 
 Plan make_plan(const Scenario& scenario) {
   Plan plan = make_scenario_plan(scenario.grid, scenario.seed, scenario.delay_range);
+  set_default_trip_delay(plan, scenario.default_trip_delay);
   for (AreaConfig& area : plan.areas) {
     area.timing = scenario.timing.value_or(area.timing);
     area.authority = scenario.authority.value_or(area.authority);

@@ -129,6 +129,8 @@ struct Scenario {
   /// Replace the settings of every area.
   std::optional<TimingSettings> timing;
   std::optional<AuthoritySettings> authority;
+  /// Replaces Plan::default_trip_delay.
+  std::optional<Duration> default_trip_delay;
   std::vector<ScenarioEvent> events;
   /// Only the deterministic simulator runs it.
   std::optional<GridChangeSpecification> grid_change;

@@ -67,6 +67,12 @@ void read_network(const toml::table& table, Scenario& scenario) {
   reader.reject_unknown_keys();
 }
 
+void read_protection(const toml::table& table, Scenario& scenario) {
+  TomlTableReader reader(table);
+  read_bounded(reader, "trip_delay_ms", scenario.default_trip_delay, {0, to_milliseconds(kMaxTripDelay)});
+  reader.reject_unknown_keys();
+}
+
 /// An interval of zero would make a node's timer fire without end.
 template <class Settings>
 void read_settings(TomlTableReader& reader, std::string_view table_key, std::optional<Settings>& settings) {
@@ -105,6 +111,9 @@ Scenario convert_document(const toml::table& document, const std::filesystem::pa
   const toml::node* events = reader.find_node("event");
   if (const toml::node* change = reader.find_node("grid_change")) {
     scenario.grid_change = read_grid_change(TomlValue{*change, "grid_change"}.get_table());
+  }
+  if (const toml::node* protection = reader.find_node("protection")) {
+    read_protection(TomlValue{*protection, "protection"}.get_table(), scenario);
   }
   read_settings(reader, "timing", scenario.timing);
   read_settings(reader, "authority", scenario.authority);

@@ -14,6 +14,7 @@
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
 #include "planner/revision/plan_revision.hpp"
+#include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -94,6 +95,7 @@ ExitStatus verify_plan(const PlanArguments& arguments) {
   try {
     const std::filesystem::path path = arguments.verified_path;
     Plan plan = read_plan_file(path);
+    set_default_trip_delay(plan, arguments.planner.default_trip_delay);
     PlanAssessment assessment = assess_plan(plan);
     if (arguments.output_directory.empty() && std::filesystem::is_directory(path)) {
       verify_node_files(plan, path, assessment);
@@ -147,6 +149,9 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
   if (std::filesystem::exists(std::filesystem::path(arguments.output_directory) / "plan.json")) {
     previous = read_plan_file(arguments.output_directory);
     keep_constraints(parser, previous->constraints, options.constraints);
+    if (!options.default_trip_delay) {
+      options.default_trip_delay = previous->default_trip_delay;
+    }
     arguments.import.default_frequency_hz = previous->grid.frequency_hz;
     for (const Source& source : previous->grid.sources) {
       arguments.import.infeed_buses.insert(previous->grid.buses[source.bus].name);
@@ -162,7 +167,9 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
     resolve_size_limits(parser, input.grid.substations.size(), options);
   }
   Plan plan = previous ? revise_plan(*previous, input, options, arguments.revision) : find_best_plan(input, options);
-  if (!previous) {
+  if (previous) {
+    check_added_zone_delays(*previous, plan);
+  } else {
     plan.registry.plan_id = compute_plan_id(plan);
   }
   options.report_progress("checking constraints and predicting latencies");
@@ -241,6 +248,18 @@ void add_planning_options(CLI::App& group, PlannerOptions& options) {
   add_limit("--effort", options.search_effort, "Factor on the search time", 0.01, 1000);
 }
 
+CLI::Option* add_trip_delay_option(CLI::App& parser, PlannerOptions& options) {
+  const auto set_delay = [&options](double delay_ms) {
+    if (!(delay_ms >= 0 && delay_ms <= to_milliseconds(kMaxTripDelay))) {
+      throw CLI::ValidationError(
+          "--trip-delay-ms", fmt::format("{} is outside the range 0 to {}", delay_ms, to_milliseconds(kMaxTripDelay)));
+    }
+    options.default_trip_delay = from_milliseconds(delay_ms);
+  };
+  return parser.add_option_function<double>(
+      "--trip-delay-ms", set_delay, "Trip delay of each zone without an override (default: the existing plan's, or 0)");
+}
+
 CommandHandler configure_plan_parser(CLI::App& parser) {
   const auto arguments = std::make_shared<PlanArguments>();
   auto* grid =
@@ -268,6 +287,7 @@ CommandHandler configure_plan_parser(CLI::App& parser) {
   }
   auto* output = parser.add_option("--output", arguments->output_directory,
                                    "Directory for plan.json, report.html and nodes/; a plan in it is revised");
+  add_trip_delay_option(parser, arguments->planner)->needs(output);
   parser.add_flag("--dry-run", arguments->is_dry_run, "Print the changes, and write nothing")->needs(output);
   parser.add_flag("--skip-block-check", arguments->skips_block_check,
                   "Do not ask the masters whether the changed plant is blocked");
