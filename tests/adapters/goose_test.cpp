@@ -273,6 +273,40 @@ TEST_F(GoosePositionTest, ChangedDataSetIsClosedWithAnAlarm) {
   EXPECT_TRUE(receive_position({.st_num = 5, .conf_rev = 4}, kOff));
 }
 
+TEST_F(GoosePositionTest, ChangedMemberOfAStructureIsClosedWithAnAlarm) {
+  using Bytes = std::vector<std::uint8_t>;
+  const auto make_structure = [](const std::vector<Bytes>& members) {
+    Bytes bytes{0xA2, 0};
+    for (const Bytes& member : members) {
+      bytes.insert(bytes.end(), member.begin(), member.end());
+    }
+    bytes[1] = bytes.size() - 2;
+    return bytes;
+  };
+  std::uint32_t st_num = 0;
+  const auto receive_structures = [&](const std::vector<Bytes>& first, const std::vector<Bytes>& second) {
+    const Bytes bytes = make_structure({make_structure(first), make_structure(second)});
+    return receive_data({.st_num = ++st_num}, {bytes.begin() + 2, bytes.end()});
+  };
+  const Bytes off{kBitStringDataTag, 2, 6, kOff};
+  const Bytes on{kBitStringDataTag, 2, 6, kOn};
+  const Bytes quality{kBitStringDataTag, 3, 3, 0, 0};
+  const Bytes boolean{kBooleanDataTag, 1, 0};
+  const Bytes counter{0x85, 1, 127};
+  subscribe_with_defaults();
+  EXPECT_FALSE(receive_structures({on, quality}, {counter}));
+  for (const auto& [first, second] :
+       std::vector<std::pair<std::vector<Bytes>, std::vector<Bytes>>>{{{boolean, quality, on, quality}, {counter}},
+                                                                      {{boolean, quality}, {counter}},
+                                                                      {{off, on}, {counter}},
+                                                                      {{off}, {quality, counter}},
+                                                                      {{off, quality}, {make_structure({counter})}}}) {
+    EXPECT_FALSE(receive_structures(first, second)) << st_num;
+    EXPECT_TRUE(source.has_failed_input(now)) << st_num;
+  }
+  EXPECT_TRUE(receive_structures({off, quality}, {{0x85, 2, 1, 0}})) << "a longer integer is no change of the layout";
+}
+
 TEST_F(GoosePositionTest, QualityIsNotReadAsAPosition) {
   subscribe_with_defaults();
   EXPECT_FALSE(receive_data({}, {kBitStringDataTag, 3, 3, kOff, 0, kBitStringDataTag, 2, 6, kOn}));

@@ -1,5 +1,7 @@
 #include "adapters/iec61850/goose.hpp"
 
+#include <boost/container_hash/hash.hpp>
+
 namespace wabp {
 namespace {
 
@@ -46,13 +48,29 @@ bool read_optional_flag(BerReader& reader, std::uint8_t flag_tag) {
   return reader.has_next(flag_tag) && reader.read_unsigned<std::uint8_t>(flag_tag) != 0;
 }
 
-bool has_element_count(ByteSpan bytes, std::size_t expected_count) {
+/// Returns nullopt if an element is malformed.
+std::optional<std::size_t> count_elements(ByteSpan bytes) {
   BerReader reader(bytes);
   std::size_t count = 0;
   for (; !reader.is_at_end(); ++count) {
     reader.read_element();
   }
-  return reader.is_valid() && count == expected_count;
+  return reader.is_valid() ? std::optional(count) : std::nullopt;
+}
+
+bool is_constructed(const BerElement& element) { return (element.tag & kConstructedBit) != 0; }
+
+/// Returns the next element of `pdu.all_data` in depth-first order: a structure or array precedes its members.
+BerElement read_nested_element(const GoosePdu& pdu, BerReader& reader) {
+  const BerElement element = reader.read_element();
+  if (!reader.is_valid()) {
+    return {};
+  }
+  if (is_constructed(element)) {
+    // The members of a structure are followed directly by the elements after it.
+    reader = BerReader(pdu.all_data.subspan(element.content.data() - pdu.all_data.data()));
+  }
+  return element;
 }
 
 }  // namespace
@@ -73,7 +91,7 @@ std::optional<GoosePdu> decode_goose(ByteSpan apdu) {
                      .num_dat_set_entries = reader.read_unsigned<std::uint32_t>(tag::num_dat_set_entries),
                      .all_data = reader.read_content(tag::all_data),
                      .is_clock_synchronized = (utc_time & (kClockFailureBit | kClockNotSynchronizedBit)) == 0};
-  if (!reader.is_valid() || !has_element_count(pdu.all_data, pdu.num_dat_set_entries)) {
+  if (!reader.is_valid() || count_elements(pdu.all_data) != pdu.num_dat_set_entries) {
     return std::nullopt;
   }
   return pdu;
@@ -101,17 +119,27 @@ FrameBuffer encode_goose(const GoosePdu& pdu) {
 }
 
 BerElement get_goose_entry(const GoosePdu& pdu, std::size_t index) {
-  BerReader reader(pdu.all_data);
-  while (!reader.is_at_end()) {
-    const BerElement element = reader.read_element();
-    if (reader.is_valid() && (element.tag & kConstructedBit) != 0) {
-      // The members of a structure are followed directly by the elements after it.
-      reader = BerReader(pdu.all_data.subspan(element.content.data() - pdu.all_data.data()));
-    } else if (index-- == 0) {
+  for (BerReader reader(pdu.all_data); !reader.is_at_end();) {
+    if (const BerElement element = read_nested_element(pdu, reader); !is_constructed(element) && index-- == 0) {
       return element;
     }
   }
   return {};
+}
+
+std::size_t compute_layout_digest(const GoosePdu& pdu) {
+  std::size_t digest = boost::hash_value(std::pair(pdu.conf_rev, pdu.dat_set));
+  for (BerReader reader(pdu.all_data); !reader.is_at_end();) {
+    const BerElement element = read_nested_element(pdu, reader);
+    boost::hash_combine(digest, element.tag);
+    // Other lengths depend on the values. A double-point position and a quality differ only in theirs.
+    if (is_constructed(element)) {
+      boost::hash_combine(digest, count_elements(element.content).value_or(0));
+    } else if (element.tag == kBitStringDataTag) {
+      boost::hash_combine(digest, element.content.size());
+    }
+  }
+  return digest;
 }
 
 }  // namespace wabp

@@ -34,6 +34,10 @@ FrameBuffer encode_goose(const GoosePdu& pdu);
 /// `index` counts each member of a structure or array. Returns an empty element if there is no such value.
 BerElement get_goose_entry(const GoosePdu& pdu, std::size_t index);
 
+/// Changes with the data set's revision and name, and with the type and nesting of each member, but not with its
+/// values.
+std::size_t compute_layout_digest(const GoosePdu& pdu);
+
 /// stNum and sqNum roll over to 1.
 constexpr std::uint32_t increment_goose_counter(std::uint32_t counter) { return std::max(counter + 1, 1U); }
 

@@ -1,7 +1,5 @@
 #include "adapters/iec61850/goose_position_source.hpp"
 
-#include <boost/container_hash/hash.hpp>
-
 #include "adapters/iec61850/ethernet_frame.hpp"
 #include "adapters/phasor/station_names.hpp"
 
@@ -33,15 +31,6 @@ std::optional<bool> decode_is_open(const GoosePdu& pdu, const GoosePositionInput
   }
   const unsigned position = is_double_point(entry) ? entry.content[1] >> 6U : kPositionBad;
   return position == kPositionBad ? std::nullopt : std::optional(position == kPositionOff);
-}
-
-/// Changes with the data set's revision, its name and the types of its entries.
-std::size_t compute_layout_digest(const GoosePdu& pdu) {
-  std::size_t digest = boost::hash_value(std::pair(pdu.conf_rev, pdu.dat_set));
-  for (BerReader reader(pdu.all_data); !reader.is_at_end();) {
-    boost::hash_combine(digest, reader.read_element().tag);
-  }
-  return digest;
 }
 
 bool is_later_counter(std::uint32_t counter, std::uint32_t previous) {
