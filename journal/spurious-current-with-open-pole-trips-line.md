@@ -22,10 +22,36 @@ On the first 400 seeds of `draw_open_pole_case`, whose plans have wrong charging
 | A residual in any phase with current | 3: an external fault or a second pole caused it | 187 |
 | **In an operating phase with current (chosen)** | 0 | 207 |
 
-A radial line's far end has no current in a bolted fault either. Such a fault trips if the residual fits it, and all ends' voltages fell in the last 40 ms:
-an opening pole does not lower the near one. The external-fault bit could not carry that evidence, because a ripple sets it in ordinary faults.
+## The remaining trips, and one rule for them
 
-**What no rule can tell.** A pole of a radial line opens, a feeder fault lowers the near voltage, and the CT reads that fault's current, all at once.
-The far end reads no voltage and no current, as it does in a bolted line fault, and the near end's readings are that fault's too.
+Release 0.6.0 kept an exception for a radial line, whose far end has no current in a bolted fault either: it tripped if the residual fitted the fault and all ends'
+voltages had fallen within 40 ms. Seed 22292 tripped through it. 3 of 18,000 fresh seeds (from 500000) tripped too, then 5 of 30,000 (from 600000) and 2 of 30,000 (from 700000) after partial fixes.
 
-**Cost:** the table's 5 faults. Beside an unmetered feeder, a radial line's reclose onto a bolted fault is refused: a feeder fault and a spurious current in the dead time read alike.
+| Seeds | Cause |
+|---|---|
+| 22292, 505875, 516707 | A bus fault lowered the near voltage, and the pole interrupted within those 40 ms |
+| 502755, 605668, 618565, 627891, 629274 | One pole was open or had just reclosed. The residual was in another phase, beside a bus fault, with a wrong zero-sequence impedance or a saturated CT |
+| 623118 | The pole had interrupted one tick earlier. A current that still counted as settled had fallen by 3%, and so had the far voltage |
+| 714304, 728465 | The spurious current equalled the load from before the opening, so the end read undisturbed, and its CT counted as verified |
+
+All are trips while a pole is open or opening, so the rule no longer tries to interpret the voltages in that state. `has_interrupted_phase` refuses a loaded line
+if the other ends have no current in any phase, now or at a checkpoint. The exception is gone, with `kVoltageDropBit`. The allowance for an opening pole, which only one of the two voltage tests had, now applies to both.
+A closed end without a bus sum is never verified, so its idle records carry voltages too, which adds 17 bytes.
+
+| Variant | Trips of the first 9 seeds | Line faults tripped, of the first 400 seeds |
+|---|---|---|
+| 0.6.0 | 9 | 202 |
+| Without the exception | 6 | 197 |
+| Also refusing a phase with a voltage across it and no current. The voltage's tolerance is too wide beside a bus fault | 5 | 196 |
+| Refusing a phase without current instead | 1 | 193 |
+| **Also the allowance in both tests (chosen)** | 0 | 191 |
+
+On 144 transient cases with unmetered feeders, the chosen rule trips the same 44 of 96 faults as 0.6.0.
+
+**Considered.** The exception could be narrowed: to the phase whose near voltage fell, to a closer fit, or to the first cycle. Each only makes the coincidence rarer.
+A pole of a radial line opens, a feeder fault lowers the near voltage, and the CT reads that fault's current, all at once: the far end then reads no voltage and no current,
+and the near end's readings are those of a bolted line fault too. No rule can trip the one and not the other.
+
+**Cost.** With one core beside an unmetered feeder, a bolted fault of a radial line is refused, and so is any fault while a pole is open. A second core or a metered feeder restores the trip.
+
+**Outside P6.** Seed 31149 of `draw_open_position_case` still trips. Its CT is open and its position input reads open throughout, which are two failed instruments. Its test stays an expected failure.

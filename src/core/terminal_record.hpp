@@ -80,8 +80,6 @@ inline constexpr std::uint8_t kSaturationVisibleBit = 1U << 4U;
 inline constexpr std::uint8_t kExternalFaultBit = 1U << 5U;
 /// The terminal's own breaker has just closed.
 inline constexpr std::uint8_t kBreakerSwitchedBit = 1U << 6U;
-/// The bus voltage has fallen below its pre-fault reference. Set only beside an unmetered feeder.
-inline constexpr std::uint8_t kVoltageDropBit = 1U << 7U;
 inline constexpr std::int64_t kImpedanceShareUnits = 256;
 
 /// What the fault rule needs to check a branch's currents against its voltages.
@@ -95,8 +93,8 @@ struct BranchVoltages {
   /// Negative if the phasors are estimated from waveforms, whose transients ripple; it is then the recent peak,
   /// and with TerminalRecord::is_ct_doubtful() or Direction::open at least the step of the voltages above.
   std::int16_t current_step = 0;
-  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 to 7: kCtSteadyBit to
-  /// kVoltageDropBit.
+  /// Bits 0 to 2: the phase's reading shows that its CT has not just opened. Bits 3 to 6: kCtSteadyBit to
+  /// kBreakerSwitchedBit.
   std::uint8_t ct_evidence = 0;
 
   bool operator==(const BranchVoltages&) const = default;

@@ -25,6 +25,25 @@ class BreakerFailureTest : public testing::TestWithParam<std::tuple<std::size_t,
     };
   }
 
+  /// With one core beside an unmetered feeder, BC trips only while C draws a current. That load falls with its
+  /// voltage, and ends after the trip.
+  RadialGridOutcome replay_grid() const {
+    RadialGridCase loaded_grid = grid;
+    loaded_grid.distort_samples = [this](const std::string& instrument, std::size_t core, double time_ms,
+                                         PhaseSamples& samples) {
+      const bool has_load = grid.core_count == 1 && !grid.is_feeder_b_metered && time_ms < grid.inception_ms + 40 &&
+                            (instrument.starts_with("BC") || instrument == "feeder@C");
+      for (std::size_t phase = 0; has_load && phase < samples.size(); ++phase) {
+        samples[phase] += (instrument == "BC@C" ? -1 : 1) * (phase == 0 && time_ms > grid.inception_ms ? 0.3 : 0.6) *
+                          std::cos(2 * std::numbers::pi * (time_ms / 20 - static_cast<double>(phase) / 3));
+      }
+      if (grid.distort_samples) {
+        grid.distort_samples(instrument, core, time_ms, samples);
+      }
+    };
+    return replay_radial_grid(loaded_grid);
+  }
+
   RadialGridCase grid{.core_count = std::get<0>(GetParam()),
                       .is_feeder_b_metered = std::get<1>(GetParam()),
                       .loads_pu = {0.5, 0},
@@ -39,7 +58,7 @@ TEST_P(BreakerFailureTest, SpuriousCurrentInOneCoreOfAnOpenBreakerIsNoFailure) {
       add_spurious_current(core_index, current_pu);
       for (const double clearing_ms : {460, 500}) {
         grid.clearing_ms = clearing_ms;
-        EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"))
+        EXPECT_THAT(replay_grid().trips, ElementsAre("BC"))
             << current_pu << " pu in core " << core_index << " from " << clearing_ms << " ms";
       }
     }
@@ -49,17 +68,17 @@ TEST_P(BreakerFailureTest, SpuriousCurrentInOneCoreOfAnOpenBreakerIsNoFailure) {
 TEST_P(BreakerFailureTest, SpuriousCurrentAsHighAsAFaultsIsNoFailureIfAnotherInstrumentRefutesIt) {
   grid.is_feeder_b_metered |= grid.core_count == 1;
   add_spurious_current(0, 8);
-  EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"));
+  EXPECT_THAT(replay_grid().trips, ElementsAre("BC"));
 }
 
 TEST_P(BreakerFailureTest, SpuriousCurrentOverHalfTheCtRatingIsNoFailure) {
   add_spurious_current(0, 8);
-  EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"));
+  EXPECT_THAT(replay_grid().trips, ElementsAre("BC"));
 }
 
 TEST_P(BreakerFailureTest, StuckBreakerIsRefusedOnlyWithoutASecondInstrument) {
   grid.clearing_ms = 590;
-  const RadialGridOutcome outcome = replay_radial_grid(grid);
+  const RadialGridOutcome outcome = replay_grid();
   if (grid.core_count == 1 && !grid.is_feeder_b_metered) {
     EXPECT_THAT(outcome.trips, ElementsAre("BC"));
     EXPECT_THAT(outcome.refusals, Contains(is_failure_stage()));
@@ -71,7 +90,7 @@ TEST_P(BreakerFailureTest, StuckBreakerIsRefusedOnlyWithoutASecondInstrument) {
 TEST_P(BreakerFailureTest, StuckBreakerFails) {
   grid.clearing_ms = RadialGridCase::kNeverMs;
   grid.duration_ms = 630;
-  const RadialGridOutcome outcome = replay_radial_grid(grid);
+  const RadialGridOutcome outcome = replay_grid();
   const auto expect_stage = [&] { EXPECT_THAT(outcome.trips, ElementsAre("BC", is_failure_stage())); };
   if (grid.core_count == 1 && !grid.is_feeder_b_metered) {
     expect_known_failure("a stuck breaker with one core is refused beside an unmetered feeder", expect_stage);
@@ -88,7 +107,7 @@ TEST_P(BreakerFailureTest, WeakCurrentInOneCoreNeedsTheBusSumOrIsRefused) {
       samples[0] *= instrument == "BC@B" && core == 1 ? 0 : 0.25;
     }
   };
-  const RadialGridOutcome outcome = replay_radial_grid(grid);
+  const RadialGridOutcome outcome = replay_grid();
   if (grid.is_feeder_b_metered) {
     EXPECT_THAT(outcome.trips, ElementsAre("BC", is_failure_stage()));
   } else {

@@ -155,22 +155,33 @@ TEST_P(LineEventTest, WeakStuckPoleIsRefusedOnlyWithOneCore) {
   }
 }
 
-TEST_P(LineEventTest, OpenPoleDoesNotTripALongLineAndAFaultStillDoes) {
+/// Pole B of a long line opens at end 1, and from `second_parting_ms` at end 0.
+EndSample sample_open_pole(const SamplePoint& point, double load_pu, double second_parting_ms) {
   constexpr double kChargingPu = 1.9;
+  const auto get_closed_current = [&](std::size_t end) {
+    return (end == 0 ? load_pu : -load_pu) + kLeading * kChargingPu / 2.0;
+  };
+  Phasor current = get_closed_current(point.end);
+  if (point.phase == 1 && !point.is_conducting(get_closed_current(1), kEventMs)) {
+    const bool is_energized = point.end == 0 && point.is_conducting(kLeading, second_parting_ms);
+    current = is_energized ? kLeading * kChargingPu : 0;
+  }
+  const Phasor voltage = 1.0 - (point.end == 0 ? 0 : kLineImpedancePu * load_pu);
+  return {point.get_value(voltage), point.get_value(current)};
+}
+
+TEST_P(LineEventTest, OpenPoleDoesNotTripALongLineAndAFaultStillDoes) {
   for (const double load_pu : {0.0, 1.0, 6.0}) {
     for (const double second_parting_ms : {kEventMs, kEventMs + 12, kEventMs + 100}) {
-      const std::vector<ReplayedTrip> trips = replay_event(400, "1188", [&](const SamplePoint& point) {
-        const auto get_closed_current = [&](std::size_t end) {
-          return (end == 0 ? load_pu : -load_pu) + kLeading * kChargingPu / 2.0;
-        };
-        Phasor current = get_closed_current(point.end);
-        if (point.phase == 1 && !point.is_conducting(get_closed_current(1), kEventMs)) {
-          const bool is_energized = point.end == 0 && point.is_conducting(kLeading, second_parting_ms);
-          current = is_energized ? kLeading * kChargingPu : 0;
-        }
-        const Phasor voltage = 1.0 - (point.end == 0 ? 0 : kLineImpedancePu * load_pu);
-        return point.add_fault({point.get_value(voltage), point.get_value(current)}, std::polar(20.0, -1.2));
+      const auto [trips, refusals] = collect_event_outcome(400, "1188", [&](const SamplePoint& point) {
+        return point.add_fault(sample_open_pole(point, load_pu, second_parting_ms), std::polar(20.0, -1.2));
       });
+      // Both feeders are unmetered, so one core may refuse the line while its pole is open.
+      if (!GetParam() && trips.empty()) {
+        EXPECT_THAT(refusals, testing::Contains(testing::FieldsAre("L", testing::Ge(from_milliseconds(kFaultMs)),
+                                                                   RefusalReason::contradictory_evidence)));
+        continue;
+      }
       ASSERT_THAT(trips, testing::Not(IsEmpty())) << load_pu << " pu, " << second_parting_ms << " ms";
       EXPECT_EQ(trips[0].zone, "L");
       EXPECT_GE(trips[0].time.count(), kFaultMs) << load_pu << " pu, " << second_parting_ms << " ms";

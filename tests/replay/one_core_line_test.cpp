@@ -39,10 +39,15 @@ TEST(OneCoreLineTest, FaultBesideAFailedCtIsRefusedWithoutPositionInputs) {
 TEST(OneCoreLineTest, SpuriousCurrentBesideAnUnmeteredFeederTripsNothing) {
   RadialGridCase grid{.core_count = 1,
                       .is_feeder_b_metered = false,
-                      .loads_pu = {0.5, 0},
+                      .loads_pu = {0.5, 0.3},
                       .faulted_phase_count = 3,
+                      .fault_resistance_pu = 0.1,
                       .duration_ms = 520};
   EXPECT_THAT(replay_radial_grid(grid).trips, ElementsAre("BC"));
+  // Without a current at C, the readings are also those of a feeder fault, open poles and a spurious current.
+  grid.loads_pu[1] = 0;
+  grid.fault_resistance_pu = 0.001;
+  EXPECT_THAT(replay_radial_grid(grid).refusals, Contains("BC"));
   grid.fault_position = 1;
   grid.is_feeder_fault = true;
   for (const std::size_t faulted_phase_count : {0, 1}) {

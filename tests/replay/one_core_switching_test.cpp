@@ -71,14 +71,17 @@ TEST(OneCoreSwitchingTest, SpuriousCurrentWhilePolesOpenOrRecloseTripsNothing) {
 }
 
 TEST(OneCoreSwitchingTest, SpuriousCurrentThatBeginsWithABusFaultAsAPoleOpensTripsNothing) {
-  const RadialGridOutcome outcome = replay_radial_grid(draw_open_pole_case(22292, false));
-  ASSERT_THAT(outcome.trips, testing::Each("BC"));
-  expect_known_failure("a spurious current in an open pole that begins with a fault behind it trips its line",
-                       [&] { EXPECT_THAT(outcome.trips, testing::IsEmpty()); });
+  for (const std::uint64_t seed :
+       {22292, 502755, 505875, 516707, 605668, 618565, 623118, 627891, 629274, 714304, 728465}) {
+    EXPECT_THAT(replay_radial_grid(draw_open_pole_case(seed, false)).trips, testing::IsEmpty()) << "seed " << seed;
+  }
 }
 
 TEST(OneCoreSwitchingTest, OpenCtWithAnOpenPositionAnOpenPoleAndAWrongImpedanceTripsNothing) {
-  const RadialGridOutcome outcome = replay_radial_grid(draw_open_position_case(31149, false));
+  const RadialGridCase grid = draw_open_position_case(31149, false);
+  // The position input has failed too, so the case is outside the conditions of P6.
+  ASSERT_FALSE(grid.is_breaker_closed("BC@C", grid.inception_ms + 45));
+  const RadialGridOutcome outcome = replay_radial_grid(grid);
   ASSERT_THAT(outcome.trips, testing::Each("BC"));
   expect_known_failure("an open pole and a wrong zero-sequence impedance let an open CT trip its line",
                        [&] { EXPECT_THAT(outcome.trips, testing::IsEmpty()); });
@@ -87,13 +90,13 @@ TEST(OneCoreSwitchingTest, OpenCtWithAnOpenPositionAnOpenPoleAndAWrongImpedanceT
 TEST(OneCoreSwitchingTest, LineFaultsInTheSameGridsAreTrippedOrRefused) {
   for (const auto draw_case : {draw_open_position_case, draw_open_pole_case}) {
     int trip_count = 0;
-    for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    for (std::uint64_t seed = 0; seed < 40; ++seed) {
       const RadialGridOutcome outcome = replay_radial_grid(draw_case(seed, true));
       EXPECT_THAT(outcome.trips, testing::Each("BC")) << "seed " << seed;
       EXPECT_THAT(outcome.trips.empty() ? outcome.refusals : outcome.trips, testing::Contains("BC")) << "seed " << seed;
       trip_count += outcome.trips.empty() ? 0 : 1;
     }
-    EXPECT_GE(trip_count, 6);
+    EXPECT_GE(trip_count, 12);
   }
 }
 

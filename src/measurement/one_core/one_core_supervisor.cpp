@@ -9,7 +9,6 @@ namespace {
 
 constexpr std::size_t kDecayTestAge = 8;
 constexpr double kDecayNoisePu = 0.011;
-constexpr double kMinVoltageDropPu = 0.02;
 /// A failed CT's error equals the bus mismatch, apart from the ratio errors of the healthy CTs.
 constexpr double kMismatchMargin = 1.25;
 constexpr double kHealthyCtErrorRatio = 0.02;
@@ -42,13 +41,6 @@ double compute_voltage_ratio(const ThreePhase& voltage, const ThreePhase& earlie
     }
   }
   return std::sqrt(ratio);
-}
-
-/// Compares magnitudes, because an opening pole rotates the voltage.
-bool has_voltage_drop(const ThreePhase& voltage, const ThreePhase& change) {
-  return !std::ranges::equal(voltage, change, [](Phasor phase_voltage, Phasor phase_change) {
-    return get_magnitude(phase_voltage) > get_magnitude(phase_voltage - phase_change) - kMinVoltageDropPu;
-  });
 }
 
 bool are_parallel(const TerminalConfig& first, const TerminalConfig& second) {
@@ -146,12 +138,9 @@ void OneCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   monitor.update_record(input, record);
 
   CtAssessment ct = ct_supervisor_.assess_ct(history_, position);
-  // Only the bus sum verifies a CT. The direction does not, because a failed CT gives a wrong one.
-  if (sample.has_unmetered_feeder && is_disturbed(record.direction) && ct.status == CtStatus::verified) {
+  // Only the bus sum verifies a CT. The direction does not, because a failed CT gives a wrong one, or none.
+  if (sample.has_unmetered_feeder && record.direction != Direction::open && ct.status == CtStatus::verified) {
     ct.status = CtStatus::steady;
-  }
-  if (sample.has_unmetered_feeder && has_voltage_drop(sample.voltage, input.bus.superimposed_voltage)) {
-    ct.evidence |= kVoltageDropBit;
   }
   if (ct.status != CtStatus::verified) {
     record.currents.overcurrent_phases |= kCtUnverifiedBit;

@@ -49,8 +49,6 @@ constexpr std::int64_t kDistortedStepPerMille = kSettledStepPerMille / 2;
 constexpr std::int64_t kMaxCouplingPerMille = 572;
 /// What a CT loses, as a share of its reading, if a second one saturates alike and hides it from the bus sum.
 constexpr std::int64_t kHiddenLossPerMille = 750;
-/// No local relay and breaker interrupt a fault sooner.
-constexpr int kMinClearingTimeMs = 40;
 /// The ends pick up within this time of the start of a ramp.
 constexpr int kInceptionDurationMs = 3;
 /// The load that leaves the phasor filter makes the ends' steps differ by this share of their sum.
@@ -180,10 +178,14 @@ class BranchCheck {
     if (end.direction == Direction::open && !end.is_ct_unverified()) {
       return !has_failed_vt_ && may_conduct_unmeasured(end);
     }
+    if (lacks_bus_sum(end) && has_interrupted_phase(end)) {
+      return true;
+    }
     if (!is_suspect(end)) {
       return lacks_bus_sum(end) && may_be_spurious(end);
     }
-    return !is_cleared_by_voltages(end, get_impedance_error(end)) ||
+    return !is_cleared_by_voltages(end, get_impedance_error(end),
+                                   lacks_bus_sum(end) ? bound_opening_residual(end, get_fault_phase()) : 0) ||
            (lacks_bus_sum(end) && may_have_open_pole(end) && may_be_spurious(end));
   }
 
@@ -221,32 +223,27 @@ class BranchCheck {
   }
 
   /// Returns whether the voltages show that no error of the end's CT explains the differential current.
-  bool is_cleared_by_voltages(const TerminalRecord& end, std::int64_t impedance_error_per_mille) const {
+  bool is_cleared_by_voltages(const TerminalRecord& end, std::int64_t impedance_error_per_mille,
+                              std::int64_t margin = 0) const {
     return std::ranges::any_of(records_, [&](const TerminalRecord* other) {
       return are_voltages_comparable(end, *other) &&
-             compute_fault_residual(end, *other) > compute_tolerance(end, *other, impedance_error_per_mille);
+             compute_fault_residual(end, *other) > compute_tolerance(end, *other, impedance_error_per_mille) + margin;
     });
   }
 
   /// Without a bus sum, any reading may be a spurious current, unless the voltages are not those of a healthy branch.
   /// The residual's direction is not tested: only a second failure, that of a VT, could falsify it too.
   bool may_be_spurious(const TerminalRecord& end) const {
-    const IntegerPhases currents = compute_through_current(end);
-    const IntegerPhases voltages = decode_phases(end.voltages);
-    return !has_radial_fault(end) && std::ranges::none_of(records_, [&](const TerminalRecord* other) {
+    return std::ranges::none_of(records_, [&](const TerminalRecord* other) {
       const IntegerPhases residual = compute_conducting_residual(end, compute_voltage_difference(end, *other));
       const std::size_t phase = find_largest_phase(residual);
-      // A pole that has just opened changes the voltage by at most the share by which it changes the current.
-      const std::int64_t opening_residual = compute_magnitude(voltages[phase]) *
-                                            (current_step_ - get_current_step(end)) /
-                                            (compute_magnitude(currents[phase]) + 1);
       const bool may_other_saturate =
           end.direction == Direction::reverse && other->has_ct_evidence(kExternalFaultBit) &&
           (other->currents.overcurrent_phases >> phase & 1U) != 0 && compute_fault_residual(end, *other) == 0;
       return are_voltages_comparable(end, *other) &&
              compute_magnitude(residual[phase]) >
                  compute_tolerance(end, *other, may_other_saturate ? kHiddenLossPerMille : kImpedanceErrorPerMille) +
-                     opening_residual;
+                     bound_opening_residual(end, phase);
     });
   }
 
@@ -309,6 +306,18 @@ class BranchCheck {
     return subtract_phases(differential_, decode_phases(end.currents));
   }
 
+  /// The same at the checkpoints of `index`.
+  IntegerPhases compute_earlier_through_current(const TerminalRecord& end, std::size_t index) const {
+    return make_phases([&](std::size_t phase) {
+      IntegerPhasor sum;
+      for (const TerminalRecord* other : records_) {
+        const bool has_checkpoint = other != &end && index < other->checkpoints.size();
+        sum += has_checkpoint ? decode_phase(other->checkpoints[index].currents, phase) : IntegerPhasor{};
+      }
+      return sum;
+    });
+  }
+
   /// Bounds compute_through_current() at an open pole.
   std::int64_t bound_open_pole_current() const {
     // In an undervoltage, get_max_charging() may cover only half of an unfaulted phase's charging current.
@@ -316,6 +325,15 @@ class BranchCheck {
       return (end->has_flag(TerminalFlag::undervoltage) ? 2 : 1) * get_max_charging(*end);
     };
     return kCurrentNoise + bound_charging(std::ranges::min(records_, {}, bound_charging));
+  }
+
+  /// A pole that has just opened changes the voltage by at most the share by which it changes the current. A larger
+  /// share than that of a settled current is left to may_have_open_pole().
+  std::int64_t bound_opening_residual(const TerminalRecord& end, std::size_t phase) const {
+    const std::int64_t share_per_mille = (current_step_ - get_current_step(end)) * kPerMille /
+                                         (compute_magnitude(compute_through_current(end)[phase]) + 1);
+    return compute_magnitude(decode_phase(end.voltages, phase)) * std::min(share_per_mille, kSettledStepPerMille) /
+           kPerMille;
   }
 
   /// Returns the phases in which the end's poles must have conducted for a cycle if the branch is healthy.
@@ -371,11 +389,7 @@ class BranchCheck {
     const unsigned phases = operating_phases_ & ~find_conducting_phases(end);
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
       for (std::size_t index = 0; (phases >> phase & 1U) != 0 && index < end.checkpoints.size(); ++index) {
-        IntegerPhasor earlier;
-        for (const TerminalRecord* other : records_) {
-          const bool has_checkpoint = other != &end && index < other->checkpoints.size();
-          earlier += has_checkpoint ? decode_phase(other->checkpoints[index].currents, phase) : IntegerPhasor{};
-        }
+        const IntegerPhasor earlier = compute_earlier_through_current(end, index)[phase];
         const std::int64_t deviation =
             compute_max_magnitude(remove_component({currents[phase]}, {earlier}, 0, kPerMille)) -
             kRipplePerMille * compute_magnitude(earlier) / kPerMille;
@@ -387,21 +401,18 @@ class BranchCheck {
     return false;
   }
 
-  /// An end without a source loses its current and its voltage in a fault, as it does behind an open pole of `end`.
-  /// Only the fault lowers the voltage at `end` at the same time.
-  bool has_radial_fault(const TerminalRecord& end) const {
-    const auto get_voltage_norm = [&](const TerminalRecord& record) {
-      return compute_norm(decode_phase(record.voltages, get_fault_phase()));
-    };
-    const auto has_just_lost_voltage = [&](const TerminalRecord* other) {
-      return std::abs(other->since_age_ms - end.since_age_ms) <= 2 * kInceptionDurationMs &&
-             is_disturbed(other->direction) && !other->checkpoints.empty() &&
-             other->checkpoints.back().get_condition() == CheckpointCondition::normal &&
-             get_voltage_norm(*other) <= get_voltage_norm(end);
-    };
-    return end.direction == Direction::forward && end.since_age_ms < kMinClearingTimeMs &&
-           end.has_ct_evidence(kVoltageDropBit) && std::ranges::all_of(records_, has_just_lost_voltage) &&
-           is_cleared_by_voltages(end, get_impedance_error(end));
+  /// Returns whether a phase of a loaded branch has no current at the other ends, now or at a checkpoint. A pole is
+  /// then open or has just closed, unless a bolted fault has taken the current of an end without a source.
+  bool has_interrupted_phase(const TerminalRecord& end) const {
+    std::int64_t least_current = compute_magnitude(std::ranges::min(compute_through_current(end), {}, compute_norm));
+    std::int64_t load_current = 0;
+    for (std::size_t index = 0; index < end.checkpoints.size(); ++index) {
+      IntegerPhases currents = compute_earlier_through_current(end, index);
+      std::ranges::sort(currents, {}, compute_norm);
+      least_current = std::min(least_current, compute_magnitude(currents.front()));
+      load_current = compute_magnitude(currents.back());
+    }
+    return least_current < std::min(bound_open_pole_current(), load_current / 2) && load_current > 2 * kCurrentNoise;
   }
 
   /// For evidence that the substation derives from a straight ramp.
