@@ -19,7 +19,8 @@ trip's retention ends. The weak-infeed class is deleted.
 **Cost.** A successful reclose gets a needless refusal, and 80 ms of bad quality at that terminal, if the position never
 read open and the bus was under 0.7 pu at the timeout. 200 aimed runs on 5 to 8 substations (4,566 faults, with stuck
 breakers under overlapping bolted faults) gave the same outcomes before and after: 2,604 stages tripped and 16 were
-refused. None of those runs showed the bug, so `NoTimerEndsUnreportedWhileACurrentFlows` is its evidence.
+refused. None of those runs showed the bug. The seed fails on fbfddc6, and passes there with only this monitor changed;
+`NoTimerEndsUnreportedWhileACurrentFlows` is the test.
 
 ## A dead time of 1 or 2 ms
 

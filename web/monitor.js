@@ -7,7 +7,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 // The default `limit` of the HTTP API.
 const HISTORY_PAGE_SIZE = 100;
 const STATE_COLORS = {protected: "good", degraded: "warning", unprotected: "bad", unknown: "bad"};
-const OUTCOME_COLORS = {on_time: "good", late: "bad", unconfirmed: "warning", refused: "secondary"};
+const OUTCOME_COLORS = {on_time: "good", late: "bad", unconfirmed: "warning", refused: "secondary", cleared_by_main: "accent"};
 const STEP_COLORS = {last_required_frame: "muted", command_sent: "accent", decision_staged: "secondary", executed: "good"};
 // In ascending priority.
 const ZONE_MARKS = {
@@ -51,7 +51,7 @@ async function fetchJson(path) {
 
 /** A feed holds the latest answer of `path`, and the error of the latest request. */
 function createFeed(path, intervalMs) {
-  return {path, intervalMs, answer: null, error: null, getAgeMs: () => Infinity};
+  return {path, intervalMs, answer: null, answerPath: null, error: null, getAgeMs: () => Infinity};
 }
 
 /** Returns a function that gives the time since this call. performance.now() may stop while the computer sleeps. */
@@ -64,7 +64,7 @@ function startStopwatch() {
 async function pollFeed(feed, fetchDetails) {
   const getAgeMs = startStopwatch();
   try {
-    Object.assign(feed, {answer: await fetchJson(feed.path), error: null, getAgeMs});
+    Object.assign(feed, {answerPath: feed.path, answer: await fetchJson(feed.path), error: null, getAgeMs});
   } catch (error) {
     feed.error = error.message;
   }
@@ -191,7 +191,7 @@ function createLatencyChart({decisions, deadline}) {
   const getSeconds = (decision) => (Date.parse(decision.time) - Date.parse(decisions[0].time)) / 1000;
   const maxLatency = 1.2 * deadline;
   const chart = createChart({xRange: [Math.min(-1, ...decisions.map(getSeconds)), 0], yRange: [0, maxLatency],
-    xLabel: "time relative to the latest fault, s", yLabel: "latency, ms", height: 200});
+    xLabel: "time relative to the newest listed fault, s", yLabel: "latency, ms", height: 200});
   const limit = {label: `${deadline} ms deadline`, color: "bad"};
   chart.addLimit({y: deadline, ...limit});
   for (const decision of decisions) {
@@ -259,18 +259,19 @@ function createDecisionTable(history) {
   ];
 }
 
-function createTimeline({decision, isSelected}) {
+function createTimeline({decision, isSelected, isLatest}) {
   const lastOffset = Math.max(1, ...decision.timeline.map((step) => step.offset_ms));
   const createBar = (step) => createElement("div", {class: STEP_COLORS[step.step] ?? "bad", title: step.detail,
     style: `width: ${150 * Math.max(0, step.offset_ms) / lastOffset}px; margin-top: 5px; border-top: 10px solid`});
   return [
-    createElement("div", {}, isSelected ? "Selected fault: " : "Latest fault: ", createElement("strong", {}, decision.zone),
+    createElement("div", {}, isSelected ? "Selected fault: " : isLatest ? "Latest fault: " : "Earlier fault: ",
+      createElement("strong", {}, decision.zone),
       ` at ${decision.time} `,
       createBadge(decision.outcome, getOutcomeColor(decision.outcome)), " ", decision.reason, " ", formatList(decision.missing_substations)),
     createElement("div", {class: "muted"}, `wabp explain ${decision.id}`),
     createTable([makeColumn("Node", "node"), makeColumn("Step", "step"), makeColumn("ms", "offset_ms", 3),
       {label: "From the window's start", getValue: createBar}], decision.timeline),
-    isSelected ? createElement("p", {}, createButton("Show the latest fault", () => selectDecision(null))) : null,
+    isSelected ? createElement("p", {}, createButton("Show the newest listed fault", () => selectDecision(null))) : null,
   ];
 }
 
@@ -283,8 +284,10 @@ function makeExclusive(task) {
 const refreshTimeline = makeExclusive(async ({decisions}) => {
   const id = selectedDecisionId ?? decisions[0]?.id;
   const isSelected = selectedDecisionId !== null;
+  const isLatest = historyFeed.answerPath === "decisions";
   try {
-    updatePanel("timeline", id && {decision: await fetchJson(`explain?id=${id}`), isSelected}, (data) => data && createTimeline(data));
+    updatePanel("timeline", id && {decision: await fetchJson(`explain?id=${id}`), isSelected, isLatest},
+      (data) => data && createTimeline(data));
   } catch (error) {
     updatePanel("timeline", error.message, (message) => createBadge(message, "bad"));
   }

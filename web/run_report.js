@@ -1,4 +1,5 @@
-const OUTCOME_COLORS = {on_time: "good", late: "warning", refused: "secondary", undetectable: "muted", unreported: "bad"};
+const OUTCOME_COLORS = {on_time: "good", late: "warning", refused: "secondary", undetectable: "muted", unreported: "bad",
+  cleared_by_main: "accent"};
 const LATENCY_ORIGINS = [
   {key: "latency_ms", label: "from the last required frame", color: "good"},
   {key: "first_evidence_latency_ms", label: "from the first master with the evidence", color: "accent"},
@@ -16,10 +17,14 @@ function formatName(name) {
   return name.replaceAll("_", " ");
 }
 
+const countDueFaults = (summary) => summary.fault_count - summary.cleared_by_main;
+
 function createHeader(report) {
   const [verdict, color] =
     {0: ["No violation", "good"], 1: ["Violated", "bad"], 3: ["Invalid run", "warning"]}[report.exit_status];
   const {summary} = report;
+  const stages = summary.later_stages;
+  const dueStageCount = summary.later_stage_count - stages.cleared_by_main;
   return [
     createElement("h1", {}, `wabp run report: ${report.scenario}`),
     createElement("div", {class: "muted"},
@@ -27,13 +32,16 @@ function createHeader(report) {
       `${report.virtual_time ? "virtual" : "real"} time${report.strict ? ", judged with --strict" : ""}`),
     createTiles([
       {label: "verdict", value: verdict, color},
-      {label: "faults on time", value: `${formatNumber(summary.on_time)} / ${formatNumber(summary.fault_count)}`},
+      {label: "faults on time", value: `${formatNumber(summary.on_time)} / ${formatNumber(countDueFaults(summary))}`},
+      summary.cleared_by_main > 0 && {label: "cleared by main protection", value: formatNumber(summary.cleared_by_main)},
+      summary.later_stage_count > 0 && {label: "later stages on time", color: stages.on_time < dueStageCount ? "bad" : "",
+        value: `${formatNumber(stages.on_time)} / ${formatNumber(dueStageCount)}`},
       {label: "highest latency, ms", value: formatLatency(summary.latency_ms?.max, 2),
         color: summary.latency_ms?.miss_count > 0 ? "bad" : ""},
       {label: "handovers", value: formatNumber(summary.handover_count)},
       {label: "masters and substations", value: formatNumber(report.process_count)},
       {label: "peak frames/s at a master", value: formatNumber(report.peak_frames_per_second)},
-    ]),
+    ].filter(Boolean)),
   ];
 }
 
@@ -89,7 +97,7 @@ function createDistributionSection(report) {
     const latencies = Float64Array.from(
       report.faults.filter((fault) => fault.outcome === "on_time" && fault[key] !== null), (fault) => fault[key]).sort();
     const steps = Array.from(latencies,
-      (latency, index) => `H${chart.scaleX(latency)}V${chart.scaleY(100 * (index + 1) / report.faults.length)}`);
+      (latency, index) => `H${chart.scaleX(latency)}V${chart.scaleY(100 * (index + 1) / countDueFaults(summary))}`);
     chart.svg.append(createSvg("path", {class: color, fill: "none", stroke: "currentColor", "stroke-width": 2,
       d: `M${chart.scaleX(latencies[0] ?? 0)} ${chart.scaleY(0)}${steps.join("")}`}));
   }
@@ -99,7 +107,7 @@ function createDistributionSection(report) {
     ...[["p50"], ["p99"], ["p99.9"], ["max"], ["mean", "on-time mean"], ["on_time_max", "on-time max"]].map(
       ([key, label = key]) => ({label, decimalCount: 3, format: formatLatency, getValue: (row) => summary[row.key]?.[key]})),
   ], rows), createElement("p", {class: "muted"},
-    `Percentiles are of all ${formatNumber(summary.fault_count)} faults. A miss is over the deadline, and ranks last.`));
+    `Percentiles are of all ${formatNumber(countDueFaults(summary))} faults that were due. A miss is over the deadline, and ranks last.`));
 }
 
 function formatFaultRemarks(fault) {
@@ -111,7 +119,8 @@ function formatFaultRemarks(fault) {
     isMissed && fault.tripped_breakers.length > 0 && `accepted by ${fault.tripped_breakers.join(", ")}`,
     fault.miss_cause,
     fault.stuck_breaker && `stuck breaker ${fault.stuck_breaker}`,
-    ...fault.later_stages.map((stage) => `${formatName(stage.kind)}: ${formatName(stage.outcome)}`),
+    ...fault.later_stages.map((stage) =>
+      `${formatName(stage.kind)}: ${formatName(stage.outcome)}${stage.reason ? ` (${formatName(stage.reason)})` : ""}`),
     fault.epoch !== null && !fault.saved && "not saved on both masters",
   ].filter(Boolean).join("; ");
 }
@@ -132,11 +141,12 @@ function createFaultSection(report) {
     {label: "Remarks", getValue: formatFaultRemarks},
   ];
   const container = createElement("div");
-  const filter = createElement("select", {"aria-label": "Outcome"}, createElement("option", {value: ""}, "all outcomes"),
+  const selectFaults = (outcome) => report.faults.filter(
+    (fault) => !outcome || [fault, ...fault.later_stages].some((stage) => stage.outcome === outcome));
+  const filter = createElement("select", {"aria-label": "Outcome of any stage"}, createElement("option", {value: ""}, "all outcomes"),
     Object.keys(OUTCOME_COLORS).map(
-      (value) => createElement("option", {value}, `${formatName(value)} (${report.summary[value]})`)));
-  filter.onchange = () => container.replaceChildren(
-    createTable(columns, report.faults.filter((fault) => !filter.value || fault.outcome === filter.value)));
+      (value) => createElement("option", {value}, `${formatName(value)} (${selectFaults(value).length})`)));
+  filter.onchange = () => container.replaceChildren(createTable(columns, selectFaults(filter.value)));
   filter.onchange();
   return createSection("Faults", filter, container);
 }

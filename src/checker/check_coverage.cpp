@@ -156,8 +156,9 @@ void check_covered_faults(const RunAnalysis& analysis, Report& report) {
     return window->second.is_in_final_log[0] || window->second.is_in_final_log[1];
   };
   for (const Demand& demand : analysis.demands) {
+    const FaultOutcome outcome = report.faults[demand.fault_index].outcome;
     const bool was_reported =
-        !demand.windows.empty() || report.faults[demand.fault_index].outcome == FaultOutcome::refused;
+        !demand.windows.empty() || outcome == FaultOutcome::refused || outcome == FaultOutcome::cleared_by_main;
     if (demand.kind == DemandKind::fault && was_reported && std::ranges::none_of(demand.windows, is_listed) &&
         refusals.find_refusal(demand, feasibility.find_silent_substations(demand)) == nullptr &&
         coverage.is_covered(demand)) {

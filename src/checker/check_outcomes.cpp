@@ -69,7 +69,8 @@ class OutcomeCheck {
       fault = std::move(result);
       return;
     }
-    fault.later_stages.push_back({demand.kind, result.outcome, result.latency});
+    fault.later_stages.push_back(
+        {demand.kind, result.outcome, result.latency, result.refusal_reason, result.inhibition});
     for (const TerminalId breaker : result.tripped_breakers) {
       if (std::ranges::count(fault.tripped_breakers, breaker) == 0) {
         fault.tripped_breakers.push_back(breaker);
@@ -120,6 +121,12 @@ class OutcomeCheck {
     }
   }
 
+  /// The delay starts when the phasors show the fault.
+  bool has_ended_within_trip_delay(const Demand& demand) const {
+    const Duration delay = get_trip_delay(analysis_.get_zone(demand.zone).settings);
+    return delay > 0ms && demand.span.until <= demand.span.from + kFilterMemory + delay;
+  }
+
   bool is_detectable(const Demand& demand) const {
     const bool is_too_short =
         demand.span.until < std::min(demand.span.from + kPickupTime, analysis_.description.ended_at);
@@ -166,6 +173,9 @@ class OutcomeCheck {
     if (result.outcome != FaultOutcome::late) {
       add_refusal(demand, result);
     }
+    if (result.outcome == FaultOutcome::cleared_by_main) {
+      return result;
+    }
     if (result.outcome != FaultOutcome::late && !is_detectable(demand)) {
       result.outcome = FaultOutcome::undetectable;
     } else {
@@ -178,6 +188,10 @@ class OutcomeCheck {
     const std::vector<NodeId> silent_substations = feasibility_.find_silent_substations(demand);
     const RefusalEntry* entry = refusals_.find_refusal(demand, silent_substations);
     if (entry == nullptr) {
+      return;
+    }
+    if (entry->refusal.reason == RefusalReason::cleared_by_main) {
+      result.outcome = FaultOutcome::cleared_by_main;
       return;
     }
     result.refusal_reason = entry->refusal.reason;
@@ -291,6 +305,10 @@ class OutcomeCheck {
     if (is_missed && report_.is_strict && result.miss_cause.empty()) {
       add_violation(report_, Promise::p4, "{} was {}, although the injected conditions allowed it on time",
                     analysis_.format_demand(demand), get_name(result.outcome));
+    }
+    if (result.outcome == FaultOutcome::cleared_by_main && !has_ended_within_trip_delay(demand)) {
+      add_violation(report_, Promise::p4, "{} was reported as cleared by main protection, but outlasted the trip delay",
+                    analysis_.format_demand(demand));
     }
     if (result.outcome != FaultOutcome::unreported) {
       return;

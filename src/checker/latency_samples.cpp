@@ -25,7 +25,7 @@ nlohmann::ordered_json summarize_values(std::vector<double> values) {
 
 void LatencySamples::add_fault(FaultOutcome outcome, std::optional<Duration> latency) {
   if (outcome != FaultOutcome::on_time) {
-    ++miss_count_;
+    miss_count_ += outcome == FaultOutcome::cleared_by_main ? 0 : 1;
   } else if (latency) {
     on_time_values_.push_back(*latency / unit_);
   }

@@ -89,10 +89,14 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
                                         may_be_corrected(analysis_, entry) ? entry.time : Timestamp{});
     return final_at >= demand.span.from && (!entry.is_interval() || is_unreportable(analysis_, demand));
   };
+  const auto is_clearance = [&](const Refusals::value_type& entry) {
+    return entry.second->refusal.reason == RefusalReason::cleared_by_main &&
+           entry.first >= demand.span.from - kCheckpointInterval;
+  };
   // The cause is in a refusal of the fault's beginning. Later windows, and nodes that started during the fault, see
   // only its remaining currents.
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
-    return std::tuple(is_report(*entry.second),
+    return std::tuple(is_report(*entry.second), is_clearance(entry),
                       !analysis_.get_timeline(entry.second->reporter).is_down({demand.span.from, demand.span.from}),
                       entry.first < demand.span.from + area.timing.window_length,
                       entry.first >= to_tick(demand.span.from), !entry.second->refusal.substations.empty(),

@@ -17,8 +17,8 @@ struct Violation {
   std::string detail;
 };
 
-enum class FaultOutcome : std::uint8_t { on_time, late, refused, undetectable, unreported };
-BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreported)
+enum class FaultOutcome : std::uint8_t { on_time, late, refused, undetectable, unreported, cleared_by_main };
+BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreported, cleared_by_main)
 
 enum class DemandKind : std::uint8_t { fault, reclose, breaker_failure };
 BOOST_DESCRIBE_ENUM(DemandKind, fault, reclose, breaker_failure)
@@ -28,6 +28,8 @@ struct StageReport {
   DemandKind kind = DemandKind::reclose;
   FaultOutcome outcome = FaultOutcome::unreported;
   std::optional<Duration> latency;
+  std::optional<RefusalReason> refusal_reason;
+  std::optional<Verdict> inhibition;
 };
 
 /// The judgement of one injected fault. docs/reports.md defines the fields.

@@ -46,6 +46,17 @@ ReportJson find_late_reason(const FaultReport& fault) {
   return fault.rejection ? get_name(*fault.rejection) : "not_received";
 }
 
+ReportJson find_refusal_reason(std::optional<RefusalReason> reason, std::optional<Verdict> inhibition) {
+  return inhibition ? ReportJson(get_name(*inhibition)) : convert_optional(reason, get_name<RefusalReason>);
+}
+
+ReportJson make_outcome_counts(const std::vector<FaultOutcome>& outcomes) {
+  ReportJson counts;
+  for_each_enumerator<FaultOutcome>(
+      [&](FaultOutcome outcome) { counts[std::string(get_name(outcome))] = std::ranges::count(outcomes, outcome); });
+  return counts;
+}
+
 ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, const FaultReport& result) {
   const auto get_node_name = [&](NodeId node) { return facts.get_node_name(node); };
   const auto get_terminal_name = [&](TerminalId terminal) { return facts.get_terminal_name(terminal); };
@@ -75,8 +86,7 @@ ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, co
           {"type", fault.type},
           {"position", fault.position},
           {"resistance_ohm", fault.resistance_ohm},
-          {"refusal_reason", result.inhibition ? ReportJson(get_name(*result.inhibition))
-                                               : convert_optional(result.refusal_reason, get_name<RefusalReason>)},
+          {"refusal_reason", find_refusal_reason(result.refusal_reason, result.inhibition)},
           {"late_reason", find_late_reason(result)},
           {"missing_substations", convert_items(result.missing_substations, get_node_name)},
           {"miss_cause", result.miss_cause.empty() ? ReportJson() : ReportJson(result.miss_cause)},
@@ -89,6 +99,7 @@ ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, co
           {"later_stages", convert_items(result.later_stages, [](const StageReport& stage) {
              return ReportJson{{"kind", get_name(stage.kind)},
                                {"outcome", get_name(stage.outcome)},
+                               {"reason", find_refusal_reason(stage.refusal_reason, stage.inhibition)},
                                {"latency_ms", to_json_ms(stage.latency)}};
            })}};
 }
@@ -105,19 +116,19 @@ ReportJson make_handover_json(const RunFacts& facts, const Handover& handover) {
 
 /// Summarizes the faults and handovers of `area`, or of all areas.
 ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
-  std::map<FaultOutcome, std::size_t> outcome_counts;
+  std::vector<FaultOutcome> outcomes;
+  std::vector<FaultOutcome> stage_outcomes;
   LatencySamples latencies;
   LatencySamples first_evidence_latencies;
   LatencySamples inception_latencies;
   LatencySamples latencies_above_path;
   LatencySamples master_latencies(1us);
-  std::size_t fault_count = 0;
   for (const FaultReport& fault : report.faults) {
     if (fault.area != area.value_or(fault.area)) {
       continue;
     }
-    ++fault_count;
-    ++outcome_counts[fault.outcome];
+    outcomes.push_back(fault.outcome);
+    std::ranges::transform(fault.later_stages, std::back_inserter(stage_outcomes), &StageReport::outcome);
     latencies.add_fault(fault.outcome, fault.latency);
     first_evidence_latencies.add_fault(fault.outcome, fault.first_evidence_latency);
     inception_latencies.add_fault(fault.outcome, fault.inception_latency);
@@ -128,13 +139,12 @@ ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
   if (area) {
     summary["area"] = to_underlying(*area);
   }
-  summary["fault_count"] = fault_count;
-  for_each_enumerator<FaultOutcome>(
-      [&](FaultOutcome outcome) { summary[std::string(get_name(outcome))] = outcome_counts[outcome]; });
-  summary["on_time_share"] =
-      fault_count == 0
-          ? ReportJson()
-          : ReportJson(static_cast<double>(outcome_counts[FaultOutcome::on_time]) / static_cast<double>(fault_count));
+  summary["fault_count"] = outcomes.size();
+  summary.update(make_outcome_counts(outcomes));
+  const double due_count = static_cast<double>(outcomes.size()) - summary["cleared_by_main"].get<double>();
+  summary["on_time_share"] = due_count == 0 ? ReportJson() : ReportJson(summary["on_time"].get<double>() / due_count);
+  summary["later_stage_count"] = stage_outcomes.size();
+  summary["later_stages"] = make_outcome_counts(stage_outcomes);
   summary["latency_ms"] = latencies.summarize();
   summary["first_evidence_latency_ms"] = first_evidence_latencies.summarize();
   summary["inception_latency_ms"] = inception_latencies.summarize();

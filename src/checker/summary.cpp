@@ -44,7 +44,8 @@ std::string format_fault_remarks(const ReportJson& fault) {
     }
   }
   for (const ReportJson& stage : fault["later_stages"]) {
-    remarks.push_back(get_text(stage["kind"]) + " " + get_text(stage["outcome"]));
+    remarks.push_back(get_text(stage["kind"]) + " " + get_text(stage["outcome"]) +
+                      (stage["reason"].is_null() ? "" : " (" + get_text(stage["reason"]) + ")"));
   }
   if (fault["cleared_by"] != "wabp" && fault["cleared_by"] != "none") {
     remarks.push_back("cleared by " + get_text(fault["cleared_by"]));
@@ -52,11 +53,15 @@ std::string format_fault_remarks(const ReportJson& fault) {
   return fmt::format("{}", fmt::join(remarks, "; "));
 }
 
+bool is_missed(const ReportJson& stage) {
+  return stage["outcome"] != "on_time" && stage["outcome"] != "cleared_by_main";
+}
+
 std::string format_faults(const ReportJson& faults) {
   ReportJson listed = ReportJson::array();
   std::size_t name_width = std::string_view("element").size();
   for (const ReportJson& fault : faults) {
-    if (faults.size() <= kMaxListedItems || fault["outcome"] != "on_time") {
+    if (faults.size() <= kMaxListedItems || is_missed(fault) || std::ranges::any_of(fault["later_stages"], is_missed)) {
       listed.push_back(fault);
       name_width = std::max(name_width, get_text(fault["element"]).size());
     }
@@ -64,7 +69,7 @@ std::string format_faults(const ReportJson& faults) {
   if (listed.empty()) {
     return "";
   }
-  constexpr std::string_view kRow = "{:>9}  {:<{}}  {:<4}  {:<12}  {:>7}  {:>6}  {:>9}  {}";
+  constexpr std::string_view kRow = "{:>9}  {:<{}}  {:<4}  {:<15}  {:>7}  {:>6}  {:>9}  {}";
   return fmt::format("\n{} (times in ms)\n",
                      listed.size() == faults.size() ? "Faults" : "Faults that were not on time") +
          fmt::format(kRow, "at", "element", name_width, "type", "outcome", "latency", "path", "inception",
@@ -77,12 +82,23 @@ std::string format_faults(const ReportJson& faults) {
          });
 }
 
-std::string format_statistics(const ReportJson& summary) {
-  std::string text = fmt::format("\nFaults: {}", get_text(summary["fault_count"]));
+std::string format_outcome_counts(std::string_view label, const ReportJson& total, const ReportJson& counts) {
+  std::string text = fmt::format("{}: {}", label, get_text(total));
   for_each_enumerator<FaultOutcome>([&](FaultOutcome outcome) {
-    text += fmt::format(", {} {}", get_name(outcome), get_text(summary[std::string(get_name(outcome))]));
+    const ReportJson& count = counts[std::string(get_name(outcome))];
+    if (outcome != FaultOutcome::cleared_by_main || count != 0) {
+      text += fmt::format(", {} {}", get_name(outcome), get_text(count));
+    }
   });
-  text += '\n';
+  return text + '\n';
+}
+
+std::string format_statistics(const ReportJson& summary) {
+  std::string text = '\n' + format_outcome_counts("Faults", summary["fault_count"], summary);
+  if (summary["later_stage_count"] != 0) {
+    text += format_outcome_counts("Reclose and breaker-failure stages", summary["later_stage_count"],
+                                  summary["later_stages"]);
+  }
   if (summary["latency_ms"].is_null()) {
     return text;
   }

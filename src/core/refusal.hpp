@@ -21,10 +21,13 @@ enum class RefusalReason : std::uint8_t {
   /// The zone has other breakers in the configuration of its substation.
   config_mismatch,
   /// Only in status: the branch's differential current has outlasted any fault.
-  standing_differential
+  standing_differential,
+  /// No miss: other relays isolated the zone before its trip delay ran out. The history shows it as an outcome.
+  cleared_by_main
 };
 BOOST_DESCRIBE_ENUM(RefusalReason, missing_frames, bad_quality, contradictory_evidence, before_start, no_holder,
-                    window_closed, misaligned, alignment_unverified, config_mismatch, standing_differential)
+                    window_closed, misaligned, alignment_unverified, config_mismatch, standing_differential,
+                    cleared_by_main)
 
 /// Returns whether `reason` arises from complete, usable records whose currents do not sum to zero.
 constexpr bool has_differential_current(RefusalReason reason) {

@@ -144,6 +144,10 @@ OrderedJson make_timeline(const FaultHistory& fault) {
     }
   }
   for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+    if (entry.refusal.reason == RefusalReason::cleared_by_main) {
+      add_step(entry.time, entry.reporter, get_name(entry.refusal.reason), "isolated within the trip delay");
+      continue;
+    }
     const auto names = fault.catalog->get_node_names(entry.refusal.substations);
     add_step(entry.time, entry.reporter, "refused",
              fmt::format("{}{}{}", get_name(entry.refusal.reason), names.empty() ? "" : ": ", fmt::join(names, ", ")));

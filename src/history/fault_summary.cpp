@@ -63,6 +63,11 @@ void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
   summary["outcome"] = "refused";
   std::set<NodeId> substations;
   for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+    // One master's complete records of the clearance outweigh what other nodes missed.
+    if (entry.refusal.reason == RefusalReason::cleared_by_main) {
+      summary.update({{"outcome", get_name(entry.refusal.reason)}, {"reason", nullptr}});
+      return;
+    }
     // A reason that names substations is the more specific one.
     if (summary["reason"].is_null() || !entry.refusal.substations.empty()) {
       summary["reason"] = get_name(entry.refusal.reason);

@@ -31,7 +31,7 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       refusals_(config, links_, endpoint_, log, start),
       coverage_(config, links_, log),
       engine_(config, start.time, *this, refusals_),
-      trace_recorder_(engine_, log),
+      trace_recorder_(config_.zones, log),
       dispatcher_(config, endpoint_, authority_, links_, engine_, orders_, detours_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, clock_monitor_),
       cache_warmer_(config.area.timing, refusals_, authority_),
@@ -108,6 +108,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
     engine_.on_records(envelope.sender, frame.tick, as_span(frame.records), envelope.received_at);
     if (is_plausible_tick(frame.tick, envelope.received_at)) {
       links_.on_frame(link_index, frame, envelope.received_at);
+      trace_recorder_.add_records(envelope.sender, frame.tick, as_span(frame.records));
     }
     frame_count_ += frame.part_index == 0 ? 1 : 0;
     reported_epoch = frame.epoch;
@@ -188,14 +189,15 @@ void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evi
   authority_.renew_commitment(now_, /*is_area_disturbed=*/true);
   refusals_.on_decision(zone.id, evidence.tick);
   dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
-  trace_recorder_.request_trace(zone, window, evidence.tick);
+  trace_recorder_.request_trace(zone, window, evidence.tick + kTraceMargin);
   cache_warmer_.on_decision(zone, evidence);
 }
 
 void Master::on_refusal(const Refusal& refusal) {
-  ++refusal_count_;
+  refusal_count_ += refusal.reason == RefusalReason::cleared_by_main ? 0 : 1;
   const auto zone = std::ranges::find(config_.zones, refusal.window.zone, &ZoneConfig::id);
-  trace_recorder_.request_latest_trace(*zone, refusal.window, now_);
+  trace_recorder_.request_trace(
+      *zone, refusal.window, get_window_close_time(refusal.window, zone->settings, config_.area.timing) - kTraceMargin);
   links_.on_sole_report(*zone, refusal.window);
   refusals_.submit_refusal(refusal);
 }

@@ -94,6 +94,10 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   const bool had_candidate_ended = candidate_ && has_candidate_ended();
   if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
     track_fault_state(result, tick, summary);
+    if (const std::optional<Tick> start =
+            main_clearance_.add_records(zone_.settings, tick, summary, result.is_healthy)) {
+      on_main_clearance(*start, tick, received_at);
+    }
   }
   std::optional<Window> decision;
   if (result.is_trip) {
@@ -144,6 +148,14 @@ void WindowTracker::on_periodic_records(Tick tick, ZoneRecords records, Timestam
   if (!is_reported && !may_trip && !is_tripped) {
     add_hidden_candidate(
         {{zone_.id, 1, tick}, RefusalReason::contradictory_evidence, find_deficient_substations(records)}, tick, now);
+  }
+}
+
+void WindowTracker::on_main_clearance(Tick start, Tick tick, Timestamp received_at) {
+  const bool has_earlier_candidate = candidate_ && get_candidate_window().start < start - kCheckpointInterval;
+  if (!has_earlier_candidate && start >= refused_until_ && start > last_fault_tick_) {
+    candidate_ = Candidate{{{zone_.id, 1, start}, RefusalReason::contradictory_evidence}, start, tick, received_at};
+    candidate_->cleared_tick = last_confirmed_tick_ = tick;
   }
 }
 
@@ -472,7 +484,10 @@ Refusal WindowTracker::take_refusal(Timestamp now) {
   if (const Tick tick = candidate.undecided_trip_tick; !candidate_ && tick >= refused_until_) {
     candidate_ = Candidate{{{zone_.id, window.stage, tick}, RefusalReason::window_closed}, tick, tick, now};
   }
-  return candidate.refusal;
+  // A mismatch that outlasts the phasor filter is that of a reclose, or of a breaker that only reads open.
+  const bool is_cleared =
+      candidate.cleared_tick != Tick{} && last_confirmed_tick_ <= candidate.cleared_tick + kCheckpointInterval;
+  return is_cleared ? Refusal{window, RefusalReason::cleared_by_main} : candidate.refusal;
 }
 
 SubstationSet WindowTracker::find_deficient_substations(ZoneRecords records) const {

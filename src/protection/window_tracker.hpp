@@ -5,6 +5,7 @@
 
 #include "protection/fault_rule.hpp"
 #include "protection/interruption_tracker.hpp"
+#include "protection/main_clearance.hpp"
 #include "protection/one_core/open_ct_tracker.hpp"
 #include "protection/standing_differential.hpp"
 
@@ -51,7 +52,9 @@ class WindowTracker {
 
   // These five require has_candidate().
   /// Returns, by index in ZoneConfig::terminals, the unverified CTs that a branch's fault may be behind.
-  std::bitset<kMaxZoneTerminals> get_unverified_cts() const { return candidate_->unverified_cts; }
+  std::bitset<kMaxZoneTerminals> get_unverified_cts() const {
+    return candidate_->cleared_tick == Tick{} ? candidate_->unverified_cts : 0;
+  }
   const Window& get_candidate_window() const { return candidate_->refusal.window; }
   /// Returns the latest tick at which the zone may have been faulted.
   Tick get_candidate_last_tick() const { return candidate_->last_tick; }
@@ -81,11 +84,15 @@ class WindowTracker {
     std::bitset<kMaxZoneTerminals> unverified_cts{};
     /// The tick of a trip that could not be decided. It needs its own refusal if it follows this candidate's window.
     Tick undecided_trip_tick{};
+    /// The tick at which other relays had isolated the fault, if that was within the trip delay.
+    Tick cleared_tick{};
   };
 
   /// The records are usable.
   void track_fault_state(const RuleResult& result, Tick tick, const RecordSummary& summary);
   std::optional<Window> on_trip(const Window& window, Tick tick, const RecordSummary& summary, Timestamp received_at);
+  /// Replaces the candidate of a fault from `start` that other relays have isolated by `tick`.
+  void on_main_clearance(Tick start, Tick tick, Timestamp received_at);
   /// Adds a candidate for records that give no decision although the zone may be faulted.
   void on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, const RecordSummary& summary,
                           Timestamp received_at);
@@ -165,6 +172,7 @@ class WindowTracker {
   Tick refused_until_;
   std::optional<Candidate> candidate_;
   InterruptionTracker interruption_;
+  MainClearanceDetector main_clearance_;
   StandingDifferential standing_differential_;
   OpenCtTracker open_ct_;
 };

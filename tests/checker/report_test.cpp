@@ -42,6 +42,35 @@ TEST_F(Reports, FaultOnTime) {
   EXPECT_THAT(format_summary(record, check_record()), testing::ContainsRegex("west-line +ag +on_time +4.02"));
 }
 
+TEST_F(Reports, RefusedLaterStageIsCountedWithItsReason) {
+  add_tenure();
+  record.grid.faults[0].stuck_breaker = TerminalId{1};
+  add_trip();
+  add_event(InjectedAction::cut, kMiddle, kInception + 60ms);
+  add_refusal(kPrimary, {kBreakerFailureTrip.decision.window, RefusalReason::bad_quality}, kInception + 230ms);
+  const Report report = expect_no_violation({});
+  write_reports(directory.get_path(), record, report);
+  const json result = json::parse(directory.read_file("report.json"));
+  expect_fields(result["faults"][0]["later_stages"][0], R"({"outcome": "refused", "reason": "bad_quality"})");
+  expect_fields(result["summary"]["later_stages"], R"({"on_time": 0, "refused": 1})");
+  EXPECT_THAT(format_summary(record, report), HasSubstr("stages: 1, on_time 0, late 0, refused 1"));
+  EXPECT_THAT(render_report(),
+              testing::AllOf(HasSubstr("0 / 1"), HasSubstr("refused (1)"), HasSubstr("(bad quality)")));
+}
+
+TEST_F(Reports, ClearanceByMainProtectionIsNoMissAndMustPrecedeTheTripDelay) {
+  add_tenure();
+  record.description->topology.zones[0].settings.trip_delay = 100ms;
+  record.grid.faults[0].periods[0].until = kInception + 70ms;
+  add_refusal(kPrimary, {kWindow, RefusalReason::cleared_by_main}, kInception + 190ms);
+  const json report = read_report_json();
+  expect_fields(report["faults"][0], R"({"outcome": "cleared_by_main", "refusal_reason": null, "miss_cause": null})");
+  expect_fields(report["summary"],
+                R"({"cleared_by_main": 1, "refused": 0, "on_time_share": null, "latency_ms": null})");
+  record.grid.faults[0].periods[0].until = kInception + 130ms;
+  expect_violation(Promise::p4, "outlasted the trip delay");
+}
+
 TEST_F(Reports, ThePageListsOrders) {
   if (!is_browser_installed()) {
     GTEST_SKIP() << "chromium is not installed";

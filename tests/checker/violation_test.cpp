@@ -122,9 +122,11 @@ TEST_F(Violations, P2AllowsRecloseAndP6AllowsBreakerFailureStage) {
   reclose.decision.window.start += 800ms;
   add_trip(reclose);
   const FaultReport fault = expect_no_violation().faults[0];
-  EXPECT_THAT(fault.later_stages,
-              testing::ElementsAre(testing::FieldsAre(DemandKind::reclose, FaultOutcome::on_time, 4020us),
-                                   testing::FieldsAre(DemandKind::breaker_failure, FaultOutcome::on_time, 4020us)));
+  EXPECT_THAT(
+      fault.later_stages,
+      testing::ElementsAre(
+          testing::FieldsAre(DemandKind::reclose, FaultOutcome::on_time, 4020us, std::nullopt, std::nullopt),
+          testing::FieldsAre(DemandKind::breaker_failure, FaultOutcome::on_time, 4020us, std::nullopt, std::nullopt)));
   EXPECT_EQ(fault.tripped_breakers.size(), 3);
 }
 

@@ -113,8 +113,10 @@ TEST_F(ScriptedPage, EveryRefusalAndAnEarlierTripCanBeFound) {
   click_element("#history-pages button");
   browser->wait_for_text(
       "#decisions", AllOf(HasSubstr("line20."), HasSubstr("line15."), Not(HasSubstr("line14.")), HasSubstr("tripped")));
+  browser->wait_for_text("#timeline", HasSubstr("Earlier fault: line"));
   click_element("#history-pages button");
   browser->wait_for_text("#decisions", HasSubstr("line119."));
+  browser->wait_for_text("#timeline", HasSubstr("Latest fault: line119."));
 }
 
 TEST_F(ScriptedPage, AnOpenGapIsCalledOpenAndItsDetailsStayOpen) {

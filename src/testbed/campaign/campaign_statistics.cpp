@@ -25,8 +25,8 @@ void add_fault(CampaignStatistics& statistics, const FaultReport& fault) {
 }  // namespace
 
 bool is_eligible(const FaultReport& fault) {
-  return fault.outcome != FaultOutcome::undetectable && !fault.inhibition &&
-         fault.path_delay.value_or(Duration{}) < kEligiblePathDelayLimit;
+  return fault.outcome != FaultOutcome::undetectable && fault.outcome != FaultOutcome::cleared_by_main &&
+         !fault.inhibition && fault.path_delay.value_or(Duration{}) < kEligiblePathDelayLimit;
 }
 
 void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {

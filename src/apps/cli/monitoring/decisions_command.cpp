@@ -124,7 +124,7 @@ ExitStatus print_decisions(DecisionsOptions options) {
 
 CommandHandler configure_decisions(CLI::App& parser) {
   const auto options = std::make_shared<DecisionsOptions>();
-  std::vector<std::string> outcomes{"refused"};
+  std::vector<std::string> outcomes{"refused", "cleared_by_main"};
   for_each_enumerator<Outcome>([&](Outcome outcome) { outcomes.emplace_back(get_name(outcome)); });
   add_deployment_option(parser, options->path);
   parser.add_option("--format", options->format, "Output format")
