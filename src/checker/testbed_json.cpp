@@ -9,6 +9,26 @@ constexpr std::size_t kListedStallCount = 100;
 
 double to_kilobits(std::uint64_t byte_count) { return static_cast<double>(byte_count) * 8 / 1000; }
 
+ReportJson make_lateness_json(const LatenessSummary& lateness, ReportJson json = ReportJson::object()) {
+  json.update({{"count", lateness.sample_count},
+               {"p50_ms", to_milliseconds(lateness.p50)},
+               {"p99_ms", to_milliseconds(lateness.p99)},
+               {"p99.9_ms", to_milliseconds(lateness.p999)},
+               {"max_ms", to_milliseconds(lateness.max)}});
+  return json;
+}
+
+ReportJson make_lag_json(const TestbedRecord& testbed) {
+  if (!testbed.simulator_lag) {
+    return nullptr;
+  }
+  ReportJson json = make_lateness_json(*testbed.simulator_lag);
+  for (const auto& [area, lag] : testbed.replica_lags) {
+    json["areas"].push_back(make_lateness_json(lag, {{"area", to_underlying(area)}}));
+  }
+  return json;
+}
+
 ReportJson make_host_json(const RunFacts& facts, const HostRecord& host) {
   ReportJson json{{"name", host.name},
                   {"node_count", host.nodes.size()},
@@ -18,12 +38,7 @@ ReportJson make_host_json(const RunFacts& facts, const HostRecord& host) {
                   {"longest_stalls", ReportJson::array()},
                   {"measurements", ReportJson::object()}};
   for (const LatenessSummary& lateness : host.lateness) {
-    json["lateness"].push_back({{"component", lateness.component},
-                                {"count", lateness.sample_count},
-                                {"p50_ms", to_milliseconds(lateness.p50)},
-                                {"p99_ms", to_milliseconds(lateness.p99)},
-                                {"p99.9_ms", to_milliseconds(lateness.p999)},
-                                {"max_ms", to_milliseconds(lateness.max)}});
+    json["lateness"].push_back(make_lateness_json(lateness, {{"component", lateness.component}}));
   }
   std::vector<HostStall> stalls = host.stalls;
   std::ranges::sort(stalls, std::greater<>(), &HostStall::duration);
@@ -58,6 +73,7 @@ ReportJson make_testbed_json(const RunFacts& facts) {
                          [](const TripSignal& signal) { return to_milliseconds(signal.get_delay()); });
   return {{"stall_ms", summarize_values(stalls_ms)},
           {"trip_signal_delay_ms", summarize_values(trip_delays_ms)},
+          {"simulator_lag", make_lag_json(facts.record.testbed)},
           {"clock_error_ms", summarize_values(clock_errors_ms)},
           {"hosts", hosts}};
 }

@@ -7,6 +7,7 @@
 #include "record/grid_record.hpp"
 #include "record/node_log.hpp"
 #include "record/order_record.hpp"
+#include "record/testbed_record.hpp"
 #include "record/topology.hpp"
 #include "record/traffic_record.hpp"
 
@@ -27,7 +28,7 @@ enum class InjectedAction : std::uint8_t {
   impair,
   cut_link,
   handover,
-  /// Not injected: the grid simulator stalled, so the targets had no readings. It makes the run invalid.
+  /// Not injected: the area's replica of the grid simulator was behind or cut off, so the targets had no readings.
   feed_stall
 };
 BOOST_DESCRIBE_ENUM(InjectedAction, kill, restart, pause, clock_step, clock_drift, disk_stall, disk_full, flood, cut,
@@ -56,16 +57,6 @@ struct InjectedEvent {
 struct HostStall {
   Timestamp at;
   Duration duration{};
-};
-
-/// How long after their due time one testbed component, such as "link emulator", performed its actions.
-struct LatenessSummary {
-  std::string component;
-  std::uint64_t sample_count = 0;
-  Duration p50{};
-  Duration p99{};
-  Duration p999{};
-  Duration max{};
 };
 
 /// A figure that report.json passes on, such as "udp_probe_round_trip_p99_ms".
@@ -136,6 +127,7 @@ struct RunRecord {
   /// In order of issue.
   std::vector<OrderRecord> orders;
   std::vector<RemovedTerminal> removed_terminals;
+  TestbedRecord testbed;
 };
 
 /// Adds the record of another emulator shard or host.

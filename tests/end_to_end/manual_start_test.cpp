@@ -1,9 +1,8 @@
+#include "end_to_end/local_grid.hpp"
 #include "end_to_end/program_test.hpp"
 #include "planner/deployment.hpp"
 #include "planner/node_config.hpp"
 #include "storage/log_directory.hpp"
-#include "testbed/feed/distributor.hpp"
-#include "testbed/feed/grid_service.hpp"
 #include "testbed/launcher/placement.hpp"
 #include "testbed/scenario/scenario.hpp"
 
@@ -32,24 +31,22 @@ TEST_F(ManualStartTest, DaemonsTripAFaultWithoutTheLauncher) {
                                      get_node_config_path(directory.get_path(), node)}));
   }
 
-  GridSimulator grid(plan, make_grid_events(scenario), scenario.seed);
-  GridService service(plan, grid, UdpSocket(placement.grid_service.address, kFeedSocketOptions));
-  Distributor distributor(AreaId{}, UdpSocket(distributor_address, kFeedSocketOptions), placement.grid_service.address);
-  grid.start_scenario(read_system_time());
-  const auto serve_grid_until_tripped = [&] {
-    service.process_events(read_system_time());
-    distributor.process_events(read_system_time());
-    return std::ranges::count(grid.get_record().breaker_operations, TripOrigin::wabp, &BreakerOperation::origin) > 0;
+  LocalGrid grid(scenario, plan, placement);
+  grid.feed.start_scenario(read_system_time());
+  std::optional<TerminalId> breaker;
+  const auto find_tripped_breaker = [&] {
+    const std::vector<BreakerOperation> operations = grid.feed.copy_grid_record().breaker_operations;
+    const auto trip = std::ranges::find(operations, TripOrigin::wabp, &BreakerOperation::origin);
+    breaker = trip != operations.end() ? std::optional(trip->breaker) : std::nullopt;
+    return breaker.has_value();
   };
-  ASSERT_TRUE(wait_until(serve_grid_until_tripped, 1ms)) << read_output();
+  ASSERT_TRUE(wait_until(find_tripped_breaker)) << read_output();
 
   for (ChildProcess& daemon : daemons) {
     daemon.send_signal(SIGTERM);
     expect_exit_status(daemon, 0);
   }
-  const auto trip =
-      std::ranges::find(grid.get_record().breaker_operations, TripOrigin::wabp, &BreakerOperation::origin);
-  const PlanNode& substation = get_node(plan, get_terminal(plan, trip->breaker).substation);
+  const PlanNode& substation = get_node(plan, get_terminal(plan, *breaker).substation);
   EXPECT_THAT(
       read_log(get_node_directory(directory.get_path(), substation) / "data").entries,
       testing::Contains(testing::VariantWith<CommandEntry>(testing::Field(&CommandEntry::verdict, Verdict::executed))));

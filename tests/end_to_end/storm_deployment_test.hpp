@@ -1,12 +1,10 @@
 #pragma once
 
 #include "config/config_file.hpp"
+#include "end_to_end/local_grid.hpp"
 #include "end_to_end/operator_test.hpp"
 #include "planner/deployment.hpp"
 #include "planner/plan_file.hpp"
-#include "runtime/scheduling.hpp"
-#include "testbed/feed/distributor.hpp"
-#include "testbed/feed/grid_service.hpp"
 #include "testbed/launcher/placement.hpp"
 #include "testbed/scenario/scenario.hpp"
 
@@ -62,28 +60,28 @@ class StormDeploymentTest : public OperatorTest {
   }
 
   void start_storm() {
-    grid_thread_ = std::jthread([this](const std::stop_token& stop_token) { serve_grid(stop_token); });
+    grid_.emplace(scenario, grid_plan_, placement_);
     for (const PlanNode& node : plan.nodes) {
       daemons_.push_back(start_daemon(node, get_initial_program_directory()));
     }
     wait_for_both_masters();
-    is_storm_requested_ = true;
+    grid_->feed.start_scenario(read_system_time());
     wait_for_faults(2);
   }
 
   void wait_for_faults(std::size_t count) const {
-    const std::size_t total_count = fault_count_ + count;
-    EXPECT_TRUE(wait_until([&] { return fault_count_ >= total_count; }));
+    const std::size_t total_count = count_faults() + count;
+    EXPECT_TRUE(wait_until([&] { return count_faults() >= total_count; }));
   }
 
   /// Returns the record without the last faults, which may still be in progress.
   GridRecord stop_storm() {
     wait_for_faults(5);
-    const std::size_t fault_count = fault_count_;
+    const std::size_t fault_count = count_faults();
     std::this_thread::sleep_for(1s);
     final_area = query_area();
-    grid_thread_ = {};
-    GridRecord record = grid_.get_record();
+    GridRecord record = grid_->feed.copy_grid_record();
+    grid_.reset();
     expect_no_healthy_trip(record);
     record.faults.resize(fault_count);
     return record;
@@ -156,20 +154,7 @@ class StormDeploymentTest : public OperatorTest {
     EXPECT_TRUE(wait_until([&] { return query_area()["standby_fit"] == true; })) << query_area();
   }
 
-  void serve_grid(const std::stop_token& stop_token) {
-    set_realtime_priority(1);
-    GridService service(grid_plan_, grid_, UdpSocket(placement_.grid_service.address, kFeedSocketOptions));
-    Distributor distributor(AreaId{}, UdpSocket(placement_.distributors[0].address, kFeedSocketOptions),
-                            placement_.grid_service.address);
-    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(1ms)) {
-      if (is_storm_requested_.exchange(false)) {
-        grid_.start_scenario(read_system_time());
-      }
-      service.process_events(read_system_time());
-      distributor.process_events(read_system_time());
-      fault_count_ = grid_.get_record().faults.size();
-    }
-  }
+  std::size_t count_faults() const { return grid_->feed.copy_grid_record().faults.size(); }
 
   static void expect_no_healthy_trip(const GridRecord& record) {
     for (const BreakerOperation& operation : record.breaker_operations) {
@@ -187,11 +172,8 @@ class StormDeploymentTest : public OperatorTest {
   const Plan grid_plan_ = plan;
   const UdpSocket port_reservation_{SocketAddress{}};
   const Placement placement_ = place_on_one_machine(plan, port_reservation_.get_local_address().port);
-  GridSimulator grid_{grid_plan_, make_grid_events(scenario), scenario.seed};
-  std::atomic<bool> is_storm_requested_ = false;
-  std::atomic<std::size_t> fault_count_ = 0;
   std::vector<ChildProcess> daemons_;
-  std::jthread grid_thread_;
+  std::optional<LocalGrid> grid_;
 };
 
 }  // namespace wabp

@@ -4,11 +4,12 @@
 #include <thread>
 
 #include "adapters/simulated/simulated_equipment.hpp"
+#include "feed/lossy_proxy.hpp"
 #include "planner/node_config.hpp"
 #include "planner/scenario_plan.hpp"
 #include "runtime/clock.hpp"
-#include "testbed/feed/distributor.hpp"
-#include "testbed/feed/grid_service.hpp"
+#include "testbed/feed/grid_replica.hpp"
+#include "testbed/feed/grid_sequencer.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 
 namespace wabp {
@@ -16,51 +17,28 @@ namespace {
 
 constexpr std::int64_t kSeed = 11;
 
-/// Forwards datagrams between one server and its latest client, with 20% loss, duplication and 0 to 4 ms of delay.
-class LossyProxy {
- public:
-  explicit LossyProxy(const SocketAddress& server) : server_(server) {}
-
-  SocketAddress get_address() const { return socket_.get_local_address(); }
-
-  void forward_datagrams(Timestamp now) {
-    receive_feed_datagrams(socket_, [&](const FeedDatagram& /*datagram*/, const ReceivedDatagram& received) {
-      const bool is_from_server = received.source == server_;
-      client_ = is_from_server ? client_ : received.source;
-      for (const double probability : {0.8, 0.05}) {
-        if (!is_cut && random_.draw_bernoulli(probability)) {
-          in_flight_.insert({now + from_milliseconds(random_.draw_uniform(0, 4)),
-                             {is_from_server ? client_ : server_, {received.bytes.begin(), received.bytes.end()}}});
-        }
-      }
-    });
-    while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
-      const auto node = in_flight_.extract(in_flight_.begin());
-      socket_.send_datagram(node.mapped().first, node.mapped().second);
-    }
-  }
-
-  bool is_cut = false;
-
- private:
-  SocketAddress server_;
-  SocketAddress client_;
-  UdpSocket socket_{SocketAddress{}, kFeedSocketOptions};
-  Random random_{kSeed};
-  std::multimap<Timestamp, std::pair<SocketAddress, std::vector<std::uint8_t>>> in_flight_;
-};
-
 /// One substation behind both hops of the feed, and the same substation connected directly, on a stepped clock.
 class FeedTest : public testing::Test {
  protected:
   FeedTest() {
-    simulator.start_scenario(now);
+    sequencer.append_input(ScenarioStart{now});
+    reference_simulator.simulate_to(sequencer.get_sealed_horizon(), [this](const StationUpdate& update) {
+      reference.get_source(update.substation).add_update(update);
+    });
     reference_simulator.start_scenario(now);
+    restart_replica();
     restart_substation();
   }
 
+  void restart_replica() {
+    replica.reset();
+    replica.emplace(
+        plan, events, kSeed, UdpSocket(replica_address, kFeedSocketOptions),
+        ReplicaSettings{AreaId{}, sequencer_proxy.get_address(), kDefaultLookahead, [this] { return now; }});
+  }
+
   void restart_substation() {
-    equipment.emplace(config, SimulatedEquipmentConfig{to_string(distributor_proxy.get_address()), kSeed});
+    equipment.emplace(config, SimulatedEquipmentConfig{to_string(replica_proxy.get_address()), kSeed});
   }
 
   void advance_reference() {
@@ -69,10 +47,10 @@ class FeedTest : public testing::Test {
   }
 
   void exchange_datagrams() {
-    service.process_events(now);
-    service_proxy.forward_datagrams(now);
-    distributor.process_events(now);
-    distributor_proxy.forward_datagrams(now);
+    sequencer.process_events(now);
+    sequencer_proxy.forward_datagrams(now);
+    replica->process_events(now);
+    replica_proxy.forward_datagrams(now);
   }
 
   /// Returns the number of valid measurements, each of which must match the reference but for its noise.
@@ -96,17 +74,18 @@ class FeedTest : public testing::Test {
   SubstationConfig config = make_substation_config(plan, NodeId{4});
   std::vector<GridEvent> events{{.action = StormAction{30, 3s}}};
   Timestamp now = to_tick(read_system_time());
-  GridSimulator simulator{plan, events, kSeed};
   GridSimulator reference_simulator{plan, events, kSeed};
   VirtualEquipment reference{plan, reference_simulator, kSeed};
   std::map<Tick, Measurement> expected;
 
-  UdpSocket service_socket{SocketAddress{}, kFeedSocketOptions};
-  UdpSocket distributor_socket{SocketAddress{}, kFeedSocketOptions};
-  LossyProxy service_proxy{service_socket.get_local_address()};
-  LossyProxy distributor_proxy{distributor_socket.get_local_address()};
-  GridService service{plan, simulator, std::move(service_socket)};
-  Distributor distributor{AreaId{}, std::move(distributor_socket), service_proxy.get_address()};
+  UdpSocket sequencer_socket{SocketAddress{}, kFeedSocketOptions};
+  /// Keeps the port of `replica_address` from other sockets.
+  UdpSocket port_reservation{SocketAddress{}};
+  SocketAddress replica_address{INADDR_LOOPBACK + 1, port_reservation.get_local_address().port};
+  LossyProxy sequencer_proxy{sequencer_socket.get_local_address(), kSeed};
+  LossyProxy replica_proxy{replica_address, kSeed};
+  GridSequencer sequencer{plan, std::move(sequencer_socket), {.is_distributed = true}, now};
+  std::optional<GridReplica> replica;
   std::optional<SimulatedEquipment> equipment;
 };
 
@@ -129,8 +108,16 @@ TEST_F(FeedTest, RestartedSubstationReceivesTheCurrentState) {
   }
 }
 
+TEST_F(FeedTest, SubstationFollowsARestartedReplica) {
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    run_feed(500ms);
+    restart_replica();
+    EXPECT_GT(run_feed(600ms), 400);
+  }
+}
+
 TEST_F(FeedTest, RecoversFromACutLongerThanTheRetention) {
-  for (LossyProxy* proxy : {&service_proxy, &distributor_proxy}) {
+  for (LossyProxy* proxy : {&sequencer_proxy, &replica_proxy}) {
     run_feed(300ms);
     proxy->is_cut = true;
     EXPECT_LT(run_feed(900ms), 200);
@@ -144,13 +131,13 @@ TEST_F(FeedTest, MeasuresTheDelayOfATripSignalOnTheTrueClock) {
   equipment->trip_breaker(config.terminals[0].id, now + 1h);
   std::this_thread::sleep_for(60ms);
   run_feed(100ms);
-  ASSERT_EQ(service.get_trip_signals().size(), 1);
-  EXPECT_GE(service.get_trip_signals()[0].get_delay(), 60ms);
-  EXPECT_LE(service.get_trip_signals()[0].get_delay(), read_system_time() - started_at);
+  ASSERT_EQ(sequencer.get_trip_signals().size(), 1);
+  EXPECT_GE(sequencer.get_trip_signals()[0].get_delay(), 60ms);
+  EXPECT_LE(sequencer.get_trip_signals()[0].get_delay(), read_system_time() - started_at);
 }
 
 TEST_F(FeedTest, ClockDriftRotatesTheMeasurements) {
-  service.set_clock_error(config.id, {.since = now, .drift_ppm = 1000}, now);
+  sequencer.append_input(ClockErrorChange{config.id, {.since = now, .drift_ppm = 1000}});
   Phasor ratio;
   for (const Timestamp end = now + 1s; now < end; now += 1ms) {
     advance_reference();
@@ -169,9 +156,9 @@ TEST_F(FeedTest, EachTripArrivesExactlyOnce) {
       exchange_datagrams();
       equipment->process_events(now);
     }
-    EXPECT_EQ(
-        std::ranges::count(simulator.get_record().breaker_operations, TripOrigin::wabp, &BreakerOperation::origin),
-        trip_count);
+    EXPECT_EQ(std::ranges::count(replica->get_simulator().get_record().breaker_operations, TripOrigin::wabp,
+                                 &BreakerOperation::origin),
+              trip_count);
   }
 }
 

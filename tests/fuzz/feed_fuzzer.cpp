@@ -1,10 +1,20 @@
 #include "adapters/simulated/feed_datagram.hpp"
 #include "adapters/simulated/feed_receiver.hpp"
 #include "adapters/simulated/simulated_source.hpp"
+#include "testbed/feed/replica_status.hpp"
+#include "testbed/feed/sequenced_input.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace wabp;
   const std::optional<FeedDatagram> datagram = decode_feed_datagram({data, size});
+  if (datagram && std::holds_alternative<InputBatch>(datagram->message)) {
+    for (Decoder decoder(datagram->payload); !decoder.is_at_end();) {
+      decoder.read_value<SequencedInput>();
+    }
+  }
+  if (datagram && std::holds_alternative<ReplicaReport>(datagram->message)) {
+    Decoder(datagram->payload).read_value<ReplicaStatus>();
+  }
   if (!datagram || !std::holds_alternative<FeedBatch>(datagram->message)) {
     return 0;
   }

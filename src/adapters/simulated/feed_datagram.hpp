@@ -11,7 +11,7 @@ inline constexpr UdpSocketOptions kFeedSocketOptions{.batch_size = 8, .max_datag
 
 struct FeedDatagram {
   FeedMessage message;
-  /// The encoded updates of a FeedBatch.
+  /// What follows a FeedBatch, an InputBatch or a ReplicaReport.
   ByteSpan payload;
 };
 

@@ -4,19 +4,22 @@
 
 #include "adapters/simulated/station_update.hpp"
 
-// The feed is a sequenced stream of StationUpdates from the grid service to each area's distributor, and from there to
-// each substation. A datagram is kFeedVersion and one FeedMessage. It is part of the testbed and not authenticated.
+// The feed is a log of inputs from the sequencer to each area's replica of the grid simulator, and a sequenced stream
+// of StationUpdates from that replica, the area's distributor, to each substation. A datagram is kFeedVersion and one
+// FeedMessage. It is part of the testbed and not authenticated.
 
 namespace wabp {
 
 inline constexpr std::uint8_t kFeedVersion = 2;
 /// Holds a FeedBatch with one update of kMaxChannelCount channels.
 inline constexpr std::size_t kMaxFeedDatagramSize = 12'400;
+/// A batch with this payload fits one Ethernet frame.
+inline constexpr std::size_t kMaxFeedPayloadSize = 1400;
 
 /// Followed, to the end of the datagram, by the StationUpdates from `first_sequence` on.
 struct FeedBatch {
   static constexpr std::uint8_t kTypeCode = 1;
-  /// The NodeId of a substation, or the AreaId of a distributor.
+  /// The NodeId of the substation.
   std::uint16_t stream = 0;
   std::uint64_t first_sequence = 0;
   /// The stream from `first_sequence` on holds the complete state, so the receiver needs no earlier update.
@@ -32,7 +35,7 @@ struct FeedRequest {
   std::uint64_t next_sequence = 0;
 };
 
-/// Retransmitted by a substation until the grid service has acknowledged it.
+/// Retransmitted by a substation until the sequencer has acknowledged it.
 struct FeedTrip {
   static constexpr std::uint8_t kTypeCode = 3;
   NodeId substation{};
@@ -48,6 +51,21 @@ struct FeedTripAcknowledgement {
   FeedTrip trip;
 };
 
-using FeedMessage = std::variant<FeedBatch, FeedRequest, FeedTrip, FeedTripAcknowledgement>;
+/// Followed, to the end of the datagram, by the SequencedInputs of the sequencer's log from `first_index` on.
+struct InputBatch {
+  static constexpr std::uint8_t kTypeCode = 5;
+  std::uint64_t first_index = 0;
+  /// Every input that follows this batch has this tick or a later one.
+  Tick horizon;
+  /// Further inputs did not fit.
+  bool is_truncated = false;
+};
+
+/// Followed by a ReplicaStatus. Subscribes its sender's address to the sequencer's log.
+struct ReplicaReport {
+  static constexpr std::uint8_t kTypeCode = 6;
+};
+
+using FeedMessage = std::variant<FeedBatch, FeedRequest, FeedTrip, FeedTripAcknowledgement, InputBatch, ReplicaReport>;
 
 }  // namespace wabp

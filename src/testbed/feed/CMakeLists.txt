@@ -1,1 +1,1 @@
-wabp_add_library(feed wabp_power wabp_runtime wabp_scenario)
+wabp_add_library(feed wabp_power wabp_process wabp_runtime wabp_scenario)

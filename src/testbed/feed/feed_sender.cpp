@@ -9,8 +9,6 @@ namespace {
 
 /// How far behind the horizon updates are kept. Covers the lookahead and a source's backlog.
 constexpr Duration kRetention = 500ms;
-/// A batch fits one Ethernet frame, unless a single update is larger.
-constexpr std::size_t kMaxPayloadSize = 1400;
 
 }  // namespace
 
@@ -19,7 +17,7 @@ void FeedSender::append_update(const StationUpdate& update) {
   Encoder encoder(buffer);
   encoder.write(update);
   const ByteSpan bytes = encoder.get_bytes();
-  log_.push_back({update.substation, update.effective_tick + kRetention, {bytes.begin(), bytes.end()}});
+  log_.push_back({update.effective_tick + kRetention, {bytes.begin(), bytes.end()}});
 }
 
 void FeedSender::on_request(const FeedRequest& request, const SocketAddress& source) {
@@ -43,16 +41,13 @@ bool FeedSender::has_unsent_updates() const {
 }
 
 void FeedSender::restart_stream() {
-  if (snapshot_.empty()) {
+  if (!snapshot_) {
     return;
   }
   // Unused sequence numbers keep a receiver from taking the snapshot for updates that it already has.
   first_sequence_ = restart_sequence_ = get_end_sequence() + 1;
-  for (auto& [substation, update] : snapshot_) {
-    update.expires_at = sent_horizon_ + kRetention;
-    log_.push_front(std::move(update));
-  }
-  snapshot_.clear();
+  log_.push_front({sent_horizon_ + kRetention, std::move(snapshot_->bytes)});
+  snapshot_.reset();
 }
 
 void FeedSender::send_if_due(const UdpSocket& socket, Tick horizon, Duration min_advance) {
@@ -67,8 +62,7 @@ void FeedSender::send_if_due(const UdpSocket& socket, Tick horizon, Duration min
 
 void FeedSender::trim_log(Tick horizon) {
   while (!log_.empty() && log_.front().expires_at < horizon) {
-    EncodedUpdate& latest = snapshot_[log_.front().substation];
-    latest = std::move(log_.front());
+    snapshot_ = std::move(log_.front());
     log_.pop_front();
     ++first_sequence_;
   }
@@ -83,7 +77,7 @@ void FeedSender::send_batches(const UdpSocket& socket, Tick horizon, Receiver& r
     Encoder payload(buffer);
     for (; receiver.next_sequence < get_end_sequence(); ++receiver.next_sequence) {
       const std::vector<std::uint8_t>& bytes = log_[receiver.next_sequence - first_sequence_].bytes;
-      if (payload.get_size() > 0 && payload.get_size() + bytes.size() > kMaxPayloadSize) {
+      if (payload.get_size() > 0 && payload.get_size() + bytes.size() > kMaxFeedPayloadSize) {
         break;
       }
       payload.write_bytes(bytes.data(), bytes.size());

@@ -1,17 +1,21 @@
 #pragma once
 
 #include <deque>
-#include <map>
+#include <optional>
 #include <vector>
 
 #include "adapters/simulated/feed_datagram.hpp"
 
 namespace wabp {
 
-/// The sending end of a feed stream. Keeps recent updates for retransmission, and the state before them for a receiver
-/// that has restarted.
+/// The sending end of one substation's stream. Keeps recent updates for retransmission, and the state before them for a
+/// receiver that has restarted.
 class FeedSender {
  public:
+  /// A receiver of an earlier sender follows this one if `first_sequence` exceeds all of that sender's numbers.
+  explicit FeedSender(std::uint64_t first_sequence)
+      : first_sequence_(first_sequence), restart_sequence_(first_sequence) {}
+
   void append_update(const StationUpdate& update);
   /// Makes the next send_if_due() send every update that the receiver lacks.
   void on_request(const FeedRequest& request, const SocketAddress& source);
@@ -21,7 +25,6 @@ class FeedSender {
 
  private:
   struct EncodedUpdate {
-    NodeId substation{};
     /// The update leaves the log when the horizon passes this.
     Timestamp expires_at;
     std::vector<std::uint8_t> bytes;
@@ -40,11 +43,11 @@ class FeedSender {
   /// The latest two to send a request, because a substation and its replacement run side by side.
   StaticVector<Receiver, 2> receivers_;
   std::uint16_t stream_ = 0;
-  /// The last update of each substation that was removed from `log_`.
-  std::map<NodeId, EncodedUpdate> snapshot_;
+  /// The last update that was removed from `log_`.
+  std::optional<EncodedUpdate> snapshot_;
   std::deque<EncodedUpdate> log_;
-  std::uint64_t first_sequence_ = 0;
-  std::uint64_t restart_sequence_ = 0;
+  std::uint64_t first_sequence_;
+  std::uint64_t restart_sequence_;
   Tick sent_horizon_;
   bool is_requested_ = false;
 };

@@ -68,9 +68,7 @@ struct SetClockError {
 
 using HostReport = std::variant<JoinRequest, ClockMeasurement, ActivityReport, TriggerFiring, HostFailure, HostFinished,
                                 CommandDelivery>;
-/// A LatenessSummary is the grid simulator's, for the record of the coordinator's host.
-using HostRequest =
-    std::variant<AbortRun, JoinAccepted, StartNodes, BeginScenario, StopRun, KillNode, RestartNode, SetNodeCondition,
-                 SetClockError, SetFloodRate, NetworkChange, DecisionTrigger, LatenessSummary>;
+using HostRequest = std::variant<AbortRun, JoinAccepted, StartNodes, BeginScenario, StopRun, KillNode, RestartNode,
+                                 SetNodeCondition, SetClockError, SetFloodRate, NetworkChange, DecisionTrigger>;
 
 }  // namespace wabp

@@ -5,7 +5,7 @@
 
 #include "record/run_directory.hpp"
 #include "runtime/clock.hpp"
-#include "testbed/feed/grid_service.hpp"
+#include "testbed/launcher/grid_processes.hpp"
 #include "testbed/launcher/host_connections.hpp"
 #include "testbed/launcher/scenario_operator.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
@@ -20,44 +20,24 @@ constexpr Duration kRedundancyTimeout = 1s;
 constexpr std::chrono::seconds kFinishTimeout{300};
 /// A larger error would consume the witnesses' grant margin.
 constexpr Duration kMaxClockError = 2ms;
-/// After a longer stall of the grid simulator, the substations report bad quality, so the run ends as invalid.
-constexpr Duration kMaxGridStall = 200ms;
-/// Such a run continues for this long without new faults, so that the nodes can report those that they measured.
-constexpr Duration kOverloadDrainTime = 3s;
+constexpr Duration kMaxPollInterval = 5ms;
 
 /// Margins that are larger between machines.
 struct CoordinationTiming {
-  Duration grid_lookahead;
   /// From the announcement of time 0, and of the end, to that instant.
   Duration start_notice;
   Duration stop_notice;
 };
 
-constexpr CoordinationTiming kLocalTiming{kDefaultLookahead, 50ms, 0ms};
-constexpr CoordinationTiming kDistributedTiming{45ms, 500ms, 500ms};
-
-/// After `feed_failed_at` the instruments may have given no valid measurement, so no node could detect a fault.
-/// Returns the number of fault periods that it marks as undetectable.
-std::size_t mark_unmeasured_faults(GridRecord& grid, Timestamp feed_failed_at) {
-  std::size_t marked_count = 0;
-  for (InjectedFault& fault : grid.faults) {
-    for (FaultPeriod& period : fault.periods) {
-      if (period.from + period.masked_duration > feed_failed_at && std::exchange(period.is_detectable, false)) {
-        ++marked_count;
-      }
-    }
-  }
-  return marked_count;
-}
+constexpr CoordinationTiming kLocalTiming{50ms, 0ms};
+constexpr CoordinationTiming kDistributedTiming{500ms, 500ms};
 
 class Coordinator final : Testbed {
  public:
   Coordinator(RunSetup& setup, ControlChannel local_agent)
       : setup_(setup),
         timing_(setup.is_distributed() ? kDistributedTiming : kLocalTiming),
-        grid_(setup.plan, make_grid_events(setup.scenario), setup.scenario.seed, timing_.grid_lookahead),
-        service_(setup.plan, grid_,
-                 UdpSocket(setup.placement.get_bind_address(setup.placement.grid_service.address), kFeedSocketOptions)),
+        grid_(start_grid_feed(setup)),
         hosts_(setup, std::move(local_agent), [this](const HostReport& report) { handle_report(report); }) {}
 
   std::vector<CommandDelivery> run_scenario() {
@@ -71,17 +51,15 @@ class Coordinator final : Testbed {
       throw;
     }
     const Timestamp time_zero = to_tick(read_system_time() + timing_.start_notice);
-    grid_.enable_adaptive_step();
     grid_.start_scenario(time_zero);
     executor_.emplace(setup_.scenario, setup_.plan, static_cast<Testbed&>(*this), time_zero);
     hosts_.broadcast_request(BeginScenario{});
-    grid_lateness_ = {};
-    while (read_system_time() < drain_until_.value_or(executor_->get_end_time()) && hosts_.get_failures().empty()) {
+    while (read_system_time() < grid_.get_abort_time().value_or(executor_->get_end_time()) &&
+           hosts_.get_failures().empty()) {
       process_events(executor_->get_next_deadline());
       executor_->advance_to(read_system_time());
     }
     const Timestamp ended_at = read_system_time() + timing_.stop_notice;
-    hosts_.send_request(setup_.host_index, grid_lateness_.make_summary("grid simulator"));
     hosts_.broadcast_request(StopRun{ended_at});
     process_until([] { return false; }, timing_.stop_notice);
     RunRecord record = make_record(time_zero, ended_at);
@@ -166,29 +144,9 @@ class Coordinator final : Testbed {
   void process_events(Timestamp deadline) {
     std::vector<pollfd> entries;
     hosts_.append_poll_entries(entries);
-    entries.push_back({.fd = service_.get_descriptor(), .events = POLLIN});
-    const Timestamp grid_deadline = service_.get_next_deadline();
-    wait_for_events(entries, std::min(deadline, grid_deadline) - read_system_time());
+    wait_for_events(entries, std::min(deadline - read_system_time(), kMaxPollInterval));
     hosts_.process_events(entries);
     check_host_clock();
-    const Timestamp now = read_system_time();
-    if (now >= grid_deadline) {
-      grid_lateness_.record_action(grid_deadline, now);
-    }
-    if (executor_ && now - grid_deadline > kMaxGridStall) {
-      record_feed_stall(grid_deadline, now);
-    }
-    if (now >= grid_deadline || entries.back().revents != 0) {
-      service_.process_events(now);
-    }
-  }
-
-  void record_feed_stall(Timestamp due_at, Timestamp now) {
-    if (!drain_until_) {
-      drain_until_ = now + kOverloadDrainTime;
-      grid_.cancel_pending_events();
-    }
-    feed_lateness_.record_action(due_at, now);
   }
 
   void check_host_clock() {
@@ -234,27 +192,9 @@ class Coordinator final : Testbed {
                                                    .started_at = time_zero,
                                                    .ended_at = ended_at,
                                                    .topology = setup_.topology},
-                     .grid = grid_.get_record(),
                      .events = executor_->get_injected_events(),
-                     .invalid_reasons = grid_.get_invalid_reasons(),
-                     .trip_signals = {service_.get_trip_signals().begin(), service_.get_trip_signals().end()}};
-    std::ranges::copy(executor_->get_invalid_reasons(), std::back_inserter(record.invalid_reasons));
-    for (const HostStall& stall : feed_lateness_.stalls) {
-      InjectedEvent& event = record.events.emplace_back(InjectedEvent{.event_index = setup_.scenario.events.size(),
-                                                                      .action = InjectedAction::feed_stall,
-                                                                      .at = stall.at,
-                                                                      .until = stall.at + stall.duration});
-      for (const AreaConfig& area : setup_.topology.areas) {
-        std::ranges::copy(area.substations, std::back_inserter(event.targets));
-      }
-    }
-    if (!feed_lateness_.stalls.empty()) {
-      const std::size_t unmeasured_count = mark_unmeasured_faults(record.grid, feed_lateness_.stalls.front().at);
-      record.invalid_reasons.push_back(
-          fmt::format("the grid simulator fell {:.0f} ms behind real time; the limit is {} ms. The {} faults that "
-                      "began in that stall count as undetectable",
-                      to_milliseconds(grid_lateness_.maximum), to_milliseconds(kMaxGridStall), unmeasured_count));
-    }
+                     .invalid_reasons = executor_->get_invalid_reasons()};
+    grid_.finish_run(record);
     return record;
   }
 
@@ -269,7 +209,7 @@ class Coordinator final : Testbed {
     return grid_.find_fault_terminal(fault_name, at);
   }
   std::optional<Timestamp> find_fault_inception(AreaId area, Timestamp not_before) override {
-    return find_first_inception(setup_.plan, grid_.get_record(), area, not_before);
+    return grid_.find_fault_inception(area, not_before);
   }
 
   void kill_node(NodeId node, FailureScope scope) override { send_to_host_of(node, KillNode{node, scope}); }
@@ -289,7 +229,7 @@ class Coordinator final : Testbed {
   void set_clock_error(NodeId node, const ClockError& error) override {
     send_to_host_of(node, SetClockError{node, error});
     if (!get_node(setup_.plan, node).is_master) {
-      service_.set_clock_error(node, error, read_system_time());
+      grid_.set_clock_error(node, error);
     }
   }
   void set_flood_rate(NodeId node, double datagrams_per_second) override {
@@ -301,9 +241,7 @@ class Coordinator final : Testbed {
 
   RunSetup& setup_;
   CoordinationTiming timing_;
-  GridSimulator grid_;
-  GridService service_;
-  LatenessRecorder grid_lateness_;
+  GridFeed grid_;
   HostConnections hosts_;
   SystemClock host_clock_;
   ClockMonitor host_clock_monitor_{setup_.plan.areas.front(), 0, host_clock_.read_clock()};
@@ -312,9 +250,6 @@ class Coordinator final : Testbed {
   std::map<AreaId, std::map<NodeId, AreaActivity>> activities_;
   std::optional<ScenarioOperator> operator_;
   std::optional<ScenarioExecutor> executor_;
-  std::optional<Timestamp> drain_until_;
-  /// Only the steps of the grid simulator that were later than kMaxGridStall.
-  LatenessRecorder feed_lateness_;
   std::vector<CommandDelivery> command_deliveries_;
 };
 

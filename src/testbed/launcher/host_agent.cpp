@@ -7,8 +7,8 @@
 #include "record/run_directory.hpp"
 #include "runtime/clock.hpp"
 #include "testbed/clock/elastic_clock.hpp"
-#include "testbed/feed/distributor.hpp"
 #include "testbed/launcher/core_balancer.hpp"
+#include "testbed/launcher/grid_processes.hpp"
 #include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/link_emulator.hpp"
 #include "testbed/launcher/node_deployment.hpp"
@@ -24,18 +24,6 @@ namespace {
 constexpr Duration kNodePollInterval = 200us;
 constexpr Duration kExitCheckInterval = 100ms;
 constexpr Duration kStopTimeout = 30s;
-
-[[noreturn]] int run_distributor(const RunSetup& setup, AreaId area, const ThreadScheduling& scheduling) {
-  const SocketAddress& address = setup.placement.distributors[to_underlying(area)].address;
-  Distributor distributor(area, UdpSocket(setup.placement.get_bind_address(address), kFeedSocketOptions),
-                          setup.placement.grid_service.address);
-  apply_scheduling(scheduling);
-  while (true) {
-    distributor.process_events(read_system_time());
-    pollfd descriptor{.fd = distributor.get_descriptor(), .events = POLLIN};
-    wait_for_events({&descriptor, 1}, distributor.get_next_deadline() - read_system_time());
-  }
-}
 
 /// Returns for how long the elastic clock has been held.
 Duration read_clock_hold_time() { return read_host_monotonic_time() - read_monotonic_time(); }
@@ -122,13 +110,7 @@ class HostAgent {
 
   void handle_request(const StartNodes& request) {
     setup_.apply_clock_error(request.clock_error);
-    for (const AreaConfig& area : setup_.plan.areas) {
-      if (setup_.placement.distributors[to_underlying(area.id)].host_index == setup_.host_index) {
-        const ThreadScheduling scheduling = setup_.scheduler.assign_process(kDistributorProcess);
-        distributors_.push_back(ChildProcess::fork_function(
-            "wabp-distributor", [&] { return run_distributor(setup_, area.id, scheduling); }));
-      }
-    }
+    distributors_ = start_grid_replicas(setup_);
     const std::map<NodeId, SocketAddress> shard_addresses = emulator_.start_shards(setup_);
     if (setup_.has_process_bus) {
       switchyards_ = start_switchyards(setup_);
@@ -177,7 +159,6 @@ class HostAgent {
   }
 
   void handle_request(const StopRun& request) { stop_request_ = request; }
-  void handle_request(const LatenessSummary& lateness) { host_record_.lateness.push_back(lateness); }
 
   void handle_request(const KillNode& request) {
     nodes_.at(request.node).check_for_exit();

@@ -25,11 +25,10 @@ struct ProcessClass {
 
 inline constexpr ProcessClass kSubstationProcess{10, 1};
 inline constexpr ProcessClass kWitnessProcess{20, 5};
-/// The weight is for each area.
-inline constexpr ProcessClass kGridProcess{25, 6};
+/// One replica of the grid simulator.
+inline constexpr ProcessClass kGridProcess{25, 12};
 inline constexpr ProcessClass kMasterProcess{30, 15};
 inline constexpr ProcessClass kEmulatorProcess{40, 20};
-inline constexpr ProcessClass kDistributorProcess{35, 6};
 inline constexpr int kAgentPriority = 45;
 
 const ProcessClass& get_process_class(const Plan& plan, NodeId node);

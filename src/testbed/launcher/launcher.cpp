@@ -128,11 +128,8 @@ void adapt_to_host(RunSetup& setup) {
       count_other_runnable_threads() > std::ssize(setup.scheduler.get_shared_cpu_indices()) / 2) {
     setup.scheduling.master_polling = PollingMode::sleep;
   }
-  // The grid simulator can fill a core. At a real-time priority it would then starve that core's kernel threads, which
-  // may carry the host's network traffic.
   if (!setup.is_distributed()) {
-    setup.coordinator_scheduling = setup.scheduler.assign_process(
-        {kGridProcess.realtime_priority, kGridProcess.load_weight * static_cast<double>(setup.plan.areas.size())});
+    setup.coordinator_scheduling = setup.scheduler.assign_process({kGridProcess.realtime_priority + 1, 1});
   }
   if (setup.scheduler.get_capacity() == HostCapacity::scarce && !setup.is_distributed() && !setup.scenario.authority) {
     reduce_bid_rate(setup.plan, setup.scheduler);

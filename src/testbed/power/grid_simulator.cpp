@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 #include "testbed/power/disturbances.hpp"
 #include "testbed/power/fault_injector.hpp"
@@ -9,9 +10,6 @@
 
 namespace wabp {
 namespace {
-
-/// After this long without a fault or a change, the horizon runs this far ahead, up to the next scheduled change.
-constexpr Duration kIdleLookahead = 150ms;
 
 /// Larger changes are sent on their own tick. The error that this leaves is a tenth of the line pickup.
 constexpr ChangeTolerance kImmediateTolerance{.voltage_pu = 0.002, .current_pu = 0.02, .current_fraction = 0.01};
@@ -174,6 +172,10 @@ class GridSimulator::Implementation {
       system_.timeline.set_step(std::max(base_step_, select_min_time_step(injector_.get_active_fault_count())));
     }
     const bool has_new_solution = system_.solver.get_solution_count() != solution_count;
+    if (has_new_solution) {
+      boost::hash_combine(digest_, tick.time_since_epoch().count());
+      boost::hash_combine(digest_, system_.solver.hash_voltages());
+    }
     if (tick == refresh_tick_) {
       system_.publisher.publish_changes(tick, kRefreshTolerance, handle_update);
     } else if (has_new_solution || system_.publisher.has_forced_update()) {
@@ -181,6 +183,15 @@ class GridSimulator::Implementation {
     }
     if (has_new_solution && tick > refresh_tick_) {
       refresh_tick_ = system_.timeline.schedule_at(tick + kRefreshInterval, [] {});
+    }
+  }
+
+  void simulate_actions(Tick horizon, const UpdateHandler& handle_update) {
+    if (system_.timeline.get_present() == Tick{}) {
+      simulate_tick(Tick{}, handle_update);
+    }
+    while (system_.timeline.get_next_tick() <= horizon) {
+      simulate_tick(system_.timeline.get_next_tick(), handle_update);
     }
   }
 
@@ -193,6 +204,7 @@ class GridSimulator::Implementation {
   std::chrono::milliseconds base_step_;
   std::map<std::size_t, EventProgress> progress_;
   Tick refresh_tick_;
+  std::size_t digest_ = system_.solver.hash_voltages();
   bool is_started_ = false;
   bool is_cancelled_ = false;
   bool is_step_adaptive_ = false;
@@ -219,26 +231,38 @@ void GridSimulator::start_scenario(Timestamp time_zero) {
 
 void GridSimulator::enable_adaptive_step() { implementation_->is_step_adaptive_ = true; }
 
+void GridSimulator::restrict_updates(std::optional<AreaId> area) {
+  implementation_->system_.publisher.restrict_updates(area);
+}
+
 void GridSimulator::cancel_pending_events() { implementation_->is_cancelled_ = true; }
 
 void GridSimulator::advance_to(Timestamp now, const UpdateHandler& handle_update) {
   Implementation& self = *implementation_;
+  self.simulate_actions(to_tick(now + self.lookahead_), handle_update);
+  const Tick idle_horizon = std::min(to_tick(now + kIdleLookahead), find_idle_end(now).value_or(Tick{}));
+  simulate_to(std::max(to_tick(now + self.lookahead_), idle_horizon), handle_update);
+}
+
+void GridSimulator::simulate_to(Tick horizon, const UpdateHandler& handle_update) {
+  Implementation& self = *implementation_;
   Timeline& timeline = self.system_.timeline;
-  if (timeline.get_present() == Tick{}) {
-    self.simulate_tick(Tick{}, handle_update);
-  }
-  Tick horizon = to_tick(now + self.lookahead_);
-  while (timeline.get_next_tick() <= horizon) {
-    self.simulate_tick(timeline.get_next_tick(), handle_update);
-  }
-  if (self.is_started_ && self.injector_.get_active_fault_count() == 0 && now > self.refresh_tick_ + kIdleLookahead) {
-    horizon = std::max(horizon, std::min(to_tick(now + kIdleLookahead), timeline.get_next_tick() - 1ms));
-  }
+  self.simulate_actions(horizon, handle_update);
   timeline.advance_to(std::max(horizon, timeline.get_present()));
   if (self.system_.publisher.has_forced_update()) {
     self.system_.publisher.publish_changes(timeline.get_present() + 1ms, kImmediateTolerance, handle_update);
   }
 }
+
+std::optional<Tick> GridSimulator::find_idle_end(Timestamp now) const {
+  const Implementation& self = *implementation_;
+  if (!self.is_started_ || self.injector_.get_active_fault_count() > 0 || now <= self.refresh_tick_ + kIdleLookahead) {
+    return std::nullopt;
+  }
+  return std::min(to_tick(now + 2 * kIdleLookahead), self.system_.timeline.get_next_tick() - 1ms);
+}
+
+std::uint64_t GridSimulator::get_digest() const { return implementation_->digest_; }
 
 Tick GridSimulator::get_horizon() const { return implementation_->system_.timeline.get_present(); }
 

@@ -16,6 +16,8 @@ using UpdateHandler = std::function<void(const StationUpdate&)>;
 
 /// One tick less than the shortest breaker opening time. A longer lookahead delays the fastest breakers.
 inline constexpr Duration kDefaultLookahead = 32ms;
+/// After this long without a fault or a change, the horizon runs this far ahead, up to the next scheduled change.
+inline constexpr Duration kIdleLookahead = 150ms;
 
 /// The closed-loop power system of a scenario. Does no I/O and is deterministic. All times are true times.
 class GridSimulator {
@@ -30,11 +32,20 @@ class GridSimulator {
   void start_scenario(Timestamp time_zero);
   /// Lengthens the time step while so many faults are active that their solutions would not fit into real time.
   void enable_adaptive_step();
+  /// Emits only the updates of the substations of `area`, or none. They equal those of an unrestricted simulator.
+  void restrict_updates(std::optional<AreaId> area);
   /// No further fault or disturbance starts. Those in progress continue.
   void cancel_pending_events();
 
   /// Simulates to at least `now` plus the lookahead. The first call emits the state of every substation.
   void advance_to(Timestamp now, const UpdateHandler& handle_update);
+  /// Simulates to `horizon`, unless that has passed. The solutions depend on the horizons at which the other functions
+  /// are called, but not on how often this one is.
+  void simulate_to(Tick horizon, const UpdateHandler& handle_update);
+  /// If the grid has been quiet for kIdleLookahead, returns a tick up to which it stays so unless a breaker is tripped.
+  std::optional<Tick> find_idle_end(Timestamp now) const;
+  /// Returns a hash of the tick and of every bit of the bus voltages of each solution so far.
+  std::uint64_t get_digest() const;
   /// Returns the last tick whose updates have been emitted.
   Tick get_horizon() const;
 

@@ -1,6 +1,7 @@
 #include "testbed/power/network_solver.hpp"
 
 #include <Eigen/LU>
+#include <boost/container_hash/hash.hpp>
 #include <numbers>
 
 namespace wabp {
@@ -165,6 +166,16 @@ const std::vector<ShortCircuitResult>& NetworkSolver::solve_network(const std::v
     ++solution_count_;
   }
   return results_;
+}
+
+std::size_t NetworkSolver::hash_voltages() const {
+  std::size_t hash = 0;
+  for (const SequenceNetwork& network : networks_) {
+    const std::span<const std::byte> bytes = std::as_bytes(network.get_voltages());
+    boost::hash_combine(hash,
+                        std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()}));
+  }
+  return hash;
 }
 
 std::vector<ShortCircuitResult> NetworkSolver::compute_solution(const std::vector<ShortCircuit>& short_circuits) {

@@ -52,6 +52,7 @@ class NetworkSolver {
   const std::vector<ShortCircuitResult>& solve_network(const std::vector<ShortCircuit>& short_circuits);
   bool has_network_changed() const { return !solved_short_circuits_; }
   std::uint64_t get_solution_count() const { return solution_count_; }
+  std::size_t hash_voltages() const;
 
   SequenceValues get_voltage(BusIndex bus) const {
     return {networks_[0].get_voltage(bus), networks_[1].get_voltage(bus), networks_[2].get_voltage(bus)};

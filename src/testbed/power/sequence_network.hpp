@@ -41,6 +41,7 @@ class SequenceNetwork {
   void apply_fault_currents(const std::vector<Complex>& currents);
 
   Complex get_voltage(BusIndex bus) const { return voltages_[bus]; }
+  std::span<const Complex> get_voltages() const { return voltages_; }
   /// Positive from the bus into the element.
   Complex get_current(TerminalId terminal) const { return currents_[to_underlying(terminal)]; }
 

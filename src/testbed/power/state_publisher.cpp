@@ -131,6 +131,12 @@ void StatePublisher::set_clock_offset(NodeId substation, Duration offset) {
   station.is_update_forced = true;
 }
 
+void StatePublisher::restrict_updates(std::optional<AreaId> area) {
+  for (std::size_t index = 0; index < stations_.size(); ++index) {
+    stations_[index].is_published = get_node(plan_, static_cast<NodeId>(index)).area == area;
+  }
+}
+
 void StatePublisher::publish_changes(Tick effective_tick, const ChangeTolerance& tolerance,
                                      const UpdateHandler& handle_update) {
   update_.effective_tick = effective_tick;
@@ -139,6 +145,14 @@ void StatePublisher::publish_changes(Tick effective_tick, const ChangeTolerance&
   const bool ends_offsets = !has_dc_offsets_ || has_breaker_opened();
   for (std::size_t index = 0; index < stations_.size(); ++index) {
     Station& station = stations_[index];
+    if (!station.is_published) {
+      // has_forced_update() and has_breaker_opened() cover the whole grid.
+      station.is_update_forced = false;
+      for (const TerminalId terminal : plan_.substation_terminals[index]) {
+        currents_[to_underlying(terminal)].is_breaker_closed = solver_.is_breaker_closed(terminal);
+      }
+      continue;
+    }
     if (std::exchange(station.is_update_forced, false) || has_changed(index, tolerance) ||
         (ends_offsets && station.dc_offset_pu * station.compute_offset_decay(effective_tick) > kNegligibleOffsetPu)) {
       update_.substation = static_cast<NodeId>(index);

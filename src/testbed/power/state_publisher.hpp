@@ -38,6 +38,8 @@ class StatePublisher {
   /// Makes currents jump at each step.
   void disable_dc_offsets() { has_dc_offsets_ = false; }
   void set_clock_offset(NodeId substation, Duration offset);
+  /// See GridSimulator::restrict_updates().
+  void restrict_updates(std::optional<AreaId> area);
 
   /// Returns whether a gain or a clock offset has changed since publish_changes().
   bool has_forced_update() const { return std::ranges::any_of(stations_, &Station::is_update_forced); }
@@ -73,6 +75,7 @@ class StatePublisher {
   };
   struct Station {
     Duration clock_offset{};
+    bool is_published = true;
     bool is_update_forced = true;
     std::optional<Tick> last_effective_tick;
     /// The largest in the last update.
