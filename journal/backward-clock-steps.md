@@ -26,7 +26,7 @@ against the 1 s that the checker allows for recovery from any step. `CorrectedCl
 ## Options
 
 - Resetting all of a substation's measurement state at the step also stops the false trip. It lost 2 of the 16 trips of
-  `all_clocks_step_back.toml`, whose faults were present when the ticks resumed, and it would forget a failed CT.
+  `all_clocks_step_back.toml`, whose faults were present when the ticks resumed, and it would forget a failed CT. Those two trips proved unsafe; see [staggered-steps-tripped-healthy-lines.md](staggered-steps-tripped-healthy-lines.md).
 - Discarding trackers at the step itself would also discard them at a wrong step. Waiting for a trusted clock does not, and a
   discarded tracker is that of a restarted master, so no threshold is needed for safety.
 

@@ -66,6 +66,8 @@ class DecisionEngine {
 
   /// Notes that earlier readings of the local clock are not comparable with `now`.
   void on_clock_fault(Timestamp now);
+  /// No later record is paired with one that was received before this call.
+  void discard_records() { store_.discard_records(); }
 
   /// Returns the latest tick at which one of the area's zones was faulted; Tick{} if none.
   Tick get_last_fault_tick() const { return last_fault_tick_; }

@@ -69,6 +69,12 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
   return true;
 }
 
+void RecordStore::discard_records() {
+  for (Slot& slot : slots_) {
+    slot.tick = Tick::min();
+  }
+}
+
 void RecordStore::discard_records_after(Tick limit) {
   for (Terminal& terminal : terminals_) {
     if (terminal.newest_tick <= limit) {

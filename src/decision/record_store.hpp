@@ -28,6 +28,8 @@ class RecordStore {
   /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
   bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
 
+  /// Keeps get_newest_tick().
+  void discard_records();
   /// Empties each terminal that has a record after `limit`.
   void discard_records_after(Tick limit);
 

@@ -48,6 +48,7 @@ void Master::update_clock(const ClockReading& clock) {
     links_.on_clock_fault();
     refusals_.on_clock_fault();
     if (std::chrono::abs(clock_monitor_.get_last_step()) > kMaxBridgedStep) {
+      engine_.discard_records();
       links_.end_frame_runs();
       coverage_.on_clock_step(clock_monitor_);
       reported_until_ = checkpoint_time_ = durable_until_ = {};
@@ -60,6 +61,10 @@ void Master::update_clock(const ClockReading& clock) {
 
 void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {
   update_clock(clock);
+  // The socket's queue can hold datagrams from before a backward step, which this one then follows.
+  if (received_at + kMaxBridgedStep < std::exchange(last_received_at_, received_at)) {
+    engine_.discard_records();
+  }
   if (load_shedder_.should_shed(datagram, received_at, clock)) {
     endpoint_.reject_datagram(DropCause::overload, received_at);
     return;

@@ -78,6 +78,7 @@ class Master final : public Node, private DecisionListener {
   CacheWarmer cache_warmer_;
 
   Timestamp now_;
+  Timestamp last_received_at_;
   Tick stream_until_;
   Epoch logged_epoch_{};
   /// Every window that starts before this tick has been appended to the log, if it is to be reported.

@@ -117,6 +117,11 @@ void AreaMember::on_clock_fault(Timestamp now) {
   coverage_reporter_.on_clock_fault();
 }
 
+void AreaMember::discard_records() {
+  frame_sender_.discard_frames();
+  executor_.discard_staged_decisions();
+}
+
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal(now));
   const std::optional<NodeId> duplicate = station_.endpoint.find_duplicate_peer(now);

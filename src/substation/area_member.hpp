@@ -38,6 +38,8 @@ class AreaMember {
   void on_disturbance(Timestamp now) { authority_.on_disturbance(now); }
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault(Timestamp now);
+  /// Drops the queued frames and the staged decisions.
+  void discard_records();
   void send_heartbeats(AlarmSet alarms, Timestamp now);
 
   Timestamp get_next_deadline() const { return authority_.get_next_deadline(); }

@@ -21,6 +21,7 @@ class CommandExecutor {
   void on_staged_decision(NodeId master, const ProvenDecision& content, Timestamp now);
   /// Releases the staged decisions whose epoch is held at `now`, and drops those that are executed or expired.
   void process_staged_decisions(Timestamp now);
+  void discard_staged_decisions() { staged_decisions_.clear(); }
 
   /// Continues from a process that had executed no window that is still open.
   void resume_execution() { started_at_ = {}; }

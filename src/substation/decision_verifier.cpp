@@ -38,8 +38,8 @@ std::optional<Verdict> collect_evidence(const ProvenDecision& content, const Loc
     if (remote == remote_records.end()) {
       return Verdict::incomplete_evidence;
     }
-    if (!has_valid_tag(*remote, evidence.tick, required.substation, station.authenticator)) {
-      return Verdict::forged_evidence;
+    if (const std::optional<Verdict> error = find_tag_error(*remote, evidence.tick, required.substation, station)) {
+      return error;
     }
     evidence.records.push_back(*remote);
   }

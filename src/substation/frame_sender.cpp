@@ -63,13 +63,13 @@ void FrameSender::queue_frame(Tick tick, Urgency urgency, Epoch epoch, Timestamp
   if (records.empty()) {
     return;
   }
+  const TagDomain tag_domain = station_.clock_monitor.get_step_overlap().get_tag_domain(tick);
   for (std::size_t index = 0; index < terminal_indices_.size(); ++index) {
     TaggedRecord& tagged = tagged_records_[index];
     tagged.record = records[terminal_indices_[index]];
     tagged.tags.clear();
     for (const NodeId verifier : station_.config.terminals[terminal_indices_[index]].remote_substations) {
-      tagged.tags.push_back(
-          station_.authenticator.compute_tag(TagDomain::terminal_record, verifier, tick, tagged.record));
+      tagged.tags.push_back(station_.authenticator.compute_tag(tag_domain, verifier, tick, tagged.record));
     }
   }
   frame_.tick = tick;

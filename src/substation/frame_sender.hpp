@@ -18,6 +18,7 @@ class FrameSender {
   void send_due_frames(Timestamp now);
   /// `heartbeats` are in the order of AreaConfig::masters. They share the next datagram of frames if it has room.
   void queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now);
+  void discard_frames() { packer_.take_payload(); }
   void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
 
   /// Returns the first tick after `tick` at which a datagram may be due.

@@ -17,8 +17,10 @@ class RecordHistory {
 
   explicit RecordHistory(std::size_t terminal_count)
       : terminal_count_(terminal_count), records_(kTickCount * terminal_count) {
-    ticks_.fill(Tick::min());
+    discard_records();
   }
+
+  void discard_records() { ticks_.fill(Tick::min()); }
 
   void store_records(Tick tick, std::span<const TerminalRecord> records) {
     ticks_[get_slot(tick)] = tick;

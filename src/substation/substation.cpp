@@ -43,6 +43,10 @@ void Substation::update_clock(const ClockReading& clock) {
     // The ticks continue without a gap, although a breaker may open and reclose before the clock reaches the next one.
     if (station_.clock_monitor.get_last_step() < -kMaxBridgedStep) {
       station_.monitor.discard_trips();
+      // A substation that stepped earlier will measure the latest ticks after its step.
+      station_.history.discard_records();
+      std::ranges::for_each(members_, &AreaMember::discard_records);
+      remaining_step_time_ = kMaxBridgedGap;
     }
     for (const auto& member : members_) {
       member->on_clock_fault(now_);
@@ -175,7 +179,9 @@ void Substation::process_measurement(const Measurement& measurement) {
   if (!admit_tick(measurement.tick)) {
     return;
   }
-  const auto records = monitor_measurement(measurement, station_.clock_monitor.is_good());
+  const auto records =
+      monitor_measurement(measurement, station_.clock_monitor.is_good() && remaining_step_time_ == Duration{});
+  remaining_step_time_ = std::max<Duration>(remaining_step_time_ - 1ms, {});
   station_.history.store_records(measurement.tick, records);
   const Urgency urgency = urgency_detector_.detect_urgency(measurement, records);
   for (const auto& member : members_) {

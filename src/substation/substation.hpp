@@ -61,6 +61,8 @@ class Substation final : public Node {
   /// The latest tick that was read, and the highest for which records were made.
   Tick last_read_tick_;
   Tick last_recorded_tick_;
+  /// The measured time after a backward step for which the monitor's references are still from before it.
+  Duration remaining_step_time_{};
   /// Whether the latest EpochEntry has an epoch.
   std::optional<bool> has_logged_epoch_;
   Duration next_heartbeat_monotonic_{};

@@ -23,10 +23,18 @@ std::optional<Verdict> find_readiness_error(const ZoneConfig& /*zone*/, const Or
   return std::nullopt;
 }
 
-bool has_valid_tag(const TaggedRecord& tagged, Tick tick, NodeId source, const TagAuthenticator& authenticator) {
-  return std::ranges::any_of(as_span(tagged.tags), [&](const Tag& tag) {
-    return authenticator.verify_tag(tag, TagDomain::terminal_record, source, tick, tagged.record);
-  });
+std::optional<Verdict> find_tag_error(const TaggedRecord& tagged, Tick tick, NodeId source,
+                                      const StationServices& station) {
+  const auto has_valid_tag = [&](TagDomain domain) {
+    return std::ranges::any_of(as_span(tagged.tags), [&](const Tag& tag) {
+      return station.authenticator.verify_tag(tag, domain, source, tick, tagged.record);
+    });
+  };
+  if (has_valid_tag(TagDomain::terminal_record)) {
+    const bool may_precede_step = station.clock_monitor.get_step_overlap().contains_tick(tick);
+    return may_precede_step ? std::optional(Verdict::bad_clock) : std::nullopt;
+  }
+  return has_valid_tag(TagDomain::record_after_step) ? std::nullopt : std::optional(Verdict::forged_evidence);
 }
 
 }  // namespace wabp

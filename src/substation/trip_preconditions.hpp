@@ -16,7 +16,9 @@ std::optional<Verdict> find_command_error(const LocalZone& zone, ConfigHash conf
 /// Checks that the substation may act on a valid command for `zone`.
 std::optional<Verdict> find_readiness_error(const ZoneConfig& zone, const OrderReceiver& order_receiver);
 
-/// Returns whether one of the tags of `tagged` shows that `source` measured it at `tick`.
-bool has_valid_tag(const TaggedRecord& tagged, Tick tick, NodeId source, const TagAuthenticator& authenticator);
+/// Checks that one of the tags of `tagged` shows that `source` measured it at `tick`, and not before a recent step of
+/// all clocks.
+std::optional<Verdict> find_tag_error(const TaggedRecord& tagged, Tick tick, NodeId source,
+                                      const StationServices& station);
 
 }  // namespace wabp

@@ -49,7 +49,8 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
       std::chrono::abs(step) > std::clamp(error_bound_ / 2, kMaxClockReadDuration, kMaxUnnoticedStep);
   const bool was_good = is_good_;
   if (is_approximately_right()) {
-    trusted_until_ = std::max(trusted_until_, to_tick(previous.time));
+    last_trusted_tick_ = to_tick(previous.time);
+    trusted_until_ = std::max(trusted_until_, last_trusted_tick_);
   }
   if (std::chrono::abs(step) > kMaxBridgedStep) {
     on_large_step(to_tick(clock.time));
@@ -86,6 +87,7 @@ void ClockMonitor::trust_clock() {
 }
 
 void ClockMonitor::on_large_step(Tick tick) {
+  step_overlap_ = {last_trusted_tick_, tick};
   const TickInterval skipped = std::exchange(skipped_ticks_, {});
   revoked_ticks_ = {};
   if (skipped.from <= tick && tick < skipped.until) {

@@ -8,6 +8,7 @@
 #include "core/config.hpp"
 #include "core/coverage.hpp"
 #include "timing/peer_clock.hpp"
+#include "timing/step_overlap.hpp"
 #include "wire/message.hpp"
 
 namespace wabp {
@@ -34,6 +35,7 @@ class ClockMonitor {
   Tick get_trusted_until() const { return trusted_until_; }
   /// If the latest step over kMaxBridgedStep undid a forward step, returns the good readings between the two.
   TickInterval get_revoked_ticks() const { return revoked_ticks_; }
+  const StepOverlap& get_step_overlap() const { return step_overlap_; }
   bool is_good() const { return is_good_; }
   /// Returns whether the clock is good, or is distrusted only for an error that is too small to misdate a log entry.
   bool is_approximately_right() const { return is_good_ || is_approximately_right_; }
@@ -97,6 +99,9 @@ class ClockMonitor {
   /// The latest stale heartbeat's age, plus the steps since.
   std::optional<Duration> start_error_;
   Tick trusted_until_;
+  /// Unlike `trusted_until_`, it falls once a backward step is trusted.
+  Tick last_trusted_tick_;
+  StepOverlap step_overlap_;
   /// From `trusted_until_` at the latest large forward step until the reading after it.
   TickInterval skipped_ticks_;
   TickInterval revoked_ticks_;

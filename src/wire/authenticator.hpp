@@ -16,7 +16,9 @@ enum class TagDomain : std::uint8_t {
   grant = 2,
   witness_appointment = 3,
   peer_grant = 4,
-  key_fingerprint = 5
+  key_fingerprint = 5,
+  /// A terminal record whose source has just stepped its clock back.
+  record_after_step = 6
 };
 
 /// SipHash-2-4 with a 128-bit result.

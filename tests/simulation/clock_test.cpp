@@ -1,5 +1,6 @@
 #include "simulation/simulated_run.hpp"
 #include "support/expected_failure.hpp"
+#include "testbed/campaign/campaign.hpp"
 
 namespace wabp {
 namespace {
@@ -45,9 +46,27 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, WrongClock,
                                                           "clock_tolerance_raised"),
                                           testing::Values(0, 100)));
 
-TEST(SteppedClocks, ProtectAgainAfterTheRepeatedSecond) {
-  EXPECT_GE(simulate_clock_case("all_clocks_step_back").count_outcomes(FaultOutcome::on_time), 16);
+TEST(SteppedClocks, RefuseTheFaultsOfTheRepeatedSecondAndTripAllOthers) {
+  const SimulatedRun run = simulate_clock_case("all_clocks_step_back");
+  ASSERT_EQ(run.report.faults.size(), 19);
+  for (std::size_t index = 0; index < run.report.faults.size(); ++index) {
+    const Duration inception = run.record.grid.faults[index].periods.front().from - run.record.description->started_at;
+    const bool is_unmeasured = inception >= 1s && inception < 2s;
+    EXPECT_EQ(run.report.faults[index].outcome, is_unmeasured ? FaultOutcome::refused : FaultOutcome::on_time) << index;
+  }
 }
+
+class StaggeredSteps : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(StaggeredSteps, CauseNoWrongDecisionAndNoConflict) {
+  const CampaignRun run = execute_campaign_run({.failure_class = FailureClass::staggered_steps}, GetParam());
+  EXPECT_THAT(run.failures, testing::IsEmpty()) << run.scenario_text;
+  EXPECT_EQ(run.report.unexecuted_wrong_decision_count, 0);
+}
+
+// Release 0.6.0 tripped a refused fault with the first two seeds, and a healthy zone with the others.
+INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredSteps, testing::Values(21, 72, 47, 53, 113, 139, 192),
+                         testing::PrintToStringParamName());
 
 TEST(SteppedClocks, RefuseNoFaultOnceALargeStepIsTrusted) {
   const SimulatedRun run = simulate_unchecked_clock_case("all_clocks_step_back", [](Scenario& scenario) {

@@ -72,6 +72,9 @@ std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, co
   if (failure_class == FailureClass::lasting_paths) {
     return generate_lasting_paths_scenario(seed, area_sizes);
   }
+  if (failure_class == FailureClass::staggered_steps) {
+    return generate_staggered_steps_scenario(seed, area_sizes);
+  }
   ScenarioBuilder builder(seed);
   const bool is_storm = failure_class == FailureClass::storm;
   const int substation_count = builder.draw_area_size(area_sizes, is_storm ? std::array{60, 120} : std::array{10, 40});
