@@ -136,6 +136,7 @@ function createAreaTable(areas) {
   return createTable([
     makeColumn("Area", "area"),
     {label: "State, age", getValue: (area) => [createBadge(area.state, STATE_COLORS[area.state]), " ", getAgeElement(area.area)]},
+    {label: "Health", getValue: ({health = "unknown"}) => createBadge(health, STATE_COLORS[health])},
     makeColumn("Holder", "holder"),
     makeColumn("Epoch", "epoch"),
     {label: "Standby", getValue: (area) =>
@@ -321,7 +322,7 @@ function showAreas(areas) {
   }
   const errors = collectRows(areas, "errors").map(({area, name}) => ({area, alarm: "no HTTP answer", nodes: [name]}));
   updateAreaPanel("alarms", areas, [...errors, ...collectRows(areas, "alarms")], ["Area", "Alarm", "Nodes"]);
-  updateAreaPanel("zones", areas, collectRows(areas, "unprotected_zones"), ["Zone", "Reason", "Substations"]);
+  updateAreaPanel("zones", areas, collectRows(areas, "unprotected_zones"), ["Zone", "Health", "Inhibition", "Substations"]);
   updateAreaPanel("orders", areas, collectRows(areas, "active_orders"), ["Area", "Action", "Scope", "Target", "Operator", "Reason"]);
 }
 

@@ -89,21 +89,39 @@ OrderedJson collect_unreachable_substations(const Statuses& statuses) {
   return substations;
 }
 
-/// The standby forwards evidence and relays commands, which makes up for the holder's paths and for nothing else. It
-/// lists each zone for which that detour fails.
-OrderedJson intersect_unprotected_zones(const Statuses& statuses) {
-  std::set<std::uint32_t> other_zone_ids;
-  for (const OrderedJson& zone : statuses.back().at("unprotected_zones")) {
-    other_zone_ids.insert(zone.at("zone_id").get<std::uint32_t>());
+/// Returns a master's unprotected zones by id. Releases up to 0.6.0 give only the reason, so an inhibition hides the
+/// health.
+std::map<ZoneId, OrderedJson> index_unprotected_zones(const OrderedJson& status) {
+  std::map<ZoneId, OrderedJson> zones;
+  for (OrderedJson zone : status.at("unprotected_zones")) {
+    const std::optional<Alarm> alarm = parse_enum<Alarm>(zone.at("reason").get<std::string>());
+    const bool is_inhibition = alarm == Alarm::operator_block || alarm == Alarm::shadow_mode;
+    zone.emplace("health", is_inhibition ? OrderedJson("unknown") : zone["reason"]);
+    zone.emplace("inhibition", is_inhibition ? zone["reason"] : OrderedJson());
+    zones.emplace(zone.at("zone_id"), zone);
   }
-  const auto running_zone_ids = statuses.back().value("zone_ids", std::set<std::uint32_t>());
+  return zones;
+}
+
+/// The standby forwards evidence and hears the verdicts on relayed dry runs, which makes up for the holder's paths and
+/// for nothing else.
+OrderedJson merge_unprotected_zones(const Statuses& statuses) {
+  const std::map<ZoneId, OrderedJson> other_zones = index_unprotected_zones(statuses.back());
+  const auto running_zones = statuses.back().value("zone_ids", std::set<ZoneId>());
   OrderedJson zones = OrderedJson::array();
-  for (const OrderedJson& zone : statuses.front().at("unprotected_zones")) {
-    const std::string reason = zone.at("reason");
-    const bool is_path_failure =
-        reason == get_name(RefusalReason::missing_frames) || reason == get_name(CommandObstacle::no_timely_path);
-    const bool does_other_lack_zone = !running_zone_ids.empty() && !running_zone_ids.contains(zone.at("zone_id"));
-    if (!is_path_failure || does_other_lack_zone || other_zone_ids.contains(zone.at("zone_id"))) {
+  for (auto& [id, zone] : index_unprotected_zones(statuses.front())) {
+    const std::string health = zone["health"];
+    const bool is_path_failure = health == get_name(RefusalReason::missing_frames) || health == kNoTimelyPath ||
+                                 health == get_name(Alarm::small_path_mtu);
+    const auto other = other_zones.find(id);
+    if (is_path_failure && (running_zones.empty() || running_zones.contains(id)) &&
+        (other == other_zones.end() || other->second.at("health") == kHealthy)) {
+      zone.update({{"health", kHealthy}, {"substations", OrderedJson::array()}});
+      if (zone["inhibition"].is_null() && other != other_zones.end()) {
+        zone = other->second;
+      }
+    }
+    if (zone["health"] != kHealthy || !zone["inhibition"].is_null()) {
       zones.push_back(zone);
     }
   }
@@ -125,18 +143,34 @@ void add_unconfigured_zones(const AreaCatalog& catalog, const OrderedJson& statu
   }
 }
 
-std::string_view classify_area(const OrderedJson& summary) {
-  if (summary["holder"].is_null() || summary["unprotected_zones"].size() == summary["zone_count"]) {
+/// Replaces the zones' health, and keeps their inhibitions.
+void list_zones_without_holder(const AreaCatalog& catalog, OrderedJson& summary) {
+  const std::map<ZoneId, OrderedJson> listed_zones = index_unprotected_zones(summary);
+  summary["unprotected_zones"].clear();
+  for (const ZoneConfig& zone : catalog.get_master().zones) {
+    OrderedJson row = describe_unprotected_zone(catalog, {&zone, get_name(RefusalReason::no_holder)});
+    if (const auto listed = listed_zones.find(zone.id); listed != listed_zones.end()) {
+      row["inhibition"] = listed->second.at("inhibition");
+    }
+    summary["unprotected_zones"].push_back(row);
+  }
+}
+
+/// With `ignores_inhibitions`, returns the state that the area would have without blocks and shadow mode.
+std::string_view classify_area(const OrderedJson& summary, bool ignores_inhibitions) {
+  const std::size_t zone_count =
+      ignores_inhibitions ? summary["unhealthy_zone_count"].get<std::size_t>() : summary["unprotected_zones"].size();
+  if (summary["holder"].is_null() || zone_count == summary["zone_count"]) {
     return "unprotected";
   }
   // These alarms take away neither a zone's protection nor any redundancy.
-  const bool has_only_warnings = std::ranges::all_of(summary["alarms"], [](const OrderedJson& row) {
+  const bool has_only_warnings = std::ranges::all_of(summary["alarms"], [&](const OrderedJson& row) {
     const auto alarm = parse_enum<Alarm>(row.at("alarm").get<std::string>());
-    return alarm == Alarm::clock_unsynchronized || alarm == Alarm::clock_offset;
+    return alarm == Alarm::clock_unsynchronized || alarm == Alarm::clock_offset ||
+           (ignores_inhibitions && (alarm == Alarm::operator_block || alarm == Alarm::shadow_mode));
   });
   // The alarms of a master that did not answer are unknown.
-  return summary["unprotected_zones"].empty() && summary["errors"].empty() && has_only_warnings ? "protected"
-                                                                                                : "degraded";
+  return zone_count == 0 && summary["errors"].empty() && has_only_warnings ? "protected" : "degraded";
 }
 
 }  // namespace
@@ -144,6 +178,7 @@ std::string_view classify_area(const OrderedJson& summary) {
 OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<OrderedJson>& masters) {
   OrderedJson summary = {{"area", to_underlying(catalog.get_area().id)},
                          {"state", "unknown"},
+                         {"health", "unknown"},
                          {"holder", nullptr},
                          {"epoch", nullptr},
                          {"standby", nullptr},
@@ -151,6 +186,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
                          {"unsaved_decisions", nullptr},
                          {"command_deadline_ms", to_milliseconds(catalog.get_area().timing.command_deadline)},
                          {"zone_count", nullptr},
+                         {"unhealthy_zone_count", nullptr},
                          {"plan_id", nullptr}};
   for (const char* key :
        {"witnesses", "active_orders", "alarms", "unreachable_substations", "unprotected_zones", "errors"}) {
@@ -174,16 +210,17 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
   summary["active_orders"] = statuses.front().at("active_orders");
   summary["alarms"] = collect_alarms(catalog, statuses);
   summary["unreachable_substations"] = collect_unreachable_substations(statuses);
-  summary["unprotected_zones"] = intersect_unprotected_zones(statuses);
+  summary["unprotected_zones"] = merge_unprotected_zones(statuses);
   add_unconfigured_zones(catalog, statuses.front(), summary);
   if (summary["holder"].is_null()) {
-    summary["unprotected_zones"].clear();
-    for (const ZoneConfig& zone : catalog.get_master().zones) {
-      summary["unprotected_zones"].push_back(
-          describe_unprotected_zone(catalog, {&zone, get_name(RefusalReason::no_holder)}));
-    }
+    list_zones_without_holder(catalog, summary);
   }
-  summary["state"] = classify_area(summary);
+  // A list that is cut short must begin with the zones that need repair.
+  auto& zones = summary["unprotected_zones"].get_ref<OrderedJson::array_t&>();
+  const auto is_unhealthy = [](const OrderedJson& zone) { return zone.at("health") != kHealthy; };
+  summary["unhealthy_zone_count"] = std::stable_partition(zones.begin(), zones.end(), is_unhealthy) - zones.begin();
+  summary["state"] = classify_area(summary, false);
+  summary["health"] = classify_area(summary, true);
   return summary;
 }
 

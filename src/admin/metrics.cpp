@@ -128,8 +128,12 @@ HttpResponse make_metrics_response(const AreaCatalog& catalog, const MasterStatu
   metrics.add_family("witnesses_reachable", "Witnesses that answer.")
       .add_value(
           std::count_if(authority.witnesses.begin(), authority.witnesses.end(), std::mem_fn(&WitnessStatus::is_heard)));
-  metrics.add_family("unprotected_zones", "Zones that this master cannot trip.")
-      .add_value(find_unprotected_zones(catalog.get_master(), status).size());
+  const std::vector<UnprotectedZone> zones = find_unprotected_zones(catalog.get_master(), status);
+  metrics.add_family("unprotected_zones", "Zones that would not trip.").add_value(zones.size());
+  metrics.add_family("unhealthy_zones", "Zones that would not trip even without blocks and shadow mode.")
+      .add_value(std::ranges::count_if(zones, [](const UnprotectedZone& zone) { return zone.health != kHealthy; }));
+  metrics.add_family("inhibited_zones", "Zones under a block or shadow mode.")
+      .add_value(std::ranges::count_if(zones, [](const UnprotectedZone& zone) { return zone.inhibition.has_value(); }));
   metrics.add_family("frames_total", "Frames received.").add_value(status.frame_count);
   metrics.add_family("decisions_total", "Decisions made.").add_value(status.outcomes.decision_count);
   metrics.add_family("refusals_total", "Windows refused.").add_value(status.refusal_count);

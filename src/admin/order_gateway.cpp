@@ -28,7 +28,8 @@ std::string_view describe_cause(OrderResult result) {
     case OrderResult::not_holder:
       return "this master no longer holds authority";
     case OrderResult::standby_unavailable:
-      return "the other master is not fit to take over, or reaches fewer substations within the deadline";
+      return "the other master is not fit to take over, has yet to recover the orders, or reaches fewer substations "
+             "within the deadline";
     case OrderResult::accepted:
       break;
   }

@@ -59,39 +59,6 @@ OrderedJson describe_test_result(const AreaCatalog& catalog, NodeId substation, 
       catalog, {catalog.get_master().id, substation, result.order_issued_at, result.verdict, result.latency});
 }
 
-UnprotectedZone make_unprotected_zone(const ZoneConfig& zone, std::string_view reason, NodeId substation) {
-  UnprotectedZone unprotected{&zone, reason};
-  unprotected.substations.push_back(substation);
-  return unprotected;
-}
-
-std::set<TerminalId> find_terminals_with(CoreCondition condition, const MasterConfig& config,
-                                         const MasterStatus& status) {
-  std::set<TerminalId> matches;
-  for (const SubstationLinkStatus& link : status.substations) {
-    if (link.cores.bytes.empty() || link.has_config_mismatch) {
-      continue;
-    }
-    const std::vector<TerminalId> terminals = list_reported_terminals(config.zones, config.area.id, link.substation);
-    for (std::size_t index = 0; index < terminals.size(); ++index) {
-      if (link.cores.has_condition(condition, index, terminals.size())) {
-        matches.insert(terminals[index]);
-      }
-    }
-  }
-  return matches;
-}
-
-std::set<NodeId> find_substations_with(Alarm alarm, const MasterStatus& status) {
-  std::set<NodeId> matches;
-  for (const SubstationLinkStatus& link : status.substations) {
-    if (link.is_reachable && link.alarms.contains(alarm)) {
-      matches.insert(link.substation);
-    }
-  }
-  return matches;
-}
-
 /// Omits the orders for other plant, and other areas' orders, which MasterStatus::inherited_actions assigns to zones.
 std::vector<OperatorOrder> list_effective_orders(const MasterConfig& config, const MasterStatus& status) {
   std::vector<OperatorOrder> orders = status.active_orders;
@@ -101,109 +68,104 @@ std::vector<OperatorOrder> list_effective_orders(const MasterConfig& config, con
   return orders;
 }
 
-/// Returns SubstationLinkStatus::locally_blocked_targets for each substation with `are_orders_unknown`.
-std::map<NodeId, BlockTargetList> index_unknown_targets(const MasterStatus& status) {
-  std::map<NodeId, BlockTargetList> targets;
-  for (const SubstationLinkStatus& link : status.substations) {
-    if (link.are_orders_unknown) {
-      targets[link.substation] = link.locally_blocked_targets;
-    }
-  }
-  return targets;
-}
-
-std::vector<ZoneTerminal>::const_iterator find_breaker_with_unknown_orders(
-    const ZoneConfig& zone, const std::map<NodeId, BlockTargetList>& unknown_targets) {
-  return std::ranges::find_if(zone.breakers, [&](const ZoneTerminal& breaker) {
-    const auto is_covered = [&](const BlockTarget& target) {
-      return covers_breaker({.scope = target.scope, .target = target.id}, zone.id, breaker.terminal);
-    };
-    const auto targets = unknown_targets.find(breaker.substation);
-    return targets != unknown_targets.end() &&
-           (targets->second.empty() || std::ranges::any_of(as_span(targets->second), is_covered));
-  });
-}
-
 /// Returns the default value if `values` has no entry at `index`.
 template <class T>
 T get_zone_value(const std::vector<T>& values, std::size_t index) {
   return index < values.size() ? values[index] : T{};
 }
 
+std::string_view get_failure_name(DryRunVerdict failure) {
+  switch (failure.verdict) {
+    case Verdict::past_deadline:
+      return kNoTimelyPath;
+    case Verdict::stale_epoch:
+      return get_name(Verdict::unproven_epoch);
+    case Verdict::incomplete_evidence:
+      return get_name(RefusalReason::missing_frames);
+    case Verdict::forged_evidence:
+      return "key_mismatch";
+    case Verdict::rule_not_satisfied:
+      return failure.has_unmetered_feeder ? "unmetered_feeder" : "single_core";
+    case Verdict::blocked:
+      return get_name(Verdict::orders_unknown);
+    default:
+      return get_name(failure.verdict);
+  }
+}
+
+std::optional<Alarm> find_inhibition(const ZoneConfig& zone, std::size_t zone_index, const MasterStatus& status,
+                                     const std::vector<OperatorOrder>& orders) {
+  const std::optional<OrderAction> inherited_action = get_zone_value(status.inherited_actions, zone_index);
+  if (is_blocked(zone, orders) || inherited_action == OrderAction::block) {
+    return Alarm::operator_block;
+  }
+  if (status.alarms.contains(Alarm::shadow_mode) || inherited_action == OrderAction::shadow_on) {
+    return Alarm::shadow_mode;
+  }
+  return std::nullopt;
+}
+
+/// Completes `row`, which has its zone and the master's own inhibition, with the first failure on the way of a trip.
+void assess_zone(UnprotectedZone& row, std::size_t zone_index, const MasterStatus& status,
+                 const std::set<NodeId>& small_mtu_substations) {
+  const auto set_failure = [&](std::string_view name, const SubstationSet& substations) {
+    if (row.health == kHealthy) {
+      row.health = name;
+      row.substations = substations;
+    }
+  };
+  if (const std::optional<ZoneImpairment>& impairment = status.zones[zone_index]) {
+    set_failure(get_name(impairment->reason), impairment->substations);
+  }
+  if (get_zone_value(status.awaits_former_area, zone_index)) {
+    set_failure(get_name(Verdict::orders_unknown), {});
+  }
+  const bool is_inhibited_by_master = row.inhibition.has_value();
+  for (const auto& [substation, verdict] : get_zone_value(status.breaker_verdicts, zone_index)) {
+    // A block that the master lacks is one that the substation cannot verify the end of, or the master the start.
+    if (!verdict.is_healthy() || (verdict.verdict == Verdict::blocked && !is_inhibited_by_master)) {
+      set_failure(get_failure_name(verdict), {substation});
+    } else if (verdict.verdict == Verdict::shadow && !row.inhibition) {
+      row.inhibition = Alarm::shadow_mode;
+      set_failure(kHealthy, {substation});
+    }
+  }
+  for (const ZoneTerminal& member : row.zone->terminals) {
+    if (small_mtu_substations.contains(member.substation)) {
+      set_failure(get_name(Alarm::small_path_mtu), {member.substation});
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
-  std::set<NodeId> mismatched_substations;
-  const std::map<NodeId, BlockTargetList> unknown_targets = index_unknown_targets(status);
-  const std::set<NodeId> substations_without_output = find_substations_with(Alarm::trip_output_failed, status);
-  const std::set<NodeId> shadowed_substations = find_substations_with(Alarm::shadow_mode, status);
-  std::map<NodeId, CommandObstacle> obstacles;
-  const std::set<TerminalId> unmetered_terminals = find_terminals_with(CoreCondition::unmetered, config, status);
-  const std::set<TerminalId> single_core_terminals = find_terminals_with(CoreCondition::single_core, config, status);
+  std::set<NodeId> small_mtu_substations;
   for (const SubstationLinkStatus& link : status.substations) {
-    if (link.obstacle != CommandObstacle::none) {
-      obstacles[link.substation] = link.obstacle;
-    }
-    if (link.has_config_mismatch) {
-      mismatched_substations.insert(link.substation);
+    if (link.has_small_path_mtu) {
+      small_mtu_substations.insert(link.substation);
     }
   }
   const std::vector<OperatorOrder> orders = list_effective_orders(config, status);
-  std::vector<UnprotectedZone> zones;
+  std::vector<UnprotectedZone> rows;
   for (std::size_t index = 0; index < status.zones.size(); ++index) {
     const ZoneConfig& zone = config.zones[index];
-    const auto mismatched =
-        std::ranges::find_first_of(zone.breakers, mismatched_substations, {}, &ZoneTerminal::substation);
-    const auto inherits_order = [&](OrderAction action) {
-      return get_zone_value(status.inherited_actions, index) == action;
-    };
-    if (is_blocked(zone, orders) || inherits_order(OrderAction::block)) {
-      zones.push_back({&zone, get_name(Alarm::operator_block)});
-    } else if (status.alarms.contains(Alarm::shadow_mode) || inherits_order(OrderAction::shadow_on)) {
-      zones.push_back({&zone, get_name(Alarm::shadow_mode)});
-    } else if (const auto shadowed =
-                   std::ranges::find_first_of(zone.breakers, shadowed_substations, {}, &ZoneTerminal::substation);
-               shadowed != zone.breakers.end()) {
-      zones.push_back(make_unprotected_zone(zone, get_name(Alarm::shadow_mode), shadowed->substation));
-    } else if (const auto& impairment = status.zones[index]) {
-      zones.push_back({&zone, get_name(impairment->reason), impairment->substations});
-    } else if (mismatched != zone.breakers.end()) {
-      zones.push_back(make_unprotected_zone(zone, get_name(Alarm::config_mismatch), mismatched->substation));
-    } else if (const auto recovering = find_breaker_with_unknown_orders(zone, unknown_targets);
-               recovering != zone.breakers.end()) {
-      zones.push_back(make_unprotected_zone(zone, get_name(Alarm::orders_unknown), recovering->substation));
-    } else if (get_zone_value(status.awaits_former_area, index)) {
-      zones.push_back({&zone, get_name(Alarm::orders_unknown)});
-    } else if (const auto failed =
-                   std::ranges::find_first_of(zone.breakers, substations_without_output, {}, &ZoneTerminal::substation);
-               failed != zone.breakers.end()) {
-      zones.push_back(make_unprotected_zone(zone, get_name(Alarm::trip_output_failed), failed->substation));
-    } else if (const auto obstructed = std::ranges::find_if(
-                   zone.breakers, [&](NodeId node) { return obstacles.contains(node); }, &ZoneTerminal::substation);
-               obstructed != zone.breakers.end()) {
-      zones.push_back(
-          make_unprotected_zone(zone, get_name(obstacles.at(obstructed->substation)), obstructed->substation));
-    } else if (index < status.key_mismatches.size() && status.key_mismatches[index]) {
-      zones.push_back(
-          make_unprotected_zone(zone, get_name(CommandObstacle::key_mismatch), *status.key_mismatches[index]));
-    } else if (const auto unmetered =
-                   std::ranges::find_first_of(zone.terminals, unmetered_terminals, {}, &ZoneTerminal::terminal);
-               unmetered != zone.terminals.end()) {
-      zones.push_back(make_unprotected_zone(zone, "unmetered_feeder", unmetered->substation));
-    } else if (zone.kind == ZoneKind::bus && std::ranges::any_of(zone.terminals, [&](const ZoneTerminal& member) {
-                 return single_core_terminals.contains(member.terminal);
-               })) {
-      zones.push_back(make_unprotected_zone(zone, "single_core", zone.terminals.front().substation));
+    UnprotectedZone row{.zone = &zone, .inhibition = find_inhibition(zone, index, status, orders)};
+    assess_zone(row, index, status, small_mtu_substations);
+    if (row.get_reason() != kHealthy) {
+      rows.push_back(row);
     }
   }
-  return zones;
+  return rows;
 }
 
 OrderedJson describe_unprotected_zone(const AreaCatalog& catalog, const UnprotectedZone& unprotected) {
   return {{"zone_id", to_underlying(unprotected.zone->id)},
           {"zone", unprotected.zone->name},
           {"kind", get_name(unprotected.zone->kind)},
-          {"reason", unprotected.reason},
+          {"reason", unprotected.get_reason()},
+          {"health", unprotected.health},
+          {"inhibition", unprotected.inhibition ? OrderedJson(get_name(*unprotected.inhibition)) : OrderedJson()},
           {"substations", catalog.get_node_names(unprotected.substations)}};
 }
 

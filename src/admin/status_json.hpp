@@ -10,11 +10,20 @@ inline constexpr const char* kStatusPath = "/api/v1/status";
 /// Answers with the encoded Catalog of the running master.
 inline constexpr const char* kCatalogPath = "/api/v1/catalog";
 
-/// A zone that one master cannot trip at present.
+inline constexpr std::string_view kHealthy = "healthy";
+inline constexpr std::string_view kNoTimelyPath = "no_timely_path";
+
+/// A zone that would not trip at present, as one master sees it.
 struct UnprotectedZone {
   const ZoneConfig* zone = nullptr;
-  std::string_view reason;
+  /// Why the zone would not trip even without `inhibition`, or kHealthy.
+  std::string_view health = kHealthy;
+  /// Those that cause `health` or, if the zone is healthy, that are alone in shadow mode.
   SubstationSet substations;
+  /// Alarm::operator_block or Alarm::shadow_mode.
+  std::optional<Alarm> inhibition;
+
+  std::string_view get_reason() const { return inhibition ? get_name(*inhibition) : health; }
 };
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status);

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kFrameTimeout = 150ms;
 /// From a frame's arrival to the command's send time, and from the command's arrival to its verdict.
 constexpr Duration kCommandProcessingTime = 250us;
-/// The holder repeats its proof about ten times in this time.
-constexpr Duration kEpochAdoptionTimeout = 250ms;
 /// Shorter than the lease by one interval of measurement, so that a failure of both masters' paths ends the successor's
 /// margin before it ends the holder's connection.
 constexpr Duration kMaxAnswerAge = kWitnessLeaseLength - 100ms;
@@ -23,11 +21,10 @@ bool SubstationLink::is_connected(Timestamp now) const {
   return now < frame_received_at + kFrameTimeout && now < appointment_received_at + kWitnessLeaseLength;
 }
 
-bool SubstationLink::is_timely(const TimingSettings& timing, Duration first_hop_delay,
-                               Duration forwarding_delay) const {
-  const Duration command_delay = first_hop_delay + outbound_delay.get_delay() + kCommandProcessingTime;
+bool SubstationLink::is_timely(const TimingSettings& timing) const {
+  const Duration command_delay = outbound_delay.get_delay() + kCommandProcessingTime;
   return command_delay <= timing.command_deadline &&
-         inbound_delay.get_delay() + forwarding_delay + command_delay <= get_max_round_trip(timing);
+         inbound_delay.get_delay() + command_delay <= get_max_round_trip(timing);
 }
 
 bool SubstationLink::has_margin(const TimingSettings& timing, Timestamp now) const {
@@ -46,13 +43,8 @@ bool SubstationLink::has_late_commands(Timestamp now) const {
 }
 
 CommandObstacle SubstationLink::find_obstacle(const TimingSettings& timing, Timestamp now) const {
-  // No detour helps against these two, so they come first.
   if (has_config_mismatch) {
     return CommandObstacle::config_mismatch;
-  }
-  if (is_connected(now) && frame_received_at > epoch_agreed_at + kEpochAdoptionTimeout + outbound_delay.get_delay() +
-                                                   inbound_delay.get_delay()) {
-    return CommandObstacle::unproven_epoch;
   }
   return is_connected(now) && is_timely(timing) ? CommandObstacle::none : CommandObstacle::no_timely_path;
 }

@@ -38,8 +38,6 @@ struct SubstationLink {
   Timestamp frame_received_at = Timestamp::min();
   Timestamp appointment_received_at = Timestamp::min();
   WitnessLease lease;
-  /// The latest frame that did not contradict an epoch which this master held.
-  Timestamp epoch_agreed_at;
   bool has_config_mismatch = false;
   /// When the last two consecutive decisions ended as Verdict::past_deadline, latest first.
   std::array<Timestamp, 2> late_command_times{Timestamp::min(), Timestamp::min()};
@@ -48,9 +46,7 @@ struct SubstationLink {
   /// Returns whether messages pass in both directions.
   bool is_connected(Timestamp now) const;
   /// Returns whether a command on this substation's frames reaches it before the deadline and in its window.
-  /// `first_hop_delay` is that from the peer, for a command that this master relays, and `forwarding_delay` that to the
-  /// peer, for evidence that it forwards.
-  bool is_timely(const TimingSettings& timing, Duration first_hop_delay = {}, Duration forwarding_delay = {}) const;
+  bool is_timely(const TimingSettings& timing) const;
   /// For a connected and timely link: returns whether it shows no sign of a failure, and has a margin for jitter.
   bool has_margin(const TimingSettings& timing, Timestamp now) const;
   bool has_late_commands(Timestamp now) const;

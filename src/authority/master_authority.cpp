@@ -69,7 +69,6 @@ void MasterAuthority::on_message(const Envelope& envelope, const AuthorityMessag
     if (is_master(area_, envelope.sender)) {
       const bool is_first = now >= timers_.peer_answering_until;
       peer_outbound_delay_.add_sample(appointment->nomination_delay, is_first);
-      peer_inbound_delay_.add_sample(envelope.received_at - envelope.sent_at, is_first);
       timers_.peer_answering_until = envelope.received_at + kWitnessLeaseLength;
     }
   } else if (is_master(area_, envelope.sender)) {
@@ -100,9 +99,6 @@ void MasterAuthority::on_frame(const Envelope& envelope, Epoch reported_epoch) {
   link->delay.add_sample(envelope);
   link->reported_epoch = reported_epoch;
   link->frame_received_at = envelope.received_at;
-  if (reported_epoch == started_epoch_ || !is_latest_holder()) {
-    link->epoch_agreed_at = envelope.received_at;
-  }
   timers_.frames_arriving_until = envelope.received_at + kAllFramesTimeout;
   detect_peer_silence(envelope.received_at);
   // One faulty substation must not end a tenure, so an epoch counts only once a quorum may have granted it.
@@ -243,23 +239,6 @@ WitnessList MasterAuthority::list_relay_witnesses(NodeId target, Timestamp now) 
   return relays;
 }
 
-CommandObstacle MasterAuthority::find_command_obstacle(NodeId substation, Timestamp now) const {
-  const SubstationLink* link = substations_.find_link(substation);
-  if (link == nullptr) {
-    return CommandObstacle::no_timely_path;
-  }
-  if (const CommandObstacle obstacle = link->find_obstacle(area_.timing, now);
-      obstacle != CommandObstacle::none || is_latest_holder()) {
-    return obstacle;
-  }
-  // A holder that does not reach the substation may lack its frames too.
-  const bool can_relay =
-      now < timers_.peer_answering_until &&
-      link->is_timely(area_.timing, peer_inbound_delay_.get_delay(), peer_outbound_delay_.get_delay());
-  return link->peer_obstacle == CommandObstacle::no_timely_path && can_relay ? CommandObstacle::none
-                                                                             : link->peer_obstacle;
-}
-
 MasterAuthorityStatus MasterAuthority::get_status(Timestamp now) const {
   MasterAuthorityStatus status{is_holding(now), get_held_epoch(now).value_or(started_epoch_), is_bidding_,
                                is_peer_fit(now)};
@@ -385,8 +364,7 @@ void MasterAuthority::send_nominations(Timestamp now) {
     timers_.next_nomination_at += kNominationRoundLength / std::ssize(links);
     const SubstationLink& link = links[nomination_index_++ % links.size()];
     Nomination nomination = make_nomination(now);
-    nomination.obstacle =
-        is_shadow_mode_ && is_latest_holder() ? CommandObstacle::shadow_mode : link.find_obstacle(area_.timing, now);
+    nomination.obstacle = link.find_obstacle(area_.timing, now);
     if (link.reported_epoch < nomination.held_epoch) {
       nomination.proof = get_proof(link.node, now);
     }

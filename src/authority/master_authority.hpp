@@ -38,8 +38,6 @@ class MasterAuthority {
   /// Called once for each datagram of frames.
   void on_frame(const Envelope& envelope, Epoch reported_epoch);
   void set_config_mismatch(NodeId substation, bool has_mismatch);
-  /// While this master holds authority in shadow mode, its nominations report CommandObstacle::shadow_mode.
-  void set_shadow_mode(bool is_shadow_mode) { is_shadow_mode_ = is_shadow_mode; }
   /// Called once for each decision whose commands `substation` accepted, or received only after the deadline.
   void on_command_result(NodeId substation, bool is_late, Timestamp deadline);
   /// From then on, call renew_commitment() with each new clock reading, before any other use of that reading.
@@ -74,9 +72,6 @@ class MasterAuthority {
   EpochProof get_proof(NodeId target, Timestamp now) const;
   /// Returns the witnesses that can relay a command to `target`; none while the detour through the peer is timely.
   WitnessList list_relay_witnesses(NodeId target, Timestamp now) const;
-  /// Returns what keeps this master's commands from executing at `substation`. A standby adds what keeps the holder's
-  /// from executing, even with its relay.
-  CommandObstacle find_command_obstacle(NodeId substation, Timestamp now) const;
   /// Returns whether the witnesses hear the peer although a path between the masters has failed.
   bool is_cut_from_peer(Timestamp now) const { return now >= timers_.peer_answering_until && is_peer_fit(now); }
   MasterAuthorityStatus get_status(Timestamp now) const;
@@ -150,12 +145,10 @@ class MasterAuthority {
   std::optional<Duration> majority_delay_;
   std::optional<Duration> peer_majority_delay_;
   RecentDelay peer_outbound_delay_;
-  RecentDelay peer_inbound_delay_;
   bool is_fit_ = false;
   bool is_bidding_ = false;
   bool can_peer_take_over_ = false;
   bool is_peer_silent_ = true;
-  bool is_shadow_mode_ = false;
   bool is_area_disturbed_ = false;
   std::size_t nomination_index_ = 0;
   Timestamp next_bid_at_;

@@ -134,10 +134,8 @@ void SubstationAuthority::on_nomination(const Envelope& envelope, const Nominati
     voter_.adopt_witnesses(nomination.generation, nomination.members, now);
   }
   const WitnessLease& lease = voter_.extend_lease(now >= voting_from_ ? nomination.until : Timestamp{}, now);
-  const CommandObstacle silence_cause = now < peer_report.key_mismatch_at + kWitnessLeaseLength
-                                            ? CommandObstacle::key_mismatch
-                                            : CommandObstacle::no_timely_path;
-  const CommandObstacle peer_obstacle = now < peer_report.valid_until ? peer_report.obstacle : silence_cause;
+  const CommandObstacle peer_obstacle =
+      now < peer_report.valid_until ? peer_report.obstacle : CommandObstacle::no_timely_path;
   sender_.send_message(
       envelope.sender,
       Appointment{area_.id, lease, is_peer_holding, envelope.received_at - envelope.sent_at, peer_obstacle}, now);

@@ -15,10 +15,6 @@ class SubstationAuthority {
 
   /// Takes messages from the area's masters and from other substations.
   void on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
-  /// Notes that a datagram in the name of `master` failed authentication, as its relayed commands would.
-  void on_key_mismatch(NodeId master, Timestamp now) {
-    master_reports_[get_master_index(area_, master)].key_mismatch_at = now;
-  }
   void on_timer(Timestamp now, Timestamp drained_until, bool is_clock_good);
   /// Drops every stored time.
   void on_clock_fault(Timestamp now);
@@ -70,7 +66,6 @@ class SubstationAuthority {
     bool reaches_majority = false;
     CommandObstacle obstacle = CommandObstacle::no_timely_path;
     Timestamp valid_until;
-    Timestamp key_mismatch_at;
   };
   std::array<MasterReport, 2> master_reports_{};
 };

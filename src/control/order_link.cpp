@@ -3,20 +3,6 @@
 #include <algorithm>
 
 namespace wabp {
-namespace {
-
-void add_block_target(BlockTarget target, BlockTargetList& targets) {
-  if (std::ranges::count(as_span(targets), target) > 0) {
-    return;
-  }
-  if (targets.size() < targets.capacity()) {
-    targets.push_back(target);
-  } else {
-    targets.back() = {.scope = OrderScope::area};
-  }
-}
-
-}  // namespace
 
 bool OrderLink::on_message(const OrderSync& message) {
   const bool is_new_process = message.state.process_id != remote_.process_id;
@@ -45,33 +31,6 @@ bool OrderLink::on_message(const OrderSync& message) {
   return is_new_process;
 }
 
-void OrderLink::add_rejected_block(const SignedOrder& signed_order) {
-  if (!is_inhibiting(signed_order.order.action) || std::ranges::count(as_span(rejected_blocks_), signed_order) > 0) {
-    return;
-  }
-  if (rejected_blocks_.size() < rejected_blocks_.capacity()) {
-    rejected_blocks_.push_back(signed_order);
-  } else {
-    has_unlisted_rejected_block_ = true;
-  }
-}
-
-BlockTargetList OrderLink::list_remote_blocks(bool has_block_alarm) const {
-  BlockTargetList targets = remote_.receiver.rejected_reversals;
-  if (!has_block_alarm || progress_.rejected_version == 0) {
-    return targets;
-  }
-  for (const SignedOrder& block : rejected_blocks_) {
-    if (replica_->table.is_newer(block)) {
-      add_block_target({block.order.scope, block.order.target}, targets);
-    }
-  }
-  if (has_unlisted_rejected_block_) {
-    add_block_target({.scope = OrderScope::area}, targets);
-  }
-  return targets;
-}
-
 void OrderLink::merge_page(const OrderSync& message) {
   const OrderPage& page = message.page;
   OrderTable& table = replica_->table;
@@ -87,10 +46,6 @@ void OrderLink::merge_page(const OrderSync& message) {
       must_pull_again = true;  // The page is from before the read quorum, or a query is pending.
     } else {
       progress_.rejected_version = std::max(progress_.rejected_version, version);
-      if (const OperatorOrder& order = signed_order.order; table.ends_inhibition(order) && table.has_target(order)) {
-        add_block_target({order.scope, order.target}, progress_.rejected_reversals);
-      }
-      add_rejected_block(signed_order);
     }
   }
   if (page.orders.empty() || must_pull_again) {
@@ -112,12 +67,6 @@ void OrderLink::update_progress() {
     progress_.merged_version = remote_.version;
     progress_.rejected_version = 0;
   }
-  const auto is_lifted = [&](const BlockTarget& target) {
-    return progress_.rejected_version == 0 || !replica_->table.has_inhibition() ||
-           (target.scope != OrderScope::area && !replica_->table.has_block(target.scope, target.id));
-  };
-  BlockTargetList& reversals = progress_.rejected_reversals;
-  reversals.erase(std::remove_if(reversals.begin(), reversals.end(), is_lifted), reversals.end());
   if (can_corroborate() && remote_.digest == replica_->table.get_digest()) {
     replica_->table.corroborate_orders(0, replica_->table.get_version());
   } else if (can_corroborate()) {

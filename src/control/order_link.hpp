@@ -43,9 +43,6 @@ class OrderLink {
   bool has_merged_state() const { return progress_.merged_version >= remote_.version; }
   /// Both tables hold everything of the other.
   bool is_synchronized() const;
-  /// Returns the targets that only the other node may be blocking, because it cannot verify their reversal or this node
-  /// cannot verify their block. The latter count only with `has_block_alarm`, the other node's Alarm::operator_block.
-  BlockTargetList list_remote_blocks(bool has_block_alarm) const;
   /// Each returns the highest own sequence number after whose receipt the other node, having read its log or having
   /// recovered, held nothing that this table lacks.
   std::uint64_t get_log_read_sequence() const { return log_read_sequence_; }
@@ -63,7 +60,6 @@ class OrderLink {
   bool can_corroborate() const {
     return replica_->role == OrderRole::master && holder_index_ != OrderReplica::kMastersHolderIndex;
   }
-  void add_rejected_block(const SignedOrder& signed_order);
   void merge_page(const OrderSync& message);
   OrderSync make_message(bool may_pull) const;
   void send_message(OrderSync& message, Timestamp now);
@@ -77,9 +73,6 @@ class OrderLink {
   OrderMergeProgress progress_;
   /// The first and last version of each page that overtook an earlier one.
   StaticVector<std::pair<std::uint32_t, std::uint32_t>, kMaxBurstPages> early_pages_;
-  /// The table may apply these later, from a further holder.
-  StaticVector<SignedOrder, kMaxPageOrders> rejected_blocks_;
-  bool has_unlisted_rejected_block_ = false;
   std::uint64_t log_read_sequence_ = 0;
   std::uint64_t recovered_sequence_ = 0;
   bool has_read_quorum_ = false;

@@ -132,12 +132,6 @@ bool OrderTable::is_verifiable(const SignedOrder& signed_order) const {
   return verify_order(signed_order, area_.operators);
 }
 
-bool OrderTable::has_target(const OperatorOrder& order) const {
-  bool has_breaker = false;
-  for_each_concerned_breaker(order, zones_, [&](const ZoneTerminal& /*breaker*/) { has_breaker = true; });
-  return has_breaker;
-}
-
 bool OrderTable::ends_inhibition(const OperatorOrder& order) const {
   const SignedOrder* current = find_setting_order(order);
   if (is_inhibiting(order.action) || !is_valid_setting(order) ||

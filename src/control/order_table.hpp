@@ -65,8 +65,6 @@ class OrderTable {
   /// or shadow order must also be later than that area's reversals of any revision, which remove it from the table.
   bool is_newer(const SignedOrder& signed_order) const;
   bool is_verifiable(const SignedOrder& signed_order) const;
-  /// Returns whether the scope of `order` includes a breaker of a zone that the node knows.
-  bool has_target(const OperatorOrder& order) const;
   /// Returns whether `order` may end a block or the shadow mode that is in force.
   bool ends_inhibition(const OperatorOrder& order) const;
   /// Returns whether `signed_order` is the result of find_setting_order().

@@ -277,6 +277,7 @@ void DecisionEngine::scan_branches(Timestamp now) {
       continue;
     }
     const auto records = find_zone_records(zone, *tick);
+    zone.alignment.add_records(*tick, as_span(records));
     zone.tracker.on_periodic_records(*tick, as_span(records), now);
     if (zone.tracker.has_candidate()) {
       track_zone(index, *tick);
@@ -339,7 +340,7 @@ std::optional<ZoneImpairment> DecisionEngine::get_zone_impairment(std::size_t zo
   if (!missing.substations.empty()) {
     return missing;
   }
-  if (const Zone& zone = zones_[zone_index]; degraded.substations.empty() && is_zone_misaligned(zone)) {
+  if (const Zone& zone = zones_[zone_index]; degraded.substations.empty() && zone.alignment.is_set()) {
     return ZoneImpairment{RefusalReason::misaligned, get_substations(zone.config.terminals)};
   }
   if (const Zone& zone = zones_[zone_index]; degraded.substations.empty() && zone.tracker.has_standing_differential()) {
@@ -363,15 +364,6 @@ std::optional<Tick> DecisionEngine::find_complete_branch_tick(const Zone& zone) 
     }
   }
   return std::nullopt;
-}
-
-bool DecisionEngine::is_zone_misaligned(const Zone& zone) const {
-  const std::optional<Tick> tick = find_complete_branch_tick(zone);
-  if (!tick) {
-    return false;
-  }
-  const auto records = find_zone_records(zone, *tick);
-  return is_misaligned(as_span(records));
 }
 
 StaticVector<const TerminalRecord*, kMaxZoneTerminals> DecisionEngine::find_zone_records(const Zone& zone,

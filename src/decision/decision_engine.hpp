@@ -8,6 +8,7 @@
 #include "core/config.hpp"
 #include "core/refusal.hpp"
 #include "decision/record_store.hpp"
+#include "protection/alignment_latch.hpp"
 #include "protection/window_tracker.hpp"
 
 namespace wabp {
@@ -81,6 +82,12 @@ class DecisionEngine {
   /// Returns nullptr if the record never arrived or is older than the store keeps; see RecordStore.
   const TerminalRecord* find_record(TerminalId terminal, Tick tick) const;
 
+  /// Returns the terminal's newest tick, and its record or nullptr.
+  std::pair<Tick, const TaggedRecord*> find_newest_record(TerminalId terminal) const {
+    const std::uint32_t index = *store_.find_index(terminal);
+    return {store_.get_newest_tick(index), store_.find_record(index, store_.get_newest_tick(index))};
+  }
+
   /// Sets `evidence` to the latest records that trip `window` of `zone`, one of MasterConfig::zones. Returns false if
   /// no such records are newer than `tick`.
   bool find_newer_evidence(const ZoneConfig& zone, const Window& window, Tick tick, Evidence& evidence) const;
@@ -99,6 +106,7 @@ class DecisionEngine {
     /// The latest tick that `tracker` has seen.
     Tick newest_tick;
     WindowTracker tracker;
+    AlignmentLatch alignment;
   };
 
   /// A terminal is in at most one zone of each kind. The index of no zone is the zone count.
@@ -129,7 +137,6 @@ class DecisionEngine {
   std::optional<Tick> find_complete_branch_tick(const Zone& zone) const;
   /// Passes the newest records of the next few branches to their trackers.
   void scan_branches(Timestamp now);
-  bool is_zone_misaligned(const Zone& zone) const;
   /// Returns false if a record of `tick` is missing.
   bool collect_evidence(const Zone& zone, Tick tick, Evidence& evidence) const;
   /// Keeps evaluating a zone that is not idle at `tick`, and supervises its candidate.

@@ -216,6 +216,9 @@ bool CommandDispatcher::may_relay(ByteSpan datagram, NodeId substation) {
   }
   for (MessageReader reader(datagram); reader.read_message(relayed_message_);) {
     const ProvenDecision* content = find_decision(relayed_message_);
+    if (!knows_orders && std::holds_alternative<DryRun>(relayed_message_)) {
+      return false;
+    }
     if (content == nullptr) {
       continue;
     }

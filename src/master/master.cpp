@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaxBacklog = 3ms;
 /// Longest time for which a heartbeat's confirmation waits for the disk.
 constexpr Duration kMaxSyncWait = 1s;
+/// Few sends at a time keep the decision thread free for frames.
+constexpr int kHeartbeatsPerCall = 2;
 
 }  // namespace
 
@@ -121,7 +123,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   };
   const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
     links_.on_heartbeat(link_index, heartbeat, envelope);
-    key_comparison_.on_fingerprints(envelope.sender, heartbeat.key_fingerprints);
+    dry_runs_.on_result(link_index, heartbeat.dry_run, envelope);
     authority_.set_config_mismatch(envelope.sender, links_.has_config_mismatch(link_index));
     if (!heartbeat.alarms.contains(Alarm::clock_fault)) {
       coverage_.on_quiet_interval(link_index, heartbeat.quiet_interval);
@@ -140,8 +142,12 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
     orders_.on_offer(envelope.sender, offer, now_);
     return true;
   };
+  const auto on_probe = [&](const PathProbe&) {
+    links_.on_path_probe(link_index);
+    return true;
+  };
   endpoint_.dispatch_messages(
-      datagram, Overloaded{on_frame, on_heartbeat, on_test_result, on_offer,
+      datagram, Overloaded{on_frame, on_heartbeat, on_probe, on_test_result, on_offer,
                            [&](const Acknowledgement& message) { return on_acknowledgement(envelope, message); },
                            [&](const auto& message) { return on_common_message(envelope, message); }});
   if (reported_epoch) {
@@ -156,6 +162,7 @@ void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope)
   };
   const auto on_notice = [&](const RefusalNotice& notice) {
     refusals_.on_notice(envelope, notice);
+    dry_runs_.on_peer_datagram(envelope);
     return true;
   };
   const auto on_forwarded_acknowledgement = [&](const Acknowledgement& acknowledgement) {
@@ -211,7 +218,6 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
   clock_monitor_.set_holder_missing(!clock_monitor_.is_good() && links_.is_holder_unheard());
   load_shedder_.on_timer(clock, drained_until);
-  authority_.set_shadow_mode(orders_.get_table().is_shadow_mode());
   authority_.on_timer(now_,
                       clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
   dispatcher_.on_timer(now_, drained_until);
@@ -269,11 +275,15 @@ void Master::send_heartbeats() {
   }
   // Substations must not refuse every disturbance because this master's disk has stopped.
   const bool is_report_durable = reported_until_ - durable_until_ < kMaxSyncWait;
-  links_.send_heartbeats({.holds_authority = authority_.get_held_epoch(now_).has_value(),
-                          .is_clock_good = clock_monitor_.is_good(),
-                          .stream_until = stream_until_,
-                          .reported_until = is_report_durable ? durable_until_ : reported_until_},
-                         is_report_durable, now_);
+  for (int count = 0; count < kHeartbeatsPerCall; ++count) {
+    MasterHeartbeat heartbeat{.holds_authority = authority_.get_held_epoch(now_).has_value(),
+                              .is_clock_good = clock_monitor_.is_good(),
+                              .stream_until = stream_until_,
+                              .reported_until = is_report_durable ? durable_until_ : reported_until_};
+    const std::size_t link_index = links_.fill_next_heartbeat(heartbeat, is_report_durable, now_);
+    dry_runs_.send_heartbeat(link_index, heartbeat, now_);
+    links_.send_due_path_probe(link_index, now_);
+  }
 }
 
 Timestamp Master::get_next_deadline() const {
@@ -286,7 +296,6 @@ void Master::fill_status(MasterStatus& status) const {
   status.authority = authority_.get_status(now_);
   status.log = log_.get_status();
   status.peer_log_alarms = refusals_.get_peer_log_alarms();
-  key_comparison_.find_mismatches(status.key_mismatches);
   status.traffic = endpoint_.get_counters();
   status.records = engine_.get_counters();
   status.outcomes = dispatcher_.get_counters();
@@ -295,9 +304,7 @@ void Master::fill_status(MasterStatus& status) const {
   status.frame_count = frame_count_;
   status.refusal_count = refusal_count_;
   links_.fill_status(status.substations, now_);
-  for (SubstationLinkStatus& link : status.substations) {
-    link.obstacle = authority_.find_command_obstacle(link.substation, now_);
-  }
+  dry_runs_.fill_status(status);
   status.zones.resize(config_.zones.size());
   for (std::size_t index = 0; index < status.zones.size(); ++index) {
     status.zones[index] = engine_.get_zone_impairment(index, now_);
@@ -327,6 +334,7 @@ void Master::fill_status(MasterStatus& status) const {
     }
     alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);
     alarms.raise_if(Alarm::config_mismatch, link.has_config_mismatch);
+    alarms.raise_if(Alarm::small_path_mtu, link.has_small_path_mtu);
     alarms.raise_if(Alarm::trip_output_failed, link.is_reachable && link.alarms.contains(Alarm::trip_output_failed));
     alarms.raise_if(Alarm::bad_measurement, link.is_reachable && link.alarms.contains(Alarm::bad_measurement));
   }

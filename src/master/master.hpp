@@ -3,7 +3,7 @@
 #include "master/cache_warmer.hpp"
 #include "master/command_dispatcher.hpp"
 #include "master/coverage_recorder.hpp"
-#include "master/key_comparison.hpp"
+#include "master/dry_run_sender.hpp"
 #include "master/load_shedder.hpp"
 #include "master/order_dispatcher.hpp"
 #include "master/refusal_coordinator.hpp"
@@ -67,7 +67,6 @@ class Master final : public Node, private DecisionListener {
   MasterAuthority authority_;
   DetourSender detours_;
   SubstationLinks links_;
-  KeyComparison key_comparison_{config_.zones};
   OrderReplicator orders_;
   RefusalCoordinator refusals_;
   CoverageRecorder coverage_;
@@ -75,6 +74,7 @@ class Master final : public Node, private DecisionListener {
   TraceRecorder trace_recorder_;
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
+  DryRunSender dry_runs_{config_, endpoint_, authority_, links_, engine_, orders_, detours_, clock_monitor_};
   CacheWarmer cache_warmer_;
 
   Timestamp now_;

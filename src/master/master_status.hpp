@@ -16,7 +16,8 @@ struct SubstationLinkStatus {
   NodeId substation{};
   bool is_reachable = false;
   bool has_config_mismatch = false;
-  CommandObstacle obstacle = CommandObstacle::none;
+  /// Small datagrams arrive in both directions, but those of kMaxDatagramSize do not.
+  bool has_small_path_mtu = false;
   /// The alarms that the substation last reported.
   AlarmSet alarms;
   CoreReport cores;
@@ -24,11 +25,6 @@ struct SubstationLinkStatus {
   std::optional<Duration> path_delay;
   /// The substation holds the same blocks and shadow orders as the master.
   bool has_current_orders = false;
-  /// It or the master has yet to recover them, so the master cannot have its breakers tripped.
-  bool are_orders_unknown = false;
-  /// If not empty, `are_orders_unknown` holds only for these targets, which the substation blocks and the master does
-  /// not.
-  BlockTargetList locally_blocked_targets;
   /// The areas whose commands it executes. Empty until it has answered a message about orders.
   AreaList areas;
   /// Its answer to the latest trip test.
@@ -82,8 +78,8 @@ struct MasterStatus {
   std::vector<SubstationLinkStatus> substations;
   /// In the order of MasterConfig::zones; nullopt for a zone whose measurements are complete.
   std::vector<std::optional<ZoneImpairment>> zones;
-  /// In the same order; see KeyComparison::find_mismatches().
-  std::vector<std::optional<NodeId>> key_mismatches;
+  /// In the same order, the verdict of each substation with a breaker of the zone on the holder's dry runs.
+  std::vector<StaticVector<std::pair<NodeId, DryRunVerdict>, kMaxZoneSubstations>> breaker_verdicts;
   /// The `block` and `shadow_on` orders in force.
   std::vector<OperatorOrder> active_orders;
   /// In the order of MasterConfig::zones: the `block` or `shadow_on` that a zone has inherited from a former area.

@@ -87,7 +87,8 @@ OrderResult OrderDispatcher::run_action(const SignedOrder& signed_order, Timesta
     });
   } else if (!authority_.get_held_epoch(now) || !is_master(config_.area, static_cast<NodeId>(order.target))) {
     return OrderResult::not_holder;
-  } else if (order.target == to_underlying(config_.id) && !authority_.request_handover(now)) {
+  } else if (order.target == to_underlying(config_.id) &&
+             (!orders_.has_peer_recovered() || !authority_.request_handover(now))) {
     // A handover from the peer has already taken effect, and is only logged.
     return OrderResult::standby_unavailable;
   }

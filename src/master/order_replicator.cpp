@@ -308,12 +308,6 @@ void OrderReplicator::add_status(MasterStatus& status) const {
   for (SubstationLinkStatus& link : status.substations) {
     const OrderLink& exchange = get_link(link.substation);
     link.has_current_orders = exchange.is_synchronized() && exchange.get_state().receiver.rejected_version == 0;
-    const bool has_recovered = knows_orders_of(link.substation) && exchange.get_state().has_recovered;
-    link.locally_blocked_targets = exchange.list_remote_blocks(link.alarms.contains(Alarm::operator_block));
-    if (!has_recovered) {
-      link.locally_blocked_targets.clear();
-    }
-    link.are_orders_unknown = !has_recovered || !link.locally_blocked_targets.empty();
     link.areas = exchange.get_state().areas;
   }
   status.recent_orders.resize(kTrackedOrderCount);

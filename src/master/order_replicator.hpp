@@ -30,6 +30,7 @@ class OrderReplicator final : private MessageSender {
   const OrderTable& get_table() const { return replica_.table; }
   /// Returns whether the table is known to hold every confirmed order that concerns `substation`.
   bool knows_orders_of(NodeId substation) const;
+  bool has_peer_recovered() const { return get_peer_link().get_state().has_recovered; }
   /// Returns whether `zone` may have a block from a former area that a substation serves, but whose orders none has
   /// yet recovered and offered. An unblock of the master's area after the zone's move ends the wait.
   bool awaits_former_area(const ZoneConfig& zone) const;

@@ -7,14 +7,16 @@
 namespace wabp {
 namespace {
 
-/// Few sends at a time keep the decision thread free for frames.
-constexpr int kHeartbeatsPerCall = 2;
 constexpr Duration kExpeditedSpacing = 15us;
 /// A longer gap between frames breaks a run.
 constexpr Duration kMaxFrameGap = 55ms;
 /// Coverage begins this long after the start of a run, and thus not before its first frame has arrived.
 constexpr Duration kMaxRunStartAge = kCheckpointInterval;
 constexpr Duration kReachabilityTimeout = 150ms;
+constexpr Duration kPathProbeInterval = 2s;
+constexpr Duration kPathProbeRetryInterval = 75ms;
+/// Random loss of 10% in each direction exceeds it at one probe in 600,000.
+constexpr int kMaxUnansweredProbeCount = 8;
 
 }  // namespace
 
@@ -44,6 +46,9 @@ SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& send
     }
   }
   std::ranges::sort(zone_hashes_);
+  for (std::ptrdiff_t index = 0; index < std::ssize(links_); ++index) {
+    links_[index].next_probe_at = clock_monitor.get_monotonic_time() + kPathProbeInterval * index / std::ssize(links_);
+  }
 }
 
 std::optional<Duration> SubstationLinks::find_path_delay(NodeId substation, Timestamp now) const {
@@ -115,6 +120,7 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
         std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime + timing_.command_deadline;
   }
   link.heartbeat_expiry = clock_monitor_.get_monotonic_time() + kReachabilityTimeout;
+  link.is_master_heard = heartbeat.inbound_delay.has_value();
   link.alarms = heartbeat.alarms;
   link.cores = heartbeat.cores;
   link.unshared_quiet_interval = heartbeat.unshared_quiet_interval;
@@ -155,29 +161,45 @@ void SubstationLinks::expedite_heartbeats() {
   next_send_at_ = {};
 }
 
-void SubstationLinks::send_heartbeats(MasterHeartbeat heartbeat, bool is_report_durable, Timestamp now) {
-  const Tick reported_until = heartbeat.reported_until;
-  next_send_at_ = std::max(next_send_at_, expedited_count_ > 0 ? now : now - 1ms);
-  for (int count = 0; count < kHeartbeatsPerCall; ++count) {
-    Link& link = links_[next_index_];
-    const bool is_reachable = now - link.last_tick < kReachabilityTimeout;
-    // A substation must not wait for the report of a master that its frames do not reach.
-    heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);
-    if (!is_report_durable) {
-      heartbeat.reported_from = std::max(heartbeat.reported_from, link.sole_report_until);
-    }
-    heartbeat.reported_until = std::min(link.last_tick, reported_until);
-    heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(next_index_);
-    heartbeat.zone_digest = get_zone_digest(next_index_);
-    heartbeat.zone_hashes.clear();
-    if (link.has_config_mismatch) {
-      heartbeat.zone_hashes.assign(link.zone_hashes.begin(), link.zone_hashes.end());
-    }
-    sender_.send_message(link.substation, heartbeat, now);
-    next_index_ = (next_index_ + 1) % links_.size();
-    next_send_at_ += expedited_count_ > 0 ? kExpeditedSpacing : kHeartbeatInterval / std::ssize(links_);
-    expedited_count_ -= expedited_count_ > 0 ? 1 : 0;
+std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now) {
+  const std::size_t index = std::exchange(next_index_, (next_index_ + 1) % links_.size());
+  const Link& link = links_[index];
+  const bool is_reachable = now - link.last_tick < kReachabilityTimeout;
+  // A substation must not wait for the report of a master that its frames do not reach.
+  heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);
+  if (!is_report_durable) {
+    heartbeat.reported_from = std::max(heartbeat.reported_from, link.sole_report_until);
   }
+  heartbeat.reported_until = std::min(link.last_tick, heartbeat.reported_until);
+  heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(index);
+  heartbeat.zone_digest = get_zone_digest(index);
+  if (link.has_config_mismatch) {
+    heartbeat.zone_hashes.assign(link.zone_hashes.begin(), link.zone_hashes.end());
+  }
+  next_send_at_ = expedited_count_ > 0 ? std::max(next_send_at_, now) + kExpeditedSpacing
+                                       : std::max(next_send_at_, now - 1ms) + kHeartbeatInterval / std::ssize(links_);
+  expedited_count_ -= expedited_count_ > 0 ? 1 : 0;
+  return index;
+}
+
+void SubstationLinks::send_due_path_probe(std::size_t index, Timestamp now) {
+  Link& link = links_[index];
+  const Duration monotonic = clock_monitor_.get_monotonic_time();
+  if (!link.is_master_heard || monotonic >= link.heartbeat_expiry) {
+    link.unanswered_probe_count = link.has_small_path_mtu ? link.unanswered_probe_count : 0;
+  } else if (monotonic >= link.next_probe_at) {
+    link.has_small_path_mtu = link.unanswered_probe_count == kMaxUnansweredProbeCount;
+    link.unanswered_probe_count += link.has_small_path_mtu ? 0 : 1;
+    link.next_probe_at = monotonic + (link.has_small_path_mtu ? kPathProbeInterval / 4 : kPathProbeRetryInterval);
+    sender_.send_message(link.substation, PathProbe{}, now);
+  }
+}
+
+void SubstationLinks::on_path_probe(std::size_t index) {
+  Link& link = links_[index];
+  link.next_probe_at = clock_monitor_.get_monotonic_time() + kPathProbeInterval;
+  link.unanswered_probe_count = 0;
+  link.has_small_path_mtu = false;
 }
 
 void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, Timestamp now) const {
@@ -187,6 +209,7 @@ void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, T
     statuses[index] = {.substation = link.substation,
                        .is_reachable = std::chrono::abs(now - link.last_tick) < kReachabilityTimeout,
                        .has_config_mismatch = link.has_config_mismatch,
+                       .has_small_path_mtu = link.has_small_path_mtu,
                        .alarms = link.alarms,
                        .cores = link.cores,
                        .duplicate_master = link.duplicate_master,

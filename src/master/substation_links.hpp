@@ -8,7 +8,7 @@
 
 namespace wabp {
 
-/// Tracks what a master hears from each substation, and sends each its heartbeat.
+/// Tracks what a master hears from each substation, and schedules their heartbeats and path probes.
 class SubstationLinks {
  public:
   SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor);
@@ -19,6 +19,7 @@ class SubstationLinks {
   std::uint64_t get_zone_digest(std::size_t index) const {
     return links_[index].zone_digest ^ links_[index].alternate_mask;
   }
+  std::span<const std::uint32_t> get_zone_hashes(std::size_t index) const { return links_[index].zone_hashes; }
   bool has_config_mismatch(std::size_t index) const { return links_[index].has_config_mismatch; }
 
   /// The index also identifies the substation in the ClockMonitor.
@@ -56,9 +57,11 @@ class SubstationLinks {
   /// Notes that no breaker log may hold the report of `window` of `zone`, so that it depends on this master's disk.
   void on_sole_report(const ZoneConfig& zone, const Window& window);
 
-  /// Sends the next few heartbeats; `heartbeat` has the fields that are the same for all substations. Unless
-  /// `is_report_durable`, its `reported_until` counts reports that are still in memory.
-  void send_heartbeats(MasterHeartbeat heartbeat, bool is_report_durable, Timestamp now);
+  /// Returns the index of the substation whose heartbeat is due, and sets the fields of `heartbeat` that depend on it.
+  /// Unless `is_report_durable`, its `reported_until` counts reports that are still in memory.
+  std::size_t fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now);
+  void send_due_path_probe(std::size_t index, Timestamp now);
+  void on_path_probe(std::size_t index);
   /// Makes the next round of heartbeats start now and run at the highest rate.
   void expedite_heartbeats();
   Timestamp get_next_send_time() const { return next_send_at_; }
@@ -98,9 +101,15 @@ class SubstationLinks {
     Timestamp no_refusal_until;
     /// Monotonic, so that it holds under a wrong clock.
     Duration heartbeat_expiry = Duration::min();
+    /// Monotonic.
+    Duration next_probe_at{};
+    int unanswered_probe_count = 0;
+    /// The latest heartbeat shows that this master's small datagrams arrive.
+    bool is_master_heard = false;
     AlarmSet alarms;
     CoreReport cores;
     std::optional<NodeId> duplicate_master;
+    bool has_small_path_mtu = false;
     bool has_config_mismatch = false;
     bool has_deadline_mismatch = false;
     bool has_alternate_settings = false;

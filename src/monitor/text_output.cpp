@@ -31,8 +31,8 @@ std::string format_cell(const OrderedJson& value) {
   return value.is_number_float() ? fmt::format("{:.3f}", value.get<double>()) : value.dump();
 }
 
-std::string format_section(std::string_view title, const OrderedJson& rows) {
-  return rows.empty() ? "" : fmt::format("\n{}\n{}", title, format_table(rows));
+std::string format_section(std::string_view title, const OrderedJson& rows, std::vector<std::string> keys = {}) {
+  return rows.empty() ? "" : fmt::format("\n{}\n{}", title, format_table(rows, std::move(keys)));
 }
 
 /// Returns the first `limit` objects under `key` of each area, with the area as their first column.
@@ -108,18 +108,21 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
     rows.push_back(
         {{"area", area["area"]},
          {"state", area["state"]},
+         {"health", area["health"]},
          {"holder", area["holder"]},
          {"epoch", area["epoch"]},
          {"standby", format_cell(area["standby"]) + (area["standby_fit"] == OrderedJson(false) ? " (not fit)" : "")},
          {"unsaved", area["unsaved_decisions"]},
          {"unprotected", area["state"] == "unknown" ? OrderedJson() : OrderedJson(unprotected_count)},
+         {"unhealthy", area["unhealthy_zone_count"]},
          {"witnesses", witnesses}});
   }
   return format_table(rows) + format_section("Masters that did not answer", collect_rows(areas, "errors")) +
          format_section("Alarms", collect_rows(areas, "alarms")) +
          format_section("Orders in force", collect_rows(areas, "active_orders")) +
          format_section("Unreachable substations", collect_rows(areas, "unreachable_substations", row_limit)) +
-         format_section("Unprotected zones", collect_rows(areas, "unprotected_zones", row_limit)) +
+         format_section("Unprotected zones", collect_rows(areas, "unprotected_zones", row_limit),
+                        {"area", "zone_id", "zone", "kind", "health", "inhibition", "substations"}) +
          format_section("Failed CT cores", collect_rows(areas, "failed_cores", row_limit)) +
          format_section("Terminals with one CT core", collect_rows(areas, "single_core_terminals", row_limit)) +
          (has_omitted_rows ? fmt::format("Lists show {} rows for each area; --all shows every row.\n", row_limit) : "");

@@ -12,25 +12,7 @@ AreaMember::AreaMember(StationServices& station, std::size_t area_index, Timesta
       executor_(station, area_, zones_, authority_, order_receiver_, started_at),
       coverage_reporter_(station, area_.id),
       refusal_reporter_(station, area_, zones_, executor_, coverage_reporter_, started_at),
-      frame_sender_(station, area_, zones_) {
-  for (const LocalZone& zone : zones_) {
-    for (const auto* members : {&zone.config->terminals, &zone.config->breakers}) {
-      for (const NodeId peer : get_substations(*members)) {
-        if (peer != station.config.id && std::ranges::count(key_fingerprints_, peer, &KeyFingerprint::peer) == 0) {
-          key_fingerprints_.push_back(station.authenticator.compute_fingerprint(peer));
-        }
-      }
-    }
-  }
-}
-
-KeyFingerprintList AreaMember::select_key_fingerprints() {
-  KeyFingerprintList fingerprints(std::min<std::size_t>(key_fingerprints_.size(), KeyFingerprintList::capacity()));
-  for (KeyFingerprint& fingerprint : fingerprints) {
-    fingerprint = key_fingerprints_[sent_fingerprint_count_++ % key_fingerprints_.size()];
-  }
-  return fingerprints;
-}
+      frame_sender_(station, area_, zones_) {}
 
 void AreaMember::on_master_message(const Envelope& envelope, const Command& command, Timestamp now) {
   executor_.on_command(envelope, command, now);
@@ -45,6 +27,7 @@ void AreaMember::on_master_message(const Envelope& envelope, const MasterHeartbe
                                         heartbeat.is_clock_good ? heartbeat.inbound_delay : std::nullopt);
   frame_sender_.extend_streaming(std::min(heartbeat.stream_until, to_tick(now + area_.timing.stream_hold)));
   refusal_reporter_.on_heartbeat(envelope, heartbeat);
+  dry_run_executor_.on_heartbeat(envelope.sender, heartbeat);
 }
 
 void AreaMember::on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now) {
@@ -79,7 +62,7 @@ void AreaMember::on_dropped_datagram(ByteSpan datagram, DropCause cause, Timesta
     return;
   }
   if (cause == DropCause::forged) {
-    authority_.on_key_mismatch(header->sender, received_at);
+    dry_run_executor_.on_key_mismatch(received_at);
   } else if (cause == DropCause::stale) {
     // A stale datagram is authentic.
     station_.endpoint.dispatch_messages(datagram, [&]<class T>(const T& message) {
@@ -132,7 +115,7 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
       .cores = station_.core_reporter.make_report(area_index_, station_.monitor),
       .duplicate_master = duplicate && is_master(area_, *duplicate) ? duplicate : std::nullopt,
       .alternate_hashes = list_alternate_hashes(zones_),
-      .key_fingerprints = select_key_fingerprints(),
+      .dry_run = dry_run_executor_.get_result(),
       .deadlines = find_nondefault_deadlines(area_.timing)};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "substation/command_executor.hpp"
+#include "substation/dry_run_executor.hpp"
 #include "substation/frame_sender.hpp"
 #include "substation/refusal_reporter.hpp"
 #include "substation/substation_snapshot.hpp"
@@ -21,6 +21,12 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const Command& command, Timestamp now);
   void on_master_message(const Envelope& envelope, const StagedDecision& staged, Timestamp now);
   void on_master_message(const Envelope& envelope, const MasterHeartbeat& heartbeat, Timestamp now);
+  void on_master_message(const Envelope& envelope, const DryRun& run, Timestamp now) {
+    dry_run_executor_.on_dry_run(envelope, run, now);
+  }
+  void on_master_message(const Envelope& envelope, const PathProbe& /*probe*/, Timestamp now) {
+    station_.endpoint.send_message(envelope.sender, PathProbe{}, now);
+  }
   void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
   void on_master_message(const Envelope& envelope, const OrderOfferReceipt& receipt, Timestamp /*now*/) {
@@ -53,8 +59,6 @@ class AreaMember {
   void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
 
  private:
-  KeyFingerprintList select_key_fingerprints();
-
   StationServices& station_;
   std::size_t area_index_;
   const AreaConfig& area_;
@@ -62,12 +66,10 @@ class AreaMember {
   SubstationAuthority authority_;
   OrderReceiver order_receiver_;
   CommandExecutor executor_;
+  DryRunExecutor dry_run_executor_{station_, area_, zones_, executor_, order_receiver_};
   CoverageReporter coverage_reporter_;
   RefusalReporter refusal_reporter_;
   FrameSender frame_sender_;
-  /// One for each other substation of `zones_`. The heartbeats carry them in turn.
-  std::vector<KeyFingerprint> key_fingerprints_;
-  std::size_t sent_fingerprint_count_ = 0;
   /// A replacement process raises Alarm::no_holder only after this.
   Timestamp heartbeat_expected_by_;
 };

@@ -46,11 +46,7 @@ CoreReport CoreReporter::make_report(std::size_t area_index, const StationMonito
   CoreReport report;
   for (std::size_t report_index = 0; report_index < indices.size(); ++report_index) {
     const std::size_t index = indices[report_index];
-    if (index >= core_counts_.size()) {
-      continue;
-    }
-    if (core_counts_[index] == 0) {
-      report.add_condition(CoreCondition::unmetered, report_index, indices.size());
+    if (find_core_count(index).value_or(0) == 0) {
       continue;
     }
     if (core_counts_[index] == 1) {

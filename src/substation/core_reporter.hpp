@@ -15,6 +15,10 @@ class CoreReporter {
   /// Returns whether a terminal's number of cores has changed, as after a replacement with other equipment.
   bool update_core_counts(const Measurement& measurement);
 
+  /// `index` is in SubstationConfig::terminals. Returns nullopt until the first measurement.
+  std::optional<std::size_t> find_core_count(std::size_t index) const {
+    return index < core_counts_.size() ? std::optional<std::size_t>(core_counts_[index]) : std::nullopt;
+  }
   bool has_failed_core(const StationMonitor& monitor) const;
   /// `area_index` is in SubstationConfig::areas.
   CoreReport make_report(std::size_t area_index, const StationMonitor& monitor) const;

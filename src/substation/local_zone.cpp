@@ -13,6 +13,12 @@ const ZoneSettings* LocalZone::find_settings(ConfigHash config_hash) const {
   return config_hash == alternate_hash ? &*config->alternate_settings : nullptr;
 }
 
+bool LocalZone::is_listed(std::span<const std::uint32_t> zone_hashes) const {
+  return std::ranges::any_of(zone_hashes, [this](std::uint32_t listed_hash) {
+    return listed_hash == static_cast<std::uint32_t>(hash) || listed_hash == static_cast<std::uint32_t>(alternate_hash);
+  });
+}
+
 std::array<std::uint64_t, 2> compute_zone_digests(const std::vector<LocalZone>& zones) {
   std::array<std::uint64_t, 2> digests{};
   for (const LocalZone& zone : zones) {

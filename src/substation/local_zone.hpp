@@ -19,6 +19,8 @@ struct LocalZone {
 
   /// Returns the settings that have `config_hash`, or nullptr.
   const ZoneSettings* find_settings(ConfigHash config_hash) const;
+  /// Returns whether `zone_hashes`, as in MasterHeartbeat, has this zone with either of its settings.
+  bool is_listed(std::span<const std::uint32_t> zone_hashes) const;
 };
 
 /// Returns SubstationHeartbeat::zone_digests.

@@ -84,12 +84,8 @@ Duration RefusalReporter::get_clock_error() const {
 
 void RefusalReporter::update_shared_zones(std::size_t master_index, const MasterHeartbeat& heartbeat) {
   const bool is_digest_equal = std::ranges::count(compute_zone_digests(zones_), heartbeat.zone_digest) > 0;
-  const auto is_listed = [&](ConfigHash hash) {
-    return std::ranges::count(as_span(heartbeat.zone_hashes), static_cast<std::uint32_t>(hash)) > 0;
-  };
   for (std::size_t index = 0; index < zones_.size(); ++index) {
-    is_zone_shared_[index][master_index] =
-        is_digest_equal || is_listed(zones_[index].hash) || is_listed(zones_[index].alternate_hash);
+    is_zone_shared_[index][master_index] = is_digest_equal || zones_[index].is_listed(as_span(heartbeat.zone_hashes));
   }
 }
 

@@ -104,7 +104,10 @@ void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const Clo
   for (const auto& member : members_) {
     if (is_master(member->get_area(), envelope->sender) && !envelope->is_from_watchdog) {
       master_area = member.get();
-      station_.clock_monitor.on_datagram(member->get_clock_peer_index(envelope->sender), *envelope);
+      // The steady delay of relayed dry runs would read as a clock offset.
+      if (datagram[kHeaderSize] != DryRun::kTypeCode) {
+        station_.clock_monitor.on_datagram(member->get_clock_peer_index(envelope->sender), *envelope);
+      }
     }
   }
   station_.endpoint.dispatch_messages(datagram,

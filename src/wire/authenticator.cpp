@@ -27,19 +27,6 @@ TagAuthenticator::TagAuthenticator(NodeId node, const KeyRing& keys) : node_(nod
   }
 }
 
-KeyFingerprint TagAuthenticator::compute_fingerprint(NodeId peer) const {
-  const auto hash_key = [](const Key& key) {
-    const Mac mac = compute_mac(key, std::array{to_underlying(TagDomain::key_fingerprint)});
-    return Decoder(mac).read_value<std::uint32_t>() | 1U;
-  };
-  const auto entry = keys_.find(peer);
-  if (entry == keys_.end()) {
-    return {peer};
-  }
-  const PeerKey& keys = entry->second;
-  return {peer, hash_key(keys.key), keys.alternate_key ? hash_key(*keys.alternate_key) : 0};
-}
-
 Tag TagAuthenticator::compute_input_tag(NodeId verifier, ByteSpan input) const {
   Tag tag{};
   if (const auto entry = keys_.find(verifier); entry != keys_.end()) {

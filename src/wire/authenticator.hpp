@@ -4,7 +4,6 @@
 
 #include "core/keys.hpp"
 #include "wire/datagram.hpp"
-#include "wire/key_fingerprint.hpp"
 
 namespace wabp {
 
@@ -16,7 +15,6 @@ enum class TagDomain : std::uint8_t {
   grant = 2,
   witness_appointment = 3,
   peer_grant = 4,
-  key_fingerprint = 5,
   /// A terminal record whose source has just stepped its clock back.
   record_after_step = 6
 };
@@ -44,8 +42,6 @@ class TagAuthenticator {
     Buffer buffer;
     return verify_input_tag(tag, author, encode_input(buffer, domain, author, values...));
   }
-
-  KeyFingerprint compute_fingerprint(NodeId peer) const;
 
  private:
   using Buffer = std::array<std::uint8_t, kMaxDatagramSize>;

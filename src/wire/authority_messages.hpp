@@ -139,8 +139,7 @@ struct EpochProof {
 };
 
 /// Why a substation would execute no command of a master.
-BOOST_DEFINE_FIXED_ENUM_CLASS(CommandObstacle, std::uint8_t, none, no_timely_path, config_mismatch, unproven_epoch,
-                              key_mismatch, shadow_mode)
+BOOST_DEFINE_FIXED_ENUM_CLASS(CommandObstacle, std::uint8_t, none, no_timely_path, config_mismatch)
 
 /// From a master to each substation and to its peer: it proposes a witness set and requests an Appointment.
 struct Nomination {

@@ -23,17 +23,6 @@ struct OrderPage {
   StaticVector<VersionedOrder, kMaxPageOrders> orders;
 };
 
-/// OperatorOrder::scope and OperatorOrder::target.
-struct BlockTarget {
-  OrderScope scope = OrderScope::area;
-  std::uint32_t id = 0;
-
-  bool operator==(const BlockTarget&) const = default;
-};
-
-/// On overflow, the last element becomes the whole area.
-using BlockTargetList = StaticVector<BlockTarget, 4>;
-
 /// How far one node has come in the order table of another's process.
 struct OrderMergeProgress {
   std::uint64_t process_id = 0;
@@ -44,8 +33,6 @@ struct OrderMergeProgress {
   std::uint32_t stored_version = 0;
   /// The latest of them that failed verification, or 0.
   std::uint32_t rejected_version = 0;
-  /// The targets at the node's zones for which it is keeping a block or shadow mode that a rejected order ends.
-  BlockTargetList rejected_reversals;
 };
 
 using AreaList = StaticVector<AreaId, 32>;

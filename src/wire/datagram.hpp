@@ -13,6 +13,7 @@ inline constexpr std::uint8_t kWireVersion = 3;
 inline constexpr std::size_t kHeaderSize = 22;
 inline constexpr std::size_t kMacSize = 16;
 inline constexpr std::size_t kMaxPayloadSize = kMaxDatagramSize - kHeaderSize - kMacSize;
+static_assert(sizeof PathProbe::kTypeCode + sizeof(PathProbe) == kMaxPayloadSize);
 
 /// In DatagramHeader::flagged_sequence: no datagram has recently reached the sending process.
 inline constexpr std::uint64_t kIsolatedSenderFlag = std::uint64_t{1} << 63U;

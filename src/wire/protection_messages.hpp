@@ -10,7 +10,6 @@
 #include "core/log_entry.hpp"
 #include "core/node.hpp"
 #include "wire/authority_messages.hpp"
-#include "wire/key_fingerprint.hpp"
 
 namespace wabp {
 
@@ -22,6 +21,9 @@ inline constexpr Duration kHeartbeatInterval = 50ms;
 /// without Alarm::no_holder.
 inline constexpr Duration kHeartbeatLifetime = 135ms;
 inline constexpr Duration kRefusalNoticeLifetime = 35ms;
+inline constexpr Duration kDryRunInterval = 100ms;
+/// A zone is unprotected once a substation with one of its breakers has passed no dry run for this time.
+inline constexpr Duration kDryRunLifetime = 400ms;
 
 /// The sender's records for one tick. Records that exceed one datagram continue in further parts.
 struct Frame {
@@ -115,6 +117,71 @@ struct MasterHeartbeat {
   ZoneHashList zone_hashes;
 };
 
+struct DatedRecord {
+  Tick tick;
+  TaggedRecord tagged;
+};
+
+/// Stands for a command for each of the receiver's zones, and trips nothing. It follows a MasterHeartbeat in its
+/// datagram, unless it is relayed too.
+struct DryRun {
+  static constexpr std::uint8_t kTypeCode = 11;
+  /// Epoch{} unless the sender is the holder. The receiver then verifies only `records`.
+  Epoch epoch{};
+  /// Empty once the receiver has reported `epoch`.
+  EpochProof proof;
+  /// As in MasterHeartbeat. The hashes are also present while the sender does not hear the receiver.
+  std::uint64_t zone_digest = 0;
+  StaticVector<std::uint32_t, 128> zone_hashes;
+  Timestamp deadline;
+  /// The delays to the sender from the receiver and from the sender's peer, if their datagrams arrive.
+  std::optional<Duration> frame_delay;
+  std::optional<Duration> forwarding_delay;
+  bool is_shadow = false;
+  /// Otherwise the sender would command no breaker of the receiver.
+  bool knows_orders = false;
+  /// Recent records of other substations in the receiver's zones, in turn.
+  StaticVector<DatedRecord, 8> records;
+};
+
+/// What a substation would answer to a command for one zone.
+struct DryRunVerdict {
+  Verdict verdict = Verdict::past_deadline;
+  /// With Verdict::rule_not_satisfied: a terminal of the zone has no CT. Otherwise one of a bus has one core.
+  bool has_unmetered_feeder = false;
+
+  /// Returns whether the zone would trip if no block or shadow mode were in force.
+  bool is_healthy() const { return verdict == Verdict::executed || is_inhibited(verdict); }
+  bool operator==(const DryRunVerdict&) const = default;
+};
+
+/// A substation's verdicts on the holder's latest DryRun.
+struct DryRunResult {
+  struct Exception {
+    ZoneId zone{};
+    DryRunVerdict verdict;
+  };
+
+  /// The sender's current epoch.
+  Epoch epoch{};
+  Timestamp time;
+  /// Of every zone that `exceptions` lacks.
+  DryRunVerdict common_verdict;
+  StaticVector<Exception, 32> exceptions;
+
+  DryRunVerdict get_verdict(ZoneId zone) const {
+    const auto match = std::ranges::find(as_span(exceptions), zone, &Exception::zone);
+    return match == as_span(exceptions).end() ? common_verdict : match->verdict;
+  }
+};
+
+/// Fills a datagram of kMaxDatagramSize. A substation answers each one from a master with another.
+struct PathProbe {
+  static constexpr std::uint8_t kTypeCode = 12;
+  /// Leaves room for the header, the type code and the MAC.
+  std::array<std::uint8_t, kMaxDatagramSize - 39> padding{};
+};
+
 /// The hashes of a zone with its settings and with its different alternate settings.
 struct AlternateHashes {
   ConfigHash hash{};
@@ -140,8 +207,8 @@ struct SubstationHeartbeat {
   AlternateHashList alternate_hashes;
   /// If the receiver lacks some of the sender's zones, the latest interval with nothing to report in those.
   std::optional<TickInterval> unshared_quiet_interval;
-  /// For the other substations of the sender's zones, in turn.
-  KeyFingerprintList key_fingerprints;
+  /// Empty until the sender's process has received a dry run.
+  std::optional<DryRunResult> dry_run;
   /// The sender's find_nondefault_deadlines().
   std::optional<std::array<Duration, 2>> deadlines;
 };
@@ -185,6 +252,6 @@ struct RefusalNotice {
 };
 
 using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
-                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice>;
+                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice, DryRun, PathProbe>;
 
 }  // namespace wabp

@@ -30,8 +30,8 @@ TEST(AreaAlarms, ABlockShowsInShadowMode) {
   harness.submit_order(holder, {.action = OrderAction::block, .scope = OrderScope::zone, .target = 0});
   harness.run_for(100ms);
   const auto zones = find_unprotected_zones(harness.get_host(holder).master_config, harness.get_status(holder));
-  EXPECT_EQ(zones.at(0).reason, "operator_block");
-  EXPECT_EQ(zones.at(1).reason, "shadow_mode");
+  EXPECT_EQ(zones.at(0).get_reason(), "operator_block");
+  EXPECT_EQ(zones.at(1).get_reason(), "shadow_mode");
 }
 
 TEST(AreaAlarms, ARejectionUnderAClockThatWasAheadIsHeldForTheUsualTime) {

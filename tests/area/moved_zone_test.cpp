@@ -76,7 +76,7 @@ class MovedZoneTest : public testing::TestWithParam<OrderAction>, protected Area
     std::vector<ZoneId> zones;
     for (const UnprotectedZone& unprotected :
          find_unprotected_zones(get_host(owner_master).master_config, get_status(owner_master))) {
-      if (unprotected.reason == reason) {
+      if (unprotected.get_reason() == reason) {
         zones.push_back(unprotected.zone->id);
       }
     }

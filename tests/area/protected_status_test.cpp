@@ -5,7 +5,6 @@
 #include "admin/area_summary.hpp"
 #include "admin/status_json.hpp"
 #include "area_harness/area_harness.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -201,9 +200,100 @@ TEST_F(DetourStatus, UnheardSubstationWithOtherSettingsThanTheHolderIsUnprotecte
   }
   run_for(2s);
   ASSERT_EQ(get_holder(), primary);
-  const std::string reason = find_reason(summarize_masters({primary, standby}));
+  EXPECT_EQ(find_reason(summarize_masters({primary, standby})), "missing_frames");
+  EXPECT_EQ(find_reason(get_status_json(standby)), "config_mismatch");
   EXPECT_FALSE(run_fault());
-  expect_known_failure("a cut hides the holder's mismatch", [&] { EXPECT_NE(reason, ""); });
+}
+
+TEST_F(DetourStatus, RelayedDryRunsRaiseNoClockAlarm) {
+  delay_paths({primary}, {standby}, 6ms);
+  for (int step = 0; step < 150; ++step) {
+    run_for(20ms);
+    const MasterStatus status = get_status(primary);
+    ASSERT_EQ(find_reason(summarize_masters({primary})), "") << "step " << step;
+    const auto link = std::ranges::find(status.substations, end, &SubstationLinkStatus::substation);
+    ASSERT_FALSE(link->alarms.contains(Alarm::clock_offset) || link->alarms.contains(Alarm::clock_fault));
+    ASSERT_FALSE(status.alarms.contains(Alarm::small_path_mtu));
+  }
+  EXPECT_TRUE(run_fault());
+}
+
+TEST_F(ProtectedStatus, PathThatDropsTheLargestDatagramsInEitherDirectionIsUnprotected) {
+  for (const auto endpoint : {&DatagramHeader::sender, &DatagramHeader::receiver}) {
+    alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
+      if (datagram.size() == kMaxDatagramSize && decode_header(datagram).value().*endpoint == end) {
+        datagram.clear();
+      }
+    };
+    run_for(3s);
+    const OrderedJson summary = summarize_masters({primary, standby});
+    EXPECT_EQ(find_reason(summary), "small_path_mtu");
+    EXPECT_THAT(summary["alarms"].dump(), testing::HasSubstr("small_path_mtu"));
+    alter_datagram = nullptr;
+    run_for(700ms);
+    EXPECT_FALSE(get_status(primary).alarms.contains(Alarm::small_path_mtu));
+  }
+}
+
+TEST_F(ProtectedStatus, ShadowModeAndBlocksAreShownBesideTheHealth) {
+  ASSERT_EQ(submit_order(primary, {.action = OrderAction::shadow_on}), OrderResult::accepted);
+  run_for(500ms);
+  OrderedJson summary = summarize_masters({primary, standby});
+  EXPECT_EQ(summary["state"], "unprotected");
+  EXPECT_EQ(summary["health"], "protected");
+  EXPECT_EQ(summary["unhealthy_zone_count"], 0);
+  EXPECT_EQ(summary["unprotected_zones"].size(), plan.zones.size());
+
+  get_host(end).is_trip_output_down = true;
+  ASSERT_EQ(submit_order(primary, {.scope = OrderScope::zone, .target = to_underlying(line)}), OrderResult::accepted);
+  run_for(500ms);
+  summary = summarize_masters({primary, standby});
+  EXPECT_EQ(summary["health"], "degraded");
+  std::size_t index = 0;
+  for (const OrderedJson& row : summary["unprotected_zones"]) {
+    const ZoneConfig& zone = *catalog.find_zone(row["zone_id"]);
+    const bool has_breaker_at_end = any_of_equal(get_substations(zone.breakers), end);
+    EXPECT_EQ(row["health"], has_breaker_at_end ? "trip_output_failed" : "healthy") << zone.name;
+    EXPECT_EQ(row["inhibition"], zone.id == line ? "operator_block" : "shadow_mode") << zone.name;
+    EXPECT_EQ(row["reason"], row["inhibition"]);
+    EXPECT_EQ(index++ < summary["unhealthy_zone_count"], has_breaker_at_end);
+  }
+}
+
+TEST_F(ProtectedStatus, MismatchOfOneZoneLeavesTheSubstationsOtherZonesProtected) {
+  std::ranges::find(get_host(end).substation_config.zones, line, &ZoneConfig::id)->settings.pickup_milli_pu += 10;
+  replace_node(end);
+  run_for(500ms);
+  EXPECT_EQ(summarize_masters({primary, standby})["unprotected_zones"].size(), 1);
+  expect_reason("config_mismatch");
+}
+
+TEST_F(ProtectedStatus, ReplacedSubstationIsProtectedAtEveryInstant) {
+  replace_node(end);
+  for (int step = 0; step < 100; ++step) {
+    ASSERT_THAT(summarize_masters({primary})["unprotected_zones"], testing::IsEmpty()) << "step " << step;
+    run_for(5ms);
+  }
+}
+
+TEST_F(ProtectedStatus, HandoverToAMasterWithUnknownOrdersIsRefused) {
+  // The restarted standby sends its state, and receives no orders.
+  alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
+    if (datagram[kHeaderSize] == OrderSync::kTypeCode && decode_header(datagram)->receiver == standby) {
+      datagram.clear();
+    }
+  };
+  kill_node(standby);
+  start_node(standby);
+  run_for(2s);
+  ASSERT_TRUE(get_status(standby).alarms.contains(Alarm::orders_unknown));
+  ASSERT_TRUE(get_status(primary).authority.is_peer_fit);
+  const OperatorOrder handover{.action = OrderAction::handover, .target = to_underlying(primary)};
+  EXPECT_EQ(submit_order(primary, handover), OrderResult::standby_unavailable);
+  alter_datagram = nullptr;
+  run_for(1s);
+  EXPECT_EQ(submit_order(primary, handover), OrderResult::accepted);
+  EXPECT_TRUE(run_fault());
 }
 
 TEST_F(DetourStatus, SubstationWithAnotherKeyThanTheHolderIsUnprotected) {

@@ -49,6 +49,10 @@ class RemovedOperatorTest : public testing::Test, protected AreaHarness {
     const std::vector<SubstationLinkStatus> links = get_status(primary).substations;
     return *std::ranges::find(links, substation, &SubstationLinkStatus::substation);
   }
+  bool has_unknown_orders() {
+    const auto zones = find_unprotected_zones(get_host(primary).master_config, get_status(primary));
+    return std::ranges::count(zones, "orders_unknown", &UnprotectedZone::health) > 0;
+  }
   std::size_t count_trips_after_fault() {
     run_for(fault_time_ + 80ms - now);
     return count_remote_trips();
@@ -145,7 +149,7 @@ TEST_F(RemovedOperatorTest, LoneMasterAndOtherSubstationsRestoreAWholeTableToAnE
   kill_node(standby);
   restart_node(substation, MemoryLogStore{});
   run_for(500ms);
-  EXPECT_FALSE(get_link_status().are_orders_unknown);
+  EXPECT_FALSE(has_unknown_orders());
   EXPECT_TRUE(get_link_status().has_current_orders);
   EXPECT_EQ(read_entries<OrderEntry>(substation).size(), plan.zones.size());
 }
@@ -167,7 +171,7 @@ TEST_F(RemovedOperatorTest, OrderThatTheMasterAppliedLaterLeavesNoUnknownOrders)
   run_for(1s);
   const MasterStatus status = get_status(primary);
   EXPECT_EQ(status.active_orders.size(), 2);
-  EXPECT_EQ(std::ranges::count(status.substations, true, &SubstationLinkStatus::are_orders_unknown), 0);
+  EXPECT_FALSE(has_unknown_orders());
 }
 
 TEST_F(RemovedOperatorTest, SupersededReversalOfAnEarlierRevisionLeavesNoUnknownOrders) {
@@ -184,7 +188,7 @@ TEST_F(RemovedOperatorTest, SupersededReversalOfAnEarlierRevisionLeavesNoUnknown
   run_for(100ms);
   start_node(primary);
   run_for(1s);
-  EXPECT_FALSE(get_link_status().are_orders_unknown);
+  EXPECT_FALSE(has_unknown_orders());
 }
 
 TEST_F(RemovedOperatorTest, ShadowOffSurvivesEmptyDisks) {
@@ -237,10 +241,10 @@ TEST_F(RemovedOperatorTest, ListedOperatorsBlockIsLiftedOnlyByBothMastersAndTheS
   restart_node(substation, backup);
   run_for(500ms);
   EXPECT_TRUE(has_alarm(substation, Alarm::operator_block));
-  EXPECT_TRUE(get_link_status().are_orders_unknown);
+  EXPECT_TRUE(has_unknown_orders());
   start_node(standby);
   EXPECT_EQ(count_trips_after_fault(), 2);
-  EXPECT_FALSE(get_link_status().are_orders_unknown);
+  EXPECT_FALSE(has_unknown_orders());
 }
 
 TEST_F(RemovedOperatorTest, EmptyDiskDoesNotReviveAnAreaBlockOfAnEarlierRevision) {
@@ -260,7 +264,7 @@ TEST_F(RemovedOperatorTest, EmptyDiskDoesNotReviveAnAreaBlockOfAnEarlierRevision
   kill_node(standby);
   restart_node(substation, MemoryLogStore{});
   EXPECT_EQ(count_trips_after_fault(), 2);
-  EXPECT_FALSE(get_link_status().are_orders_unknown);
+  EXPECT_FALSE(has_unknown_orders());
 }
 
 TEST_F(RemovedOperatorTest, ZoneThatTripsDoesNotReadOrdersUnknownForAnotherLinesBlock) {
@@ -294,9 +298,9 @@ TEST_F(RemovedOperatorTest, ZoneThatTripsDoesNotReadOrdersUnknownForAnotherLines
   for (const UnprotectedZone& unprotected : find_unprotected_zones(get_host(primary).master_config, status)) {
     if (unprotected.zone->kind == ZoneKind::line &&
         std::ranges::count(unprotected.zone->breakers, breaker, &ZoneTerminal::terminal) > 0) {
-      reason = unprotected.reason;
+      reason = unprotected.get_reason();
     }
-    if (unprotected.reason == "orders_unknown") {
+    if (unprotected.get_reason() == "orders_unknown") {
       unknown_zones.push_back(unprotected.zone->id);
     }
   }

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "admin/status_json.hpp"
 #include "area_harness/area_harness.hpp"
 
 namespace wabp {
@@ -136,9 +137,10 @@ TEST_F(BlockTransferTest, BlockOfAnOperatorWhomTheAreaDoesNotListShowsAsUnknownO
     std::ranges::for_each(host->substation_config.areas, set_operators);
   }
   const auto are_orders_unknown = [&] {
-    const MasterStatus status = get_owner_status();
-    return std::ranges::find(status.substations, far_end.substation, &SubstationLinkStatus::substation)
-        ->are_orders_unknown;
+    const MasterConfig& config = get_host(plan.areas[to_underlying(line.area)].masters[0]).master_config;
+    return std::ranges::any_of(find_unprotected_zones(config, get_owner_status()), [&](const UnprotectedZone& zone) {
+      return zone.health == "orders_unknown" && zone.substations == SubstationSet{far_end.substation};
+    });
   };
   block_in_far_area();
   EXPECT_TRUE(are_orders_unknown());

@@ -79,7 +79,7 @@ TEST_F(AdminService, StatusCombinesBothMasters) {
   holder_status.substations[0].alarms.raise_if(Alarm::disk_failed, true);
   start_master(primary, holder_status);
   EXPECT_EQ(fetch_area()["errors"][0]["name"], "standby");
-  EXPECT_THAT(format_areas(fetch_areas(make_clients()), 10), HasSubstr("missing_frames  alder"));
+  EXPECT_THAT(format_areas(fetch_areas(make_clients()), 10), HasSubstr("missing_frames  -           alder"));
 
   start_master(standby, make_status(false));
   const OrderedJson area = fetch_area();

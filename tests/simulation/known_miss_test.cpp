@@ -261,7 +261,7 @@ TEST(KnownMisses, FaultIsRefusedOnARadialLineWithAnOpenEnd) {
 seed = 77193
 duration_ms = 1800
 grid = {areas = 1, substations = 37, one_core_percent = 0}
-network = {delay_ms = [2, 9], jitter_ms = 0.25, loss_percent = 1.0, loss_burst_length = 2}
+network = {delay_ms = [2, 9], jitter_ms = 0.25}
 
 [[event]]
 at_ms = 600

@@ -26,7 +26,11 @@ SCHEMAS = {
     "ForwardedEvidence": "tick:tick records:*Tagged",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q _:Q _:+I",
-    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:*10s _:?16s",
+    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s",
+    "DryRunResult": "_:18s _:*6s",
+    "DatedRecord": "_:tick _:Tagged",
+    "DryRun": "_:Q _:*26s _:Q _:*I _:q _:?q _:?q _:2s _:*DatedRecord",
+    "PathProbe": "_:1161s",
     "RefusalNotice": "_:384s _:*Window _:I _:192s",
     "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:43s _:Witnesses _:*H _:q",
     "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?41s",
@@ -82,7 +86,7 @@ MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowled
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment",
                                 "PeerGrantRequest", "PeerGrant"], 32))
-MESSAGE_TYPES[10] = "RefusalNotice"
+MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe"], 10))
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
