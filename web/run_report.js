@@ -1,5 +1,5 @@
 const OUTCOME_COLORS = {on_time: "good", late: "warning", refused: "secondary", undetectable: "muted", unreported: "bad",
-  cleared_by_main: "accent"};
+  cleared_by_main: "accent", unobserved: "muted"};
 const LATENCY_ORIGINS = [
   {key: "latency_ms", label: "from the last required frame", color: "good"},
   {key: "first_evidence_latency_ms", label: "from the first master with the evidence", color: "accent"},

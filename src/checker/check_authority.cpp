@@ -75,8 +75,13 @@ class AuthorityCheck {
   bool is_held(AreaId area, NodeId master, Epoch epoch, TimeSpan span) const {
     const AreaConfig& config = analysis_.get_area(area);
     const auto tenure = analysis_.tenures.find({area, epoch});
-    const bool is_granted = tenure != analysis_.tenures.end() && tenure->second.held.covers(span);
-    return get_epoch_master(config, epoch) == master && (is_granted || !analysis_.are_witnesses_observed(config));
+    const TimeSet held = tenure != analysis_.tenures.end() ? tenure->second.held : TimeSet();
+    const auto may_have_been_granted = [&] {
+      std::vector<TimeSpan> spans = analysis_.find_unobserved_grant_times(config, master).get_spans();
+      held.append_spans_to(spans);
+      return TimeSet(spans).covers(span);
+    };
+    return get_epoch_master(config, epoch) == master && (held.covers(span) || may_have_been_granted());
   }
 
   bool check_issue(const Window& window, NodeId master, Epoch epoch, Timestamp issued_at) {

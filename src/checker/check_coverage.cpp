@@ -108,7 +108,9 @@ class GapCheck {
   /// A substation that never failed trusts its clock, and leaves no report to masters that are down.
   bool must_cover_itself(NodeId substation, TimeSpan span) const {
     const auto is_down = [&](NodeId master) {
-      return analysis_.get_timeline(master).is_down_throughout({span.from - area_.timing.window_length, span.from});
+      const TimeSpan window_span{span.from - area_.timing.window_length, span.from};
+      return analysis_.get_timeline(master).is_down_throughout(window_span) &&
+             analysis_.is_observed(master, window_span);
     };
     return std::ranges::all_of(area_.masters, is_down) &&
            can_log(substation, {analysis_.description.started_at, span.until});

@@ -70,7 +70,10 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
 
 void check_reported_outcome(const RunAnalysis& analysis, const WindowHistory& history, const OutcomeEntry& outcome,
                             Report& report) {
-  const SubstationSet targets = get_substations(analysis.get_zone(outcome.window.zone).breakers);
+  const ZoneConfig& zone = analysis.get_zone(outcome.window.zone);
+  const SubstationSet targets = get_substations(zone.breakers);
+  const TimeSpan command_span{outcome.window.start, outcome.window.start + zone.settings.trip_delay +
+                                                        analysis.get_area(zone.area).timing.window_length};
   const auto has_executed = [&](NodeId substation) {
     const CommandResult* execution = history.find_execution(substation);
     return execution != nullptr && !is_incomplete_execution(execution->result.verdict);
@@ -87,7 +90,7 @@ void check_reported_outcome(const RunAnalysis& analysis, const WindowHistory& hi
     const bool is_correct = result != outcome.results.end()
                                 ? std::ranges::count(history.executions, *result, &CommandResult::result) > 0
                                 : outcome.outcome != Outcome::on_time || has_executed(substation);
-    if (!is_correct && analysis.is_observed(substation)) {
+    if (!is_correct && analysis.is_observed(substation, command_span)) {
       add_violation(report, Promise::p4, "{} reported {} as {} with an execution by {} that did not take place",
                     analysis.get_node_name(outcome.master), analysis.format_window(outcome.window),
                     get_name(outcome.outcome), analysis.get_node_name(substation));

@@ -66,6 +66,10 @@ void check_confirmations(const RunAnalysis& analysis, LogImages& images, Report&
 }
 
 void check_saved_marks(const RunAnalysis& analysis, NodeId master, NodeId peer, LogImages& images, Report& report) {
+  // A mark has no time, so it may concern the lost end of the peer's log. check_confirmations() judges the rest.
+  if (analysis.get_timeline(peer).has_lost_log()) {
+    return;
+  }
   const std::vector<LogImage>& copies = images[peer];
   for (const LogImage& image : images[master]) {
     const auto holds_saved_entries = [&](const LogImage& copy) {

@@ -41,7 +41,12 @@ void check_stale_rejections(const RunAnalysis& analysis, Report& report) {
       const AreaConfig& area = analysis.get_area(window.zone);
       const auto own = analysis.tenures.find({area.id, rejection.result.epoch});
       const auto higher = analysis.tenures.find({area.id, rejection.logged->current_epoch});
-      if (own != analysis.tenures.end() && analysis.are_witnesses_observed(area) &&
+      // The higher epoch may have been granted at any time since the rejected one.
+      const auto may_lack_grants = [&] {
+        return analysis.find_unobserved_grant_times(area, get_epoch_master(area, rejection.logged->current_epoch))
+            .intersects({own->second.started_at, rejection.true_time});
+      };
+      if (own != analysis.tenures.end() && !may_lack_grants() &&
           (higher == analysis.tenures.end() ||
            higher->second.granted.get_spans().back().until <= own->second.granted.get_spans().front().from)) {
         report.violations.push_back(

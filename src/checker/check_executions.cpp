@@ -12,13 +12,20 @@ constexpr Duration kTripTransferTime = 100ms;
 
 using Defect = std::optional<std::string>;
 
+/// Returns when the datagrams that led to `execution` may have been sent.
+TimeSpan get_cause_span(const CommandResult& execution) {
+  return {execution.true_time - kTripTransferTime, execution.true_time};
+}
+
 Defect find_epoch_defect(const RunAnalysis& analysis, const AreaConfig& area, const CommandResult& execution) {
   const Epoch epoch = execution.result.epoch;
   if (execution.logged && epoch != execution.logged->current_epoch) {
     return fmt::format("under epoch {}, while its current epoch was {}", to_underlying(epoch),
                        to_underlying(execution.logged->current_epoch));
   }
-  if (!analysis.tenures.contains({area.id, epoch}) && analysis.are_witnesses_observed(area)) {
+  if (!analysis.tenures.contains({area.id, epoch}) &&
+      !analysis.find_unobserved_grant_times(area, get_epoch_master(area, epoch))
+           .intersects(get_cause_span(execution))) {
     return fmt::format("under epoch {}, which no majority of witnesses granted, nor the peer", to_underlying(epoch));
   }
   return std::nullopt;
@@ -31,7 +38,8 @@ Defect find_command_defect(const RunAnalysis& analysis, const IndexedWindow& win
            command->epoch == execution.result.epoch &&
            command->first_delivered_at.value_or(kNever) <= execution.true_time + analysis.get_ordering_tolerance();
   };
-  if (analysis.is_observed(master) && std::ranges::none_of(window.second.commands, is_cause)) {
+  if (analysis.is_observed(master, get_cause_span(execution)) &&
+      std::ranges::none_of(window.second.commands, is_cause)) {
     return fmt::format("although no command of {} for epoch {} had reached it", analysis.get_node_name(master),
                        to_underlying(execution.result.epoch));
   }
@@ -65,9 +73,10 @@ Defect find_evidence_defect(const RunAnalysis& analysis, const IndexedWindow& wi
              execution.true_time + analysis.get_ordering_tolerance();
     };
     const NodeTimeline& source = analysis.get_timeline(required.substation);
+    const TimeSpan frame_span = TimeSpan{source.to_true_time(command.evidence_tick), execution.true_time}.widen_by(
+        analysis.get_delivery_tolerance() + analysis.get_host_clock_tolerance(), 0s);
     if (std::ranges::all_of(analysis.get_area(window.first.zone).masters, lacks_frame) ||
-        source.is_down_throughout(TimeSpan{source.to_true_time(command.evidence_tick), execution.true_time}.widen_by(
-            analysis.get_delivery_tolerance() + analysis.get_host_clock_tolerance(), 0s))) {
+        (source.is_down_throughout(frame_span) && analysis.is_observed(required.substation, frame_span))) {
       return fmt::format("although no master had the frame of {} for the tick at {}",
                          analysis.get_node_name(required.substation), analysis.format_time(command.evidence_tick));
     }
@@ -103,7 +112,7 @@ std::map<TerminalId, std::vector<TimeSpan>> find_commanded_trips(const RunAnalys
       // A substation that is killed just after a trip may have neither logged nor acknowledged it.
       const NodeId substation = command->substation;
       const std::optional<Timestamp> time = command->first_delivered_at;
-      if (time && (history.find_execution(substation) != nullptr || !analysis.is_observed(substation) ||
+      if (time && (history.find_execution(substation) != nullptr || !analysis.is_observed(substation, {*time, *time}) ||
                    analysis.get_timeline(substation).find_kill({*time, *time + tolerance}))) {
         add_trips(substation, command->breakers, *time);
       }
@@ -112,13 +121,34 @@ std::map<TerminalId, std::vector<TimeSpan>> find_commanded_trips(const RunAnalys
   return trips;
 }
 
+/// Returns whether both the command for `breaker` and its substation's log entry may be missing from the record.
+bool is_trip_unobserved(const RunAnalysis& analysis, TerminalId breaker, Timestamp sent_at) {
+  const NodeId substation = analysis.get_substation(breaker);
+  const auto is_master_unobserved = [&](NodeId master) {
+    return analysis.get_timeline(master).get_unobserved_times().intersects({sent_at - kTripTransferTime, sent_at});
+  };
+  const auto may_have_commanded = [&](const ZoneConfig& zone) {
+    return std::ranges::count(zone.breakers, breaker, &ZoneTerminal::terminal) > 0 &&
+           std::ranges::any_of(analysis.get_area(zone.area).masters, is_master_unobserved);
+  };
+  return analysis.get_timeline(substation).is_down({sent_at, sent_at + kTripTransferTime}) &&
+         std::ranges::any_of(analysis.description.topology.zones, may_have_commanded);
+}
+
 void check_breaker_operations(const RunAnalysis& analysis, Report& report) {
   std::map<TerminalId, TimeSet> trips;
   for (const auto& [breaker, spans] : find_commanded_trips(analysis)) {
     trips.emplace(breaker, spans);
   }
   for_each_trip(analysis.record, [&](const BreakerOperation& operation, const TripSignal& signal) {
-    if (!trips[operation.breaker].intersects({signal.sent_at, signal.sent_at})) {
+    if (trips[operation.breaker].intersects({signal.sent_at, signal.sent_at})) {
+      return;
+    }
+    if (is_trip_unobserved(analysis, operation.breaker, signal.sent_at)) {
+      report.notes.push_back(fmt::format(
+          "the trip of breaker {} at {} was not judged: the records of its master and its substation end before it",
+          analysis.get_terminal_name(operation.breaker), analysis.format_time(signal.sent_at)));
+    } else {
       add_violation(report, Promise::p1, "breaker {} was tripped at {} without an executed command",
                     analysis.get_terminal_name(operation.breaker), analysis.format_time(signal.sent_at));
     }

@@ -6,6 +6,7 @@
 #include "checker/coverage_index.hpp"
 #include "checker/evidence_times.hpp"
 #include "checker/feasibility.hpp"
+#include "checker/outage_effects.hpp"
 #include "checker/promise_checks.hpp"
 #include "checker/refusal_index.hpp"
 
@@ -63,6 +64,10 @@ class OutcomeCheck {
     }
     if (result.outcome == FaultOutcome::unreported) {
       add_gap(demand, result);
+    }
+    if (std::string cause = find_unobserved_cause(analysis_, demand, result.outcome); !cause.empty()) {
+      result.outcome = FaultOutcome::unobserved;
+      result.miss_cause = std::move(cause);
     }
     check_result(demand, result);
     if (demand.kind == DemandKind::fault) {

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "checker/outage_effects.hpp"
 #include "checker/promise_checks.hpp"
 #include "checker/trip_signals.hpp"
 
@@ -41,7 +42,10 @@ void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window
   const std::string detail =
       fmt::format("{}, but {}", analysis.format_execution(window.first, window.second.executions.front()),
                   zone.kind == ZoneKind::breaker_failure ? "that breaker had not failed" : "that element was healthy");
-  if (std::ranges::any_of(late_signals, [&](const auto& late) { return is_caused_by(analysis, window.first, late); })) {
+  if (is_caused_by_feed_outage(analysis, window.first)) {
+    report.notes.push_back(detail + "; an outage of the testbed had held back its trip signal");
+  } else if (std::ranges::any_of(late_signals,
+                                 [&](const auto& late) { return is_caused_by(analysis, window.first, late); })) {
     report.invalid_reasons.push_back(detail + "; the testbed had delayed its trip signal");
   } else {
     report.violations.push_back({Promise::p6, detail});
@@ -61,7 +65,8 @@ void check_breaker_set(const RunAnalysis& analysis, const Window& window, const 
 }  // namespace
 
 void check_selectivity(const RunAnalysis& analysis, Report& report) {
-  const std::vector<LateTripSignal> late_signals = find_late_trip_signals(analysis.record);
+  std::vector<LateTripSignal> late_signals = find_late_trip_signals(analysis.record);
+  std::erase_if(late_signals, [&](const LateTripSignal& late) { return is_delayed_by_outage(analysis, late.signal); });
   report_late_signals(analysis, late_signals, report);
   for (const IndexedWindow* window : analysis.unmatched_windows) {
     check_healthy_zone(analysis, *window, late_signals, report);

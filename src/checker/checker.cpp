@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <algorithm>
 
+#include "checker/outage_effects.hpp"
 #include "checker/promise_checks.hpp"
 
 namespace wabp {
@@ -81,6 +82,7 @@ Report check_run(const RunRecord& record, const CheckOptions& options) {
   }
   report.handovers = find_handovers(analysis, analysis.tenures);
   count_processes(analysis, report);
+  report_outages(analysis, report);
   count_frames(record.traffic, report);
   note_clock_holds(record, report);
   return report;

@@ -207,6 +207,9 @@ std::string FeasibilityJudge::find_failure_in_spans(NodeId node, const AreaConfi
 }
 
 std::string FeasibilityJudge::find_instrument_failure(const ZoneConfig& zone, NodeId substation, TimeSpan span) const {
+  if (analysis_.get_timeline(substation).is_feed_stalled(span)) {
+    return "the testbed gave " + analysis_.get_node_name(substation) + " no measurements";
+  }
   for (const InstrumentFailure& failure : analysis_.record.grid.instrument_failures) {
     const auto shares_bus = [&](const ZoneTerminal& member) {
       return bus_zones_.at(to_underlying(member.terminal)) == bus_zones_.at(to_underlying(failure.terminal));

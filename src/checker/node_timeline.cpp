@@ -6,7 +6,7 @@
 
 namespace wabp {
 
-NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
+NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events, const std::vector<const Outage*>& outages) {
   std::stable_sort(events.begin(), events.end(),
                    [](const auto* left, const auto* right) { return left->at < right->at; });
   std::vector<TimeSpan> down;
@@ -52,6 +52,21 @@ NodeTimeline::NodeTimeline(std::vector<const InjectedEvent*> events) {
         break;
     }
   }
+  std::vector<TimeSpan> unobserved;
+  for (const Outage* outage : outages) {
+    const TimeSpan span{outage->from, outage->until};
+    if (outage->kind == OutageKind::host_loss) {
+      host_losses_.push_back(outage);
+    }
+    if (outage->kind == OutageKind::host_loss || outage->kind == OutageKind::late_action) {
+      down.push_back(span);
+      unobserved.push_back({span.from, std::max(span.from, outage->unobserved_until)});
+    } else if (outage->kind != OutageKind::network) {
+      unmeasured.push_back(span);
+      (outage->kind == OutageKind::feed ? feed_stalled : suspended).push_back(span);
+    }
+  }
+  unobserved_ = TimeSet(unobserved);
   down_ = TimeSet(down);
   feed_stalled_ = TimeSet(feed_stalled);
   suspended_ = TimeSet(suspended);
@@ -68,10 +83,23 @@ std::optional<Timestamp> NodeTimeline::find_kill(TimeSpan span) const {
 
 Timestamp NodeTimeline::get_restart_time(Timestamp time) const {
   const auto next = std::ranges::upper_bound(restarts_, time, {}, &InjectedEvent::at);
-  return next == restarts_.begin() ? Timestamp{} : (*std::prev(next))->at;
+  Timestamp restarted_at = next == restarts_.begin() ? Timestamp{} : (*std::prev(next))->at;
+  for (const Outage* loss : host_losses_) {
+    restarted_at = loss->until <= time ? std::max(restarted_at, loss->until) : restarted_at;
+  }
+  return restarted_at;
 }
 
 bool NodeTimeline::is_disk_replaced_near(Timestamp time) const {
+  for (const Outage* loss : host_losses_) {
+    if (TimeSpan{loss->from, loss->until}.contains(time)) {
+      // The host may have been preparing such a restart when its record ended.
+      const auto is_replacing = [&](const InjectedEvent* event) {
+        return event->is_disk_replaced && TimeSpan{loss->from - 1s, loss->until}.contains(event->at);
+      };
+      return loss->is_disk_lost || std::ranges::any_of(restarts_, is_replacing);
+    }
+  }
   // Of simultaneous restarts, one with a new disk determines what the node reads.
   const auto restart = std::ranges::min_element(restarts_, {}, [&](const InjectedEvent* event) {
     return std::pair(std::chrono::abs(event->at - time), !event->is_disk_replaced);

@@ -1,16 +1,22 @@
 #pragma once
 
+#include <algorithm>
+
 #include "checker/time_set.hpp"
 #include "record/run_record.hpp"
 
 namespace wabp {
 
-/// What the testbed did to one node, in true time.
+/// What the testbed and the failures of its machines did to one node, in true time.
 class NodeTimeline {
  public:
-  /// `events` are those that target the node. They must outlive the timeline.
-  explicit NodeTimeline(std::vector<const InjectedEvent*> events);
+  /// `events` and `outages` are those that concern the node. They must outlive the timeline.
+  explicit NodeTimeline(std::vector<const InjectedEvent*> events, const std::vector<const Outage*>& outages = {});
 
+  /// When the node may have affected others without a record. It counts as down then, but may not have been.
+  const TimeSet& get_unobserved_times() const { return unobserved_; }
+  /// Returns whether a host's loss destroyed the node's log, of which the record then holds only a prefix.
+  bool has_lost_log() const { return std::ranges::any_of(host_losses_, &Outage::is_disk_lost); }
   bool is_down(TimeSpan span) const { return down_.intersects(span); }
   bool is_down_throughout(TimeSpan span) const { return down_.covers(span); }
   /// Returns the first instant in `span` at which the node was killed.
@@ -48,12 +54,14 @@ class NodeTimeline {
   Duration get_step_sum(Timestamp time) const;
 
   TimeSet down_;
+  TimeSet unobserved_;
   TimeSet suspended_;
   TimeSet disk_impaired_;
   TimeSet unmeasured_;
   TimeSet feed_stalled_;
   std::vector<const InjectedEvent*> restarts_;
   std::vector<const InjectedEvent*> clock_events_;
+  std::vector<const Outage*> host_losses_;
 };
 
 }  // namespace wabp

@@ -17,8 +17,16 @@ struct Violation {
   std::string detail;
 };
 
-enum class FaultOutcome : std::uint8_t { on_time, late, refused, undetectable, unreported, cleared_by_main };
-BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreported, cleared_by_main)
+enum class FaultOutcome : std::uint8_t {
+  on_time,
+  late,
+  refused,
+  undetectable,
+  unreported,
+  cleared_by_main,
+  unobserved
+};
+BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreported, cleared_by_main, unobserved)
 
 enum class DemandKind : std::uint8_t { fault, reclose, breaker_failure };
 BOOST_DESCRIBE_ENUM(DemandKind, fault, reclose, breaker_failure)

@@ -21,14 +21,61 @@ const RunDescription& get_description(const RunRecord& record) {
   return *record.description;
 }
 
-std::vector<NodeTimeline> make_timelines(const RunRecord& record, std::size_t node_count) {
-  std::vector<std::vector<const InjectedEvent*>> node_events(node_count);
-  for (const InjectedEvent& event : record.events) {
-    for (const NodeId target : event.targets) {
-      node_events.at(to_underlying(target)).push_back(&event);
+/// A host stops its nodes soon after a step of its clock, and rejoins only with a correct one.
+std::vector<InjectedEvent> make_clock_steps(const RunRecord& record) {
+  std::vector<InjectedEvent> steps;
+  for (const Outage& outage : record.failures.outages) {
+    if (outage.clock_step != Duration{}) {
+      for (const auto& [at, offset] :
+           {std::pair(outage.from, outage.clock_step),
+            std::pair(std::min(outage.unobserved_until, outage.until), -outage.clock_step)}) {
+        steps.push_back(
+            {.action = InjectedAction::clock_step, .targets = outage.nodes, .at = at, .clock_offset = offset});
+      }
     }
   }
-  return {node_events.begin(), node_events.end()};
+  return steps;
+}
+
+std::vector<NodeTimeline> make_timelines(const RunRecord& record, const std::vector<InjectedEvent>& clock_steps,
+                                         std::size_t node_count) {
+  std::vector<std::vector<const InjectedEvent*>> node_events(node_count);
+  for (const auto* events : {&record.events, &clock_steps}) {
+    for (const InjectedEvent& event : *events) {
+      for (const NodeId target : event.targets) {
+        node_events.at(to_underlying(target)).push_back(&event);
+      }
+    }
+  }
+  std::vector<std::vector<const Outage*>> node_outages(node_count);
+  for (const Outage& outage : record.failures.outages) {
+    for (const NodeId node : outage.nodes) {
+      node_outages.at(to_underlying(node)).push_back(&outage);
+    }
+  }
+  std::vector<NodeTimeline> timelines;
+  timelines.reserve(node_count);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    timelines.emplace_back(node_events[index], node_outages[index]);
+  }
+  return timelines;
+}
+
+/// Returns `segments` with `cut` in place of their parts that it overlaps.
+std::vector<PathSegment> insert_cut_segment(const std::vector<PathSegment>& segments, const PathSegment& cut) {
+  std::vector<PathSegment> result;
+  for (const PathSegment& segment : segments) {
+    if (segment.first_at < cut.first_at) {
+      result.push_back({segment.first_at, std::min(segment.last_at, cut.first_at - 1ns), segment.conditions});
+    }
+  }
+  result.push_back(cut);
+  for (const PathSegment& segment : segments) {
+    if (segment.last_at > cut.last_at) {
+      result.push_back({std::max(segment.first_at, cut.last_at + 1ns), segment.last_at, segment.conditions});
+    }
+  }
+  return result;
 }
 
 Duration get_max_lateness(const HostRecord& host) {
@@ -47,7 +94,8 @@ Duration get_max_lateness(const HostRecord& host) {
 RunFacts::RunFacts(const RunRecord& run_record)
     : record(run_record),
       description(get_description(run_record)),
-      timelines_(make_timelines(record, description.topology.node_names.size())),
+      clock_steps_(make_clock_steps(record)),
+      timelines_(make_timelines(record, clock_steps_, description.topology.node_names.size())),
       is_observed_(timelines_.size()),
       terminal_substations_(description.topology.terminal_names.size()) {
   for (const ZoneConfig& zone : description.topology.zones) {
@@ -74,6 +122,24 @@ RunFacts::RunFacts(const RunRecord& run_record)
     segments.insert(segments.end(), path.segments.begin(), path.segments.end());
     std::ranges::sort(segments, {}, &PathSegment::last_at);
   }
+  for (const Outage& outage : record.failures.outages) {
+    if (outage.kind == OutageKind::network) {
+      add_network_outage(outage);
+    }
+  }
+}
+
+void RunFacts::add_network_outage(const Outage& outage) {
+  for (const NodeId source : record.failures.hosts.at(outage.peer_index.value()).nodes) {
+    for (const NodeId destination : outage.nodes) {
+      if (const auto path = path_segments_.find({source, destination}); path != path_segments_.end()) {
+        PathSegment cut{outage.from, std::min(outage.until, description.ended_at),
+                        get_conditions(source, destination, outage.from)};
+        cut.conditions.is_cut = true;
+        path->second = insert_cut_segment(path->second, cut);
+      }
+    }
+  }
 }
 
 Timestamp RunFacts::get_latest_arrival(Timestamp scheduled_at) const {
@@ -82,8 +148,15 @@ Timestamp RunFacts::get_latest_arrival(Timestamp scheduled_at) const {
   return stall != stalls_.get_spans().end() && stall->from <= scheduled_at ? stall->until : arrival;
 }
 
-bool RunFacts::are_witnesses_observed(const AreaConfig& area) const {
-  return std::ranges::all_of(area.substations, [&](NodeId substation) { return is_observed(substation); });
+TimeSet RunFacts::find_unobserved_grant_times(const AreaConfig& area, NodeId master) const {
+  std::vector<TimeSpan> spans = get_timeline(get_peer_master(area, master)).get_unobserved_times().get_spans();
+  for (const NodeId substation : area.substations) {
+    get_timeline(substation).get_unobserved_times().append_spans_to(spans);
+    if (!is_observed(substation)) {
+      spans.push_back({Timestamp::min(), kNever});
+    }
+  }
+  return TimeSet(spans);
 }
 
 bool RunFacts::is_any_master(NodeId node) const {

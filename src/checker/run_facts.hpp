@@ -6,7 +6,8 @@
 
 namespace wabp {
 
-/// Lookups into a run record: names, node timelines and injected path conditions.
+/// Lookups into a run record: names, node timelines and path conditions. A real outage appears as the injected
+/// failure that has the same effect.
 class RunFacts {
  public:
   /// `run_record` must outlive the object. Throws InputError if it has no description.
@@ -26,8 +27,12 @@ class RunFacts {
   NodeId get_substation(TerminalId terminal) const { return terminal_substations_.at(to_underlying(terminal)); }
   /// False if the record of the node's host is missing, and with it the node's log and everything that it sent.
   bool is_observed(NodeId node) const { return is_observed_.at(to_underlying(node)); }
-  /// False if the record may lack grants of `area`.
-  bool are_witnesses_observed(const AreaConfig& area) const;
+  /// Also false if the record may lack what the node did in `span`, because its host's record ends before.
+  bool is_observed(NodeId node, TimeSpan span) const {
+    return is_observed(node) && !get_timeline(node).get_unobserved_times().intersects(span);
+  }
+  /// Returns when the record may lack a grant of a witness or of the peer to `master`.
+  TimeSet find_unobserved_grant_times(const AreaConfig& area, NodeId master) const;
   bool is_any_master(NodeId node) const;
 
   /// Returns the conditions that the next datagram from `time` on met. A path that carried nothing counts as cut.
@@ -62,7 +67,10 @@ class RunFacts {
 
  private:
   std::span<const PathSegment> find_segments(NodeId source, NodeId destination, TimeSpan span) const;
+  void add_network_outage(const Outage& outage);
 
+  /// The real steps of hosts' clocks.
+  std::vector<InjectedEvent> clock_steps_;
   std::vector<NodeTimeline> timelines_;
   std::vector<bool> is_observed_;
   std::vector<NodeId> terminal_substations_;

@@ -75,6 +75,22 @@ std::map<AreaId, TimeSet> find_event_effects(const RunRecord& record) {
     const Timestamp until = event.until.value_or(is_instantaneous ? event.at : kNever - kEventEffectTime);
     area_spans[event.area].push_back({event.at, until + kEventEffectTime});
   }
+  for (const Outage& outage : record.failures.outages) {
+    const HostEntry& source = record.failures.hosts.at(outage.peer_index.value_or(outage.host_index));
+    for (const AreaConfig& area : record.description->topology.areas) {
+      const auto is_member = [&](NodeId node) {
+        return is_master(area, node) || std::ranges::count(area.substations, node) > 0;
+      };
+      if (outage.kind != OutageKind::feed && std::ranges::any_of(outage.nodes, is_member) &&
+          std::ranges::any_of(source.nodes, is_member)) {
+        // Like a kill and a restart, a host's loss acts only at its two ends.
+        const Timestamp until = std::min(outage.until, kNever - kEventEffectTime);
+        const bool is_loss = outage.kind == OutageKind::host_loss;
+        area_spans[area.id].push_back({outage.from, (is_loss ? outage.from : until) + kEventEffectTime});
+        area_spans[area.id].push_back({until, until + kEventEffectTime});
+      }
+    }
+  }
   std::map<AreaId, TimeSet> effects;
   for (const auto& [area, spans] : area_spans) {
     effects.emplace(area, spans);
@@ -126,7 +142,8 @@ std::vector<Handover> find_handovers(const RunFacts& facts, const TenureIndex& t
   for (const auto& [key, tenure] : tenures) {
     const auto [area, epoch] = key;
     const NodeId master = get_epoch_master(facts.get_area(area), epoch);
-    if ((!tenure.is_claimed && facts.is_observed(master)) || tenure.held.get_spans().empty()) {
+    if ((!tenure.is_claimed && facts.is_observed(master, {tenure.started_at, tenure.started_at})) ||
+        tenure.held.get_spans().empty()) {
       continue;
     }
     const Timestamp at = tenure.started_at;
@@ -136,7 +153,10 @@ std::vector<Handover> find_handovers(const RunFacts& facts, const TenureIndex& t
     }
     // A killed master holds nothing, although its grants have not expired.
     const TimeSpan granted{at, std::max(at, tenure.held.get_spans().back().until)};
-    held_until[area] = facts.get_timeline(master).find_kill(granted).value_or(granted.until);
+    const Timestamp killed_at = facts.get_timeline(master).find_kill(granted).value_or(granted.until);
+    // The instant at which a host was lost is unknown.
+    const bool is_exact = !facts.get_timeline(master).get_unobserved_times().intersects({killed_at, killed_at});
+    held_until[area] = is_exact ? killed_at : granted.until;
   }
   std::ranges::sort(handovers, {}, [](const Handover& handover) { return std::pair(handover.at, handover.area); });
   return handovers;

@@ -53,6 +53,26 @@ ReportJson make_host_json(const RunFacts& facts, const HostRecord& host) {
   return json;
 }
 
+ReportJson make_outages_json(const RunFacts& facts) {
+  const auto get_time = [&](Timestamp time) {
+    return time == Timestamp{} || time == kNever ? ReportJson() : ReportJson(facts.to_scenario_ms(time));
+  };
+  const std::vector<HostEntry>& hosts = facts.record.failures.hosts;
+  ReportJson outages = ReportJson::array();
+  for (const Outage& outage : facts.record.failures.outages) {
+    outages.push_back({{"kind", get_name(outage.kind)},
+                       {"host", hosts.at(outage.host_index).name},
+                       {"peer", outage.peer_index ? ReportJson(hosts.at(*outage.peer_index).name) : ReportJson()},
+                       {"node_count", outage.nodes.size()},
+                       {"at_ms", get_time(outage.from)},
+                       {"until_ms", get_time(outage.until)},
+                       {"unobserved_until_ms", get_time(outage.unobserved_until)},
+                       {"disk_lost", outage.is_disk_lost},
+                       {"clock_step_ms", to_milliseconds(outage.clock_step)}});
+  }
+  return outages;
+}
+
 }  // namespace
 
 ReportJson make_testbed_json(const RunFacts& facts) {
@@ -75,6 +95,7 @@ ReportJson make_testbed_json(const RunFacts& facts) {
           {"trip_signal_delay_ms", summarize_values(trip_delays_ms)},
           {"simulator_lag", make_lag_json(facts.record.testbed)},
           {"clock_error_ms", summarize_values(clock_errors_ms)},
+          {"outages", make_outages_json(facts)},
           {"hosts", hosts}};
 }
 

@@ -52,7 +52,9 @@ void FrameRecorder::record_frame(const DatagramObservation& datagram, const Data
 
 void FrameRecorder::count_frame(NodeId master, Timestamp sent_at, Timestamp delivered_at) {
   FrameCounts*& frame_counts = counts_[master];
-  if (frame_counts == nullptr) {
+  // A streamed record repeats an item whenever it changes, so items must stay short.
+  constexpr Duration kMaxItemDuration = 10s;
+  if (frame_counts == nullptr || sent_at >= frame_counts->from + kMaxItemDuration) {
     const Tick tick = to_tick(sent_at);
     frame_counts = &record_.frame_counts.emplace_back(
         FrameCounts{.master = master, .from = tick - tick.time_since_epoch() % FrameCounts::kInterval});

@@ -9,8 +9,10 @@
 
 #include "core/errors.hpp"
 #include "files/file_writer.hpp"
+#include "record/chunk_assembler.hpp"
 #include "record/earlier_records.hpp"
 #include "record/record_codec.hpp"
+#include "record/stream_file.hpp"
 
 namespace wabp {
 namespace {
@@ -77,23 +79,34 @@ RunRecord read_record_file(const fs::path& path) {
   return record;
 }
 
-std::vector<fs::path> find_record_files(const fs::path& run_directory) {
+std::vector<fs::path> find_files(const fs::path& run_directory, std::string_view extension) {
   if (!fs::is_directory(run_directory)) {
     throw InputError(fmt::format("{}: not a directory", run_directory.string()));
   }
   std::vector<fs::path> paths;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(run_directory)) {
-    if (entry.path().extension() == kRecordExtension && entry.is_regular_file() &&
+    if (entry.path().extension() == extension && entry.is_regular_file() &&
         !entry.path().filename().string().starts_with('.')) {
       paths.push_back(entry.path());
     }
   }
-  if (paths.empty()) {
-    throw InputError(fmt::format("{}: no {} file; expected the output directory of `wabp run` or `wabp simulate`",
-                                 run_directory.string(), kRecordExtension));
-  }
   std::sort(paths.begin(), paths.end());
   return paths;
+}
+
+void add_streams(const std::vector<fs::path>& paths, RunRecord& record) {
+  ChunkAssembler assembler;
+  for (const fs::path& path : paths) {
+    const std::optional<std::uint64_t> run_id =
+        read_stream_file(path, [&](ByteSpan chunk) { assembler.add_chunk(chunk); });
+    if (run_id && run_id != record.failures.run_id) {
+      throw InputError(fmt::format(
+          "{} is from another run than the coordinator's record; expected the records of one run", path.string()));
+    }
+  }
+  if (record.failures.run_id) {
+    assembler.complete_record(record);
+  }
 }
 
 }  // namespace
@@ -116,7 +129,13 @@ RunRecord read_run_record(const fs::path& run_directory) {
                                    path.string(), item));
     }
   };
-  for (const fs::path& path : find_record_files(run_directory)) {
+  const std::vector<fs::path> record_paths = find_files(run_directory, kRecordExtension);
+  const std::vector<fs::path> stream_paths = find_files(run_directory, kStreamExtension);
+  if (record_paths.empty() && stream_paths.empty()) {
+    throw InputError(fmt::format("{}: no {} file; expected the output directory of `wabp run` or `wabp simulate`",
+                                 run_directory.string(), kRecordExtension));
+  }
+  for (const fs::path& path : record_paths) {
     RunRecord part = read_record_file(path);
     if (part.description) {
       check_unique("a run's description", path);
@@ -130,6 +149,7 @@ RunRecord read_run_record(const fs::path& run_directory) {
     throw InputError(
         fmt::format("{}: the record of the host that ran the grid simulator is missing", run_directory.string()));
   }
+  add_streams(stream_paths, total);
   return total;
 }
 

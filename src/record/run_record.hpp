@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "record/grid_record.hpp"
+#include "record/host_failures.hpp"
 #include "record/node_log.hpp"
 #include "record/order_record.hpp"
 #include "record/testbed_record.hpp"
@@ -128,6 +129,8 @@ struct RunRecord {
   std::vector<OrderRecord> orders;
   std::vector<RemovedTerminal> removed_terminals;
   TestbedRecord testbed;
+  /// Empty unless the run had several machines.
+  HostFailureRecord failures;
 };
 
 /// Adds the record of another emulator shard or host.

@@ -191,6 +191,8 @@ AreaActivity TrafficRecorder::get_area_activity(AreaId area, Timestamp now) cons
           static_cast<std::uint32_t>(std::ranges::count_if(parts_->peer_obstacles[area], is_redundant))};
 }
 
+const TrafficRecord& TrafficRecorder::get_record() const { return parts_->record; }
+
 TrafficRecord TrafficRecorder::take_record() {
   return std::move(std::exchange(parts_, std::make_unique<Parts>(parts_->topology))->record);
 }

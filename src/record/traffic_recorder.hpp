@@ -62,6 +62,7 @@ class TrafficRecorder {
 
   AreaActivity get_area_activity(AreaId area, Timestamp now) const;
 
+  const TrafficRecord& get_record() const;
   /// Ends the recording.
   TrafficRecord take_record();
 

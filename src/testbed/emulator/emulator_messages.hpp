@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "record/traffic_changes.hpp"
 #include "record/traffic_recorder.hpp"
 #include "runtime/socket_address.hpp"
 #include "testbed/process/lateness_recorder.hpp"
@@ -66,6 +67,6 @@ struct CommandDelivery {
 
 using EmulatorRequest =
     std::variant<BeginScenario, StopRun, NetworkChange, DecisionTrigger, SetFloodRate, UnsentDatagram>;
-using EmulatorReport = std::variant<ActivityReport, TriggerFiring, EmulatorSummary, CommandDelivery>;
+using EmulatorReport = std::variant<ActivityReport, TriggerFiring, EmulatorSummary, CommandDelivery, TrafficReport>;
 
 }  // namespace wabp

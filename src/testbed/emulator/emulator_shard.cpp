@@ -112,6 +112,7 @@ bool EmulatorShard::poll_socket(Timestamp now, Duration min_interval, std::vecto
     generate_flood(flood, now);
   }
   report_activity(now);
+  report_traffic(now);
   std::ranges::move(reports_, std::back_inserter(reports));
   reports_.clear();
   return has_backlog;
@@ -256,6 +257,25 @@ void EmulatorShard::generate_flood(Flood& flood, Timestamp now) {
   for (const auto& [key, copies] : batches) {
     queue_flood_copies(key.first, key.second, copies.bytes, copies.count);
   }
+}
+
+void EmulatorShard::report_traffic(Timestamp now) {
+  if (context_.streams_record && now >= next_traffic_report_) {
+    next_traffic_report_ = now - now.time_since_epoch() % kChunkInterval + kChunkInterval;
+    reports_.emplace_back(
+        TrafficReport{traffic_report_count_++,
+                      now,
+                      {settings_.sources.front(), change_tracker_.collect_changes(recorder_.get_record(), now)}});
+  }
+}
+
+std::optional<TrafficReport> EmulatorShard::make_final_traffic_report(Timestamp now) {
+  if (!context_.streams_record) {
+    return std::nullopt;
+  }
+  return TrafficReport{traffic_report_count_++,
+                       now,
+                       {settings_.sources.front(), change_tracker_.collect_final_changes(recorder_.get_record())}};
 }
 
 void EmulatorShard::report_activity(Timestamp now) {

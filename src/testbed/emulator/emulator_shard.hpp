@@ -19,6 +19,8 @@ struct ShardContext {
   const Topology& topology;
   /// Indexed by NodeId. A source's datagrams come from its entry.
   std::vector<SocketAddress> node_addresses;
+  /// Each shard sends a TrafficReport every kChunkInterval.
+  bool streams_record = false;
 };
 
 struct ShardSettings {
@@ -52,8 +54,9 @@ class EmulatorShard {
   /// Returns kNever if no datagram is in flight.
   Timestamp get_next_due_time() const;
 
-  /// These two require that no other thread uses the shard.
+  /// These three require that no other thread uses the shard.
   std::uint64_t count_overflows() const;
+  std::optional<TrafficReport> make_final_traffic_report(Timestamp now);
   TrafficRecord take_record() { return recorder_.take_record(); }
 
  private:
@@ -76,6 +79,7 @@ class EmulatorShard {
   void queue_flood_copies(Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count);
   void generate_flood(Flood& flood, Timestamp now);
   void report_activity(Timestamp now);
+  void report_traffic(Timestamp now);
 
   const ShardContext& context_;
   ShardSettings settings_;
@@ -95,6 +99,9 @@ class EmulatorShard {
   std::mutex receive_mutex_;
   NetworkModel network_;
   TrafficRecorder recorder_;
+  TrafficChangeTracker change_tracker_;
+  Timestamp next_traffic_report_;
+  std::uint32_t traffic_report_count_ = 0;
   std::list<DecisionDetector> detectors_;
   std::map<NodeId, Flood> floods_;
   std::vector<EmulatorReport> reports_;

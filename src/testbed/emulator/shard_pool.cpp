@@ -55,10 +55,16 @@ TrafficRecord ShardPool::run_until_stopped(std::size_t thread_count,
   EmulatorSummary summary;
   for (const Worker& worker : workers) {
     summary.add_samples(worker.log.summary);
+    for (const EmulatorReport& report : worker.reports) {
+      channel_.send_message(report);
+    }
   }
   TrafficRecord record;
   for (EmulatorShard& shard : shards_) {
     summary.overflow_count += shard.count_overflows();
+    if (const std::optional<TrafficReport> report = shard.make_final_traffic_report(read_system_time())) {
+      channel_.send_message(EmulatorReport{*report});
+    }
     merge_traffic_record(record, shard.take_record());
   }
   channel_.send_message(EmulatorReport{summary});

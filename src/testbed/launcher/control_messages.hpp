@@ -7,15 +7,25 @@
 
 namespace wabp {
 
-inline constexpr std::uint32_t kControlProtocolVersion = 2;
+inline constexpr std::uint32_t kControlProtocolVersion = 3;
+/// A larger error of a host's clock would consume the witnesses' grant margin.
+inline constexpr Duration kMaxClockError = 2ms;
 
 struct JoinRequest {
   std::uint32_t protocol_version = kControlProtocolVersion;
   std::string host_name;
   std::uint64_t fingerprint = 0;
+  /// The same in each connection of one process, and never 0.
+  std::uint64_t link_id = 0;
+  /// These two are from that process's earlier connections.
+  std::optional<std::uint64_t> run_id;
+  std::uint64_t received_request_count = 0;
 };
 
-struct JoinAccepted {};
+struct JoinAccepted {
+  std::uint64_t run_id = 0;
+  std::uint64_t received_report_count = 0;
+};
 
 /// A host's clock against the coordinator's.
 struct ClockMeasurement {
@@ -35,12 +45,34 @@ struct HostFinished {};
 struct AbortRun {
   std::string reason;
   bool is_input_error = false;
+  /// The same join may succeed later.
+  bool is_temporary = false;
 };
 
-struct StartNodes {
+/// A session's requests are this one, all earlier requests of the run for its host, StartDaemons, and the later ones.
+struct BeginSession {
+  std::uint64_t run_id = 0;
+  std::uint32_t session_index = 0;
+};
+
+/// Starts every process of the host except the daemons, and writes their files.
+struct PrepareNodes {
   /// Absent on one machine, where each key is random.
   std::optional<std::uint64_t> key_seed;
-  Duration clock_error{};
+  /// For each area, the largest offset of the clocks of its nodes' hosts.
+  std::vector<Duration> clock_errors;
+};
+
+struct StartDaemons {};
+
+/// Every host that can still finish has done so.
+struct EndRun {};
+
+/// The host applies `action` at `at`, or at once if that time has passed.
+template <class Action>
+struct Scheduled {
+  Timestamp at;
+  Action action;
 };
 
 struct KillNode {
@@ -68,7 +100,9 @@ struct SetClockError {
 
 using HostReport = std::variant<JoinRequest, ClockMeasurement, ActivityReport, TriggerFiring, HostFailure, HostFinished,
                                 CommandDelivery>;
-using HostRequest = std::variant<AbortRun, JoinAccepted, StartNodes, BeginScenario, StopRun, KillNode, RestartNode,
-                                 SetNodeCondition, SetClockError, SetFloodRate, NetworkChange, DecisionTrigger>;
+using HostRequest =
+    std::variant<AbortRun, JoinAccepted, BeginSession, PrepareNodes, StartDaemons, BeginScenario, StopRun, EndRun,
+                 Scheduled<KillNode>, Scheduled<RestartNode>, Scheduled<SetNodeCondition>, Scheduled<SetClockError>,
+                 Scheduled<SetFloodRate>, Scheduled<DecisionTrigger>, NetworkChange>;
 
 }  // namespace wabp

@@ -7,6 +7,7 @@
 #include "runtime/clock.hpp"
 #include "testbed/launcher/grid_processes.hpp"
 #include "testbed/launcher/host_connections.hpp"
+#include "testbed/launcher/host_layout.hpp"
 #include "testbed/launcher/scenario_operator.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
 #include "timing/clock_monitor.hpp"
@@ -18,8 +19,6 @@ constexpr std::chrono::seconds kProtectionTimeout{45};
 /// A scenario's network may leave a master without a timely path, so the run also starts after this time.
 constexpr Duration kRedundancyTimeout = 1s;
 constexpr std::chrono::seconds kFinishTimeout{300};
-/// A larger error would consume the witnesses' grant margin.
-constexpr Duration kMaxClockError = 2ms;
 constexpr Duration kMaxPollInterval = 5ms;
 
 /// Margins that are larger between machines.
@@ -27,10 +26,12 @@ struct CoordinationTiming {
   /// From the announcement of time 0, and of the end, to that instant.
   Duration start_notice;
   Duration stop_notice;
+  /// From the sending of an action to its time. Targets such as the holder are resolved that much earlier.
+  Duration action_notice;
 };
 
-constexpr CoordinationTiming kLocalTiming{50ms, 0ms};
-constexpr CoordinationTiming kDistributedTiming{500ms, 500ms};
+constexpr CoordinationTiming kLocalTiming{50ms, 0ms, 0ms};
+constexpr CoordinationTiming kDistributedTiming{500ms, 500ms, 25ms};
 
 class Coordinator final : Testbed {
  public:
@@ -56,15 +57,22 @@ class Coordinator final : Testbed {
     hosts_.broadcast_request(BeginScenario{});
     while (read_system_time() < grid_.get_abort_time().value_or(executor_->get_end_time()) &&
            hosts_.get_failures().empty()) {
-      process_events(executor_->get_next_deadline());
-      executor_->advance_to(read_system_time());
+      process_events(executor_->get_next_deadline() - timing_.action_notice);
+      send_due_actions();
     }
     const Timestamp ended_at = read_system_time() + timing_.stop_notice;
     hosts_.broadcast_request(StopRun{ended_at});
     process_until([] { return false; }, timing_.stop_notice);
     RunRecord record = make_record(time_zero, ended_at);
-    if (!process_until([this] { return hosts_.have_all_reached(HostPhase::finished); }, kFinishTimeout)) {
-      record.invalid_reasons.push_back(hosts_.describe_hosts_before(HostPhase::finished) + " did not finish");
+    const auto describe_unfinished = [this] {
+      return hosts_.describe_hosts(std::bind_front(&HostConnections::is_finishing, &hosts_));
+    };
+    if (!process_until([&] { return describe_unfinished().empty(); }, kFinishTimeout)) {
+      record.invalid_reasons.push_back(describe_unfinished() + " did not finish");
+    }
+    hosts_.broadcast_request(EndRun{});
+    if (setup_.is_distributed()) {
+      record.failures = hosts_.get_record();
     }
     std::ranges::copy(hosts_.get_failures(), std::back_inserter(record.invalid_reasons));
     restore_default_priority();
@@ -75,38 +83,56 @@ class Coordinator final : Testbed {
   }
 
  private:
-  void start_nodes() {
+  void await_hosts() {
     if (setup_.is_distributed()) {
       fmt::print(stderr, "Waiting for {} hosts\n", setup_.placement.hosts.size());
     }
-    if (!await_startup_step([this] { return hosts_.have_all_reached(HostPhase::clock_measured); }, kJoinTimeout)) {
-      throw std::runtime_error(fmt::format("{} did not reach {} over both TCP and UDP within {} s",
-                                           hosts_.describe_hosts_before(HostPhase::clock_measured),
-                                           to_string(setup_.get_host().address), kJoinTimeout.count()));
+    await_startup_step([this] { return hosts_.have_all_joined(); }, setup_.join_timeout);
+    const std::string absent_hosts =
+        hosts_.describe_hosts([this](std::size_t index) { return !hosts_.get_clock_offset(index); });
+    if (!absent_hosts.empty()) {
+      fmt::print(stderr,
+                 "Warning: {} did not reach {} over both TCP and UDP, with a correct clock, within {:g} s. The run "
+                 "starts without them\n",
+                 absent_hosts, to_string(setup_.get_host().address), to_milliseconds(setup_.join_timeout) / 1000);
     }
-    const auto [clock_error, host_name] = hosts_.get_largest_clock_error();
-    if (clock_error > kMaxClockError) {
-      throw std::runtime_error(
-          fmt::format("the clock of host \"{}\" differs from the coordinator's by {:.3f} ms; expected at most {} ms. "
-                      "Synchronize the hosts with chrony",
-                      host_name, to_milliseconds(clock_error), to_milliseconds(kMaxClockError)));
+  }
+
+  std::vector<Duration> find_clock_errors() const {
+    std::vector<Duration> clock_errors;
+    for (const AreaConfig& area : setup_.plan.areas) {
+      Duration& clock_error = clock_errors.emplace_back();
+      for (const NodeId node : get_area_nodes(area)) {
+        clock_error = std::max(clock_error, hosts_.get_clock_offset(get_host_index(node)).value_or(Duration{}));
+      }
     }
-    setup_.apply_clock_error(clock_error);
-    StartNodes request{.clock_error = clock_error};
+    return clock_errors;
+  }
+
+  void start_nodes() {
+    await_hosts();
+    PrepareNodes request{.clock_errors = find_clock_errors()};
+    setup_.apply_clock_errors(request.clock_errors);
     if (std::random_device source; setup_.is_distributed()) {
       request.key_seed = std::uniform_int_distribution<std::uint64_t>()(source);
-      fmt::print(stderr, "The largest measured clock offset is {:.3f} ms\n", to_milliseconds(clock_error));
+      fmt::print(stderr, "The largest measured clock offset is {:.3f} ms\n",
+                 to_milliseconds(std::ranges::max(request.clock_errors)));
     }
     const std::size_t master_count = 2 * setup_.plan.areas.size();
     fmt::print(stderr, "Starting {} substations and {} masters\n", setup_.plan.nodes.size() - master_count,
                master_count);
     const Duration started_at = read_monotonic_time();
     hosts_.broadcast_request(request);
+    hosts_.begin_sessions();
     if (!await_startup_step([this] { return !describe_unprotected_area(); }, kProtectionTimeout)) {
       throw std::runtime_error(fmt::format("after {} s, {}; see the nodes' output.log files in {}",
                                            kProtectionTimeout.count(), describe_unprotected_area().value_or(""),
                                            setup_.output_directory.string()));
     }
+    if (std::ranges::none_of(setup_.plan.areas, [this](const AreaConfig& area) { return can_start(area); })) {
+      throw std::runtime_error("no area has both its distributor and a master on a host that has joined");
+    }
+    hosts_.end_startup();
     const auto is_redundant = [this](const AreaConfig& area) {
       return is_redundancy_confirmed(area, get_activity(area.id));
     };
@@ -142,11 +168,15 @@ class Coordinator final : Testbed {
   }
 
   void process_events(Timestamp deadline) {
-    std::vector<pollfd> entries;
-    hosts_.append_poll_entries(entries);
-    wait_for_events(entries, std::min(deadline - read_system_time(), kMaxPollInterval));
-    hosts_.process_events(entries);
+    hosts_.process_events(std::min(deadline - read_system_time(), kMaxPollInterval));
     check_host_clock();
+  }
+
+  void send_due_actions() {
+    for (Timestamp now = read_system_time(); executor_->get_next_deadline() <= now + timing_.action_notice;) {
+      action_time_ = std::max(now, executor_->get_next_deadline());
+      executor_->advance_to(action_time_);
+    }
   }
 
   void check_host_clock() {
@@ -161,6 +191,7 @@ class Coordinator final : Testbed {
     if (const auto* activity = std::get_if<ActivityReport>(&report)) {
       activities_[activity->area][activity->first_source] = activity->activity;
     } else if (const auto* firing = std::get_if<TriggerFiring>(&report); firing != nullptr && executor_) {
+      action_time_ = firing->at;
       executor_->fire_trigger(firing->trigger_id, firing->at);
     } else if (const auto* delivery = std::get_if<CommandDelivery>(&report)) {
       command_deliveries_.push_back(*delivery);
@@ -170,14 +201,40 @@ class Coordinator final : Testbed {
   AreaActivity get_activity(AreaId area) {
     AreaActivity total;
     for (const auto& [shard, activity] : activities_[area]) {
-      merge_area_activity(total, activity);
+      if (executor_ || is_node_running(shard)) {
+        merge_area_activity(total, activity);
+      }
     }
     return total;
   }
 
+  std::size_t get_host_index(NodeId node) const { return setup_.placement.get_location(node).host_index; }
+  bool is_node_running(NodeId node) const { return hosts_.is_running(get_host_index(node)); }
+  bool has_feed(AreaId area) const {
+    return hosts_.is_running(setup_.placement.distributors[to_underlying(area)].host_index);
+  }
+  bool can_start(const AreaConfig& area) const {
+    return has_feed(area.id) && (is_node_running(area.masters[0]) || is_node_running(area.masters[1]));
+  }
+
+  /// The start does not wait for the nodes of absent hosts, nor for substations without measurements.
+  AreaActivity get_startup_activity(const AreaConfig& area, Timestamp now) {
+    AreaActivity activity = get_activity(area.id);
+    for (const NodeId node : get_area_nodes(area)) {
+      if (!is_master(area, node)) {
+        activity.ready_substation_count += is_node_running(node) && has_feed(get_node(setup_.plan, node).area) ? 0 : 1;
+      } else if (!is_node_running(node)) {
+        activity.masters[get_master_index(area, node)].bid_at = now;
+      }
+    }
+    return activity;
+  }
+
   std::optional<std::string> describe_unprotected_area() {
+    const Timestamp now = read_system_time();
     for (const AreaConfig& area : setup_.plan.areas) {
-      if (const AreaActivity activity = get_activity(area.id); !is_protected(area, activity, read_system_time())) {
+      if (const AreaActivity activity = get_startup_activity(area, now);
+          can_start(area) && !is_protected(area, activity, now)) {
         return fmt::format("area {} is not protected: it has {} holder, and {} of its {} substations are ready",
                            to_underlying(area.id), get_holder(area, activity) ? "a" : "no",
                            activity.ready_substation_count, area.substations.size() + area.tie_substations.size());
@@ -198,8 +255,9 @@ class Coordinator final : Testbed {
     return record;
   }
 
-  void send_to_host_of(NodeId node, const HostRequest& request) {
-    hosts_.send_request(setup_.placement.get_location(node).host_index, request);
+  template <class Action>
+  void send_to_host_of(NodeId node, const Action& action) {
+    hosts_.send_request(get_host_index(node), Scheduled<Action>{action_time_, action});
   }
 
   std::optional<NodeId> find_holder(AreaId area) override {
@@ -250,6 +308,8 @@ class Coordinator final : Testbed {
   std::map<AreaId, std::map<NodeId, AreaActivity>> activities_;
   std::optional<ScenarioOperator> operator_;
   std::optional<ScenarioExecutor> executor_;
+  /// When the actions that the executor is performing take effect.
+  Timestamp action_time_;
   std::vector<CommandDelivery> command_deliveries_;
 };
 

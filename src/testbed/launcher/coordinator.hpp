@@ -6,11 +6,8 @@
 
 namespace wabp {
 
-/// How long after the first host the last one may be started.
-inline constexpr std::chrono::seconds kJoinTimeout{300};
-
-/// Runs the grid simulator and the scenario against the agents of all hosts, and writes their part of the record.
-/// Returns once every host has written its own. Throws std::runtime_error if a host fails or never joins.
+/// Runs the scenario against the agents of all hosts, and writes the coordinator's part of the record. Returns once
+/// every host has written its own or is lost. Throws std::runtime_error if the testbed's own processes fail.
 /// The result is empty in a run on several machines.
 std::vector<CommandDelivery> run_coordinator(RunSetup& setup, ControlChannel local_agent);
 

@@ -26,8 +26,8 @@ Host parse_host(const std::vector<std::string>& fields) {
   for (std::size_t index = has_address ? 2 : 1; index < fields.size(); ++index) {
     const std::optional<HostRole> role = parse_role(fields[index]);
     if (!role) {
-      throw InputError(
-          fmt::format("role \"{}\": expected coordinator, distributor, master, witness or substation", fields[index]));
+      throw InputError(fmt::format(
+          "role \"{}\": expected coordinator, distributor, collector, master, witness or substation", fields[index]));
     }
     host.roles.insert(*role);
   }

@@ -9,8 +9,8 @@
 
 namespace wabp {
 
-enum class HostRole : std::uint8_t { coordinator, distributor, master, witness, substation };
-BOOST_DESCRIBE_ENUM(HostRole, coordinator, distributor, master, witness, substation)
+enum class HostRole : std::uint8_t { coordinator, distributor, master, witness, substation, collector };
+BOOST_DESCRIBE_ENUM(HostRole, coordinator, distributor, master, witness, substation, collector)
 
 struct Host {
   std::string name;

@@ -6,7 +6,6 @@
 #include <sys/wait.h>
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
 #include "core/errors.hpp"
 #include "planner/plan_file.hpp"
@@ -15,7 +14,9 @@
 #include "runtime/udp_socket.hpp"
 #include "testbed/launcher/command_timing.hpp"
 #include "testbed/launcher/coordinator.hpp"
+#include "testbed/launcher/coordinator_link.hpp"
 #include "testbed/launcher/host_agent.hpp"
+#include "testbed/launcher/host_files.hpp"
 #include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/process_bus_setup.hpp"
 #include "testbed/launcher/receive_ring_selection.hpp"
@@ -24,9 +25,6 @@
 
 namespace wabp {
 namespace {
-
-constexpr Duration kConnectTimeout = 10s;
-constexpr Duration kConnectRetryInterval = 200ms;
 
 std::size_t find_host_index(const std::vector<Host>& hosts, const LaunchOptions& options) {
   const auto host = std::ranges::find(hosts, options.host_name, &Host::name);
@@ -50,15 +48,12 @@ void disable_address_randomization() {
   ::personality(::personality(kQueryPersonality) | ADDR_NO_RANDOMIZE);
 }
 
-ControlChannel connect_to_coordinator(const Host& coordinator) {
-  for (const Duration deadline = read_monotonic_time() + kJoinTimeout; read_monotonic_time() < deadline;) {
-    if (std::optional<ControlChannel> channel = ControlChannel::connect_to(coordinator.address, kConnectTimeout)) {
-      return std::move(*channel);
-    }
-    std::this_thread::sleep_for(kConnectRetryInterval);
-  }
-  throw std::runtime_error(fmt::format("the coordinator \"{}\" accepted no connection at {} within {} s",
-                                       coordinator.name, to_string(coordinator.address), kJoinTimeout.count()));
+/// Joins the run, and keeps this host's files only if they are from an earlier session of it.
+CoordinatorLink join_coordinator(RunSetup& setup) {
+  CoordinatorLink link(setup.get_coordinator().address,
+                       {.host_name = setup.get_host().name, .fingerprint = setup.compute_fingerprint()});
+  setup.has_kept_files = link.join_run(setup.join_timeout) == read_unfinished_run_id(setup);
+  return link;
 }
 
 /// The agent leads a process group with all its descendants, which a terminal's signals do not reach.
@@ -66,9 +61,6 @@ WorkerProcess start_agent(RunSetup& setup) {
   WorkerProcess agent = WorkerProcess::fork_worker("wabp-agent", [&](ControlChannel& coordinator) {
     ::setpgid(0, 0);
     std::signal(SIGTTOU, SIG_IGN);
-    if (!setup.is_coordinator()) {
-      coordinator = connect_to_coordinator(setup.get_coordinator());
-    }
     return to_underlying(run_host_agent(setup, coordinator));
   });
   ::setpgid(agent.process.get_id(), 0);
@@ -142,9 +134,16 @@ AgentStatus run_processes(RunSetup& setup, std::vector<CommandDelivery>& deliver
     disable_address_randomization();
   }
   set_cpu_affinity(setup.scheduler.get_shared_cpu_indices());
+  std::optional<CoordinatorLink> link = setup.is_coordinator() ? std::nullopt : std::optional(join_coordinator(setup));
+  if (setup.is_distributed() && !setup.has_kept_files) {
+    remove_host_files(setup);
+  }
   WorkerProcess agent = start_agent(setup);
   const ProcessGroupGuard group_guard(agent.process);
-  if (setup.is_coordinator()) {
+  if (link) {
+    apply_scheduling({kAgentPriority});
+    link->relay_messages(agent.channel);
+  } else {
     deliveries = run_coordinator(setup, std::move(agent.channel));
   }
   const int wait_status = agent.process.wait_for_exit();
@@ -160,7 +159,8 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
   RunSetup setup{.scenario = std::move(scenario),
                  .output_directory = options.output_directory,
                  .scheduling = options.scheduling,
-                 .has_process_bus = options.has_process_bus};
+                 .has_process_bus = options.has_process_bus,
+                 .join_timeout = options.join_timeout};
   setup.plan = make_plan(setup.scenario);
   setup.programs = find_programs();
   std::optional<UdpSocket> port_reservation;
@@ -172,7 +172,9 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
     setup.host_index = find_host_index(setup.placement.hosts, options);
   }
   setup.scheduling.uses_receive_ring = select_receive_ring(setup);
-  const FileDescriptor directory_lock = claim_output_directory(setup.output_directory, setup.is_distributed());
+  const bool may_rejoin = !setup.is_coordinator() && read_unfinished_run_id(setup);
+  const FileDescriptor directory_lock =
+      claim_output_directory(setup.output_directory, setup.is_distributed(), may_rejoin);
   if (setup.has_process_bus) {
     create_process_bus(setup);
   }
@@ -187,8 +189,10 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
     return to_underlying(status);
   }
   if (setup.is_distributed()) {
-    fmt::print("Host \"{}\" has finished. Collect {} from every host into one directory, and run `wabp check` on it.\n",
-               options.host_name, (setup.output_directory / "record").string());
+    fmt::print(
+        "Host \"{}\" has finished. Copy {} from the coordinator and from each collector into one directory, and "
+        "run `wabp check` on it.\n",
+        options.host_name, (setup.output_directory / "record").string());
     return EXIT_SUCCESS;
   }
   const RunRecord record = read_run_record(setup.output_directory);

@@ -10,6 +10,8 @@ struct LaunchOptions {
   /// Both are empty for a run on one machine.
   std::filesystem::path hosts_file;
   std::string host_name;
+  /// How long the coordinator waits for the other hosts before it starts without them, and they for it.
+  std::chrono::seconds join_timeout{300};
   SchedulingOptions scheduling;
   /// Puts the Sampled Values and GOOSE adapters on every fault's path. Off by default, because it needs a network
   /// namespace and more cores; turn it on to test those adapters under load. See journal/process-bus-storm.md.

@@ -31,7 +31,8 @@ std::vector<SocketAddress> get_node_addresses(const RunSetup& setup) {
 }
 
 int run_pool(const RunSetup& setup, const PoolPlan& plan, std::vector<UdpSocket>& sockets, ControlChannel& channel) {
-  const ShardContext context{setup.scenario, setup.plan, setup.topology, get_node_addresses(setup)};
+  ShardContext context{setup.scenario, setup.plan, setup.topology, get_node_addresses(setup)};
+  context.streams_record = setup.is_distributed();
   std::deque<EmulatorShard> shards;
   for (std::size_t index = 0; index < sockets.size(); ++index) {
     shards.emplace_back(context, plan.shards[index], std::move(sockets[index]));
@@ -39,8 +40,10 @@ int run_pool(const RunSetup& setup, const PoolPlan& plan, std::vector<UdpSocket>
   const auto configure_thread = [&](std::size_t index) { apply_scheduling(plan.threads[index]); };
   const RunRecord record{.traffic =
                              ShardPool(shards, channel).run_until_stopped(plan.threads.size(), configure_thread)};
-  write_run_record(setup.output_directory,
-                   fmt::format("traffic@{}", to_underlying(plan.shards.front().sources.front())), record);
+  if (!context.streams_record) {
+    write_run_record(setup.output_directory,
+                     fmt::format("traffic@{}", to_underlying(plan.shards.front().sources.front())), record);
+  }
   return EXIT_SUCCESS;
 }
 
@@ -51,6 +54,7 @@ std::map<NodeId, SocketAddress> LinkEmulator::start_shards(RunSetup& setup) {
   std::map<NodeId, SocketAddress> shard_addresses;
   for (const PoolPlan& plan :
        plan_pools(setup.plan, setup.placement.get_host_nodes(setup.host_index), setup.scheduler)) {
+    shard_count_ += plan.shards.size();
     std::vector<UdpSocket> sockets;
     for (const ShardSettings& shard : plan.shards) {
       sockets.emplace_back(setup.placement.get_bind_address(SocketAddress{}), kShardSocketOptions);
@@ -86,6 +90,8 @@ void LinkEmulator::receive_reports() {
     pool.channel.receive_messages<EmulatorReport>([this]<class Report>(const Report& report) {
       if constexpr (std::is_same_v<Report, EmulatorSummary>) {
         total_.add_samples(report);
+      } else if constexpr (std::is_same_v<Report, TrafficReport>) {
+        handle_traffic_(report);
       } else if (!is_distributed_ || !std::is_same_v<Report, CommandDelivery>) {
         coordinator_.send_message(HostReport{report});
       }

@@ -8,14 +8,20 @@
 
 namespace wabp {
 
-/// The shard pools of one host, each a process that writes a record file of its own.
+/// The shard pools of one host, each a process. On one machine each writes a record file of its own; on several, the
+/// shards report their traffic while they run.
 class LinkEmulator {
  public:
+  using TrafficHandler = std::function<void(const TrafficReport&)>;
+
   /// Activity reports and trigger firings are forwarded to `coordinator`, which must outlive the emulator.
-  explicit LinkEmulator(ControlChannel& coordinator) : coordinator_(coordinator) {}
+  LinkEmulator(ControlChannel& coordinator, TrafficHandler handle_traffic)
+      : coordinator_(coordinator), handle_traffic_(std::move(handle_traffic)) {}
 
   /// Returns the address to which each node of the host must send its datagrams.
   std::map<NodeId, SocketAddress> start_shards(RunSetup& setup);
+
+  std::size_t get_shard_count() const { return shard_count_; }
 
   void broadcast_request(const EmulatorRequest& request);
   void send_request(NodeId source, const EmulatorRequest& request);
@@ -29,8 +35,10 @@ class LinkEmulator {
 
  private:
   ControlChannel& coordinator_;
+  TrafficHandler handle_traffic_;
   bool is_distributed_ = false;
   std::vector<WorkerProcess> pools_;
+  std::size_t shard_count_ = 0;
   std::map<NodeId, std::size_t> pool_indices_;
   EmulatorSummary total_;
 };

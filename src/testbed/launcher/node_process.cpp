@@ -95,6 +95,10 @@ void NodeProcess::begin_restart(DiskMode disk) {
   });
 }
 
+void NodeProcess::archive_log() {
+  record_.archived_logs.push_back({read_system_time(), disk_.prepare_restart(DiskMode::keep, 0)});
+}
+
 void NodeProcess::poll_restart() {
   if (pending_restart_.valid() && pending_restart_.wait_for(0s) == std::future_status::ready) {
     finish_disk_preparation();

@@ -32,6 +32,8 @@ class NodeProcess {
   /// Prepares the disk on another thread; poll_restart() then starts the daemon.
   void begin_restart(DiskMode disk);
   void poll_restart();
+  /// Records the log that the host's earlier session left. The node must be down.
+  void archive_log();
 
   void set_condition(NodeCondition condition, bool is_active);
   void set_clock_error(const ClockError& error) { page_.clock_error.store(error); }

@@ -35,6 +35,7 @@ std::map<HostRole, HostIndices> assign_roles(const std::vector<Host>& hosts, std
   }
   roles.try_emplace(HostRole::coordinator, HostIndices{0});
   roles.try_emplace(HostRole::distributor, roles.at(HostRole::coordinator));
+  roles.try_emplace(HostRole::collector, roles.at(HostRole::coordinator));
   roles.try_emplace(HostRole::substation, roles.at(HostRole::master));
   return roles;
 }
@@ -54,24 +55,30 @@ std::map<HostRole, std::vector<NodeId>> group_nodes(const Plan& plan, bool has_w
 
 Placement place_processes(const Plan& plan, std::vector<Host> hosts, const AddressAllocator& allocate_address) {
   const std::map<HostRole, HostIndices> roles = assign_roles(hosts, 2 * plan.areas.size());
-  const auto place_process = [&](HostRole role, std::size_t rank, std::size_t count) {
+  const auto select_host = [&](HostRole role, std::size_t rank, std::size_t count) {
     const HostIndices& candidates = roles.at(role);
     // Consecutive masters take different hosts. Other processes fill the hosts in contiguous ranges.
     const bool is_round_robin = role == HostRole::master || count <= candidates.size();
-    const std::size_t host_index =
-        candidates[is_round_robin ? rank % candidates.size() : rank * candidates.size() / count];
+    return candidates[is_round_robin ? rank % candidates.size() : rank * candidates.size() / count];
+  };
+  const auto place_process = [&](HostRole role, std::size_t rank, std::size_t count) {
+    const std::size_t host_index = select_host(role, rank, count);
     return ProcessLocation{host_index, allocate_address(host_index)};
   };
 
   Placement placement{.grid_service = place_process(HostRole::coordinator, 0, 1)};
   for (std::size_t area = 0; area < plan.areas.size(); ++area) {
     placement.distributors.push_back(place_process(HostRole::distributor, area, plan.areas.size()));
+    placement.collector_indices.push_back(select_host(HostRole::collector, area, plan.areas.size()));
   }
   placement.nodes.resize(plan.nodes.size());
   for (const auto& [role, nodes] : group_nodes(plan, roles.contains(HostRole::witness))) {
     for (std::size_t rank = 0; rank < nodes.size(); ++rank) {
       placement.nodes[to_underlying(nodes[rank])] = place_process(role, rank, nodes.size());
     }
+  }
+  for (std::size_t host_index = 0; host_index < hosts.size(); ++host_index) {
+    placement.heartbeat_addresses.push_back(allocate_address(host_index));
   }
   placement.is_loopback_only = std::ranges::all_of(
       hosts, [](const Host& host) { return host.address.host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; });
@@ -89,6 +96,10 @@ std::vector<NodeId> Placement::get_host_nodes(std::size_t host_index) const {
     }
   }
   return host_nodes;
+}
+
+bool Placement::is_collector(std::size_t host_index) const {
+  return host_index == grid_service.host_index || std::ranges::count(collector_indices, host_index) > 0;
 }
 
 Placement place_on_hosts(const Plan& plan, std::vector<Host> hosts) {

@@ -19,10 +19,16 @@ struct Placement {
   std::vector<ProcessLocation> distributors;
   /// Indexed by NodeId.
   std::vector<ProcessLocation> nodes;
+  /// The host that stores the records of each area's hosts. Indexed by AreaId.
+  std::vector<std::size_t> collector_indices;
+  /// Indexed by host.
+  std::vector<SocketAddress> heartbeat_addresses;
   bool is_loopback_only = true;
 
   const ProcessLocation& get_location(NodeId node) const { return nodes[to_underlying(node)]; }
   std::vector<NodeId> get_host_nodes(std::size_t host_index) const;
+  /// The coordinator is always one.
+  bool is_collector(std::size_t host_index) const;
 
   /// Returns the address to bind in order to receive at `address`. Between machines that is the wildcard address,
   /// because a host's own name may resolve to another address there than elsewhere.

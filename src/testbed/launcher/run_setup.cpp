@@ -38,11 +38,16 @@ std::uint64_t RunSetup::compute_fingerprint() const {
     encode_record_value(placement.hosts[node.host_index].name, bytes);
     encode_record_value(node.address.port, bytes);
   }
+  for (const std::size_t collector_index : placement.collector_indices) {
+    encode_record_value(collector_index, bytes);
+  }
+  encode_record_value(placement.hosts.size(), bytes);
   return boost::hash_value(bytes);
 }
 
-void RunSetup::apply_clock_error(Duration clock_error) {
+void RunSetup::apply_clock_errors(const std::vector<Duration>& clock_errors) {
   for (AreaConfig& area : plan.areas) {
+    const Duration clock_error = clock_errors.at(to_underlying(area.id));
     area.authority.clock_error_bound = std::max(area.authority.clock_error_bound, clock_error);
     area.timing.clock_offset_tolerance += 2 * clock_error;
   }

@@ -27,6 +27,9 @@ struct RunSetup {
   std::filesystem::path output_directory;
   SchedulingOptions scheduling;
   bool has_process_bus = false;
+  Duration join_timeout{};
+  /// The output directory holds the files of this host's earlier session of the same run.
+  bool has_kept_files = false;
   /// Holds the switchyards' interfaces in a run on several machines.
   std::unique_ptr<NetworkNamespace> yard_namespace;
   ProgramPaths programs;
@@ -42,8 +45,8 @@ struct RunSetup {
   /// Returns a hash that differs between hosts whose scenarios, plans or placements differ.
   std::uint64_t compute_fingerprint() const;
 
-  /// Raises each area's clock bounds so that they cover `clock_error`, the largest error of any host's clock.
-  void apply_clock_error(Duration clock_error);
+  /// Raises each area's clock bounds so that they cover its element of `clock_errors`.
+  void apply_clock_errors(const std::vector<Duration>& clock_errors);
 };
 
 }  // namespace wabp

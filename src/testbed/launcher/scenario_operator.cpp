@@ -43,6 +43,7 @@ void ScenarioOperator::send_order(OrderRecord record) {
 OrderRecord ScenarioOperator::execute_order(OrderRecord record) const {
   restore_default_priority();
   set_cpu_affinity(cpu_indices_);
+  std::this_thread::sleep_for(record.order.issued_at - read_system_time());
   MasterClients masters;
   for (const OrderAnswer& answer : record.answers) {
     masters.emplace_back(deployment_->masters.at(answer.master));

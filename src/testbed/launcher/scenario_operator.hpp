@@ -13,7 +13,7 @@ class ScenarioOperator {
   ScenarioOperator(const RunSetup& setup, std::vector<int> cpu_indices);
   ~ScenarioOperator();
 
-  /// Throws PlacementError if one of the order's masters runs on another host.
+  /// Sends the order at its time of issue. Throws PlacementError if one of the order's masters runs on another host.
   void send_order(OrderRecord record);
   /// Waits for the clients that are still running.
   std::vector<OrderRecord> take_records();

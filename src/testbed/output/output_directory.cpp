@@ -67,7 +67,7 @@ void remove_earlier_output(const fs::path& directory) {
   fs::remove(directory / kCommandTimingFileName);
   fs::create_directories(directory / "record");
   for (const fs::directory_entry& entry : fs::directory_iterator(directory / "record")) {
-    if (entry.path().extension() == ".record") {
+    if (entry.path().extension() == ".record" || entry.path().extension() == ".stream") {
       fs::remove(entry.path());
     }
   }
@@ -93,12 +93,12 @@ void check_no_deployment(const fs::path& directory) {
   }
 }
 
-FileDescriptor claim_output_directory(const fs::path& directory, bool is_shared) try {
+FileDescriptor claim_output_directory(const fs::path& directory, bool is_shared, bool keeps_files) try {
   fs::create_directories(directory);
   check_replaceable(directory);
   FileDescriptor lock(
       check_system_call(::open((directory / kMarkerName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644), "open"));
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
+  if (!keeps_files && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
     remove_earlier_output(directory);
   } else if (!is_shared) {
     throw InputError(fmt::format("the output directory {} is in use by another run", directory.string()));

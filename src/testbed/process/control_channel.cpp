@@ -8,12 +8,13 @@
 namespace wabp {
 namespace {
 
-constexpr std::uint32_t kMaxPayloadBytes = 16 << 20;
-/// A silent peer counts as lost after this time. It exceeds any partition that a run should survive.
-constexpr int kPeerTimeoutMs = 120'000;
-constexpr int kKeepaliveIdleSeconds = 30;
-/// With the kernel's default of 75 s, two lost probes would end the connection.
-constexpr int kKeepaliveIntervalSeconds = 2;
+/// A message can hold a node's whole log.
+constexpr std::uint32_t kMaxPayloadBytes = 1 << 30;
+/// A connection to a silent peer closes after this time, and its users then connect again. TCP's own retransmissions
+/// back off, so they would resume long after a partition has healed.
+constexpr int kPeerTimeoutMs = 2000;
+constexpr int kKeepaliveIdleSeconds = 1;
+constexpr int kKeepaliveIntervalSeconds = 1;
 
 void set_option(const FileDescriptor& socket, int level, int option, int value) {
   check_system_call(::setsockopt(socket.get(), level, option, &value, sizeof value), "setsockopt");
@@ -39,15 +40,15 @@ std::pair<ControlChannel, ControlChannel> ControlChannel::create_pair() {
   return {ControlChannel(FileDescriptor(ends[0])), ControlChannel(FileDescriptor(ends[1]))};
 }
 
-std::optional<ControlChannel> ControlChannel::connect_to(const SocketAddress& address, Duration timeout) {
-  FileDescriptor socket = create_tcp_socket();
+ControlChannel ControlChannel::start_connecting(const SocketAddress& address) {
+  ControlChannel channel(create_tcp_socket());
   const sockaddr_in native = to_native_address(address);
-  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0 && errno != EINPROGRESS) {
-    return std::nullopt;
+  if (::connect(channel.socket_.get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0 &&
+      errno != EINPROGRESS) {
+    channel.is_refused_ = errno == ECONNREFUSED;
+    channel.socket_ = FileDescriptor();
   }
-  pollfd descriptor{.fd = socket.get(), .events = POLLOUT};
-  wait_for_events({&descriptor, 1}, timeout);
-  return descriptor.revents == POLLOUT ? std::optional(ControlChannel(std::move(socket))) : std::nullopt;
+  return channel;
 }
 
 void ControlChannel::wait_until_sent() {
@@ -64,10 +65,16 @@ void ControlChannel::wait_for_input(Duration timeout) const {
 }
 
 void ControlChannel::flush_output() {
-  if (!output_.empty()) {
-    const ssize_t size = ::send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
-    const bool has_failed = size < 0 && errno != EAGAIN;
-    output_.erase(output_.begin(), has_failed ? output_.end() : output_.begin() + std::max<ssize_t>(size, 0));
+  while (sent_size_ < output_.size()) {
+    const ssize_t size = ::send(socket_.get(), output_.data() + sent_size_, output_.size() - sent_size_, MSG_NOSIGNAL);
+    if (size < 0 && errno == EAGAIN) {
+      break;
+    }
+    is_refused_ |= size < 0 && errno == ECONNREFUSED;
+    sent_size_ = size < 0 ? output_.size() : sent_size_ + size;
+  }
+  if (sent_size_ >= output_.size() / 2) {
+    output_.erase(output_.begin(), output_.begin() + static_cast<std::ptrdiff_t>(std::exchange(sent_size_, 0)));
   }
 }
 
@@ -78,6 +85,7 @@ std::vector<std::vector<std::uint8_t>> ControlChannel::read_payloads() {
     input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
   }
   const bool has_ended = size == 0 || (size < 0 && errno != EAGAIN);
+  is_refused_ |= size < 0 && errno == ECONNREFUSED;
 
   std::vector<std::vector<std::uint8_t>> payloads;
   ByteSpan remaining = input_;

@@ -17,8 +17,8 @@ class ControlChannel {
 
   /// Returns the two ends of a channel within one machine.
   static std::pair<ControlChannel, ControlChannel> create_pair();
-  /// Returns nullopt if nothing accepts the connection within `timeout`.
-  static std::optional<ControlChannel> connect_to(const SocketAddress& address, Duration timeout);
+  /// Does not block. The channel queues messages until it is connected, and closes if the attempt fails.
+  static ControlChannel start_connecting(const SocketAddress& address);
 
   /// poll() ignores the result once the channel is closed.
   pollfd make_poll_entry() const {
@@ -26,6 +26,8 @@ class ControlChannel {
   }
   /// True after the other end has closed the connection or has sent a malformed message.
   bool is_closed() const { return socket_.get() < 0; }
+  /// True if start_connecting() reached a machine on which nothing listens at that port.
+  bool is_refused() const { return is_refused_; }
 
   template <class Variant>
   void send_message(const Variant& message) {
@@ -75,6 +77,9 @@ class ControlChannel {
   FileDescriptor socket_;
   std::vector<std::uint8_t> input_;
   std::vector<std::uint8_t> output_;
+  /// The kernel has taken this much of `output_`.
+  std::size_t sent_size_ = 0;
+  bool is_refused_ = false;
 };
 
 /// Accepts control channels over TCP.
@@ -82,6 +87,7 @@ class ControlListener {
  public:
   explicit ControlListener(const SocketAddress& address);
 
+  int get_descriptor() const { return socket_.get(); }
   /// Returns nullopt if no connection is pending.
   std::optional<ControlChannel> accept_channel() const;
 

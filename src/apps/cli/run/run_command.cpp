@@ -38,6 +38,12 @@ CommandHandler configure_run(CLI::App& parser) {
   add_scheduling_options(parser, options.scheduling);
   CLI::Option* hosts = parser.add_option("--hosts", options.hosts_file, "Hosts file of a run on several machines");
   hosts->needs(parser.add_option("--host", options.host_name, "This machine's name in the hosts file")->needs(hosts));
+  parser
+      .add_option_function<int>(
+          "--join-timeout", [&options](int seconds) { options.join_timeout = std::chrono::seconds{seconds}; },
+          "Seconds after which the coordinator starts without the hosts that have not joined (default: 300)")
+      ->check(CLI::Range(1, 86'400))
+      ->needs(hosts);
   parser.add_flag("--process-bus", options.has_process_bus,
                   "Substations use Sampled Values and GOOSE, over veth pairs");
   return [arguments] {

@@ -1,0 +1,1 @@
+wabp_add_library(recording wabp_process wabp_record wabp_storage)
