@@ -104,8 +104,8 @@ Timestamp SubstationAuthority::get_next_deadline() const {
 
 bool SubstationAuthority::is_epoch_held(Epoch epoch, Timestamp now) const {
   const PeerLease& lease = peer_leases_[get_master_index(epoch)];
-  const bool is_peer_granted = lease.covers_instant(now, area_.authority.clock_error_bound) &&
-                               epoch > lease.retired_epoch && !is_from_future(epoch, area_, now);
+  const bool is_peer_granted =
+      lease.covers_instant(now, error_bound_) && epoch > lease.retired_epoch && !is_from_future(epoch, area_, now);
   return epoch >= current_epoch_ &&
          (is_peer_granted || find_granted_epoch(tallies_[get_master_index(epoch)], now) == epoch);
 }
@@ -160,7 +160,7 @@ void SubstationAuthority::resume_at(Timestamp now) {
   if (is_from_future(current_epoch_, area_, now)) {
     current_epoch_ = {};
   }
-  voting_from_ = now + kWitnessLeaseLength + 2 * area_.authority.clock_error_bound;
+  voting_from_ = now + kWitnessLeaseLength + 2 * error_bound_;
 }
 
 void SubstationAuthority::adopt_granted_epoch(Timestamp now) {
@@ -169,11 +169,11 @@ void SubstationAuthority::adopt_granted_epoch(Timestamp now) {
     if (const std::optional<Epoch> epoch = find_granted_epoch(tally, now); epoch && *epoch != planned_epoch_) {
       adopt_epoch(*epoch);
     }
-    next_grant_start_ = std::min(next_grant_start_, tally.find_next_start(now, area_.authority.clock_error_bound));
+    next_grant_start_ = std::min(next_grant_start_, tally.find_next_start(now, error_bound_));
   }
   // A peer grant alone changes no epoch, so that the granter's commands in flight stay valid.
   for (const PeerLease& lease : peer_leases_) {
-    if (const Timestamp start = lease.from + area_.authority.clock_error_bound; start > now) {
+    if (const Timestamp start = lease.from + error_bound_; start > now) {
       next_grant_start_ = std::min(next_grant_start_, start);
     }
   }
@@ -185,7 +185,7 @@ void SubstationAuthority::adopt_epoch(Epoch epoch) {
 }
 
 std::optional<Epoch> SubstationAuthority::find_granted_epoch(const GrantTally& tally, Timestamp now) const {
-  return tally.find_granted_epoch(now - area_.authority.clock_error_bound, now + area_.authority.clock_error_bound);
+  return tally.find_granted_epoch(now - error_bound_, now + error_bound_);
 }
 
 bool SubstationAuthority::is_authentic(Epoch epoch, const TaggedGrant& grant) const {

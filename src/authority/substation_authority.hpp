@@ -16,6 +16,8 @@ class SubstationAuthority {
   /// Takes messages from the area's masters and from other substations.
   void on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_timer(Timestamp now, Timestamp drained_until, bool is_clock_good);
+  /// A grant then releases a decision only at instants that it covers under this further clock error, either way.
+  void set_holdover_error(Duration error) { error_bound_ = area_.authority.clock_error_bound + error; }
   /// Drops every stored time.
   void on_clock_fault(Timestamp now);
   /// See BidArbiter::record_disturbance().
@@ -47,6 +49,8 @@ class SubstationAuthority {
   MessageSender& sender_;
   Voter voter_;
   Witness witness_;
+  /// Of this substation's clock.
+  Duration error_bound_ = area_.authority.clock_error_bound;
   Epoch current_epoch_{};
   /// The epoch of the latest planned handover. Grants alone do not make it current, because the previous holder's last
   /// commands may still be on a detour.

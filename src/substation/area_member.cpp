@@ -86,6 +86,7 @@ void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, 
 
 void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
   frame_sender_.send_due_frames(now);
+  authority_.set_holdover_error(station_.clock_monitor.get_holdover_error());
   authority_.on_timer(now, drained_until, station_.clock_monitor.is_good());
   executor_.process_staged_decisions(now);
   refusal_reporter_.on_timer(now, drained_until);

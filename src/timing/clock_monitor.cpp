@@ -25,6 +25,11 @@ constexpr std::size_t kMaxRequiredReports = 3;
 /// The kernel raises its error by this much each second, until the time daemon's next update.
 constexpr Duration kErrorGrowthPerSecond = 500us;
 constexpr std::chrono::seconds kMaxUpdateInterval = 64s;
+constexpr Duration kMaxHoldoverDuration = 60s;
+/// Bounds the drift of an oscillator that keeps the time daemon's last frequency correction.
+constexpr int kHoldoverDriftPpm = 15;
+/// A time daemon slews a clock at least this many times faster than that drift.
+constexpr int kCorrectionRateFactor = 10;
 
 std::size_t get_required_count(std::size_t count) { return std::min(kMaxRequiredReports, (count + 1) / 2); }
 
@@ -58,7 +63,7 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   if (has_stepped && start_error_) {
     *start_error_ += step;
   }
-  if (has_stepped || !clock.is_synchronized) {
+  if (!update_holdover(clock.monotonic - previous.monotonic) || has_stepped) {
     net_step_ += has_stepped ? step : Duration{};
     is_good_ = is_approximately_right_ = false;
     earliest_recovery_ = clock.monotonic + kSettlingTime;
@@ -75,6 +80,14 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   }
   return has_stepped || (was_good && !is_good_);
 }
+
+bool ClockMonitor::update_holdover(Duration elapsed) {
+  const Duration change = last_reading_.is_synchronized ? -kCorrectionRateFactor * elapsed : elapsed;
+  holdover_duration_ = std::clamp(holdover_duration_ + change, Duration{}, kMaxHoldoverDuration);
+  return last_reading_.is_synchronized || (is_good_ && holdover_duration_ < kMaxHoldoverDuration);
+}
+
+Duration ClockMonitor::get_holdover_error() const { return holdover_duration_ * kHoldoverDriftPpm / 1'000'000; }
 
 bool ClockMonitor::is_behind_peers() const {
   const Duration start_error = trusted_until_ == Tick{} ? estimate_error() : Duration{};
@@ -100,6 +113,7 @@ void ClockMonitor::on_large_step(Tick tick) {
 void ClockMonitor::raise_alarms(AlarmSet& alarms) const {
   const Duration now = last_reading_.monotonic;
   alarms.raise_if(Alarm::clock_fault, !is_good_);
+  alarms.raise_if(Alarm::clock_holdover, is_good_ && !last_reading_.is_synchronized);
   alarms.raise_if(Alarm::clock_offset, is_good_ && now - last_agreement_ > kOffsetAlarmDelay);
   alarms.raise_if(
       Alarm::clock_unsynchronized,
@@ -240,8 +254,8 @@ void ClockMonitor::update_uncertainty(Duration majority_offset) {
   const Duration offset = std::chrono::abs(majority_offset) > 2 * error_bound_
                               ? std::clamp(majority_offset, -kMaxRouteAsymmetry / 2, kMaxRouteAsymmetry / 2)
                               : Duration{};
-  uncertainty_ = {.ahead = std::max({Duration{}, offset, unconfirmed_change_}),
-                  .behind = -std::min({Duration{}, offset, unconfirmed_change_})};
+  uncertainty_ = {.ahead = get_holdover_error() + std::max({Duration{}, offset, unconfirmed_change_}),
+                  .behind = get_holdover_error() - std::min({Duration{}, offset, unconfirmed_change_})};
 }
 
 }  // namespace wabp

@@ -47,8 +47,10 @@ class ClockMonitor {
   /// While `is_missing`, a master trusts a step or a drift that its peers do not contradict.
   void set_holder_missing(bool is_missing) { is_holder_missing_ = is_missing; }
   /// Returns the errors that the good clock has if its paths are symmetric, or if it was right before a recent
-  /// unconfirmed step or drift.
+  /// unconfirmed step or drift, plus get_holdover_error().
   ClockUncertainty get_uncertainty() const { return uncertainty_; }
+  /// Returns how far the clock may have drifted, either way, while the kernel was not synchronized.
+  Duration get_holdover_error() const;
   void raise_alarms(AlarmSet& alarms) const;
 
   void on_datagram(std::size_t peer_index, const Envelope& envelope) {
@@ -70,6 +72,8 @@ class ClockMonitor {
   Duration find_majority_offset(Duration (PeerClock::*get_offset)() const);
   bool is_contradicted(Duration majority_offset, std::size_t report_count) const;
   void on_large_step(Tick tick);
+  /// Returns false if the clock is not synchronized, and must not be trusted without that.
+  bool update_holdover(Duration elapsed);
   void rotate_minima();
   void update_state(Duration majority_offset);
   /// Each returns whether to trust the clock despite its steps or its drift, and then takes it as the new baseline.
@@ -94,6 +98,8 @@ class ClockMonitor {
   ClockUncertainty uncertainty_;
   /// Sum of the trusted steps and drifts that may have been errors.
   Duration unconfirmed_change_{};
+  /// The time without synchronization whose drift the time daemon may not have corrected yet.
+  Duration holdover_duration_{};
   /// Sum of the steps since the clock was last good.
   Duration net_step_{};
   /// The latest stale heartbeat's age, plus the steps since.

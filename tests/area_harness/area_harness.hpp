@@ -34,7 +34,9 @@ class AreaHarness {
       return harness.equipment.get_source(id).get_wakeup_time(tick);
     }
 
-    ClockReading read_clock() const { return {harness.now + clock_offset, harness.now.time_since_epoch()}; }
+    ClockReading read_clock() const {
+      return {harness.now + clock_offset, harness.now.time_since_epoch(), is_clock_synchronized};
+    }
 
     AreaHarness& harness;
     NodeId id;
@@ -42,6 +44,7 @@ class AreaHarness {
     SubstationConfig substation_config;
     KeyRing keys;
     Duration clock_offset{};
+    bool is_clock_synchronized = true;
     MemoryLogStore disk;
     std::unique_ptr<DeterministicLogService> log;
     /// May change each measurement before the substation reads it.

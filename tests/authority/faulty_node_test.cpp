@@ -189,6 +189,14 @@ TEST_F(ForeignGrants, CountOnlyFromWitnesses) {
   EXPECT_EQ(deliver_grants(epoch, witnesses, witnesses), epoch);
 }
 
+TEST_F(ForeignGrants, MustCoverTheHoldoverErrorInBothDirections) {
+  const Epoch epoch = make_serial<Epoch>(area.get_time(), 1);
+  area.get_substation(kTarget).set_holdover_error(950us);
+  EXPECT_EQ(deliver_grants(epoch, witnesses, witnesses), get_last_start().epoch);
+  area.get_substation(kTarget).set_holdover_error(850us);
+  EXPECT_EQ(deliver_grants(epoch, witnesses, witnesses), epoch);
+}
+
 TEST_F(ForeignGrants, OfAFutureEpochAreRefused) {
   EXPECT_EQ(deliver_grants(make_serial<Epoch>(area.get_time() + 1ms, 1), witnesses, witnesses), get_last_start().epoch);
 }

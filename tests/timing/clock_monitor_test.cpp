@@ -285,14 +285,49 @@ TEST_F(ClockMonitorTest, IgnoresJitter) {
   EXPECT_TRUE(node.is_good());
 }
 
-TEST_F(ClockMonitorTest, IsBadWhileUnsynchronized) {
+TEST_F(ClockMonitorTest, StaysGoodForAMinuteOfHoldoverWithAnAlarmAndAGrowingError) {
   run_for(1s);
   is_synchronized = false;
+  EXPECT_EQ(run_for(59'900ms), 0);
+  EXPECT_TRUE(node.is_good());
+  EXPECT_TRUE(has_alarm(Alarm::clock_holdover));
+  EXPECT_NEAR(to_milliseconds(node.get_uncertainty().ahead), 0.9, 0.002);
+  EXPECT_EQ(node.get_uncertainty().behind, node.get_uncertainty().ahead);
   EXPECT_EQ(run_for(3s), 1);
-  EXPECT_FALSE(node.is_good());
+  EXPECT_TRUE(has_alarm(Alarm::clock_fault));
+  EXPECT_FALSE(has_alarm(Alarm::clock_holdover));
   is_synchronized = true;
   run_for(1s);
   EXPECT_TRUE(node.is_good());
+  EXPECT_GT(node.get_uncertainty().ahead, 0.7ms);
+  run_for(5100ms);
+  EXPECT_EQ(node.get_uncertainty().ahead, 0ms);
+}
+
+TEST_F(ClockMonitorTest, ABriefSynchronizationDoesNotRenewTheHoldover) {
+  run_for(1s);
+  is_synchronized = false;
+  run_for(50s);
+  is_synchronized = true;
+  run_for(500ms);
+  is_synchronized = false;
+  EXPECT_EQ(run_for(14s), 0);
+  EXPECT_EQ(run_for(2s), 1);
+}
+
+TEST_F(ClockMonitorTest, AStepOrAPeersContradictionEndsTheHoldover) {
+  for (Duration* const error : {&step, &drift}) {
+    is_synchronized = true;
+    run_for(2s);
+    is_synchronized = false;
+    EXPECT_EQ(run_for(1s), 0);
+    *error = 5ms;
+    run_for(1s);
+    EXPECT_FALSE(node.is_good());
+    *error = {};
+    run_for(2s);
+    EXPECT_FALSE(node.is_good());
+  }
 }
 
 TEST_F(ClockMonitorTest, IgnoresChangesOfThePathDelay) {

@@ -43,5 +43,18 @@ TEST(ClockStepTest, SubstationRejectsARemoteRecordThatMayPrecedeItsStep) {
   EXPECT_EQ(collect_verdicts_after_step(2000, far_end).at(near_end), Verdict::executed);
 }
 
+TEST(HoldoverTest, AreaTripsAndHandsOverWhileNoKernelIsSynchronized) {
+  AreaHarness harness("[[event]]\nat_ms = 1000\naction = 'fault'\nrepeat = 2\nevery_ms = 500\n");
+  for (const auto& host : harness.hosts) {
+    host->is_clock_synchronized = false;
+  }
+  harness.run_for(1500ms);
+  const NodeId holder = harness.get_holder();
+  EXPECT_TRUE(harness.get_status(holder).alarms.contains(Alarm::clock_holdover));
+  harness.kill_node(holder);
+  harness.run_for(300ms);
+  EXPECT_EQ(harness.count_faults_cleared_by(TripOrigin::wabp), 2);
+}
+
 }  // namespace
 }  // namespace wabp
