@@ -208,6 +208,16 @@ bool MergedHistory::are_logs_merged() const {
   });
 }
 
+std::vector<AreaId> MergedHistory::list_unreadable_areas() const {
+  std::vector<AreaId> ids;
+  for (const auto& [id, area] : areas_) {
+    if (find_intact_cursors(id).empty()) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 std::vector<std::string> MergedHistory::list_offline_logs() const {
   std::vector<std::string> names;
   for (const Cursor& cursor : cursors_) {

@@ -66,6 +66,8 @@ class MergedHistory {
   std::optional<TickInterval> find_checked_range() const;
   /// Returns the names of the masters that did not answer, and whose logs were read from files of any age.
   std::vector<std::string> list_offline_logs() const;
+  /// Returns the areas of which no log could be read to the end.
+  std::vector<AreaId> list_unreadable_areas() const;
   /// A source that fails later gives empty pages, and adds to get_errors(). Valid until this object is moved.
   std::vector<HistorySource> get_readable_sources();
   /// `area` must have a readable source.

@@ -301,6 +301,7 @@ void Master::fill_status(MasterStatus& status) const {
   status.outcomes = dispatcher_.get_counters();
   status.covered_until = std::min(coverage_.get_covered_until(), durable_until_);
   status.extended_entry_end = coverage_.get_extended_entry_end();
+  status.key_ring_digest = authenticator_.get_key_ring_digest();
   status.frame_count = frame_count_;
   status.refusal_count = refusal_count_;
   links_.fill_status(status.substations, now_);

@@ -21,6 +21,8 @@ struct SubstationLinkStatus {
   /// The alarms that the substation last reported.
   AlarmSet alarms;
   CoreReport cores;
+  /// Of the keys that it runs with; 0 until its first heartbeat.
+  std::uint32_t key_ring_digest = 0;
   std::optional<NodeId> duplicate_master;
   std::optional<Duration> path_delay;
   /// The substation holds the same blocks and shadow orders as the master.
@@ -72,6 +74,7 @@ struct MasterStatus {
   Tick covered_until;
   /// The end that those entries name. After a backward clock step, earlier entries can name a later one.
   Tick extended_entry_end;
+  std::uint32_t key_ring_digest = 0;
   std::uint64_t frame_count = 0;
   std::uint64_t refusal_count = 0;
   /// In the order of AreaConfig::substations, then AreaConfig::tie_substations.

@@ -123,6 +123,7 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
   link.is_master_heard = heartbeat.inbound_delay.has_value();
   link.alarms = heartbeat.alarms;
   link.cores = heartbeat.cores;
+  link.key_ring_digest = heartbeat.key_ring_digest;
   link.unshared_quiet_interval = heartbeat.unshared_quiet_interval;
   link.duplicate_master = heartbeat.duplicate_master;
   link.has_deadline_mismatch = heartbeat.deadlines != find_nondefault_deadlines(timing_);
@@ -212,6 +213,7 @@ void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, T
                        .has_small_path_mtu = link.has_small_path_mtu,
                        .alarms = link.alarms,
                        .cores = link.cores,
+                       .key_ring_digest = link.key_ring_digest,
                        .duplicate_master = link.duplicate_master,
                        .path_delay = clock_monitor_.get_inbound_delay(index)};
   }

@@ -108,6 +108,7 @@ class SubstationLinks {
     bool is_master_heard = false;
     AlarmSet alarms;
     CoreReport cores;
+    std::uint32_t key_ring_digest = 0;
     std::optional<NodeId> duplicate_master;
     bool has_small_path_mtu = false;
     bool has_config_mismatch = false;

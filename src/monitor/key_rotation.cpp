@@ -4,9 +4,12 @@
 
 #include "config/config_file.hpp"
 #include "core/errors.hpp"
+#include "monitor/deployed_keys.hpp"
+#include "monitor/master_discovery.hpp"
 #include "planner/deployment.hpp"
 #include "planner/node_config.hpp"
 #include "planner/plan_file.hpp"
+#include "wire/key_ring_digest.hpp"
 
 namespace wabp {
 namespace {
@@ -29,13 +32,16 @@ PeerKey rotate_key(PeerKey entry, const Key& new_key, RotationRound round, const
 
 }  // namespace
 
-std::size_t rotate_keys(const std::filesystem::path& directory, RotationRound round,
+std::size_t rotate_keys(const std::filesystem::path& directory, RotationRound round, bool checks_deployment,
                         DirectoryTransaction& transaction) {
   const Plan plan = read_plan_file(directory);
   const auto get_file = [&](NodeId node) { return get_node_key_path(directory, get_node(plan, node)); };
   std::map<std::pair<NodeId, NodeId>, PeerKey> entries;
+  KeyRingDigests accepted_digests;
   for (const PlanNode& node : plan.nodes) {
-    for (const PeerKey& entry : read_key_file(get_file(node.id))) {
+    const KeyRing keys = read_key_file(get_file(node.id));
+    accepted_digests[node.name].insert(compute_key_ring_digest(keys));
+    for (const PeerKey& entry : keys) {
       entries[{node.id, entry.peer}] = entry;
     }
   }
@@ -55,6 +61,14 @@ std::size_t rotate_keys(const std::filesystem::path& directory, RotationRound ro
   // The rotated entries have permanent ids.
   for (const PlanNode& node : plan.nodes) {
     std::ranges::sort(key_rings[to_underlying(node.id)], {}, &PeerKey::peer);
+    // A node already has its new keys if this round undoes one that has not reached it.
+    accepted_digests[node.name].insert(compute_key_ring_digest(key_rings[to_underlying(node.id)]));
+  }
+  // After `add`, each node still sends with the same key, and accepts every key that a node of the last round sends.
+  if (checks_deployment && round != RotationRound::add) {
+    check_deployed_keys(find_masters(directory), accepted_digests);
+  }
+  for (const PlanNode& node : plan.nodes) {
     write_key_file(transaction.stage_path(get_file(node.id)), key_rings[to_underlying(node.id)]);
   }
   return plan.nodes.size();

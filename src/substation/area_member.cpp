@@ -117,7 +117,8 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
       .duplicate_master = duplicate && is_master(area_, *duplicate) ? duplicate : std::nullopt,
       .alternate_hashes = list_alternate_hashes(zones_),
       .dry_run = dry_run_executor_.get_result(),
-      .deadlines = find_nondefault_deadlines(area_.timing)};
+      .deadlines = find_nondefault_deadlines(area_.timing),
+      .key_ring_digest = station_.authenticator.get_key_ring_digest()};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     const std::size_t master_index = get_master_index(area_, master);

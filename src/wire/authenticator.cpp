@@ -3,6 +3,8 @@
 #include <sodium.h>
 #include <algorithm>
 
+#include "wire/key_ring_digest.hpp"
+
 namespace wabp {
 
 Mac compute_mac(const Key& key, ByteSpan data) {
@@ -21,7 +23,8 @@ bool verify_mac(const PeerKey& peer_key, ByteSpan data, ByteSpan mac) {
   return matches_key(peer_key.key) || (peer_key.alternate_key && matches_key(*peer_key.alternate_key));
 }
 
-TagAuthenticator::TagAuthenticator(NodeId node, const KeyRing& keys) : node_(node) {
+TagAuthenticator::TagAuthenticator(NodeId node, const KeyRing& keys)
+    : node_(node), key_ring_digest_(compute_key_ring_digest(keys)) {
   for (const PeerKey& key : keys) {
     keys_.emplace(key.peer, key);
   }

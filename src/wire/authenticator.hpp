@@ -30,6 +30,9 @@ class TagAuthenticator {
  public:
   TagAuthenticator(NodeId node, const KeyRing& keys);
 
+  /// See compute_key_ring_digest().
+  std::uint32_t get_key_ring_digest() const { return key_ring_digest_; }
+
   /// Returns a zero tag if there is no key for `verifier`.
   template <class... Values>
   Tag compute_tag(TagDomain domain, NodeId verifier, const Values&... values) const {
@@ -57,6 +60,7 @@ class TagAuthenticator {
   bool verify_input_tag(const Tag& tag, NodeId author, ByteSpan input) const;
 
   NodeId node_;
+  std::uint32_t key_ring_digest_;
   boost::unordered_flat_map<NodeId, PeerKey> keys_;
 };
 

@@ -211,6 +211,8 @@ struct SubstationHeartbeat {
   std::optional<DryRunResult> dry_run;
   /// The sender's find_nondefault_deadlines().
   std::optional<std::array<Duration, 2>> deadlines;
+  /// compute_key_ring_digest() of the sender's keys.
+  std::uint32_t key_ring_digest = 0;
 };
 
 /// Returns the command deadline and window length, on which an area's nodes must agree, unless both are the defaults.

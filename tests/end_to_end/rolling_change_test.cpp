@@ -97,6 +97,37 @@ TEST_F(RollingChange, RotationRoundsRunOnlyInOrder) {
   EXPECT_THAT(read_output(), testing::HasSubstr("already has an alternate_key"));
 }
 
+TEST_F(RollingChange, ARotationRoundWaitsForEveryNodeToRunThePreviousOne) {
+  const auto rotate_keys = [&](const char* round, int expected_exit_status) {
+    run_program({"wabp", "rotate-keys", round, get_path("run")}, expected_exit_status);
+  };
+  start_storm();
+  rotate_keys("add", 0);
+  rotate_keys("remove", 0);  // Abandoning a round that no node has is safe.
+  rotate_keys("add", 0);
+  const KeyRing keys = read_key_file(get_key_path(NodeId{}));
+  const std::vector<NodeId>& substations = plan.areas[0].substations;
+  std::ranges::for_each(std::span(substations).subspan(1), [&](NodeId id) { replace_substation(id); });
+  rotate_keys("swap", 2);
+  EXPECT_THAT(read_output(), testing::HasSubstr("replace their processes: area0-primary, area0-standby, "));
+  restart_masters();
+  rotate_keys("swap", 2);
+  EXPECT_THAT(read_output(), testing::HasSubstr("replace their processes: " + get_node(plan, substations[0]).name));
+  EXPECT_EQ(read_key_file(get_key_path(NodeId{})), keys);
+  replace_substation(substations[0]);
+  rotate_keys("swap", 0);
+  rotate_keys("remove", 2);
+  rotate_keys("swap", 0);  // So is undoing a swap.
+  expect_no_missed_fault();
+}
+
+TEST_F(RollingChange, ARotationRoundIsRefusedIfNoMasterAnswers) {
+  run_program({"wabp", "rotate-keys", "add", get_path("run")});
+  run_program({"wabp", "rotate-keys", "swap", get_path("run")}, 2);
+  EXPECT_THAT(read_output(), testing::HasSubstr("no master reports the keys of area0-primary"));
+  run_program({"wabp", "rotate-keys", "swap", get_path("run"), "--skip-deployment-check"});
+}
+
 TEST_F(RollingChange, InvalidReplacementLeavesTheRunningProcess) {
   start_storm();
   for (const NodeId substation : plan.areas[0].substations) {

@@ -99,7 +99,7 @@ TEST_F(InterruptedChange, ARepeatedRevisionKeepsEditsKeysLogsAndTheRolloutList) 
 TEST_F(InterruptedChange, ARepeatedSwapOfKeysTakesEffectOnce) {
   run_program({"wabp", "rotate-keys", "add", get_path("run")});
   const PeerKey key = read_key_file(get_path("run/nodes/East/keys.toml")).front();
-  const std::vector<std::string> command{"wabp", "rotate-keys", "swap", get_path("run")};
+  const std::vector<std::string> command{"wabp", "rotate-keys", "swap", get_path("run"), "--skip-deployment-check"};
   for_each_interruption(command, [&] {
     if (read_output().find("Rewrote") == std::string::npos) {
       run_program(command);

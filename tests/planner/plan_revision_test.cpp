@@ -72,7 +72,7 @@ TEST_F(PlanRevision, NewSubstationIsKnownToItsNeighborsAndSixWitnessCandidates) 
 
   edit_plan([](Json& plan) { plan["areas"][0]["late_substations"].clear(); });
   EXPECT_THAT(run_planner({"--verify", get_path("run")}), HasSubstr("the substations that vote, from 25 to 26"));
-  run_program({"wabp", "rotate-keys", "swap", get_path("run")});
+  run_program({"wabp", "rotate-keys", "swap", get_path("run"), "--skip-deployment-check"});
 }
 
 /// The line from Val-d'Orée to Bärenthal is radial until the new substation gives it a source.

@@ -116,12 +116,23 @@ TEST_F(ReleasedPlan, PlantNeitherEntersNorLeavesShadowModeByAMove) {
   }
 }
 
+TEST_F(ReleasedPlan, AQueryFailsOnceNoLogIsReadable) {
+  expect_released_history();  // Only the primary has a log.
+  directory.write_file("run/nodes/area0-primary/data/log.sqlite", std::string(8192, 'x'));
+  for (const char* command : {"decisions", "audit"}) {
+    run_program({"wabp", command, get_path("run")}, 1);
+    run_program({"wabp", command, get_path("run"), "--json"}, 1);
+  }
+  run_program({"wabp", "decisions", get_path("run"), "--csv"}, 1);
+  EXPECT_THAT(read_output(), HasSubstr("no log of area 0 is readable"));
+}
+
 TEST_F(ReleasedPlan, ItsLogIsNotReadUnderANewPlan) {
   std::filesystem::remove_all(get_path("run"));
   grid.add_line();
   plan_grid();
   copy_released_files("nodes/area0-primary/data", get_path("run/nodes/area0-primary/data"));
-  run_program({"wabp", "decisions", get_path("run")});
+  run_program({"wabp", "decisions", get_path("run")}, 1);
   EXPECT_THAT(read_output(), HasSubstr("this log is from release 0.4.0 or earlier"));
   EXPECT_THAT(read_output(), testing::Not(HasSubstr("on_time")));
 }

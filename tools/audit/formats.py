@@ -26,7 +26,7 @@ SCHEMAS = {
     "ForwardedEvidence": "tick:tick records:*Tagged",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q _:Q _:+I",
-    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s",
+    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I",
     "DryRunResult": "_:18s _:*6s",
     "DatedRecord": "_:tick _:Tagged",
     "DryRun": "_:Q _:*26s _:Q _:*I _:q _:?q _:?q _:2s _:*DatedRecord",

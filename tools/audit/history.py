@@ -22,7 +22,7 @@ INHIBITED_VERDICTS = (BLOCKED, PARTLY_BLOCKED, SHADOW)
 WABP_ORIGIN = 1
 KILL, RESTART, PAUSE, CLOCK_STEP, CLOCK_DRIFT, DISK_STALL, DISK_FULL = range(7)
 # The highest exit status of each query that comes with an answer.
-QUERY_EXIT_STATUSES = {"decisions": 0, "audit": 0, "status": 1}
+QUERY_EXIT_STATUSES = {"decisions": 1, "audit": 1, "status": 1}
 NEVER = 2**63
 FILTER_MEMORY = 21 * MILLISECOND
 CHECKPOINT_INTERVAL = 32 * MILLISECOND

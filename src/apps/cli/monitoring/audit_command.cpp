@@ -22,7 +22,7 @@ ExitStatus print_audit_trail(const AuditOptions& options) {
   if (options.is_json) {
     answer.update({{"orders", orders}, {"rejected_orders", rejections}});
     fmt::print("{}\n", format_json(answer, 2));
-    return ExitStatus::success;
+    return report_unreadable_areas(history);
   }
   for (OrderedJson& order : orders) {
     OrderedJson& tests = order["trip_tests"];
@@ -39,7 +39,7 @@ ExitStatus print_audit_trail(const AuditOptions& options) {
     fmt::print("\nGaps, in which orders may be missing\n{}", format_table(answer["gaps"], {"area", "from", "until"}));
   }
   print_checked_range(history);
-  return ExitStatus::success;
+  return report_unreadable_areas(history);
 }
 
 CommandHandler configure_audit(CLI::App& parser) {

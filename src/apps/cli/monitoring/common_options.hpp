@@ -46,4 +46,13 @@ inline void print_history_warnings(const MergedHistory& history) {
   }
 }
 
+/// An answer without any log of an area is a failure, which an empty result must not hide.
+inline ExitStatus report_unreadable_areas(const MergedHistory& history) {
+  const std::vector<AreaId> areas = history.list_unreadable_areas();
+  for (const AreaId area : areas) {
+    fmt::print(stderr, "wabp: no log of area {} is readable\n", to_underlying(area));
+  }
+  return areas.empty() ? ExitStatus::success : ExitStatus::violation;
+}
+
 }  // namespace wabp

@@ -119,7 +119,7 @@ ExitStatus print_decisions(DecisionsOptions options) {
     print_table(history, options);
   }
   print_history_warnings(history);
-  return ExitStatus::success;
+  return report_unreadable_areas(history);
 }
 
 CommandHandler configure_decisions(CLI::App& parser) {
@@ -142,6 +142,7 @@ CommandHandler configure_decisions(CLI::App& parser) {
   parser.add_option("--from", options->from, "Only faults at or after this UTC time, such as 2026-03-01T14:05");
   parser.add_option("--until", options->until, "Only faults before this UTC time");
   parser.add_option("--before", options->before, "Only the rows below the one with this id, such as a page's last");
+  parser.footer("The exit status is 1 if no log of a selected area is readable.");
   return [options] { return print_decisions(*options); };
 }
 

@@ -10,6 +10,7 @@ namespace {
 struct RotationOptions {
   std::string round;
   std::string directory;
+  bool skips_deployment_check = false;
 };
 
 ExitStatus run_rotation_round(const RotationOptions& options) {
@@ -18,9 +19,10 @@ ExitStatus run_rotation_round(const RotationOptions& options) {
                                                         : RotationRound::remove;
   DirectoryChange change(options.directory, "wabp rotate-keys " + options.round);
   if (!change.is_resumed()) {
-    change.commit(fmt::format("Rewrote the key files of {} nodes. Apply them to every node{}.\n",
-                              rotate_keys(options.directory, round, change.get_transaction()),
-                              round == RotationRound::remove ? "" : " before the next round"));
+    change.commit(
+        fmt::format("Rewrote the key files of {} nodes. Apply them to every node{}.\n",
+                    rotate_keys(options.directory, round, !options.skips_deployment_check, change.get_transaction()),
+                    round == RotationRound::remove ? "" : " before the next round"));
   }
   return ExitStatus::success;
 }
@@ -34,6 +36,8 @@ CommandHandler configure_rotation(CLI::App& parser) {
   parser.add_option("path", options->directory, "Output directory of plan")
       ->envname("WABP_DEPLOYMENT")
       ->default_val(".");
+  parser.add_flag("--skip-deployment-check", options->skips_deployment_check,
+                  "Do not ask the masters whether every node runs with the previous round's keys");
   return [options] { return run_rotation_round(*options); };
 }
 
