@@ -67,7 +67,7 @@ void check_no_trip_after_refusal(const RunAnalysis& analysis, const Demand& dema
   const Timestamp refused_at = find_first_refusal(analysis, demand);
   for (const IndexedWindow* window : demand.windows) {
     for (const CommandResult& execution : window->second.executions) {
-      if (execution.true_time - analysis.get_host_clock_tolerance() > refused_at) {
+      if (execution.true_time - analysis.get_host_clock_tolerance(demand.zone) > refused_at) {
         add_violation(report, Promise::p2, "{}, after {} had been refused at {}",
                       analysis.format_execution(window->first, execution), analysis.format_demand(demand),
                       analysis.format_time(refused_at));

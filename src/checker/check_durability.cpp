@@ -90,7 +90,7 @@ bool is_restart_pending(const RunAnalysis& analysis, NodeId node, Timestamp time
   const Timestamp restarted_at = analysis.get_timeline(node).get_restart_time(time);
   std::optional<Timestamp> killed_at;
   for (const ArchivedLog& archive : analysis.record.archived_logs) {
-    if (archive.log.node == node && archive.at >= restarted_at - analysis.get_host_clock_tolerance()) {
+    if (archive.log.node == node && archive.at >= restarted_at - analysis.get_host_clock_error(node)) {
       killed_at = std::min(killed_at.value_or(kNever), archive.at);
     }
   }

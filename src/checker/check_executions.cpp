@@ -36,7 +36,8 @@ Defect find_command_defect(const RunAnalysis& analysis, const IndexedWindow& win
   const auto is_cause = [&](const CommandTraffic* command) {
     return command->master == master && command->substation == execution.result.substation &&
            command->epoch == execution.result.epoch &&
-           command->first_delivered_at.value_or(kNever) <= execution.true_time + analysis.get_ordering_tolerance();
+           command->first_delivered_at.value_or(kNever) <=
+               execution.true_time + analysis.get_ordering_tolerance(window.first.zone);
   };
   if (analysis.is_observed(master, get_cause_span(execution)) &&
       std::ranges::none_of(window.second.commands, is_cause)) {
@@ -70,11 +71,11 @@ Defect find_evidence_defect(const RunAnalysis& analysis, const IndexedWindow& wi
     }
     const auto lacks_frame = [&](NodeId master) {
       return analysis.frames.find_delivery(required.substation, master, command.evidence_tick).value_or(Timestamp{}) >
-             execution.true_time + analysis.get_ordering_tolerance();
+             execution.true_time + analysis.get_ordering_tolerance(window.first.zone);
     };
     const NodeTimeline& source = analysis.get_timeline(required.substation);
     const TimeSpan frame_span = TimeSpan{source.to_true_time(command.evidence_tick), execution.true_time}.widen_by(
-        analysis.get_delivery_tolerance() + analysis.get_host_clock_tolerance(), 0s);
+        analysis.get_delivery_tolerance() + analysis.get_host_clock_tolerance(window.first.zone), 0s);
     if (std::ranges::all_of(analysis.get_area(window.first.zone).masters, lacks_frame) ||
         (source.is_down_throughout(frame_span) && analysis.is_observed(required.substation, frame_span))) {
       return fmt::format("although no master had the frame of {} for the tick at {}",

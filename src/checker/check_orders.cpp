@@ -176,7 +176,7 @@ class OrderCheck {
 
   bool may_have_caused(const CommandTraffic& command, const TripSignal& signal) const {
     return TimeSpan{*command.first_delivered_at, *command.first_delivered_at}
-        .widen_by(analysis_.get_ordering_tolerance(),
+        .widen_by(analysis_.get_ordering_tolerance(command.window.zone),
                   analysis_.get_area(command.window.zone).timing.window_length + analysis_.get_delivery_tolerance())
         .contains(signal.sent_at);
   }
@@ -186,7 +186,7 @@ class OrderCheck {
     const TimeSpan span{command.evidence_tick, signal.sent_at};
     const Duration expiry_error = analysis_.get_timeline(command.master).get_clock_error(span) +
                                   analysis_.get_timeline(command.substation).get_clock_error(span) +
-                                  analysis_.get_host_clock_tolerance();
+                                  analysis_.get_host_clock_tolerance(command.window.zone);
     // A real substation may stall between its check of the deadline and its trip signal.
     const Timestamp checked_at = signal.sent_at - expiry_error -
                                  (analysis_.description.is_virtual_time ? 0ms : analysis_.get_delivery_tolerance());
@@ -211,7 +211,7 @@ class OrderCheck {
       return reversal->confirmed_at.value_or(kNever) < earliest_send && is_bound(master, *reversal, earliest_send);
     };
     return (order.action == OrderAction::shadow_on) == (command.result.verdict == Verdict::shadow) &&
-           order.issued_at <= command.true_time + analysis_.get_ordering_tolerance() &&
+           order.issued_at <= command.true_time + analysis_.get_ordering_tolerance(zone.id) &&
            std::ranges::any_of(zone.breakers, is_included) &&
            std::ranges::none_of(inhibition.reversals, has_taken_effect);
   }

@@ -25,7 +25,7 @@ bool is_caused_by(const RunAnalysis& analysis, const Window& window, const LateT
   if (zone.kind != ZoneKind::breaker_failure || zone.terminals.at(0).terminal != late.signal.breaker) {
     return false;
   }
-  const Duration tolerance = 2ms + analysis.get_host_clock_tolerance();
+  const Duration tolerance = 2ms + analysis.get_host_clock_tolerance(zone.id);
   return late.apparent_failure.widen_by(tolerance, tolerance)
       .contains(analysis.get_timeline(zone.terminals[0].substation).to_true_time(window.start));
 }

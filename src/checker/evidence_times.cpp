@@ -12,7 +12,7 @@ Timestamp to_true_evidence_time(const RunAnalysis& analysis, ZoneId zone, NodeId
   }
   // A clock that was set back shows a time twice, but no master holds a record before it is measured.
   return std::ranges::min(analysis.get_timeline(master).find_true_times(stated_time), {}, [&](Timestamp time) {
-    return std::pair(time + analysis.get_host_clock_tolerance() < measured_at, std::chrono::abs(time - tick));
+    return std::pair(time + analysis.get_host_clock_tolerance(zone) < measured_at, std::chrono::abs(time - tick));
   });
 }
 

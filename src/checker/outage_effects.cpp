@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checker/refusal_index.hpp"
+#include "checker/trip_signals.hpp"
 
 namespace wabp {
 namespace {
@@ -10,6 +11,16 @@ namespace {
 /// On one machine a stall of the feed is an overload, which makes the run invalid.
 bool has_feed_outage(const RunFacts& facts, NodeId substation, TimeSpan span) {
   return !facts.record.failures.hosts.empty() && facts.get_timeline(substation).is_feed_stalled(span);
+}
+
+/// Returns whether `master` ran throughout `span`, and heard every substation of the zone during `demand`.
+bool owes_report(const RunFacts& facts, NodeId master, const Demand& demand, TimeSpan span) {
+  const auto is_heard = [&](const ZoneTerminal& member) {
+    return !facts.get_worst_conditions(member.substation, master, demand.span).is_cut &&
+           !facts.get_timeline(member.substation).is_down(demand.span);
+  };
+  return !facts.get_timeline(master).is_disrupted(span) &&
+         std::ranges::all_of(facts.get_zone(demand.zone).terminals, is_heard);
 }
 
 std::string describe_outage(const RunFacts& facts, const Outage& outage) {
@@ -24,50 +35,25 @@ std::string describe_outage(const RunFacts& facts, const Outage& outage) {
 }  // namespace
 
 std::string find_unobserved_cause(const RunAnalysis& analysis, const Demand& demand, FaultOutcome outcome) {
-  if (outcome != FaultOutcome::late && outcome != FaultOutcome::unreported) {
-    return "";
-  }
   const ZoneConfig& zone = analysis.get_zone(demand.zone);
-  const bool is_unreported = outcome == FaultOutcome::unreported;
-  const auto describe_if_unobserved = [&](NodeId node, TimeSpan span) {
-    return analysis.get_timeline(node).get_unobserved_times().intersects(span)
-               ? "the record of " + analysis.get_node_name(node) + " ends before the outcome"
-               : "";
-  };
-  // A missing report may lie in the lost end of a log, and a missing execution in that of a substation's traffic.
-  const TimeSpan report_span{demand.span.from, demand.span.from + kMaxRefusalDelay};
-  std::vector<std::string> causes;
-  for (const ZoneTerminal& breaker : zone.breakers) {
-    if (outcome == FaultOutcome::late) {
-      causes.push_back(describe_if_unobserved(breaker.substation, demand.span));
+  const AreaConfig& area = analysis.get_area(zone.area);
+  // A missing execution may lie in the lost end of a substation's traffic, and a missing report in that of a log.
+  std::vector<NodeId> nodes;
+  TimeSpan span = demand.span;
+  if (outcome == FaultOutcome::late) {
+    std::ranges::copy(get_substations(zone.breakers), std::back_inserter(nodes));
+  } else if (outcome == FaultOutcome::unreported) {
+    span.until = span.from + kMaxRefusalDelay;
+    if (std::ranges::none_of(area.masters,
+                             [&](NodeId master) { return owes_report(analysis, master, demand, span); })) {
+      nodes.assign(area.masters.begin(), area.masters.end());
+      std::ranges::copy(get_substations(zone.terminals), std::back_inserter(nodes));
     }
   }
-  if (is_unreported) {
-    for (const NodeId substation : get_substations(zone.terminals)) {
-      if (has_feed_outage(analysis, substation, demand.span)) {
-        causes.push_back("the testbed gave " + analysis.get_node_name(substation) + " no measurements");
-      }
-    }
-    // While a master's record goes on and it hears the zone, it owes a report of its own.
-    const auto may_have_lost_report = [&](NodeId master) {
-      return analysis.get_timeline(master).is_disrupted(report_span) ||
-             std::ranges::any_of(zone.terminals, [&](const ZoneTerminal& member) {
-               return analysis.get_worst_conditions(member.substation, master, demand.span).is_cut ||
-                      analysis.get_timeline(member.substation).is_down(demand.span);
-             });
-    };
-    const AreaConfig& area = analysis.get_area(zone.area);
-    if (std::ranges::all_of(area.masters, may_have_lost_report)) {
-      for (const NodeId node : {area.masters[0], area.masters[1]}) {
-        causes.push_back(describe_if_unobserved(node, report_span));
-      }
-      for (const ZoneTerminal& member : zone.terminals) {
-        causes.push_back(describe_if_unobserved(member.substation, report_span));
-      }
-    }
-  }
-  std::erase(causes, "");
-  return causes.empty() ? "" : causes.front();
+  const auto node = std::ranges::find_if(nodes, [&](NodeId candidate) {
+    return analysis.get_timeline(candidate).get_unobserved_times().intersects(span);
+  });
+  return node == nodes.end() ? "" : "the record of " + analysis.get_node_name(*node) + " ends before the outcome";
 }
 
 bool is_delayed_by_outage(const RunFacts& facts, const TripSignal& signal) {
@@ -76,9 +62,18 @@ bool is_delayed_by_outage(const RunFacts& facts, const TripSignal& signal) {
 
 bool is_caused_by_feed_outage(const RunFacts& facts, const Window& window) {
   const ZoneConfig& zone = facts.get_zone(window.zone);
-  return zone.kind == ZoneKind::breaker_failure &&
-         has_feed_outage(facts, zone.terminals.at(0).substation,
-                         {window.start - MeasurementSettings{}.breaker_failure_timeout, window.start});
+  const TimeSpan timer_span{window.start - MeasurementSettings{}.breaker_failure_timeout, window.start};
+  if (zone.kind != ZoneKind::breaker_failure || !has_feed_outage(facts, zone.terminals.at(0).substation, timer_span)) {
+    return false;
+  }
+  // After a timely signal the breaker opened, whatever the substation was able to measure.
+  const std::vector<LateTripSignal> late_signals = find_late_trip_signals(facts.record);
+  const auto is_cause = [&](const TripSignal& signal) {
+    return signal.breaker == zone.terminals[0].terminal &&
+           timer_span.widen_by(kFilterMemory, 0s).contains(signal.sent_at);
+  };
+  return std::ranges::count_if(facts.record.trip_signals, is_cause) ==
+         std::ranges::count_if(late_signals, is_cause, &LateTripSignal::signal);
 }
 
 void report_outages(const RunFacts& facts, Report& report) {

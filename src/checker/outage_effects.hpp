@@ -13,7 +13,8 @@ std::string find_unobserved_cause(const RunAnalysis& analysis, const Demand& dem
 /// Returns whether the path of `signal` to the grid simulator had an outage while it was on its way.
 bool is_delayed_by_outage(const RunFacts& facts, const TripSignal& signal);
 
-/// Returns whether `window` is a breaker-failure stage, and that path had an outage while the stage's timer ran.
+/// Returns whether `window` is a breaker-failure stage, and an outage of that path held back the trip signal that
+/// started the stage's timer.
 bool is_caused_by_feed_outage(const RunFacts& facts, const Window& window);
 
 /// Adds a note for the outages of each kind. A run in which no fault was observed becomes invalid.

@@ -86,7 +86,7 @@ DemandGroups merge_overlapping_demands(RunAnalysis& analysis) {
 
 const std::vector<Demand*>* find_demand_group(const RunAnalysis& analysis, const DemandGroups& groups,
                                               const ZoneConfig& zone, Timestamp measured_at) {
-  const Duration tolerance = 1ms + analysis.get_host_clock_tolerance();
+  const Duration tolerance = 1ms + analysis.get_host_clock_tolerance(zone.id);
   const auto next = groups.upper_bound({zone.id, measured_at + tolerance});
   if (next == groups.begin()) {
     return nullptr;

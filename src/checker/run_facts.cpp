@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <boost/range/join.hpp>
 
 #include "core/errors.hpp"
 
@@ -97,7 +98,8 @@ RunFacts::RunFacts(const RunRecord& run_record)
       clock_steps_(make_clock_steps(record)),
       timelines_(make_timelines(record, clock_steps_, description.topology.node_names.size())),
       is_observed_(timelines_.size()),
-      terminal_substations_(description.topology.terminal_names.size()) {
+      terminal_substations_(description.topology.terminal_names.size()),
+      host_clock_errors_(timelines_.size()) {
   for (const ZoneConfig& zone : description.topology.zones) {
     for (const ZoneTerminal& terminal : zone.terminals) {
       terminal_substations_.at(to_underlying(terminal.terminal)) = terminal.substation;
@@ -111,9 +113,15 @@ RunFacts::RunFacts(const RunRecord& run_record)
     }
     for (const NodeId node : host.nodes) {
       is_observed_.at(to_underlying(node)) = true;
+      host_clock_errors_.at(to_underlying(node)) = host.clock_error.value_or(Duration{});
     }
-    host_clock_tolerance_ = std::max(host_clock_tolerance_, 2 * host.clock_error.value_or(Duration{}));
     lateness = std::max(lateness, get_max_lateness(host));
+  }
+  for (const AreaConfig& area : description.topology.areas) {
+    Duration& tolerance = host_clock_tolerances_.emplace_back();
+    for (const NodeId node : boost::join(area.masters, boost::join(area.substations, area.tie_substations))) {
+      tolerance = std::max(tolerance, 2 * get_host_clock_error(node));
+    }
   }
   stalls_ = TimeSet(stalls);
   delivery_tolerance_ = description.is_virtual_time ? kTraceResolution : lateness + kSendTolerance;

@@ -46,11 +46,15 @@ class RunFacts {
   /// Returns false for a path that carried nothing.
   bool is_cut_throughout(NodeId source, NodeId destination, TimeSpan span) const;
 
-  /// Largest difference between the clocks of two hosts.
-  Duration get_host_clock_tolerance() const { return host_clock_tolerance_; }
-  /// How much earlier than its cause an effect may appear in the record.
-  Duration get_ordering_tolerance() const {
-    return host_clock_tolerance_ + (description.is_virtual_time ? 1us : 500us);
+  /// Returns the measured bound on the clock error of the node's host.
+  Duration get_host_clock_error(NodeId node) const { return host_clock_errors_.at(to_underlying(node)); }
+  /// Largest difference between the clocks of two hosts that serve the area of `zone`.
+  Duration get_host_clock_tolerance(ZoneId zone) const {
+    return host_clock_tolerances_.at(to_underlying(get_zone(zone).area));
+  }
+  /// How much earlier than its cause an effect in the area of `zone` may appear in the record.
+  Duration get_ordering_tolerance(ZoneId zone) const {
+    return get_host_clock_tolerance(zone) + (description.is_virtual_time ? 1us : 500us);
   }
   /// How long after its scheduled delivery a datagram may have reached the receiver's kernel.
   Duration get_delivery_tolerance() const { return delivery_tolerance_; }
@@ -75,7 +79,9 @@ class RunFacts {
   std::vector<bool> is_observed_;
   std::vector<NodeId> terminal_substations_;
   std::map<std::pair<NodeId, NodeId>, std::vector<PathSegment>> path_segments_;
-  Duration host_clock_tolerance_{};
+  /// By node, and by area.
+  std::vector<Duration> host_clock_errors_;
+  std::vector<Duration> host_clock_tolerances_;
   Duration delivery_tolerance_{};
   /// Each stall of the testbed, widened by the send tolerance.
   TimeSet stalls_;

@@ -43,6 +43,22 @@ class RunTest : public ProgramTest {
     EXPECT_TRUE(wait_until([&] { return read_output().find("is protected") != std::string::npos; })) << read_output();
     return launcher;
   }
+
+  /// Throws std::runtime_error unless one of the run's processes has that name in `ps`.
+  pid_t find_named_process(const std::string& name) const {
+    for (const pid_t process_id : find_processes()) {
+      if (std::string text; std::ifstream(fmt::format("/proc/{}/comm", process_id)) >> text && text == name) {
+        return process_id;
+      }
+    }
+    throw std::runtime_error("no process is named " + name);
+  }
+
+  static void pause_process(pid_t process_id, Duration duration) {
+    ::kill(process_id, SIGSTOP);
+    std::this_thread::sleep_for(duration);
+    ::kill(process_id, SIGCONT);
+  }
 };
 
 TEST_F(RunTest, ScenarioGivesOrdersToBothMasters) {
@@ -120,11 +136,17 @@ TEST_F(RunTest, IsInvalidWithoutAViolationIfTheGridSimulatorStalls) {
   ChildProcess launcher =
       start_protected_run(20'000, R"({at_ms = 0, action = "fault", area = 0, repeat = 130, every_ms = 150})");
   std::this_thread::sleep_for(400ms);
-  launcher.send_signal(SIGSTOP);
-  std::this_thread::sleep_for(800ms);
-  launcher.send_signal(SIGCONT);
+  pause_process(find_named_process("wabp-sequencer"), 800ms);
   expect_exit_status(launcher, 3);
   EXPECT_THAT(read_report()["invalid_reasons"].dump(), HasSubstr("behind real time"));
+}
+
+TEST_F(RunTest, MeasurementsDoNotDependOnTheControlPlane) {
+  ChildProcess launcher = start_protected_run(1500, R"({at_ms = 0, action = "fault", repeat = 10, every_ms = 150})");
+  std::this_thread::sleep_for(400ms);
+  pause_process(launcher.get_id(), 800ms);
+  expect_exit_status(launcher, 0);
+  EXPECT_EQ(read_report()["faults"].size(), 10);
 }
 
 TEST_F(RunTest, DividesTheLatencyOfEachCommandAmongItsStages) {

@@ -5,7 +5,7 @@
 
 #include "record/run_directory.hpp"
 #include "runtime/clock.hpp"
-#include "testbed/launcher/grid_processes.hpp"
+#include "testbed/launcher/grid_client.hpp"
 #include "testbed/launcher/host_connections.hpp"
 #include "testbed/launcher/host_layout.hpp"
 #include "testbed/launcher/scenario_operator.hpp"
@@ -35,11 +35,11 @@ constexpr CoordinationTiming kDistributedTiming{500ms, 500ms, 25ms};
 
 class Coordinator final : Testbed {
  public:
-  Coordinator(RunSetup& setup, ControlChannel local_agent)
+  Coordinator(RunSetup& setup, WorkerProcess& local_agent)
       : setup_(setup),
         timing_(setup.is_distributed() ? kDistributedTiming : kLocalTiming),
-        grid_(start_grid_feed(setup)),
-        hosts_(setup, std::move(local_agent), [this](const HostReport& report) { handle_report(report); }) {}
+        grid_(setup, local_agent.process.get_id()),
+        hosts_(setup, std::move(local_agent.channel), [this](const HostReport& report) { handle_report(report); }) {}
 
   std::vector<CommandDelivery> run_scenario() {
     std::vector<int> cpu_indices = get_cpu_affinity();
@@ -169,6 +169,7 @@ class Coordinator final : Testbed {
 
   void process_events(Timestamp deadline) {
     hosts_.process_events(std::min(deadline - read_system_time(), kMaxPollInterval));
+    grid_.receive_reports();
     check_host_clock();
   }
 
@@ -243,7 +244,7 @@ class Coordinator final : Testbed {
     return std::nullopt;
   }
 
-  RunRecord make_record(Timestamp time_zero, Timestamp ended_at) const {
+  RunRecord make_record(Timestamp time_zero, Timestamp ended_at) {
     RunRecord record{.description = RunDescription{.scenario_name = setup_.scenario.name,
                                                    .seed = setup_.scenario.seed,
                                                    .started_at = time_zero,
@@ -299,7 +300,7 @@ class Coordinator final : Testbed {
 
   RunSetup& setup_;
   CoordinationTiming timing_;
-  GridFeed grid_;
+  GridClient grid_;
   HostConnections hosts_;
   SystemClock host_clock_;
   ClockMonitor host_clock_monitor_{setup_.plan.areas.front(), 0, host_clock_.read_clock()};
@@ -315,8 +316,8 @@ class Coordinator final : Testbed {
 
 }  // namespace
 
-std::vector<CommandDelivery> run_coordinator(RunSetup& setup, ControlChannel local_agent) {
-  return Coordinator(setup, std::move(local_agent)).run_scenario();
+std::vector<CommandDelivery> run_coordinator(RunSetup& setup, WorkerProcess& local_agent) {
+  return Coordinator(setup, local_agent).run_scenario();
 }
 
 }  // namespace wabp

@@ -6,7 +6,7 @@
 
 namespace wabp {
 
-/// Starts the sequencer and the reference replica on threads of the coordinator. `setup` must outlive the result.
+/// Starts the sequencer and the reference replica on threads of the calling process. `setup` must outlive the result.
 GridFeed start_grid_feed(const RunSetup& setup);
 
 /// Forks the replica of each area whose distributor is on this host. A replica may be killed and started again.

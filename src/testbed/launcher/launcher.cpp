@@ -144,7 +144,7 @@ AgentStatus run_processes(RunSetup& setup, std::vector<CommandDelivery>& deliver
     apply_scheduling({kAgentPriority});
     link->relay_messages(agent.channel);
   } else {
-    deliveries = run_coordinator(setup, std::move(agent.channel));
+    deliveries = run_coordinator(setup, agent);
   }
   const int wait_status = agent.process.wait_for_exit();
   if (WIFSIGNALED(wait_status) || WEXITSTATUS(wait_status) == EXIT_FAILURE) {
