@@ -1,24 +1,62 @@
-# The epoch falls after an area trusted one wrong clock
+# The epoch fell after an area trusted one wrong clock
 
-**Found by:** the developers (models), in simulation.
+## Problem
 
-**Symptom:** After every clock was an hour ahead and was corrected, a lower epoch follows a higher one.
+An epoch is a clock reading; see [epochs-from-the-clock.md](epochs-from-the-clock.md). After all clocks had stepped back, a lower epoch followed a higher one:
 
-**Cause:** An epoch is a clock reading, and nodes discard one from their future rather than refuse every trip until then; see [epochs-from-the-clock.md](epochs-from-the-clock.md).
+- after any step of over 2 s, since nodes discarded an epoch from their future rather than refuse every trip until then;
+- after a smaller one, if both masters restarted and granted each other authority;
+- without a restart, if the steps were staggered. The standby took an epoch amid the steps, and the nodes whose clocks were distrusted never learned of it.
+  That took 2 of 200 runs of the class `staggered_steps`.
 
-**Fix:** A master waits up to 1.3 s for its trusted clock to pass the latest epoch, which covers steps of up to 2 s. Beyond that, none is possible under the present failure model:
+## Options
 
-- Masters and witnesses may restart with empty disks, and must then protect without hearing every substation. To them, an area whose clocks were once an hour ahead is the same as one whose clocks never were.
-  They select the same epoch in both, and the earlier error can have been of any size, so that epoch can be the lower one.
-- Keeping the high epoch for as long as some quorum remembers it only postpones the fall to such a restart. The substations that still have it would then reject every command,
-  with right clocks and no cause in sight; `epoch_falls.toml` had 1 of 9 faults on time that way.
-- Waiting for the epoch's time leaves the area unprotected for the size of the error.
+| Option | Verdict |
+|---|---|
+| A master waits up to 1.3 s for its clock to pass the epoch that it knows | Built first. It missed a restarted master |
+| Witnesses wait too | Built next, without a model. It missed peer grants and epochs that only the peer knew, and cost 1.36 s without a holder |
+| Wait for any reported epoch | Leaves the area unprotected for the size of the error, and lets one faulty substation stop it. Not built |
+| Select one more than the highest reported epoch | A restarted witness derives its floor from the clock, and so does a peer grant. Both would be void. Not built |
+| Every node adds one lead to its clock wherever it handles epochs | Chosen. The rules that rest on the clock stay as they are, and both waits are deleted |
 
-An independent tester (a model) also saw a fall of 0.3 s after a step of 1.8 s, 0.4 s after an epoch's start, with a restart of the standby 0.1 s later. A new process does not know
-the latest epoch, so it does not wait. Witnesses now grant nothing until their clocks have passed an epoch that is up to 1.3 s ahead. The area then has no holder for
-1.36 s, as without the restart. This only postpones grants; no Spin model has backward steps. The epoch still falls if both masters restart, because they need no witness.
+The lead had been rejected, because it "only postpones the fall": after a later restart of the masters and witnesses, the other substations would reject every command.
+They now tell the masters instead.
 
-No command of the higher epoch executes after the correction, because its datagram is stale.
+A lead is whole seconds, so that two masters that compute it at different instants mostly agree, and so that the limit of 2 s bounds what one faulty substation can do to two
+fresh epochs. Without that limit it could end every tenure. A single report of more is therefore not followed: it equals that of a faulty node.
 
-**Tests:** `EpochRegression.NoEpochFallsAfterAllClocksWereAhead` and `KnownMisses.EpochFallsAfterAShortBackwardStepAndARestartOfBothMasters`, both expected to fail;
-`ShortBackwardStep.LowersNoEpochIfOneMasterRestarts`.
+## The model
+
+`spec/epoch_lead.pml` has two masters and three substations, a step of each clock in any of three rounds, five restarts and a cut: 225,000 states. `grants.pml` with
+`-DUNEQUAL_LEADS` shows that exclusion does not depend on the masters' agreement about the lead.
+
+It found a bug in the first design, which 0.6.0 had too. A substation discarded its epoch only if that was still in the future when its clock was trusted again.
+One that alone knew the higher epoch, and whose clock passed it meanwhile, rejected the holder's commands until the next handover. It now discards the epoch at the step.
+Each of the other rules has a counterexample without it. The fresh epoch after a rise needs five rounds and three restarts to show.
+
+## What no design can fix
+
+If every node that knew the higher epoch restarts, the area is the same to all of them as one whose clocks never were ahead. A disk does not help, because it may be empty.
+They select the same epoch in both cases, and the earlier error can have been of any size, so that epoch can be the lower one.
+
+## No stale command executes
+
+Let a command be issued at the reading t under a tenure that has ended, and let its receiver have adopted a later tenure with a lower epoch.
+
+1. The issuer knew the higher epoch, so its process has ended or cannot reach the new holder. Either way it has issued nothing since the later tenure began, because tenures are disjoint.
+2. The receiver executes only while its trusted clock is at most 15 ms past t, by the deadline.
+3. Nor does it execute before its clock has come near t. It needs its own record of the evidence's tick, and discarded its records at its step. For a zone in which it measures nothing,
+   it still needs the higher epoch's proof, which it accepts only once its clock has reached those grants. They are renewed each second.
+4. If the clocks have not stepped since t, the fall needs masters that have started since then, which hold nothing for 62 ms. The deadline has passed.
+5. If they have stepped back by S, the command must be under way for S, less at most that second, and across the restarts that made the area forget the epoch.
+
+So a stale command executes only if the network holds a datagram back during a restart of the area, and delivers it when the clocks repeat its time. docs/clocks.md assumes that it does not,
+and the model fails without that assumption. No protocol without stable storage needs less: to a new process, that datagram equals a fresh one. Even then, a substation that measures
+the zone runs the fault rule on its own present record.
+
+## The checker
+
+It read an epoch as the instant of its selection, and so found a tenure under a peer grant ungranted. It now subtracts the lead, and allows an epoch to be ahead of its clock by the masters' backward steps.
+It also took a repeated reading for the instant with the smaller clock error, and called timely trips late by the step. It now takes the instant nearest to the commands.
+
+**Tests:** `BackwardStep.*`, `EpochFall.*`, `EpochRegression.*`, `CorrectedClocks.*`, `StaggeredSteps.*`, `EpochLeadTest.*`.

@@ -40,7 +40,7 @@ Refusing absurd values is not enough, because plausible ones blocked authority t
 - The checker first ordered claims by the times in them, since intersecting quorums order those whatever the clocks do.
   It then missed the fall in `whole_area_clocks_ahead.toml`, where the high epoch's times are an hour ahead too. It now uses true time.
 - In that scenario, rising epochs and protection exclude each other for an hour. Nodes discard the future epoch, and the
-  checker reports the fall without an exemption. [backward-clock-steps.md](backward-clock-steps.md) has the rest of that state.
+  checker reports the fall without an exemption. That was a wrong guess too: a [lead](epoch-falls-after-a-shared-wrong-clock.md) gives both. [backward-clock-steps.md](backward-clock-steps.md) has the rest of that state.
 - The first Spin model of the new rule let a master bid epoch 0, and found a fall within 11,000 states. The C++ had no such path.
 
 ## Cost

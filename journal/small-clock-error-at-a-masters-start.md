@@ -19,4 +19,5 @@ bids too made `standby_notice_is_too_slow.toml` late, so only the holder adds it
 - The kernel's estimate grows by 0.5 ms a second between the time daemon's updates, and is 16 s without one. Distrust on it would stop right masters, so it only raises an alarm.
 - Once most substations have drifted by more than their path delay, the masters still take the blame. Every timestamp then equals that of two masters that drifted the other way, so they cannot prove which side is right.
 
-**Tests:** `MasterClock.ErrorAtTheStartCausesNoOverlapOfTenures`, `SmallDriftOfAllSubstationsLeavesAHolder`. Expected to fail: `ClockMonitorTest.AMasterThatStartsPastItsErrorBoundIsNotTrusted`, `MasterClock.DriftOfAllSubstationsPastTheirPathDelayLeavesAHolder`.
+**Tests:** `MasterClock.ErrorAtTheStartCausesNoOverlapOfTenures`, `SmallDriftOfAllSubstationsLeavesAHolder`, `ClockMonitorTest.AMasterThatStartsPastItsErrorBoundSuspectsThatErrorOnceItIsTrusted`. The last replaces a test that expected distrust.
+That would stop every right master whose paths differ by as much, and the suspected error already keeps the tenures apart. Expected to fail: `MasterClock.DriftOfAllSubstationsPastTheirPathDelayLeavesAHolder`.

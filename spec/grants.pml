@@ -6,6 +6,8 @@
  * state. Then the network heals, although one master may stay dead, and one witness may stay dead or report the
  * largest epoch for ever.
  *
+ * With UNEQUAL_LEADS, the epochs of one master are three rounds ahead, which no other node learns. Only exclusion holds.
+ *
  * Each SKIP_ macro removes one rule and must make an assertion fail.
  */
 
@@ -188,6 +190,8 @@ inline update_master(is_timeout_due) {
      (MASTER.epoch == 0 || is_timeout_due || !(HAS_MAJORITY(CAN_START) || HAS_MAJORITY(CAN_CONTINUE))) ->
 #ifdef SKIP_EPOCH_FROM_CLOCK
      MASTER.epoch = (selected + 1 + (selected + 1 + m) % 2) % (MAX_EPOCH + 1);
+#elif defined(UNEQUAL_LEADS)
+     MASTER.epoch = MAKE_EPOCH(now + 3 * m, m);
 #else
      MASTER.epoch = MAKE_EPOCH(now, m);
 #endif
@@ -299,8 +303,10 @@ init {
        skip;
        d_step { record_holders(); advance_time() }
        assert(!has_two_holders);
+#ifndef UNEQUAL_LEADS
        assert(!has_epoch_fallen);
        assert(has_holder || now <= FAILURE_ROUNDS + RECOVERY_ROUNDS)
+#endif
      }
   od
 }

@@ -23,6 +23,9 @@ constexpr Duration kMaxHandoverHoldTime = 200ms;
 constexpr Duration kContestedEpochTimeout = 100ms;
 /// The grant for an older bid can end with the bid, before it arrives. Such bids would only keep the peer out.
 constexpr Duration kMaxBidDelay = 2 * kMaxWitnessDelay;
+constexpr Duration kEpochReportInterval = 25ms;
+/// Two masters that both trust their clocks differ by less, so a fresh epoch of the peer raises no lead.
+constexpr Duration kMaxMasterClockOffset = 10ms;
 
 /// A path without margin counts for the holder alone, so that jitter cannot move authority back and forth.
 int count_gained_substations(const Connectivity& successor, const Connectivity& holder) {
@@ -55,12 +58,17 @@ MasterAuthority::MasterAuthority(const AreaConfig& area, NodeId self, const TagA
       sender_(sender),
       substations_(area),
       membership_(area, self, substations_),
+      epoch_lead_(area),
       proofs_(area),
       granter_(area, self, authenticator, sender, start),
       peer_grants_(area),
       next_bid_at_(start) {}
 
 void MasterAuthority::on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
+  if (const auto* report = std::get_if<EpochReport>(&message)) {
+    on_epoch_knowledge(envelope.sender, report->knowledge);
+    return;
+  }
   if (!membership_.is_voting()) {
     return;
   }
@@ -135,11 +143,13 @@ void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Time
 }
 
 void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
-  if (is_fit && !membership_.is_voting() && !is_slightly_ahead(started_epoch_, area_, now)) {
+  if (is_fit && !membership_.is_voting()) {
+    review_epoch_lead(now, Duration{});
     membership_.resume_at(now);
     timers_.voting_since = now;
-    started_epoch_ = is_from_future(started_epoch_, area_, now) ? Epoch{} : started_epoch_;
+    started_epoch_ = is_from_future(started_epoch_, area_, now + epoch_lead_.get_lead()) ? Epoch{} : started_epoch_;
   }
+  send_epoch_report(now);
   if (now >= tenure_.get_next_deadline()) {
     tenure_.count_grants(now);
   }
@@ -155,6 +165,7 @@ void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
   }
   if (now >= timers_.next_review_at) {
     timers_.next_review_at = now + kReviewInterval;
+    review_epoch_lead(now, kMaxMasterClockOffset);
     review_membership(now);
     review_handover(now);
     update_majority_delay(now);
@@ -260,6 +271,27 @@ void MasterAuthority::on_witness_message(const Envelope& envelope, const Authori
   }
 }
 
+std::optional<Duration> MasterAuthority::get_epoch_lead() const {
+  return membership_.is_voting() ? std::optional(epoch_lead_.get_lead()) : std::nullopt;
+}
+
+void MasterAuthority::send_epoch_report(Timestamp now) {
+  if (std::chrono::abs(now - epoch_reported_at_) >= kEpochReportInterval) {
+    epoch_reported_at_ = now;
+    sender_.send_message(get_peer_master(area_, self_), EpochReport{area_.id, {started_epoch_, epoch_lead_.get_lead()}},
+                         now);
+  }
+}
+
+void MasterAuthority::review_epoch_lead(Timestamp now, Duration tolerance) {
+  epoch_lead_.on_report(self_, {started_epoch_});
+  if (epoch_lead_.update_lead(now, tolerance)) {
+    granter_.set_epoch_lead(epoch_lead_.get_lead());
+    // The nodes that raised the lead may have adopted a higher epoch than this master's.
+    abandon_epoch();
+  }
+}
+
 void MasterAuthority::review_membership(Timestamp now) {
   const WitnessSet old_witnesses = membership_.get_witnesses();
   const bool was_appointed = now < membership_.get_appointed_until();
@@ -306,7 +338,8 @@ void MasterAuthority::update_epoch(Timestamp now) {
     abandon_epoch();
   }
   if (get_bid_epoch() == Epoch{} && is_bidding_) {
-    tenure_ = Tenure(make_serial<Epoch>(now, get_master_index(area_, self_)), area_.authority.clock_error_bound);
+    const Timestamp epoch_time = now + epoch_lead_.get_lead();
+    tenure_ = Tenure(make_serial<Epoch>(epoch_time, get_master_index(area_, self_)), area_.authority.clock_error_bound);
     tenure_.set_clock_uncertainty(clock_uncertainty_);
     timers_.epoch_selected_at = now;
     timers_.pending_since = kNever;

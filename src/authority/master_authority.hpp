@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "authority/epoch_lead.hpp"
 #include "authority/membership.hpp"
 #include "authority/peer_grant_store.hpp"
 #include "authority/peer_granter.hpp"
@@ -37,6 +38,8 @@ class MasterAuthority {
   void on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   /// Called once for each datagram of frames.
   void on_frame(const Envelope& envelope, Epoch reported_epoch);
+  /// Takes a substation's heartbeat or the peer's EpochReport, whatever the clocks read.
+  void on_epoch_knowledge(NodeId sender, const EpochKnowledge& knowledge) { epoch_lead_.on_report(sender, knowledge); }
   void set_config_mismatch(NodeId substation, bool has_mismatch);
   /// Called once for each decision whose commands `substation` accepted, or received only after the deadline.
   void on_command_result(NodeId substation, bool is_late, Timestamp deadline);
@@ -69,6 +72,8 @@ class MasterAuthority {
   std::optional<Epoch> get_held_epoch(Timestamp now) const;
   /// Returns the epoch for staged decisions, or Epoch{} while this master has none.
   Epoch get_bid_epoch() const { return tenure_.get_epoch(); }
+  /// Returns MasterHeartbeat::epoch_lead.
+  std::optional<Duration> get_epoch_lead() const;
   EpochProof get_proof(NodeId target, Timestamp now) const;
   /// Returns the witnesses that can relay a command to `target`; none while the detour through the peer is timely.
   WitnessList list_relay_witnesses(NodeId target, Timestamp now) const;
@@ -83,6 +88,8 @@ class MasterAuthority {
   };
 
   void on_witness_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
+  void send_epoch_report(Timestamp now);
+  void review_epoch_lead(Timestamp now, Duration tolerance);
   void review_membership(Timestamp now);
   void review_handover(Timestamp now);
   void update_majority_delay(Timestamp now);
@@ -131,6 +138,7 @@ class MasterAuthority {
   ConnectivityTable substations_;
   WitnessLinks witness_links_;
   Membership membership_;
+  EpochLead epoch_lead_;
   Tenure tenure_;
   ProofStore proofs_;
   PeerGranter granter_;
@@ -152,6 +160,7 @@ class MasterAuthority {
   bool is_area_disturbed_ = false;
   std::size_t nomination_index_ = 0;
   Timestamp next_bid_at_;
+  Timestamp epoch_reported_at_;
   Duration peer_delay_{};
 
   struct Timers {

@@ -35,10 +35,10 @@ void send_tagged_peer_grant(const AreaConfig& area, PeerGrant grant, const TagAu
   }
 }
 
-bool is_authentic_peer_grant(const AreaConfig& area, Epoch epoch, const TaggedGrant& grant,
+bool is_authentic_peer_grant(const AreaConfig& area, Epoch epoch, Duration epoch_lead, const TaggedGrant& grant,
                              const TagAuthenticator& authenticator) {
   return grant.witness == get_peer_master(area, get_epoch_master(area, epoch)) &&
-         epoch <= make_serial<Epoch>(grant.until, 1) &&
+         epoch <= make_serial<Epoch>(grant.until + epoch_lead, 1) &&
          authenticator.verify_tag(grant.tag, TagDomain::peer_grant, grant.witness, area.id, grant.from, grant.until);
 }
 

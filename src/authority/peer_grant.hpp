@@ -38,7 +38,7 @@ void send_tagged_peer_grant(const AreaConfig& area, PeerGrant grant, const TagAu
                             MessageSender& sender, Timestamp now);
 
 /// Returns whether `grant` has the tag of a peer grant under which `epoch` can have started.
-bool is_authentic_peer_grant(const AreaConfig& area, Epoch epoch, const TaggedGrant& grant,
+bool is_authentic_peer_grant(const AreaConfig& area, Epoch epoch, Duration epoch_lead, const TaggedGrant& grant,
                              const TagAuthenticator& authenticator);
 
 }  // namespace wabp

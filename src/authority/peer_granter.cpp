@@ -75,8 +75,9 @@ void PeerGranter::send_grant(Timestamp now, const ClockUncertainty& uncertainty)
   }
   if (!is_abstaining(now)) {
     // Epochs follow the clock, so this one also exceeds those from before a restart.
-    renewable_grant_ = PeerGrant{
-        .area = area_.id, .retired_epoch = make_serial<Epoch>(now, master_index_), .from = start + error_bound};
+    renewable_grant_ = PeerGrant{.area = area_.id,
+                                 .retired_epoch = make_serial<Epoch>(now + epoch_lead_, master_index_),
+                                 .from = start + error_bound};
   } else if (!renewable_grant_ || now < next_renewal_at_) {
     return;
   }

@@ -18,6 +18,8 @@ class PeerGranter {
   /// Records that the master's address delivered to this process at `received_at`. Returns false if another process
   /// may have had the address before; the caller must then abandon its epoch.
   [[nodiscard]] bool record_reception(Timestamp received_at);
+  /// See EpochLead.
+  void set_epoch_lead(Duration lead) { epoch_lead_ = lead; }
   void attach_watchdog(WatchdogPage& page) { watchdog_page_ = &page; }
   /// No later grant starts before `commitment.until`. Returns false if the watchdog has granted already; the caller
   /// must then abandon its epoch. The watchdog grants only for a master that `is_holder`.
@@ -44,6 +46,7 @@ class PeerGranter {
   const TagAuthenticator& authenticator_;
   MessageSender& sender_;
   WatchdogPage* watchdog_page_ = nullptr;
+  Duration epoch_lead_{};
   Timestamp last_received_at_;
   /// On a clock within the error bound.
   Timestamp committed_until_;

@@ -4,8 +4,8 @@
 
 #include "core/config.hpp"
 
-// An Epoch or a Generation is the instant at which a master selected it, so no restart reuses one and no message can
-// raise one.
+// An Epoch or a Generation is the instant at which a master selected it, so no restart reuses one. For an Epoch, that
+// instant and the times in these functions include the EpochLead.
 
 namespace wabp {
 
@@ -24,15 +24,6 @@ bool is_from_future(Serial serial, const AreaConfig& area, Timestamp now) {
 /// Returns the instant at which a master selected `epoch`.
 inline Timestamp get_selection_time(Epoch epoch) {
   return Timestamp{static_cast<std::int64_t>(to_underlying(epoch) / 2) * 1us};
-}
-
-/// After a backward step of the area's clocks, masters and witnesses wait this long to pass the latest epoch, instead
-/// of lowering it.
-inline constexpr Duration kMaxEpochWait = 1300ms;
-
-/// Returns whether `epoch` is from the future by at most kMaxEpochWait.
-inline bool is_slightly_ahead(Epoch epoch, const AreaConfig& area, Timestamp now) {
-  return is_from_future(epoch, area, now) && !is_from_future(epoch, area, now + kMaxEpochWait);
 }
 
 }  // namespace wabp

@@ -1,10 +1,17 @@
 #include "authority/substation_authority.hpp"
 
+#include "authority/epoch_lead.hpp"
 #include "authority/proof_store.hpp"
 #include "authority/serial.hpp"
 #include "authority/timing.hpp"
 
 namespace wabp {
+namespace {
+
+/// A master that hears this substation has adopted its lead by then, or never will.
+constexpr Duration kEpochLeadTimeout = 1s;
+
+}  // namespace
 
 SubstationAuthority::SubstationAuthority(const AreaConfig& area, NodeId self, const TagAuthenticator& authenticator,
                                          MessageSender& sender, Timestamp start)
@@ -69,6 +76,22 @@ void SubstationAuthority::on_clock_fault(Timestamp /*now*/) {
   master_reports_ = {};
 }
 
+void SubstationAuthority::on_epoch_lead(Duration lead, Timestamp now) {
+  if (lead < Duration{} || lead > kMaxEpochLead) {
+    return;
+  }
+  if (lead < epoch_lead_) {
+    if (std::chrono::abs(now - lead_confirmed_at_) < kEpochLeadTimeout) {
+      return;
+    }
+    discard_epoch();
+    on_clock_fault(now);
+  }
+  epoch_lead_ = lead;
+  lead_confirmed_at_ = now;
+  witness_.set_epoch_lead(lead);
+}
+
 bool SubstationAuthority::verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now) {
   if (epoch <= current_epoch_) {
     return epoch == current_epoch_ && epoch != Epoch{};
@@ -87,8 +110,9 @@ bool SubstationAuthority::verify_proof(Epoch epoch, const EpochProof& proof, Tim
     return last.from <= latest_start && 2 * covering_count > std::ssize(area_.witnesses);
   };
   const auto is_from_peer = [&](const TaggedGrant& grant) {
-    return grant.from <= latest_start && grant.until + kMaxProofAge > now && !is_from_future(epoch, area_, now) &&
-           is_authentic_peer_grant(area_, epoch, grant, authenticator_);
+    return grant.from <= latest_start && grant.until + kMaxProofAge > now &&
+           !is_from_future(epoch, area_, now + epoch_lead_) &&
+           is_authentic_peer_grant(area_, epoch, epoch_lead_, grant, authenticator_);
   };
   const bool has_started = std::any_of(grants.begin(), grants.end(), completes_majority) ||
                            std::any_of(proof.grants.begin(), proof.grants.end(), is_from_peer);
@@ -104,8 +128,8 @@ Timestamp SubstationAuthority::get_next_deadline() const {
 
 bool SubstationAuthority::is_epoch_held(Epoch epoch, Timestamp now) const {
   const PeerLease& lease = peer_leases_[get_master_index(epoch)];
-  const bool is_peer_granted =
-      lease.covers_instant(now, error_bound_) && epoch > lease.retired_epoch && !is_from_future(epoch, area_, now);
+  const bool is_peer_granted = lease.covers_instant(now, error_bound_) && epoch > lease.retired_epoch &&
+                               !is_from_future(epoch, area_, now + epoch_lead_);
   return epoch >= current_epoch_ &&
          (is_peer_granted || find_granted_epoch(tallies_[get_master_index(epoch)], now) == epoch);
 }
@@ -143,7 +167,7 @@ void SubstationAuthority::on_nomination(const Envelope& envelope, const Nominati
 
 void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp now) {
   if (has_witness(voter_.get_lease().witnesses, witness) && grant.epoch >= current_epoch_ &&
-      !is_from_future(grant.epoch, area_, now) && voter_.are_valid_members(grant.witnesses.members)) {
+      !is_from_future(grant.epoch, area_, now + epoch_lead_) && voter_.are_valid_members(grant.witnesses.members)) {
     tallies_[get_master_index(grant.epoch)].add_grant(witness, grant);
     planned_epoch_ = grant.cause == HandoverCause::planned ? grant.epoch : planned_epoch_;
     adopt_granted_epoch(now);
@@ -152,12 +176,9 @@ void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp
 
 void SubstationAuthority::resume_at(Timestamp now) {
   is_clock_good_ = true;
-  // A restarted master does not know the latest epoch, so the witness's quarantine lasts until the clock has passed it.
-  witness_.resume_at(is_slightly_ahead(current_epoch_, area_, now)
-                         ? std::max(now, get_selection_time(current_epoch_) - get_max_grant_length(area_))
-                         : now);
-  // Only an area whose clocks were all ahead leaves such an epoch. It would make every command stale until its time.
-  if (is_from_future(current_epoch_, area_, now)) {
+  witness_.resume_at(now);
+  // Such an epoch would make every command stale until its time.
+  if (is_from_future(current_epoch_, area_, now + epoch_lead_)) {
     current_epoch_ = {};
   }
   voting_from_ = now + kWitnessLeaseLength + 2 * error_bound_;
@@ -181,6 +202,7 @@ void SubstationAuthority::adopt_granted_epoch(Timestamp now) {
 
 void SubstationAuthority::adopt_epoch(Epoch epoch) {
   current_epoch_ = std::max(current_epoch_, epoch);
+  highest_epoch_ = std::max(highest_epoch_, epoch);
   witness_.on_epoch_adopted(epoch);
 }
 

@@ -20,6 +20,10 @@ class SubstationAuthority {
   void set_holdover_error(Duration error) { error_bound_ = area_.authority.clock_error_bound + error; }
   /// Drops every stored time.
   void on_clock_fault(Timestamp now);
+  /// Call it at a backward step of the clock. The next epoch may be lower, if no master learns of the current one.
+  void discard_epoch() { current_epoch_ = {}; }
+  /// Takes MasterHeartbeat::epoch_lead.
+  void on_epoch_lead(Duration lead, Timestamp now);
   /// See BidArbiter::record_disturbance().
   void on_disturbance(Timestamp now) { witness_.on_disturbance(now); }
   /// Returns true if `epoch` is the current epoch, or a higher one that `proof` shows to have started, and adopts it.
@@ -31,6 +35,7 @@ class SubstationAuthority {
 
   Timestamp get_next_deadline() const;
   Epoch get_current_epoch() const { return current_epoch_; }
+  EpochKnowledge get_epoch_knowledge() const { return {highest_epoch_, epoch_lead_}; }
   /// False for an epoch below the current one.
   bool is_epoch_held(Epoch epoch, Timestamp now) const;
   bool is_witness() const;
@@ -52,6 +57,11 @@ class SubstationAuthority {
   /// Of this substation's clock.
   Duration error_bound_ = area_.authority.clock_error_bound;
   Epoch current_epoch_{};
+  /// Unlike `current_epoch_`, it is never discarded.
+  Epoch highest_epoch_{};
+  /// The masters' EpochLead, and when one of them last stated it.
+  Duration epoch_lead_{};
+  Timestamp lead_confirmed_at_;
   /// The epoch of the latest planned handover. Grants alone do not make it current, because the previous holder's last
   /// commands may still be on a detour.
   Epoch planned_epoch_{};

@@ -45,12 +45,18 @@ void Witness::resume_at(Timestamp now) {
   quarantined_until_ = now + get_max_grant_length(area_) + 2 * area_.authority.clock_error_bound;
   run_.grant.area = area_.id;
   // Epochs follow the clock, so this one exceeds every forgotten epoch.
-  run_.grant.highest_epoch = make_serial<Epoch>(quarantined_until_, 0);
+  run_.grant.highest_epoch = make_serial<Epoch>(quarantined_until_ + epoch_lead_, 0);
+}
+
+void Witness::set_epoch_lead(Duration lead) {
+  if (std::exchange(epoch_lead_, lead) < lead && quarantined_until_ != kNever) {
+    run_.grant.highest_epoch = std::max(run_.grant.highest_epoch, make_serial<Epoch>(quarantined_until_ + lead, 0));
+  }
 }
 
 void Witness::on_bid(const Envelope& envelope, const Bid& bid) {
   if (get_epoch_master(area_, bid.epoch) == envelope.sender && has_valid_delays(bid) &&
-      !is_from_future(bid.epoch, area_, envelope.received_at)) {
+      !is_from_future(bid.epoch, area_, envelope.received_at + epoch_lead_)) {
     arbiter_.record_bid(envelope, bid);
     on_probe(envelope.sender);
   }

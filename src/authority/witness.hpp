@@ -16,6 +16,8 @@ class Witness {
   void suspend_granting();
   /// Starts granting once any forgotten grant has ended. `now` must come from a good clock.
   void resume_at(Timestamp now);
+  /// See EpochLead. A lower lead takes full effect at the next resume_at().
+  void set_epoch_lead(Duration lead);
   void on_bid(const Envelope& envelope, const Bid& bid);
   void on_probe(NodeId master);
   void on_disturbance(Timestamp now) { arbiter_.record_disturbance(now); }
@@ -51,6 +53,7 @@ class Witness {
   GrantRun run_;
   bool has_adopted_epoch_ = false;
   std::array<bool, 2> is_answer_due_{};
+  Duration epoch_lead_{};
   Timestamp quarantined_until_ = kNever;
   Timestamp failure_deadline_ = kNever;
   Timestamp next_tags_at_;

@@ -52,7 +52,7 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
     if (delivery && is_delivery_binding(analysis, *command, span)) {
       latest = std::min(latest, analysis.get_latest_arrival(*delivery));
     }
-    const Timestamp stated = to_true_evidence_time(analysis, window.first.zone, command->master, command->evidence_tick,
+    const Timestamp stated = to_true_evidence_time(analysis, window, command->master, command->evidence_tick,
                                                    command->deadline - command_deadline);
     const Duration offset_change =
         timeline.has_clock_step(span)

@@ -7,6 +7,23 @@
 namespace wabp {
 namespace {
 
+/// Returns the largest EpochLead that the area's masters can have needed by `time`: each backward step of a master's
+/// clock, and each drift, rounded up by a second.
+Duration bound_epoch_lead(const RunAnalysis& analysis, const AreaConfig& area, Timestamp time) {
+  Duration largest_lead{};
+  for (const NodeId master : area.masters) {
+    Duration lead{};
+    for (const InjectedEvent& event : analysis.record.events) {
+      if (event.at <= time && (event.clock_offset < Duration{} || event.drift_ppm != 0) &&
+          std::ranges::count(event.targets, master) > 0) {
+        lead += 1s - event.clock_offset;
+      }
+    }
+    largest_lead = std::max(largest_lead, lead);
+  }
+  return largest_lead;
+}
+
 void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
   std::multimap<Timestamp, const AuthorityClaim*> claims;
   for (const AuthorityClaim& claim : analysis.record.traffic.claims) {
@@ -24,7 +41,8 @@ void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
     // check_authority() judges claims that overlap.
     if (previous != nullptr && claim.epoch < previous->epoch && entry.first > previous->last_sent_at) {
       report_violation(fmt::format("after the higher epoch {}", to_underlying(previous->epoch)));
-    } else if (is_from_future(claim.epoch, analysis.get_area(claim.area), claim.from)) {
+    } else if (const AreaConfig& area = analysis.get_area(claim.area);
+               is_from_future(claim.epoch, area, claim.from + bound_epoch_lead(analysis, area, claim.first_sent_at))) {
       report_violation("which is ahead of its clock");
     }
   }

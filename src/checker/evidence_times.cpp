@@ -4,15 +4,16 @@
 
 namespace wabp {
 
-Timestamp to_true_evidence_time(const RunAnalysis& analysis, ZoneId zone, NodeId master, Tick tick,
+Timestamp to_true_evidence_time(const RunAnalysis& analysis, const IndexedWindow& window, NodeId master, Tick tick,
                                 Timestamp stated_time) {
   Timestamp measured_at;
-  for (const NodeId substation : get_substations(analysis.get_zone(zone).terminals)) {
+  for (const NodeId substation : get_substations(analysis.get_zone(window.first.zone).terminals)) {
     measured_at = std::max(measured_at, std::ranges::min(analysis.get_timeline(substation).find_true_times(tick)));
   }
   // A clock that was set back shows a time twice, but no master holds a record before it is measured.
   return std::ranges::min(analysis.get_timeline(master).find_true_times(stated_time), {}, [&](Timestamp time) {
-    return std::pair(time + analysis.get_host_clock_tolerance(zone) < measured_at, std::chrono::abs(time - tick));
+    return std::pair(time + analysis.get_host_clock_tolerance(window.first.zone) < measured_at,
+                     std::chrono::abs(time - window.second.estimate_true_time(tick)));
   });
 }
 
@@ -22,7 +23,7 @@ std::optional<Timestamp> find_stated_evidence_time(const RunAnalysis& analysis, 
   Timestamp time = kNever;
   const auto add_statement = [&](NodeId author, Tick tick, Timestamp stated_time) {
     if (author == master) {
-      time = std::min(time, to_true_evidence_time(analysis, window.first.zone, master, tick, stated_time));
+      time = std::min(time, to_true_evidence_time(analysis, window, master, tick, stated_time));
     }
   };
   for (const CommandTraffic* command : window.second.commands) {

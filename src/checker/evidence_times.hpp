@@ -4,8 +4,8 @@
 
 namespace wabp {
 
-/// Converts `stated_time`, at which `master` held the records of `tick` of `zone` by its own clock, to true time.
-Timestamp to_true_evidence_time(const RunAnalysis& analysis, ZoneId zone, NodeId master, Tick tick,
+/// Converts `stated_time`, at which `master` held the records of `tick` of `window` by its own clock, to true time.
+Timestamp to_true_evidence_time(const RunAnalysis& analysis, const IndexedWindow& window, NodeId master, Tick tick,
                                 Timestamp stated_time);
 
 /// Returns when `master` states, in its log or its deadlines, that it held the evidence of `window`, in true time.

@@ -7,32 +7,38 @@ namespace {
 
 /// A peer grant does not apply to an epoch that first appears this much later. That matters only if epochs have fallen.
 constexpr Duration kMaxEpochAppearanceDelay = 500ms;
-constexpr std::uint64_t kMaxMicroseconds = Duration::max() / 1us;
+constexpr std::uint64_t kMaxMicroseconds = Duration::max() / 2us;
 
 struct EpochUse {
   /// True time.
   Timestamp first_seen_at = kNever;
-  /// Its master claimed it, or sent a decision under it.
-  bool is_used = false;
+  /// The earliest start of its claims and deadline of its decisions, on its master's clock.
+  Timestamp first_used_at = kNever;
 };
+
+/// Returns the latest reading at which the master can have selected `epoch`, whose lead is whole seconds.
+Timestamp find_selection_time(Epoch epoch, Timestamp first_used_at) {
+  const Timestamp time{static_cast<std::int64_t>(std::min(to_underlying(epoch) / 2, kMaxMicroseconds)) * 1us};
+  return time > first_used_at ? time - std::chrono::ceil<std::chrono::seconds>(time - first_used_at) : time;
+}
 
 std::map<std::pair<AreaId, Epoch>, EpochUse> find_epoch_uses(const TrafficRecord& traffic,
                                                              std::span<const AreaConfig> areas) {
   std::map<std::pair<AreaId, Epoch>, EpochUse> uses;
-  const auto add_use = [&](AreaId area, Epoch epoch, Timestamp time, bool is_used) {
+  const auto add_use = [&](AreaId area, Epoch epoch, Timestamp time, Timestamp used_at) {
     EpochUse& use = uses[{area, epoch}];
-    use = {std::min(use.first_seen_at, time), use.is_used || is_used};
+    use = {std::min(use.first_seen_at, time), std::min(use.first_used_at, used_at)};
   };
   for (const GrantInterval& grant : traffic.grants) {
-    add_use(grant.area, grant.epoch, grant.first_sent_at, false);
+    add_use(grant.area, grant.epoch, grant.first_sent_at, kNever);
   }
   for (const AuthorityClaim& claim : traffic.claims) {
-    add_use(claim.area, claim.epoch, claim.first_sent_at, true);
+    add_use(claim.area, claim.epoch, claim.first_sent_at, claim.from);
   }
   for (const CommandTraffic& command : traffic.commands) {
     for (const AreaConfig& area : areas) {
       if (is_master(area, command.master)) {
-        add_use(area.id, command.epoch, command.first_sent_at, true);
+        add_use(area.id, command.epoch, command.first_sent_at, command.deadline);
       }
     }
   }
@@ -54,7 +60,7 @@ void extend_tenure(Tenure& tenure, TimeSpan span, const PeerGrantInterval& grant
 void apply_peer_grants(const TrafficRecord& traffic, std::span<const AreaConfig> areas, TenureIndex& tenures) {
   for (const auto& [key, use] : find_epoch_uses(traffic, areas)) {
     const auto [area, epoch] = key;
-    const Timestamp selected_at{static_cast<std::int64_t>(std::min(to_underlying(epoch) / 2, kMaxMicroseconds)) * 1us};
+    const Timestamp selected_at = find_selection_time(epoch, use.first_used_at);
     Timestamp retired_at = kNever;
     for (const PeerGrantInterval& grant : traffic.peer_grants) {
       if (grant.area != area || use.first_seen_at > grant.last_sent_at + kMaxEpochAppearanceDelay) {
@@ -64,8 +70,8 @@ void apply_peer_grants(const TrafficRecord& traffic, std::span<const AreaConfig>
       const NodeId master = get_epoch_master(config, epoch);
       if (grant.granter == master && epoch <= grant.retired_epoch) {
         retired_at = std::min(retired_at, grant.from);
-      } else if (grant.granter == get_peer_master(config, master) && epoch > grant.retired_epoch && use.is_used &&
-                 std::max(grant.from, selected_at) < grant.until) {
+      } else if (grant.granter == get_peer_master(config, master) && epoch > grant.retired_epoch &&
+                 use.first_used_at != kNever && std::max(grant.from, selected_at) < grant.until) {
         extend_tenure(tenures[key], {std::max(grant.from, selected_at), grant.until}, grant);
       }
     }

@@ -41,10 +41,10 @@ class ZoneTrace {
   void add_window(const Window& window, const WindowHistory& history) {
     const std::string name = analysis_.format_window(window);
     for (const LoggedDecision& decision : history.decisions) {
-      add_line(
-          to_true_evidence_time(analysis_, window.zone, decision.master, decision.evidence_tick, decision.evidence_at),
-          "{}: {} decides on the tick at {}", name, analysis_.get_node_name(decision.master),
-          analysis_.format_time(decision.evidence_tick));
+      add_line(to_true_evidence_time(analysis_, *analysis_.windows.find(window), decision.master,
+                                     decision.evidence_tick, decision.evidence_at),
+               "{}: {} decides on the tick at {}", name, analysis_.get_node_name(decision.master),
+               analysis_.format_time(decision.evidence_tick));
     }
     for (const CommandTraffic* command : history.commands) {
       add_line(command->first_sent_at, "{}: {} sends a {} to {}, {}", name, analysis_.get_node_name(command->master),

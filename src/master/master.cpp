@@ -73,6 +73,7 @@ void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockRe
   }
   const std::optional<Envelope> envelope = endpoint_.accept_datagram(datagram, received_at);
   if (!envelope) {
+    on_dropped_datagram(datagram);
     return;
   }
   authority_.on_datagram(received_at, now_);
@@ -83,6 +84,17 @@ void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockRe
     dispatch_peer_messages(datagram, *envelope);
   } else {
     endpoint_.count_drop(DropCause::foreign);
+  }
+}
+
+void Master::on_dropped_datagram(ByteSpan datagram) {
+  // A stale datagram is authentic, and a peer whose clock has yet to step may know the highest epoch.
+  const std::optional<DatagramHeader> header = decode_header(datagram);
+  if (Message message; endpoint_.get_last_drop_cause() == DropCause::stale && header && header->sender == peer_ &&
+                       MessageReader(datagram).read_message(message)) {
+    if (const auto* report = std::get_if<EpochReport>(&message); report != nullptr && report->area == config_.area.id) {
+      authority_.on_epoch_knowledge(peer_, report->knowledge);
+    }
   }
 }
 
@@ -123,6 +135,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   };
   const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
     links_.on_heartbeat(link_index, heartbeat, envelope);
+    authority_.on_epoch_knowledge(envelope.sender, heartbeat.epoch_knowledge);
     dry_runs_.on_result(link_index, heartbeat.dry_run, envelope);
     authority_.set_config_mismatch(envelope.sender, links_.has_config_mismatch(link_index));
     if (!heartbeat.alarms.contains(Alarm::clock_fault)) {
@@ -279,7 +292,8 @@ void Master::send_heartbeats() {
     MasterHeartbeat heartbeat{.holds_authority = authority_.get_held_epoch(now_).has_value(),
                               .is_clock_good = clock_monitor_.is_good(),
                               .stream_until = stream_until_,
-                              .reported_until = is_report_durable ? durable_until_ : reported_until_};
+                              .reported_until = is_report_durable ? durable_until_ : reported_until_,
+                              .epoch_lead = authority_.get_epoch_lead()};
     const std::size_t link_index = links_.fill_next_heartbeat(heartbeat, is_report_durable, now_);
     dry_runs_.send_heartbeat(link_index, heartbeat, now_);
     links_.send_due_path_probe(link_index, now_);

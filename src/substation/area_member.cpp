@@ -27,6 +27,9 @@ void AreaMember::on_master_message(const Envelope& envelope, const MasterHeartbe
                                         heartbeat.is_clock_good ? heartbeat.inbound_delay : std::nullopt);
   frame_sender_.extend_streaming(std::min(heartbeat.stream_until, to_tick(now + area_.timing.stream_hold)));
   refusal_reporter_.on_heartbeat(envelope, heartbeat);
+  if (heartbeat.epoch_lead) {
+    authority_.on_epoch_lead(*heartbeat.epoch_lead, now);
+  }
   dry_run_executor_.on_heartbeat(envelope.sender, heartbeat);
 }
 
@@ -101,7 +104,8 @@ void AreaMember::on_clock_fault(Timestamp now) {
   coverage_reporter_.on_clock_fault();
 }
 
-void AreaMember::discard_records() {
+void AreaMember::on_backward_step() {
+  authority_.discard_epoch();
   frame_sender_.discard_frames();
   executor_.discard_staged_decisions();
 }
@@ -118,7 +122,8 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
       .alternate_hashes = list_alternate_hashes(zones_),
       .dry_run = dry_run_executor_.get_result(),
       .deadlines = find_nondefault_deadlines(area_.timing),
-      .key_ring_digest = station_.authenticator.get_key_ring_digest()};
+      .key_ring_digest = station_.authenticator.get_key_ring_digest(),
+      .epoch_knowledge = authority_.get_epoch_knowledge()};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     const std::size_t master_index = get_master_index(area_, master);

@@ -44,8 +44,8 @@ class AreaMember {
   void on_disturbance(Timestamp now) { authority_.on_disturbance(now); }
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault(Timestamp now);
-  /// Drops the queued frames and the staged decisions.
-  void discard_records();
+  /// Drops the current epoch, the queued frames and the staged decisions.
+  void on_backward_step();
   void send_heartbeats(AlarmSet alarms, Timestamp now);
 
   Timestamp get_next_deadline() const { return authority_.get_next_deadline(); }
@@ -54,7 +54,7 @@ class AreaMember {
 
   bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
   bool has_unconfirmed_suspect() const { return refusal_reporter_.has_unconfirmed_suspect(); }
-  Epoch get_current_epoch() const { return executor_.get_current_epoch(); }
+  Epoch get_highest_epoch() const { return authority_.get_epoch_knowledge().highest_epoch; }
   void add_to_snapshot(SubstationSnapshot& snapshot);
   void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
 

@@ -45,7 +45,7 @@ void Substation::update_clock(const ClockReading& clock) {
       station_.monitor.discard_trips();
       // A substation that stepped earlier will measure the latest ticks after its step.
       station_.history.discard_records();
-      std::ranges::for_each(members_, &AreaMember::discard_records);
+      std::ranges::for_each(members_, &AreaMember::on_backward_step);
       remaining_step_time_ = kMaxBridgedGap;
     }
     for (const auto& member : members_) {
@@ -151,11 +151,11 @@ void Substation::restore_former_area_order(const SignedOrder& signed_order) {
 
 void Substation::log_epoch() {
   const AreaMember& member = *members_.front();
-  const bool has_epoch = member.get_current_epoch() != Epoch{};
+  const bool has_epoch = member.get_highest_epoch() != Epoch{};
   if (std::exchange(has_logged_epoch_, has_epoch) == has_epoch) {
     return;
   }
-  station_.log.append_entry(EpochEntry{station_.config.id, member.get_area().id, member.get_current_epoch(), now_});
+  station_.log.append_entry(EpochEntry{station_.config.id, member.get_area().id, member.get_highest_epoch(), now_});
 }
 
 std::span<const TerminalRecord> Substation::monitor_measurement(const Measurement& measurement, bool is_clock_good) {

@@ -8,6 +8,7 @@
 #include "core/keys.hpp"
 #include "core/static_vector.hpp"
 #include "core/time.hpp"
+#include "wire/epoch_knowledge.hpp"
 
 namespace wabp {
 
@@ -207,8 +208,15 @@ struct PeerGrant {
   StaticVector<VerifierTag, kMaxTagsPerMessage> tags;
 };
 
+/// Periodic, from each master to its peer, also while its clock is distrusted.
+struct EpochReport {
+  static constexpr std::uint8_t kTypeCode = 40;
+  AreaId area{};
+  EpochKnowledge knowledge;
+};
+
 /// Every alternative has the field `area`.
 using AuthorityMessage =
-    std::variant<Bid, Grant, Probe, GrantTags, Nomination, Appointment, PeerGrantRequest, PeerGrant>;
+    std::variant<Bid, Grant, Probe, GrantTags, Nomination, Appointment, PeerGrantRequest, PeerGrant, EpochReport>;
 
 }  // namespace wabp

@@ -10,6 +10,7 @@
 #include "core/log_entry.hpp"
 #include "core/node.hpp"
 #include "wire/authority_messages.hpp"
+#include "wire/epoch_knowledge.hpp"
 
 namespace wabp {
 
@@ -115,6 +116,8 @@ struct MasterHeartbeat {
   std::uint64_t zone_digest = 0;
   /// The zones in `zone_digest`, while the receiver reports other digests.
   ZoneHashList zone_hashes;
+  /// How far the sender's epochs are ahead of its clock. Absent until it has trusted its clock and computed that.
+  std::optional<Duration> epoch_lead;
 };
 
 struct DatedRecord {
@@ -213,6 +216,7 @@ struct SubstationHeartbeat {
   std::optional<std::array<Duration, 2>> deadlines;
   /// compute_key_ring_digest() of the sender's keys.
   std::uint32_t key_ring_digest = 0;
+  EpochKnowledge epoch_knowledge;
 };
 
 /// Returns the command deadline and window length, on which an area's nodes must agree, unless both are the defaults.

@@ -64,8 +64,9 @@ TEST_P(StaggeredSteps, CauseNoWrongDecisionAndNoConflict) {
   EXPECT_EQ(run.report.unexecuted_wrong_decision_count, 0);
 }
 
-// Release 0.6.0 tripped a refused fault with the first two seeds, and a healthy zone with the others.
-INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredSteps, testing::Values(21, 72, 47, 53, 113, 139, 192),
+// Release 0.6.0 tripped a refused fault with the first two seeds, lowered the epoch with the next two, and tripped a
+// healthy zone with the others.
+INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredSteps, testing::Values(21, 72, 137, 178, 47, 53, 113, 139, 192),
                          testing::PrintToStringParamName());
 
 TEST(SteppedClocks, RefuseNoFaultOnceALargeStepIsTrusted) {
@@ -89,20 +90,13 @@ class CorrectedClocks : public testing::TestWithParam<int> {};
 
 TEST_P(CorrectedClocks, TripNothingHealthyAndMissNoLaterFault) {
   const std::chrono::milliseconds offset{GetParam()};
-  const SimulatedRun run = simulate_unchecked_clock_case("whole_area_clocks_ahead_in_storm", [&](Scenario& scenario) {
+  const SimulatedRun run = simulate_clock_case("whole_area_clocks_ahead_in_storm", [&](Scenario& scenario) {
     for (ScenarioEvent& event : scenario.events) {
       if (auto* step = std::get_if<NodeAction>(&event.action)) {
         step->clock_offset = offset;
       }
     }
   });
-  // An epoch that is still ahead of the trusted clocks falls, which docs/authority.md lists as a limit.
-  const bool does_epoch_fall = offset > 3s;
-  for (const Violation& violation : run.report.violations) {
-    EXPECT_TRUE(does_epoch_fall) << violation.detail;
-    EXPECT_THAT(violation.detail, testing::AnyOf(testing::HasSubstr("after the higher epoch"),
-                                                 testing::HasSubstr("while its current epoch was")));
-  }
   const Timestamp corrected_at = std::ranges::max(run.record.events, {}, &InjectedEvent::at).at;
   const Timestamp protected_from = corrected_at + 1100ms;
   std::size_t later_count = 0;

@@ -120,48 +120,6 @@ event = [{{at_ms = 100, action = "storm", count = 20, duration_ms = 200}}]
   expect_known_failure("leases lapse on paths of 10 Mbit/s", [&] { EXPECT_EQ(late_count, 0); });
 }
 
-/// All clocks step back by 1.8 s, about 0.4 s after an epoch has started.
-Report simulate_backward_step(std::string_view extra_events) {
-  constexpr std::string_view kScenario = R"(
-seed = 1
-duration_ms = 6000
-grid.substations = 6
-network.delay_ms = [2, 4]
-event = [{{at_ms = 2000, action = "restart", target = "masters"}},
-         {{at_ms = 2500, action = "clock_step", target = "masters", offset_ms = -1800}},
-         {{at_ms = 2500, action = "clock_step", target = "substations", offset_ms = -1800}}, {}]
-)";
-  const Scenario scenario = parse_scenario(fmt::format(kScenario, extra_events), "known_miss.toml");
-  Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
-  EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
-  return report;
-}
-
-TEST(ShortBackwardStep, LowersNoEpochIfOneMasterRestarts) {
-  const Report control = simulate_backward_step("");
-  EXPECT_THAT(control.violations, testing::IsEmpty());
-  ASSERT_GE(control.handovers.size(), 2);
-  for (const auto& [master, at_ms] : {std::pair{"standby", 2600}, {"holder", 2600}, {"standby", 3500}}) {
-    SCOPED_TRACE(fmt::format("{} restarts at {} ms", master, at_ms));
-    const Report report = simulate_backward_step(fmt::format(
-        "{{at_ms = {}, action = 'restart', target = '{}'}}, {{at_ms = 4500, action = 'fault'}}", at_ms, master));
-    EXPECT_THAT(report.violations, testing::IsEmpty());
-    ASSERT_FALSE(report.handovers.empty());
-    EXPECT_GT(report.handovers.back().epoch, control.handovers.front().epoch);
-    EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
-  }
-}
-
-TEST(KnownMisses, EpochFallsAfterAShortBackwardStepAndARestartOfBothMasters) {
-  const Report report = simulate_backward_step("{at_ms = 2600, action = 'restart', target = 'masters'}");
-  EXPECT_GE(report.handovers.size(), 2);
-  const auto& violations = report.violations;
-  EXPECT_THAT(violations,
-              testing::Each(testing::Field(&Violation::detail, testing::HasSubstr("after the higher epoch"))));
-  expect_known_failure("the epoch falls if both masters restart just after a backward step",
-                       [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
-}
-
 TEST(KnownMisses, RestartedMasterRefusesAWindowFromBeforeItsStart) {
   const auto simulate_restart = [](int at_ms) {
     return simulate_checked_scenario(fmt::format(R"(

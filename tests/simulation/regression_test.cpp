@@ -1,7 +1,5 @@
 #include "simulation/simulated_run.hpp"
 
-#include "support/expected_failure.hpp"
-
 namespace wabp {
 namespace {
 
@@ -107,22 +105,12 @@ TEST(EpochRegression, WitnessThatBootsAnHourAheadMakesNoTripStale) {
   EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::on_time, &FaultReport::outcome), 9);
 }
 
-TEST(EpochRegression, AreaWhoseClocksWereAllAheadTripsAgainAndTheFallIsReported) {
-  const Report report = simulate_regression("whole_area_clocks_ahead", CtCores::two);
-  EXPECT_THAT(report.violations,
-              testing::Contains(testing::Field(&Violation::detail, testing::HasSubstr("after the higher epoch"))));
-  EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
-}
-
-TEST(EpochRegression, NoEpochFallsAfterAllClocksWereAhead) {
-  const Report report = simulate_regression("whole_area_clocks_ahead", CtCores::two);
-  expect_known_failure("the epoch falls after an area trusted one wrong clock",
-                       [&] { EXPECT_THAT(report.violations, testing::IsEmpty()); });
-}
-
-TEST(EpochRegression, AreaWhoseClocksWereAllAheadTripsAgainWithoutARestart) {
-  const Report report = simulate_regression("whole_area_clocks_ahead_without_restart", CtCores::two);
-  EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
+TEST(EpochRegression, AreaWhoseClocksWereAllAheadTripsAgainUnderAHigherEpoch) {
+  for (const char* name : {"whole_area_clocks_ahead", "whole_area_clocks_ahead_without_restart"}) {
+    const Report report = simulate_regression(name, CtCores::two);
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << name;
+    EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time) << name;
+  }
 }
 
 TEST(FinalRefusalRegression, PendingRefusalOfAnEarlierDisturbanceWaitsForTheTrip) {

@@ -24,6 +24,19 @@ foreach(rule REVOCATION_LIMIT GRANT_LIMIT SILENCE_QUARANTINE)
 endforeach()
 add_negative_control(replaced_process REACH_TAKEOVER is_reached)
 
+add_test(NAME spec.grants.unequal_leads
+         COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DUNEQUAL_LEADS -DFAILURE_BUDGET=2)
+add_test(NAME spec.epoch_lead COMMAND ${spec_directory}/check.sh ${spec_directory}/epoch_lead.pml)
+add_test(NAME spec.epoch_lead.faulty_reports
+         COMMAND ${spec_directory}/check.sh ${spec_directory}/epoch_lead.pml -DFAULTY_REPORTS)
+add_negative_control(epoch_lead SKIP_DISTRUSTED_REPORTS has_epoch_fallen)
+add_negative_control(epoch_lead SKIP_PEER_REPORT has_epoch_fallen)
+add_negative_control(epoch_lead SKIP_SINGLE_REPORT_LIMIT is_lead_inflated -DFAULTY_REPORTS)
+add_negative_control(epoch_lead SKIP_DISCARD_AT_STEP is_blind)
+add_negative_control(epoch_lead SKIP_LOWER_LEAD is_blind)
+add_negative_control(epoch_lead SKIP_FRESH_EPOCH is_blind -DFAILURE_BUDGET=3 -DFAILURE_ROUNDS=5)
+add_negative_control(epoch_lead SKIP_DATAGRAM_LIFETIME has_stale_execution)
+
 # The default bounds take 40 s. These still reach a counterexample for each rule.
 add_test(NAME spec.peer_grant COMMAND ${spec_directory}/check.sh ${spec_directory}/peer_grant.pml -DEPOCH_BUDGET=1)
 add_test(NAME spec.peer_grant.two_epochs

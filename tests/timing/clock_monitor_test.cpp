@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <random>
 
-#include "support/expected_failure.hpp"
-
 namespace wabp {
 namespace {
 
@@ -90,11 +88,18 @@ TEST_F(ClockMonitorTest, ASmallErrorBoundTakesNoInterruptForAStep) {
   EXPECT_EQ(run_for(1ms), 1);
 }
 
-TEST_F(ClockMonitorTest, AMasterThatStartsPastItsErrorBoundIsNotTrusted) {
-  drift = max_error = 2ms;
-  run_for(5s);
-  expect_known_failure("a master's clock error under its path delay goes unnoticed",
-                       [&] { EXPECT_FALSE(node.is_good()); });
+TEST_F(ClockMonitorTest, AMasterThatStartsPastItsErrorBoundSuspectsThatErrorOnceItIsTrusted) {
+  for (const Duration error : {2ms, -2ms}) {
+    drift = error;
+    restart_node(ClockRole::master);
+    reference = ClockMonitor({}, 1, {Timestamp{true_time}, true_time});
+    for (int elapsed_ms = 0; elapsed_ms < 2000; ++elapsed_ms) {
+      run_for(1ms);
+      const ClockUncertainty uncertainty = node.get_uncertainty();
+      ASSERT_TRUE(!node.is_good() || (error > 0ms ? uncertainty.ahead : -uncertainty.behind) == error);
+    }
+    EXPECT_TRUE(has_alarm(Alarm::clock_offset));
+  }
 }
 
 TEST_F(ClockMonitorTest, NeverTrustsAClockThatIsWrongByMoreThanThePathDelay) {

@@ -25,8 +25,8 @@ SCHEMAS = {
     "Acknowledgement": "window:Window result:Result",
     "ForwardedEvidence": "tick:tick records:*Tagged",
     "RelayRequest": "_:+B",
-    "MasterHeartbeat": "_:20s _:?q _:Q _:+I",
-    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I",
+    "MasterHeartbeat": "_:20s _:?q _:Q _:+I _:?q",
+    "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I _:16s",
     "DryRunResult": "_:18s _:*6s",
     "DatedRecord": "_:tick _:Tagged",
     "DryRun": "_:Q _:*26s _:Q _:*I _:q _:?q _:?q _:2s _:*DatedRecord",
@@ -40,6 +40,7 @@ SCHEMAS = {
     "Appointment": "_:H _:Witnesses _:26s",
     "PeerGrantRequest": "_:11s",
     "PeerGrant": "area:H retired_epoch:Q start:q end:q _:B _:*10s",
+    "EpochReport": "_:18s",
     "DecisionEntry": "master:H window:Window breakers:*I tick:tick records:*Tagged epoch:Q _:9s evidence_at:q _:q",
     "RefusalEntry": "reporter:H window:Window reason:B substations:*H time:q",
     "CommandEntry": "substation:H master:H area:H window:Window breakers:*I tick:tick records:*Tagged epoch:Q "
@@ -85,7 +86,7 @@ SCHEMAS = {
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment",
-                                "PeerGrantRequest", "PeerGrant"], 32))
+                                "PeerGrantRequest", "PeerGrant", "EpochReport"], 32))
 MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe"], 10))
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
