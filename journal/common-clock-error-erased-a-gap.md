@@ -19,7 +19,18 @@ whole runs, which voids the time that a forward step spanned. A master whose clo
 it marks the start of its own coverage as misdated. Revoking that time for every process was tried first, and voided 1.3 s that an earlier process had rightly covered.
 Cost: a wrong forward step of a whole area in a master's first hour adds a gap of at most that hour.
 
-**Still open.** Until the correction, no input shows the error, so no rule can show the gap. It also stays hidden if a master restarts before the correction, or runs for an hour first.
+**After a restart, or an hour.** That mark covered only the master's own process, so the gap stayed hidden if it restarted before the correction. Now each node logs only the fact, the time that
+its trusted clock skipped, and the query draws the conclusion: every interval before the step holds from one step's length after its start. A peer that ran through a restart fills that in, so only real gaps grow.
+
+- Finding the restart of the whole area at which the error entered was considered first. A substation that boots before its masters looks as if it had run through, and the error may be older than the latest restart.
+- Each master's first process is exempt, since it follows no outage. Without that, the correction would void the rightly covered start of the history.
+- The limit of an hour bounded what a wrong step voids. Instead, a step that is undone now voids nothing earlier. Cost: a lasting forward step lengthens every earlier gap by its size.
+
+**A query by a distrusted clock.** With both masters 60 s ahead, `checked_until` was 57 s in the future, since it came from the master's status. Ignoring that clock would have hidden the gap that lasts
+until the present, so the master subtracts its distrusted steps. If it never trusted its clock, it subtracts the age of the substations' dropped datagrams. The client's own clock counts unless it shares the error.
+
+**What no design can fix.** Until the correction, every input of every node equals that of a shorter outage with right clocks, in which the same coverage is true. The same holds for good if the clocks are corrected while all nodes are down.
 
 **Tests.** `HistoryClock.AreaWhoseClocksRepeatAnOutageKeepsItsGap` and `AreaWhoseClocksWereAheadHidesNoLaterOutage`,
-`AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, `MasterThatStartsBehindDatesItsServiceAfterTheCorrection`. `AreaWhoseClocksResumeInsideAnOutageKeepsItsGap`. Expected to fail: `UncorrectedClocksThatResumeInsideAnOutageKeepItsGap` and `MastersThatRestartBeforeTheCorrectionKeepTheGap`.
+`AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, `MasterThatStartsBehindDatesItsServiceAfterTheCorrection`. `AreaWhoseClocksResumeInsideAnOutageKeepsItsGap`,
+`MastersThatRestartBeforeTheCorrectionKeepTheGap`, `CorrectionThatNoMasterSeesKeepsTheGap`, `UndoneForwardStepLengthensNoEarlierGap`, `AdminService.DistrustedClockDoesNotDateTheCheckedRange`. Expected to fail: `UncorrectedClocksThatResumeInsideAnOutageKeepItsGap`.

@@ -31,7 +31,7 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
   const auto sample_status = [progress, fill_status = std::move(fill_status)](MasterStatus& status) {
     fill_status(status);
     progress->is_log_complete = is_stored_history_complete(status.log);
-    progress->time = to_tick(status.time);
+    progress->time = to_tick(status.time - status.clock_error);
     progress->extended_entry_end = status.extended_entry_end;
     progress->covered_until = status.covered_until;
   };

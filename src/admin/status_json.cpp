@@ -186,6 +186,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"unsaved_decisions", status.log.unsaved_decision_count},
                {"history_complete", is_stored_history_complete(status.log)},
                {"covered_until", format_time(status.covered_until)},
+               {"corrected_time", format_time(status.time - status.clock_error)},
                {"extended_entry_end", format_time(status.extended_entry_end)},
                {"key_ring_digest", status.key_ring_digest},
                {"zone_count", status.zones.size()},

@@ -22,8 +22,12 @@ inline constexpr NodeId kMasterServiceId{0xFFFF};
 inline constexpr NodeId kRevokedCoverageId{0xFFFD};
 
 /// Takes the place of a substation in a master's CoverageEntry. No entry of that process covers a substation before the
-/// end of this one, because its clock may have been behind. Releases up to 0.5.0 ignore it.
+/// end of this one, because its clock may have been behind. Only release 0.6.0 wrote it.
 inline constexpr NodeId kMisdatedCoverageId{0xFFFC};
+
+/// Takes the place of a substation in a CoverageEntry. The reporter's trusted clock stepped forward from the entry's
+/// end to this member's start. Releases up to 0.6.0 ignore it.
+inline constexpr NodeId kSkippedTimeId{0xFFFB};
 
 /// The ticks from `from` up to, but not including, `until`.
 struct TickInterval {

@@ -36,44 +36,19 @@ std::vector<CoverageGap> join_gaps(const std::vector<CoverageGap>& gaps) {
   return joined;
 }
 
-/// Returns the reporter of `entry`, and the start of its process if that is a master.
-std::pair<NodeId, Tick> get_process_key(const CoverageEntry& entry) {
-  const auto members = as_span(entry.substations);
-  const auto service = std::ranges::find(members, kMasterServiceId, &CoveredSubstation::substation);
-  return {entry.reporter, service != members.end() ? service->from : Tick{}};
-}
-
-/// Returns the tick before which `entry` covers no substation. `markers` are the entries with kMisdatedCoverageId.
-Tick find_valid_start(const CoverageEntry& entry, const std::vector<const CoverageEntry*>& markers) {
-  Tick start;
-  for (const CoverageEntry* marker : markers) {
-    const auto process = get_process_key(entry);
-    const auto marked_process = get_process_key(*marker);
-    // A substation trusts its clock on that master's word.
-    if (process == marked_process || (process.second == Tick{} && entry.until > marked_process.second)) {
-      start = std::max(start, marker->until);
-    }
-  }
-  return start;
-}
-
 }  // namespace
 
 void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until,
                                Tick extended_entry_end) {
   Tick latest_own_end;
-  std::vector<const CoverageEntry*> markers;
   for (const CoverageEntry& entry : entries) {
-    if (std::ranges::count(as_span(entry.substations), kMisdatedCoverageId, &CoveredSubstation::substation) > 0) {
-      markers.push_back(&entry);
-    }
     latest_own_end = entry.reporter == master ? std::max(latest_own_end, entry.until) : latest_own_end;
   }
+  const MisdatedCoverage misdated(entries);
   const Tick extended_end = extended_entry_end == Tick{} ? latest_own_end : extended_entry_end;
   for (const CoverageEntry& entry : entries) {
     const bool is_extended = entry.reporter == master && entry.until == extended_end;
-    add_entry(entry, find_valid_start(entry, markers),
-              is_extended ? std::max(entry.until, covered_until) : entry.until);
+    add_entry(entry, misdated, is_extended ? std::max(entry.until, covered_until) : entry.until);
   }
   for (const auto& [substation, gaps] : find_overwritten_gaps(entries)) {
     for (const TickInterval& gap : gaps) {
@@ -82,16 +57,18 @@ void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId ma
   }
 }
 
-void AreaCoverage::add_entry(const CoverageEntry& entry, Tick valid_from, Tick until) {
+void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until) {
   Tick earliest_from = until;
   std::optional<Tick> orders_from;
   for (const auto& [substation, from] : entry.substations) {
     earliest_from = std::min(earliest_from, from);
     if (substation == kMasterServiceId) {
       orders_from = from;
+    } else if (substation == kRevokedCoverageId) {
+      covered_ticks_[substation] += make_interval(from, until);
     } else {
       (substation == kLegacyPeriodId ? legacy_ticks_ : covered_ticks_[substation]) +=
-          make_interval(std::max(from, valid_from), until);
+          make_interval(misdated.find_valid_start(entry, from), until);
     }
   }
   const auto members = as_span(entry.substations);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/log_entry.hpp"
+#include "history/misdated_coverage.hpp"
 
 namespace wabp {
 
@@ -38,8 +39,7 @@ class AreaCoverage {
  private:
   using TickSet = boost::icl::interval_set<Tick::rep>;
 
-  /// The entry covers no substation before `valid_from`.
-  void add_entry(const CoverageEntry& entry, Tick valid_from, Tick until);
+  void add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until);
   TickSet find_covered_ticks(NodeId substation) const;
 
   std::map<NodeId, TickSet> covered_ticks_;

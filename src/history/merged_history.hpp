@@ -12,6 +12,7 @@ namespace wabp {
 struct MasterProgress {
   /// The log has merged the peer's, and the disk works.
   bool is_log_complete = false;
+  /// The present, without MasterStatus::clock_error.
   Tick time;
   /// See MasterStatus.
   Tick covered_until;

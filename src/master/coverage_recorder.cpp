@@ -7,10 +7,6 @@ namespace {
 constexpr Duration kUpdateInterval = 25ms;
 /// Lets the frames of a window arrive, and a heartbeat bridge a loss of frames.
 constexpr auto kSettlingTime = 250ms;
-/// A later forward step is not taken for the correction of the initial clock. It bounds what a wrong step revokes.
-constexpr Duration kMaxInitialCorrectionDelay = 1h;
-/// A smaller step moves the end of a gap by less than its accuracy.
-constexpr Duration kMinInitialCorrection = 100ms;
 /// Longer than a handover. The peer's orders of a shorter lapse are merged just after it.
 constexpr Duration kMaxUninformedTime = 500ms;
 /// Lets this master merge the entries that its peer wrote during a longer lapse.
@@ -70,7 +66,11 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   if (!is_clock_good) {
     return;
   }
-  revoke_initial_coverage();
+  if (const std::optional<TickInterval> skipped = forward_steps_.take_skipped_ticks()) {
+    CoverageEntry entry = make_entry(skipped->from);
+    entry.substations.push_back({kSkippedTimeId, skipped->until});
+    log_.append_entry(entry);
+  }
   settled_until_ = std::max(settled_until_, reported_until - kSettlingTime);
   last_change_tick_ = std::max(last_change_tick_, std::min(last_disturbance_tick, settled_until_));
   if (has_unlogged_change()) {
@@ -123,19 +123,7 @@ void CoverageRecorder::flush_intervals() {
 
 void CoverageRecorder::on_clock_step(const ClockMonitor& clock_monitor) {
   flush_intervals();
-  const Tick trusted_until = clock_monitor.get_trusted_until();
-  if (repeated_until_ == Tick{} && trusted_until != Tick{} && service_from_ &&
-      trusted_until < *service_from_ + kMaxInitialCorrectionDelay) {
-    initial_coverage_ = InitialCoverage{trusted_until, *service_from_};
-    for (const Link& link : links_) {
-      for (const Interval& interval : link.intervals) {
-        initial_coverage_->latest_start = std::max(initial_coverage_->latest_start, interval.ticks.from);
-      }
-    }
-  }
-  if (initial_coverage_) {
-    initial_coverage_->net_step += clock_monitor.get_last_step();
-  }
+  forward_steps_.on_step(clock_monitor);
   discard_intervals();
   intact_from_ = {};
   repeated_until_ = clock_monitor.get_trusted_until();
@@ -146,15 +134,6 @@ void CoverageRecorder::on_clock_step(const ClockMonitor& clock_monitor) {
   if (const TickInterval revoked = clock_monitor.get_revoked_ticks(); !revoked.is_empty()) {
     log_.append_entry(
         CoverageEntry{kRevokedCoverageId, config_.area.id, revoked.until, {{kRevokedCoverageId, revoked.from}}});
-  }
-}
-
-void CoverageRecorder::revoke_initial_coverage() {
-  if (initial_coverage_ && initial_coverage_->net_step > kMinInitialCorrection) {
-    const auto [until, latest_start, net_step] = *std::exchange(initial_coverage_, std::nullopt);
-    CoverageEntry entry = make_entry(std::min(until, to_tick(latest_start + net_step)));
-    entry.substations.push_back({kMisdatedCoverageId, entry.substations.front().from});
-    log_.append_entry(entry);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "authority/master_authority.hpp"
 #include "master/substation_links.hpp"
+#include "timing/forward_step_tracker.hpp"
 
 namespace wabp {
 
@@ -40,15 +41,6 @@ class CoverageRecorder {
     std::optional<Tick> logged_from;
   };
 
-  /// The coverage from the start of this process until the first step of its trusted clock.
-  struct InitialCoverage {
-    Tick until;
-    /// The latest end of a substation's gap.
-    Tick latest_start;
-    /// The sum of that step and all later ones.
-    Duration net_step{};
-  };
-
   void add_interval(Link& link, TickInterval added) const;
   void update_order_interval(const ClockReading& clock, bool is_clock_good, const MasterAuthority& authority,
                              bool has_lost_entries);
@@ -59,8 +51,6 @@ class CoverageRecorder {
   CoverageEntry make_entry(Tick until) const;
   void log_intervals();
   void discard_intervals();
-  /// Once a forward step is trusted, revokes the coverage that is wrong if that step corrected the initial clock.
-  void revoke_initial_coverage();
 
   const MasterConfig& config_;
   const SubstationLinks& substation_links_;
@@ -74,7 +64,7 @@ class CoverageRecorder {
   Tick repeated_until_;
   /// The start of the interval of kMasterServiceId.
   std::optional<Tick> service_from_;
-  std::optional<InitialCoverage> initial_coverage_;
+  ForwardStepTracker forward_steps_;
   /// Earlier orders may be missing from the log. Tick::max() while the peer may accept orders unknown to this master.
   Tick orders_from_ = Tick::max();
   /// `orders_from_` before a lapse. It holds again if the peer's log outlasts the lapse.

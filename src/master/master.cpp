@@ -73,7 +73,7 @@ void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockRe
   }
   const std::optional<Envelope> envelope = endpoint_.accept_datagram(datagram, received_at);
   if (!envelope) {
-    on_dropped_datagram(datagram);
+    on_dropped_datagram(datagram, received_at);
     return;
   }
   authority_.on_datagram(received_at, now_);
@@ -84,17 +84,6 @@ void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockRe
     dispatch_peer_messages(datagram, *envelope);
   } else {
     endpoint_.count_drop(DropCause::foreign);
-  }
-}
-
-void Master::on_dropped_datagram(ByteSpan datagram) {
-  // A stale datagram is authentic, and a peer whose clock has yet to step may know the highest epoch.
-  const std::optional<DatagramHeader> header = decode_header(datagram);
-  if (Message message; endpoint_.get_last_drop_cause() == DropCause::stale && header && header->sender == peer_ &&
-                       MessageReader(datagram).read_message(message)) {
-    if (const auto* report = std::get_if<EpochReport>(&message); report != nullptr && report->area == config_.area.id) {
-      authority_.on_epoch_knowledge(peer_, report->knowledge);
-    }
   }
 }
 
@@ -119,6 +108,25 @@ bool Master::on_common_message(const Envelope& envelope, const T& message) {
     return true;
   }
   return false;
+}
+
+void Master::on_dropped_datagram(ByteSpan datagram, Timestamp received_at) {
+  // A stale datagram is authentic.
+  const std::optional<DatagramHeader> header = decode_header(datagram);
+  if (!header || endpoint_.get_last_drop_cause() != DropCause::stale) {
+    return;
+  }
+  if (header->sender != peer_) {
+    clock_monitor_.on_stale_heartbeat(received_at - header->sent_at);
+    return;
+  }
+  // A peer whose clock has yet to step may know the highest epoch.
+  endpoint_.dispatch_messages(datagram, [&]<class T>(const T& message) {
+    if constexpr (std::is_same_v<T, EpochReport>) {
+      return on_common_message({.sender = peer_}, message);
+    }
+    return true;
+  });
 }
 
 void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index) {
@@ -307,6 +315,7 @@ Timestamp Master::get_next_deadline() const {
 
 void Master::fill_status(MasterStatus& status) const {
   status.time = now_;
+  status.clock_error = clock_monitor_.estimate_error();
   status.authority = authority_.get_status(now_);
   status.log = log_.get_status();
   status.peer_log_alarms = refusals_.get_peer_log_alarms();

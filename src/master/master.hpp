@@ -40,7 +40,7 @@ class Master final : public Node, private DecisionListener {
 
  private:
   void update_clock(const ClockReading& clock);
-  void on_dropped_datagram(ByteSpan datagram);
+  void on_dropped_datagram(ByteSpan datagram, Timestamp received_at);
   void dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index);
   void dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope);
   /// Handles the messages that substations and the peer may both send; returns false for any other.

@@ -75,6 +75,8 @@ struct MasterStatus {
   /// The end that those entries name. After a backward clock step, earlier entries can name a later one.
   Tick extended_entry_end;
   std::uint32_t key_ring_digest = 0;
+  /// The part of `time` for which the clock is distrusted; see ClockMonitor::estimate_error().
+  Duration clock_error{};
   std::uint64_t frame_count = 0;
   std::uint64_t refusal_count = 0;
   /// In the order of AreaConfig::substations, then AreaConfig::tie_substations.

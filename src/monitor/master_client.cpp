@@ -97,8 +97,13 @@ std::optional<MasterProgress> MasterClient::read_progress(const OrderedJson& sta
     return std::nullopt;
   }
   const auto read_tick = [&](const char* key) { return status.contains(key) ? parse_time(status[key]) : Tick{}; };
-  // A master whose clock is behind must not shorten the time that is searched for gaps.
-  const Tick time = std::max(read_tick("time"), to_tick(read_system_time()));
+  const Tick corrected_time = read_tick(status.contains("corrected_time") ? "corrected_time" : "time");
+  const Tick local_time = to_tick(read_system_time());
+  // A master whose clock is behind must not shorten the time that is searched for gaps. But the local clock may be the
+  // one that the master distrusts.
+  const bool shares_error =
+      std::chrono::abs(local_time - read_tick("time")) < std::chrono::abs(local_time - corrected_time);
+  const Tick time = shares_error ? corrected_time : std::max(corrected_time, local_time);
   return MasterProgress{status["history_complete"] == OrderedJson(true), time, read_tick("covered_until"),
                         read_tick("extended_entry_end")};
 }

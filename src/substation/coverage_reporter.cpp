@@ -55,6 +55,7 @@ void CoverageReporter::on_timer(Tick first_pending_start) {
     discard_intervals();
   }
   was_clock_trusted_ |= station_.clock_monitor.is_good();
+  log_forward_step();
   own_interval_.until = std::min(last_measured_tick_.value_or(Tick{}), first_pending_start);
   if (delegated_ && delegated_->from <= first_pending_start) {
     own_interval_.until = std::min(own_interval_.until, delegated_->from);
@@ -72,7 +73,16 @@ void CoverageReporter::on_timer(Tick first_pending_start) {
 
 void CoverageReporter::on_clock_fault() {
   if (std::chrono::abs(station_.clock_monitor.get_last_step()) > kMaxBridgedStep) {
+    forward_steps_.on_step(station_.clock_monitor);
     discard_intervals();
+  }
+}
+
+void CoverageReporter::log_forward_step() {
+  if (const auto skipped = station_.clock_monitor.is_good() ? forward_steps_.take_skipped_ticks() : std::nullopt) {
+    const NodeId substation = station_.config.id;
+    station_.log.append_entry(CoverageEntry{
+        substation, area_, skipped->from, {{substation, skipped->from}, {kSkippedTimeId, skipped->until}}});
   }
 }
 

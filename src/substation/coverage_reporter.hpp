@@ -1,6 +1,7 @@
 #pragma once
 
 #include "substation/station_services.hpp"
+#include "timing/forward_step_tracker.hpp"
 
 namespace wabp {
 
@@ -37,6 +38,8 @@ class CoverageReporter {
  private:
   /// Logs the own interval unless it is logged already, masters cover it or the log has lost entries.
   void log_own_interval();
+  /// The masters may have been down during the step.
+  void log_forward_step();
   /// Logs the own interval, and then drops every stored tick.
   void discard_intervals();
 
@@ -63,6 +66,7 @@ class CoverageReporter {
   Tick repeated_until_;
   /// The clock has been trusted since its last large step, so it is exact enough for an entry.
   bool was_clock_trusted_ = false;
+  ForwardStepTracker forward_steps_;
   std::uint64_t log_loss_count_ = 0;
 };
 

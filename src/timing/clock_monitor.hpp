@@ -56,7 +56,8 @@ class ClockMonitor {
   void on_datagram(std::size_t peer_index, const Envelope& envelope) {
     peers_[peer_index].on_datagram(envelope.received_at - envelope.sent_at);
   }
-  /// `age` is the receive time minus the send time of a heartbeat from a good clock that was dropped for its age.
+  /// `age` is the receive time minus the send time of a datagram that was dropped for its age: at a substation, a
+  /// heartbeat from a good clock, and at a master, any of a substation.
   void on_stale_heartbeat(Duration age);
   /// `outbound_delay` is the peer's get_inbound_delay(), or nullopt if the peer is no reference.
   void on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay);

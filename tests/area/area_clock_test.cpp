@@ -56,5 +56,22 @@ TEST(HoldoverTest, AreaTripsAndHandsOverWhileNoKernelIsSynchronized) {
   EXPECT_EQ(harness.count_faults_cleared_by(TripOrigin::wabp), 2);
 }
 
+TEST(MasterClockTest, StatusHasTheErrorOfADistrustedStepOrStart) {
+  for (const bool restarts : {false, true}) {
+    AreaHarness harness("");
+    for (const NodeId master : harness.area.masters) {
+      harness.get_host(master).clock_offset = 60s;
+      if (restarts) {
+        harness.kill_node(master);
+        harness.start_node(master);
+      }
+    }
+    harness.run_for(1s);
+    const MasterStatus status = harness.get_status(harness.area.masters.front());
+    EXPECT_NEAR(to_milliseconds(status.time - harness.now), 60'000, 10);
+    EXPECT_NEAR(to_milliseconds(status.clock_error), 60'000, 10);
+  }
+}
+
 }  // namespace
 }  // namespace wabp

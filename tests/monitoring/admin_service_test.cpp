@@ -9,6 +9,7 @@
 #include "admin/status_json.hpp"
 #include "control/order_table.hpp"
 #include "core/errors.hpp"
+#include "history/text_formats.hpp"
 #include "monitor/area_poller.hpp"
 #include "monitor/order_client.hpp"
 #include "monitor/order_targets.hpp"
@@ -43,7 +44,7 @@ class AdminService : public LoggedArea {
     const auto fill_status = [this, status](MasterStatus& snapshot) {
       snapshot = status;
       snapshot.authority.holds_authority |= has_taken_over;
-      snapshot.time = std::chrono::system_clock::now();
+      snapshot.time = std::chrono::system_clock::now() + status.clock_error;
     };
     const auto pollables = start_admin_service(config, log, fill_status, [this](const SignedOrder&) {
       ++order_count;
@@ -128,6 +129,25 @@ TEST_F(AdminService, RunningMasterOverridesTheCompletenessStoredInItsLog) {
     EXPECT_EQ(OrderedJson::parse(client.Get("/api/v1/decisions")->body)["complete"], expected);
     EXPECT_EQ(list_faults().size(), 1);
     EXPECT_EQ(is_complete, expected);
+    event_loops.clear();
+  }
+}
+
+TEST_F(AdminService, DistrustedClockDoesNotDateTheCheckedRange) {
+  const Tick start = to_tick(std::chrono::system_clock::now());
+  const CoverageEntry coverage{kPrimary, primary.master.area.id, start - 30s, {{kSubstation, start - 90s}}};
+  write_log(primary.runtime.data_directory, {.entries = {coverage}, .is_history_complete = true});
+  for (const Duration error : {60s, -60s}) {
+    MasterStatus status = make_status(false);
+    status.clock_error = error;
+    httplib::Client client(start_master(primary, status));
+    const MasterClients clients = make_clients();
+    for (const OrderedJson& answer :
+         {OrderedJson::parse(client.Get("/api/v1/decisions")->body),
+          describe_completeness(MergedHistory(get_history_sources(clients), PageQuery{}), 10)}) {
+      EXPECT_GE(parse_time(answer["checked_until"]), start - 3s);
+      EXPECT_LE(parse_time(answer["checked_until"]), std::chrono::system_clock::now());
+    }
     event_loops.clear();
   }
 }

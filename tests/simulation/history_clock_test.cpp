@@ -132,9 +132,22 @@ TEST_F(HistoryClock, UncorrectedClocksThatResumeInsideAnOutageKeepItsGap) {
 TEST_F(HistoryClock, MastersThatRestartBeforeTheCorrectionKeepTheGap) {
   simulate_events(11000, format_area_step(4500, -2000, 4500) + format_outage("substations", 2000, 4600) +
                              format_outage("masters", 2000, 4600) + format_outage("masters", 8000, 8100));
-  EXPECT_EQ(measure_gaps(2s, 2500ms), 500);
-  expect_known_failure("a restart before the correction of a common clock error hides a gap",
-                       [&] { EXPECT_EQ(measure_gaps(3s, 4s), 1000); });
+  EXPECT_EQ(measure_gaps(2s, 4600ms), 2600);
+  EXPECT_EQ(measure_gaps(0s, 1s), 0);
+}
+
+TEST_F(HistoryClock, CorrectionThatNoMasterSeesKeepsTheGap) {
+  simulate_events(12500, format_area_step(4500, -2000, 4500) + format_outage("substations", 2000, 4600) +
+                             format_outage("masters", 2000, 4600) + format_outage("masters", 8900, 9100));
+  EXPECT_EQ(measure_gaps(2s, 4600ms), 2600);
+  EXPECT_EQ(measure_gaps(0s, 1s), 0);
+}
+
+TEST_F(HistoryClock, UndoneForwardStepLengthensNoEarlierGap) {
+  simulate_events(9000, format_outage("substations", 1000, 1500) + format_outage("masters", 1000, 1500) +
+                            format_area_step(4500, 60'000, 2500));
+  EXPECT_EQ(measure_gaps(1s, 1500ms), 500);
+  EXPECT_EQ(measure_gaps(1700ms, 4s), 0);
 }
 
 TEST_F(HistoryClock, MasterThatStartsBehindDatesItsServiceAfterTheCorrection) {
