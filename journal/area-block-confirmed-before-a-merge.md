@@ -11,3 +11,5 @@
 **Cost:** None: it uses answers that it already has.
 
 **Test:** `OrderDistributionTest.AreaOrderIsNotConfirmedBeforeTheRolloutOfAMerge`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

@@ -11,3 +11,5 @@
 **Cost:** It also [covers a zone whose move never ran](reverted-move-blocked-another-area.md).
 
 **Test:** `MovedZoneTest.OrderCoversAZoneThatEnteredAndLeftItsArea`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

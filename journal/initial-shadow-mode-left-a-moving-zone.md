@@ -13,3 +13,5 @@ Copying `starts_in_shadow_mode` itself was rejected: zones from an area that was
 **Cost:** A moved zone needs one more `shadow off` if only its new area was armed, and before the rollout. A move with `--skip-block-check` records nothing.
 
 **Test:** `MovedZoneTest.*InitialShadowMode*` and `ZoneOwner.MoveRecordsAShadowModeThatNoOrderHasSet`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

@@ -12,3 +12,5 @@ Accepting an unverifiable unblock from two substations was rejected: they could 
 **Cost:** 16 bytes an offer.
 
 **Test:** `OrderDistributionTest.SubstationThatLeftAnAreaEarlierRevivesNoBlockAtAMerge`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

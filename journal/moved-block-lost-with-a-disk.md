@@ -14,3 +14,5 @@ Adding all those orders to the new area's table was rejected: blocks of plant th
 **Cost:** One datagram and its receipt for each four orders, from a substation with another area to each master, once for each process.
 
 **Test:** `OrderDistributionTest.BlockThroughOutdatedFilesSurvivesAMergeWithNewDisks`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

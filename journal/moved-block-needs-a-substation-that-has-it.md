@@ -16,9 +16,8 @@ A log entry that the former area has been heard was rejected: that area can conf
 In an area of 8 substations, a restarted master recovers after 31 ms and is fit after 63 ms; it has 4 orders of the former area after 37 ms, and 40 after 91 ms.
 A substation of several areas sends each master up to one more offer for each area.
 
-**Still open:** If the master hears no substation that serves the former area, and those that came from it have lost their disks, its inputs equal those of the first start of a plan that was
-revised before it was deployed. It has no key for any node that holds the block. It must trip in the one case and not in the other, so only an operator's order after every such start could
-tell them apart. The block is also missed once an unblock of the new area has ended the wait.
+**Left open then:** If the master heard no substation that served the former area, and those that came from it had lost their disks, its inputs equalled those of the first start of a plan that was
+revised before it was deployed. Only an operator's order could tell them apart. [committed-zone-moves.md](committed-zone-moves.md) is that order, and replaced this fix and its tests.
 
 **Test:** `MovedZoneTest.BlockHoldsIfNoNodeOfTheNewAreaCanLearnIt` and the four after it. `BlockHoldsIfNoSubstationOfTheNewAreaServesTheFormerOne` is an expected failure.
 

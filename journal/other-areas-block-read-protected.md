@@ -9,3 +9,5 @@
 **Fix:** The substation passes it on; see rollout-dropped-a-late-block.md.
 
 **Test:** `BlockTransferTest.BlockHoldsAtANewDiskWhileTheMastersOfItsAreaAreDown`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

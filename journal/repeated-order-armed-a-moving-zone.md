@@ -12,3 +12,5 @@ A substation marks an order that has been reversed in its offer, since the maste
 **Cost:** Up to two more orders in a table for each revision that moves a zone.
 
 **Test:** `MovedZoneTest.OrderThatIsRepeatedBeforeTheOwnerHasItsFilesStillCoversIt`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

@@ -12,3 +12,5 @@ Release 0.5.0 recorded no owner, so plant that it removed still returns like new
 **Cost:** One entry in plan.json for each removed zone: three for a line.
 
 **Test:** `ZoneOwner.TieLineReturnsToItsLastOwner` and `ReturnToAnotherAreaIsRecordedAsAMove`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

@@ -12,4 +12,6 @@ The files are equal whether or not the first move ran, so the zone stays blocked
 Two sources of evidence were considered, and each could arm a zone that ran under the block. The planner could ask the masters whether they run the first move, but a copy of
 those files can be rolled out afterwards, or have been rolled back. The blocked area could log that it ran the zone, but a lost disk then reads as a move that never ran.
 
-**Test:** `MovedZoneTest.OrderCoversNoZoneThatItsAreaGotOnlyLater`, an expected failure.
+**Closed** by [committed-zone-moves.md](committed-zone-moves.md): a reverted move is never committed, and an area's order is copied only to the zones that leave it.
+
+**Test:** `MovedZoneTest.AbortArmsTheZoneAndTakesNoOrderOfTheOtherArea`, `ZoneOwner.MoveKeepsTheRunningFilesAndItsIdUntilItIsReverted`.

@@ -9,3 +9,5 @@
 **Fix:** The command names a zone that is about to enter or leave the area, and exits 1. A zone's block goes to the area that runs it, and follows the zone.
 
 **Test:** `OrderDistributionTest.BlockReachesTheRunningOwnerWhileARevisionAwaitsItsRollout`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

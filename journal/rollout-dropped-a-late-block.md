@@ -14,3 +14,5 @@ so the transfer never displaces the order that the same command gives to it. Ref
 **Cost:** A substation that misses an unblock and then leaves the area brings the block back, unless a neighbor holds the unblock. The status lists it.
 
 **Test:** `BlockTransferTest.*` and `OrderDistributionTest.ZoneBlockThroughOutdatedFilesSurvivesThePendingRollout`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

@@ -14,3 +14,5 @@ the zone had yet to leave for the blocked one, which armed it. An independent te
 **Cost:** Up to two more orders in a table for each revision that moves a zone.
 
 **Test:** `MovedZoneTest.SecondMoveRevivesNoLiftedBlock`, `ReversalOfAnEarlierOwnerLeavesItCovered` and `TablesAreEqualForEveryPermutationOfAnAreasOrders`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

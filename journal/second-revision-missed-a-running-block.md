@@ -10,6 +10,8 @@
 
 **Cost:** Such a revision needs a master of those areas to answer too, or `--skip-block-check`.
 
-**Still open:** The directory has no masters of an area that a pending revision merges away, so its blocks are not read.
+**Left open then:** The directory had no masters of an area that a pending revision merges away, so its blocks were not read. `DIR/running/` now has them.
 
-**Test:** `ZoneOwner.RevisionFindsABlockInTheFormerArea`. `RevisionFindsABlockInAnAreaThatIsBeingMerged` is an expected failure.
+**Test:** `ZoneOwner.RevisionFindsABlockInTheFormerArea` and `RevisionFindsABlockInAnAreaThatIsBeingMerged`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

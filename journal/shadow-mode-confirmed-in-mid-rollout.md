@@ -11,3 +11,5 @@
 **Cost:** An area's block or `shadow on` queries every master of the directory, after it has taken effect.
 
 **Test:** `OrderDistributionTest.AreaOrderIsNotConfirmedWhileTheFormerAreaStillRunsAZone`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

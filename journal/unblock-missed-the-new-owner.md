@@ -11,3 +11,5 @@
 **Cost:** The unblock of removed plant exits 1 while any area does not answer.
 
 **Test:** `OrderDistributionTest.UnblockThroughTheFormerOwnersDirectoryNamesTheAreaThatItMissed`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

@@ -12,4 +12,6 @@ Sending the order to the masters in `retired/` was rejected, because their addre
 
 **Cost:** None.
 
-**Test:** `OrderDistributionTest.AreaOrderIsNotConfirmedBeforeTheRolloutOfAMerge`.
+**Later:** With [committed-zone-moves.md](committed-zone-moves.md), `DIR/running/` names the masters that run, and the block is confirmed.
+
+**Test:** `RolloutTest.MergeTakesBlocksFromTheRemovedAreaAtEveryStep`.

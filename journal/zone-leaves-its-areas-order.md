@@ -16,3 +16,5 @@ Blocking every moved zone until an operator arms it would leave each rollout unp
 **Cost:** 4 bytes for an area's order after a move. A move that release 0.5.0 planned has no record, so finish its rollout before the upgrade.
 
 **Test:** `MovedZoneTest.*`, `OrderDistributionTest.AreaBlockThroughOutdatedFilesCoversAZoneThatLeavesTheArea` and `ShadowModeCoversAMovedZoneOnlyIfItPrecedesTheRollout`.
+
+**Later:** [committed-zone-moves.md](committed-zone-moves.md) replaced the inference of a zone's history, and the tests that depended on it.

@@ -43,7 +43,7 @@ bit breaker_area = FORMER;
 byte lost_disk_count;
 bool is_block_issued, is_block_confirmed, has_blocked_trip, is_left_unarmed, is_reached;
 
-/* OrderTable::find_ownership_alarm. An abort's adopt follows the release, and its release follows the adopt. */
+/* OrderTable::update_zone_inhibition. An abort's adopt follows the release. Its revoke is RELEASE in area NEW. */
 #define HAS(table, order) (((table) & (order)) != 0)
 #ifdef SKIP_OWNERSHIP_ID
 #define IS_ADOPTED_IN_NEW(table) (!HAS(table, RELEASE))

@@ -52,6 +52,9 @@ class RollingOperator:
         with (directory / "output.log").open("a") as output:
             process = subprocess.Popen([*self.command_prefix, self.program_directory / program, *options,
                                         directory / "config.toml"], stderr=output)
+        self.track_daemon(name, process)
+
+    def track_daemon(self, name: str, process: "subprocess.Popen[bytes]") -> None:
         self.started_processes.append(process)
         self.daemons[name] = psutil.Process(process.pid)
 

@@ -53,6 +53,11 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
       }
       return HttpResponse{HttpStatus::ok, "application/octet-stream", {bytes.begin(), bytes.end()}};
     }};
+    routes[kOrderStatePath] = {[&sampler](const HttpRequest&) {
+      ByteVector bytes;
+      append_encoded(bytes, make_order_state(sampler.get_current_status()));
+      return HttpResponse{HttpStatus::ok, "application/octet-stream", {bytes.begin(), bytes.end()}};
+    }};
     routes[kAreasPath] = {[catalog, get_status](const HttpRequest&) {
       return make_json_response(make_areas_json({summarize_area(*catalog, std::vector(1, get_status()))}));
     }};

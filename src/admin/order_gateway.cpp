@@ -40,24 +40,36 @@ std::string_view describe_cause(OrderResult result) {
 
 HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
   Decoder decoder({reinterpret_cast<const std::uint8_t*>(request.body.data()), request.body.size()});
-  const auto signed_order = decoder.read_value<SignedOrder>();
-  if (!decoder.is_valid() || !decoder.is_at_end()) {
-    throw InputError("the body is not one encoded, signed order");
+  std::vector<Submission> submissions;
+  do {
+    const auto signed_order = decoder.read_value<SignedOrder>();
+    if (!decoder.is_valid() || submissions.size() == kMaxRequestOrderCount) {
+      throw InputError(fmt::format("the body is not 1 to {} encoded, signed orders", kMaxRequestOrderCount));
+    }
+    submissions.push_back({signed_order, request.client_host, verify_order(signed_order, operators_)});
+  } while (!decoder.is_at_end());
+  submissions = submit_and_wait(submissions);
+  bool has_inhibition = false;
+  for (const Submission& submission : submissions) {
+    const OperatorOrder& order = submission.signed_order.order;
+    has_inhibition |= is_inhibiting(order.action);
+    if (submission.is_logged) {
+      spdlog::info("order {} (scope {}, target {}) from operator {:?}: {}", get_name(order.action),
+                   get_name(order.scope), order.target,
+                   std::string_view(order.operator_name.data(), order.operator_name.size()),
+                   get_name(submission.result));
+    }
   }
-  const Submission submission =
-      submit_and_wait({signed_order, request.client_host, verify_order(signed_order, operators_)});
-  if (const OperatorOrder& order = signed_order.order; submission.is_logged) {
-    spdlog::info("order {} (scope {}, target {}) from operator {:?}: {}", get_name(order.action), get_name(order.scope),
-                 order.target, std::string_view(order.operator_name.data(), order.operator_name.size()),
-                 get_name(submission.result));
-  }
+  const Submission& submission = *std::find_if(submissions.begin(), submissions.end() - 1, [](const Submission& item) {
+    return item.result != OrderResult::accepted;
+  });
   HttpResponse response =
       make_json_response({{"result", get_name(submission.result)}, {"time", format_time(submission.time)}});
   if (submission.result != OrderResult::accepted) {
     response = make_error_response(
         submission.result == OrderResult::unknown_operator ? HttpStatus::forbidden : HttpStatus::conflict,
         fmt::format("{}: {}", get_name(submission.result), describe_cause(submission.result)));
-  } else if (is_inhibiting(signed_order.order.action)) {
+  } else if (has_inhibition) {
     response.delay = acceptance_delay_;
   }
   return response;
@@ -78,13 +90,19 @@ void OrderGateway::process_events(Timestamp now) {
   limiter_deadline_ = limiter_.get_next_deadline();
 }
 
-OrderGateway::Submission OrderGateway::submit_and_wait(const Submission& request) {
+std::vector<OrderGateway::Submission> OrderGateway::submit_and_wait(const std::vector<Submission>& requests) {
   results_.consume_all([](const Submission&) {});
-  const bool is_queued = requests_.push(request);
+  const bool is_queued = requests_.push(requests.begin(), requests.end()) == requests.end();
+  std::vector<Submission> results;
   for (Duration waited{}; is_queued && waited < kResultTimeout; waited += kResultPollInterval) {
     std::this_thread::sleep_for(kResultPollInterval);
-    if (Submission submission; results_.pop(submission) && submission.signed_order == request.signed_order) {
-      return submission;
+    for (Submission result; results.size() < requests.size() && results_.pop(result);) {
+      if (result.signed_order == requests[results.size()].signed_order) {
+        results.push_back(result);
+      }
+    }
+    if (results.size() == requests.size()) {
+      return results;
     }
   }
   throw std::runtime_error(fmt::format(

@@ -10,6 +10,10 @@
 namespace wabp {
 
 inline constexpr const char* kOrdersPath = "/api/v1/orders";
+/// Returns an encoded OrderState.
+inline constexpr const char* kOrderStatePath = "/api/v1/order_state";
+/// This many orders of the largest size fit into one request.
+inline constexpr std::size_t kMaxRequestOrderCount = 24;
 
 /// Passes operators' orders from one HTTP thread to the decision thread, which logs those that are rejected.
 class OrderGateway final : public Pollable {
@@ -26,7 +30,8 @@ class OrderGateway final : public Pollable {
         limiter_(log, std::move(copy_rejection)) {}
   ~OrderGateway() override { limiter_.log_deferred_rejections(kNever); }
 
-  /// HTTP thread: takes an encoded SignedOrder. Only a correctly signed one reaches `submit_order`.
+  /// HTTP thread: takes encoded SignedOrders, and answers for the first that is rejected or else for the last. Only a
+  /// correctly signed one reaches `submit_order`.
   HttpResponse handle_request(const HttpRequest& request);
 
   int get_descriptor() const override { return -1; }
@@ -46,7 +51,7 @@ class OrderGateway final : public Pollable {
     bool is_logged = false;
   };
 
-  Submission submit_and_wait(const Submission& request);
+  std::vector<Submission> submit_and_wait(const std::vector<Submission>& requests);
 
   NodeId master_;
   std::vector<OperatorConfig> operators_;
@@ -54,8 +59,8 @@ class OrderGateway final : public Pollable {
   SubmitFunction submit_order_;
   RejectionLimiter limiter_;
   Timestamp limiter_deadline_ = kNever;
-  boost::lockfree::spsc_queue<Submission, boost::lockfree::capacity<1>> requests_;
-  boost::lockfree::spsc_queue<Submission, boost::lockfree::capacity<4>> results_;
+  boost::lockfree::spsc_queue<Submission, boost::lockfree::capacity<kMaxRequestOrderCount>> requests_;
+  boost::lockfree::spsc_queue<Submission, boost::lockfree::capacity<4 * kMaxRequestOrderCount>> results_;
 };
 
 }  // namespace wabp

@@ -46,6 +46,7 @@ OrderedJson describe_recent_orders(const AreaCatalog& catalog, const std::vector
     if (order.order_id != 0) {
       descriptions.push_back({{"id", std::to_string(order.order_id)},
                               {"superseded", order.is_superseded},
+                              {"moved", order.is_moved},
                               {"copy_count", order.copy_count},
                               {"required_copy_count", order.required_copy_count},
                               {"unconfirmed_substations", catalog.get_node_names(order.unconfirmed_substations)}});
@@ -59,12 +60,10 @@ OrderedJson describe_test_result(const AreaCatalog& catalog, NodeId substation, 
       catalog, {catalog.get_master().id, substation, result.order_issued_at, result.verdict, result.latency});
 }
 
-/// Omits the orders for other plant, and other areas' orders, which MasterStatus::inherited_actions assigns to zones.
+/// Omits the orders for other plant.
 std::vector<OperatorOrder> list_effective_orders(const MasterConfig& config, const MasterStatus& status) {
   std::vector<OperatorOrder> orders = status.active_orders;
-  std::erase_if(orders, [&](const OperatorOrder& order) {
-    return order.scope == OrderScope::area ? order.area != config.area.id : targets_other_plant(order, config.zones);
-  });
+  std::erase_if(orders, [&](const OperatorOrder& order) { return targets_other_plant(order, config.zones); });
   return orders;
 }
 
@@ -95,14 +94,14 @@ std::string_view get_failure_name(DryRunVerdict failure) {
 
 std::optional<Alarm> find_inhibition(const ZoneConfig& zone, std::size_t zone_index, const MasterStatus& status,
                                      const std::vector<OperatorOrder>& orders) {
-  const std::optional<OrderAction> inherited_action = get_zone_value(status.inherited_actions, zone_index);
-  if (is_blocked(zone, orders) || inherited_action == OrderAction::block) {
+  const std::optional<Alarm> inhibition = get_zone_value(status.zone_ownerships, zone_index).inhibition;
+  if (inhibition && inhibition != Alarm::shadow_mode) {
+    return inhibition;
+  }
+  if (is_blocked(zone, orders)) {
     return Alarm::operator_block;
   }
-  if (status.alarms.contains(Alarm::shadow_mode) || inherited_action == OrderAction::shadow_on) {
-    return Alarm::shadow_mode;
-  }
-  return std::nullopt;
+  return status.alarms.contains(Alarm::shadow_mode) ? Alarm::shadow_mode : inhibition;
 }
 
 /// Completes `row`, which has its zone and the master's own inhibition, with the first failure on the way of a trip.
@@ -116,9 +115,6 @@ void assess_zone(UnprotectedZone& row, std::size_t zone_index, const MasterStatu
   };
   if (const std::optional<ZoneImpairment>& impairment = status.zones[zone_index]) {
     set_failure(get_name(impairment->reason), impairment->substations);
-  }
-  if (get_zone_value(status.awaits_former_area, zone_index)) {
-    set_failure(get_name(Verdict::orders_unknown), {});
   }
   const bool is_inhibited_by_master = row.inhibition.has_value();
   for (const auto& [substation, verdict] : get_zone_value(status.breaker_verdicts, zone_index)) {
@@ -196,12 +192,8 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"substations", OrderedJson::array()},
                {"unprotected_zones", OrderedJson::array()}});
   for (OperatorOrder order : status.active_orders) {
-    // An order may have come with its plant from another area.
-    const AreaId origin = std::exchange(order.area, catalog.get_area().id);
-    OrderedJson& row = json["active_orders"].emplace_back(describe_order(catalog, order));
-    if (order.scope == OrderScope::area && origin != order.area) {
-      row["target"] = "zones from area " + std::to_string(to_underlying(origin));
-    }
+    order.area = catalog.get_area().id;  // Release 0.6.0 passed orders to other areas.
+    json["active_orders"].push_back(describe_order(catalog, order));
   }
   std::ranges::transform(catalog.get_master().zones, std::back_inserter(json["zone_ids"] = OrderedJson::array()),
                          [](const ZoneConfig& zone) { return to_underlying(zone.id); });

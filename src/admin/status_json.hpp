@@ -20,7 +20,7 @@ struct UnprotectedZone {
   std::string_view health = kHealthy;
   /// Those that cause `health` or, if the zone is healthy, that are alone in shadow mode.
   SubstationSet substations;
-  /// Alarm::operator_block or Alarm::shadow_mode.
+  /// Alarm::operator_block, or a value of OrderTable::find_zone_inhibition().
   std::optional<Alarm> inhibition;
 
   std::string_view get_reason() const { return inhibition ? get_name(*inhibition) : health; }

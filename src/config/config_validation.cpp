@@ -106,6 +106,7 @@ void validate_zone(const ZoneConfig& zone, const TomlLocation& location, Termina
                                           "{} terminals of the zone are in other substations; expected at most {}",
                                           remote_count, kMaxZoneSubstations - 1);
   });
+  location["ownership_id"].check_condition(zone.ownership_id != 0U, "must be positive");
   if (zone.former_areas) {
     location["former_areas"].for_each_element(
         *zone.former_areas, [](const FormerArea& former, const TomlLocation& element) {

@@ -101,7 +101,8 @@ OrderSync OrderLink::make_message(bool may_pull) const {
                     .has_recovered = replica_->has_recovered,
                     .has_read_quorum = has_read_quorum_,
                     .receiver = progress_,
-                    .areas = replica_->areas},
+                    .areas = replica_->areas,
+                    .ownership_digest = replica_->table.get_ownership_digest()},
           .requests_orders = may_pull && !has_merged_state()};
 }
 

@@ -26,6 +26,12 @@ class OrderReplica {
   /// Applies an order from the node's log.
   void replay_order(const SignedOrder& signed_order);
   void on_timer(Timestamp now);
+  /// Raises none before the recovery, which may still bring an `adopt`.
+  void raise_rollout_alarms(AlarmSet& alarms) const {
+    if (has_recovered) {
+      table.raise_rollout_alarms(alarms);
+    }
+  }
   /// Returns whether a recovering substation has `signed_order` from one master, cannot verify it, and will apply it
   /// once another substation answers an OrderQuery with it.
   bool is_queried(const SignedOrder& signed_order) const;

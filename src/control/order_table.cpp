@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "control/inherited_orders.hpp"
 #include "control/order_signature.hpp"
 #include "control/target_location.hpp"
 #include "wire/codec.hpp"
@@ -10,34 +9,34 @@
 namespace wabp {
 namespace {
 
-/// A substation does not know how many zones and breakers its area has. The reserve is three times the mean of
+/// A substation does not know how many zones and breakers its area has. The reserve is twice the mean of
 /// generated grids, plus one large bus. A table that outgrows it allocates instead of losing an order.
 constexpr std::size_t kReservedSettingsPerSubstation = 32;
 constexpr std::size_t kReservedExtraSettings = 256;
 /// A synced entry is read back long before this.
 constexpr Duration kReadBackTimeout = 1s;
-constexpr std::uint64_t kShadowModeKey = UINT64_MAX;
 
 bool sets_block(const OperatorOrder& order) {
   return order.action == OrderAction::block || order.action == OrderAction::unblock;
 }
 
-std::uint64_t get_block_key(OrderScope scope, std::uint32_t target) {
-  return std::uint64_t{to_underlying(scope)} << 32U | (scope == OrderScope::area ? 0 : target);
-}
-
 std::uint64_t get_setting_key(const OperatorOrder& order) {
-  return sets_block(order) ? get_block_key(order.scope, order.target) : kShadowModeKey;
+  const std::uint64_t kind = sets_block(order) ? 0 : (sets_ownership(order.action) ? 1 : 2);
+  return kind << 40U | std::uint64_t{to_underlying(order.scope)} << 32U |
+         (order.scope == OrderScope::area ? 0 : order.target);
 }
 
-bool is_valid_setting(const OperatorOrder& order) {
-  return sets_block(order) || (is_setting(order.action) && order.scope == OrderScope::area);
+std::uint32_t get_setting_ownership_id(const OperatorOrder& order) {
+  return sets_ownership(order.action) ? order.ownership_id : 0;
 }
 
-/// Returns whether `reversal` lifts `inhibition` for every zone, whatever their revisions. Both have OrderScope::area.
-bool lifts_area_order(const SignedOrder& reversal, const SignedOrder& inhibition) {
-  return is_inhibiting(inhibition.order.action) && reversal.order.action == get_reversal(inhibition.order.action) &&
-         reversal.order.area == inhibition.order.area && is_later_order(reversal, inhibition, reversal.order.area);
+bool is_valid_setting(const OperatorOrder& order, AreaId area) {
+  if (order.scope == OrderScope::breaker) {
+    return sets_block(order);
+  }
+  return is_setting(order.action) &&
+         (order.scope == OrderScope::zone ? sets_block(order) || order.area == area
+                                          : !sets_ownership(order.action) && order.area == area);
 }
 
 }  // namespace
@@ -45,6 +44,11 @@ bool lifts_area_order(const SignedOrder& reversal, const SignedOrder& inhibition
 bool covers_breaker(const OperatorOrder& order, ZoneId zone, TerminalId breaker) {
   return order.scope == OrderScope::area ||
          order.target == (order.scope == OrderScope::zone ? to_underlying(zone) : to_underlying(breaker));
+}
+
+bool covers_zone(const OperatorOrder& order, const ZoneConfig& zone) {
+  return std::ranges::any_of(
+      zone.breakers, [&](const ZoneTerminal& breaker) { return covers_breaker(order, zone.id, breaker.terminal); });
 }
 
 bool concerns_substation(const OperatorOrder& order, const std::vector<ZoneConfig>& zones,
@@ -58,18 +62,12 @@ bool concerns_substation(const OperatorOrder& order, const std::vector<ZoneConfi
 }
 
 bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second) {
-  return get_setting_key(first) == get_setting_key(second);
+  return get_setting_key(first) == get_setting_key(second) &&
+         get_setting_ownership_id(first) == get_setting_ownership_id(second);
 }
 
-std::uint64_t get_table_key(const OperatorOrder& order) {
-  if (order.scope != OrderScope::area) {
-    return get_setting_key(order);
-  }
-  // An area's order covers other zones under each revision. So a later block must not replace the reversal that
-  // rearmed the zones of an earlier revision.
-  const bool may_lift_earlier_revision = !is_inhibiting(order.action) && order.revision > 0;
-  const std::uint64_t kind = (sets_block(order) ? 1 : 2) + (may_lift_earlier_revision ? 2 : 0);
-  return kind << 48U | std::uint64_t{to_underlying(order.area)} << 32U | order.revision;
+bool lifts_zone_shadow_mode(const OperatorOrder& area_order, const OperatorOrder& zone_order) {
+  return area_order.action == OrderAction::shadow_off && area_order.issued_at > zone_order.issued_at;
 }
 
 bool is_later_order(const SignedOrder& first, const SignedOrder& second, AreaId area) {
@@ -89,26 +87,19 @@ OrderTable::OrderTable(const AreaConfig& area, const std::vector<ZoneConfig>& zo
   settings_.reserve(setting_count);
   change_order_.reserve(setting_count);
   block_keys_.reserve(setting_count);
-  area_order_indices_.reserve(kReservedExtraSettings);
-  inheriting_zones_.reserve(zones.size());
-  update_area_settings();
+  zone_inhibitions_.reserve(zones.size());
+  for (const ZoneConfig& zone : zones_) {
+    update_zone_inhibition(zone);
+  }
 }
 
 std::size_t OrderTable::find_setting_index(const OperatorOrder& order) const {
-  return std::ranges::find(settings_, get_table_key(order), &Setting::key) - settings_.begin();
+  const auto has_setting = [key = get_setting_key(order), id = get_setting_ownership_id(order)](
+                               const Setting& setting) { return setting.key == key && setting.ownership_id == id; };
+  return std::ranges::find_if(settings_, has_setting) - settings_.begin();
 }
 
 const SignedOrder* OrderTable::find_setting_order(const OperatorOrder& order) const {
-  if (order.scope == OrderScope::area) {
-    const SignedOrder* latest = nullptr;
-    for_each_area_order([&](const SignedOrder& candidate) {
-      if (candidate.order.area == order.area && have_same_setting(candidate.order, order) &&
-          (latest == nullptr || is_later_order(candidate, *latest, area_.id))) {
-        latest = &candidate;
-      }
-    });
-    return latest;
-  }
   const std::size_t index = find_setting_index(order);
   return index == settings_.size() ? nullptr : &settings_[index].latest.signed_order;
 }
@@ -119,13 +110,9 @@ bool OrderTable::is_current(const SignedOrder& signed_order) const {
 }
 
 bool OrderTable::is_newer(const SignedOrder& signed_order) const {
-  const std::size_t index = find_setting_index(signed_order.order);
-  bool is_lifted = false;
-  if (signed_order.order.scope == OrderScope::area) {
-    for_each_area_order([&](const SignedOrder& other) { is_lifted |= lifts_area_order(other, signed_order); });
-  }
-  return is_valid_setting(signed_order.order) && !is_lifted &&
-         (index == settings_.size() || is_later_order(signed_order, settings_[index].latest.signed_order, area_.id));
+  const SignedOrder* current = find_setting_order(signed_order.order);
+  return is_valid_setting(signed_order.order, area_.id) &&
+         (current == nullptr || is_later_order(signed_order, *current, area_.id));
 }
 
 bool OrderTable::is_verifiable(const SignedOrder& signed_order) const {
@@ -134,64 +121,47 @@ bool OrderTable::is_verifiable(const SignedOrder& signed_order) const {
 
 bool OrderTable::ends_inhibition(const OperatorOrder& order) const {
   const SignedOrder* current = find_setting_order(order);
-  if (is_inhibiting(order.action) || !is_valid_setting(order) ||
-      (current != nullptr && current->order.issued_at > order.issued_at)) {
+  if (is_inhibiting(order.action) || (sets_ownership(order.action) && order.action != OrderAction::adopt) ||
+      !is_valid_setting(order, area_.id) || (current != nullptr && current->order.issued_at > order.issued_at)) {
     return false;
   }
-  const bool is_in_force = sets_block(order) ? has_block(order.scope, order.target) : is_shadow_mode_;
-  return order.scope == OrderScope::area ? (is_in_force && order.area == area_.id) || !inheriting_zones_.empty()
-                                         : is_in_force;
+  return sets_block(order) ? has_block(order.scope, order.target) : is_shadow_mode_ || !zone_inhibitions_.empty();
 }
 
-void OrderTable::update_area_settings() {
-  if (const SignedOrder* latest = find_setting_order({.area = area_.id, .action = OrderAction::shadow_on})) {
-    is_shadow_mode_ = is_inhibiting(latest->order.action);
+void OrderTable::update_zone_inhibition(const ZoneConfig& zone) {
+  if (zone.area != area_.id) {
+    return;
   }
-  std::erase(block_keys_, get_block_key(OrderScope::area, 0));
-  if (const SignedOrder* latest = find_setting_order({.area = area_.id, .action = OrderAction::block});
-      latest != nullptr && is_inhibiting(latest->order.action)) {
-    block_keys_.push_back(get_block_key(OrderScope::area, 0));
-  }
-  inheriting_zones_.clear();
-  for (const ZoneConfig& zone : zones_) {
-    if (zone.area == area_.id && has_inherited_order(std::array<const OrderTable*, 1>{this}, zone)) {
-      inheriting_zones_.push_back(zone.id);
-    }
-  }
-}
-
-void OrderTable::remove_lifted_orders(const SignedOrder& reversal) {
-  for (std::size_t position = area_order_indices_.size(); position-- > 0;) {
-    const std::uint32_t index = area_order_indices_[position];
-    if (!lifts_area_order(reversal, settings_[index].latest.signed_order)) {
-      continue;
-    }
-    digest_ ^= get_order_id(settings_[index].latest.signed_order);
-    volatile_count_ -= settings_[index].is_durable ? 0 : 1;
-    settings_.erase(settings_.begin() + index);
-    for (std::vector<std::uint32_t>* indices : {&change_order_, &area_order_indices_}) {
-      std::erase(*indices, index);
-      for (std::uint32_t& other_index : *indices) {
-        other_index -= other_index > index ? 1 : 0;
-      }
-    }
+  zone_inhibitions_.erase(zone.id);
+  const auto find_order = [&](OrderAction action, OrderScope scope) {
+    return find_setting_order({.action = action,
+                               .scope = scope,
+                               .target = to_underlying(zone.id),
+                               .ownership_id = zone.ownership_id.value_or(0)});
+  };
+  const SignedOrder* ownership = find_order(OrderAction::adopt, OrderScope::zone);
+  const SignedOrder* shadow = find_order(OrderAction::shadow_on, OrderScope::zone);
+  const SignedOrder* area_shadow = find_order(OrderAction::shadow_on, OrderScope::area);
+  if (ownership != nullptr ? ownership->order.action == OrderAction::revoke : zone.ownership_id || zone.former_areas) {
+    zone_inhibitions_[zone.id] = {&zone, Alarm::rollout_awaits_commit};
+  } else if (ownership != nullptr && ownership->order.action == OrderAction::release) {
+    zone_inhibitions_[zone.id] = {&zone, Alarm::rollout_awaits_files};
+  } else if (shadow != nullptr && is_inhibiting(shadow->order.action) &&
+             (area_shadow == nullptr || !lifts_zone_shadow_mode(area_shadow->order, shadow->order))) {
+    zone_inhibitions_[zone.id] = {&zone, Alarm::shadow_mode};
   }
 }
 
 void OrderTable::store_order(const SignedOrder& signed_order) {
   const OperatorOrder& order = signed_order.order;
-  if (order.scope == OrderScope::area) {
-    remove_lifted_orders(signed_order);
-  }
   const auto index = static_cast<std::uint32_t>(find_setting_index(order));
   if (index == settings_.size()) {
-    settings_.push_back({.key = get_table_key(order), .is_durable = true});
-    if (order.scope == OrderScope::area) {
-      area_order_indices_.push_back(index);
-    }
+    settings_.push_back({get_setting_key(order), get_setting_ownership_id(order), /*is_durable=*/true});
   }
   Setting& setting = settings_[index];
-  digest_ ^= get_order_id(setting.latest.signed_order) ^ get_order_id(signed_order);
+  const std::uint64_t digest_change = get_order_id(setting.latest.signed_order) ^ get_order_id(signed_order);
+  digest_ ^= digest_change;
+  ownership_digest_ ^= sets_ownership(order.action) ? digest_change : 0;
   // The quorum of another area stores that area's order. The log may have it already, and would not read it back.
   volatile_count_ -= setting.is_durable ? 0 : 1;
   setting.is_durable = order.area != area_.id;
@@ -201,15 +171,30 @@ void OrderTable::store_order(const SignedOrder& signed_order) {
   std::erase(change_order_, index);
   change_order_.push_back(index);
   std::erase(block_keys_, setting.key);
-  if (order.scope == OrderScope::area) {
-    update_area_settings();
-  } else if (order.action == OrderAction::block && !targets_other_plant(order, zones_)) {
+  if (order.action == OrderAction::block && !targets_other_plant(order, zones_)) {
     block_keys_.push_back(setting.key);
+  }
+  if (sets_block(order)) {
+    return;
+  }
+  if (order.scope == OrderScope::zone) {
+    if (const auto zone = std::ranges::find(zones_, ZoneId{order.target}, &ZoneConfig::id); zone != zones_.end()) {
+      update_zone_inhibition(*zone);
+    }
+    return;
+  }
+  is_shadow_mode_ = is_inhibiting(order.action);
+  // An update may remove its zone, which leaves the lower indices as they are.
+  for (std::size_t position = zone_inhibitions_.size(); position-- > 0;) {
+    if (const ZoneInhibition inhibition = zone_inhibitions_.nth(position)->second;
+        inhibition.alarm == Alarm::shadow_mode) {
+      update_zone_inhibition(*inhibition.zone);
+    }
   }
 }
 
 bool OrderTable::merge_order(const SignedOrder& signed_order) {
-  if (!is_valid_setting(signed_order.order)) {
+  if (!is_valid_setting(signed_order.order, area_.id)) {
     return false;
   }
   if (is_newer(signed_order)) {
@@ -245,7 +230,7 @@ void OrderTable::corroborate_orders(std::uint32_t previous_version, std::uint32_
 }
 
 void OrderTable::restore_order(const SignedOrder& signed_order, bool is_durable) {
-  if (!is_valid_setting(signed_order.order)) {
+  if (!is_valid_setting(signed_order.order, area_.id)) {
     return;
   }
   if (is_newer(signed_order)) {
@@ -278,11 +263,25 @@ void OrderTable::on_timer(Timestamp now) {
 
 bool OrderTable::is_blocked(ZoneId zone, TerminalId breaker) const {
   return has_block(OrderScope::area, 0) || has_block(OrderScope::zone, to_underlying(zone)) ||
-         has_block(OrderScope::breaker, to_underlying(breaker)) || std::ranges::count(inheriting_zones_, zone) > 0;
+         has_block(OrderScope::breaker, to_underlying(breaker)) || find_zone_inhibition(zone);
 }
 
 bool OrderTable::has_block(OrderScope scope, std::uint32_t target) const {
-  return std::ranges::count(block_keys_, get_block_key(scope, target)) > 0;
+  return std::ranges::count(block_keys_, get_setting_key({.scope = scope, .target = target})) > 0;
+}
+
+std::optional<Alarm> OrderTable::find_zone_inhibition(ZoneId zone) const {
+  const auto match = zone_inhibitions_.find(zone);
+  return match == zone_inhibitions_.end() ? std::nullopt : std::optional(match->second.alarm);
+}
+
+bool OrderTable::concerns_moving_zone(const OperatorOrder& order) const {
+  return std::ranges::any_of(zone_inhibitions_, [&](const auto& inhibition) {
+    const auto& [zone, alarm] = inhibition.second;
+    // No abort takes back a zone that release 0.6.0 moved.
+    return (alarm == Alarm::rollout_awaits_files || (alarm == Alarm::rollout_awaits_commit && zone->ownership_id)) &&
+           covers_zone(order, *zone);
+  });
 }
 
 std::optional<std::uint32_t> OrderTable::find_version(const SignedOrder& signed_order) const {
@@ -313,7 +312,15 @@ void OrderTable::append_orders(std::vector<SignedOrder>& orders) const {
 
 void OrderTable::raise_alarms(AlarmSet& alarms) const {
   alarms.raise_if(Alarm::shadow_mode, is_shadow_mode_);
-  alarms.raise_if(Alarm::operator_block, !block_keys_.empty() || (!inheriting_zones_.empty() && !is_shadow_mode_));
+  const bool has_shadowed_zone = std::ranges::any_of(
+      zone_inhibitions_, [](const auto& inhibition) { return inhibition.second.alarm == Alarm::shadow_mode; });
+  alarms.raise_if(Alarm::operator_block, !block_keys_.empty() || (has_shadowed_zone && !is_shadow_mode_));
+}
+
+void OrderTable::raise_rollout_alarms(AlarmSet& alarms) const {
+  for (const auto& [zone, inhibition] : zone_inhibitions_) {
+    alarms.raise_if(inhibition.alarm, inhibition.alarm != Alarm::shadow_mode);
+  }
 }
 
 }  // namespace wabp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <vector>
 
 #include "core/config.hpp"
@@ -9,6 +10,9 @@ namespace wabp {
 
 /// Returns whether the scope of `order` includes `breaker` as a breaker of `zone`.
 bool covers_breaker(const OperatorOrder& order, ZoneId zone, TerminalId breaker);
+
+/// Returns whether the scope of `order` includes a breaker of `zone`. Does not compare their areas.
+bool covers_zone(const OperatorOrder& order, const ZoneConfig& zone);
 
 /// Returns whether the scope of `order` includes a breaker of `zones` at `substation`, or at any one for nullopt.
 bool concerns_substation(const OperatorOrder& order, const std::vector<ZoneConfig>& zones,
@@ -29,8 +33,8 @@ void for_each_concerned_breaker(const OperatorOrder& order, const std::vector<Zo
 /// Does not compare the orders' areas.
 bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second);
 
-/// Returns a value that is equal for the orders which replace each other in a table.
-std::uint64_t get_table_key(const OperatorOrder& order);
+/// Returns whether `area_order`, on an area's shadow mode, ends `zone_order`, which a rollout gave to one of its zones.
+bool lifts_zone_shadow_mode(const OperatorOrder& area_order, const OperatorOrder& zone_order);
 
 /// Returns whether `first` takes precedence over `second` in `area`. One command gives its orders to several areas with
 /// one time, and each area prefers its own.
@@ -39,11 +43,11 @@ bool is_later_order(const SignedOrder& first, const SignedOrder& second, AreaId 
 /// Returns the first 8 bytes of the signature.
 std::uint64_t get_order_id(const SignedOrder& signed_order);
 
-/// The blocks and the shadow mode of one area, as one node knows them: the latest order on each setting.
+/// The blocks, shadow modes and zone ownerships of one area, as one node knows them: the latest order on each setting.
 ///
 /// Every node of the area holds all settings, also those of zones that it does not know. Tables merge in any order to
-/// the same result. Each change raises the table's version, which is local to the process. An order may have been
-/// given to another area; see transfer_blocks().
+/// the same result. Each change raises the table's version, which is local to the process. Release 0.6.0 also
+/// added other areas' blocks of zones and breakers, which stay in force.
 class OrderTable {
  public:
   /// All arguments must outlive the table. `zones` are those that the node knows.
@@ -61,8 +65,7 @@ class OrderTable {
   /// Sets VersionedOrder::is_corroborated for the versions after `previous_version`, up to `last_version`.
   void corroborate_orders(std::uint32_t previous_version, std::uint32_t last_version);
 
-  /// Returns whether the order is a setting, and later than any in the table with its get_table_key(). An area's block
-  /// or shadow order must also be later than that area's reversals of any revision, which remove it from the table.
+  /// Returns whether the order is a setting, and later than the table's order on that setting.
   bool is_newer(const SignedOrder& signed_order) const;
   bool is_verifiable(const SignedOrder& signed_order) const;
   /// Returns whether `order` may end a block or the shadow mode that is in force.
@@ -74,14 +77,20 @@ class OrderTable {
   std::size_t get_capacity() const { return settings_.capacity(); }
 
   bool is_shadow_mode() const { return is_shadow_mode_; }
-  /// Also true if `zone` has inherited the block or shadow mode of another area.
+  /// Also true if find_zone_inhibition() has a value.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
   bool has_block(OrderScope scope, std::uint32_t target) const;
-  bool has_inhibition() const { return is_shadow_mode_ || !block_keys_.empty() || !inheriting_zones_.empty(); }
+  bool has_inhibition() const { return is_shadow_mode_ || !block_keys_.empty() || !zone_inhibitions_.empty(); }
+  /// Returns Alarm::rollout_awaits_files if the ownership id of `zone` is released, Alarm::rollout_awaits_commit if it
+  /// needs an `adopt` and has none, Alarm::shadow_mode if the zone has a shadow mode of its own, or nullopt.
+  std::optional<Alarm> find_zone_inhibition(ZoneId zone) const;
+  /// Returns whether the scope of `order` includes a zone that a rollout has taken from the area or may take back.
+  bool concerns_moving_zone(const OperatorOrder& order) const;
 
   std::uint32_t get_version() const { return version_; }
   /// Equal in tables that hold the same orders.
   std::uint64_t get_digest() const { return digest_; }
+  std::uint64_t get_ownership_digest() const { return ownership_digest_; }
   bool is_durable() const { return volatile_count_ == 0; }
   /// Returns the version that added `signed_order`, or nullopt if the table does not hold it.
   std::optional<std::uint32_t> find_version(const SignedOrder& signed_order) const;
@@ -90,15 +99,6 @@ class OrderTable {
   /// Returns the version after which one page holds all remaining orders.
   std::uint32_t get_last_page_start() const;
 
-  /// Visits the blocks and shadow orders of whole areas, and their reversals. `visit` may add orders; if that removes
-  /// a lifted one, another may be skipped.
-  template <class Visitor>
-  void for_each_area_order(Visitor visit) const {
-    // NOLINTNEXTLINE(modernize-loop-convert): an added order may invalidate iterators.
-    for (std::size_t index = 0; index < area_order_indices_.size(); ++index) {
-      visit(settings_[area_order_indices_[index]].latest.signed_order);
-    }
-  }
   template <class Visitor>
   void for_each_order(Visitor visit) const {
     for (const Setting& setting : settings_) {
@@ -107,6 +107,7 @@ class OrderTable {
   }
   void append_orders(std::vector<SignedOrder>& orders) const;
   void raise_alarms(AlarmSet& alarms) const;
+  void raise_rollout_alarms(AlarmSet& alarms) const;
   /// Allocates only on the first call for each `orders`.
   template <class Predicate>
   void fill_orders(std::vector<OperatorOrder>& orders, Predicate is_selected) const {
@@ -122,16 +123,22 @@ class OrderTable {
  private:
   struct Setting {
     std::uint64_t key = 0;
+    /// Each ownership id of a zone is a setting of its own.
+    std::uint32_t ownership_id = 0;
     bool is_durable = false;
     VersionedOrder latest;
+  };
+
+  struct ZoneInhibition {
+    const ZoneConfig* zone = nullptr;
+    Alarm alarm{};
   };
 
   /// Returns the number of settings if there is none for `order`.
   std::size_t find_setting_index(const OperatorOrder& order) const;
   /// Returns the first element of `change_order_` that was added after `version`.
   std::vector<std::uint32_t>::const_iterator find_next_change(std::uint32_t version) const;
-  void update_area_settings();
-  void remove_lifted_orders(const SignedOrder& reversal);
+  void update_zone_inhibition(const ZoneConfig& zone);
   void store_order(const SignedOrder& signed_order);
 
   const AreaConfig& area_;
@@ -143,15 +150,14 @@ class OrderTable {
   /// The keys of the blocks in force, so that a command does not search the lifted ones. A block for which
   /// targets_other_plant() holds is kept and passed on like any other, but is not in force.
   std::vector<std::uint64_t> block_keys_;
-  /// Indexes into `settings_` of the orders with OrderScope::area.
-  std::vector<std::uint32_t> area_order_indices_;
-  /// The area's zones for which has_inherited_order() holds.
-  std::vector<ZoneId> inheriting_zones_;
+  /// The values of find_zone_inhibition().
+  boost::container::flat_map<ZoneId, ZoneInhibition> zone_inhibitions_;
   bool is_shadow_mode_;
   std::uint32_t version_ = 0;
   /// Every order up to this version is corroborated.
   std::uint32_t corroborated_version_ = 0;
   std::uint64_t digest_ = 0;
+  std::uint64_t ownership_digest_ = 0;
   /// Settings whose order has not been read back from the log.
   std::size_t volatile_count_ = 0;
   std::optional<Timestamp> log_idle_since_;

@@ -51,7 +51,7 @@ std::optional<TargetLocation> find_target_location(const OperatorOrder& order, c
 
 bool targets_other_plant(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {
   const std::optional<TargetLocation> actual = find_target_location(order, zones);
-  if (!actual) {
+  if (!actual || sets_ownership(order.action)) {
     return false;
   }
   const bool has_tag = actual->plant_tag.value_or(0) != 0;

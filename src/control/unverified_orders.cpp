@@ -9,7 +9,7 @@ namespace wabp {
 namespace {
 
 bool has_same_key(const UnverifiedOrders::Entry& entry, const SignedOrder& signed_order) {
-  return get_table_key(entry.signed_order.order) == get_table_key(signed_order.order);
+  return have_same_setting(entry.signed_order.order, signed_order.order);
 }
 
 }  // namespace

@@ -14,7 +14,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Alarm, std::uint8_t, clock_fault, no_holder, stand
                               history_incomplete, decision_conflict, datagrams_rejected, invalid_command,
                               operator_block, shadow_mode, orders_unknown, clock_unsynchronized, clock_offset,
                               line_misaligned, duplicate_node, trip_output_failed, standing_differential,
-                              watchdog_failed, small_path_mtu, clock_holdover)
+                              watchdog_failed, small_path_mtu, clock_holdover, rollout_awaits_files,
+                              rollout_awaits_commit)
 
 /// How long an alarm stays raised after a momentary cause.
 inline constexpr Duration kAlarmHoldTime = 60s;

@@ -32,7 +32,7 @@ struct FormerArea {
   AreaId area{};
   /// The revision that moved the zone out of `area`; see AreaConfig::revision.
   std::uint32_t until_revision = 0;
-  /// When the move was planned, `area` was in shadow mode by AreaConfig::starts_in_shadow_mode alone.
+  /// When release 0.6.0 planned the move, `area` was in shadow mode by AreaConfig::starts_in_shadow_mode alone.
   std::optional<bool> was_in_initial_shadow_mode;
 };
 BOOST_DESCRIBE_STRUCT(FormerArea, (), (area, until_revision, was_in_initial_shadow_mode))
@@ -54,10 +54,14 @@ struct ZoneConfig {
   /// For plant that a revision added: a nonzero hash of its first name and its buses. It tells apart the elements to
   /// which diverged copies of a plan gave one id.
   std::optional<std::uint32_t> plant_tag;
+  /// Drawn anew when the zone changes area. With it or with `former_areas`, the zone trips only once it is adopted.
+  std::optional<std::uint32_t> ownership_id;
+  /// A revision gave the zone a breaker whose earlier blocks only other areas hold.
+  std::optional<bool> has_gained_breaker;
 };
 BOOST_DESCRIBE_STRUCT(ZoneConfig, (),
-                      (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas,
-                       plant_tag))
+                      (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas, plant_tag,
+                       ownership_id, has_gained_breaker))
 
 struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.
@@ -98,8 +102,8 @@ struct AreaConfig {
   std::vector<OperatorConfig> operators;
   /// Holds until an operator first turns shadow mode on or off.
   bool starts_in_shadow_mode = false;
-  /// In a master: the latest revision that moved a zone into or out of the area. A plan numbers its revisions that move
-  /// zones from 1.
+  /// In a master: the latest revision with which release 0.6.0 moved a zone into or out of the area. A plan numbers its
+  /// revisions that move zones from 1.
   std::optional<std::uint32_t> revision;
 };
 BOOST_DESCRIBE_STRUCT(AreaConfig, (),

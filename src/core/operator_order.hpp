@@ -20,7 +20,8 @@ struct OperatorConfig {
 };
 BOOST_DESCRIBE_STRUCT(OperatorConfig, (), (name, public_key))
 
-BOOST_DEFINE_FIXED_ENUM_CLASS(OrderAction, std::uint8_t, block, unblock, shadow_on, shadow_off, handover, trip_test)
+BOOST_DEFINE_FIXED_ENUM_CLASS(OrderAction, std::uint8_t, block, unblock, shadow_on, shadow_off, handover, trip_test,
+                              release, adopt, revoke)
 BOOST_DEFINE_FIXED_ENUM_CLASS(OrderScope, std::uint8_t, area, zone, breaker)
 
 /// A master's answer to an order.
@@ -62,8 +63,10 @@ struct OperatorOrder {
   StaticVector<char, 120> reason;
   /// Absent for an area, and in the orders of releases up to 0.5.0.
   std::optional<TargetLocation> location;
-  /// For a setting of an area: the AreaConfig::revision that its masters ran, which determines the covered zones.
+  /// Only in an area's setting of release 0.6.0: the AreaConfig::revision that its masters ran.
   std::uint32_t revision = 0;
+  /// If sets_ownership() holds, and in a rollout's copy of a block: the zone's ZoneConfig::ownership_id, or 0.
+  std::uint32_t ownership_id = 0;
 
   bool operator==(const OperatorOrder&) const = default;
 };
@@ -71,12 +74,17 @@ struct OperatorOrder {
 /// Returns whether no master would accept `order` at `now`, because it is dated too far ahead.
 inline bool is_postdated(const OperatorOrder& order, Timestamp now) { return order.issued_at > now + kOrderLifetime; }
 
-/// Returns whether `action` sets a block or the shadow mode.
+/// Returns whether `action` sets a block, a shadow mode or the ownership of a zone.
 constexpr bool is_setting(OrderAction action) {
   return action != OrderAction::handover && action != OrderAction::trip_test;
 }
 
-/// Returns whether `action` keeps breakers from tripping.
+/// An area gives up a zone with `release`, takes one with `adopt`, and undoes that with `revoke`.
+constexpr bool sets_ownership(OrderAction action) {
+  return action == OrderAction::release || action == OrderAction::adopt || action == OrderAction::revoke;
+}
+
+/// Returns whether `action` begins a block or a shadow mode.
 constexpr bool is_inhibiting(OrderAction action) {
   return action == OrderAction::block || action == OrderAction::shadow_on;
 }

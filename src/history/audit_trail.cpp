@@ -115,25 +115,13 @@ OrderedJson read_audit_trail(MergedHistory& history) {
   return trail;
 }
 
-std::vector<OperatorOrder> read_latest_orders(MergedHistory& history) {
-  // The key's last element tells shadow mode from a block of the area.
-  std::map<std::tuple<AreaId, OrderScope, std::uint32_t, bool>, OperatorOrder> settings;
+std::vector<OperatorOrder> read_logged_orders(MergedHistory& history) {
+  std::vector<OperatorOrder> orders;
   for (const HistorySource& source : history.get_readable_sources()) {
     for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {
-      OperatorOrder order = entry.signed_order.order;
-      if (order.scope != OrderScope::area) {
-        order.area = source.catalog->get_area().id;  // It may have come with its plant from another area.
-      }
-      const bool is_block_setting = order.action == OrderAction::block || order.action == OrderAction::unblock;
-      if (is_block_setting || order.action == OrderAction::shadow_on || order.action == OrderAction::shadow_off) {
-        OperatorOrder& latest =
-            settings.try_emplace({order.area, order.scope, order.target, is_block_setting}, order).first->second;
-        latest = order.issued_at > latest.issued_at ? order : latest;
-      }
+      orders.push_back(entry.signed_order.order);
     }
   }
-  std::vector<OperatorOrder> orders(settings.size());
-  std::ranges::transform(settings, orders.begin(), [](const auto& setting) { return setting.second; });
   return orders;
 }
 

@@ -10,8 +10,8 @@ OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& 
 /// Returns the orders in the readable logs of `history`, newest first, each with its trip test results.
 OrderedJson read_audit_trail(MergedHistory& history);
 
-/// Returns the latest order on each block and on shadow mode in the readable logs of `history`.
-std::vector<OperatorOrder> read_latest_orders(MergedHistory& history);
+/// Returns the orders of each readable log of `history`.
+std::vector<OperatorOrder> read_logged_orders(MergedHistory& history);
 
 /// Returns each master's rejections in the readable logs of `history`, newest first.
 OrderedJson read_rejected_orders(MergedHistory& history);

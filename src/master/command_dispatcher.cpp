@@ -161,12 +161,11 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
   ProvenDecision& content = decision.content;
   content.epoch = role.epoch;
   apply_orders(*decision.zone, content);
-  const bool awaits_orders = orders_.awaits_former_area(*decision.zone);
   for (Target& target : decision.targets) {
     if (has_role_changed) {
       target.first_sent_at = target.next_send_at = now;
     }
-    if (target.has_final_result() || awaits_orders || !orders_.knows_orders_of(target.substation)) {
+    if (target.has_final_result() || !orders_.knows_orders_of(target.substation)) {
       continue;
     }
     const bool is_due = now >= target.next_send_at;

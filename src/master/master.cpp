@@ -159,16 +159,12 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
     order_dispatcher_.on_test_result(envelope.sender, link_index, result, now_);
     return true;
   };
-  const auto on_offer = [&](const OrderOffer& offer) {
-    orders_.on_offer(envelope.sender, offer, now_);
-    return true;
-  };
   const auto on_probe = [&](const PathProbe&) {
     links_.on_path_probe(link_index);
     return true;
   };
   endpoint_.dispatch_messages(
-      datagram, Overloaded{on_frame, on_heartbeat, on_probe, on_test_result, on_offer,
+      datagram, Overloaded{on_frame, on_heartbeat, on_probe, on_test_result,
                            [&](const Acknowledgement& message) { return on_acknowledgement(envelope, message); },
                            [&](const auto& message) { return on_common_message(envelope, message); }});
   if (reported_epoch) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "authority/master_authority.hpp"
+#include "control/order_state.hpp"
 #include "core/alarm.hpp"
 #include "core/core_report.hpp"
 #include "decision/decision_engine.hpp"
@@ -45,19 +46,6 @@ struct OutcomeCounters {
   Duration latency_sum{};
 };
 
-/// The confirmation of a block or shadow order that an operator gave to this master.
-struct OrderProgress {
-  /// See get_order_id(). 0 in an unused element.
-  std::uint64_t order_id = 0;
-  /// A later order on its setting replaced it before it was confirmed.
-  bool is_superseded = false;
-  /// The area's substations that have the order on disk, counted until there are enough.
-  std::size_t copy_count = 0;
-  std::size_t required_copy_count = 0;
-  /// The concerned substations that have not been seen to hold it since there were enough copies.
-  std::vector<NodeId> unconfirmed_substations;
-};
-
 struct MasterStatus {
   Timestamp time;
   AlarmSet alarms;
@@ -87,15 +75,19 @@ struct MasterStatus {
   std::vector<StaticVector<std::pair<NodeId, DryRunVerdict>, kMaxZoneSubstations>> breaker_verdicts;
   /// The `block` and `shadow_on` orders in force.
   std::vector<OperatorOrder> active_orders;
-  /// In the order of MasterConfig::zones: the `block` or `shadow_on` that a zone has inherited from a former area.
-  std::vector<std::optional<OrderAction>> inherited_actions;
-  /// In the same order; see OrderReplicator::awaits_former_area().
-  std::vector<bool> awaits_former_area;
+  /// As in OrderState.
+  std::vector<ZoneOwnership> zone_ownerships;
+  std::vector<OperatorOrder> settings;
   /// The latest orders on their settings for which is_postdated() holds.
   std::vector<OperatorOrder> postdated_orders;
   std::vector<OrderProgress> recent_orders;
   /// Each substation's answers to the trip tests of the last kOrderLifetime.
   std::vector<std::pair<NodeId, TripTestResult>> recent_trip_tests;
 };
+
+inline OrderState make_order_state(const MasterStatus& status) {
+  return {status.zone_ownerships, status.settings, status.postdated_orders, status.recent_orders,
+          !status.alarms.contains(Alarm::orders_unknown)};
+}
 
 }  // namespace wabp

@@ -1,7 +1,5 @@
 #include "master/order_replicator.hpp"
 
-#include "control/inherited_orders.hpp"
-
 namespace wabp {
 namespace {
 
@@ -28,7 +26,6 @@ OrderReplicator::OrderReplicator(const MasterConfig& config, const SubstationLin
       detours_(detours),
       quorums_(config.area),
       replica_(config.area, config.zones, OrderRole::master, log, started_at),
-      offered_orders_(config, replica_.table, log),
       sequences_(quorums_.substation_count),
       tracked_orders_(kTrackedOrderCount) {
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
@@ -56,6 +53,7 @@ bool OrderReplicator::submit_order(const SignedOrder& signed_order) {
   OrderProgress& progress = tracked.progress;
   progress.order_id = get_order_id(signed_order);
   progress.is_superseded = false;
+  progress.is_moved = false;
   progress.copy_count = 0;
   progress.required_copy_count = quorums_.write_count;
   progress.unconfirmed_substations.clear();
@@ -77,10 +75,6 @@ void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timest
   Link& link = index ? links_[*index] : links_.back();
   const std::uint32_t previous_version = replica_.table.get_version();
   if (link.exchange.on_message(message)) {
-    served_areas_.clear();
-    for (const Link& other : links_) {
-      add_areas(as_span(other.exchange.get_state().areas), served_areas_);
-    }
     link.recovery_round = 0;
     if (index && !message.state.has_recovered) {
       link.recovery_round = latest_recovery_round_ = start_round();
@@ -92,16 +86,6 @@ void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timest
   }
   link.exchange.answer_message(message, pull_limiter_.acquire_slot(link.exchange, now), now);
   has_news_ = true;
-}
-
-void OrderReplicator::on_offer(NodeId substation, const OrderOffer& offer, Timestamp now) {
-  offered_orders_.add_orders(offer);
-  // Only the offers that follow a start without a pause count, so that a holder does not become unfit.
-  if ((!replica_.has_recovered || is_catching_up(now)) && !offer.page.orders.empty() &&
-      std::ranges::any_of(config_.zones, [&](const ZoneConfig& zone) { return awaits_former_area(zone); })) {
-    received_offer_at_ = now;
-  }
-  send_message(substation, OrderOfferReceipt{offer.offer_id}, now);
 }
 
 Timestamp OrderReplicator::send_message(NodeId destination, const Message& message, Timestamp now) {
@@ -135,9 +119,6 @@ void OrderReplicator::on_timer(Timestamp now) {
   }
   if (completed_recovery_round_ < latest_recovery_round_ && replica_.has_awaited_log) {
     update_recovery(now);
-  }
-  if (replica_.has_recovered) {
-    offered_orders_.transfer_orders();
   }
   send_due_requests(now);
 }
@@ -176,6 +157,17 @@ void OrderReplicator::update_recovery(Timestamp now) {
   }
 }
 
+bool OrderReplicator::has_copy(const OrderLink& link, const OperatorOrder& order, std::uint32_t version) const {
+  // Two write quorums share a substation, which stored either a block or a `release` first. So the master that confirms
+  // the other one knows both.
+  const OrderSyncState& state = link.get_state();
+  const bool knows_rival_orders =
+      link.has_merged_state() ||
+      (!sets_ownership(order.action) && state.ownership_digest == replica_.table.get_ownership_digest());
+  return includes_version(state.receiver, state.receiver.stored_version, version) &&
+         (state.has_read_log || state.has_recovered) && knows_rival_orders;
+}
+
 void OrderReplicator::update_confirmation(TrackedOrder& tracked) {
   OrderProgress& progress = tracked.progress;
   const bool is_confirmed = tracked.confirmation_round != 0 && progress.unconfirmed_substations.empty();
@@ -188,11 +180,11 @@ void OrderReplicator::update_confirmation(TrackedOrder& tracked) {
     return;
   }
   if (tracked.confirmation_round == 0) {
-    progress.copy_count = std::ranges::count_if(get_own_substations(), [&](const Link& link) {
-      const OrderMergeProgress& merge = link.exchange.get_state().receiver;
-      return includes_version(merge, merge.stored_version, *version);
-    });
+    const OperatorOrder& order = tracked.signed_order.order;
+    progress.copy_count = std::ranges::count_if(
+        get_own_substations(), [&](const Link& link) { return has_copy(link.exchange, order, *version); });
     if (progress.copy_count >= progress.required_copy_count) {
+      progress.is_moved = !sets_ownership(order.action) && replica_.table.concerns_moving_zone(order);
       tracked.confirmation_round = latest_confirmation_round_ = start_round();
       reset_backoffs();
     }
@@ -247,64 +239,28 @@ bool OrderReplicator::knows_orders_of(NodeId substation) const {
   return replica_.has_recovered || (replica_.has_awaited_log && get_link(substation).get_recovered_sequence() > 0);
 }
 
-bool OrderReplicator::awaits_former_area(const ZoneConfig& zone) const {
-  return zone.former_areas && std::ranges::any_of(*zone.former_areas, [&](const FormerArea& former) {
-           if (former.area == config_.area.id || std::ranges::count(as_span(served_areas_), former.area) == 0 ||
-               offered_orders_.has_transferred_area(former.area)) {
-             return false;
-           }
-           bool is_unblocked = false;
-           replica_.table.for_each_area_order([&](const SignedOrder& candidate) {
-             const OperatorOrder& order = candidate.order;
-             is_unblocked |= order.area == config_.area.id && order.action == OrderAction::unblock &&
-                             order.revision >= former.until_revision;
-           });
-           return !is_unblocked;
-         });
-}
-
 bool OrderReplicator::is_catching_up(Timestamp now) const {
-  return !replica_.has_awaited_log || std::chrono::abs(now - received_offer_at_) < OrderLink::kRetryInterval ||
+  return !replica_.has_awaited_log ||
          (!replica_.has_recovered && std::chrono::abs(now - received_order_at_) < OrderLink::kRetryInterval);
 }
 
-void OrderReplicator::add_inherited_orders(MasterStatus& status) const {
-  status.inherited_actions.assign(config_.zones.size(), std::nullopt);
-  for (std::size_t index = 0; index < config_.zones.size(); ++index) {
-    if (has_initial_shadow_mode(std::array{&replica_.table}, config_.zones[index])) {
-      status.inherited_actions[index] = OrderAction::shadow_on;
-    }
-  }
-  replica_.table.for_each_area_order([&](const SignedOrder& candidate) {
-    bool is_active = false;
-    for (std::size_t index = 0; index < config_.zones.size(); ++index) {
-      if (is_inherited_order_active(std::array{&replica_.table}, candidate.order, config_.zones[index])) {
-        status.inherited_actions[index] = candidate.order.action;
-        is_active = true;
-      }
-    }
-    if (is_active && candidate.order.area != config_.area.id) {
-      status.active_orders.push_back(candidate.order);
-    }
-  });
-}
-
 void OrderReplicator::add_status(MasterStatus& status) const {
-  replica_.table.raise_alarms(status.alarms);
-  replica_.table.fill_orders(status.active_orders, [&](const OperatorOrder& order) {
-    return is_inhibiting(order.action) &&
-           (order.scope != OrderScope::area ||
-            (order.area == config_.area.id && replica_.table.find_setting_order(order)->order == order));
+  const OrderTable& table = replica_.table;
+  table.raise_alarms(status.alarms);
+  replica_.raise_rollout_alarms(status.alarms);
+  table.fill_orders(status.settings, [](const OperatorOrder& order) { return !sets_ownership(order.action); });
+  table.fill_orders(status.active_orders, [&](const OperatorOrder& order) {
+    return order.action == OrderAction::shadow_on && order.scope == OrderScope::zone
+               ? table.find_zone_inhibition(ZoneId{order.target}).has_value()
+               : is_inhibiting(order.action);
   });
-  add_inherited_orders(status);
-  status.awaits_former_area.resize(config_.zones.size());
-  for (std::size_t index = 0; index < config_.zones.size(); ++index) {
-    status.awaits_former_area[index] = awaits_former_area(config_.zones[index]);
-  }
+  status.zone_ownerships.resize(config_.zones.size());
+  std::ranges::transform(config_.zones, status.zone_ownerships.begin(), [&](const ZoneConfig& zone) {
+    return ZoneOwnership{zone.id, zone.ownership_id.value_or(0), table.find_zone_inhibition(zone.id)};
+  });
   replica_.table.fill_orders(status.postdated_orders,
                              [&](const OperatorOrder& order) { return is_postdated(order, status.time); });
-  status.alarms.raise_if(Alarm::orders_unknown,
-                         !replica_.has_recovered || std::ranges::count(status.awaits_former_area, true) > 0);
+  status.alarms.raise_if(Alarm::orders_unknown, !replica_.has_recovered);
   for (SubstationLinkStatus& link : status.substations) {
     const OrderLink& exchange = get_link(link.substation);
     link.has_current_orders = exchange.is_synchronized() && exchange.get_state().receiver.rejected_version == 0;

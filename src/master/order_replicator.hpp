@@ -3,7 +3,6 @@
 #include "control/order_link.hpp"
 #include "control/order_quorum.hpp"
 #include "master/detour_sender.hpp"
-#include "master/offered_orders.hpp"
 #include "master/pull_limiter.hpp"
 #include "master/substation_links.hpp"
 
@@ -24,16 +23,12 @@ class OrderReplicator final : private MessageSender {
   void replay_order(const SignedOrder& signed_order) { replica_.replay_order(signed_order); }
   /// `sender` is the peer or a substation of the area.
   void on_message(NodeId sender, const OrderSync& message, Timestamp now);
-  void on_offer(NodeId substation, const OrderOffer& offer, Timestamp now);
   void on_timer(Timestamp now);
 
   const OrderTable& get_table() const { return replica_.table; }
   /// Returns whether the table is known to hold every confirmed order that concerns `substation`.
   bool knows_orders_of(NodeId substation) const;
   bool has_peer_recovered() const { return get_peer_link().get_state().has_recovered; }
-  /// Returns whether `zone` may have a block from a former area that a substation serves, but whose orders none has
-  /// yet recovered and offered. An unblock of the master's area after the zone's move ends the wait.
-  bool awaits_former_area(const ZoneConfig& zone) const;
   /// True while the master reads its log, or is receiving orders that it has yet to recover.
   bool is_catching_up(Timestamp now) const;
   /// `status.substations` must already be filled.
@@ -71,8 +66,8 @@ class OrderReplicator final : private MessageSender {
   /// Returns the latest round that `count` of the area's own substations have answered, by `get_sequence`.
   std::uint64_t find_answered_round(std::size_t count, std::uint64_t (OrderLink::*get_sequence)() const);
   void update_recovery(Timestamp now);
+  bool has_copy(const OrderLink& link, const OperatorOrder& order, std::uint32_t version) const;
   void update_confirmation(TrackedOrder& tracked);
-  void add_inherited_orders(MasterStatus& status) const;
   void reset_backoffs();
   bool is_awaited_for_recovery(const Link& link, Timestamp now) const;
   bool is_settled(const Link& link) const;
@@ -84,11 +79,8 @@ class OrderReplicator final : private MessageSender {
   DetourSender& detours_;
   OrderQuorums quorums_;
   OrderReplica replica_;
-  OfferedOrders offered_orders_;
   /// In the order of SubstationLinks, then the peer.
   std::vector<Link> links_;
-  /// The union of the links' OrderSyncState::areas.
-  AreaList served_areas_;
   std::vector<std::uint64_t> sequences_;
   std::uint64_t latest_recovery_round_ = 1;
   std::uint64_t completed_recovery_round_ = 0;
@@ -103,8 +95,6 @@ class OrderReplicator final : private MessageSender {
   PullLimiter pull_limiter_;
   /// When a message last added an order to the table.
   Timestamp received_order_at_;
-  /// When an offer last brought orders after the start while awaits_former_area() held for a zone.
-  Timestamp received_offer_at_;
   std::size_t next_link_index_ = 0;
   Timestamp last_scan_at_;
 };

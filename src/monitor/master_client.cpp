@@ -138,10 +138,26 @@ std::shared_ptr<const RunningConfig> MasterClient::fetch_running_config() const 
       std::move(status));
 }
 
-OrderedJson MasterClient::post_order(const SignedOrder& signed_order) const {
-  ByteVector bytes;
-  append_encoded(bytes, signed_order);
-  return OrderedJson::parse(fetch_body(kOrdersPath, std::string(bytes.begin(), bytes.end())));
+OrderState MasterClient::fetch_order_state() const {
+  const std::string body = fetch_body(kOrderStatePath);
+  Decoder decoder({reinterpret_cast<const std::uint8_t*>(body.data()), body.size()});
+  auto state = decoder.read_value<OrderState>();
+  if (!decoder.is_valid() || !decoder.is_at_end()) {
+    throw std::runtime_error(fmt::format("the answer of {} cannot be decoded", kOrderStatePath));
+  }
+  return state;
+}
+
+OrderedJson MasterClient::post_orders(std::span<const SignedOrder> orders) const {
+  OrderedJson answer;
+  for (std::size_t first = 0; first < orders.size(); first += kMaxRequestOrderCount) {
+    ByteVector bytes;
+    for (const SignedOrder& order : orders.subspan(first, std::min(kMaxRequestOrderCount, orders.size() - first))) {
+      append_encoded(bytes, order);
+    }
+    answer = OrderedJson::parse(fetch_body(kOrdersPath, std::string(bytes.begin(), bytes.end())));
+  }
+  return answer;
 }
 
 OrderedJson MasterClient::fetch_verified_status() const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <list>
 
+#include "control/order_state.hpp"
 #include "history/decision_record.hpp"
 
 namespace wabp {
@@ -28,6 +29,7 @@ class MasterClient {
   MasterClient& operator=(const MasterClient&) = delete;
 
   const AreaCatalog& get_catalog() const { return catalog_; }
+  const MasterDaemonConfig& get_config() const { return config_; }
   const RuntimeConfig& get_runtime() const { return config_.runtime; }
   std::string get_name() const { return catalog_.get_node_name(config_.master.id); }
 
@@ -47,8 +49,11 @@ class MasterClient {
   /// A master of release 0.4.0 cannot tell, and is assumed to run the client's files. Throws std::runtime_error.
   std::shared_ptr<const RunningConfig> fetch_running_config() const;
 
-  /// Returns the answer of kOrdersPath. Throws std::runtime_error unless the master accepts the order.
-  OrderedJson post_order(const SignedOrder& signed_order) const;
+  /// Throws std::runtime_error.
+  OrderState fetch_order_state() const;
+
+  /// Returns the last answer of kOrdersPath. Throws std::runtime_error unless the master accepts every order.
+  OrderedJson post_orders(std::span<const SignedOrder> orders) const;
 
   /// See HistorySource.
   bool has_retired_area = false;

@@ -97,17 +97,32 @@ SubstationNames find_concerned_substations(const Acceptances& acceptances, const
   return substations;
 }
 
+std::string describe_missing_confirmations(const SubstationNames& substations, const OrderedJson& progress) {
+  std::set<std::string> names;
+  for (const auto& [id, name] : substations) {
+    names.insert(name);
+  }
+  const std::string cause = progress["copy_count"] < progress["required_copy_count"]
+                                ? fmt::format(": {} of the required {} substations have stored it",
+                                              progress["copy_count"].dump(), progress["required_copy_count"].dump())
+                                : "";
+  return fmt::format("NOT confirmed{}{}{}. The masters that accepted the order obey it and keep sending it.\n",
+                     names.empty() ? "" : " by ", fmt::join(names, ", "), cause);
+}
+
 OrderReport check_setting(const Acceptances& acceptances, SubstationNames substations,
                           const SignedOrder& signed_order) {
   OrderReport report{.concerned_count = substations.size()};
   OrderedJson best = {{"superseded", false}, {"copy_count", 0}, {"required_copy_count", 0}};
-  bool is_stored = false;
   for (const Acceptance& acceptance : acceptances) {
     const OrderedJson progress = acceptance.find_progress(signed_order);
     if (progress.is_null()) {
       continue;
     }
-    is_stored |= progress.at("copy_count") >= progress.at("required_copy_count");
+    if (progress.at("copy_count") >= progress.at("required_copy_count")) {
+      report.storing_masters.push_back({acceptance.master, acceptance.running});
+      report.is_moved |= progress.value("moved", false);
+    }
     std::erase_if(substations, [&](const auto& substation) {
       if (!acceptance.has_confirmation(substation.first, signed_order.order, progress)) {
         return false;
@@ -124,7 +139,7 @@ OrderReport check_setting(const Acceptances& acceptances, SubstationNames substa
   const auto lacks_quorums = [](const Acceptance& acceptance) {
     return !acceptance.status.is_null() && !acceptance.status.contains("recent_orders");
   };
-  report.is_confirmed = is_stored && substations.empty();
+  report.is_confirmed = !report.storing_masters.empty() && substations.empty();
   if (report.is_confirmed) {
     report.text =
         fmt::format("Stored at {} substations{}.\n", best["copy_count"].dump(),
@@ -138,16 +153,7 @@ OrderReport check_setting(const Acceptances& acceptances, SubstationNames substa
         "NOT confirmed: the masters run release 0.4.0 or earlier, which passes the order on but cannot confirm that a "
         "quorum has stored it. To finish the upgrade, restart the area's nodes; then give the order again.\n";
   } else {
-    std::set<std::string> names;
-    for (const auto& [id, name] : substations) {
-      names.insert(name);
-    }
-    const std::string cause = best["copy_count"] < best["required_copy_count"]
-                                  ? fmt::format(": {} of the required {} substations have stored it",
-                                                best["copy_count"].dump(), best["required_copy_count"].dump())
-                                  : "";
-    report.text = fmt::format("NOT confirmed{}{}{}. The masters that accepted the order obey it and keep sending it.\n",
-                              names.empty() ? "" : " by ", fmt::join(names, ", "), cause);
+    report.text = describe_missing_confirmations(substations, best);
   }
   return report;
 }
@@ -208,7 +214,7 @@ void record_handover(const MasterClients& masters, const SignedOrder& signed_ord
     // Releases up to 0.5.0 would log it as rejected.
     if (master != acceptances.front().master && running && running->status.contains("plan_id")) {
       try {
-        acceptances.push_back({master, running, master->post_order(signed_order).at("time")});
+        acceptances.push_back({master, running, master->post_orders({&signed_order, 1}).at("time")});
       } catch (const std::runtime_error&) {
         // The report says that the audit entry is not synced.
       }
@@ -275,20 +281,6 @@ void follow_postdated_order(const OrderRecipient& recipient, OperatorOrder& orde
   }
 }
 
-/// While the masters run different revisions, an order inhibits the zones of both, and a reversal rearms them.
-std::uint32_t select_revision(const OrderRecipients& recipients, OrderAction action) {
-  std::set<std::uint32_t> revisions;
-  for (const OrderRecipient& recipient : recipients) {
-    if (recipient.running) {
-      revisions.insert(recipient.running->config.master.area.revision.value_or(0));
-    }
-  }
-  if (revisions.empty()) {
-    return 0;
-  }
-  return is_inhibiting(action) ? *revisions.begin() : *revisions.rbegin();
-}
-
 /// A handover goes to the holder only, which becomes its target.
 void select_recipients(const MasterClients& masters, OperatorOrder& order, OrderRecipients& recipients) {
   const bool is_handover = order.action == OrderAction::handover;
@@ -322,9 +314,6 @@ OrderReport execute_order(const MasterClients& masters, OrderRecipients recipien
       order.location.reset();  // Releases up to 0.5.0 cannot decode it.
     }
   }
-  if (order.scope == OrderScope::area && is_setting(order.action)) {
-    order.revision = select_revision(recipients, order.action);
-  }
   const SignedOrder signed_order = sign_order(order, key);
   std::string text = recipients.empty() ? "None of the given masters is known to hold authority.\n" : "";
   Acceptances acceptances;
@@ -334,7 +323,7 @@ OrderReport execute_order(const MasterClients& masters, OrderRecipients recipien
       continue;
     }
     try {
-      acceptances.push_back({master, running, master->post_order(signed_order).at("time")});
+      acceptances.push_back({master, running, master->post_orders({&signed_order, 1}).at("time")});
       observer.on_accepted(master->get_catalog().get_master().id);
       text += fmt::format("{}: accepted\n", master->get_name());
     } catch (const std::runtime_error& error) {

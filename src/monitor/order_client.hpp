@@ -13,6 +13,10 @@ struct OrderReport {
   std::size_t concerned_count = 0;
   /// The areas whose commands those substations execute. Empty if they have not reported them.
   std::set<AreaId> commanding_areas;
+  /// The masters that have seen a write quorum store it.
+  OrderRecipients storing_masters;
+  /// See OrderProgress::is_moved. Such an order binds only if a rollout has saved it too.
+  bool is_moved = false;
 };
 
 /// Learns each step of an order as soon as the client sees it.

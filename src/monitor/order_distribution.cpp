@@ -63,6 +63,9 @@ class OrderDistribution {
     // With one time of issue, all areas put two concurrent commands in the same sequence.
     order_.issued_at = read_system_time();
     execute_in_areas(areas);
+    if (order_.scope == OrderScope::zone && order_.action == OrderAction::block && report_.is_moved) {
+      redirect_zone_block(areas);
+    }
     if (order_.scope == OrderScope::area && is_inhibiting(order_.action)) {
       check_moving_zones();
     }
@@ -74,6 +77,9 @@ class OrderDistribution {
     execute_in_areas(add_recipients(blocking_areas));
     if (order_.scope == OrderScope::breaker && order_.action != OrderAction::trip_test && report_.concerned_count > 0) {
       execute_in_remaining_areas();
+      // In the middle of a rollout, no master may run a zone that moves.
+      report_.is_moved |= order_.action == OrderAction::block && report_.is_confirmed && has_planned_zones() &&
+                          !own_all_tripping_zones(report_.storing_masters, TerminalId{order_.target});
     }
     if (order_.action == OrderAction::unblock && report_.is_confirmed && report_.concerned_count == 0) {
       execute_in_new_owners();
@@ -93,31 +99,54 @@ class OrderDistribution {
     return areas;
   }
 
-  /// Returns the target's areas. Before a rollout that moves a zone, its block goes to the area that still runs it.
-  std::set<AreaId> find_running_areas() {
-    const auto runs_zone = [&](const OrderRecipient& recipient) {
-      return recipient.running && recipient.running->catalog.find_zone(ZoneId{order_.target}) != nullptr;
-    };
-    if (order_.scope != OrderScope::zone || order_.action != OrderAction::block ||
-        std::ranges::any_of(recipients_, runs_zone)) {
-      return target_.areas;
-    }
-    add_recipients(list_all_areas());
-    const auto owner = std::ranges::find_if(recipients_, runs_zone);
-    if (owner != recipients_.end()) {
-      return {owner->master->get_catalog().get_area().id};
-    }
-    for (const OrderRecipient& recipient : recipients_) {
-      const ZoneConfig* zone = recipient.master->get_catalog().find_zone(ZoneId{order_.target});
-      if (recipient.running && zone != nullptr && zone->former_areas && !zone->former_areas->empty()) {
-        add_failure(
-            fmt::format("area {} may still run this zone, but its masters are not in the given files or do not answer. "
-                        "Give the order with the files that they run",
-                        to_underlying(zone->former_areas->back().area)));
-        break;
+  /// Returns the areas of the queried masters that run a zone with the target.
+  std::set<AreaId> list_owners() const {
+    std::set<AreaId> areas;
+    for (const auto& [master, running, error] : recipients_) {
+      if (running && concerns_substation(make_area_order(running->config.master.area.id), running->config.master.zones,
+                                         std::nullopt)) {
+        areas.insert(running->config.master.area.id);
       }
     }
-    return target_.areas;
+    return areas;
+  }
+
+  /// Returns the target's areas. While a rollout is pending, a block goes to those that run the target.
+  std::set<AreaId> find_running_areas() {
+    if (order_.scope == OrderScope::area || order_.action != OrderAction::block) {
+      return target_.areas;
+    }
+    if (list_owners().empty()) {
+      add_recipients(list_all_areas());
+    }
+    std::set<AreaId> areas = list_owners();
+    if (areas.empty()) {
+      return target_.areas;
+    }
+    if (order_.scope == OrderScope::breaker) {
+      std::ranges::set_difference(target_.areas, list_answered_areas(), std::inserter(areas, areas.end()));
+    }
+    return areas;
+  }
+
+  /// A zone trips for one area at a time, so the confirmation of any that has adopted it suffices.
+  void redirect_zone_block(const std::set<AreaId>& tried_areas) {
+    add_recipients(list_all_areas());
+    for (const AreaId area : list_owners()) {
+      if (report_.is_moved && !tried_areas.contains(area)) {
+        const std::string text = report_.text;
+        report_ = execute_order(masters_, recipients_, make_area_order(area), key_, timeout_);
+        report_.text.insert(0, text);
+      }
+    }
+  }
+
+  /// Configurations that were not written by the planner may lack the zones that own_all_tripping_zones() needs.
+  bool has_planned_zones() const {
+    return std::ranges::any_of(report_.storing_masters, [](const OrderRecipient& recipient) {
+      return std::ranges::count(recipient.running->config.master.zones, ZoneKind::breaker_failure, &ZoneConfig::kind) >
+             0;
+    });
   }
 
   std::set<AreaId> list_all_areas() const {
@@ -147,60 +176,26 @@ class OrderDistribution {
       const auto zones =
           recipient.running ? std::span(recipient.running->config.master.zones) : std::span<const ZoneConfig>();
       if (const auto zone = std::ranges::find_if(zones, is_moving); zone != zones.end()) {
-        add_moving_zone_failure(*zone, zone->area, planned_areas.at(zone->id));
+        report_moving_zone(*zone, zone->area, planned_areas.at(zone->id));
         return;
       }
     }
     // The given files lack the former area if it is being merged into this one.
-    for (const OrderRecipient& recipient : recipients_) {
-      if (const ZoneConfig* zone = find_arriving_zone(recipient)) {
-        add_moving_zone_failure(*zone, zone->former_areas->back().area, zone->area);
-        return;
-      }
-    }
-    if (const std::optional<AreaId> area = find_unanswered_former_area()) {
-      add_failure(fmt::format("area {} may still run a zone that moves to this area, {}", to_underlying(*area),
-                              kUnansweredAdvice));
-    }
-  }
-
-  /// Returns a zone that the given files move into the target area, and that its master `recipient` does not run yet.
-  const ZoneConfig* find_arriving_zone(const OrderRecipient& recipient) const {
-    for (const ZoneConfig& zone : recipient.master->get_catalog().get_master().zones) {
-      if (recipient.running && target_.areas.contains(zone.area) && zone.former_areas && !zone.former_areas->empty() &&
-          zone.former_areas->back().until_revision > recipient.running->config.master.area.revision.value_or(0) &&
-          recipient.running->catalog.find_zone(zone.id) == nullptr) {
-        return &zone;
-      }
-    }
-    return nullptr;
-  }
-
-  void add_moving_zone_failure(const ZoneConfig& zone, AreaId running_area, AreaId planned_area) {
-    add_failure(fmt::format(
-        R"(zone "{}" runs in area {}, but the given files have it in area {}, so the order covers other zones than )"
-        "those files show. Block each zone that moves, or give the order to both areas with the running files",
-        zone.name, to_underlying(running_area), to_underlying(planned_area)));
-  }
-
-  /// A substation whose files differ from the master's may still obey the former area of a zone.
-  std::optional<AreaId> find_unanswered_former_area() const {
-    const std::set<AreaId> answered_areas = list_answered_areas();
     for (const auto& [master, running, error] : recipients_) {
-      if (!running || !target_.areas.contains(master->get_catalog().get_area().id) ||
-          !running->status.at("alarms").get<std::set<std::string>>().contains("config_mismatch")) {
-        continue;
-      }
-      const MasterConfig& config = running->config.master;
-      for (const ZoneConfig& zone : config.zones) {
-        for (const FormerArea& former : zone.former_areas.value_or(std::vector<FormerArea>())) {
-          if (former.until_revision == config.area.revision && !answered_areas.contains(former.area)) {
-            return former.area;
-          }
+      for (const ZoneConfig& zone : master->get_catalog().get_master().zones) {
+        if (running && target_.areas.contains(zone.area) && zone.former_areas && !zone.former_areas->empty() &&
+            running->catalog.find_zone(zone.id) == nullptr) {
+          report_moving_zone(zone, zone.former_areas->back().area, zone.area);
+          return;
         }
       }
     }
-    return std::nullopt;
+  }
+
+  void report_moving_zone(const ZoneConfig& zone, AreaId running_area, AreaId planned_area) {
+    report_.is_moved = true;
+    report_.text += fmt::format("Zone \"{}\" runs in area {}, but the given files have it in area {}.\n", zone.name,
+                                to_underlying(running_area), to_underlying(planned_area));
   }
 
   std::set<AreaId> list_answered_areas() const {
@@ -265,6 +260,8 @@ class OrderDistribution {
       report_.text += report.text;
       report_.concerned_count = std::max(report_.concerned_count, report.concerned_count);
       report_.commanding_areas.merge(report.commanding_areas);
+      std::ranges::copy(report.storing_masters, std::back_inserter(report_.storing_masters));
+      report_.is_moved |= report.is_moved;
     }
   }
 

@@ -7,7 +7,7 @@ namespace wabp {
 
 /// Gives the action and reason of `order` to every area that can trip `target` by the client's files or by the running
 /// nodes, and an unblock also to every area that holds the block. It is confirmed only once each of them has confirmed
-/// it. Throws InputError if no area has the target or its block.
+/// it; see also OrderReport::is_moved. Throws InputError if no area has the target or its block.
 OrderReport distribute_order(const MasterClients& masters, OperatorOrder order, const OrderTarget& target,
                              const OperatorKey& key, Duration timeout);
 

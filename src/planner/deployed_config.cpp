@@ -49,10 +49,14 @@ void apply_registry(const Plan& plan, Config& config) {
     for (const ZoneMove& move : get_zone_moves(plan)) {
       if (std::ranges::count(move.zones, zone.id) > 0) {
         former_areas.push_back({move.from_area, move.revision, move.was_in_initial_shadow_mode});
+        zone.ownership_id = move.ownership_id;
       }
     }
     if (!former_areas.empty()) {
       zone.former_areas = std::move(former_areas);
+    }
+    if (const auto& ids = plan.registry.zones_with_gained_breakers; ids && std::ranges::count(*ids, zone.id) > 0) {
+      zone.has_gained_breaker = true;
     }
   }
 }
@@ -62,7 +66,7 @@ void apply_registry(const Plan& plan, Config& config) {
 MasterConfig apply_permanent_ids(const Plan& plan, MasterConfig config) {
   apply_registry(plan, config);
   for (const ZoneMove& move : get_zone_moves(plan)) {
-    if (move.from_area == config.area.id || move.to_area == config.area.id) {
+    if (!move.ownership_id && (move.from_area == config.area.id || move.to_area == config.area.id)) {
       config.area.revision = move.revision;
     }
   }

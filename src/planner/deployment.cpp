@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "config/config_file.hpp"
+#include "files/file_writer.hpp"
 #include "planner/deployed_config.hpp"
 #include "planner/node_config.hpp"
 #include "planner/partition/parallel_shards.hpp"
@@ -47,6 +48,16 @@ std::filesystem::path get_node_config_path(const std::filesystem::path& director
 
 std::filesystem::path get_node_key_path(const std::filesystem::path& directory, const PlanNode& node) {
   return get_node_directory(directory, node) / kKeyFileName;
+}
+
+void remove_running_files(const std::filesystem::path& directory) {
+  const std::filesystem::path discarded_directory = directory / ".running.discarded";
+  std::filesystem::remove_all(discarded_directory);
+  if (std::filesystem::exists(directory / kRunningDirectoryName)) {
+    std::filesystem::rename(directory / kRunningDirectoryName, discarded_directory);
+    sync_parent_directory(discarded_directory);
+    std::filesystem::remove_all(discarded_directory);
+  }
 }
 
 OperatorKey make_default_operator_key(const std::filesystem::path& directory, const std::vector<KeyRing>& key_rings) {

@@ -13,6 +13,10 @@ inline constexpr std::string_view kConfigFileName = "config.toml";
 inline constexpr std::string_view kKeyFileName = "keys.toml";
 inline constexpr std::string_view kDataDirectoryName = "data";
 inline constexpr std::string_view kOperatorKeyFileName = "operator.key";
+/// While a revision's moves are not committed, this subdirectory has the nodes' earlier files. Once the rollout has
+/// begun, it also has the state file.
+inline constexpr std::string_view kRunningDirectoryName = "running";
+inline constexpr std::string_view kRolloutStateFileName = "rollout.state";
 
 /// The functions may be called from several threads at once. A NodeId parameter is an index into Plan::nodes.
 struct DeploymentOptions {
@@ -35,6 +39,9 @@ std::filesystem::path get_node_directory(const std::filesystem::path& directory,
 std::filesystem::path get_node_config_path(const std::filesystem::path& directory, const PlanNode& node);
 
 std::filesystem::path get_node_key_path(const std::filesystem::path& directory, const PlanNode& node);
+
+/// Removes the running directory atomically, if there is one. Throws std::system_error.
+void remove_running_files(const std::filesystem::path& directory);
 
 /// Reads `directory`/operator.key or, if it is missing, derives a key from `key_rings`, so that all machines of a run
 /// get the same one.

@@ -67,8 +67,10 @@ struct ZoneMove {
   std::vector<ZoneId> zones;
   /// See FormerArea::was_in_initial_shadow_mode.
   std::optional<bool> was_in_initial_shadow_mode;
+  /// See ZoneConfig::ownership_id. Absent in the moves of release 0.6.0.
+  std::optional<std::uint32_t> ownership_id;
 };
-BOOST_DESCRIBE_STRUCT(ZoneMove, (), (revision, from_area, to_area, zones, was_in_initial_shadow_mode))
+BOOST_DESCRIBE_STRUCT(ZoneMove, (), (revision, from_area, to_area, zones, was_in_initial_shadow_mode, ownership_id))
 
 /// A zone that the plan no longer has, and the area that last owned it.
 struct RemovedZone {
@@ -90,9 +92,12 @@ struct IdRegistry {
   /// Oldest first.
   std::optional<std::vector<ZoneMove>> zone_moves;
   std::optional<std::vector<RemovedZone>> removed_zones;
+  /// See ZoneConfig::has_gained_breaker.
+  std::optional<std::vector<ZoneId>> zones_with_gained_breakers;
 };
 BOOST_DESCRIBE_STRUCT(IdRegistry, (),
-                      (plan_id, substations, areas, buses, branches, terminals, zone_moves, removed_zones))
+                      (plan_id, substations, areas, buses, branches, terminals, zone_moves, removed_zones,
+                       zones_with_gained_breakers))
 
 inline std::span<const RemovedZone> get_removed_zones(const IdRegistry& registry) {
   return registry.removed_zones ? std::span(*registry.removed_zones) : std::span<const RemovedZone>();

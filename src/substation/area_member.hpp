@@ -29,15 +29,11 @@ class AreaMember {
   }
   void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
-  void on_master_message(const Envelope& envelope, const OrderOfferReceipt& receipt, Timestamp /*now*/) {
-    order_receiver_.on_offer_receipt(envelope.sender, receipt);
-  }
   void on_master_message(const Envelope& envelope, const RejectionCopy& copy, Timestamp now);
   bool on_order_query(NodeId sender, const OrderQuery& query, Timestamp now) {
     return order_receiver_.on_query(sender, query, now);
   }
   void replay_order(const SignedOrder& signed_order) { order_receiver_.replay_order(signed_order); }
-  void adopt_blocks() { order_receiver_.adopt_blocks(); }
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_dropped_datagram(ByteSpan datagram, DropCause cause, Timestamp received_at);
   void on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now);

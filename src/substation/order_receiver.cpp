@@ -1,7 +1,5 @@
 #include "substation/order_receiver.hpp"
 
-#include "control/block_transfer.hpp"
-#include "control/inherited_orders.hpp"
 #include "control/order_signature.hpp"
 
 namespace wabp {
@@ -13,42 +11,35 @@ OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, c
       zones_(zones),
       replica_(area, station.config.zones, OrderRole::substation, station.log, started_at),
       links_{OrderLink(replica_, area.masters[0], 0, station.endpoint),
-             OrderLink(replica_, area.masters[1], 1, station.endpoint)},
-      offerers_{OrderOfferer(links_[0], station.endpoint, station.config, started_at),
-                OrderOfferer(links_[1], station.endpoint, station.config, started_at)} {
-  station.order_tables.push_back(&replica_.table);
+             OrderLink(replica_, area.masters[1], 1, station.endpoint)} {
+  station.order_replicas.push_back(&replica_);
   for (const AreaConfig& served_area : station.config.areas) {
     add_areas(std::array{served_area.id}, replica_.areas);
   }
 }
 
 bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
-  const auto inherits_order = [&](const LocalZone& local) {
-    return local.config->id == zone && has_inherited_order(station_.order_tables, *local.config);
-  };
-  return replica_.table.is_blocked(zone, breaker) || std::ranges::any_of(zones_, inherits_order) ||
-         is_latest_order_block(OrderScope::zone, to_underlying(zone)) ||
-         is_latest_order_block(OrderScope::breaker, to_underlying(breaker));
+  const OperatorOrder setting{.scope = OrderScope::breaker, .target = to_underlying(breaker)};
+  const OrderTable& own_table = station_.order_replicas.front()->table;
+  if (own_table.has_block(setting.scope, setting.target)) {
+    const SignedOrder* order = replica_.table.find_setting_order(setting);
+    if (order == nullptr || order->order.issued_at <= own_table.find_setting_order(setting)->order.issued_at) {
+      return true;
+    }
+  }
+  return replica_.table.is_blocked(zone, breaker);
 }
 
-bool OrderReceiver::is_latest_order_block(OrderScope scope, std::uint32_t target) const {
-  const SignedOrder* latest = find_latest_order(station_.order_tables, scope, target);
-  return latest != nullptr && is_inhibiting(latest->order.action);
+bool OrderReceiver::awaits_own_area() const {
+  const OrderReplica* own_replica = station_.order_replicas.front();
+  return own_replica != &replica_ && !own_replica->has_recovered &&
+         std::ranges::any_of(zones_, [](const LocalZone& zone) { return zone.config->has_gained_breaker == true; });
 }
 
 void OrderReceiver::replay_order(const SignedOrder& signed_order) {
-  // The log does not say into which area's table an order was transferred. The masters supply those.
+  // The log does not say to which area's table release 0.6.0 added another area's order. The masters supply those.
   if (signed_order.order.area == area_.id) {
     replica_.replay_order(signed_order);
-  }
-}
-
-void OrderReceiver::adopt_blocks() {
-  if (!has_recovered()) {
-    return;
-  }
-  for (const LocalZone& zone : zones_) {
-    transfer_blocks(station_.order_tables, *zone.config, replica_.table);
   }
 }
 
@@ -108,9 +99,10 @@ void OrderReceiver::send_queries(Timestamp now) {
 }
 
 void OrderReceiver::update_recovery() {
-  replica_.has_recovered |= replica_.has_awaited_log && std::ranges::any_of(links_, [](const OrderLink& link) {
-                              return link.get_state().has_read_quorum && link.has_merged_state();
-                            });
+  replica_.has_recovered |=
+      replica_.has_awaited_log && !awaits_own_area() && std::ranges::any_of(links_, [](const OrderLink& link) {
+        return link.get_state().has_read_quorum && link.has_merged_state();
+      });
 }
 
 void OrderReceiver::on_timer(Timestamp now) {
@@ -125,12 +117,6 @@ void OrderReceiver::on_timer(Timestamp now) {
     }
   }
   send_queries(now);
-  if (has_recovered()) {
-    add_areas(std::array{area_.id}, station_.recovered_areas);
-  }
-  for (OrderOfferer& offerer : offerers_) {
-    offerer.send_due_offer(station_.order_tables, replica_.table, station_.recovered_areas, now);
-  }
 }
 
 std::optional<Verdict> OrderReceiver::find_test_error(const TripTest& test, Duration latency, Timestamp now) const {

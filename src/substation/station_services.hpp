@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/order_table.hpp"
+#include "control/order_replica.hpp"
 #include "core/equipment_ports.hpp"
 #include "measurement/station_monitor.hpp"
 #include "replication/log_service.hpp"
@@ -23,10 +23,8 @@ struct StationServices {
   StationMonitor monitor;
   CoreReporter core_reporter;
   RecordHistory history;
-  /// One for each area, and one for the areas that the substation has left.
-  std::vector<const OrderTable*> order_tables;
-  /// The areas whose orders the substation has recovered.
-  AreaList recovered_areas;
+  /// In the order of SubstationConfig::areas.
+  std::vector<const OrderReplica*> order_replicas;
 };
 
 }  // namespace wabp

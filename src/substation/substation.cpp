@@ -29,7 +29,6 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
       last_recorded_tick_(last_read_tick_) {
   // A replacement's first frames must displace those of its predecessor.
   station_.endpoint.assume_reachable(start.time);
-  station_.order_tables.push_back(&former_area_orders_);
   for (std::size_t area_index = 0; area_index < config.areas.size(); ++area_index) {
     members_.push_back(std::make_unique<AreaMember>(station_, area_index, start.time));
   }
@@ -130,7 +129,6 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
       fill_station_status(status);
       member->add_status(status);
       member->send_heartbeats(status.alarms, now_);
-      member->adopt_blocks();
     }
     log_epoch();
   }
@@ -139,13 +137,6 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
     for (const auto& member : members_) {
       member->replay_order(entry->signed_order);
     }
-    restore_former_area_order(entry->signed_order);
-  }
-}
-
-void Substation::restore_former_area_order(const SignedOrder& signed_order) {
-  if (std::ranges::count(station_.config.areas, signed_order.order.area, &AreaConfig::id) == 0) {
-    former_area_orders_.restore_order(signed_order, true);
   }
 }
 
@@ -227,7 +218,6 @@ SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> meas
   for (const auto& member : members_) {
     member->add_to_snapshot(snapshot);
   }
-  former_area_orders_.append_orders(snapshot.orders);
   for (int age_ms = RecordHistory::kTickCount - 1; age_ms >= 0; --age_ms) {
     const Tick tick = last_recorded_tick_ - age_ms * 1ms;
     if (const auto records = station_.history.find_records(tick); !records.empty()) {
@@ -244,9 +234,6 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
   }
   for (const auto& member : members_) {
     member->restore_snapshot(snapshot, now_);
-  }
-  for (const SignedOrder& order : snapshot.orders) {
-    restore_former_area_order(order);
   }
   if (snapshot.layout != get_layout(station_.config)) {
     return;
@@ -273,6 +260,10 @@ void Substation::fill_station_status(SubstationStatus& status) const {
   status = {.time = now_, .log = station_.log.get_status(), .traffic = station_.endpoint.get_counters()};
   status.alarms = get_log_alarms(status.log);
   station_.clock_monitor.raise_alarms(status.alarms);
+  // The masters of a moving zone's area may not know this substation yet, or any longer.
+  for (const OrderReplica* replica : station_.order_replicas) {
+    replica->raise_rollout_alarms(status.alarms);
+  }
   status.alarms.raise_if(Alarm::bad_measurement, station_.monitor.has_measurement_alarm() ||
                                                      station_.core_reporter.has_failed_core(station_.monitor) ||
                                                      measurement_source_.has_failed_input(now_) ||

@@ -40,7 +40,6 @@ class Substation final : public Node {
   /// Returns false unless `datagram` is from `master` to another substation of `area`.
   bool relay_datagram(NodeId master, const AreaConfig& area, ByteSpan datagram);
   /// Keeps a stored order if it was given to an area that the substation has left.
-  void restore_former_area_order(const SignedOrder& signed_order);
   /// Logs an EpochEntry at the start and with the first epoch.
   void log_epoch();
   /// Returns false if `tick` repeats an earlier one and must be skipped. After a large regression it resets the
@@ -54,9 +53,6 @@ class Substation final : public Node {
   MeasurementSource& measurement_source_;
   UrgencyDetector urgency_detector_;
   std::vector<std::unique_ptr<AreaMember>> members_;
-  /// Has an id that no plan issues.
-  AreaConfig former_areas_{.id = AreaId{UINT16_MAX}};
-  OrderTable former_area_orders_{former_areas_, station_.config.zones, station_.log};
   Timestamp now_;
   /// The latest tick that was read, and the highest for which records were made.
   Tick last_read_tick_;

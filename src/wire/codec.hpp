@@ -34,6 +34,8 @@ inline constexpr std::uint8_t kHasVoltageAngleBit = 1U << 7U;
 inline constexpr std::uint8_t kHasLocationBit = 1U << 7U;
 /// Likewise for OperatorOrder::revision, unless that is 0.
 inline constexpr std::uint8_t kHasRevisionBit = 1U << 6U;
+/// Likewise for OperatorOrder::ownership_id.
+inline constexpr std::uint8_t kHasOwnershipIdBit = 1U << 5U;
 /// TerminalRecord::unit_skew is encoded in the four high bits of the exponent of TerminalRecord::currents.
 inline constexpr std::uint8_t kUnitSkewFactor = 1U << 4U;
 /// Decoded times and durations are below this magnitude (the year 2116), so that no sum of two overflows.
@@ -168,7 +170,8 @@ class Encoder {
     write(order.area);
     write(order.action);
     write(static_cast<std::uint8_t>(to_underlying(order.scope) | (order.location ? kHasLocationBit : 0) |
-                                    (order.revision != 0 ? kHasRevisionBit : 0)));
+                                    (order.revision != 0 ? kHasRevisionBit : 0) |
+                                    (order.ownership_id != 0 ? kHasOwnershipIdBit : 0)));
     write(order.target);
     write(order.issued_at);
     write(order.operator_name);
@@ -176,8 +179,10 @@ class Encoder {
     if (order.location) {
       write(*order.location);
     }
-    if (order.revision != 0) {
-      write(order.revision);
+    for (const std::uint32_t value : {order.revision, order.ownership_id}) {
+      if (value != 0) {
+        write(value);
+      }
     }
   }
 
@@ -317,7 +322,7 @@ class Decoder {
     read(order.area);
     read(order.action);
     const auto scope_byte = read_value<std::uint8_t>();
-    order.scope = static_cast<OrderScope>(scope_byte % kHasRevisionBit);
+    order.scope = static_cast<OrderScope>(scope_byte % kHasOwnershipIdBit);
     check_enumerator(order.scope);
     read(order.target);
     read(order.issued_at);
@@ -327,10 +332,13 @@ class Decoder {
     if (scope_byte >= kHasLocationBit) {
       read(order.location.emplace());
     }
-    order.revision = 0;
-    if ((scope_byte & kHasRevisionBit) != 0) {
-      read(order.revision);
-      check_condition(order.revision != 0);
+    for (const auto& [bit, value] :
+         {std::pair(kHasRevisionBit, &order.revision), {kHasOwnershipIdBit, &order.ownership_id}}) {
+      *value = 0;
+      if ((scope_byte & bit) != 0) {
+        read(*value);
+        check_condition(*value != 0);
+      }
     }
   }
 

@@ -59,6 +59,8 @@ struct OrderSyncState {
   OrderMergeProgress receiver;
   /// From a substation: every area whose commands it executes.
   AreaList areas;
+  /// Like `digest`, for the orders with sets_ownership() alone.
+  std::uint64_t ownership_digest = 0;
 };
 
 /// Between a master and its peer or a substation, after a start and after a new order.
@@ -90,24 +92,6 @@ struct TripTestResult {
   Duration latency{};
 };
 
-/// From a substation to a master: orders that it holds for other areas. The master selects those on its own plant.
-struct OrderOffer {
-  static constexpr std::uint8_t kTypeCode = 99;
-  static constexpr std::uint32_t kCurrentRevision = UINT32_MAX;
-  std::uint64_t offer_id = 0;
-  OrderPage page;
-  /// For each order, the revision in which the sender left the order's area, or kCurrentRevision. The order may have
-  /// been lifted since, so it does not count for plant that moved later. With 0 it counts for none.
-  std::array<std::uint32_t, kMaxPageOrders> until_revisions{};
-  /// The areas whose orders the sender has recovered, and the master has received in earlier offers.
-  AreaList completed_areas;
-};
-
-struct OrderOfferReceipt {
-  static constexpr std::uint8_t kTypeCode = 100;
-  std::uint64_t offer_id = 0;
-};
-
 /// Between substations: asks which of `orders` the receiver holds for `area`, or answers with those.
 struct OrderQuery {
   static constexpr std::uint8_t kTypeCode = 101;
@@ -122,7 +106,6 @@ struct RejectionCopy {
   RejectedOrderEntry entry;
 };
 
-using ControlMessage =
-    std::variant<OrderSync, TripTest, TripTestResult, OrderOffer, OrderOfferReceipt, OrderQuery, RejectionCopy>;
+using ControlMessage = std::variant<OrderSync, TripTest, TripTestResult, OrderQuery, RejectionCopy>;
 
 }  // namespace wabp

@@ -12,9 +12,8 @@ namespace {
 constexpr Duration kIsolationTimeout = 200ms;
 
 TrafficClass get_traffic_class(const Message& message) {
-  using BulkMessage =
-      boost::mp11::mp_push_back<ReplicationMessage, Frame, MasterHeartbeat, SubstationHeartbeat, OrderSync, OrderOffer,
-                                OrderOfferReceipt, OrderQuery, RejectionCopy, PathProbe>;
+  using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, Frame, MasterHeartbeat, SubstationHeartbeat,
+                                                OrderSync, OrderQuery, RejectionCopy, PathProbe>;
   return std::visit(
       []<class T>(const T&) { return AlternativeOf<T, BulkMessage> ? TrafficClass::bulk : TrafficClass::urgent; },
       message);

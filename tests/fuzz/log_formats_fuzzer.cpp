@@ -1,4 +1,5 @@
 #include "history/log_page.hpp"
+#include "monitor/rollout_directory.hpp"
 #include "replication/log_batch.hpp"
 #include "storage/stored_format.hpp"
 
@@ -12,6 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   wabp::decode_entry_blob(input, record);
   wabp::ByteVector checksummed(input.begin(), input.end());
   wabp::append_encoded(checksummed, wabp::compute_log_hash(input));
+  wabp::decode_rollout_state(checksummed);
+  wabp::Decoder(input).read_value<wabp::OrderState>();
   try {
     if (size % 2 == 0) {
       wabp::decode_log_page({reinterpret_cast<const char*>(data), size});

@@ -271,7 +271,7 @@ TEST_F(AdminService, BlockThatAwaitsItsAcceptanceDelaysNoStatusAndNoOtherOrder) 
   }
   const MasterClients clients = make_clients();
   EXPECT_FALSE(clients.front().fetch_status().contains("error"));
-  EXPECT_NO_THROW(clients.front().post_order(sign_order({.action = OrderAction::unblock}, key)));
+  EXPECT_NO_THROW(clients.front().post_orders(std::array{sign_order({.action = OrderAction::unblock}, key)}));
   EXPECT_EQ(blocks.count_pending(), 20);
 }
 
@@ -301,7 +301,7 @@ TEST_F(AdminService, IdleConnectionsDelayNoOrderAndNoQuery) {
     for (const char* text : {"", "GET / HT"}) {
       OpenConnections idle_clients(*read_published_address(primary.runtime.data_directory), count, text);
       order.issued_at = std::chrono::system_clock::now();
-      EXPECT_NO_THROW(clients.front().post_order(sign_order(order, key)));
+      EXPECT_NO_THROW(clients.front().post_orders(std::array{sign_order(order, key)}));
       EXPECT_THAT(client.Get("/api/v1/decisions")->body, HasSubstr("7-1-5"));
       // The answers did not have to wait for the idle connections' timeout.
       EXPECT_GE(idle_clients.count_pending(), 70);

@@ -70,8 +70,18 @@ TEST_F(ReleasedPlan, ABlockedElementCannotBeRemovedButAnotherCan) {
   EXPECT_THAT(plan_grid({"--dry-run"}, 2), HasSubstr("`wabp unblock`"));
 }
 
-TEST_F(ReleasedPlan, ABlockedBreakerCannotPassToAnotherArea) {
-  EXPECT_THAT(plan_grid({"--areas", "8", "--min-master-distance-km", "0"}, 2), HasSubstr("Orders hold for one area"));
+TEST_F(ReleasedPlan, ABlockedBreakerPassesToAnotherAreaOnlyByARollout) {
+  const MasterConfig running = read_master().master;
+  EXPECT_THAT(plan_grid({"--areas", "8", "--min-master-distance-km", "0"}), HasSubstr("wabp rollout begin"));
+  EXPECT_EQ(read_master_config(get_path("run/running/nodes/area0-primary/config.toml")).master.zones.size(),
+            running.zones.size());
+  for (const auto& [name, files] : read_node_files()) {
+    if (name.ends_with("-primary")) {
+      for (const ZoneConfig& zone : read_master_config(get_path("run/nodes/" + name + "/config.toml")).master.zones) {
+        EXPECT_EQ(zone.ownership_id.has_value(), zone.area != running.area.id) << zone.name;
+      }
+    }
+  }
 }
 
 TEST_F(ReleasedPlan, VerifyChecksItsNodeFiles) {
@@ -96,6 +106,7 @@ TEST_F(ReleasedPlan, ItsLogDoesNotVouchForAMasterThatRunsElsewhere) {
 
 TEST_F(ReleasedPlan, PlantNeitherEntersNorLeavesShadowModeByAMove) {
   plan_grid({"--areas", "2", "--min-master-distance-km", "0", "--skip-block-check"});
+  std::filesystem::remove_all(get_path("run/running"));  // As a commit does.
   const auto move_tie_line = [](Json& plan) {
     const std::size_t owner = plan["areas"][0]["tie_lines"].empty() ? 1 : 0;
     plan["areas"][1 - owner]["tie_lines"] += plan["areas"][owner]["tie_lines"][0];

@@ -3,7 +3,6 @@
 #include "planner/revision_fixture.hpp"
 #include "runtime/udp_socket.hpp"
 #include "storage/threaded_log_service.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -41,6 +40,8 @@ class ZoneOwner : public RevisionTest {
     });
     run_planner({"--verify", get_path("run")});
   }
+  /// Leaves the directory as a commit does.
+  void commit_files() const { std::filesystem::remove_all(get_path("run/running")); }
   void edit_lines(const std::string& text, const std::string& replacement) const {
     directory.write_file("grid/lines.csv",
                          boost::replace_first_copy(directory.read_file("grid/lines.csv"), text, replacement));
@@ -67,30 +68,84 @@ class ZoneOwner : public RevisionTest {
 TEST_F(ZoneOwner, TieLineReturnsToItsLastOwner) {
   for (const int owner : {0, 1}) {
     move_tie_line(owner);
+    commit_files();
     plan_outage();
     plan_grid();
     EXPECT_EQ(to_underlying(read_tie_line().area), owner);
     EXPECT_FALSE(read_plan()["ids"].contains("removed_zones"));
+    EXPECT_FALSE(std::filesystem::exists(get_path("run/running")));
   }
 }
 
-TEST_F(ZoneOwner, ReturnToAnotherAreaIsRecordedAsAMove) {
+TEST_F(ZoneOwner, ReturnToAnotherAreaIsAMove) {
   move_tie_line(1);
-  log_order({.area = AreaId{1}, .action = OrderAction::block});
+  commit_files();
+  const std::optional<std::uint32_t> former_id = read_tie_line().ownership_id;
   plan_outage();
   // Every other zone of area 1 has moved before L4 returns.
   const std::string lines = directory.read_file("grid/lines.csv");
   edit_lines("\nL4,", "\nSpare,");
-  plan_grid({"--areas", "1", "--skip-block-check"});
+  plan_grid({"--areas", "1"});
+  commit_files();
   directory.write_file("grid/lines.csv", lines);
+  EXPECT_THAT(plan_grid(), testing::HasSubstr("wabp rollout begin"));
+  EXPECT_EQ(read_tie_line().former_areas.value().back().area, AreaId{1});
+  EXPECT_NE(read_tie_line().ownership_id.value(), former_id);
+}
+
+TEST_F(ZoneOwner, MoveKeepsTheRunningFilesAndItsIdUntilItIsReverted) {
+  const FileContents running_files = read_node_files();
+  move_tie_line(1);
+  const FileContents planned_files = read_node_files();
+  ASSERT_TRUE(read_tie_line().ownership_id);
+  EXPECT_THAT(run_planner({"--verify", get_path("run")}), testing::HasSubstr("wabp rollout begin"));
+  EXPECT_EQ(read_node_files(), planned_files);
+  for (const auto& [name, content] : running_files) {
+    const std::string node = "run/running/nodes/" + name;
+    EXPECT_EQ(directory.read_file(node + "/config.toml") + directory.read_file(node + "/keys.toml"), content);
+    EXPECT_NO_THROW(read_key_file(get_path(node + "/keys.toml")));
+  }
+  move_tie_line(0);
+  EXPECT_FALSE(read_tie_line().ownership_id || read_tie_line().former_areas);
+  EXPECT_FALSE(std::filesystem::exists(get_path("run/running")));
+}
+
+TEST_F(ZoneOwner, PlanFromABackupGetsANewId) {
+  const std::string backup = directory.read_file("run/plan.json");
+  move_tie_line(1);
+  commit_files();
+  const std::uint32_t former_id = read_tie_line().ownership_id.value();
+  directory.write_file("run/plan.json", backup);
+  move_tie_line(1);
+  EXPECT_NE(read_tie_line().ownership_id.value(), former_id);
+}
+
+TEST_F(ZoneOwner, BegunRolloutPermitsNoOtherMove) {
+  move_tie_line(1);
+  directory.write_file("run/running/rollout.state", "");
+  run_planner({"--verify", get_path("run")});
+  EXPECT_THAT(plan_grid({"--areas", "1"}, 2), testing::HasSubstr("a rollout has begun"));
+}
+
+TEST_F(ZoneOwner, AddedTieLineNeedsNoRolloutAndMarksTheZoneThatGainsABreaker) {
+  edit_lines("\nL9,", "\nTie,Höllental,Farrow,,110,66.1,4.0,20.0,1,yes\nL9,");
+  EXPECT_THAT(plan_grid(), testing::Not(testing::HasSubstr("wabp rollout")));
+  const FileContents files = read_node_files();
+  std::vector<std::string> names;
+  for (const int area : {0, 1}) {
+    for (const ZoneConfig& zone : read_area_master(area).master.zones) {
+      EXPECT_FALSE(zone.ownership_id);
+      if (zone.has_gained_breaker) {
+        names.push_back(zone.name);
+      }
+    }
+  }
+  EXPECT_THAT(names, testing::ElementsAre(testing::StartsWith("breaker of Tie at ")));
   plan_grid();
-  const FormerArea former = read_tie_line().former_areas.value().back();
-  EXPECT_EQ(former.area, AreaId{1});
-  EXPECT_EQ(former.until_revision, read_area_master(0).master.area.revision);
+  EXPECT_EQ(read_node_files(), files);
 }
 
 TEST_F(ZoneOwner, RevisionFindsABlockInTheFormerArea) {
-  move_tie_line(0);
   move_tie_line(1);
   OperatorOrder order{.area = AreaId{0}, .scope = OrderScope::zone, .target = to_underlying(read_tie_line().id)};
   log_order(order);
@@ -104,27 +159,12 @@ TEST_F(ZoneOwner, RevisionFindsABlockInTheFormerArea) {
 
 TEST_F(ZoneOwner, RevisionFindsABlockInAnAreaThatIsBeingMerged) {
   move_tie_line(1);
+  commit_files();
   log_order({.area = AreaId{1}, .scope = OrderScope::zone, .target = to_underlying(read_tie_line().id)});
-  // The files equal those of a merge that was planned before the block.
-  plan_grid({"--areas", "1", "--skip-block-check"});
+  plan_grid({"--areas", "1"});
   ASSERT_EQ(read_tie_line().area, AreaId{0});
   edit_lines("\nL4,", "\nRenamed,");
-  expect_known_failure("a second revision misses a merged area's block", [&] { plan_grid({}, 2); });
-}
-
-TEST_F(ZoneOwner, MoveRecordsAShadowModeThatNoOrderHasSet) {
-  edit_plan(
-      [](Json& plan) { plan["areas"][0]["starts_in_shadow_mode"] = plan["areas"][1]["starts_in_shadow_mode"] = true; });
-  move_tie_line(0);
-  log_order({.area = AreaId{0}, .action = OrderAction::trip_test});
-  log_order({.area = AreaId{1}, .action = OrderAction::shadow_on, .issued_at = Timestamp(1s)});
-  move_tie_line(1);
-  EXPECT_EQ(read_tie_line().former_areas.value().back().was_in_initial_shadow_mode, true);
-  for (const AreaId area : {AreaId{0}, AreaId{1}}) {
-    log_order({.area = area, .action = OrderAction::shadow_off, .issued_at = Timestamp(2s)});
-  }
-  move_tie_line(0);
-  EXPECT_EQ(read_tie_line().former_areas.value().back().was_in_initial_shadow_mode, std::nullopt);
+  EXPECT_THAT(plan_grid({}, 2), testing::HasSubstr("area 1 has the order block on zone"));
 }
 
 }  // namespace

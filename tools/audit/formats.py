@@ -105,7 +105,7 @@ VOLTAGE_ANGLE_SIZE = 2
 HAS_VOLTAGE_ANGLE_BIT = 0x80
 VOLTAGES_SIZE = 17
 HAS_VOLTAGES_BIT = 0x80
-OPTIONAL_ORDER_FIELDS = [(0x80, "TargetLocation"), (0x40, "I")]
+OPTIONAL_ORDER_FIELDS = [(0x80, "TargetLocation"), (0x40, "I"), (0x20, "I")]
 
 
 class Window(NamedTuple):

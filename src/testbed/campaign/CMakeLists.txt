@@ -1,2 +1,2 @@
-wabp_add_library(campaign wabp_checker wabp_simulation Threads::Threads)
+wabp_add_library(campaign wabp_checker wabp_zone_moves Threads::Threads)
 wabp_reduce_optimization(wabp_campaign)

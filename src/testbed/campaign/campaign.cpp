@@ -82,6 +82,14 @@ CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t s
                                                 options.one_core_percent)};
   try {
     const Scenario scenario = parse_scenario(run.scenario_text, fmt::format("{}-{}", get_name(failure_class), seed));
+    if (failure_class == FailureClass::zone_move) {
+      ZoneMoveResult moves = simulate_zone_moves(scenario, make_plan_exclusively(scenario));
+      run.report.order_count = moves.order_count;
+      run.report.confirmed_order_count = moves.confirmed_order_count;
+      run.failures = std::move(moves.failures);
+      run.zone_moves = moves.counts;
+      return run;
+    }
     const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario));
     run.report = check_run(result.record, options.check);
     judge_run(result, failure_class, run);

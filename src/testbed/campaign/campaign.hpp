@@ -7,6 +7,7 @@
 #include "checker/checker.hpp"
 #include "checker/latency_samples.hpp"
 #include "testbed/campaign/campaign_scenarios.hpp"
+#include "testbed/zone_moves/zone_move_run.hpp"
 
 namespace wabp {
 
@@ -38,6 +39,7 @@ struct CampaignRun {
   /// Describes each eligible fault that was not on time, each wrong decision that is no violation, and in a classic
   /// scenario each event that was not placed.
   std::vector<std::string> misses;
+  ZoneMoveCounts zone_moves;
 };
 
 struct CampaignStatistics {
@@ -63,6 +65,7 @@ struct CampaignStatistics {
   LatencySamples first_evidence_latencies;
   LatencySamples inception_latencies;
   std::vector<std::uint64_t> failed_seeds;
+  ZoneMoveCounts zone_moves;
 };
 
 bool is_eligible(const FaultReport& fault);

@@ -24,11 +24,12 @@ enum class FailureClass : std::uint8_t {
   end_cut,
   grid_change,
   lasting_paths,
-  staggered_steps
+  staggered_steps,
+  zone_move
 };
 BOOST_DESCRIBE_ENUM(FailureClass, mixed, classic, storm, holder_crash, holder_pause, holder_isolation,
                     holder_crash_slow_standby, holder_pause_slow_standby, holder_isolation_slow_standby, standby_crash,
-                    masters_cut, end_cut, grid_change, lasting_paths, staggered_steps)
+                    masters_cut, end_cut, grid_change, lasting_paths, staggered_steps, zone_move)
 
 /// The name of the faults that a mixed scenario injects after every failure has been repaired.
 inline constexpr std::string_view kProbeFaultName = "probe";
@@ -41,6 +42,8 @@ std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, co
 std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_classic_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_grid_change_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
+/// Has only the grid, the network and the faults; simulate_zone_moves() draws the rest from the seed.
+std::string generate_zone_move_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_lasting_paths_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_staggered_steps_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 

@@ -1,3 +1,4 @@
+#include "planner/described_json.hpp"
 #include "testbed/campaign/campaign.hpp"
 
 namespace wabp {
@@ -22,6 +23,15 @@ void add_fault(CampaignStatistics& statistics, const FaultReport& fault) {
   statistics.inception_latencies.add_fault(fault.outcome, fault.inception_latency);
 }
 
+void add_zone_moves(ZoneMoveCounts& total, const ZoneMoveCounts& counts) {
+  for (const auto member :
+       {&ZoneMoveCounts::commit_count, &ZoneMoveCounts::abort_count, &ZoneMoveCounts::crash_count,
+        &ZoneMoveCounts::node_kill_count, &ZoneMoveCounts::lost_disk_count, &ZoneMoveCounts::moved_trip_count}) {
+    total.*member += counts.*member;
+  }
+  total.max_arming_time_ms = std::max(total.max_arming_time_ms, counts.max_arming_time_ms);
+}
+
 }  // namespace
 
 bool is_eligible(const FaultReport& fault) {
@@ -39,6 +49,7 @@ void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
   statistics.confirmed_order_count += report.confirmed_order_count;
   statistics.unplaced_event_count += report.invalid_reasons.size();
   statistics.unexecuted_wrong_decision_count += report.unexecuted_wrong_decision_count;
+  add_zone_moves(statistics.zone_moves, run.zone_moves);
   if (!run.failures.empty()) {
     statistics.failed_seeds.push_back(run.seed);
   }
@@ -72,6 +83,7 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           // The checker excuses none. The key stays for the readers of version 1.
           {"excused_healthy_trip_count", 0},
           {"unexecuted_wrong_decision_count", statistics.unexecuted_wrong_decision_count},
+          {"zone_moves", encode_json(statistics.zone_moves)},
           {"outcomes", outcomes},
           {"on_time_percent", compute_percent(outcomes["on_time"], statistics.fault_count)},
           {"eligible_count", statistics.eligible_count},

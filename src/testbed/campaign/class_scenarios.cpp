@@ -69,6 +69,9 @@ std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, co
   if (failure_class == FailureClass::grid_change) {
     return generate_grid_change_scenario(seed, area_sizes);
   }
+  if (failure_class == FailureClass::zone_move) {
+    return generate_zone_move_scenario(seed, area_sizes);
+  }
   if (failure_class == FailureClass::lasting_paths) {
     return generate_lasting_paths_scenario(seed, area_sizes);
   }

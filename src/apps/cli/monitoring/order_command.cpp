@@ -2,6 +2,8 @@
 #include "config/config_file.hpp"
 #include "core/errors.hpp"
 #include "monitor/order_distribution.hpp"
+#include "monitor/rollout_directory.hpp"
+#include "runtime/clock.hpp"
 
 namespace wabp {
 namespace {
@@ -15,20 +17,82 @@ struct OrderOptions {
   double timeout_ms = to_milliseconds(kDefaultOrderTimeout);
 };
 
+/// Adds the masters of the areas that a pending rollout removes, for as long as they run.
+MasterClients find_order_masters(const OrderOptions& options) {
+  MasterClients masters = find_masters(options.path);
+  const TargetSelection& selection = options.selection;
+  if (!selection.area && selection.zone.empty() && selection.breaker.empty()) {
+    return masters;
+  }
+  MasterClients removed_masters = find_running_masters(options.path);
+  removed_masters.remove_if([&](const MasterClient& running) {
+    const auto has_same_area = [&](const MasterClient& master) {
+      return master.get_catalog().get_area().id == running.get_catalog().get_area().id;
+    };
+    return std::ranges::any_of(masters, has_same_area) || running.fetch_status().contains("error");
+  });
+  masters.splice(masters.end(), removed_masters);
+  return masters;
+}
+
+/// Returns whether the rollout of `path` has saved `order`. Waits for a running `wabp rollout` first.
+bool save_order_in_rollout(const std::string& path, const OperatorOrder& order) {
+  const RolloutDirectory directory(path);
+  RolloutState state = directory.read_state();
+  if (!state.add_operator_order(order, directory.get_files().list_moved_zones())) {
+    return false;
+  }
+  directory.write_state(state);
+  return true;
+}
+
+OrderReport send_order(const OrderOptions& options, const OperatorKey& key, OperatorOrder& order) {
+  const MasterClients masters = find_order_masters(options);
+  TargetSelection selection = options.selection;
+  selection.allows_removed_target = options.action == OrderAction::unblock;
+  const OrderTarget target = resolve_targets(masters, selection);
+  order = {.action = options.action, .reason = {options.reason.begin(), options.reason.end()}};
+  OrderReport report = distribute_order(masters, order, target, key, from_milliseconds(options.timeout_ms));
+  order.area = target.areas.empty() ? AreaId{} : *target.areas.begin();
+  order.scope = target.scope;
+  order.target = target.id;
+  order.issued_at = read_system_time();
+  order.operator_name.assign(key.name.begin(), key.name.end());
+  order.location = target.location;
+  fmt::print("{}", report.text);
+  return report;
+}
+
 ExitStatus send_orders(const OrderOptions& options) {
   constexpr std::size_t kMaxReasonSize = decltype(OperatorOrder::reason)::static_capacity;
   if (options.reason.size() > kMaxReasonSize) {
     throw InputError(fmt::format("--reason has {} bytes: expected at most {}", options.reason.size(), kMaxReasonSize));
   }
   const OperatorKey key = read_operator_key(options.key_file);
-  const MasterClients masters = find_masters(options.path);
-  TargetSelection selection = options.selection;
-  selection.allows_removed_target = options.action == OrderAction::unblock;
-  const OperatorOrder order{.action = options.action, .reason = {options.reason.begin(), options.reason.end()}};
-  const OrderReport report =
-      distribute_order(masters, order, resolve_targets(masters, selection), key, from_milliseconds(options.timeout_ms));
-  fmt::print("{}", report.text);
-  return report.is_confirmed ? ExitStatus::success : ExitStatus::violation;
+  const bool had_begun_rollout = RolloutDirectory::has_begun_rollout(options.path);
+  OperatorOrder order;
+  OrderReport report = send_order(options, key, order);
+  // A reversal may be confirmed by an area that has given up its target, while a rollout still has the block.
+  if (is_setting(order.action) && (!report.is_confirmed || report.is_moved || !is_inhibiting(order.action)) &&
+      (had_begun_rollout || RolloutDirectory::has_begun_rollout(options.path))) {
+    if (save_order_in_rollout(options.path, order)) {
+      fmt::print("Saved for the rollout: its zones trip nothing until `commit` or `abort` has applied the order.\n");
+      if (report.is_confirmed || order.scope == OrderScope::zone) {
+        return ExitStatus::success;
+      }
+      fmt::print("NOT confirmed for the zones that do not move.\n");
+      return ExitStatus::violation;
+    }
+    if (!RolloutDirectory::has_begun_rollout(options.path)) {
+      report = send_order(options, key, order);
+    }
+  }
+  if (report.is_moved) {
+    fmt::print(
+        "NOT confirmed: moved. The order concerns a zone that is changing area. Give it with the directory in which "
+        "`wabp rollout begin` has succeeded, or again after the rollout.\n");
+  }
+  return report.is_confirmed && !report.is_moved ? ExitStatus::success : ExitStatus::violation;
 }
 
 void add_target_options(CLI::App& parser, OrderOptions& options) {

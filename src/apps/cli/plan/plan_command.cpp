@@ -10,7 +10,7 @@
 #include "planner/output/area_operators.hpp"
 #include "planner/output/change_report.hpp"
 #include "planner/output/plan_report.hpp"
-#include "planner/output/zone_moves.hpp"
+#include "planner/output/running_files.hpp"
 #include "planner/plan_assembly.hpp"
 #include "planner/plan_file.hpp"
 #include "planner/revision/plan_revision.hpp"
@@ -43,22 +43,27 @@ ProgressCallback make_progress_printer() {
   };
 }
 
-/// Stages the files of `plan` unless it is a dry run, and returns the changes to the existing ones.
-std::string update_directory(const PlanArguments& arguments, const Plan* previous, Plan& plan,
-                             const PlanAssessment& assessment) {
+struct DirectoryUpdate {
+  /// Describes the changes to the existing files.
+  std::string changes;
+  bool needs_rollout = false;
+};
+
+/// Stages the files of `plan` unless it is a dry run.
+DirectoryUpdate update_directory(const PlanArguments& arguments, const Plan* previous, Plan& plan,
+                                 const PlanAssessment& assessment) {
   const std::filesystem::path directory = arguments.output_directory;
   const ExistingNodes existing = read_existing_nodes(directory, (previous != nullptr ? *previous : plan).registry);
-  std::set<AreaId> initial_shadow_areas;
+  const bool needs_rollout = plan_rollout(existing, previous, directory, plan);
   if ((previous != nullptr || !index_area_configs(existing).empty()) && !arguments.skips_block_check) {
     std::set<ZoneId> renumbered_zones;
     for (const ZoneId zone : previous != nullptr ? find_renumbered_circuits(*previous, plan, arguments.revision.renames)
                                                  : std::vector<ZoneId>{}) {
       renumbered_zones.insert(previous->permanent_ids.get_id(zone));
     }
-    initial_shadow_areas = check_order_continuity(directory, plan, renumbered_zones);
+    check_order_continuity(directory, plan, renumbered_zones);
   }
   adopt_operators(existing, directory, plan);
-  record_zone_moves(existing, previous, initial_shadow_areas, plan);
   const NodeFileUpdate update(plan, existing, directory, arguments.addresses);
   const bool is_reported =
       arguments.change && arguments.change->is_resumed() &&
@@ -67,24 +72,36 @@ std::string update_directory(const PlanArguments& arguments, const Plan* previou
   if (previous != nullptr && existing.empty()) {
     changes = "The directory has no node files, so every node gets new keys and default site settings.\n";
   }
+  if (needs_rollout) {
+    changes += fmt::format(
+        "Zones change area: run `wabp rollout begin {0}` before you deploy any file, and `wabp rollout commit {0}` "
+        "afterwards.\n",
+        directory.string());
+  }
   if (arguments.is_dry_run) {
-    return changes + "Dry run: nothing was written.\n";
+    return {changes + "Dry run: nothing was written.\n"};
   }
   arguments.planner.report_progress("writing plan.json, report.html and the nodes' files to " + directory.string());
+  if (needs_rollout) {
+    stage_running_files(existing, directory, arguments.change->get_transaction());
+  }
   write_plan_reports(plan, assessment, directory, arguments.change->get_transaction());
   update.write_files(arguments.change->get_transaction());
-  return changes;
+  return {changes, needs_rollout};
 }
 
 ExitStatus report_plan(const PlanArguments& arguments, const Plan* previous, Plan plan, PlanAssessment assessment) {
   if (arguments.compares_baselines) {
     compare_with_baselines(plan, arguments.planner.report_progress, assessment);
   }
-  const std::string changes =
-      arguments.output_directory.empty() ? "" : update_directory(arguments, previous, plan, assessment);
+  const auto [changes, needs_rollout] =
+      arguments.output_directory.empty() ? DirectoryUpdate() : update_directory(arguments, previous, plan, assessment);
   fmt::print("{}", format_plan_summary(plan, assessment));
   if (arguments.change) {
     arguments.change->commit(changes);
+    if (!needs_rollout) {
+      remove_running_files(arguments.output_directory);
+    }
   } else {
     fmt::print("{}", changes);
   }

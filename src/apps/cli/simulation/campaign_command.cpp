@@ -42,6 +42,12 @@ std::string format_percentiles(const nlohmann::ordered_json& summary) {
 
 void print_summary(std::string_view class_name, const CampaignStatistics& statistics,
                    const nlohmann::ordered_json& json) {
+  if (class_name == get_name(FailureClass::zone_move)) {
+    fmt::print("{}: {} runs, {} failed; {} orders, of which {} were confirmed\n  {}\n", class_name,
+               statistics.run_count, statistics.failed_seeds.size(), statistics.order_count,
+               statistics.confirmed_order_count, json["zone_moves"].dump());
+    return;
+  }
   fmt::print("{}: {} runs, {} failed; {} faults, {} handovers\n  outcomes: {}\n", class_name, statistics.run_count,
              statistics.failed_seeds.size(), statistics.fault_count, statistics.handover_count,
              json["outcomes"].dump());
@@ -75,6 +81,10 @@ ExitStatus run_classes(const CampaignCommandOptions& options) {
   if (options.campaign.min_order_count > 0 && options.class_names != std::vector<std::string>{"mixed"}) {
     throw InputError(fmt::format("--orders with --class {}: only the class mixed draws orders",
                                  fmt::join(options.class_names, ",")));
+  }
+  if (options.campaign.has_event_minimum() &&
+      std::ranges::count(options.class_names, get_name(FailureClass::zone_move)) > 0) {
+    throw InputError("--class zone_move counts no faults or handovers: use --runs");
   }
   std::error_code error;
   std::filesystem::create_directories(options.output_directory, error);

@@ -1,0 +1,2 @@
+wabp_add_library(zone_moves wabp_admin wabp_simulation)
+wabp_reduce_optimization(wabp_zone_moves)
