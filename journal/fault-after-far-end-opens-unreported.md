@@ -16,4 +16,4 @@ The fault is under the bound for unknown charging, so only its active current re
 
 **Cost.** No trip changes. Random switching of such lines with sound instruments gave no new row in 400 cases.
 
-**Limit.** The active current must show at two checkpoints in a row, which takes a fault of up to 80 ms. One checkpoint can hold a switching transient.
+**Superseded** by the [reporter of last resort](reporter-of-last-resort.md), which also reports a fault of 25 ms. Until then, the active current had to show at two checkpoints in a row, which took a fault of up to 80 ms. One checkpoint can hold a switching transient.

@@ -19,9 +19,9 @@ A record has only the angle of the line's midpoint, and under load a reactor at 
 The larger that sum, the smaller the difference can be. An active current in all three phases of a two-ended line is therefore reported from 25% of the bound less the reactive mismatch, and from 8% at least.
 That is about 7% of the current of two equal reactors that are both on or both off. `LoadedLineIsNotReportedInAnyStateOfItsReactors` is the control.
 
-**Open, without a proof.** With one of them on, or with unequal ends, a balanced fault that grows for over 64 ms still needs 25% of the bound, although only 3 degrees, or 4%, are undetectable. It would need each end's own voltage angle in the record.
+**What remained.** With one of them on, or with unequal ends, a balanced fault that grows for over 64 ms still needs 25% of the bound, although only 3 degrees, or 4%, are undetectable. The [reporter of last resort](reporter-of-last-resort.md) has each end's own voltage, and replaces all of these tests.
 
 **Cost.** No trip changes. Such a line may be refused during a resistive external fault that turns one phase's voltage by over about 7 degrees.
 
 **Tests.** `WeakFaultTest.FaultUnderAQuarterOfTheUncertainShuntCurrentIsReported` and `FaultBesideLargeReactorsIsReportedInAnyNumberOfPhases` failed without the fix.
-`GradualBalancedFaultIsReportedBesideLargeReactors` failed without the second; its case with one reactor on is expected to fail.
+`GradualBalancedFaultIsReportedBesideLargeReactors` failed without the second; its case with one reactor on failed without the reporter.

@@ -20,3 +20,5 @@ needs to exceed only a quarter of their uncertainty. That quarter allows for the
 **Cost.** A fault that was refused while weak is left to local relays when it flashes over, since no trip may follow a refusal.
 
 **Test.** `WeakFaultTest`, with either core count. A bus already reported a gradual fault, and the test holds that too.
+
+**Superseded** by the [reporter of last resort](reporter-of-last-resort.md), whose refusals are not final.

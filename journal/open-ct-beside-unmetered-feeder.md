@@ -7,5 +7,5 @@
   Until that phase reads a current, each loss of voltage at that end refuses the line, unless a bus sum verifies the CT.
 - **Test:** `UnreportedFaultTest.LineFaultThroughAnOpenCtIsReportedBesideAnUnmeteredFeeder`.
 - **Cost:** While the CT is open, other faults near its bus refuse the line too.
-- **Open:** If no load has shown the failure since the master started, the readings equal those of a feeder fault with a sound CT. A row would then be needed for each unloaded line at every feeder fault.
-  The test's last case is therefore expected to fail. A fault that leaves over 0.7 pu of voltage is not reported either.
+- **Superseded:** This left out a line that no load had tested, and a fault that leaves over 0.7 pu. Their readings were thought to equal a feeder fault's, but the far end's voltage differs.
+  The [reporter of last resort](reporter-of-last-resort.md) compares the ends' voltages, and replaces `OpenCtTracker`.

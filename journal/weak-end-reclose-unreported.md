@@ -14,7 +14,7 @@ The periodic check resumes once the tripped fault has been interrupted.
 
 **Test.** `FaultUnderChargingBoundTest.WeakEndRecloseIsReported`. Of 400 random weak recloses onto lines with a large shunt current, 160 had no row, and 8 have none now, with path delays of 3 ms.
 
-**Open.** Those 8 lasted 55 to 90 ms. In the three that were traced, ringing or an invalid tick restarted the 20 ms; an invalid tick also expires the checkpoints' angles.
-The test's last case, a reclose that is too brief for those 20 ms, is expected to fail.
+**The rest.** Those 8 lasted 55 to 90 ms. In the three that were traced, ringing or an invalid tick restarted the 20 ms; an invalid tick also expires the checkpoints' angles.
+The test's last case, a reclose that is too brief for those 20 ms, failed until the [reporter of last resort](reporter-of-last-resort.md) replaced `has_closed_onto_fault`.
 
 **Cost.** No trip changes. Such a line can be refused if it is energized within 0.1 s before a fault behind its bus, or behind one fuse that has blown unnoticed.

@@ -40,7 +40,7 @@ void check_single_window(const RunAnalysis& analysis, const Demand& demand, Repo
   }
 }
 
-/// Returns the true time of the first refusal of `demand`, or kNever.
+/// Returns the true time of the first final refusal of `demand`, or kNever.
 Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand) {
   // A fault's window starts at most one checkpoint interval before its inception. An earlier one concerns another
   // disturbance.
@@ -54,7 +54,7 @@ Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand) 
       const Timestamp started_at =
           std::ranges::min(timeline.find_true_times(window->first.start), {},
                            [&](Timestamp time) { return std::pair(time > refused_at, refused_at - time); });
-      if (refused_at >= demand.span.from &&
+      if (can_become_final(refusal.refusal.reason) && refused_at >= demand.span.from &&
           (start_span.contains(started_at) || std::ranges::count(demand.windows, &*window) > 0)) {
         first_refused_at = std::min(first_refused_at, refused_at);
       }

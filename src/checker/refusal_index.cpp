@@ -96,7 +96,7 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
   // The cause is in a refusal of the fault's beginning. Later windows, and nodes that started during the fault, see
   // only its remaining currents.
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
-    return std::tuple(is_report(*entry.second), is_clearance(entry),
+    return std::tuple(is_report(*entry.second), is_clearance(entry), can_become_final(entry.second->refusal.reason),
                       !analysis_.get_timeline(entry.second->reporter).is_down({demand.span.from, demand.span.from}),
                       entry.first < demand.span.from + area.timing.window_length,
                       entry.first >= to_tick(demand.span.from), !entry.second->refusal.substations.empty(),

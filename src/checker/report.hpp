@@ -69,6 +69,10 @@ struct FaultReport {
   /// For a late or refused fault: the injected condition that did not allow it on time. Empty if there was none.
   std::string miss_cause;
   std::vector<StageReport> later_stages;
+
+  bool is_refused_as_unexplained() const {
+    return outcome == FaultOutcome::refused && refusal_reason == RefusalReason::unexplained_differential;
+  }
 };
 
 struct Handover {

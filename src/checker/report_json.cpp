@@ -141,6 +141,9 @@ ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
   }
   summary["fault_count"] = outcomes.size();
   summary.update(make_outcome_counts(outcomes));
+  summary["refused_as_unexplained_count"] = std::ranges::count_if(report.faults, [&](const FaultReport& fault) {
+    return fault.area == area.value_or(fault.area) && fault.is_refused_as_unexplained();
+  });
   const double due_count = static_cast<double>(outcomes.size()) - summary["cleared_by_main"].get<double>();
   summary["on_time_share"] = due_count == 0 ? ReportJson() : ReportJson(summary["on_time"].get<double>() / due_count);
   summary["later_stage_count"] = stage_outcomes.size();

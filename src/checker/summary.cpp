@@ -95,6 +95,9 @@ std::string format_outcome_counts(std::string_view label, const ReportJson& tota
 
 std::string format_statistics(const ReportJson& summary) {
   std::string text = '\n' + format_outcome_counts("Faults", summary["fault_count"], summary);
+  if (const ReportJson& count = summary["refused_as_unexplained_count"]; count != 0) {
+    text += fmt::format("Refused only as unexplained_differential: {}\n", get_text(count));
+  }
   if (summary["later_stage_count"] != 0) {
     text += format_outcome_counts("Reclose and breaker-failure stages", summary["later_stage_count"],
                                   summary["later_stages"]);

@@ -23,17 +23,22 @@ enum class RefusalReason : std::uint8_t {
   /// Only in status: the branch's differential current has outlasted any fault.
   standing_differential,
   /// No miss: other relays isolated the zone before its trip delay ran out. The history shows it as an outcome.
-  cleared_by_main
+  cleared_by_main,
+  /// The zone's measurements contradict a healthy zone, and the fault rule has neither tripped nor refused it.
+  unexplained_differential
 };
 BOOST_DESCRIBE_ENUM(RefusalReason, missing_frames, bad_quality, contradictory_evidence, before_start, no_holder,
                     window_closed, misaligned, alignment_unverified, config_mismatch, standing_differential,
-                    cleared_by_main)
+                    cleared_by_main, unexplained_differential)
 
 /// Returns whether `reason` arises from complete, usable records whose currents do not sum to zero.
 constexpr bool has_differential_current(RefusalReason reason) {
   return reason == RefusalReason::contradictory_evidence || reason == RefusalReason::misaligned ||
          reason == RefusalReason::alignment_unverified;
 }
+
+/// Returns whether a refusal with `reason` forbids a later trip of its fault.
+constexpr bool can_become_final(RefusalReason reason) { return reason != RefusalReason::unexplained_differential; }
 
 /// A window that closed without a decision although the zone may be faulted.
 struct Refusal {

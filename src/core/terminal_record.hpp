@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <complex>
 #include <cstdint>
 #include <optional>
 
@@ -98,6 +99,22 @@ struct BranchVoltages {
   std::uint8_t ct_evidence = 0;
 
   bool operator==(const BranchVoltages&) const = default;
+};
+
+/// The highest voltage of an energized element, as at the open end of a long line.
+inline constexpr double kMaxVoltagePu = 1.15;
+
+/// The voltages behind a line terminal's conducting poles, and 0 for its other poles.
+struct LineVoltages {
+  static constexpr double kUnitsPerPu = 80;
+
+  /// Real and imaginary parts of phases A, B and C.
+  std::array<std::int8_t, 6> mantissas{};
+
+  std::complex<double> get_phasor(std::size_t phase) const {
+    return {mantissas[2 * phase] / kUnitsPerPu, mantissas[2 * phase + 1] / kUnitsPerPu};
+  }
+  bool operator==(const LineVoltages&) const = default;
 };
 
 /// A terminal's state at a tick that is a multiple of kCheckpointInterval.
@@ -203,6 +220,11 @@ struct TerminalRecord {
   BranchVoltages voltages;
   /// The recent peak of the current's change in one tick. Zero and not encoded unless has_voltage_angles().
   CompactCurrent current_step;
+  /// Only at a line terminal whose charging current or reactor could be taken for a fault. Excludes
+  /// CoreEvidence::bus_currents, so that a command fits.
+  std::optional<LineVoltages> line_voltages;
+  /// The currents of one core of the bus section's CTs have recently exceeded compute_reporting_threshold() in sum.
+  bool has_bus_mismatch = false;
   /// Present if every CT of the terminal's bus section has two cores.
   std::optional<CoreEvidence> cores;
   /// Only at the terminal of a line between substations.
@@ -230,6 +252,8 @@ struct TerminalRecord {
   bool has_voltages() const { return (currents.overcurrent_phases & kHasVoltagesBit) != 0; }
   bool has_ct_evidence(unsigned bit) const { return has_voltages() && (voltages.ct_evidence & bit) != 0; }
   bool is_ct_unverified() const { return (currents.overcurrent_phases & kCtUnverifiedBit) != 0; }
+  /// Returns whether the CT has one core, and its bus section has an unmetered feeder.
+  bool lacks_bus_sum() const { return is_ct_unverified() && !has_ct_evidence(kSaturationVisibleBit); }
   bool is_ct_doubtful() const { return is_ct_unverified() || has_ct_evidence(kExternalFaultBit); }
   bool has_flag(TerminalFlag flag) const { return (flags & to_underlying(flag)) != 0; }
   void set_flag(TerminalFlag flag, bool value = true) {

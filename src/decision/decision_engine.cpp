@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kMaxTickAge = 1s;
 constexpr Duration kMaxTickLead = 30ms;
 constexpr Duration kRefusalScanInterval = 2ms;
-/// Each branch is examined in one of this many scans, which is about once for each idle frame.
-constexpr std::uint32_t kBranchScanStride = 8;
+/// Each zone is examined in one of this many scans, which is about once for each idle frame.
+constexpr std::uint32_t kZoneScanStride = 8;
 /// A longer outage of a substation is a gap in the history, and local relays have cleared any fault by its end.
 constexpr Duration kMaxRestartDuration = 1s;
 /// The lowest CurrentThresholds::detector.
@@ -162,6 +162,13 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   if (window && collect_evidence(zone, tick, evidence_)) {
     listener_.on_decision(zone.config, *window, evidence_, received_at);
+    // The time of the repeated refusal tells the history that this decision is of the same fault.
+    if (const std::optional<Refusal> refusal = zone.reporter.take_continued_refusal()) {
+      listener_.on_refusal(*refusal);
+    }
+  }
+  if (is_branch_zone(zone.config)) {
+    zone.reporter.add_records(zone.config, tick, as_span(records), received_at);
   }
   track_zone(zone_index, tick);
 }
@@ -197,7 +204,7 @@ void DecisionEngine::track_zone(std::uint32_t zone_index, Tick tick) {
 
 void DecisionEngine::track_candidate(std::uint32_t zone_index) {
   Zone& zone = zones_[zone_index];
-  if (zone.tracker.has_candidate() && !zone.is_pending) {
+  if (!zone.is_pending && zone.may_be_refused()) {
     zone.is_pending = true;
     pending_zones_.push_back(zone_index);
   }
@@ -241,7 +248,7 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
   if (is_clock_good && may_hold_future_ticks_) {
     discard_future_state(drained_until);
   }
-  scan_branches(drained_until);
+  scan_zones(drained_until);
   for (std::size_t position = 0; position < pending_zones_.size();) {
     Zone& zone = zones_[pending_zones_[position]];
     WindowTracker& tracker = zone.tracker;
@@ -258,7 +265,10 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
         add_unobservable_candidates(refusal, last_tick, drained_until);
       }
     }
-    if (zone.tracker.has_candidate()) {
+    if (const auto refusal = zone.reporter.take_due_refusal(zone.config, timing_, tracker, drained_until)) {
+      listener_.on_refusal(*refusal);
+    }
+    if (zone.may_be_refused()) {
       ++position;
     } else {
       zone.is_pending = false;
@@ -268,20 +278,31 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
   }
 }
 
-void DecisionEngine::scan_branches(Timestamp now) {
-  for (std::uint32_t index = branch_scan_count_++ % kBranchScanStride; index < zones_.size();
-       index += kBranchScanStride) {
+Tick DecisionEngine::get_earliest_pending_start() const {
+  Tick start = Tick::max();
+  for (const std::uint32_t zone_index : pending_zones_) {
+    const Zone& zone = zones_[zone_index];
+    start = std::min({start, zone.reporter.get_pending_start(),
+                      zone.tracker.has_candidate() ? zone.tracker.get_candidate_window().start : start});
+  }
+  return start;
+}
+
+void DecisionEngine::scan_zones(Timestamp now) {
+  for (std::uint32_t index = zone_scan_count_++ % kZoneScanStride; index < zones_.size(); index += kZoneScanStride) {
     Zone& zone = zones_[index];
-    const std::optional<Tick> tick = find_complete_branch_tick(zone);
+    const std::optional<Tick> tick =
+        zone.config.kind == ZoneKind::breaker_failure ? std::nullopt : find_complete_tick(zone);
     if (!tick || !is_plausible_tick(*tick, now)) {
       continue;
     }
     const auto records = find_zone_records(zone, *tick);
-    zone.alignment.add_records(*tick, as_span(records));
-    zone.tracker.on_periodic_records(*tick, as_span(records), now);
-    if (zone.tracker.has_candidate()) {
-      track_zone(index, *tick);
+    if (is_branch_zone(zone.config)) {
+      zone.alignment.add_records(*tick, as_span(records));
+      zone.tracker.on_periodic_records(*tick, as_span(records));
     }
+    zone.reporter.add_records(zone.config, *tick, as_span(records), now);
+    track_candidate(index);
   }
 }
 
@@ -349,10 +370,7 @@ std::optional<ZoneImpairment> DecisionEngine::get_zone_impairment(std::size_t zo
   return degraded.substations.empty() ? std::nullopt : std::optional(degraded);
 }
 
-std::optional<Tick> DecisionEngine::find_complete_branch_tick(const Zone& zone) const {
-  if (zone.config.kind != ZoneKind::line && zone.config.kind != ZoneKind::transformer) {
-    return std::nullopt;
-  }
+std::optional<Tick> DecisionEngine::find_complete_tick(const Zone& zone) const {
   Tick newest_tick = Tick::max();
   for (const std::uint32_t index : zone.terminal_indexes) {
     newest_tick = std::min(newest_tick, store_.get_newest_tick(index));

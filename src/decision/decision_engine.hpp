@@ -7,9 +7,9 @@
 
 #include "core/config.hpp"
 #include "core/refusal.hpp"
+#include "decision/differential_reporter.hpp"
 #include "decision/record_store.hpp"
 #include "protection/alignment_latch.hpp"
-#include "protection/window_tracker.hpp"
 
 namespace wabp {
 
@@ -65,6 +65,9 @@ class DecisionEngine {
     }
   }
 
+  /// Returns the earliest start of a refusal that the records so far may still cause; Tick::max() if there is none.
+  Tick get_earliest_pending_start() const;
+
   /// Notes that earlier readings of the local clock are not comparable with `now`.
   void on_clock_fault(Timestamp now);
   /// No later record is paired with one that was received before this call.
@@ -107,6 +110,9 @@ class DecisionEngine {
     Tick newest_tick;
     WindowTracker tracker;
     AlignmentLatch alignment;
+    DifferentialReporter reporter;
+
+    bool may_be_refused() const { return tracker.has_candidate() || reporter.get_pending_start() != Tick::max(); }
   };
 
   /// A terminal is in at most one zone of each kind. The index of no zone is the zone count.
@@ -133,10 +139,10 @@ class DecisionEngine {
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
   /// Returns nullptr for each missing record.
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> find_zone_records(const Zone& zone, Tick tick) const;
-  /// Returns the newest tick with all records of a line or transformer; nothing for another zone.
-  std::optional<Tick> find_complete_branch_tick(const Zone& zone) const;
-  /// Passes the newest records of the next few branches to their trackers.
-  void scan_branches(Timestamp now);
+  /// Returns the newest tick with all records of `zone`.
+  std::optional<Tick> find_complete_tick(const Zone& zone) const;
+  /// Examines the newest records of the next few stage 1 zones, whether or not they are picked up.
+  void scan_zones(Timestamp now);
   /// Returns false if a record of `tick` is missing.
   bool collect_evidence(const Zone& zone, Tick tick, Evidence& evidence) const;
   /// Keeps evaluating a zone that is not idle at `tick`, and supervises its candidate.
@@ -165,10 +171,10 @@ class DecisionEngine {
   /// The present call of on_records() evaluates the first `selected_count_` of these zones.
   std::vector<std::uint32_t> selected_zones_;
   std::size_t selected_count_ = 0;
-  /// The zones that may have a candidate.
+  /// Includes each zone with Zone::may_be_refused().
   std::vector<std::uint32_t> pending_zones_;
   Timestamp last_refusal_scan_at_;
-  std::uint32_t branch_scan_count_ = 0;
+  std::uint32_t zone_scan_count_ = 0;
   /// The maximum of Zone::newest_tick.
   Tick newest_tick_;
   /// Set by a clock fault, until no tracker is ahead of the trusted clock.

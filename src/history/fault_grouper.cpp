@@ -32,11 +32,20 @@ bool is_subsequent_fault(const FaultHistory& refused, const FaultHistory& decide
          });
 }
 
+/// True if `refused` has an unexplained differential that a master still measured after the start of `decided`.
+bool is_continued_by(const FaultHistory& refused, const FaultHistory& decided) {
+  return decided.decision_copy_count > 0 && decided.window.start > refused.window.start &&
+         get_start_distance(refused, decided) <= kMaxContinuationTime &&
+         std::ranges::any_of(refused.get_entries<RefusalEntry>(), [&](const RefusalEntry& entry) {
+           return !can_become_final(entry.refusal.reason) && entry.time >= decided.window.start;
+         });
+}
+
 /// Returns the nearest decision of the fault that `refused` reports, or nullptr. A refusal has only a candidate start.
 const FaultHistory* find_overriding_decision(const FaultHistory& refused, const WindowList& zone_windows) {
   const FaultHistory* nearest = nullptr;
   for (const FaultHistory* other : zone_windows) {
-    if (!are_overlapping(refused, *other)) {
+    if (!are_overlapping(refused, *other) && !is_continued_by(refused, *other)) {
       continue;
     }
     if (other->decision_copy_count > 0) {
@@ -102,8 +111,9 @@ FaultGrouper::FaultGrouper(Duration max_window_length)
 
 TickInterval FaultGrouper::get_context_range(Tick first, Tick last) const {
   // One window length each: to the row's own window, to a refusal beside it, and to a decision that overrides that.
+  // The last step can be kMaxContinuationTime instead, which the interval before `first` covers.
   return {get_interval_start(first - max_window_length_) - GroupingInterval{1} - 2 * max_window_length_,
-          last + 3 * max_window_length_ + 1ms};
+          last + 3 * max_window_length_ + kMaxContinuationTime + 1ms};
 }
 
 std::optional<FaultHistory> FaultGrouper::read_row(const WindowReader& read_window) {

@@ -8,6 +8,10 @@
 
 namespace wabp {
 
+/// A decision overrides an unexplained differential that began at most this long before it. Local relays clear a fault
+/// in less time.
+inline constexpr std::chrono::seconds kMaxContinuationTime{1};
+
 /// Joins the windows of one fault into one row. A row depends only on the windows near it, and so not on the range or
 /// the order of a query.
 class FaultGrouper {

@@ -68,8 +68,9 @@ void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
       summary.update({{"outcome", get_name(entry.refusal.reason)}, {"reason", nullptr}});
       return;
     }
-    // A reason that names substations is the more specific one.
-    if (summary["reason"].is_null() || !entry.refusal.substations.empty()) {
+    // A reason that names substations is the most specific one, and that of the reporter of last resort the least.
+    if (summary["reason"].is_null() || summary["reason"] == get_name(RefusalReason::unexplained_differential) ||
+        !entry.refusal.substations.empty()) {
       summary["reason"] = get_name(entry.refusal.reason);
     }
     substations.insert(entry.refusal.substations.begin(), entry.refusal.substations.end());

@@ -86,7 +86,7 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Wi
                                        .includes_local_entries = true}) {
   has_fixed_start_ = has_fixed_end_ = false;
   const Duration window_length = find_max_window_length(sources);
-  row_starts_ = {to_tick(window.start - window_length), to_tick(window.start + window_length) + 1ms};
+  row_starts_ = {to_tick(window.start - window_length), to_tick(window.start + window_length + kMaxContinuationTime)};
   for (auto& [id, area] : areas_) {
     include_tick(area.window_starts, window.start);
   }

@@ -146,7 +146,7 @@ bool RefusalCoordinator::may_refuse(const Window& window) const {
 }
 
 void RefusalCoordinator::submit_refusal(const Refusal& refusal) {
-  if (is_holder_) {
+  if (is_holder_ || !can_become_final(refusal.reason)) {
     log_refusal(refusal);
     return;
   }
@@ -167,8 +167,7 @@ void RefusalCoordinator::log_due_refusals() {
 }
 
 Tick RefusalCoordinator::get_earliest_unlogged_start(const DecisionEngine& engine) const {
-  Tick start = Tick::max();
-  engine.for_each_candidate([&](const Window& window, Timestamp /*due_at*/) { start = std::min(start, window.start); });
+  Tick start = engine.get_earliest_pending_start();
   for (const DeferredRefusal& deferred : deferred_refusals_) {
     start = std::min(start, deferred.refusal.window.start);
   }
@@ -179,7 +178,9 @@ void RefusalCoordinator::log_refusal(const Refusal& refusal) {
   // A window from before a backward clock step would otherwise bound the peer's trips until the clock reaches it.
   Window window = refusal.window;
   window.start = std::min(window.start, to_tick(clock_.time));
-  logged_refusals_.add_window(window);
+  if (can_become_final(refusal.reason)) {
+    logged_refusals_.add_window(window);
+  }
   log_.append_entry(RefusalEntry{.reporter = config_.id, .refusal = refusal, .time = clock_.time});
 }
 

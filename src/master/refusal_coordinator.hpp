@@ -30,7 +30,8 @@ class RefusalCoordinator final : public ConflictHorizon {
   bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
   void send_notice(const DecisionEngine& engine, bool is_clock_good);
 
-  /// Logs `refusal`: at once if this master holds authority, and otherwise get_deferral_time() after its start.
+  /// Logs `refusal`: at once if this master holds authority or it cannot become final, and otherwise
+  /// get_deferral_time() after its start.
   void submit_refusal(const Refusal& refusal);
   void log_due_refusals();
   /// Returns the earliest start of the candidates and deferred refusals; Tick::max() if there is none.

@@ -40,7 +40,8 @@ BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
       references_(get_history_length(terminals_), terminals_.size()),
       one_core_(find_bus_terminals(config, bus_index)),
       two_cores_(find_bus_terminals(config, bus_index), config),
-      skew_monitor_(terminals_.size(), config.frequency_hz) {
+      skew_monitor_(terminals_.size(), config.frequency_hz),
+      sum_monitor_(find_bus_settings(find_bus_terminals(config, bus_index), config)) {
   readings_.resize(terminals_.size());
   sample_.currents.resize(terminals_.size());
   sample_.tick_currents.resize(terminals_.size());
@@ -119,6 +120,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   const BusConditions conditions = assess_conditions(measurement.buses[bus_index_], oldest);
   const std::uint8_t flags = compute_flags(conditions, is_clock_good);
   const std::uint16_t bus_age_ms = update_bus_age(flags);
+  const bool has_bus_mismatch = !sample_.has_unmetered_feeder && sum_monitor_.add_readings(tick, readings_);
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     Terminal& terminal = terminals_[position];
     TerminalRecord& record = records[terminal.index];
@@ -131,6 +133,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     terminal.monitor.set_tap(taps[terminal.index]);
     record.flags = flags;
     record.bus_age_ms = bus_age_ms;
+    record.has_bus_mismatch = has_bus_mismatch;
     record.unit_skew =
         record.checkpoints.empty() ? UnitSkew{} : UnitSkew::encode(skew_monitor_.get_skew_bound(position));
     TerminalInput input{get_reading(measurement, position), conditions, oldest.get_current(position)};
@@ -197,6 +200,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   sample_.has_unmetered_feeder = false;
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     const TerminalMeasurement& reading = get_reading(measurement, position);
+    readings_[position] = &reading;
     if (!reading.is_valid || !std::isfinite(reading.second_harmonic_pu + sum_norms(reading.tick_current))) {
       return false;
     }

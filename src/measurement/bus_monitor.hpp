@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "measurement/bus_sum_monitor.hpp"
 #include "measurement/one_core/one_core_supervisor.hpp"
 #include "measurement/reference_history.hpp"
 #include "measurement/skew_monitor.hpp"
@@ -50,7 +51,8 @@ class BusMonitor {
   OneCoreSupervisor one_core_;
   TwoCoreSupervisor two_cores_;
   SkewMonitor skew_monitor_;
-  /// Valid only during update_records().
+  BusSumMonitor sum_monitor_;
+  /// Valid only during update_records(). After read_sample(), they are those of get_reading().
   std::vector<const TerminalMeasurement*> readings_;
   BusSample sample_;
   ThreePhase previous_voltage_{};

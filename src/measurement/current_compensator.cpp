@@ -5,6 +5,7 @@
 
 #include "core/phasor_math.hpp"
 #include "core/terminal_ratings.hpp"
+#include "core/terminal_record.hpp"
 
 namespace wabp {
 namespace {

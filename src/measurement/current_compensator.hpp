@@ -5,9 +5,6 @@
 
 namespace wabp {
 
-/// The highest voltage of an energized element, as at the open end of a long line.
-inline constexpr double kMaxVoltagePu = 1.15;
-
 /// Refers a terminal's current to its element's series branch, so that a healthy element's currents sum to zero.
 class CurrentCompensator {
  public:

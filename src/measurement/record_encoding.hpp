@@ -49,4 +49,15 @@ BlockCurrents<Mantissa> encode_currents(const ThreePhase& currents, const Curren
   return encoded;
 }
 
+/// Values beyond the format's range saturate.
+inline LineVoltages encode_line_voltages(const ThreePhase& voltages) {
+  LineVoltages encoded;
+  for (std::size_t index = 0; index < encoded.mantissas.size(); ++index) {
+    const double part_pu = index % 2 == 0 ? voltages[index / 2].real() : voltages[index / 2].imag();
+    encoded.mantissas[index] = static_cast<std::int8_t>(
+        std::lround(std::clamp<double>(part_pu * LineVoltages::kUnitsPerPu, -INT8_MAX, INT8_MAX)));
+  }
+  return encoded;
+}
+
 }  // namespace wabp

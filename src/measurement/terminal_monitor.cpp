@@ -32,6 +32,8 @@ constexpr double kInrushToDcRatio = 0.9;
 constexpr double kLoadFifthHarmonicShare = 0.02;
 /// The phases of an earthed line are coupled unequally to its neighbor.
 constexpr double kInducedCurrentMargin = 1.5;
+/// The sum of such shunt currents over a line's ends stays under the reporting threshold.
+constexpr double kNegligibleShuntPu = 0.1;
 
 /// Returns the part of a transformer's magnetizing current that the bound for inrush does not cover. A fault's first
 /// cycle leaks less into the fifth harmonic than into the second, so this does not delay its trip.
@@ -60,6 +62,17 @@ double bound_deep_saturation(const CoreMeasurement& reading, const CurrentCompen
   const auto [a, b, c] = reading.dc_offset;
   return std::max(0.0, kInrushToDcRatio * get_max_magnitude(compensator.compensate_current({a, b, c}, {})) -
                            compensator.get_current_gain() * kInrushToSecondHarmonicRatio * reading.second_harmonic_pu);
+}
+
+/// Returns `masked_voltage`, but `bus_voltage` for an open pole whose current has not left the phasor filter yet.
+ThreePhase find_line_voltages(const CoreMeasurement& reading, const ThreePhase& bus_voltage,
+                              ThreePhase masked_voltage) {
+  for (std::size_t phase = 0; phase < masked_voltage.size(); ++phase) {
+    if (get_magnitude(reading.current[phase]) > kNegligibleShuntPu) {
+      masked_voltage[phase] = bus_voltage[phase];
+    }
+  }
+  return masked_voltage;
 }
 
 bool is_forward_inception(const ThreePhase& current_step, double pickup_pu, const BusConditions& bus) {
@@ -101,6 +114,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
       surge_bound_(get_base_kv(config, terminal), config.frequency_hz),
       switching_bound_(find_line_impedance(terminal)),
       is_transformer_(terminal.kind == TerminalKind::transformer),
+      has_line_shunt_(!is_transformer_ && compensator_.get_shunt_error_bound(kMaxVoltagePu) > kNegligibleShuntPu),
       impedance_share_(
           std::min(std::lround(terminal.impedance.value_or(BranchImpedance{}).share * kImpedanceShareUnits),
                    kImpedanceShareUnits - 1)) {
@@ -354,6 +368,10 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   CurrentUncertainty present_uncertainty = uncertainty;
   present_uncertainty.error_bound_pu += std::max(event_bound_pu - input.measurement.impulse_error_pu, 0.0) +
                                         (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
+  record.line_voltages.reset();
+  if (has_line_shunt_ && !(bus.has_two_cores && bus.is_faulted())) {
+    record.line_voltages = encode_line_voltages(find_line_voltages(input.measurement, sample.voltage, voltage));
+  }
   record.cores.reset();
   if (bus.has_two_cores) {
     CoreEvidence& cores = record.cores.emplace();

@@ -101,6 +101,7 @@ class TerminalMonitor {
   PulseBound pulse_bound_;
   double tap_error_pu_ = 0;
   bool is_transformer_;
+  bool has_line_shunt_;
   std::uint8_t impedance_share_;
   /// The zone of the terminal's line or transformer.
   std::optional<ZoneId> element_zone_;

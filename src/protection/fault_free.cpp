@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protection/weak_fault.hpp"
-
 namespace wabp {
 namespace {
 
@@ -35,9 +33,7 @@ bool exceeds_dropout(const ZoneSettings& settings, ZoneRecords records, std::siz
   return make_checkpoint_differential(settings, records, index).exceeds_characteristic(kDropoutPercent);
 }
 
-bool is_branch_fault_free(const ZoneSettings& zone_settings, ZoneRecords records, std::size_t index,
-                          bool allows_undervoltage) {
-  ZoneSettings settings = zone_settings;
+bool is_branch_fault_free(ZoneSettings settings, ZoneRecords records, std::size_t index, bool allows_undervoltage) {
   for (const TerminalRecord* record : records) {
     if (!is_conclusive(*record, index, allows_undervoltage)) {
       return false;
@@ -48,8 +44,7 @@ bool is_branch_fault_free(const ZoneSettings& zone_settings, ZoneRecords records
     }
   }
   return !exceeds_dropout(settings, records, index) &&
-         !exceeds_dropout(make_reporting_settings(settings), records, index) &&
-         !has_active_mismatch(zone_settings, records, index);
+         !exceeds_dropout(make_reporting_settings(settings), records, index);
 }
 
 [[gnu::noinline]] Tick find_fault_free_checkpoint(const ZoneConfig& zone, Tick tick, ZoneRecords records,

@@ -16,8 +16,6 @@ constexpr int kOperatePercent = 100;
 /// The least differential current, as a share of the characteristic, whose window may follow marginal checkpoints.
 /// Noise around the pickup then starts no second window.
 constexpr int kFlashoverPercent = 200;
-/// Exceeds the ratio errors of healthy CTs.
-constexpr std::int32_t kReportingSlopePercent = 10;
 
 /// A `marginal` checkpoint lies between the dropout and the characteristic.
 enum class CheckpointState : std::uint8_t { healthy, marginal, unknown, faulted };
@@ -260,10 +258,10 @@ RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& setting
   }
 }
 
-ZoneSettings make_reporting_settings(ZoneSettings settings) {
-  settings.pickup_milli_pu *= 2;
-  settings.slope1_percent = std::min(settings.slope1_percent, kReportingSlopePercent);
-  return settings;
+bool has_reportable_mismatch(const ZoneSettings& settings, ZoneRecords records) {
+  return exceeds_pickup(settings, records, kDropoutPercent) &&
+         (make_differential(settings, records).exceeds_characteristic(kOperatePercent) ||
+          make_differential(make_reporting_settings(settings), records).exceeds_characteristic(kDropoutPercent));
 }
 
 Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing) {

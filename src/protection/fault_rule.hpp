@@ -4,12 +4,14 @@
 
 #include "core/config.hpp"
 #include "core/refusal.hpp"
+#include "core/reporting_threshold.hpp"
 #include "protection/record_summary.hpp"
 
 namespace wabp {
 
-/// A zone is healthy only below this share of the characteristic, so that noise cannot split one fault in two.
-inline constexpr int kDropoutPercent = 85;
+inline bool is_branch_zone(const ZoneConfig& zone) {
+  return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
+}
 
 struct RuleResult {
   bool is_trip = false;
@@ -32,9 +34,8 @@ inline RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& 
   return evaluate_zone(zone, kind, settings, tick, RecordSummary(records));
 }
 
-/// Returns the characteristic above which a differential current must be reported even if it cannot trip: the
-/// documented pickup, with little restraint.
-ZoneSettings make_reporting_settings(ZoneSettings settings);
+/// Returns whether the complete `records` of a branch exceed its characteristic, or that of make_reporting_settings().
+bool has_reportable_mismatch(const ZoneSettings& settings, ZoneRecords records);
 
 /// Returns the instant from which nothing executes for `window`.
 Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing);

@@ -94,15 +94,6 @@ BranchCurrents::Phases BranchCurrents::compute_sum() const {
 
 std::int64_t BranchCurrents::compute_mismatch() const { return compute_max_magnitude(compute_sum()); }
 
-BranchCurrents::Phases BranchCurrents::compute_relative_mismatch(int voltage_angle) const {
-  Phases mismatch = compute_sum();
-  for (IntegerPhasor& sum : mismatch) {
-    rotate_phases({&sum, 1}, make_direction(-voltage_angle));
-    voltage_angle -= kAngleUnitsPerTurn / 3;
-  }
-  return mismatch;
-}
-
 std::int64_t BranchCurrents::compute_least_mismatch(int max_angle) const {
   BranchCurrents fitted = *this;
   for (int sweep = 0; sweep < (ends_.size() > 2 ? kSweepCount : 1); ++sweep) {

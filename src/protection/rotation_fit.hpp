@@ -31,8 +31,6 @@ class BranchCurrents {
   std::int64_t compute_mismatch() const;
   /// Returns that magnitude after the rotations of at most `max_angle` against the first end that fit best.
   std::int64_t compute_least_mismatch(int max_angle) const;
-  /// Returns that sum relative to balanced voltages whose phase A has `voltage_angle`: each real part is active.
-  Phases compute_relative_mismatch(int voltage_angle) const;
 
  private:
   Phases compute_sum() const;

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "protection/alignment.hpp"
-#include "protection/weak_fault.hpp"
 
 namespace wabp {
 namespace {

@@ -6,7 +6,6 @@
 #include "protection/fault_free.hpp"
 #include "protection/one_core/ct_error_check.hpp"
 #include "protection/two_core_check.hpp"
-#include "protection/weak_fault.hpp"
 
 namespace wabp {
 namespace {
@@ -21,10 +20,6 @@ constexpr Duration kMaxClearingTime = 1s;
 constexpr Duration kMaxOperateTime = 10ms;
 /// The phasor filter shows a fault that operates the differential for longer than this.
 constexpr Duration kMinFaultVisibility = 8ms;
-
-bool is_branch_zone(const ZoneConfig& zone) {
-  return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
-}
 
 /// Returns whether the checkpoints in `record` of `tick` allow a change of current between `from` and `until`.
 bool has_current_changed(const TerminalRecord& record, Tick tick, Tick from, Tick until) {
@@ -123,32 +118,12 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   return decision;
 }
 
-void WindowTracker::on_periodic_records(Tick tick, ZoneRecords records, Timestamp now) {
-  const RecordSummary summary(records);
-  standing_differential_.add_records(zone_.settings, tick, summary);
-  open_ct_.add_records(tick, summary);
-  if (open_ct_.may_hide_fault(records)) {
-    add_hidden_candidate({{zone_.id, 1, tick}, RefusalReason::contradictory_evidence}, tick, now);
-  }
-  if (!summary.has_usable_evidence() || summary.has_flag(TerminalFlag::bus_faulted) ||
-      !has_unexplained_mismatch(zone_.settings, tick, summary)) {
-    return;
-  }
-  // A current near the threshold is one mismatch, until the zone has been fault-free for a whole window.
-  if (fault_free_tick_ > last_mismatch_tick_ + timing_.window_length || tick > last_mismatch_tick_ + kMaxClearingTime) {
-    first_mismatch_tick_ = tick;
-  }
-  last_mismatch_tick_ = tick;
-  const bool is_reported =
-      std::max(get_last_fault_tick(), refused_until_) + kCheckpointInterval >= first_mismatch_tick_;
-  // A trip delay keeps a picked-up fault without a candidate.
-  const bool may_trip =
-      summary.has_disturbed_terminal() && make_differential(zone_.settings, records).exceeds_characteristic(100);
-  const bool is_tripped = summary.has_flag(TerminalFlag::tripped) && !interruption_.follows_interruption(tick);
-  if (!is_reported && !may_trip && !is_tripped) {
-    add_hidden_candidate(
-        {{zone_.id, 1, tick}, RefusalReason::contradictory_evidence, find_deficient_substations(records)}, tick, now);
-  }
+void WindowTracker::on_periodic_records(Tick tick, ZoneRecords records) {
+  standing_differential_.add_records(zone_.settings, tick, RecordSummary(records));
+}
+
+bool WindowTracker::has_report_after(Tick tick) const {
+  return get_last_fault_tick() + kCheckpointInterval >= tick || refused_until_ > tick;
 }
 
 void WindowTracker::on_main_clearance(Tick start, Tick tick, Timestamp received_at) {

@@ -6,7 +6,6 @@
 #include "protection/fault_rule.hpp"
 #include "protection/interruption_tracker.hpp"
 #include "protection/main_clearance.hpp"
-#include "protection/one_core/open_ct_tracker.hpp"
 #include "protection/standing_differential.hpp"
 
 namespace wabp {
@@ -35,9 +34,8 @@ class WindowTracker {
   /// Evaluates the records of `tick` that are known so far. Returns the window if they complete a new decision.
   std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at);
 
-  /// Takes a branch's complete records at intervals, whether or not a terminal is picked up. Refuses a differential
-  /// current once, unless a trip or a refusal already reports it. Also refuses a fault that an open CT may hide.
-  void on_periodic_records(Tick tick, ZoneRecords records, Timestamp now);
+  /// Takes a branch's complete records at intervals, whether or not a terminal is picked up.
+  void on_periodic_records(Tick tick, ZoneRecords records);
 
   /// Notes that the records between `previous_tick` and `tick` of the terminal of `record` have not arrived.
   void on_gap(Tick previous_tick, Tick tick, const TerminalRecord& record, Timestamp received_at);
@@ -47,6 +45,8 @@ class WindowTracker {
   /// The same for a fault that the zone's own records do not show, so that they cannot answer it.
   void add_hidden_candidate(const Refusal& refusal, Tick tick, Timestamp received_at);
 
+  /// Returns whether a trip or a refusal reports a fault that was present at `tick` or later.
+  bool has_report_after(Tick tick) const;
   bool has_standing_differential() const { return standing_differential_.impairs_zone(); }
   bool has_candidate() const { return candidate_.has_value(); }
 
@@ -144,9 +144,6 @@ class WindowTracker {
   std::int64_t peak_unanswered_current_ = 0;
   Tick last_peak_tick_;
   Tick last_answered_tick_;
-  /// The first and the last tick at which on_periodic_records() found the latest unexplained mismatch.
-  Tick first_mismatch_tick_;
-  Tick last_mismatch_tick_;
   /// The latest tick that tripped, and the latest at which that fault's current still flowed.
   Tick last_fault_tick_;
   Tick last_uncleared_tick_;
@@ -174,7 +171,6 @@ class WindowTracker {
   InterruptionTracker interruption_;
   MainClearanceDetector main_clearance_;
   StandingDifferential standing_differential_;
-  OpenCtTracker open_ct_;
 };
 
 }  // namespace wabp

@@ -59,6 +59,14 @@ struct EncodedDirection {
   MonitorState monitor_state{};
 };
 
+/// TerminalRecord::checkpoints of `record`. The high bits of their count hold or announce two later fields.
+template <class Record>
+struct EncodedCheckpoints {
+  Record& record;
+};
+inline constexpr std::uint8_t kHasLineVoltagesBit = 1U << 7U;
+inline constexpr std::uint8_t kHasBusMismatchBit = 1U << 6U;
+
 inline void initialize_optional_fields(TerminalRecord& record, const EncodedDirection& encoded) {
   record.cores = encoded.has_cores ? std::optional(CoreEvidence{}) : std::nullopt;
   record.rising_current = encoded.has_rising_current ? std::optional(RisingCurrent{}) : std::nullopt;
@@ -87,13 +95,18 @@ void for_each_encoded_field(Record& record, Visitor visit_field) {
         encoded.exponent %= kUnitSkewFactor;
         field = encoded;
       }
+    } else if constexpr (std::is_same_v<const Field, const decltype(TerminalRecord::checkpoints)>) {
+      EncodedCheckpoints<Record> encoded{record};
+      visit_field(encoded);
     } else if constexpr (std::is_same_v<const Field, const std::optional<CoreEvidence>> ||
+                         std::is_same_v<const Field, const std::optional<LineVoltages>> ||
                          std::is_same_v<const Field, const std::optional<RisingCurrent>> ||
                          std::is_same_v<const Field, const std::optional<BreakerDigest>>) {
       if (field) {
         visit_field(*field);
       }
-    } else if (!std::is_same_v<const Field, const UnitSkew> && !std::is_same_v<const Field, const MonitorState> &&
+    } else if (!std::is_same_v<const Field, const bool> && !std::is_same_v<const Field, const UnitSkew> &&
+               !std::is_same_v<const Field, const MonitorState> &&
                (!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
                (!std::is_same_v<const Field, const CompactCurrent> || record.has_voltage_angles())) {
       visit_field(field);
@@ -154,6 +167,13 @@ class Encoder {
 
   void write(const TerminalRecord& record) {
     for_each_encoded_field(record, [this](const auto& field) { this->write(field); });
+  }
+
+  void write(EncodedCheckpoints<const TerminalRecord> encoded) {
+    const TerminalRecord& record = encoded.record;
+    write(static_cast<std::uint8_t>(record.checkpoints.size() | (record.line_voltages ? kHasLineVoltagesBit : 0) |
+                                    (record.has_bus_mismatch ? kHasBusMismatchBit : 0)));
+    write_items(record.checkpoints.data(), record.checkpoints.size());
   }
 
   void write(const Checkpoint& checkpoint) {
@@ -305,6 +325,16 @@ class Decoder {
     record.voltages = {};
     record.current_step = {};
     for_each_encoded_field(record, [this](auto& field) { this->read(field); });
+  }
+
+  void read(EncodedCheckpoints<TerminalRecord> encoded) {
+    TerminalRecord& record = encoded.record;
+    const auto byte = read_value<std::uint8_t>();
+    record.line_voltages = byte >= kHasLineVoltagesBit ? std::optional(LineVoltages{}) : std::nullopt;
+    record.has_bus_mismatch = (byte & kHasBusMismatchBit) != 0;
+    const std::size_t count = byte % kHasBusMismatchBit;
+    record.checkpoints.resize(check_condition(count <= kMaxCheckpoints) ? count : 0, boost::container::default_init);
+    read_items(record.checkpoints.data(), record.checkpoints.size());
   }
 
   void read(Checkpoint& checkpoint) {

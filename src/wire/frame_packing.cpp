@@ -1,6 +1,7 @@
 #include "wire/frame_packing.hpp"
 
 #include <algorithm>
+#include <boost/mp11/function.hpp>
 #include <tuple>
 
 namespace wabp {
@@ -10,7 +11,7 @@ template <class Tagged, class Visitor>
 void for_each_varying_field(Tagged& tagged, Visitor visit_field) {
   for_each_encoded_field(tagged.record, [&]<class Field>(Field& field) {
     if constexpr (!std::is_same_v<const Field, const TerminalId> &&
-                  !std::is_same_v<const Field, const decltype(TerminalRecord::checkpoints)>) {
+                  !boost::mp11::mp_similar<Field, EncodedCheckpoints<TerminalRecord>>::value) {
       visit_field(field);
     }
   });
@@ -18,7 +19,9 @@ void for_each_varying_field(Tagged& tagged, Visitor visit_field) {
 }
 
 auto tie_steady_fields(const TaggedRecord& tagged) {
-  return std::tie(tagged.record.terminal, tagged.record.checkpoints);
+  const TerminalRecord& record = tagged.record;
+  return std::make_tuple(record.terminal, std::cref(record.checkpoints), record.line_voltages.has_value(),
+                         record.has_bus_mismatch);
 }
 
 }  // namespace

@@ -16,7 +16,10 @@ class DecisionBound : public testing::Test, protected MessageSender {
 
   DecisionBound() { start_tenure(Epoch{2}, kTenureStart); }
 
-  Timestamp send_message(NodeId /*destination*/, const Message& /*message*/, Timestamp now) override { return now; }
+  Timestamp send_message(NodeId /*destination*/, const Message& message, Timestamp now) override {
+    sent_notice = std::get<RefusalNotice>(message);
+    return now;
+  }
 
   void start_tenure(Epoch epoch, Timestamp time) {
     coordinator.set_clock({.time = time});
@@ -33,6 +36,7 @@ class DecisionBound : public testing::Test, protected MessageSender {
   ClockMonitor clock_monitor{config.area, 0, {.time = kProcessStart}};
   SubstationLinks links{config, *this, clock_monitor};
   RecordingLogService log;
+  RefusalNotice sent_notice;
   RefusalCoordinator coordinator{config, links, *this, log, {.time = kProcessStart}};
 };
 
@@ -56,6 +60,22 @@ TEST_F(DecisionBound, EndsWithTheTenure) {
   EXPECT_EQ(coordinator.get_decision_bound(kUndecidedZone), kNever);
   start_tenure(Epoch{4}, kTenureStart + 1s);
   EXPECT_EQ(coordinator.get_decision_bound(kUndecidedZone), kTenureStart + 1s);
+}
+
+TEST_F(DecisionBound, UnexplainedDifferentialIsLoggedAtOnceAndBoundsNoDecisionOfThePeer) {
+  struct : DecisionListener {
+    void on_decision(const ZoneConfig&, const Window&, const Evidence&, Timestamp) override {}
+    void on_refusal(const Refusal&) override {}
+  } listener;
+  const DecisionEngine engine(config, kProcessStart, listener, coordinator);
+  const Tick start = kTenureStart - 1s;
+  coordinator.submit_refusal({{kDecidedZone, 1, start}, RefusalReason::contradictory_evidence});
+  coordinator.set_held_epoch(std::nullopt);
+  coordinator.submit_refusal({{kUndecidedZone, 1, start}, RefusalReason::unexplained_differential});
+  EXPECT_EQ(log.entries.size(), 2);
+  coordinator.send_notice(engine, true);
+  EXPECT_EQ(sent_notice.get_latest_start(kDecidedZone), start);
+  EXPECT_LT(sent_notice.get_latest_start(kUndecidedZone), start);
 }
 
 }  // namespace

@@ -150,6 +150,15 @@ TEST_F(Reports, FaultOfDeadSubstationsIsRefusedThroughANeighbouringZone) {
       "missing_substations": ["middle"], "cleared_by": "backup_relay", "epoch": null, "saved": false})");
 }
 
+TEST_F(Reports, FaultThatOnlyAnUnexplainedDifferentialReportsIsCountedApart) {
+  add_event(InjectedAction::kill, kMiddle, kInception - 1s);
+  add_refusal(kPrimary, {kWindow, RefusalReason::unexplained_differential});
+  expect_fields(read_report_json()["summary"], R"({"refused": 1, "refused_as_unexplained_count": 1})");
+  EXPECT_THAT(format_summary(record, check_record()), HasSubstr("only as unexplained_differential: 1"));
+  add_refusal(kStandby, {{kWestLine, 1, kInception + 5ms}, RefusalReason::contradictory_evidence});
+  expect_fields(read_report_json()["summary"], R"({"refused": 1, "refused_as_unexplained_count": 0})");
+}
+
 TEST_F(Reports, RefusalOnASteppedClockIsMatchedInTrueTime) {
   add_event(InjectedAction::clock_step, kWest, kStart).clock_offset = 5s;
   add_refusal(kWest, {{kWestLine, 1, kInception + 5s}, RefusalReason::no_holder}, kInception + 5090ms);

@@ -104,6 +104,12 @@ TEST_F(Violations, P2TripAfterRefusalButNotRefusalAfterTrip) {
   expect_violation(Promise::p2, "had been refused");
 }
 
+TEST_F(Violations, P2AllowsATripAfterAnUnexplainedDifferential) {
+  add_trip();
+  add_refusal(kPrimary, {kWindow, RefusalReason::unexplained_differential}, kEvidenceTime);
+  EXPECT_EQ(expect_no_violation().faults[0].outcome, FaultOutcome::on_time);
+}
+
 TEST_F(Violations, P2TripAfterARefusalWhileTheFaultWasMasked) {
   FaultPeriod& period = record.grid.faults[0].periods[0];
   period.from -= 100ms;

@@ -12,6 +12,13 @@ class HistoryRows : public LoggedArea {
     return {.reporter = kStandby, .refusal = {.window = {ZoneId{zone}, 1, Tick{start_ms * 1ms}}}};
   }
 
+  static RefusalEntry make_unexplained(int start_ms, int time_ms) {
+    RefusalEntry entry = make_refusal(start_ms);
+    entry.refusal.reason = RefusalReason::unexplained_differential;
+    entry.time = Timestamp{time_ms * 1ms};
+    return entry;
+  }
+
   static std::vector<std::string> list_ids(const OrderedJson& rows) {
     std::vector<std::string> ids;
     for (const OrderedJson& row : rows) {
@@ -39,6 +46,8 @@ class HistoryRows : public LoggedArea {
       } else if (draw < 0.7) {
         refusal.refusal.reason = draw < 0.2 ? RefusalReason::window_closed : RefusalReason::missing_frames;
         log.entries.emplace_back(refusal);
+      } else if (draw < 0.8) {
+        log.entries.emplace_back(make_unexplained(start_ms, start_ms + static_cast<int>(12'000 * (draw - 0.7))));
       }
     }
     write_log(primary.runtime.data_directory, log);
@@ -52,6 +61,25 @@ TEST_F(HistoryRows, DecisionOverridesEachRefusalThatOverlapsIt) {
   expect_rows({.entries = {make_refusal(5), make_refusal(40), make_decision_entry(kPrimary, 100), make_refusal(120),
                            make_refusal(210)}},
               {"7-1-5", "7-1-100", "7-1-210"});
+}
+
+TEST_F(HistoryRows, UnexplainedDifferentialSharesTheRowOfTheTripThatEndsIt) {
+  expect_rows(
+      {.entries = {make_unexplained(1900, 1990), make_decision_entry(kPrimary, 2700), make_unexplained(1900, 2705),
+                   make_unexplained(5000, 5090), make_decision_entry(kPrimary, 5300), make_unexplained(8000, 8090),
+                   make_decision_entry(kPrimary, 9100), make_unexplained(8000, 9105)}},
+      {"7-1-2700", "7-1-5000", "7-1-5300", "7-1-8000", "7-1-9100"});
+}
+
+TEST_F(HistoryRows, RowHasTheReasonUnexplainedDifferentialOnlyWithoutAnother) {
+  write_log(primary.runtime.data_directory,
+            {.entries = {make_unexplained(100, 190), make_refusal(110), make_refusal(500), make_unexplained(510, 600),
+                         make_unexplained(900, 990)}});
+  const OrderedJson rows = list_faults();
+  ASSERT_EQ(rows.size(), 3);
+  EXPECT_EQ(rows[0]["reason"], "missing_frames");
+  EXPECT_EQ(rows[1]["reason"], "missing_frames");
+  EXPECT_EQ(rows[2]["reason"], "unexplained_differential");
 }
 
 TEST_F(HistoryRows, RefusalsOfOneFaultShareARowAcrossAWholeSecond) {

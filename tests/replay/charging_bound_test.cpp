@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "replay/reclose_network.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -71,8 +70,7 @@ TEST_F(FaultUnderChargingBoundTest, WeakEndRecloseIsReported) {
   network.fault_closures[1] = {{.close_ms = grid.inception_ms}};
   network.breaker_closures["AB@B"].fill({{.part_ms = 477}, {1086, 1101}});
   set_position_inputs(network, 5, grid);
-  expect_known_failure("a weak end's brief reclosure onto a cable fault has no row",
-                       [&] { EXPECT_THAT(collect_events(kNetSusceptancePu), has_reclose_report); });
+  EXPECT_THAT(collect_events(kNetSusceptancePu), has_reclose_report);
 }
 
 TEST_F(FaultUnderChargingBoundTest, FaultAfterTheFarEndOpensIsReported) {
@@ -100,8 +98,7 @@ TEST_F(FaultUnderChargingBoundTest, FaultAfterTheFarEndOpensIsReported) {
   EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB"));
 
   network.fault_closures[0][0].part_ms = grid.inception_ms + 25;
-  expect_known_failure("a brief fault under the charging bound has no row",
-                       [&] { EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB")); });
+  EXPECT_THAT(collect_events(kNetSusceptancePu), Contains("AB"));
 
   network.fault_closures = {};
   EXPECT_THAT(collect_events(kNetSusceptancePu), testing::IsEmpty());

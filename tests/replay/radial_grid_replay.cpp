@@ -108,6 +108,7 @@ class StationProcessBus {
   StationProcessBus(const RadialGridCase& grid, const SubstationConfig& config) : grid_(grid) {
     SampledValuesConfig streams{.max_delay = 30ms};
     std::vector<std::string> unmetered_feeders;
+    const std::size_t core_count = grid.one_core_stations.find(config.name) == std::string::npos ? grid.core_count : 1;
     streams.inputs.emplace_back(add_input(config.name, 1)).bus = config.buses.at(0).name;
     for (const TerminalConfig& terminal : config.terminals) {
       const std::string name = terminal.name.substr(0, terminal.name.find(' ')) + "@" + config.name;
@@ -115,7 +116,7 @@ class StationProcessBus {
       if (name == "feeder@B" && !grid.is_feeder_b_metered) {
         unmetered_feeders.push_back(terminal.name);
       } else {
-        streams.inputs.emplace_back(add_input(name, grid.core_count)).terminal = terminal.name;
+        streams.inputs.emplace_back(add_input(name, core_count)).terminal = terminal.name;
       }
     }
     source_.emplace(config, streams, unmetered_feeders);

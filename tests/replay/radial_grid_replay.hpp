@@ -17,6 +17,8 @@ struct RadialGridCase {
   static constexpr double kNeverMs = std::numeric_limits<double>::infinity();
 
   std::size_t core_count = 2;
+  /// The substations, such as "AC", whose CTs have one core whatever `core_count` is.
+  std::string one_core_stations{};
   /// Each instrument has a merging unit of its own. Otherwise a substation has one for all.
   bool has_bay_units = false;
   bool is_feeder_b_metered = true;

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "replay/reclose_network.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -85,7 +84,7 @@ TEST_F(UnreportedFaultTest, LineFaultThroughAnOpenCtIsReportedBesideAnUnmeteredF
   open_breaker("BC@B", 480);
   open_ct = "BC@B";
   const auto has_report_after = [](double delay_ms) {
-    return Contains(testing::AllOf("BC", testing::Field(&ZoneEvent::delay_ms, testing::Gt(delay_ms))));
+    return Contains(testing::AllOf("BC", testing::Field(&ZoneEvent::delay_ms, testing::DoubleNear(delay_ms + 25, 25))));
   };
   EXPECT_THAT(collect_events(), has_report_after(0));
 
@@ -95,8 +94,14 @@ TEST_F(UnreportedFaultTest, LineFaultThroughAnOpenCtIsReportedBesideAnUnmeteredF
   EXPECT_THAT(collect_events(), has_report_after(590));
 
   network.feeders[2].load_conductance = 0.01;
-  expect_known_failure("an unloaded line's fault through an open CT has no row beside an unmetered feeder",
-                       [&] { EXPECT_THAT(collect_events(), has_report_after(0)); });
+  EXPECT_THAT(collect_events(), has_report_after(0));
+
+  // This fault leaves over 0.7 pu of voltage.
+  network.fault_resistance = 0.2;
+  EXPECT_THAT(collect_events(), has_report_after(0));
+  grid.core_count = 2;
+  grid.one_core_stations = "B";
+  EXPECT_THAT(collect_events(), has_report_after(0));
 }
 
 TEST_F(UnreportedFaultTest, FaultWithEqualInfeedsIsReportedWithAReversedCoreBesideAnUnmeteredFeeder) {
@@ -114,9 +119,7 @@ TEST_F(UnreportedFaultTest, FaultWithEqualInfeedsIsReportedWithAReversedCoreBesi
     reversed_ct.clear();
     EXPECT_THAT(collect_events(), Contains("AB"));
     reversed_ct = "AB@B";
-    const std::vector<ZoneEvent> events = collect_events();
-    expect_known_failure("a reversed core beside an unmetered feeder hides a fault with equal infeeds",
-                         [&] { EXPECT_THAT(events, Contains("AB")); });
+    EXPECT_THAT(collect_events(), Contains("AB"));
   }
 }
 

@@ -139,11 +139,10 @@ TEST_P(WeakFaultTest, GradualBalancedFaultIsReportedBesideLargeReactors) {
   grid.rise_time_ms = 400;
   grid.duration_ms = 1100;
   EXPECT_THAT(collect_reports(), testing::Contains("AB"));
-  connect_reactors("AB");
-  EXPECT_THAT(collect_reports(), testing::Contains("AB"));
-  connect_reactors("A");
-  expect_known_failure("a gradual balanced fault beside large line reactors has no row",
-                       [&] { EXPECT_THAT(collect_reports(), testing::Contains("AB")); });
+  for (const char* stations : {"A", "B", "AB"}) {
+    connect_reactors(stations);
+    EXPECT_THAT(collect_reports(), testing::ElementsAre("AB")) << "reactors at " << stations;
+  }
 }
 
 TEST_P(WeakFaultTest, LoadedLineIsNotReportedInAnyStateOfItsReactors) {

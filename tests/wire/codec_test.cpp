@@ -38,6 +38,9 @@ void maximize_size(T& value) {
     // The two fields exclude each other.
     static_assert(sizeof(BreakerDigest) <= sizeof(RisingCurrent));
     value.breaker_digest.reset();
+    // So do these and the bus currents.
+    static_assert(sizeof(LineVoltages) <= sizeof(PhaseCurrents));
+    value.line_voltages.reset();
   }
 }
 
@@ -113,6 +116,15 @@ TEST(CodecTest, RestoresABreakerDigestUnlessTheRecordHasARisingCurrentToo) {
   EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
   frame.records[0].record.rising_current.emplace();
   EXPECT_FALSE(is_decodable(encode_message(frame)));
+}
+
+TEST(CodecTest, RestoresTheFieldsThatTheCheckpointCountAnnounces) {
+  Frame frame;
+  frame.records.push_back(
+      {{.checkpoints = {{.change_offset_ms = 32}}, .line_voltages = LineVoltages{{1, -2, 3, -4, 5, -127}}}});
+  frame.records.push_back({{.has_bus_mismatch = true}});
+  frame.records.emplace_back();
+  EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
 }
 
 TEST(CodecTest, RestoresTheUnitSkewBesideTheExponent) {

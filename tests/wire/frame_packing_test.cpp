@@ -36,6 +36,10 @@ void advance_frame(Frame& frame, Random& random) {
           {.change_offset_ms = static_cast<std::uint8_t>(random.draw_index(kCheckpointInterval.count() + 1)),
            .voltage_angle = has_voltages ? VoltageAngle::encode(tagged.record.flags, 6, true) : VoltageAngle{}}};
     }
+    tagged.record.has_bus_mismatch ^= random.draw_bernoulli(0.01);
+    const bool has_line_voltages = tagged.record.line_voltages.has_value() != random.draw_bernoulli(0.01);
+    const LineVoltages line_voltages{{static_cast<std::int8_t>(tagged.record.flags)}};
+    tagged.record.line_voltages = has_line_voltages ? std::optional(line_voltages) : std::nullopt;
     tagged.record.current_step = {tagged.record.has_voltage_angles() ? tagged.record.flags : std::uint8_t{}};
   }
 }

@@ -101,6 +101,9 @@ HAS_BREAKER_DIGEST_BIT = 0x20
 BREAKER_DIGEST_SIZE = 3
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
+CHECKPOINT_COUNT_BITS = 0x3F
+HAS_LINE_VOLTAGES_BIT = 0x80
+LINE_VOLTAGES_SIZE = 6
 VOLTAGE_ANGLE_SIZE = 2
 HAS_VOLTAGE_ANGLE_BIT = 0x80
 VOLTAGES_SIZE = 17
@@ -142,14 +145,16 @@ class Decoder:
         return self.data[self.offset - size:self.offset]
 
     def read_checkpoints(self) -> tuple[bytes, int]:
-        """Returns the encoded list, and the size of the record's current step, which a voltage angle announces."""
+        """Returns the encoded list, and the size of the current step and the line voltages, which it announces."""
         start = self.offset
         step_size = 0
-        for _ in range(self.read_value("B")):
+        count_byte = self.read_value("B")
+        for _ in range(count_byte & CHECKPOINT_COUNT_BITS):
             if self.read_bytes(CHECKPOINT_SIZE)[0] & HAS_VOLTAGE_ANGLE_BIT:
                 self.read_bytes(VOLTAGE_ANGLE_SIZE)
                 step_size = 1
-        return self.data[start:self.offset], step_size
+        voltages_size = LINE_VOLTAGES_SIZE if count_byte & HAS_LINE_VOLTAGES_BIT else 0
+        return self.data[start:self.offset], step_size + voltages_size
 
     def read_record_suffix(self, prefix: bytes, step_size: int) -> bytes:
         """Returns the fields after the checkpoints, which bits of `prefix` announce."""

@@ -8,7 +8,7 @@ import numpy as np
 
 from .case_store import permits_refusal, read_case
 from .product import Product, run_daemons, run_driver
-from .verdicts import Verdict, format_errors, judge_events
+from .verdicts import LAST_RESORT_REASON, Verdict, format_errors, judge_events
 
 MAX_TIMED_RESISTANCE_OHM = 30
 
@@ -43,12 +43,21 @@ def count_outcomes(verdicts: list[Verdict]) -> Counter[str]:
     counts = Counter(outcome.outcome for verdict in verdicts for outcome in verdict.outcomes)
     counts["faults"] = counts["tripped"] + counts["refused"] + counts["missed"]
     counts["healthy"] = sum(bool(verdict.healthy_trips) for verdict in verdicts)
+    counts["last_resort"] = sum(outcome.is_last_resort for verdict in verdicts for outcome in verdict.outcomes)
+    reasons = [row.get("reason") for verdict in verdicts for row in verdict.healthy_rows]
+    counts["healthy_rows"], counts["last_resort_rows"] = len(reasons), reasons.count(LAST_RESORT_REASON)
     return counts
+
+
+def format_totals(counts: Counter[str]) -> str:
+    return (f"{counts['faults']} faults: {counts['tripped']} tripped, {counts['refused']} refused "
+            f"({counts['last_resort']} only as {LAST_RESORT_REASON}), {counts['missed']} missed; "
+            f"{counts['healthy_rows']} rows for healthy zones ({counts['last_resort_rows']} as {LAST_RESORT_REASON})")
 
 
 def format_columns(verdicts: list[Verdict]) -> str:
     counts = count_outcomes(verdicts)
-    delays_ms = [trip_ms for verdict in verdicts for fault, _, trip_ms in verdict.outcomes
+    delays_ms = [trip_ms for verdict in verdicts for fault, _, trip_ms, _ in verdict.outcomes
                  if trip_ms is not None and fault["resistance_ohm"] <= MAX_TIMED_RESISTANCE_OHM]
     percentiles = "{:6.1f}{:6.1f}".format(*np.percentile(delays_ms, [50, 99])) if delays_ms else " " * 12
     return f"{counts['healthy']:8}{counts['refused']:8}{counts['missed']:7}{percentiles}"
@@ -90,6 +99,7 @@ def print_report(results: list[CaseResult], max_refused_percent: float, lists_ca
     counts = count_outcomes([result.wabp for result in results])
     intact_counts = count_outcomes([result.wabp for result in results if not result.has_failure])
     refused_percent = 100 * intact_counts["refused"] / max(intact_counts["faults"], 1)
+    print(format_totals(counts))
     is_passed = not counts["healthy"] and not counts["missed"] and refused_percent <= max_refused_percent
     print(f"{'PASS' if is_passed else 'FAIL'}: {counts['healthy']} of {len(results)} cases with a healthy trip; "
           f"{counts['missed']} of {counts['faults']} faults missed ({counts['undetectable']} more are undetectable); "

@@ -24,6 +24,8 @@ class Event(TypedDict):
     zone: str
     # The tick of a trip's deciding frames, or the start of a refused window.
     time_ms: float
+    # Only of wabp's refusals in virtual time.
+    reason: NotRequired[str]
 
 
 class ZoneFault(TypedDict):

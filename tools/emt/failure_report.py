@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
-from .case_report import count_outcomes
+from .case_report import count_outcomes, format_totals
 from .case_store import read_case
 from .failures import draw_failure
 from .product import Product, run_driver
@@ -15,11 +15,12 @@ class InjectionResult(NamedTuple):
     # By the label of a row of the table.
     counts: dict[str, Counter[str]]
     healthy_trips: list[str]
-    untripped_faults: list[str]
+    missed_faults: list[str]
+    refused_faults: list[str]
 
 
 def inject_failures(product: Product, failure_count: int, path: Path) -> InjectionResult:
-    case, result = read_case(path), InjectionResult(defaultdict(Counter), [], [])
+    case, result = read_case(path), InjectionResult(defaultdict(Counter), [], [], [])
     failures = [draw_failure(case, number, product.core_count) for number in range(failure_count)]
     *runs, plain_events = run_driver(product, path, case, failures)
     is_plain_run_secure = not judge_events(case, plain_events).healthy_trips
@@ -34,7 +35,8 @@ def inject_failures(product: Product, failure_count: int, path: Path) -> Injecti
                       f"all {instrument}s", "all failures"):
             result.counts[label].update(counts)
         if errors := format_errors(case, verdict, ("missed", "refused")):
-            (result.healthy_trips if verdict.healthy_trips else result.untripped_faults).append(
+            untripped_faults = result.missed_faults if counts["missed"] else result.refused_faults
+            (result.healthy_trips if verdict.healthy_trips else untripped_faults).append(
                 f"{case['name']} --failure {failure.number}: {'; '.join(errors)}; {failure.format_summary()}")
     return result
 
@@ -45,7 +47,8 @@ def compute_tripped_percent(counts: Counter[str]) -> float:
 
 def print_report(results: list[InjectionResult], min_tripped_percent: float, listed_count: int) -> bool:
     """Lists at most `listed_count` failures of each kind of error. Returns whether the product has passed."""
-    for lines in ([line for result in results for line in result.untripped_faults],
+    for lines in ([line for result in results for line in result.refused_faults],
+                  [line for result in results for line in result.missed_faults],
                   [line for result in results for line in result.healthy_trips]):
         for index in range(count := min(listed_count, len(lines))):
             print(lines[index * len(lines) // count])
@@ -59,7 +62,8 @@ def print_report(results: list[InjectionResult], min_tripped_percent: float, lis
         print(f"{label:26}{counts['failures']:9}{counts['healthy']:8}{counts['caused']:8}{counts['faults']:8}"
               + (f"{compute_tripped_percent(counts):7.2f}%" if counts["faults"] else ""))
     total, tripped_percent = totals["all failures"], compute_tripped_percent(totals["all CTs"])
-    is_passed = not total["healthy"] and not tripped_percent < min_tripped_percent
+    print(format_totals(total))
+    is_passed = not total["healthy"] and not total["missed"] and not tripped_percent < min_tripped_percent
     print(f"{'PASS' if is_passed else 'FAIL'}: {total['healthy']} of {total['failures']} failures in {len(results)} "
           f"cases with a healthy trip; {tripped_percent:.2f}% of the faults tripped during a CT failure")
     return is_passed

@@ -10,6 +10,7 @@ WINDOW_LENGTH_MS = 90
 PHASOR_FILTER_MS = 21
 # The product's documented pickup. Only another fault or a swing makes a fault's current smaller.
 MIN_FAULT_CURRENT_PU = 0.4
+LAST_RESORT_REASON = "unexplained_differential"
 
 
 class FaultOutcome(NamedTuple):
@@ -17,11 +18,15 @@ class FaultOutcome(NamedTuple):
     # "tripped", "refused", "missed" or "undetectable".
     outcome: str
     trip_ms: float | None = None
+    # Only the reporter of last resort refused the fault.
+    is_last_resort: bool = False
 
 
 class Verdict(NamedTuple):
     outcomes: list[FaultOutcome]
     healthy_trips: list[Event]
+    # The first refusal of each row that the history would show for a zone without a fault.
+    healthy_rows: list[Event]
 
 
 def is_due_breaker_failure(case: Case, trip: Event) -> bool:
@@ -48,10 +53,9 @@ def judge_fault(case: Case, fault: ZoneFault, events: list[Event]) -> FaultOutco
                  if event["type"] == "trip" and is_in_interval(case, event, zone, start_ms, end_ms)]
     if delays_ms:
         return FaultOutcome(fault, "tripped", min(delays_ms))
-    is_refused = any(event["type"] == "refusal"
-                     and is_in_interval(case, event, zone, start_ms - WINDOW_LENGTH_MS, end_ms)
-                     for event in events)
-    return FaultOutcome(fault, "refused" if is_refused else "missed")
+    reasons = {event.get("reason") for event in events
+               if event["type"] == "refusal" and is_in_interval(case, event, zone, start_ms - WINDOW_LENGTH_MS, end_ms)}
+    return FaultOutcome(fault, "refused" if reasons else "missed", is_last_resort=reasons == {LAST_RESORT_REASON})
 
 
 def is_healthy_trip(case: Case, event: Event) -> bool:
@@ -61,10 +65,23 @@ def is_healthy_trip(case: Case, event: Event) -> bool:
                        max(get_clearing_time(fault), fault["faulted_until_ms"])) for fault in case["faults"])
 
 
+def find_healthy_rows(case: Case, events: list[Event]) -> list[Event]:
+    rows: list[Event] = []
+    for event in sorted(events, key=lambda item: item["time_ms"]):
+        is_faulted = any(is_in_interval(case, event, fault["zone"], fault["inception_ms"] - WINDOW_LENGTH_MS,
+                                        max(get_clearing_time(fault), fault["faulted_until_ms"]))
+                         for fault in case["faults"])
+        is_merged = any(row["zone"] == event["zone"] and event["time_ms"] <= row["time_ms"] + WINDOW_LENGTH_MS
+                        for row in rows)
+        if event["type"] == "refusal" and not is_faulted and not is_merged:
+            rows.append(event)
+    return rows
+
+
 def judge_events(case: Case, events: list[Event], end_ms: float = float("inf")) -> Verdict:
     """Ignores the faults that begin after `end_ms`."""
     return Verdict([judge_fault(case, fault, events) for fault in case["faults"] if fault["inception_ms"] < end_ms],
-                   [event for event in events if is_healthy_trip(case, event)])
+                   [event for event in events if is_healthy_trip(case, event)], find_healthy_rows(case, events))
 
 
 def format_errors(case: Case, verdict: Verdict, reported_outcomes: tuple[str, ...]) -> list[str]:
@@ -74,4 +91,4 @@ def format_errors(case: Case, verdict: Verdict, reported_outcomes: tuple[str, ..
 
     return [f"HEALTHY TRIP {trip['zone']} {format_time(trip['time_ms'])}" for trip in verdict.healthy_trips] + [
         f"{outcome.upper()} {fault['zone']} {format_time(fault['inception_ms'])}, {fault['resistance_ohm']:.1f} ohm, "
-        f"{fault['current_pu']:.1f} pu" for fault, outcome, _ in verdict.outcomes if outcome in reported_outcomes]
+        f"{fault['current_pu']:.1f} pu" for fault, outcome, *_ in verdict.outcomes if outcome in reported_outcomes]

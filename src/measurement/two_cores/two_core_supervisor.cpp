@@ -1,6 +1,8 @@
 #include "measurement/two_cores/two_core_supervisor.hpp"
 
 #include "core/phasor_math.hpp"
+#include "core/reporting_threshold.hpp"
+#include "measurement/bus_sum_monitor.hpp"
 
 namespace wabp {
 namespace {
@@ -13,14 +15,6 @@ constexpr double kBlockedPeakRatio = 0.75;
 constexpr double kErrorMargin = 1.25;
 /// Half of the default pickup.
 constexpr double kNegligibleOffsetLossPu = 0.1;
-
-ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const SubstationConfig& config) {
-  const auto zone = std::ranges::find_if(config.zones, [&](const ZoneConfig& candidate) {
-    return candidate.kind == ZoneKind::bus && !terminals.empty() &&
-           std::ranges::count(candidate.terminals, terminals.front().id, &ZoneTerminal::terminal) > 0;
-  });
-  return zone == config.zones.end() ? kDefaultBusSettings : zone->settings;
-}
 
 /// A saturated transformer still has its leakage reactance.
 double compute_max_inrush(const TerminalConfig& terminal) {
@@ -348,9 +342,10 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   }
   evidence.distorted_phases = monitor.encode_phases(distorted_phases);
   add_offset_evidence(ct, monitor, evidence);
-  // A far end with one core may need the voltages to clear its CT, which only a heavy fault makes possible.
+  // A far end with one core may need the voltages, to clear its CT in a heavy fault or to show one that its CT hides.
   if (is_towards_element(record.direction) &&
-      (terminal.has_overcurrent || record.has_flag(TerminalFlag::undervoltage))) {
+      (terminal.has_overcurrent || record.has_flag(TerminalFlag::undervoltage) ||
+       is_voltage_report_tick(voltage_.get_tick()))) {
     monitor.add_voltages(input.bus, 0, record);
   }
 }

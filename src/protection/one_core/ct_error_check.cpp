@@ -145,11 +145,6 @@ std::int64_t get_ripple_bound(const TerminalRecord& end) {
   return end.voltages.current_step < 0 ? kRippleStepMultiple * get_current_step(end) : 0;
 }
 
-/// Returns whether the end is disturbed and its bus has an unmetered feeder.
-bool lacks_bus_sum(const TerminalRecord& end) {
-  return end.is_ct_unverified() && !end.has_ct_evidence(kSaturationVisibleBit);
-}
-
 bool are_voltages_comparable(const TerminalRecord& end, const TerminalRecord& other) {
   return &other != &end && end.voltages.impedance_share != 0 && other.voltages.impedance_share != 0;
 }
@@ -178,15 +173,15 @@ class BranchCheck {
     if (end.direction == Direction::open && !end.is_ct_unverified()) {
       return !has_failed_vt_ && may_conduct_unmeasured(end);
     }
-    if (lacks_bus_sum(end) && has_interrupted_phase(end)) {
+    if (end.lacks_bus_sum() && has_interrupted_phase(end)) {
       return true;
     }
     if (!is_suspect(end)) {
-      return lacks_bus_sum(end) && may_be_spurious(end);
+      return end.lacks_bus_sum() && may_be_spurious(end);
     }
     return !is_cleared_by_voltages(end, get_impedance_error(end),
-                                   lacks_bus_sum(end) ? bound_opening_residual(end, get_fault_phase()) : 0) ||
-           (lacks_bus_sum(end) && may_have_open_pole(end) && may_be_spurious(end));
+                                   end.lacks_bus_sum() ? bound_opening_residual(end, get_fault_phase()) : 0) ||
+           (end.lacks_bus_sum() && may_have_open_pole(end) && may_be_spurious(end));
   }
 
   /// Returns whether the currents alone leave doubt about the end's CT.
@@ -194,15 +189,15 @@ class BranchCheck {
     if (end.is_ct_unverified() && (!end.has_ct_evidence(kCtSteadyBit) || end.direction == Direction::open)) {
       return true;
     }
-    if (lacks_bus_sum(end) && exceeds_max_ct_gain(end)) {
+    if (end.lacks_bus_sum() && exceeds_max_ct_gain(end)) {
       return false;
     }
     if (end.is_ct_unverified()) {
       const std::int64_t tolerance = get_max_charging(end) + ripple_;
       return !has_settled(kDistortedStepPerMille) || may_be_reversed(end) ||
-             (lacks_bus_sum(end) && (resembles_scaled_ct(end, 0, kMaxCtGainPerMille, tolerance) ||
-                                     resembles_scaled_ct(end, -kPerMille, -kPerMille, tolerance) ||
-                                     resembles_gain_error_with_saturation(end)));
+             (end.lacks_bus_sum() && (resembles_scaled_ct(end, 0, kMaxCtGainPerMille, tolerance) ||
+                                      resembles_scaled_ct(end, -kPerMille, -kPerMille, tolerance) ||
+                                      resembles_gain_error_with_saturation(end)));
     }
     if (has_failed_vt_) {
       return false;
@@ -458,7 +453,7 @@ class BranchCheck {
     IntegerPhases unexplained = remove_component(residual, differential_, 0, kPerMille);
     // The rotation moves a third of a resistive ground fault's residual into the unfaulted phases. Without a bus sum
     // only the voltages can prove that fault, so the direction test fits the rotation again without the fault's share.
-    if (lacks_bus_sum(end)) {
+    if (end.lacks_bus_sum()) {
       unexplained = remove_clock_rotation(decode_phases(end.voltages),
                                           subtract_phases(difference, subtract_phases(residual, unexplained)));
     }
@@ -477,7 +472,7 @@ class BranchCheck {
     return kCurrentNoise + ripple +
            (may_other_be_wrong ? std::abs(other.currents.error_bound * get_scale(other.currents)) : 0) +
            (kVoltageErrorPerMille * compute_max_magnitude(decode_phases(end.voltages)) +
-            (impedance_error_per_mille + (lacks_bus_sum(end) ? kUnmeteredMarginPerMille : 0) +
+            (impedance_error_per_mille + (end.lacks_bus_sum() ? kUnmeteredMarginPerMille : 0) +
              (records_.size() > 2 ? kArmErrorPerMille : 0)) *
                 largest_current) /
                kPerMille;

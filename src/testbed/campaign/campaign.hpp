@@ -51,6 +51,7 @@ struct CampaignStatistics {
   std::size_t confirmed_order_count = 0;
   /// Faults whose trip an order inhibited at a breaker.
   std::size_t inhibited_fault_count = 0;
+  std::size_t refused_as_unexplained_count = 0;
   /// Random events for which there was no target, such as the kill of a master that was down.
   std::size_t unplaced_event_count = 0;
   /// See Report.

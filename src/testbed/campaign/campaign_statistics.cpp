@@ -13,6 +13,7 @@ double compute_percent(std::size_t part, std::size_t total) {
 void add_fault(CampaignStatistics& statistics, const FaultReport& fault) {
   ++statistics.fault_count;
   ++statistics.outcome_counts[fault.outcome];
+  statistics.refused_as_unexplained_count += fault.is_refused_as_unexplained() ? 1 : 0;
   statistics.inhibited_fault_count += fault.inhibition ? 1 : 0;
   if (is_eligible(fault)) {
     ++statistics.eligible_count;
@@ -85,6 +86,7 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           {"unexecuted_wrong_decision_count", statistics.unexecuted_wrong_decision_count},
           {"zone_moves", encode_json(statistics.zone_moves)},
           {"outcomes", outcomes},
+          {"refused_as_unexplained_count", statistics.refused_as_unexplained_count},
           {"on_time_percent", compute_percent(outcomes["on_time"], statistics.fault_count)},
           {"eligible_count", statistics.eligible_count},
           {"eligible_on_time_count", statistics.eligible_on_time_count},

@@ -37,10 +37,11 @@ class HistoryAssessor {
 
   void assess_period(const InjectedFault& fault, const FaultPeriod& period) {
     const auto decisions = find_windows(history_.decisions, fault.zone, period);
-    const auto refusal = std::find_if(history_.refusals.begin(), history_.refusals.end(), [&](const auto& timed) {
+    const auto is_of_period = [&](const auto& timed) {
       return timed.refusal.window.zone == fault.zone && timed.tick >= period.from &&
              timed.refusal.window.start <= get_visible_until(period);
-    });
+    };
+    const auto refusal = std::ranges::find_if(history_.refusals, is_of_period);
     const bool is_refused = refusal != history_.refusals.end();
     const std::string description =
         fmt::format("{} {:.1f} ohm, lasting {} ms, refusal {}", fault.type, fault.resistance_ohm,
@@ -66,7 +67,9 @@ class HistoryAssessor {
     if (decisions.size() > 1) {
       report(Finding::second_decision);
     }
-    if (is_refused && refusal->tick < evidence_tick) {
+    if (std::ranges::any_of(history_.refusals, [&](const auto& timed) {
+          return is_of_period(timed) && can_become_final(timed.refusal.reason) && timed.tick < evidence_tick;
+        })) {
       report(Finding::trip_after_refusal);
     }
     if (fault.resistance_ohm == 0 && plan_.zones[to_underlying(fault.zone)].kind == ZoneKind::line) {

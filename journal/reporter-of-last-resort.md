@@ -1,0 +1,73 @@
+# A reporter of last resort
+
+## Problem
+
+Five kinds of line fault had no trip and no refusal in 0.6.0, and the history read complete:
+
+| Fault | Hidden by |
+|---|---|
+| [Gradual and balanced, beside one large reactor](fault-under-uncertain-shunt.md) | The shunt bound, and a reference angle from the line's midpoint |
+| [Resistive, for under 80 ms](fault-after-far-end-opens-unreported.md) | The same bound; the active current needed two checkpoints |
+| [A weak end's brief reclose](weak-end-reclose-unreported.md) | A shunt bound that assumes a full voltage |
+| [Through an open CT of an unloaded line](open-ct-beside-unmetered-feeder.md) | An unmetered feeder, which balances the bus |
+| [Equal infeeds behind a reversed core](reversed-core-still-hides-line-fault.md) | The preferred core, and the need for a pickup |
+
+Each earlier remedy added a test for one waveform, and reused the fault rule's bounds. Its refusals were final, so every widening also cost trips.
+
+## Design
+
+`DifferentialReporter` tests the current law, and beside an unmetered feeder the voltage law, with no bound of the fault rule but that of the shunt current.
+[docs/refusals.md](../docs/refusals.md#the-reporter-of-last-resort) has the thresholds. Its refusals are never final, so a false one costs a row and no trip.
+It replaces `OpenCtTracker`, `has_closed_onto_fault`, the four tests of active current, and the periodic candidate.
+
+### Shunt current
+
+| Option | Result |
+|---|---|
+| The checkpoints' midpoint angle, as before | It cannot separate one reactor's current, turned by the load angle, from a fault |
+| Learning the susceptance | Not built: it needs the voltages too, and must forget at each switching |
+| **The sum of the active power at each end's own voltage (chosen)** | Shunts absorb none, in any state. It needs 6 bytes at ends with over 0.1 pu of shunt current |
+
+Two mistakes showed in the existing controls:
+
+- An opening cable was reported. Its voltage was masked at the position's change, while its current was still in the phasor filter. The voltage now stays until that current has gone.
+- Two reactors of 400 Mvar with 3 degrees of instrument error read 0.4 pu of active current. The larger of the through current and the shunt bound was just too little restraint under load, so they add in quadrature.
+
+### Which core
+
+The first design took any core's sum. Rows for healthy zones with two cores, during single instrument failures:
+
+| Cores that count | Added rows |
+|---|---|
+| Any valid core of a bus | 52% |
+| Not one that the substation has identified as failed | 38% |
+| **Nor one that reads under 95% of its partner (chosen)** | 14% |
+
+An open or saturated core can hide a fault only by reading too little, and its partner then counts. What remains is mostly reversed cores during an external fault, which
+[read like a hidden one](reversed-core-hid-line-fault.md). A core with a gain above 1 could hide a gradual fault whose outfeed happens to cancel it; load identifies such a core first.
+
+A first version excused every mismatch that `is_mismatch_a_rotation` accepted. That function reads the preferred cores, whose sum a reversed core makes 0, so the reversed core still hid its fault.
+
+### Voltages of a far end with two cores
+
+A far end cannot know that the other has one core and no bus sum. Sending its voltages at each disturbed tick raised the mean record of a storm from 66.5 to 72.0 bytes,
+and 3 of 100 faults were late on paths of 10 Mbit/s. It sends them at every eighth tick instead, which gives 67.5 bytes and no late fault, and the reporter skips the ticks between.
+
+### Merging into a later trip
+
+| Option | Why not |
+|---|---|
+| Log the row only when the differential ends | A standing fault would have none, and the history's coverage could not advance |
+| Merge every such row into a trip within 1 s | It would hide a separate, earlier fault |
+| **Log the refusal again when the zone trips while still unexplained (chosen)** | The entry's time proves the link. The history reads 1 s further ahead |
+
+## Results
+
+The five expected failures pass. With any core counting, 1,350 transient cases of the seed 88001 gave the same trips as 0.6.0, no miss, and 5.6% more rows for healthy zones
+with two cores and 2.8% with one.
+
+## What stays unreported
+
+- A [flashover through an open one-core CT](flashover-through-an-open-ct.md) has the readings of a fault in the next zone.
+- A fault under 8.5% of the through and shunt current, or one behind a failed single core that changes the voltage across the line by under 3%, is within the [instruments' class errors](fault-within-class-error.md).
+- The voltage law needs the far end's voltages, which it sends only while disturbed. A fault behind a failed single core beside an unmetered feeder must therefore change that end's voltage by 2%, or its current by its pickup, within about 0.1 s.
