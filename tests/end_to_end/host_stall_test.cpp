@@ -27,9 +27,7 @@ TEST_F(HostStallTest, SecondStallOfTheGridSimulatorIsNoViolation) {
   ASSERT_TRUE(wait_until([&] { return read_output().find("is protected") != std::string::npos; })) << read_output();
   for (int count = 0; count < 2; ++count) {
     std::this_thread::sleep_for(1s);
-    launcher.send_signal(SIGSTOP);
-    std::this_thread::sleep_for(800ms);
-    launcher.send_signal(SIGCONT);
+    pause_process(find_named_process("wabp-sequencer"), 800ms);
   }
   expect_exit_status(launcher, 3);
   EXPECT_EQ(

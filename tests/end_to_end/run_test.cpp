@@ -43,22 +43,6 @@ class RunTest : public ProgramTest {
     EXPECT_TRUE(wait_until([&] { return read_output().find("is protected") != std::string::npos; })) << read_output();
     return launcher;
   }
-
-  /// Throws std::runtime_error unless one of the run's processes has that name in `ps`.
-  pid_t find_named_process(const std::string& name) const {
-    for (const pid_t process_id : find_processes()) {
-      if (std::string text; std::ifstream(fmt::format("/proc/{}/comm", process_id)) >> text && text == name) {
-        return process_id;
-      }
-    }
-    throw std::runtime_error("no process is named " + name);
-  }
-
-  static void pause_process(pid_t process_id, Duration duration) {
-    ::kill(process_id, SIGSTOP);
-    std::this_thread::sleep_for(duration);
-    ::kill(process_id, SIGCONT);
-  }
 };
 
 TEST_F(RunTest, ScenarioGivesOrdersToBothMasters) {
