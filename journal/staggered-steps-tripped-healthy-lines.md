@@ -34,6 +34,9 @@ and the master's store, in which a silent substation overwrites nothing.
 | Records discarded, and the tag | 1 | 3 | 1,723 |
 | And bad quality for the first 64 ticks after the step | 0 | 0 | 1,631 |
 
+On d83a03d, 2,000 fresh seeds from 9100001 had no healthy trip and no violated promise; 16,086 of 25,429 faults were on time, 261 late and 9,081 refused. Three runs failed their
+recovery probe, on grids with one-core CTs. Those probes are refused without the steps too.
+
 ## Wrong guess
 
 Discarding records seemed enough. But the monitor's checkpoints and references are values from before the step too. A fault that began in the skipped time
