@@ -1,3 +1,3 @@
 find_package(benchmark REQUIRED)
-add_executable(grid_simulator_benchmark EXCLUDE_FROM_ALL grid_simulator_benchmark.cpp)
+add_executable(grid_simulator_benchmark EXCLUDE_FROM_ALL grid_replica_benchmark.cpp grid_simulator_benchmark.cpp)
 target_link_libraries(grid_simulator_benchmark PRIVATE wabp_power benchmark::benchmark_main)

@@ -2,6 +2,8 @@
 
 #include <boost/math/constants/constants.hpp>
 
+#include "testbed/power/portable_math.hpp"
+
 namespace wabp {
 namespace {
 
@@ -11,7 +13,7 @@ Complex compute_turns(const Branch& branch, Sequence sequence) {
     return (branch.clock_number % 4 == 2 ? -1 : 1) / branch.ratio;
   }
   const double shift = get_total_shift_degrees(branch) * boost::math::double_constants::degree;
-  return std::polar(1 / branch.ratio, sequence == Sequence::positive ? -shift : shift);
+  return make_portable_polar(1 / branch.ratio, sequence == Sequence::positive ? -shift : shift);
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <boost/math/constants/constants.hpp>
 #include <memory>
 
+#include "testbed/power/portable_math.hpp"
+
 namespace wabp {
 namespace {
 
@@ -73,7 +75,7 @@ void start_power_swing(PowerSystem& system, AreaId area, Duration duration) {
   buses.resize((buses.size() + 1) / 2);
   run_steps(system, duration, [=, &system](Duration elapsed) {
     const double angle = kSwingAmplitude * compute_envelope(elapsed, duration) *
-                         std::sin(two_pi * to_milliseconds(elapsed) / kSwingPeriodMs);
+                         make_portable_polar(1, two_pi * to_milliseconds(elapsed) / kSwingPeriodMs).imag();
     for (const BusIndex bus : buses) {
       system.solver.set_source_angle(bus, angle);
     }

@@ -29,17 +29,21 @@ std::chrono::milliseconds select_time_step(const GridModel& grid, const std::vec
   if (load <= 100'000) {
     return 1ms;
   }
-  // A step over 17 ms would exceed the range of the breaker opening times.
-  return load <= 250'000 ? 5ms : 15ms;
+  return load <= 250'000 ? 5ms : Switchgear::kMaxOpeningStep;
 }
 
 /// The cost of a solution grows with the square of the number of faults. 200 faults a second that are tripped on time
 /// keep about 12 active, and about 70 if the backup relays must clear them.
-std::chrono::milliseconds select_min_time_step(std::size_t active_fault_count) {
+std::chrono::milliseconds select_adaptive_step(std::chrono::milliseconds base_step, std::size_t active_fault_count) {
   if (active_fault_count <= 24) {
-    return 1ms;
+    return base_step;
   }
-  return active_fault_count <= 32 ? 5ms : 15ms;
+  if (active_fault_count <= 32) {
+    return std::max(base_step, 5ms);
+  }
+  // Under the largest loads, a simulator that is behind causes no trips, and must still be faster than real time.
+  const bool is_untripped = base_step == Switchgear::kMaxOpeningStep && active_fault_count > 56;
+  return (is_untripped ? 3 : 1) * Switchgear::kMaxOpeningStep;
 }
 
 }  // namespace
@@ -169,7 +173,7 @@ class GridSimulator::Implementation {
       injector_.solve_network();
     }
     if (is_step_adaptive_) {
-      system_.timeline.set_step(std::max(base_step_, select_min_time_step(injector_.get_active_fault_count())));
+      system_.timeline.set_step(select_adaptive_step(base_step_, injector_.get_active_fault_count()));
     }
     const bool has_new_solution = system_.solver.get_solution_count() != solution_count;
     if (has_new_solution) {

@@ -2,7 +2,10 @@
 
 #include <Eigen/LU>
 #include <boost/container_hash/hash.hpp>
+#include <mutex>
 #include <numbers>
+
+#include "testbed/power/portable_math.hpp"
 
 namespace wabp {
 namespace {
@@ -45,6 +48,12 @@ std::vector<FaultLoop> make_fault_loops(const std::vector<ShortCircuit>& short_c
     }
   }
   return loops;
+}
+
+/// By default Eigen divides a product into blocks by the processor's cache sizes, which changes the order of its sums.
+void fix_eigen_block_sizes() {
+  static std::once_flag flag;
+  std::call_once(flag, [] { Eigen::setCpuCacheSizes(32 << 10, 512 << 10, 8 << 20); });
 }
 
 Eigen::VectorXcd solve_loop_currents(const std::array<SequenceNetwork, 3>& networks,
@@ -100,6 +109,7 @@ NetworkSolver::NetworkSolver(const Plan& plan, OperatingPoint operating_point)
       networks_{{{plan, Sequence::zero}, {plan, Sequence::positive}, {plan, Sequence::negative}}},
       feeders_(plan.grid.buses.size()),
       is_closed_(plan.terminals.size(), true) {
+  fix_eigen_block_sizes();
   for (std::size_t source_index = 0; source_index < plan.grid.sources.size(); ++source_index) {
     feeders_[plan.grid.sources[source_index].bus].source_index = source_index;
   }
@@ -147,7 +157,8 @@ void NetworkSolver::update_feeder(BusIndex bus) {
         feeder.load_scale * operating_point_.load_admittances[bus] + operating_point_.shunt_admittances[bus];
     if (feeder.source_index) {
       const Source& source = plan_.grid.sources[*feeder.source_index];
-      const Complex emf = operating_point_.source_emfs[*feeder.source_index] * std::polar(1.0, feeder.source_angle);
+      const Complex emf =
+          operating_point_.source_emfs[*feeder.source_index] * make_portable_polar(1.0, feeder.source_angle);
       positive.admittance += 1.0 / source.subtransient_impedance_pu;
       positive.injection = emf / source.subtransient_impedance_pu;
       zero.admittance = 1.0 / source.zero_sequence_impedance_pu;

@@ -5,6 +5,7 @@
 
 #include "testbed/power/branch_model.hpp"
 #include "testbed/power/dc_power_flow.hpp"
+#include "testbed/power/portable_math.hpp"
 
 namespace wabp {
 namespace {
@@ -38,7 +39,7 @@ void add_voltage_support(const GridModel& grid, const std::vector<Complex>& volt
     const double magnitude = std::abs(voltages[bus]);
     const double target = std::clamp(magnitude, kMinLoadVoltagePu, kMaxLoadVoltagePu);
     if (target != magnitude && grid.buses[bus].load_pu != Complex{}) {
-      fixed.emplace(bus, std::polar(target, std::arg(voltages[bus])));
+      fixed.emplace(bus, magnitude > 0 ? voltages[bus] * (target / magnitude) : target);
     }
   }
 }
@@ -54,7 +55,7 @@ OperatingPoint compute_operating_point(const GridModel& grid) {
   }
   FixedVoltages fixed;
   for (const Source& source : grid.sources) {
-    fixed[source.bus] = std::polar(source.voltage_setpoint_pu, flow.angles[source.bus]);
+    fixed[source.bus] = make_portable_polar(source.voltage_setpoint_pu, flow.angles[source.bus]);
   }
   add_voltage_support(grid, solve_voltages(grid, point, fixed), fixed);
 

@@ -26,7 +26,7 @@ Switchgear::Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solv
 
 Duration Switchgear::get_opening_time(TerminalId terminal) const {
   // The timeline delays the opening by up to one step.
-  const double range_ms = to_milliseconds(kMaxOpeningTime - kMinOpeningTime - timeline_.get_step());
+  const double range_ms = to_milliseconds(kMaxOpeningTime - kMinOpeningTime - get_opening_step());
   return kMinOpeningTime + from_milliseconds(range_ms * breakers_[to_underlying(terminal)].opening_time_quantile);
 }
 
@@ -40,6 +40,7 @@ void Switchgear::trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp 
   }
   breaker.is_opening = true;
   timeline_.schedule_at(now + opening_time.value_or(get_opening_time(terminal)),
+                        origin == TripOrigin::backup_relay ? timeline_.get_step() : get_opening_step(),
                         [this, &breaker, operation_index, change_count = breaker.change_count] {
                           if (breaker.change_count == change_count) {
                             complete_trip(operation_index);

@@ -24,6 +24,8 @@ class Switchgear {
  public:
   static constexpr Duration kMinOpeningTime = 33ms;
   static constexpr Duration kMaxOpeningTime = 50ms;
+  /// With a longer step, an opening could not keep to that range. Only backup relays follow a longer one.
+  static constexpr std::chrono::milliseconds kMaxOpeningStep = 15ms;
   static constexpr Duration kDeadTime = 250ms;
   /// Time after closing until an element may be drawn for a fault.
   static constexpr Duration kSettlingTime = 100ms;
@@ -62,6 +64,7 @@ class Switchgear {
     bool has_condition(BreakerCondition condition) const { return condition_counts[to_underlying(condition)] > 0; }
   };
 
+  Tick::duration get_opening_step() const { return std::min(timeline_.get_step(), kMaxOpeningStep); }
   void complete_trip(std::size_t operation_index);
   void move_breaker(TerminalId terminal, bool is_closed);
   void schedule_return(TerminalId terminal, Duration delay);

@@ -22,9 +22,11 @@ class Timeline {
   bool is_present_on_step() const { return present_.time_since_epoch() % step_ == 0ms; }
 
   /// Runs `action` on the first future step that is not before `at`, and returns its tick.
-  Tick schedule_at(Timestamp at, Action action) {
-    const Tick latest = std::max(std::chrono::ceil<Tick::duration>(at) - 1ms, present_) + step_;
-    return actions_.emplace(latest - latest.time_since_epoch() % step_, std::move(action))->first;
+  Tick schedule_at(Timestamp at, Action action) { return schedule_at(at, step_, std::move(action)); }
+  /// The same with a `step` of the action's own.
+  Tick schedule_at(Timestamp at, Tick::duration step, Action action) {
+    const Tick latest = std::max(std::chrono::ceil<Tick::duration>(at) - 1ms, present_) + step;
+    return actions_.emplace(latest - latest.time_since_epoch() % step, std::move(action))->first;
   }
   void schedule_after(Duration delay, Action action) { schedule_at(present_ + delay, std::move(action)); }
 
