@@ -77,7 +77,8 @@ simulator is 200 ms behind. Neither change has been tried on 1,000 machines.
 
 The guesses above were made without knowing where the time went. The record has no real arrival times, so
 `bench/hosts/command_trace.patch` logs each command and staged decision as it leaves the emulator, reaches the
-substation's kernel, is read and is executed. It writes from the decision thread, so it stays a patch.
+substation's kernel, is read and is executed. It wrote from the decision thread, so it stayed a patch, last in ca42e91.
+[Miss stages](miss-stages.md) in the report have replaced it.
 
 All runs on 122 machines follow, in their order, at commits from a2d04de to f479116. The storms share one seed and have
 400 faults; the other runs have 800. Settings are bid / timeout / margin = 2 / 4 / 7 ms unless stated. None had a

@@ -118,6 +118,7 @@ function formatFaultRemarks(fault) {
     fault.late_reason && formatName(fault.late_reason),
     isMissed && fault.tripped_breakers.length > 0 && `accepted by ${fault.tripped_breakers.join(", ")}`,
     fault.miss_cause,
+    fault.miss_stage && `miss stage: ${fault.miss_stage}`,
     fault.stuck_breaker && `stuck breaker ${fault.stuck_breaker}`,
     ...fault.later_stages.map((stage) =>
       `${formatName(stage.kind)}: ${formatName(stage.outcome)}${stage.reason ? ` (${formatName(stage.reason)})` : ""}`),
@@ -188,8 +189,24 @@ function createEventSections(report) {
   ];
 }
 
+function createProbeSection(report) {
+  const toPercent = (share) => share === null || share === undefined ? null : 100 * share;
+  const rows = report.areas.length === 1 ? [report.summary] : [report.summary, ...report.areas];
+  return !report.summary.probe ? null : createSection(`Faults and the paired probe, delay mode ${report.delay_mode}`,
+    createTable([
+      {label: "Area", getValue: (row) => String(row.area ?? "all")},
+      {label: "Faults on time, %", decimalCount: 2, getValue: (row) => toPercent(row.on_time_share)},
+      {label: "Probe pairs on time, %", decimalCount: 2, getValue: (row) => toPercent(row.probe?.on_time_share)},
+      ...Object.keys(report.summary.miss_stages).map(
+        (stage) => ({label: `Misses: ${stage}`, decimalCount: 0, getValue: (row) => row.miss_stages[stage]})),
+    ], rows));
+}
+
 function createTestbedSection(report) {
   const rows = report.testbed.hosts.flatMap((host) => host.lateness.map((lateness) => ({host, lateness})));
+  for (const lag of report.testbed.simulator_lag?.areas ?? []) {
+    rows.push({host: {name: ""}, lateness: {...lag, component: `grid simulator, area ${lag.area}`}});
+  }
   return report.virtual_time ? null : createSection("Lateness of the testbed", createTable([
     {label: "Host", getValue: (row) => row.host.name},
     {label: "Component", getValue: (row) => row.lateness.component},
@@ -203,6 +220,6 @@ function createTestbedSection(report) {
 {
   const report = readPageData();
   const sectionFactories = [createHeader, createPromiseSection, createTimelineSection, createDistributionSection,
-    createAreaSection, createFaultSection, createEventSections, createTestbedSection];
+    createAreaSection, createProbeSection, createFaultSection, createEventSections, createTestbedSection];
   fillElement(document.body, {}, sectionFactories.map((createPart) => createPart(report)));
 }

@@ -80,6 +80,7 @@ Report check_run(const RunRecord& record, const CheckOptions& options) {
                            check_selectivity, check_orders, check_identity}) {
     check(analysis, report);
   }
+  assign_miss_stages(analysis, report);
   report.handovers = find_handovers(analysis, analysis.tenures);
   count_processes(analysis, report);
   report_outages(analysis, report);

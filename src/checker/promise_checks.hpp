@@ -33,4 +33,7 @@ void check_refusal_causes(const RunAnalysis& analysis, Report& report);
 /// P7: the ids in the logs keep their meaning.
 void check_identity(const RunAnalysis& analysis, Report& report);
 
+/// Sets FaultReport::miss_stage, which judges no promise. Requires check_outcomes().
+void assign_miss_stages(const RunAnalysis& analysis, Report& report);
+
 }  // namespace wabp

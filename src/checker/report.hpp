@@ -31,6 +31,10 @@ BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreport
 enum class DemandKind : std::uint8_t { fault, reclose, breaker_failure };
 BOOST_DESCRIBE_ENUM(DemandKind, fault, reclose, breaker_failure)
 
+/// Where a missed fault lost its time; see docs/reports.md.
+enum class MissStage : std::uint8_t { frames, master, authority, network, substation, testbed };
+BOOST_DESCRIBE_ENUM(MissStage, frames, master, authority, network, substation, testbed)
+
 /// The judgement of a reclose onto a fault, or of its breaker-failure stage.
 struct StageReport {
   DemandKind kind = DemandKind::reclose;
@@ -68,6 +72,8 @@ struct FaultReport {
   std::vector<TerminalId> tripped_breakers;
   /// For a late or refused fault: the injected condition that did not allow it on time. Empty if there was none.
   std::string miss_cause;
+  /// Set for a late, refused, unreported or unobserved fault.
+  std::optional<MissStage> miss_stage;
   std::vector<StageReport> later_stages;
 
   bool is_refused_as_unexplained() const {

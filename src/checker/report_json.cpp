@@ -90,6 +90,7 @@ ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, co
           {"late_reason", find_late_reason(result)},
           {"missing_substations", convert_items(result.missing_substations, get_node_name)},
           {"miss_cause", result.miss_cause.empty() ? ReportJson() : ReportJson(result.miss_cause)},
+          {"miss_stage", convert_optional(result.miss_stage, get_name<MissStage>)},
           {"necessary_breakers", convert_items(fault.necessary_breakers, get_terminal_name)},
           {"tripped_breakers", convert_items(result.tripped_breakers, get_terminal_name)},
           {"stuck_breaker", convert_optional(fault.stuck_breaker, get_terminal_name)},
@@ -115,9 +116,10 @@ ReportJson make_handover_json(const RunFacts& facts, const Handover& handover) {
 }
 
 /// Summarizes the faults and handovers of `area`, or of all areas.
-ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
+ReportJson make_summary_json(const RunRecord& record, const Report& report, std::optional<AreaId> area) {
   std::vector<FaultOutcome> outcomes;
   std::vector<FaultOutcome> stage_outcomes;
+  std::map<std::optional<MissStage>, std::size_t> stage_counts;
   LatencySamples latencies;
   LatencySamples first_evidence_latencies;
   LatencySamples inception_latencies;
@@ -128,6 +130,7 @@ ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
       continue;
     }
     outcomes.push_back(fault.outcome);
+    ++stage_counts[fault.miss_stage];
     std::ranges::transform(fault.later_stages, std::back_inserter(stage_outcomes), &StageReport::outcome);
     latencies.add_fault(fault.outcome, fault.latency);
     first_evidence_latencies.add_fault(fault.outcome, fault.first_evidence_latency);
@@ -148,6 +151,9 @@ ReportJson make_summary_json(const Report& report, std::optional<AreaId> area) {
   summary["on_time_share"] = due_count == 0 ? ReportJson() : ReportJson(summary["on_time"].get<double>() / due_count);
   summary["later_stage_count"] = stage_outcomes.size();
   summary["later_stages"] = make_outcome_counts(stage_outcomes);
+  summary["probe"] = make_probe_json(record, area);
+  for_each_enumerator<MissStage>(
+      [&](MissStage stage) { summary["miss_stages"][std::string(get_name(stage))] = stage_counts[stage]; });
   summary["latency_ms"] = latencies.summarize();
   summary["first_evidence_latency_ms"] = first_evidence_latencies.summarize();
   summary["inception_latency_ms"] = inception_latencies.summarize();
@@ -232,6 +238,7 @@ ReportJson make_report_json(const RunRecord& record, const Report& report) {
       {"scenario", description.scenario_name},
       {"seed", description.seed},
       {"virtual_time", description.is_virtual_time},
+      {"delay_mode", description.is_virtual_time ? ReportJson() : ReportJson(get_name(description.delay_mode))},
       {"strict", report.is_strict},
       {"exit_status", get_exit_status(report)},
       {"duration_ms", facts.to_scenario_ms(description.ended_at)},
@@ -250,8 +257,9 @@ ReportJson make_report_json(const RunRecord& record, const Report& report) {
                      })},
       {"invalid_reasons", report.invalid_reasons},
       {"notes", report.notes},
-      {"summary", make_summary_json(report, std::nullopt)},
-      {"areas", convert_items(areas, [&](const AreaConfig& area) { return make_summary_json(report, area.id); })},
+      {"summary", make_summary_json(record, report, std::nullopt)},
+      {"areas",
+       convert_items(areas, [&](const AreaConfig& area) { return make_summary_json(record, report, area.id); })},
       {"masters",
        convert_items(
            report.master_peak_frames,

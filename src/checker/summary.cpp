@@ -43,6 +43,9 @@ std::string format_fault_remarks(const ReportJson& fault) {
       remarks.push_back(get_text(fault[key]));
     }
   }
+  if (!fault["miss_stage"].is_null()) {
+    remarks.push_back("miss stage: " + get_text(fault["miss_stage"]));
+  }
   for (const ReportJson& stage : fault["later_stages"]) {
     remarks.push_back(get_text(stage["kind"]) + " " + get_text(stage["outcome"]) +
                       (stage["reason"].is_null() ? "" : " (" + get_text(stage["reason"]) + ")"));
@@ -93,11 +96,40 @@ std::string format_outcome_counts(std::string_view label, const ReportJson& tota
   return text + '\n';
 }
 
+std::string format_miss_stages(const ReportJson& counts) {
+  std::vector<std::string> items;
+  for (const auto& [stage, count] : counts.items()) {
+    items.push_back(stage + " " + get_text(count));
+  }
+  const bool has_miss = std::any_of(counts.begin(), counts.end(), [](const ReportJson& count) { return count > 0; });
+  return has_miss ? fmt::format("Misses by stage: {}\n", fmt::join(items, ", ")) : "";
+}
+
+std::string format_probe_shares(const ReportJson& report) {
+  if (report["summary"]["probe"].is_null()) {
+    return "";
+  }
+  constexpr std::string_view kRow = "{:<34}{:>8}{:>14}";
+  const auto format_share = [](const ReportJson& counts) {
+    return counts.is_null() || counts["on_time_share"].is_null()
+               ? "-"
+               : fmt::format("{:.2f}", 100 * counts["on_time_share"].get<double>());
+  };
+  const auto format_row = [&](const ReportJson& summary) {
+    return fmt::format(fmt::runtime(kRow), summary.contains("area") ? "  area " + get_text(summary["area"]) : "  all",
+                       format_share(summary), format_share(summary["probe"]));
+  };
+  return fmt::format(kRow, "On time, %, with delay mode " + get_text(report["delay_mode"]), "faults", "paired probe") +
+         '\n' + format_row(report["summary"]) + '\n' +
+         (report["areas"].size() > 1 ? format_list(report["areas"], format_row) : "");
+}
+
 std::string format_statistics(const ReportJson& summary) {
   std::string text = '\n' + format_outcome_counts("Faults", summary["fault_count"], summary);
   if (const ReportJson& count = summary["refused_as_unexplained_count"]; count != 0) {
     text += fmt::format("Refused only as unexplained_differential: {}\n", get_text(count));
   }
+  text += format_miss_stages(summary["miss_stages"]);
   if (summary["later_stage_count"] != 0) {
     text += format_outcome_counts("Reclose and breaker-failure stages", summary["later_stage_count"],
                                   summary["later_stages"]);
@@ -134,6 +166,10 @@ std::string format_testbed(const ReportJson& testbed) {
     text +=
         fmt::format("Host stalls: {}, the longest {} ms\n", get_text(stalls["count"]), format_number(stalls["max"]));
   }
+  if (const ReportJson& lag = testbed["simulator_lag"]; !lag.is_null()) {
+    text += fmt::format("Lag of the grid simulator: p99.9 {} ms, max {} ms\n", format_number(lag["p99.9_ms"]),
+                        format_number(lag["max_ms"]));
+  }
   if (const ReportJson& errors = testbed["clock_error_ms"]; !errors.is_null()) {
     text += fmt::format("Measured clock error of the hosts: median {} ms, max {} ms\n", format_number(errors["p50"], 3),
                         format_number(errors["max"], 3));
@@ -168,7 +204,7 @@ std::string format_summary(const ReportJson& report) {
                      get_text(report["seed"]), get_text(report["process_count"]),
                      report["virtual_time"].get<bool>() ? "simulated nodes" : "processes",
                      get_text(report["peak_frames_per_second"])) +
-         format_faults(report["faults"]) + format_statistics(report["summary"]) +
+         format_faults(report["faults"]) + format_statistics(report["summary"]) + format_probe_shares(report) +
          format_handovers(report["handovers"]) + format_testbed(report["testbed"]) + format_verdicts(report);
 }
 

@@ -99,6 +99,24 @@ ReportJson make_testbed_json(const RunFacts& facts) {
           {"hosts", hosts}};
 }
 
+ReportJson make_probe_json(const RunRecord& record, std::optional<AreaId> area) {
+  ProbePairCounts total;
+  for (const HostRecord& host : record.hosts) {
+    for (const ProbePairCounts& counts : host.probe_pairs) {
+      if (counts.area == area.value_or(counts.area)) {
+        total.pair_count += counts.pair_count;
+        total.late_count += counts.late_count;
+      }
+    }
+  }
+  if (total.pair_count == 0) {
+    return nullptr;
+  }
+  return {{"pair_count", total.pair_count},
+          {"late_count", total.late_count},
+          {"on_time_share", 1 - static_cast<double>(total.late_count) / static_cast<double>(total.pair_count)}};
+}
+
 ReportJson make_bandwidth_json(const RunFacts& facts) {
   std::vector<double> path_peaks;
   std::map<NodeId, double> source_peaks;

@@ -75,6 +75,7 @@ struct HostRecord {
   std::vector<LatenessSummary> lateness;
   std::vector<HostStall> stalls;
   std::vector<HostMeasurement> measurements;
+  std::vector<ProbePairCounts> probe_pairs;
 };
 
 /// In a run on many machines, exactly one host records this.
@@ -87,6 +88,7 @@ struct RunDescription {
   /// When the testbed began to stop the nodes.
   Timestamp ended_at;
   Topology topology;
+  DelayMode delay_mode = DelayMode::added;
 };
 
 /// One trip signal on its way through the testbed.

@@ -26,6 +26,23 @@ struct ReplicaLag {
   LatenessSummary lag;
 };
 
+/// How the scenario's delay of a path combines with that of the real network between two machines.
+enum class DelayMode : std::uint8_t {
+  /// The sending host holds a datagram for the scenario's delay, so the path takes the sum.
+  added,
+  /// The receiving host holds it until the scenario's delay has passed, so the path takes the larger of the two.
+  total
+};
+BOOST_DESCRIBE_ENUM(DelayMode, added, total)
+
+/// The probes from one host's masters of `area`. A pair is one datagram to each of two substations of a zone.
+struct ProbePairCounts {
+  AreaId area{};
+  std::uint64_t pair_count = 0;
+  /// Pairs of which either datagram was late or was not echoed.
+  std::uint64_t late_count = 0;
+};
+
 /// What `wabp run` measured of itself. Empty in a simulation, and in a record of release 0.6.0 or earlier.
 struct TestbedRecord {
   /// Over the ticks of all replicas.

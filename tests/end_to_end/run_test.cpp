@@ -211,6 +211,7 @@ TEST_F(RunTest, RunsOnThreeHostsAndRefusesAHostWithAnotherSeed) {
   run_program({"wabp", "check", get_path("run")});
   EXPECT_EQ(read_report()["process_count"], 14);
   EXPECT_THAT(read_report().dump(), HasSubstr("udp_probe_sent_count"));
+  EXPECT_EQ(read_report()["delay_mode"], "added");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "testbed/emulator/datagram_sender.hpp"
 
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <cstring>
 
@@ -35,6 +36,13 @@ msghdr make_header(OutgoingDatagram& datagram, bool is_connected, MessageStorage
 }
 
 }  // namespace
+
+std::uint64_t count_receive_drops(const UdpSocket& socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  ::getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_DROPS];
+}
 
 DatagramSender::DatagramSender(const UdpSocket& socket, const std::optional<SocketAddress>& sole_destination)
     : socket_(socket) {

@@ -6,6 +6,9 @@
 
 namespace wabp {
 
+/// A node's datagram, and the header for a DelayLine.
+inline constexpr std::size_t kMaxEmulatorDatagramSize = kMaxDatagramSize + 16;
+
 struct Delivery {
   /// One UDP_SEGMENT send holds at most 64 KiB.
   static constexpr std::size_t kMaxCopyCount = 50;
@@ -20,8 +23,11 @@ struct OutgoingDatagram {
   Delivery delivery;
   Timestamp due_at;
   std::size_t size = 0;
-  std::array<std::uint8_t, kMaxDatagramSize> bytes{};
+  std::array<std::uint8_t, kMaxEmulatorDatagramSize> bytes{};
 };
+
+/// Returns the number of datagrams that the kernel has dropped because the receive buffer of `socket` was full.
+std::uint64_t count_receive_drops(const UdpSocket& socket);
 
 /// Sends several datagrams with one system call.
 class DatagramSender {

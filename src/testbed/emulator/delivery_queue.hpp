@@ -24,7 +24,7 @@ class alignas(64) DeliveryQueue {
   /// Allocates and touches the memory of `initial_capacity` datagrams. The queue grows past that on demand.
   DeliveryQueue(DatagramSender sender, std::size_t initial_capacity);
 
-  /// `bytes` must not exceed kMaxDatagramSize.
+  /// `bytes` must not exceed kMaxEmulatorDatagramSize.
   void push_datagram(Timestamp due_at, const Delivery& delivery, ByteSpan bytes);
 
   std::size_t get_size();

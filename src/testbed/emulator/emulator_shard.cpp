@@ -1,8 +1,7 @@
 #include "testbed/emulator/emulator_shard.hpp"
 
-#include <linux/sock_diag.h>
-
 #include "runtime/clock.hpp"
+#include "testbed/emulator/delay_line.hpp"
 #include "wire/datagram.hpp"
 
 namespace wabp {
@@ -72,9 +71,10 @@ void EmulatorShard::create_queues() {
   };
   append_shared_queues(shared_queue_count_, area_.substations.size());
   for (auto& [destination, queue] : exclusive_queues_) {
-    queues_.push_back(
-        std::make_unique<DeliveryQueue>(DatagramSender(socket_, context_.node_addresses[to_underlying(destination)]),
-                                        kDatagramsInFlightPerPath * settings_.sources.size()));
+    const SocketAddress address =
+        find_delay_line(destination).value_or(context_.node_addresses[to_underlying(destination)]);
+    queues_.push_back(std::make_unique<DeliveryQueue>(DatagramSender(socket_, address),
+                                                      kDatagramsInFlightPerPath * settings_.sources.size()));
     queue = queues_.back().get();
   }
   append_shared_queues(kFloodQueueCount, 0);
@@ -84,7 +84,8 @@ void EmulatorShard::prepare_paths(NodeId source, std::span<const NodeId> destina
   const Timestamp now = read_system_time();
   for (const NodeId destination : destinations) {
     if (destination != source) {
-      min_path_delay_ = std::min(min_path_delay_, network_.get_conditions(source, destination, now).delay);
+      const Duration delay = network_.get_conditions(source, destination, now).delay;
+      min_path_delay_ = std::min(min_path_delay_, find_delay_line(destination) ? Duration{} : delay);
     }
   }
 }
@@ -92,6 +93,21 @@ void EmulatorShard::prepare_paths(NodeId source, std::span<const NodeId> destina
 DeliveryQueue& EmulatorShard::select_queue(NodeId destination) {
   const auto entry = exclusive_queues_.find(destination);
   return entry != exclusive_queues_.end() ? *entry->second : *queues_[to_underlying(destination) % shared_queue_count_];
+}
+
+std::optional<SocketAddress> EmulatorShard::find_delay_line(NodeId destination) const {
+  return context_.delay_lines.empty() ? std::nullopt : context_.delay_lines[to_underlying(destination)];
+}
+
+void EmulatorShard::queue_datagram(DeliveryQueue& queue, NodeId destination, Timestamp sent_at, Timestamp due_at,
+                                   Delivery delivery, ByteSpan bytes) const {
+  if (const std::optional<SocketAddress> delay_line = find_delay_line(destination)) {
+    delivery.destination = *delay_line;
+    queue.push_datagram(sent_at, delivery, as_span(make_held_datagram(bytes, sent_at, due_at)));
+  } else {
+    delivery.destination = context_.node_addresses[to_underlying(destination)];
+    queue.push_datagram(due_at, delivery, bytes);
+  }
 }
 
 void EmulatorShard::apply_request(const EmulatorRequest& request) {
@@ -135,10 +151,7 @@ Timestamp EmulatorShard::get_next_due_time() const {
 }
 
 std::uint64_t EmulatorShard::count_overflows() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof values;
-  ::getsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return values[SK_MEMINFO_DROPS] + dropped_copy_count_ - startup_overflow_count_;
+  return count_receive_drops(socket_) + dropped_copy_count_ - startup_overflow_count_;
 }
 
 void EmulatorShard::handle_request(const BeginScenario& /*request*/) {
@@ -198,11 +211,8 @@ void EmulatorShard::accept_datagram(NodeId source, NodeId destination, const Rec
   const Transmission transmission =
       network_.transmit_datagram(source, destination, datagram.bytes.size(), datagram.received_at);
   for (const Timestamp due_at : transmission.delivery_times) {
-    select_queue(destination)
-        .push_datagram(due_at,
-                       {context_.node_addresses[to_underlying(destination)],
-                        is_master(area_, source) && has_command(datagram.bytes)},
-                       datagram.bytes);
+    queue_datagram(select_queue(destination), destination, datagram.received_at, due_at,
+                   {.is_command = is_master(area_, source) && has_command(datagram.bytes)}, datagram.bytes);
   }
   recorder_.record_datagram(
       {source, datagram.bytes, datagram.received_at, transmission.get_first_delivery(), transmission.conditions});
@@ -226,14 +236,14 @@ void EmulatorShard::check_triggers(NodeId source, const ReceivedDatagram& datagr
   });
 }
 
-void EmulatorShard::queue_flood_copies(Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count) {
+void EmulatorShard::queue_flood_copies(Timestamp now, Timestamp due_at, NodeId destination, ByteSpan bytes,
+                                       std::size_t copy_count) {
   while (copy_count > 0) {
-    const Delivery delivery{.destination = context_.node_addresses[to_underlying(destination)],
-                            .copy_count = std::min(copy_count, Delivery::kMaxCopyCount)};
+    const Delivery delivery{.copy_count = std::min(copy_count, Delivery::kMaxCopyCount)};
     copy_count -= delivery.copy_count;
     DeliveryQueue& queue = *queues_[queues_.size() - 1 - flood_batch_count_++ % kFloodQueueCount];
     if (queue.get_size() < kMaxFloodQueueSize) {
-      queue.push_datagram(due_at, delivery, bytes);
+      queue_datagram(queue, destination, now, due_at, delivery, bytes);
     } else {
       dropped_copy_count_ += delivery.copy_count;
     }
@@ -255,7 +265,7 @@ void EmulatorShard::generate_flood(Flood& flood, Timestamp now) {
     return transmission;
   });
   for (const auto& [key, copies] : batches) {
-    queue_flood_copies(key.first, key.second, copies.bytes, copies.count);
+    queue_flood_copies(now, key.first, key.second, copies.bytes, copies.count);
   }
 }
 

@@ -19,6 +19,8 @@ struct ShardContext {
   const Topology& topology;
   /// Indexed by NodeId. A source's datagrams come from its entry.
   std::vector<SocketAddress> node_addresses;
+  /// Indexed by NodeId: the DelayLine of the node's host, if that is another host. Empty with DelayMode::added.
+  std::vector<std::optional<SocketAddress>> delay_lines;
   /// Each shard sends a TrafficReport every kChunkInterval.
   bool streams_record = false;
 };
@@ -63,6 +65,10 @@ class EmulatorShard {
   void create_queues();
   void prepare_paths(NodeId source, std::span<const NodeId> destinations);
   DeliveryQueue& select_queue(NodeId destination);
+  std::optional<SocketAddress> find_delay_line(NodeId destination) const;
+  /// Delivers at `due_at`, or sends at `sent_at` to the delay line of `destination`, which then does.
+  void queue_datagram(DeliveryQueue& queue, NodeId destination, Timestamp sent_at, Timestamp due_at, Delivery delivery,
+                      ByteSpan bytes) const;
   bool has_source(NodeId node) const { return std::ranges::binary_search(settings_.sources, node); }
 
   void handle_request(const BeginScenario& request);
@@ -76,7 +82,7 @@ class EmulatorShard {
   bool receive_datagrams();
   void accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram);
   void check_triggers(NodeId source, const ReceivedDatagram& datagram);
-  void queue_flood_copies(Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count);
+  void queue_flood_copies(Timestamp now, Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count);
   void generate_flood(Flood& flood, Timestamp now);
   void report_activity(Timestamp now);
   void report_traffic(Timestamp now);

@@ -249,7 +249,8 @@ class Coordinator final : Testbed {
                                                    .seed = setup_.scenario.seed,
                                                    .started_at = time_zero,
                                                    .ended_at = ended_at,
-                                                   .topology = setup_.topology},
+                                                   .topology = setup_.topology,
+                                                   .delay_mode = setup_.delay_mode},
                      .events = executor_->get_injected_events(),
                      .invalid_reasons = executor_->get_invalid_reasons()};
     grid_.finish_run(record);

@@ -138,6 +138,7 @@ class HostAgent {
       if constexpr (std::is_same_v<Report, HostRecord>) {
         host_record_.clock_error = report.clock_error;
         host_record_.measurements = report.measurements;
+        host_record_.probe_pairs = report.probe_pairs;
         std::ranges::copy(report.lateness, std::back_inserter(host_record_.lateness));
       } else {
         coordinator_.send_message(HostReport{report});

@@ -64,7 +64,7 @@ std::optional<AbortRun> HostConnections::find_join_error(const JoinRequest& requ
   };
   if (request.protocol_version != kControlProtocolVersion || request.fingerprint != fingerprint_ ||
       host_index == links_.size()) {
-    return make_error("its scenario, hosts file or wabp version differs from the coordinator's");
+    return make_error("its scenario, hosts file, delay mode or wabp version differs from the coordinator's");
   }
   const HostLink& link = links_[host_index];
   if (link.id == request.link_id) {

@@ -16,6 +16,7 @@ struct LaunchOptions {
   /// Puts the Sampled Values and GOOSE adapters on every fault's path. Off by default, because it needs a network
   /// namespace and more cores; turn it on to test those adapters under load. See journal/process-bus-storm.md.
   bool has_process_bus = false;
+  DelayMode delay_mode = DelayMode::added;
   CheckOptions check;
 };
 

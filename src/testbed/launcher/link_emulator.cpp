@@ -4,6 +4,7 @@
 
 #include "record/run_directory.hpp"
 #include "runtime/clock.hpp"
+#include "testbed/emulator/delay_line.hpp"
 #include "testbed/emulator/shard_pool.hpp"
 #include "testbed/launcher/control_messages.hpp"
 #include "testbed/launcher/shard_plan.hpp"
@@ -30,8 +31,19 @@ std::vector<SocketAddress> get_node_addresses(const RunSetup& setup) {
   return addresses;
 }
 
+std::vector<std::optional<SocketAddress>> get_delay_lines(const RunSetup& setup) {
+  std::vector<std::optional<SocketAddress>> delay_lines;
+  if (setup.delay_mode == DelayMode::total) {
+    for (const ProcessLocation& node : setup.placement.nodes) {
+      const bool is_local = node.host_index == setup.host_index;
+      delay_lines.push_back(is_local ? std::nullopt : std::optional(setup.placement.delay_lines[node.host_index]));
+    }
+  }
+  return delay_lines;
+}
+
 int run_pool(const RunSetup& setup, const PoolPlan& plan, std::vector<UdpSocket>& sockets, ControlChannel& channel) {
-  ShardContext context{setup.scenario, setup.plan, setup.topology, get_node_addresses(setup)};
+  ShardContext context{setup.scenario, setup.plan, setup.topology, get_node_addresses(setup), get_delay_lines(setup)};
   context.streams_record = setup.is_distributed();
   std::deque<EmulatorShard> shards;
   for (std::size_t index = 0; index < sockets.size(); ++index) {
@@ -66,7 +78,27 @@ std::map<NodeId, SocketAddress> LinkEmulator::start_shards(RunSetup& setup) {
     pools_.push_back(WorkerProcess::fork_worker(
         "wabp-emulator", [&](ControlChannel& channel) { return run_pool(setup, plan, sockets, channel); }));
   }
+  if (setup.delay_mode == DelayMode::total && is_distributed_ && !shard_addresses.empty()) {
+    start_delay_line(setup);
+  }
   return shard_addresses;
+}
+
+void LinkEmulator::start_delay_line(RunSetup& setup) {
+  const std::vector<SocketAddress> addresses = get_node_addresses(setup);
+  std::vector<std::optional<SocketAddress>> local_addresses(addresses.size());
+  for (const NodeId node : setup.placement.get_host_nodes(setup.host_index)) {
+    local_addresses[to_underlying(node)] = addresses[to_underlying(node)];
+  }
+  DelayLine line(UdpSocket(setup.placement.get_bind_address(setup.placement.delay_lines[setup.host_index]),
+                           kDelayLineSocketOptions),
+                 std::move(local_addresses));
+  const ThreadScheduling scheduling = setup.scheduler.assign_process(kEmulatorProcess);
+  pools_.push_back(WorkerProcess::fork_worker("wabp-delay-line", [&](ControlChannel& channel) {
+    apply_scheduling(scheduling);
+    line.run_until_stopped(channel);
+    return EXIT_SUCCESS;
+  }));
 }
 
 void LinkEmulator::broadcast_request(const EmulatorRequest& request) {

@@ -34,9 +34,12 @@ class LinkEmulator {
   std::optional<std::string> wait_for_shards(HostRecord& host);
 
  private:
+  void start_delay_line(RunSetup& setup);
+
   ControlChannel& coordinator_;
   TrafficHandler handle_traffic_;
   bool is_distributed_ = false;
+  /// With DelayMode::total between machines, the last is the host's DelayLine.
   std::vector<WorkerProcess> pools_;
   std::size_t shard_count_ = 0;
   std::map<NodeId, std::size_t> pool_indices_;

@@ -79,6 +79,7 @@ Placement place_processes(const Plan& plan, std::vector<Host> hosts, const Addre
   }
   for (std::size_t host_index = 0; host_index < hosts.size(); ++host_index) {
     placement.heartbeat_addresses.push_back(allocate_address(host_index));
+    placement.delay_lines.push_back(allocate_address(host_index));
   }
   placement.is_loopback_only = std::ranges::all_of(
       hosts, [](const Host& host) { return host.address.host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; });

@@ -23,6 +23,8 @@ struct Placement {
   std::vector<std::size_t> collector_indices;
   /// Indexed by host.
   std::vector<SocketAddress> heartbeat_addresses;
+  /// Indexed like `hosts`. In use only with DelayMode::total.
+  std::vector<SocketAddress> delay_lines;
   bool is_loopback_only = true;
 
   const ProcessLocation& get_location(NodeId node) const { return nodes[to_underlying(node)]; }

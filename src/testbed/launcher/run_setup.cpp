@@ -34,6 +34,7 @@ std::uint64_t RunSetup::compute_fingerprint() const {
   encode_record_value(scenario.delay_range, bytes);
   encode_record_value(scenario.events.size(), bytes);
   encode_record_value(topology, bytes);
+  encode_record_value(delay_mode, bytes);
   for (const ProcessLocation& node : placement.nodes) {
     encode_record_value(placement.hosts[node.host_index].name, bytes);
     encode_record_value(node.address.port, bytes);

@@ -27,6 +27,7 @@ struct RunSetup {
   std::filesystem::path output_directory;
   SchedulingOptions scheduling;
   bool has_process_bus = false;
+  DelayMode delay_mode = DelayMode::added;
   Duration join_timeout{};
   /// The output directory holds the files of this host's earlier session of the same run.
   bool has_kept_files = false;
@@ -42,7 +43,7 @@ struct RunSetup {
   bool is_distributed() const { return placement.hosts.size() > 1; }
   bool is_busy_polling(NodeId node) const;
 
-  /// Returns a hash that differs between hosts whose scenarios, plans or placements differ.
+  /// Returns a hash that differs between hosts whose scenarios, plans, placements or delay modes differ.
   std::uint64_t compute_fingerprint() const;
 
   /// Raises each area's clock bounds so that they cover its element of `clock_errors`.

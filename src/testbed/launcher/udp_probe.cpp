@@ -1,5 +1,6 @@
 #include "testbed/launcher/udp_probe.hpp"
 
+#include "core/random.hpp"
 #include "planner/path_model.hpp"
 #include "runtime/clock.hpp"
 #include "wire/codec.hpp"
@@ -9,19 +10,21 @@ namespace {
 
 /// About the size of a command.
 constexpr std::size_t kProbeBytes = 240;
-constexpr Duration kPathProbeInterval = 2ms;
+constexpr Duration kPathProbeInterval = 4ms;
+/// An echo that takes longer than this many intervals counts as lost.
+constexpr std::size_t kPendingPairCount = 4096;
 constexpr Duration kMinClockProbeInterval = 20ms;
 /// Limits the coordinator to 4,000 clock probes a second from all hosts together.
 constexpr Duration kClockProbeIntervalPerHost = 250us;
 constexpr std::size_t kClockWindowSamples = 32;
-constexpr std::uint32_t kProbeMagic = 0x31'42'52'50;  // "PRB1"
+constexpr std::uint32_t kProbeMagic = 0x32'42'52'50;  // "PRB2"
 
 }  // namespace
 
 struct UdpProbe::ProbeDatagram {
   std::uint32_t magic = kProbeMagic;
-  /// Index into `paths_`; absent in a clock probe.
-  std::optional<std::uint32_t> path_index;
+  /// Counts the path probes, two for each pair. Absent in a clock probe.
+  std::optional<std::uint64_t> probe_index;
   Timestamp sent_at;
   /// These two are on the clock of the host that echoes the probe, which sets them.
   Timestamp received_at;
@@ -29,26 +32,43 @@ struct UdpProbe::ProbeDatagram {
 };
 
 UdpProbe::UdpProbe(const RunSetup& setup, ControlChannel& channel)
-    : setup_(setup), channel_(channel), socket_(setup.placement.get_bind_address(setup.get_host().address)) {
+    : setup_(setup),
+      channel_(channel),
+      socket_(setup.placement.get_bind_address(setup.get_host().address)),
+      pending_pairs_(kPendingPairCount) {
   for (const NodeId node : setup.placement.get_host_nodes(setup.host_index)) {
     if (get_node(setup.plan, node).is_master) {
-      add_command_paths(node);
+      add_path_pairs(node);
     }
   }
+  std::ranges::shuffle(pairs_, Random(setup.scenario.seed).get_engine());
   if (setup.is_coordinator()) {
     next_clock_probe_at_ = kNever;
     channel_.send_message(ProbeReport{worst_clock_.emplace()});
   }
 }
 
-void UdpProbe::add_command_paths(NodeId master) {
+void UdpProbe::add_path_pairs(NodeId master) {
   const AreaConfig& area = get_area(setup_.plan, get_node(setup_.plan, master).area);
-  const std::vector<double> delays_ms = PathModel(setup_.plan).compute_delays_ms(master, area.substations);
-  for (std::size_t index = 0; index < delays_ms.size(); ++index) {
-    const std::size_t host_index = setup_.placement.get_location(area.substations[index]).host_index;
-    const double slack_ms = to_milliseconds(area.timing.command_deadline) - delays_ms[index];
-    if (host_index != setup_.host_index && slack_ms > 0) {
-      paths_.push_back({setup_.placement.hosts[host_index].address, from_milliseconds(slack_ms)});
+  const std::vector<NodeId> substations = get_served_substations(area);
+  const std::vector<double> delays_ms = PathModel(setup_.plan).compute_delays_ms(master, substations);
+  std::map<NodeId, CommandPath> paths;
+  for (std::size_t index = 0; index < substations.size(); ++index) {
+    const Duration deadline = area.timing.command_deadline;
+    if (delays_ms[index] < to_milliseconds(deadline)) {
+      const std::size_t host_index = setup_.placement.get_location(substations[index]).host_index;
+      paths[substations[index]] = {
+          setup_.placement.hosts[host_index].address,
+          setup_.delay_mode == DelayMode::added ? deadline - from_milliseconds(delays_ms[index]) : deadline};
+    }
+  }
+  for (const ZoneConfig& zone : setup_.plan.zones) {
+    if (zone.area != area.id || zone.kind != ZoneKind::line) {
+      continue;
+    }
+    const SubstationSet ends = get_substations(zone.breakers);
+    if (ends.size() >= 2 && paths.contains(ends[0]) && paths.contains(ends[1])) {
+      pairs_.push_back({area.id, {paths.at(ends[0]), paths.at(ends[1])}});
     }
   }
 }
@@ -60,7 +80,7 @@ void UdpProbe::run_until_stopped() {
     wait_for_events(descriptors, std::min({next_clock_probe_at_, next_path_probe_at_, stop_at_, now + 1s}) - now);
     receive_probes();
     channel_.receive_messages<ProbeRequest>([&]<class Request>(const Request& request) {
-      next_path_probe_at_ = paths_.empty() ? kNever : now;
+      next_path_probe_at_ = pairs_.empty() ? kNever : now;
       if constexpr (std::is_same_v<Request, StopRun>) {
         // Other hosts echo until `at`, so no probe is still in flight then.
         next_path_probe_at_ = kNever;
@@ -79,8 +99,20 @@ void UdpProbe::send_due_probes(Timestamp now) {
   }
   if (now >= next_path_probe_at_) {
     next_path_probe_at_ = now + kPathProbeInterval;
-    const auto path_index = static_cast<std::uint32_t>(statistics_.sent_count++ % paths_.size());
-    send_probe(paths_[path_index].address, {.path_index = path_index, .sent_at = read_system_time()});
+    send_pair();
+  }
+}
+
+void UdpProbe::send_pair() {
+  const std::uint64_t pair_index = sent_pair_count_++;
+  const PathPair& pair = pairs_[pair_index % pairs_.size()];
+  ProbePairCounts& counts = pair_counts_.try_emplace(pair.area, ProbePairCounts{pair.area}).first->second;
+  ++counts.pair_count;
+  ++counts.late_count;
+  pending_pairs_[pair_index % pending_pairs_.size()] = {pair_index};
+  const Timestamp sent_at = read_system_time();
+  for (std::size_t index = 0; index < pair.paths.size(); ++index) {
+    send_probe(pair.paths[index].address, {.probe_index = 2 * pair_index + index, .sent_at = sent_at});
   }
 }
 
@@ -101,14 +133,30 @@ void UdpProbe::receive_probes() {
       probe.received_at = datagram.received_at;
       probe.echoed_at = read_system_time();
       send_probe(datagram.source, probe);
-    } else if (!probe.path_index) {
+    } else if (!probe.probe_index) {
       record_clock_sample(probe.received_at - probe.sent_at, datagram.received_at - *probe.echoed_at);
-    } else if (*probe.path_index < paths_.size()) {
-      // A command too must wake its receiver, so the one-way time ends in user space.
-      statistics_.one_way.record_action(probe.sent_at, *probe.echoed_at);
-      statistics_.round_trip.record_action(probe.sent_at, datagram.received_at);
-      statistics_.late_count += *probe.echoed_at - probe.sent_at > paths_[*probe.path_index].slack ? 1 : 0;
+    } else {
+      record_echo(probe, datagram.received_at);
     }
+  }
+}
+
+void UdpProbe::record_echo(const ProbeDatagram& probe, Timestamp received_at) {
+  const std::uint64_t pair_index = *probe.probe_index / 2;
+  const std::size_t path_index = *probe.probe_index % 2;
+  if (pair_index >= sent_pair_count_) {
+    return;
+  }
+  // A command too must wake its receiver, so the one-way time ends in user space.
+  statistics_.one_way.record_action(probe.sent_at, *probe.echoed_at);
+  statistics_.round_trip.record_action(probe.sent_at, received_at);
+  const PathPair& pair = pairs_[pair_index % pairs_.size()];
+  PendingPair& pending = pending_pairs_[pair_index % pending_pairs_.size()];
+  if (*probe.echoed_at - probe.sent_at > pair.paths[path_index].slack) {
+    ++statistics_.late_count;
+  } else if (pending.pair_index == pair_index && !pending.timely_paths.all() &&
+             pending.timely_paths.set(path_index).all()) {
+    --pair_counts_.at(pair.area).late_count;
   }
 }
 
@@ -133,11 +181,14 @@ HostRecord UdpProbe::make_results() const {
   const ClockMeasurement clock = worst_clock_.value_or(ClockMeasurement{});
   HostRecord results{.clock_error = clock.error_bound,
                      .measurements = {{"clock_offset_ms", to_milliseconds(clock.offset)}}};
-  if (statistics_.sent_count > 0) {
+  for (const auto& [area, counts] : pair_counts_) {
+    results.probe_pairs.push_back(counts);
+  }
+  if (const std::uint64_t sent_count = 2 * sent_pair_count_; sent_count > 0) {
     results.lateness = {statistics_.one_way.make_summary("UDP probe, one way"),
                         statistics_.round_trip.make_summary("UDP probe, round trip")};
-    const std::uint64_t lost_count = statistics_.sent_count - results.lateness.front().sample_count;
-    results.measurements.push_back({"udp_probe_sent_count", static_cast<double>(statistics_.sent_count)});
+    const std::uint64_t lost_count = sent_count - std::min(sent_count, results.lateness.front().sample_count);
+    results.measurements.push_back({"udp_probe_sent_count", static_cast<double>(sent_count)});
     results.measurements.push_back({"udp_probe_lost_count", static_cast<double>(lost_count)});
     results.measurements.push_back({"udp_probe_late_count", static_cast<double>(statistics_.late_count)});
   }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <bitset>
+#include <map>
+
 #include "runtime/udp_socket.hpp"
 #include "testbed/launcher/control_messages.hpp"
 #include "testbed/launcher/run_setup.hpp"
@@ -12,7 +15,8 @@ using ProbeRequest = std::variant<BeginScenario, StopRun>;
 using ProbeReport = std::variant<ClockMeasurement, HostRecord>;
 
 /// Measures the real network with bare UDP datagrams that bypass the daemons and the link emulator: this host's clock
-/// against the coordinator's, and the paths from this host's masters to their substations. Echoes other hosts' probes.
+/// against the coordinator's, and the paths from this host's masters to their substations, two at once as for a trip.
+/// Echoes other hosts' probes.
 class UdpProbe {
  public:
   /// The arguments must outlive the probe.
@@ -26,8 +30,20 @@ class UdpProbe {
 
   struct CommandPath {
     SocketAddress address;
-    /// The command deadline minus the injected path delay: the time that the real network may add.
+    /// The time that the real network may take without making a command late.
     Duration slack{};
+  };
+
+  /// The paths from a master to two substations of one zone.
+  struct PathPair {
+    AreaId area{};
+    std::array<CommandPath, 2> paths;
+  };
+
+  /// A pair of probes whose echoes may still arrive.
+  struct PendingPair {
+    std::uint64_t pair_index = 0;
+    std::bitset<2> timely_paths;
   };
 
   /// The fastest probe in each direction among consecutive clock probes; each includes the clock offset.
@@ -38,23 +54,30 @@ class UdpProbe {
   };
 
   struct PathStatistics {
-    std::uint64_t sent_count = 0;
     std::uint64_t late_count = 0;
     LatenessRecorder one_way;
     LatenessRecorder round_trip;
   };
 
-  void add_command_paths(NodeId master);
+  void add_path_pairs(NodeId master);
   void send_due_probes(Timestamp now);
+  void send_pair();
   void send_probe(const SocketAddress& destination, const ProbeDatagram& probe) const;
   void receive_probes();
+  void record_echo(const ProbeDatagram& probe, Timestamp received_at);
   void record_clock_sample(Duration outbound, Duration inbound);
   HostRecord make_results() const;
 
   const RunSetup& setup_;
   ControlChannel& channel_;
   UdpSocket socket_;
-  std::vector<CommandPath> paths_;
+  /// Probed in turn.
+  std::vector<PathPair> pairs_;
+  std::uint64_t sent_pair_count_ = 0;
+  /// The latest pairs, each at its index modulo the size.
+  std::vector<PendingPair> pending_pairs_;
+  /// A pair counts as late until both its probes have proved timely.
+  std::map<AreaId, ProbePairCounts> pair_counts_;
   Timestamp next_clock_probe_at_;
   Timestamp next_path_probe_at_ = kNever;
   Timestamp stop_at_ = kNever;

@@ -44,6 +44,11 @@ CommandHandler configure_run(CLI::App& parser) {
           "Seconds after which the coordinator starts without the hosts that have not joined (default: 300)")
       ->check(CLI::Range(1, 86'400))
       ->needs(hosts);
+  parser
+      .add_option_function<std::string>(
+          "--delay-mode", [&options](const std::string& name) { options.delay_mode = *parse_enum<DelayMode>(name); },
+          "added (default): the real network's delay adds to the scenario's. total: a path takes the larger of the two")
+      ->check(CLI::IsMember({"added", "total"}));
   parser.add_flag("--process-bus", options.has_process_bus,
                   "Substations use Sampled Values and GOOSE, over veth pairs");
   return [arguments] {
