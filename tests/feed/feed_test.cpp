@@ -49,7 +49,9 @@ class FeedTest : public testing::Test {
   void exchange_datagrams() {
     sequencer.process_events(now);
     sequencer_proxy.forward_datagrams(now);
-    replica->process_events(now);
+    do {
+      replica->process_events(now);
+    } while (replica->get_next_deadline() <= now);
     replica_proxy.forward_datagrams(now);
   }
 
