@@ -63,8 +63,20 @@ and 3 of 100 faults were late on paths of 10 Mbit/s. It sends them at every eigh
 
 ## Results
 
-The five expected failures pass. With any core counting, 1,350 transient cases of the seed 88001 gave the same trips as 0.6.0, no miss, and 5.6% more rows for healthy zones
-with two cores and 2.8% with one.
+The five expected failures pass. On commit a49ab79 and on 0.6.0, `emt_run.py judge` ran 1,350 transient cases of the seed 88001, and `inject --max-cases 200 --count 4000`
+ran 4,048 single failures on them. The choice of cores above was tuned on failures of the same set. Neither version had a healthy trip or a missed fault.
+
+| | Faults | Tripped, 0.6.0 / now | Rows for healthy zones, 0.6.0 / now |
+|---|---|---|---|
+| Two cores | 1,047 | 997 / 997 | 1,723 / 1,813 (+5.2%) |
+| One core | 1,047 | 642 / 642 | 2,377 / 2,444 (+2.8%) |
+| Two cores, one failure | 2,669 | 2,583 / 2,583 | 4,549 / 5,055 (+11.1%) |
+| One core, one failure | 2,669 | 1,296 / 1,293 | 10,417 / 10,807 (+3.7%) |
+
+The three lost trips were not traced. The reporter restrains no trip, so the likely cause is the [rule for open poles](spurious-current-with-open-pole-trips-line.md).
+
+The reporter alone found no fault in those cases, nor among the 8,574 of `wabp campaign --seed 32000000 --runs 60`, of which none was unreported. Their faults are mostly sudden
+and heavy, so the fault rule sees them. Its gain shows only in the replay tests of the five kinds. It added 463 lines to measurement, protection and decision, and removed 432.
 
 ## What stays unreported
 

@@ -46,7 +46,7 @@ A closed end without a bus sum is never verified, so its idle records carry volt
 | Refusing a phase without current instead | 1 | 193 |
 | **Also the allowance in both tests (chosen)** | 0 | 191 |
 
-On 144 transient cases with unmetered feeders, the chosen rule trips the same 44 of 96 faults as 0.6.0.
+The chosen rule tripped in none of 30,000 fresh seeds (from 800000). On 144 transient cases with unmetered feeders, it trips the same 44 of 96 faults as 0.6.0.
 
 **Considered.** The exception could be narrowed: to the phase whose near voltage fell, to a closer fit, or to the first cycle. Each only makes the coincidence rarer.
 A pole of a radial line opens, a feeder fault lowers the near voltage, and the CT reads that fault's current, all at once: the far end then reads no voltage and no current,
