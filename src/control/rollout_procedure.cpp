@@ -285,6 +285,10 @@ void RolloutProcedure::abort_rollout() {
                     [&](AreaId area, const OrderState& master) { merge_settings(area, master, Side::planned); });
     save_phase(RolloutPhase::released, false);
   }
+  if (state_.phase == RolloutPhase::planned) {
+    // The zones may not be released, so a copy of a block could replace an unblock that is confirmed meanwhile.
+    save_phase(RolloutPhase::restoring, false);
+  }
   arm_zones(Side::running, RolloutPhase::restoring);
 }
 

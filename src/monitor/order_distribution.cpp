@@ -78,7 +78,7 @@ class OrderDistribution {
     if (order_.scope == OrderScope::breaker && order_.action != OrderAction::trip_test && report_.concerned_count > 0) {
       execute_in_remaining_areas();
       // In the middle of a rollout, no master may run a zone that moves.
-      report_.is_moved |= order_.action == OrderAction::block && report_.is_confirmed && has_planned_zones() &&
+      report_.is_moved |= report_.is_confirmed && has_planned_zones() &&
                           !own_all_tripping_zones(report_.storing_masters, TerminalId{order_.target});
     }
     if (order_.action == OrderAction::unblock && report_.is_confirmed && report_.concerned_count == 0) {

@@ -24,6 +24,7 @@ void RacingOperator::on_step() {
   if (!directory_.state || (is_confirmed && is_inhibiting(order_.action))) {
     finish_order(is_confirmed);
   } else if (!directory_.is_locked) {
+    order_.issued_at = deployment_.read_time();
     const bool is_saved = directory_.state->add_operator_order(order_, directory_.moved_zones);
     finish_order(is_confirmed || (is_saved && (!has_failed_ || order_.scope == OrderScope::zone)));
   }

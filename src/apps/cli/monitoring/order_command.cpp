@@ -36,8 +36,10 @@ MasterClients find_order_masters(const OrderOptions& options) {
 }
 
 /// Returns whether the rollout of `path` has saved `order`. Waits for a running `wabp rollout` first.
-bool save_order_in_rollout(const std::string& path, const OperatorOrder& order) {
+bool save_order_in_rollout(const std::string& path, OperatorOrder order) {
   const RolloutDirectory directory(path);
+  // It must be later than the copies that an interrupted command has signed in the meantime.
+  order.issued_at = read_system_time();
   RolloutState state = directory.read_state();
   if (!state.add_operator_order(order, directory.get_files().list_moved_zones())) {
     return false;
@@ -56,7 +58,6 @@ OrderReport send_order(const OrderOptions& options, const OperatorKey& key, Oper
   order.area = target.areas.empty() ? AreaId{} : *target.areas.begin();
   order.scope = target.scope;
   order.target = target.id;
-  order.issued_at = read_system_time();
   order.operator_name.assign(key.name.begin(), key.name.end());
   order.location = target.location;
   fmt::print("{}", report.text);
