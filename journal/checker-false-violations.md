@@ -11,6 +11,10 @@ correction is as narrow as its cause. Its test also gives the nearest real viola
 | P4: a healthy zone refused (mixed seed 18003329) | `config_mismatch` is the documented answer during a grid change | Accepted for a zone with a removed terminal or breaker, while it is removed | Accepting that reason always, or any reason during a grid change |
 | P7: inhibited with no order | An operator's own `wabp block` is not in the scenario | On real processes, the logs' other orders count as given and never as confirmed | The released exemption: no P7 check at all for a real run without scenario orders. It is deleted |
 
+A sixth came with epochs that lead the clock by whole seconds (mixed seed 32000056, P5). The checker inferred the lead
+from the deadline of the epoch's first decision. A master that resumes from a pause stages expired decisions, so its new
+epoch was dated 1 s early and seemed to hold during its own grant. The send time now bounds that inference too.
+
 `check_confirmations` skipped a confirmation without a word if no recorded log of the peer had the confirmed prefix, as
 after a lost disk. The report now has `unchecked_confirmation_count` beside `confirmation_count`.
 

@@ -12,7 +12,7 @@ constexpr std::uint64_t kMaxMicroseconds = Duration::max() / 2us;
 struct EpochUse {
   /// True time.
   Timestamp first_seen_at = kNever;
-  /// The earliest start of its claims and deadline of its decisions, on its master's clock.
+  /// A reading of its master's clock from after its selection: that of its first claim or decision.
   Timestamp first_used_at = kNever;
 };
 
@@ -38,7 +38,8 @@ std::map<std::pair<AreaId, Epoch>, EpochUse> find_epoch_uses(const TrafficRecord
   for (const CommandTraffic& command : traffic.commands) {
     for (const AreaConfig& area : areas) {
       if (is_master(area, command.master)) {
-        add_use(area.id, command.epoch, command.first_sent_at, command.deadline);
+        // A master that resumes from a pause stages expired decisions under its new epoch.
+        add_use(area.id, command.epoch, command.first_sent_at, std::max(command.deadline, command.first_issued_at));
       }
     }
   }

@@ -58,6 +58,26 @@ TEST_F(PeerGrantCheck, GranterMustNotStartAnEpochBeforeTheEnd) {
   expect_violation(Promise::p5, "granted authority for both masters");
 }
 
+TEST_F(PeerGrantCheck, ExpiredDecisionDoesNotBackdateItsEpoch) {
+  const auto stage_expired_decision = [&](NodeId master, Timestamp selected_at) {
+    const Epoch epoch{static_cast<std::uint64_t>(selected_at.time_since_epoch() / 1us) * 2 +
+                      (master == kStandby ? 1 : 0)};
+    StagedDecision decision;
+    decision.content = {.decision = ScriptedTrip{}.decision, .epoch = epoch, .deadline = kEvidenceTime + 15ms};
+    send_message(master, kWest, decision, selected_at);
+  };
+  send_peer_grant();
+  send_message(kStandby, kPrimary,
+               PeerGrant{.retired_epoch = kStandbyEpoch, .from = kPeerStart + 5ms, .until = kPeerEnd + 5ms},
+               kPeerStart + 5ms);
+  stage_expired_decision(kPrimary, kPeerEnd + 1ms);
+  stage_expired_decision(kStandby, kPeerEnd + 6ms);
+  EXPECT_EQ(std::ranges::count(check_record().violations, Promise::p5, &Violation::promise), 0);
+  stage_expired_decision(kPrimary, kPeerEnd - 9ms);
+  stage_expired_decision(kStandby, kPeerEnd - 8ms);
+  EXPECT_EQ(std::ranges::count(check_record().violations, Promise::p5, &Violation::promise), 1);
+}
+
 TEST_F(PeerGrantCheck, GranterMustNotCommandAfterTheStart) {
   send_message(kPrimary, kStandby,
                PeerGrant{.retired_epoch = kPrimaryEpoch, .from = kInception, .until = kInception + 40ms}, kInception);
