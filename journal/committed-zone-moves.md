@@ -53,12 +53,22 @@ hand-edited one has no earlier version, and ids that an aborted revision issued 
 - That one register for each zone is enough. A stale copy of the directory could then release a zone in its new area. Each ownership id is a setting of its own.
 - That `abort` can undo an adoption with `release`. The campaign's sixth run began again after such an abort, and the alarm asked for files where the commit was missing. `revoke` is a third action.
 - That a master's zone without an `adopt` needs one. A master that has just restarted lacks it too, and the command would have run the migration again, reviving lifted blocks. It asks only recovered masters.
+- That signing a block again is harmless. Campaign seed 5035 revived a lifted block. Reading the code found two ways, and the run was not traced to either: an unblock that waited for the directory's lock was
+  older than an interrupted command's copy, and an `abort` without a release copied a block that could still be lifted. A saved order now takes its time under the lock, and that `abort` copies nothing.
 - That the change would shrink the product. The daemons lost 480 lines, and every inference. But the procedure, its directory handling and the migration add about 1,500 lines to the commands.
 
 ## Model
 
 `spec/rollout.pml` has a racing block, crashes of the command between any two steps, deployment in any order and a lost disk: 4.8 million states in 5 s. It fails without each of nine rules, and with a second lost disk.
 With four voters an area it did not finish in a minute; it now has only the two that any two quorums share. It does not cover `has_gained_breaker`, a commit after an aborted commit, or clocks.
+
+## Measurements
+
+On a 32-core host with a load average of 55 to 120 from other work, `bench/rolling/zone_move_benchmark.py DIR --seconds 260 --seed 11` ran 18 commits and 12 aborts on 18 real processes: four moves of tie lines, four of a substation
+and one merge, each there and back. It killed 7 commands and 34 nodes, and emptied 18 disks. A fault met one of the 37 confirmed blocks 765 times, and none tripped a blocked breaker. From the command's start until no
+unblocked zone read unprotected took 0.91 s in the median and 1.44 s at most. An earlier attempt at a load of 165 ended when the grid simulator fell behind.
+
+A merge of two full-sized areas has not been timed. It needs about one confirmation round for each 192 zones.
 
 ## What remains
 
