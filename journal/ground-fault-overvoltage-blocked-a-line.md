@@ -10,4 +10,4 @@
 
 **Test:** `ImpulseTest.GroundFaultThatRaisesTheSoundPhasesTrips`.
 
-**Still open:** The delay, because a record has one error bound for all phases. `RestrainedFaultTest.GroundFaultThatRaisesTheSoundPhasesTripsWithinACycle` is expected to fail.
+**Later.** The delay stayed, because a record has one error bound for all phases. It ended when the [persistence interlock](persistence-interlock.md) replaced the bound: `RestrainedFaultTest.GroundFaultThatRaisesTheSoundPhasesTripsWithinACycle` passes.

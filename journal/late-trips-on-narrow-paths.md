@@ -17,7 +17,10 @@ share a queue with its frames. That run had ten handovers without any failure.
 A second comparison on those seeds gave 14 misses and 128 handovers with 0.5.0, 16 and 122 with 0.6.0, and 9 and 92 without probes. The probes share no queue with the grants,
 but shift the send times and the random draws. Two copies of a critical frame instead of four gave 4 and 64; that was not adopted, because the copies protect a handover against loss.
 
-**Open.** The test's seed passes by chance, so any change of the traffic can fail it. Sending grants ahead of frames in the path's queue is the fix to try.
+The test's seed passed by chance, and had 96 to 100 faults on time in the variants of the [interlock](persistence-interlock.md), whose records are 3 bytes longer. The test is about clock supervision, so its
+scenario now has `failure_timeout_ms = 20`: the seeds 1 to 3 then have no handover and every fault on time.
+
+**Open.** Sending grants ahead of frames in the path's queue is the fix to try.
 
 **Test.** `KnownMisses.StormOnLowBandwidthPathsHasLateTrips`, expected to fail. It shortens the run to one storm of 20 faults in 200 ms, in which six of the seeds 101 to 108 have a late trip.
 It stops at the first such seed. Its control at 100 Mbit/s has every fault on time.

@@ -55,3 +55,8 @@ That replaces the rule for an event's first pulse.
 
 **Open, without a proof.** Two pulses 20 to 30 ms apart tripped a line in 4 of about 300 random pairs before the fix, and in 1 after it. At one cycle their increments cancel. `TwoPulsesACycleApartTripNothing` is expected to fail.
 Without the recovery in `PulseBound` 10 tripped, so that stays. A pulse of over 3 ms against the voltage has no bound during another disturbance either (`LongPulseAgainstTheVoltageTripsNothing`).
+
+## Closed
+
+The [persistence interlock](persistence-interlock.md) stops longer pulses and pairs of short ones, so the three expected failures above now pass, and `PulseBound` is gone.
+The argument that no rule can tell held only for the master's decision: the substation knows more by the time it trips.

@@ -12,3 +12,5 @@ A larger pulse keeps the old limits, because a saturated CT gives such pulses to
 **Limit.** Longer and larger pulses have [their own entry](long-or-large-pulse-tripped-its-zone.md).
 
 **Tests.** `OpenEndArresterTest` and `LongPulseTest`, of which `PulseOf5MsTripsNothing` is expected to fail.
+
+**Later.** The [persistence interlock](persistence-interlock.md) replaced `SurgeBound`, and `PulseOf5MsTripsNothing` passes.

@@ -18,3 +18,5 @@ An arrester at a line's entrance tripped the line in the same way. Each tick of 
 
 **Tests.** `ImpulseTest.BusArresterTripsNothing`, `LineArresterTripsNothing` and `FlashoverAfterAnImpulseTrips`. Their pulses are superposed;
 no arrester or CVT was simulated.
+
+**Later.** The [persistence interlock](persistence-interlock.md) replaced the overvoltage check and the bound of 2 C.

@@ -17,7 +17,7 @@ from typing import TypeVar
 # Each worker process uses one core. OpenBLAS reads this variable when numpy is imported.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-from emt import case_report, failure_report, validation  # noqa: E402
+from emt import case_report, failure_report, pulses, validation  # noqa: E402
 from emt.case_classes import CASE_CLASSES, SCENARIO_CLASSES  # noqa: E402
 from emt.case_store import find_cases, permits_refusal, read_case  # noqa: E402
 from emt.failures import draw_failure  # noqa: E402
@@ -76,7 +76,8 @@ def generate_set(arguments: argparse.Namespace) -> bool:
 
 def get_product(arguments: argparse.Namespace) -> Product:
     product = Product(arguments.build.resolve() / "bin" / "wabp",
-                      (arguments.driver or arguments.build / "bin" / "emt_replay").resolve(), arguments.cores)
+                      (arguments.driver or arguments.build / "bin" / "emt_replay").resolve(), arguments.cores,
+                      arguments.round_trip_ms, arguments.trip_delay_ms)
     for path in [product.wabp] + ([] if getattr(arguments, "daemons", False) else [product.replay_driver]):
         if not path.is_file():
             sys.exit(f"{path} does not exist; build the target {path.name}")
@@ -95,7 +96,8 @@ def judge_set(arguments: argparse.Namespace) -> bool:
                               select_cases(arguments), arguments.jobs)
     if arguments.json:
         arguments.json.write_text("[\n" + ",\n".join(json.dumps(result._asdict()) for result in results) + "\n]\n")
-    return case_report.print_report(results, arguments.max_refused_percent, not arguments.totals)
+    return case_report.print_report(results, arguments.round_trip_ms, arguments.max_refused_percent,
+                                    not arguments.totals)
 
 
 def inject_into_set(arguments: argparse.Namespace) -> bool:
@@ -108,6 +110,18 @@ def inject_into_set(arguments: argparse.Namespace) -> bool:
                                        arguments.listed)
 
 
+def sweep_pulses(arguments: argparse.Namespace) -> bool:
+    paths = [path for path in select_cases(arguments) if pulses.can_carry_pulse(read_case(path))]
+    if not paths:
+        sys.exit("no selected case has a single fault without a clock or VT failure")
+    random = Random(arguments.seed)
+    items = [(number, arguments.timings[number % len(arguments.timings)], random.choice(paths))
+             for number in range(arguments.count)]
+    run_pulse = functools.partial(pulses.run_pulse, get_product(arguments), arguments.seed, traced_zone=arguments.zone)
+    return pulses.print_report(map_in_parallel(
+        run_pulse, [item for item in items if arguments.number in (None, item[0])], arguments.jobs))
+
+
 def trace_case(arguments: argparse.Namespace) -> bool:
     path = arguments.case.with_suffix(".json")
     if not path.is_file():
@@ -116,7 +130,7 @@ def trace_case(arguments: argparse.Namespace) -> bool:
     failures = [] if arguments.failure is None else [draw_failure(case, arguments.failure, arguments.cores)]
     events = run_driver(get_product(arguments), path, case, failures, arguments.zone, arguments.output)[0]
     errors = format_errors(case, judge_events(case, events, failures[0].end_ms if failures else math.inf),
-                           ("missed", "refused"))
+                           ("missed", "refused", "withheld"))
     print(f"event at {case['event_ms']:.1f} ms", *case["scenario"]["faults"], case["failure"] or "",
           *(failure.format_summary() for failure in failures), *events, *errors, sep="\n")
     return not errors
@@ -127,6 +141,8 @@ def build_parser() -> argparse.ArgumentParser:
     jobs.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="number of worker processes")
     product.add_argument("build", type=Path, help="build directory with the targets programs and emt_replay")
     product.add_argument("--cores", type=int, choices=[1, 2], default=2, help="cores of each CT that wabp reads")
+    product.add_argument("--round-trip-ms", type=int, default=10, help="from a deciding tick to its command's arrival")
+    product.add_argument("--trip-delay-ms", type=int, default=0, help="trip delay of every zone")
     product.add_argument("--driver", type=Path, help="replaces BUILD/bin/emt_replay")
     selection.add_argument("sets", type=Path, nargs="+", help="directories of sets, or JSON files of cases")
     selection.add_argument("--match", default="", help="regular expression that selects cases by name")
@@ -159,6 +175,15 @@ def build_parser() -> argparse.ArgumentParser:
     command.add_argument("--count", type=int, default=10000, help="least number of failures")
     command.add_argument("--min-tripped-percent", type=float, default=99)
     command.add_argument("--listed", type=int, default=20, help="number of failures to list for each kind of error")
+
+    command = commands.add_parser("pulse", parents=[jobs, product, selection], help="add pulses to healthy zones")
+    command.set_defaults(run=sweep_pulses)
+    command.add_argument("--count", type=int, default=1000, help="number of pulses")
+    command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--timings", nargs="+", choices=list(pulses.DELAYS_MS), default=pulses.DEFAULT_TIMINGS,
+                         help="relative to an external fault; the pulses take them in turn")
+    command.add_argument("--number", type=int, help="run only this pulse")
+    command.add_argument("--zone", default="", help="print this zone's records of each tick to standard error")
 
     command = commands.add_parser("trace", parents=[product], help="run one case and print its events")
     command.set_defaults(run=trace_case)

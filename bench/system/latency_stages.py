@@ -9,6 +9,11 @@ from wabp_run import Json
 STAGES = ("master", "network", "emulator", "substation")
 
 
+def get_interlock_wait_ms(fault: Json) -> float:
+    """Reports of releases up to 0.6.0 lack the key."""
+    return float(fault.get("interlock_wait_ms") or 0)
+
+
 def read_stage_times(run_directory: Path, report: Json) -> list[Json]:
     """Returns, for each on-time fault, its last command's entry of command_timing.json without the path delay.
 
@@ -22,8 +27,10 @@ def read_stage_times(run_directory: Path, report: Json) -> list[Json]:
         if fault["outcome"] == "on_time" and commands[fault["element"]]:
             accepted_ms = fault["at_ms"] + fault["inception_latency_ms"]
             last = min(commands[fault["element"]], key=lambda entry: float(abs(entry["executed_at_ms"] - accepted_ms)))
+            wait_ms = get_interlock_wait_ms(fault)
             entries.append(last | {"network_ms": last["network_ms"] - fault["path_delay_ms"],
-                                   "above_path_ms": fault["latency_ms"] - fault["path_delay_ms"]})
+                                   "substation_ms": max(last["substation_ms"] - wait_ms, 0),
+                                   "above_path_ms": fault["latency_ms"] - fault["path_delay_ms"] - wait_ms})
     return entries
 
 

@@ -7,7 +7,7 @@ from typing import Iterator, Sequence
 
 import numpy
 
-from latency_stages import STAGES, read_stage_times
+from latency_stages import STAGES, get_interlock_wait_ms, read_stage_times
 from wabp_run import DAEMON_NAMES, Json, RunResult
 
 Runs = Sequence[RunResult]
@@ -53,7 +53,8 @@ def get_latencies(runs: Runs, key: str) -> list[float]:
 
 
 def get_latencies_above_path_ms(runs: Runs) -> list[float]:
-    return [get_latency(fault, "latency_ms") - (fault["path_delay_ms"] or 0) for fault in get_faults(runs)]
+    return [get_latency(fault, "latency_ms") - (fault["path_delay_ms"] or 0) - get_interlock_wait_ms(fault)
+            for fault in get_faults(runs)]
 
 
 def get_bolted_latencies_ms(runs: Runs, max_path_sum_ms: float) -> list[float]:

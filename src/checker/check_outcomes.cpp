@@ -271,6 +271,20 @@ class OutcomeCheck {
     }
   }
 
+  /// Returns the time from the last verification at a necessary breaker until `last_execution`.
+  Duration compute_interlock_wait(const Demand& demand, const WindowHistory& history,
+                                  const CommandResult& last_execution) const {
+    const auto get_verification_time = [](const CommandResult& execution) {
+      return execution.true_time - (execution.logged ? execution.logged->interlock_wait : Duration{});
+    };
+    Timestamp verified_at = get_verification_time(last_execution);
+    for (const TerminalId breaker : demand.necessary_breakers) {
+      verified_at =
+          std::max(verified_at, get_verification_time(*history.find_execution(analysis_.get_substation(breaker))));
+    }
+    return last_execution.true_time - verified_at;
+  }
+
   /// `last_execution` is nullptr unless every necessary breaker accepted.
   void add_latencies(const Demand& demand, const IndexedWindow& window, const CommandResult* last_execution,
                      FaultReport& result) const {
@@ -281,6 +295,7 @@ class OutcomeCheck {
     if (last_execution != nullptr) {
       result.latency = last_execution->true_time - evidence_at;
       result.first_evidence_latency = last_execution->true_time - first_evidence_at.value_or(evidence_at);
+      result.interlock_wait = compute_interlock_wait(demand, window.second, *last_execution);
       result.inception_latency = last_execution->true_time - demand.span.from;
       if (*result.latency <= analysis_.get_area(demand.zone).timing.command_deadline) {
         result.outcome = FaultOutcome::on_time;

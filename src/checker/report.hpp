@@ -54,6 +54,8 @@ struct FaultReport {
   /// From inception to the first tick whose records trip the zone.
   std::optional<Duration> detection_time;
   std::optional<Duration> path_delay;
+  /// The part of `latency` that followed the last verification of a command.
+  std::optional<Duration> interlock_wait;
   /// The injected delay of the slowest path from a required substation to the commanding master.
   std::optional<Duration> frame_path_delay;
   std::optional<Duration> master_latency;

@@ -72,6 +72,7 @@ ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, co
           {"inception_latency_ms", to_json_ms(result.inception_latency)},
           {"detection_time_ms", to_json_ms(result.detection_time)},
           {"path_delay_ms", to_json_ms(result.path_delay)},
+          {"interlock_wait_ms", to_json_ms(result.interlock_wait)},
           {"frame_path_delay_ms", to_json_ms(result.frame_path_delay)},
           {"master_latency_us",
            convert_optional(result.master_latency,
@@ -135,7 +136,8 @@ ReportJson make_summary_json(const RunRecord& record, const Report& report, std:
     latencies.add_fault(fault.outcome, fault.latency);
     first_evidence_latencies.add_fault(fault.outcome, fault.first_evidence_latency);
     inception_latencies.add_fault(fault.outcome, fault.inception_latency);
-    latencies_above_path.add_fault(fault.outcome, fault.latency.value_or(0s) - fault.path_delay.value_or(0s));
+    latencies_above_path.add_fault(
+        fault.outcome, fault.latency.value_or(0s) - fault.path_delay.value_or(0s) - fault.interlock_wait.value_or(0s));
     master_latencies.add_fault(fault.outcome, fault.master_latency);
   }
   ReportJson summary;

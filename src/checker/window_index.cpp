@@ -103,7 +103,8 @@ class WindowIndexBuilder {
                          .current_epoch = std::max(command.current_epoch, adopted_epoch),
                          .issued_at = command.issued_at,
                          .deadline = command.deadline,
-                         .was_staged = command.was_staged};
+                         .was_staged = command.was_staged,
+                         .interlock_wait = command.interlock_wait.value};
     for (const TaggedRecord& tagged : command.evidence.records) {
       logged.records.push_back(tagged.record);
     }

@@ -37,6 +37,7 @@ struct LoggedCommand {
   Timestamp issued_at;
   Timestamp deadline;
   bool was_staged = false;
+  Duration interlock_wait{};
 };
 
 /// A substation's verdict on one command, from its log or, if that lacks it, from its acknowledgement.

@@ -74,10 +74,21 @@ enum class Verdict : std::uint8_t {
   trip_output_failed,
   /// The deadline passed while the substation sent the trip signals. One may have left late; any others were withheld.
   interrupted,
+  /// The command was valid, but the persistence interlock did not confirm the fault before the deadline.
+  not_persistent,
 };
 BOOST_DESCRIBE_ENUM(Verdict, executed, duplicate, past_deadline, window_closed, stale_epoch, unproven_epoch,
                     config_mismatch, incomplete_evidence, forged_evidence, rule_not_satisfied, bad_clock, blocked,
-                    partly_blocked, shadow, orders_unknown, trip_output_failed, interrupted)
+                    partly_blocked, shadow, orders_unknown, trip_output_failed, interrupted, not_persistent)
+
+/// A duration that earlier releases did not store. Unless it is 0, it is encoded after kMarker, which is no Verdict.
+/// The next field must therefore be a Verdict.
+struct MarkedDuration {
+  static constexpr std::uint8_t kMarker = 0xFF;
+  Duration value{};
+
+  bool operator==(const MarkedDuration&) const = default;
+};
 
 /// Returns whether some breakers may have been tripped, although not all of them are known to have been in time.
 constexpr bool is_incomplete_execution(Verdict verdict) {

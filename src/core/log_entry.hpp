@@ -92,6 +92,8 @@ struct CommandEntry {
   /// When the substation judged the command.
   Timestamp time;
   bool was_staged = false;
+  /// From the command's verification until `time`.
+  MarkedDuration interlock_wait;
   Verdict verdict = Verdict::executed;
 
   bool operator==(const CommandEntry&) const = default;

@@ -55,12 +55,13 @@ struct CoreMeasurement {
   std::array<double, 3> distortion_pu{};
   /// Largest fifth-harmonic current of any phase. It restrains the differential of an overexcited transformer.
   double fifth_harmonic_pu = 0;
-  /// Valid only with BusMeasurement::samples.
+  /// The waveform at the instant of the tick. Valid only with `has_samples`.
   PhaseSamples samples{};
-  /// Bounds what impulses that have ended add to any phase of `current`.
+  /// Bounds what impulses add to any phase of `current`.
   double impulse_error_pu = 0;
   /// The waveform's mean over the last cycle.
   PhaseSamples dc_offset{};
+  bool has_samples = false;
 };
 
 /// The base is the CT's first core.

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "core/alignment_fields.hpp"
+#include "core/current_samples.hpp"
 #include "core/enum_names.hpp"
 #include "core/identifiers.hpp"
 #include "core/protection_settings.hpp"
@@ -31,6 +32,10 @@ BOOST_DESCRIBE_ENUM(Direction, none, forward, reverse, weak_infeed, open, unpola
 
 constexpr bool is_disturbed(Direction direction) {
   return direction != Direction::none && direction != Direction::open;
+}
+
+constexpr bool has_current_change(Direction direction) {
+  return is_disturbed(direction) && direction != Direction::weak_infeed;
 }
 
 inline constexpr std::int64_t kCurrentUnitsPerPu = 4096;
@@ -236,6 +241,8 @@ struct TerminalRecord {
   /// the current of another end.
   UnitSkew unit_skew{};
   MonitorState monitor_state{};
+  /// At the terminal of a line or transformer, with has_current_change().
+  std::optional<CurrentSamples> samples;
 
   /// Returns whether the terminal's branch ends at another substation, which has another clock.
   bool has_voltage_angles() const {

@@ -109,6 +109,14 @@ void add_traced_evidence(const FaultHistory& fault, const ZoneConfig& zone, Orde
 
 }  // namespace
 
+std::string format_epoch(Epoch epoch) { return fmt::format("epoch {}", to_underlying(epoch)); }
+
+std::string describe_command(const CommandEntry& entry) {
+  const Duration wait = entry.interlock_wait.value;
+  return format_epoch(entry.epoch) + (entry.was_staged ? ", staged decision" : "") +
+         (wait > 0s ? fmt::format(", after {:.1f} ms in the interlock", to_milliseconds(wait)) : "");
+}
+
 OrderedJson make_timeline(const FaultHistory& fault) {
   std::multimap<Timestamp, OrderedJson> steps;
   const auto add_step = [&](Timestamp time, NodeId node, std::string_view step, const std::string& detail) {
@@ -117,7 +125,6 @@ OrderedJson make_timeline(const FaultHistory& fault) {
                                     {"step", step},
                                     {"detail", detail}});
   };
-  const auto format_epoch = [](Epoch epoch) { return fmt::format("epoch {}", to_underlying(epoch)); };
   for (const DecisionEntry& entry : fault.get_entries<DecisionEntry>()) {
     add_step(entry.evidence_at, entry.master, "last_required_frame",
              fmt::format("tick {:+} ms", (entry.evidence.tick - fault.window.start).count()));
@@ -132,8 +139,7 @@ OrderedJson make_timeline(const FaultHistory& fault) {
   std::ranges::sort(commands, {}, &CommandEntry::time);
   for (const CommandEntry& entry : commands) {
     if (shown_verdicts.emplace(entry.substation, entry.verdict).second) {
-      add_step(entry.time, entry.substation, get_name(entry.verdict),
-               format_epoch(entry.epoch) + (entry.was_staged ? ", staged decision" : ""));
+      add_step(entry.time, entry.substation, get_name(entry.verdict), describe_command(entry));
     }
   }
   for (const OutcomeEntry& entry : fault.get_entries<OutcomeEntry>()) {

@@ -4,6 +4,7 @@
 
 #include "protection/config_hash.hpp"
 #include "protection/fault_rule.hpp"
+#include "protection/persistence.hpp"
 
 namespace wabp {
 namespace {
@@ -30,6 +31,7 @@ bool CommandDispatcher::Target::has_final_result() const {
 
 void CommandDispatcher::OpenDecision::set_command_evidence(const Evidence& command_evidence) {
   content.evidence_tick = command_evidence.tick;
+  lacks_persistence = is_branch_kind(zone->kind) && !is_differential_persistent(command_evidence);
   for (Target& target : targets) {
     target.remote_records.clear();
     for (std::size_t index = 0; index < zone->terminals.size(); ++index) {
@@ -127,6 +129,18 @@ void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) 
     const Duration path_delay = links_.find_path_delay(target.substation, now).value_or(Duration{});
     if (target.has_rejected_evidence() && now + path_delay + kFollowUpMargin < content.deadline) {
       target.is_follow_up_due = true;
+      target.next_send_at = now;
+    }
+  }
+}
+
+void CommandDispatcher::add_persistence(OpenDecision& decision, Timestamp now) const {
+  const ProvenDecision& content = decision.content;
+  if (Evidence evidence;
+      engine_.find_newer_evidence(*decision.zone, content.decision.window, content.evidence_tick, evidence) &&
+      is_differential_persistent(evidence)) {
+    decision.set_command_evidence(evidence);
+    for (Target& target : decision.targets) {
       target.next_send_at = now;
     }
   }
@@ -286,6 +300,8 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
     }
     if (now < mixed_rules_until_) {
       refresh_evidence(decision, now);
+    } else if (decision.lacks_persistence && now < decision.content.deadline) {
+      add_persistence(decision, now);
     }
     // Staging the previous decision can have ended the epoch.
     transmit_decision(decision, get_role(now), now);

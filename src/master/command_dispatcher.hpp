@@ -73,6 +73,8 @@ class CommandDispatcher {
     Timestamp next_forward_at;
     /// False if the decision has waited for authority, which explains a late command.
     bool was_always_holder = true;
+    /// A target whose own measurements do not satisfy its interlock needs evidence of a persistent differential.
+    bool lacks_persistence = false;
 
     void set_command_evidence(const Evidence& command_evidence);
     Outcome get_outcome() const;
@@ -83,6 +85,8 @@ class CommandDispatcher {
                               Timestamp evidence_at);
   /// Makes further commands rest on the latest tick that trips. The window and the deadline stay.
   void refresh_evidence(OpenDecision& decision, Timestamp now) const;
+  /// The same, once that tick shows a persistent differential.
+  void add_persistence(OpenDecision& decision, Timestamp now) const;
   Duration get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const;
   /// Sends to the targets that are due. Returns the time after the last direct send.
   Timestamp transmit_decision(OpenDecision& decision, const Role& role, Timestamp now);

@@ -1,6 +1,5 @@
 #include "measurement/bus_current_check.hpp"
 
-#include <numbers>
 #include <utility>
 
 #include "core/phasor_math.hpp"
@@ -8,8 +7,6 @@
 namespace wabp {
 namespace {
 
-/// An arrester conducts from about 1.7 times the nominal crest. A faulted phase stays far below.
-constexpr double kSurgeVoltagePu = 1.4 * std::numbers::sqrt2;
 /// The noise of a sum of currents, and the errors of class 5P as a share of their magnitudes.
 constexpr double kSumNoisePu = 0.1;
 constexpr double kSumErrorRatio = 0.025;
@@ -28,14 +25,6 @@ double compute_magnitude_change(const ThreePhase& voltage, const ThreePhase& ref
 }
 
 }  // namespace
-
-PhaseSet find_surge_phases(const BusMeasurement& bus) {
-  PhaseSet phases;
-  for (std::size_t phase = 0; bus.samples && phase < phases.size(); ++phase) {
-    phases[phase] = std::abs((*bus.samples)[phase]) > kSurgeVoltagePu;
-  }
-  return phases;
-}
 
 void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& reading, bool is_breaker_closed) {
   const bool has_current = get_max_magnitude(reading.current) > kSumNoisePu;
@@ -76,7 +65,7 @@ double BusCurrentCheck::update_healthy_bound(const BusMeasurement& bus, bool is_
              .impulse_error_pu = std::exchange(impulse_error_pu_, 0),
              .is_from_waveforms = bus.samples.has_value()};
   switching_bound_.update_bound(change_);
-  return std::max({switching_bound_.get_bound(), pulse_bound_.update_bound(bus, increment), change_.impulse_error_pu});
+  return std::max(switching_bound_.get_bound(), change_.impulse_error_pu);
 }
 
 PhaseSet BusCurrentCheck::finish_tick(const BusMeasurement& bus) {
@@ -103,9 +92,7 @@ PhaseSet BusCurrentCheck::finish_tick(const BusMeasurement& bus) {
     phases[phase] = phases[phase] && get_magnitude(sums_[phase].mismatch) >= healthy_bound_pu;
   }
   sums_ = {};
-  // The previous tick counts too, because the filters of a CT and a VT have different delays.
-  const PhaseSet surge_phases = find_surge_phases(bus);
-  return phases & ~(surge_phases | std::exchange(previous_surge_phases_, surge_phases));
+  return phases;
 }
 
 }  // namespace wabp

@@ -1,16 +1,12 @@
 #pragma once
 
 #include "measurement/bus_sample.hpp"
-#include "measurement/pulse_bound.hpp"
 #include "measurement/shunt_switching_bound.hpp"
 
 namespace wabp {
 
-/// Returns the phases whose voltage is high enough, at the instant of the tick, for a surge arrester to conduct.
-PhaseSet find_surge_phases(const BusMeasurement& bus);
-
 /// Finds the phases in which the mismatch of a bus section can be a fault's current at the latest tick. A differential
-/// element also operates on a pulse, on an arrester's current, on plant that the plan lacks, and on a current that
+/// element also operates on a pulse that has ended, on plant that the plan lacks, and on a current that
 /// flows through the CT of an open breaker without reaching the bus.
 class BusCurrentCheck {
  public:
@@ -32,13 +28,12 @@ class BusCurrentCheck {
     double increment_pu = 0;
   };
 
-  /// Returns the largest mismatch that a pulse or switched plant explains. Must be called once in each tick.
+  /// Returns the largest mismatch that an impulse or switched plant explains. Must be called once in each tick.
   double update_healthy_bound(const BusMeasurement& bus, bool is_disturbed);
 
   std::array<Sums, 3> sums_{};
   /// The sum of the readings' CoreMeasurement::impulse_error_pu.
   double impulse_error_pu_ = 0;
-  PulseBound pulse_bound_;
   ShuntSwitchingBound switching_bound_{0};
   /// The latest input of `switching_bound_`. Its tick counts the calls of finish_tick().
   TerminalChange change_;
@@ -50,7 +45,6 @@ class BusCurrentCheck {
   std::array<int, TerminalSet{}.size()> remaining_opening_ticks_{};
   /// The open breakers whose current has not ended since it balanced the bus section.
   TerminalSet conducting_breakers_;
-  PhaseSet previous_surge_phases_;
 };
 
 }  // namespace wabp

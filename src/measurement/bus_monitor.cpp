@@ -90,6 +90,10 @@ std::optional<std::size_t> BusMonitor::find_failed_core(std::size_t terminal_ind
                                                         : std::nullopt;
 }
 
+const CoreMeasurement& BusMonitor::get_used_core(const Measurement& measurement, std::size_t terminal_index) const {
+  return get_reading(measurement, std::ranges::find(terminals_, terminal_index, &Terminal::index) - terminals_.begin());
+}
+
 void BusMonitor::update_records(const Measurement& measurement, bool is_clock_good, std::span<const TapCorrection> taps,
                                 std::span<TerminalRecord> records) {
   const Tick tick = measurement.tick;
@@ -192,7 +196,6 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   }
   sample_.tick = measurement.tick;
   sample_.voltage = measurement.buses[bus_index_].voltage;
-  sample_.surge_phases = find_surge_phases(measurement.buses[bus_index_]);
   sample_.is_extrapolated = measurement.is_extrapolated;
   sample_.mismatch = {};
   sample_.restraint_pu = 0;
@@ -224,7 +227,8 @@ BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Ref
   } else if (lowest_voltage_pu < kLostVoltagePu && !has_failed_vt_) {
     has_failed_vt_ = is_voltage_loss_unexplained(reference);
   }
-  const bool is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu;
+  superimposed_voltage_pu_ = get_max_magnitude(superimposed_voltage);
+  const bool is_voltage_disturbed = !has_failed_vt_ && superimposed_voltage_pu_ > kVoltagePickupPu;
   return {.sample = sample_,
           .measurement = bus,
           .superimposed_voltage = superimposed_voltage,

@@ -56,8 +56,6 @@ struct BusSample {
   /// For each terminal and phase, the decaying peak of `currents`, which bounds the DC offset that a CT can keep
   /// reading after it has failed. 0 unless the phasors are estimated from waveforms.
   std::vector<std::array<double, 3>> offset_bounds_pu{currents.size()};
-  /// See find_surge_phases().
-  PhaseSet surge_phases{};
   /// See Measurement::is_extrapolated.
   bool is_extrapolated = false;
 };

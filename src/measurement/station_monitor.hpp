@@ -34,6 +34,8 @@ class StationMonitor {
 
   /// Returns the index of the core of SubstationConfig::terminals[`terminal_index`] that has failed, if one has.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
+  /// `bus_index` counts SubstationConfig::buses.
+  const BusMonitor& get_bus(std::size_t bus_index) const { return buses_[bus_index]; }
   /// Returns whether the substation must send every tick.
   bool is_picked_up() const;
   /// Returns whether a record reports a bus fault or a breaker failure.

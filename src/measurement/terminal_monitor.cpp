@@ -111,7 +111,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
     : thresholds_pu_(derive_thresholds_pu(terminal, get_base_kv(config, terminal))),
       compensator_(terminal, get_base_kv(config, terminal)),
       breaker_(config.measurement.breaker_failure_timeout, thresholds_pu_),
-      surge_bound_(get_base_kv(config, terminal), config.frequency_hz),
+      sampler_(config.frequency_hz),
       switching_bound_(find_line_impedance(terminal)),
       is_transformer_(terminal.kind == TerminalKind::transformer),
       has_line_shunt_(!is_transformer_ && compensator_.get_shunt_error_bound(kMaxVoltagePu) > kNegligibleShuntPu),
@@ -207,8 +207,13 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
   const PhaseSet reverse_fault =
       detect_reverse_inception(current_step, bus) |
       (direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{});
+  record.samples.reset();
   if (element_zone_) {
     update_switching_bound(input, current_step);
+    sampler_.add_tick(input, compensator_);
+    if (measurement.has_samples && has_current_change(record.direction)) {
+      record.samples = sampler_.encode_samples();
+    }
   }
   update_currents(input, encode_phases(overcurrent) | encode_phases(reverse_fault) << overcurrent.size(), record);
   masking_monitor_.update_record(bus.sample, bus.has_failed_vt, record);
@@ -357,17 +362,13 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   CurrentUncertainty uncertainty{compensator_.get_current_gain() * std::max(error_pu, thresholds_pu_.noise) +
                                      std::max(vt_error_pu - compensator_.get_current_gain() * input.margin_pu, 0.0),
                                  compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
-  const double surge_pu = surge_bound_.update_bound(sample);
-  uncertainty.error_bound_pu +=
-      compensator_.get_current_gain() * std::max(input.measurement.impulse_error_pu, surge_pu) + tap_error_pu_ +
-      (is_transformer_ ? bound_deep_saturation(input.measurement, compensator_) : 0);
-  // Each of these bounds the whole change of the current, with its impulses.
-  const double event_bound_pu =
-      std::max(switching_bound_.get_bound(), pulse_bound_.update_bound(bus.measurement, input.measurement.increment));
-  // A checkpoint keeps its resolution, because it is only a reference.
+  uncertainty.error_bound_pu += compensator_.get_current_gain() * input.measurement.impulse_error_pu + tap_error_pu_ +
+                                (is_transformer_ ? bound_deep_saturation(input.measurement, compensator_) : 0);
+  // A checkpoint keeps its resolution, because it is only a reference. The switching bound includes the impulses.
   CurrentUncertainty present_uncertainty = uncertainty;
-  present_uncertainty.error_bound_pu += std::max(event_bound_pu - input.measurement.impulse_error_pu, 0.0) +
-                                        (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
+  present_uncertainty.error_bound_pu +=
+      std::max(switching_bound_.get_bound() - input.measurement.impulse_error_pu, 0.0) +
+      (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
   record.line_voltages.reset();
   if (has_line_shunt_ && !(bus.has_two_cores && bus.is_faulted())) {
     record.line_voltages = encode_line_voltages(find_line_voltages(input.measurement, sample.voltage, voltage));

@@ -4,11 +4,10 @@
 #include "measurement/breaker_monitor.hpp"
 #include "measurement/bus_sample.hpp"
 #include "measurement/current_compensator.hpp"
+#include "measurement/current_sampler.hpp"
 #include "measurement/inception_tracker.hpp"
 #include "measurement/masking_monitor.hpp"
-#include "measurement/pulse_bound.hpp"
 #include "measurement/shunt_switching_bound.hpp"
-#include "measurement/surge_bound.hpp"
 #include "measurement/tap_tracker.hpp"
 
 namespace wabp {
@@ -96,9 +95,8 @@ class TerminalMonitor {
   BreakerMonitor breaker_;
   InceptionTracker inceptions_;
   MaskingMonitor masking_monitor_;
-  SurgeBound surge_bound_;
+  CurrentSampler sampler_;
   ShuntSwitchingBound switching_bound_;
-  PulseBound pulse_bound_;
   double tap_error_pu_ = 0;
   bool is_transformer_;
   bool has_line_shunt_;

@@ -80,6 +80,8 @@ void AreaMember::on_dropped_datagram(ByteSpan datagram, DropCause cause, Timesta
 }
 
 void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now) {
+  // The master needs these frames to prove the persistence that the interlock cannot measure.
+  urgency = has_waiting_command() ? std::max(urgency, Urgency::urgent) : urgency;
   frame_sender_.on_tick(tick, urgency, authority_.get_current_epoch(), now);
   if (std::ranges::none_of(records, &TerminalRecord::is_unmeasured)) {
     coverage_reporter_.on_measurement(tick);
@@ -88,6 +90,7 @@ void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, 
 }
 
 void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
+  executor_.process_waiting_commands(now);
   frame_sender_.send_due_frames(now);
   authority_.set_holdover_error(station_.clock_monitor.get_holdover_error());
   authority_.on_timer(now, drained_until, station_.clock_monitor.is_good());
@@ -100,6 +103,7 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
 void AreaMember::on_clock_fault(Timestamp now) {
   heartbeat_expected_by_ = {};
   authority_.on_clock_fault(now);
+  executor_.reject_waiting_commands(now);
   refusal_reporter_.on_clock_fault(now);
   coverage_reporter_.on_clock_fault();
 }

@@ -45,10 +45,13 @@ class AreaMember {
   void send_heartbeats(AlarmSet alarms, Timestamp now);
 
   Timestamp get_next_deadline() const { return authority_.get_next_deadline(); }
-  Tick get_next_send_tick(Tick tick) const { return frame_sender_.get_next_send_tick(tick); }
+  Tick get_next_send_tick(Tick tick) const {
+    return has_waiting_command() ? tick + 1ms : frame_sender_.get_next_send_tick(tick);
+  }
   void add_status(SubstationStatus& status) const;
 
   bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
+  bool has_waiting_command() const { return executor_.has_waiting_command(); }
   bool has_unconfirmed_suspect() const { return refusal_reporter_.has_unconfirmed_suspect(); }
   Epoch get_highest_epoch() const { return authority_.get_epoch_knowledge().highest_epoch; }
   void add_to_snapshot(SubstationSnapshot& snapshot);

@@ -6,6 +6,14 @@
 #include "substation/trip_preconditions.hpp"
 
 namespace wabp {
+namespace {
+
+/// An interlock that has examined no new tick for this long before the deadline was stalled, or its source was.
+constexpr Duration kMaxExaminationInterval = 3ms;
+
+bool is_expiry(Verdict verdict) { return verdict == Verdict::past_deadline || verdict == Verdict::window_closed; }
+
+}  // namespace
 
 CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
                                  SubstationAuthority& authority, const OrderReceiver& order_receiver,
@@ -18,6 +26,7 @@ CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& are
       started_at_(started_at),
       executions_(zones.size()) {
   staged_decisions_.reserve(zones.size() * area.masters.size());
+  held_commands_.reserve(zones.size() * area.masters.size());
 }
 
 bool CommandExecutor::has_executed_since(Timestamp time) const {
@@ -56,8 +65,13 @@ std::optional<Verdict> CommandExecutor::find_epoch_error(const Envelope& envelop
 void CommandExecutor::on_command(const Envelope& envelope, const Command& command, Timestamp now) {
   const std::optional<Verdict> epoch_error = find_epoch_error(envelope, command.content.epoch, command.proof, now);
   now = station_.endpoint.read_time(now);
-  CommandEntry entry = make_entry(envelope.sender, command.content, envelope.sent_at, now);
-  entry.verdict = epoch_error ? *epoch_error : execute_decision(command.content, now, entry.evidence);
+  const Issuance issuance{envelope.sender, envelope.sent_at};
+  if (!epoch_error) {
+    judge_decision(issuance, command.content, now);
+    return;
+  }
+  CommandEntry entry = make_entry(issuance, command.content, now);
+  entry.verdict = *epoch_error;
   report_command(entry);
 }
 
@@ -90,25 +104,100 @@ bool CommandExecutor::try_release(const ProvenDecision& content, Timestamp now) 
   if (!authority_.adopt_held_epoch(content.epoch, now)) {
     return false;
   }
-  CommandEntry entry = make_entry(get_epoch_master(area_, content.epoch), content, now, now);
-  entry.was_staged = true;
-  entry.verdict = execute_decision(content, now, entry.evidence);
-  report_command(entry);
+  judge_decision({get_epoch_master(area_, content.epoch), now, true}, content, now);
   return true;
 }
 
-CommandEntry CommandExecutor::make_entry(NodeId master, const ProvenDecision& content, Timestamp issued_at,
-                                         Timestamp now) const {
+CommandExecutor::HeldCommand* CommandExecutor::find_held_command(NodeId master, ZoneId zone) {
+  const auto held = std::ranges::find_if(held_commands_, [&](const HeldCommand& candidate) {
+    return candidate.issuance.master == master && candidate.content.decision.window.zone == zone;
+  });
+  return held == held_commands_.end() ? nullptr : &*held;
+}
+
+void CommandExecutor::judge_decision(const Issuance& issuance, const ProvenDecision& content, Timestamp now) {
+  CommandEntry entry = make_entry(issuance, content, now);
+  entry.verdict = execute_decision(content, now, entry.evidence);
+  HeldCommand* held = find_held_command(issuance.master, content.decision.window.zone);
+  const bool is_copy = held != nullptr && held->content.decision.window == content.decision.window &&
+                       held->content.epoch == content.epoch;
+  const bool is_waiting = is_copy && !held->final_verdict;
+  if (entry.verdict == Verdict::not_persistent) {
+    if (is_waiting) {
+      return;
+    }
+    if (held == nullptr) {
+      held = &held_commands_.emplace_back();
+    } else if (!held->final_verdict) {
+      reject_waiting_command(*held, Verdict::not_persistent, now);
+    }
+    *held = HeldCommand{issuance, content, now, now, station_.interlock.get_last_tick()};
+  } else if (is_waiting && (is_expiry(entry.verdict) || find_execution(content.decision.window) != nullptr)) {
+    finish_waiting(*held, entry);
+  } else {
+    entry.verdict = is_copy && is_expiry(entry.verdict) ? *held->final_verdict : entry.verdict;
+    report_command(entry);
+  }
+}
+
+void CommandExecutor::finish_waiting(HeldCommand& held, CommandEntry& entry) {
+  if (is_expiry(entry.verdict) && held.examined_at + kMaxExaminationInterval > std::min(entry.time, entry.deadline)) {
+    entry.verdict = Verdict::not_persistent;
+  }
+  entry.interlock_wait = {std::max(entry.time - held.verified_at, Duration{})};
+  held.final_verdict = entry.verdict;
+  report_command(entry);
+}
+
+void CommandExecutor::reject_waiting_command(HeldCommand& held, Verdict verdict, Timestamp now) {
+  CommandEntry entry = make_entry(held.issuance, held.content, now);
+  entry.verdict = verdict;
+  finish_waiting(held, entry);
+}
+
+void CommandExecutor::process_waiting_commands(Timestamp now) {
+  for (HeldCommand& held : held_commands_) {
+    const Tick tick = station_.interlock.get_last_tick();
+    if (held.final_verdict || (tick == held.examined_tick && now <= held.content.deadline)) {
+      continue;
+    }
+    now = station_.endpoint.read_time(now);
+    CommandEntry entry = make_entry(held.issuance, held.content, now);
+    entry.verdict = held.content.epoch < get_current_epoch() ? Verdict::stale_epoch
+                                                             : execute_decision(held.content, now, entry.evidence);
+    if (entry.verdict == Verdict::not_persistent) {
+      held.examined_at = now;
+      held.examined_tick = tick;
+    } else {
+      finish_waiting(held, entry);
+    }
+  }
+}
+
+void CommandExecutor::reject_waiting_commands(Timestamp now) {
+  for (HeldCommand& held : held_commands_) {
+    if (!held.final_verdict) {
+      reject_waiting_command(held, Verdict::bad_clock, now);
+    }
+  }
+}
+
+bool CommandExecutor::has_waiting_command() const {
+  return std::ranges::any_of(held_commands_, [](const HeldCommand& held) { return !held.final_verdict; });
+}
+
+CommandEntry CommandExecutor::make_entry(const Issuance& issuance, const ProvenDecision& content, Timestamp now) const {
   return {.substation = station_.config.id,
-          .master = master,
+          .master = issuance.master,
           .area = area_.id,
           .decision = content.decision,
           .epoch = content.epoch,
           .current_epoch = get_current_epoch(),
           .config_hash = content.config_hash,
-          .issued_at = issued_at,
+          .issued_at = issuance.issued_at,
           .deadline = content.deadline,
-          .time = now};
+          .time = now,
+          .was_staged = issuance.was_staged};
 }
 
 Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timestamp now, Evidence& evidence) {
@@ -131,6 +220,9 @@ Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timesta
   }
   if (const std::optional<Verdict> error = find_readiness_error(*zone.config, order_receiver_)) {
     return *error;
+  }
+  if (!station_.interlock.permits_trip(window, evidence)) {
+    return Verdict::not_persistent;
   }
   const Timestamp last_timely_time =
       std::min(content.deadline, get_window_close_time(window, *zone.find_settings(content.config_hash), area_.timing));

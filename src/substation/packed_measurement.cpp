@@ -30,9 +30,9 @@ void visit_readings(Value& value, const auto& visit) {
       visit_readings(*value.second_core, visit);
     }
   } else if constexpr (std::is_same_v<Type, CoreMeasurement>) {
-    // No checkpoint depends on the last four fields, and without them the snapshots of earlier releases stay readable.
+    // No checkpoint depends on the last five fields, and without them the snapshots of earlier releases stay readable.
     auto& [current, is_valid, second_harmonic_pu, tick_current, increment, distortion_pu, fifth_harmonic_pu, samples,
-           impulse_error_pu, dc_offset] = value;
+           impulse_error_pu, dc_offset, has_samples] = value;
     [&](auto&... fields) { (visit_readings(fields, visit), ...); }(current, is_valid, second_harmonic_pu, tick_current,
                                                                    increment, distortion_pu);
   } else {

@@ -5,6 +5,7 @@
 #include "measurement/station_monitor.hpp"
 #include "replication/log_service.hpp"
 #include "substation/core_reporter.hpp"
+#include "substation/persistence_interlock.hpp"
 #include "substation/record_history.hpp"
 #include "timing/clock_monitor.hpp"
 #include "wire/authenticator.hpp"
@@ -21,6 +22,7 @@ struct StationServices {
   TagAuthenticator authenticator;
   ClockMonitor clock_monitor;
   StationMonitor monitor;
+  PersistenceInterlock interlock;
   CoreReporter core_reporter;
   RecordHistory history;
   /// In the order of SubstationConfig::areas.

@@ -19,6 +19,7 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
                .authenticator = TagAuthenticator(config.id, keys),
                .clock_monitor = ClockMonitor(config.areas.front(), 2 * config.areas.size(), start),
                .monitor = StationMonitor(config),
+               .interlock = PersistenceInterlock(config),
                .core_reporter = CoreReporter(config),
                .history = RecordHistory(config.terminals.size())},
       transport_(transport),
@@ -154,7 +155,9 @@ std::span<const TerminalRecord> Substation::monitor_measurement(const Measuremen
     station_.monitor.reset_state();
   }
   last_recorded_tick_ = measurement.tick;
-  return station_.monitor.process_measurement(measurement, is_clock_good);
+  const auto records = station_.monitor.process_measurement(measurement, is_clock_good);
+  station_.interlock.add_tick(measurement, records, station_.monitor);
+  return records;
 }
 
 bool Substation::admit_tick(Tick tick) {
@@ -206,7 +209,8 @@ bool Substation::is_replaceable() const {
   // A replacement with other breakers must not report the same window with another digest.
   return !is_disturbed && !station_.monitor.has_breaker_digest() &&
          std::ranges::none_of(members_, [&](const auto& member) {
-           return member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
+           return member->has_waiting_command() ||
+                  member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
                                              2 * member->get_area().timing.window_length);
          });
 }

@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "core/decision.hpp"
 #include "core/enum_names.hpp"
 #include "core/measurement.hpp"
 #include "core/node.hpp"
@@ -52,6 +53,9 @@ struct EncodedDirection {
   static constexpr std::uint8_t kHasFailureTimerBit = 1U << 4U;
   static constexpr std::uint8_t kIsStartingBit = 1U << 3U;
 
+  /// Announces TerminalRecord::samples, whose first byte then holds the direction.
+  static constexpr Direction kHasSamples{7};
+
   Direction direction = Direction::none;
   bool has_cores = false;
   bool has_rising_current = false;
@@ -67,10 +71,46 @@ struct EncodedCheckpoints {
 inline constexpr std::uint8_t kHasLineVoltagesBit = 1U << 7U;
 inline constexpr std::uint8_t kHasBusMismatchBit = 1U << 6U;
 
+/// TerminalRecord::samples, with the direction that they have displaced.
+struct EncodedSamples {
+  static constexpr std::uint8_t kHasOtherEventBit = 1U << 3U;
+  static constexpr std::uint8_t kExponentFactor = 1U << 4U;
+
+  Direction direction = Direction::none;
+  CurrentSamples samples;
+};
+
 inline void initialize_optional_fields(TerminalRecord& record, const EncodedDirection& encoded) {
   record.cores = encoded.has_cores ? std::optional(CoreEvidence{}) : std::nullopt;
   record.rising_current = encoded.has_rising_current ? std::optional(RisingCurrent{}) : std::nullopt;
   record.breaker_digest = encoded.has_breaker_digest ? std::optional(BreakerDigest{}) : std::nullopt;
+  record.samples = encoded.direction == EncodedDirection::kHasSamples ? std::optional(CurrentSamples{}) : std::nullopt;
+}
+
+/// Visits TerminalRecord::currents, whose exponent also holds TerminalRecord::unit_skew.
+template <class Record, class Visitor>
+void visit_currents(Record& record, Visitor& visit_field) {
+  PhaseCurrents encoded = record.currents;
+  encoded.exponent = encoded.exponent % kUnitSkewFactor + record.unit_skew.code * kUnitSkewFactor;
+  visit_field(encoded);
+  if constexpr (!std::is_const_v<Record>) {
+    record.unit_skew.code = encoded.exponent / kUnitSkewFactor;
+    encoded.exponent %= kUnitSkewFactor;
+    record.currents = encoded;
+  }
+}
+
+template <class Record, class Visitor>
+void visit_samples(Record& record, Visitor& visit_field) {
+  if (!record.samples) {
+    return;
+  }
+  EncodedSamples encoded{record.direction, *record.samples};
+  visit_field(encoded);
+  if constexpr (!std::is_const_v<Record>) {
+    record.direction = encoded.direction;
+    record.samples = encoded.samples;
+  }
 }
 
 /// Visits the fields of a TerminalRecord in order; the optional ones only if earlier fields announce them.
@@ -78,8 +118,9 @@ template <class Record, class Visitor>
 void for_each_encoded_field(Record& record, Visitor visit_field) {
   boost::pfr::for_each_field(record, [&]<class Field>(Field& field) {
     if constexpr (std::is_same_v<const Field, const Direction>) {
-      EncodedDirection encoded{field, record.cores.has_value(), record.rising_current.has_value(),
-                               record.breaker_digest.has_value(), record.monitor_state};
+      EncodedDirection encoded{record.samples ? EncodedDirection::kHasSamples : field, record.cores.has_value(),
+                               record.rising_current.has_value(), record.breaker_digest.has_value(),
+                               record.monitor_state};
       visit_field(encoded);
       if constexpr (!std::is_const_v<Record>) {
         field = encoded.direction;
@@ -87,14 +128,7 @@ void for_each_encoded_field(Record& record, Visitor visit_field) {
         initialize_optional_fields(record, encoded);
       }
     } else if constexpr (std::is_same_v<const Field, const PhaseCurrents>) {
-      PhaseCurrents encoded = field;
-      encoded.exponent = field.exponent % kUnitSkewFactor + record.unit_skew.code * kUnitSkewFactor;
-      visit_field(encoded);
-      if constexpr (!std::is_const_v<Record>) {
-        record.unit_skew.code = encoded.exponent / kUnitSkewFactor;
-        encoded.exponent %= kUnitSkewFactor;
-        field = encoded;
-      }
+      visit_currents(record, visit_field);
     } else if constexpr (std::is_same_v<const Field, const decltype(TerminalRecord::checkpoints)>) {
       EncodedCheckpoints<Record> encoded{record};
       visit_field(encoded);
@@ -105,6 +139,8 @@ void for_each_encoded_field(Record& record, Visitor visit_field) {
       if (field) {
         visit_field(*field);
       }
+    } else if constexpr (std::is_same_v<const Field, const std::optional<CurrentSamples>>) {
+      visit_samples(record, visit_field);
     } else if (!std::is_same_v<const Field, const bool> && !std::is_same_v<const Field, const UnitSkew> &&
                !std::is_same_v<const Field, const MonitorState> &&
                (!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
@@ -213,6 +249,21 @@ class Encoder {
         (encoded.has_breaker_digest ? EncodedDirection::kHasBreakerDigestBit : 0) |
         (encoded.monitor_state.has_failure_timer ? EncodedDirection::kHasFailureTimerBit : 0) |
         (encoded.monitor_state.is_starting ? EncodedDirection::kIsStartingBit : 0)));
+  }
+
+  void write(const EncodedSamples& encoded) {
+    write(static_cast<std::uint8_t>(to_underlying(encoded.direction) |
+                                    (encoded.samples.has_other_event ? EncodedSamples::kHasOtherEventBit : 0) |
+                                    encoded.samples.exponent * EncodedSamples::kExponentFactor));
+    write(encoded.samples.present);
+    write(encoded.samples.earlier);
+  }
+
+  void write(MarkedDuration duration) {
+    if (duration.value != Duration{}) {
+      write(MarkedDuration::kMarker);
+      write(duration.value);
+    }
   }
 
   void write(std::complex<double> value) { write_bytes(&value, sizeof value); }
@@ -380,7 +431,28 @@ class Decoder {
                (byte & EncodedDirection::kHasBreakerDigestBit) != 0,
                {(byte & EncodedDirection::kHasFailureTimerBit) != 0, (byte & EncodedDirection::kIsStartingBit) != 0}};
     check_condition(!encoded.has_rising_current || !encoded.has_breaker_digest);
+    if (encoded.direction != EncodedDirection::kHasSamples) {
+      check_enumerator(encoded.direction);
+    }
+  }
+
+  void read(EncodedSamples& encoded) {
+    const auto byte = read_value<std::uint8_t>();
+    encoded.direction = static_cast<Direction>(byte % EncodedSamples::kHasOtherEventBit);
     check_enumerator(encoded.direction);
+    encoded.samples.has_other_event = (byte & EncodedSamples::kHasOtherEventBit) != 0;
+    encoded.samples.exponent = byte / EncodedSamples::kExponentFactor;
+    read(encoded.samples.present);
+    read(encoded.samples.earlier);
+  }
+
+  void read(MarkedDuration& duration) {
+    duration = {};
+    if (starts_with(MarkedDuration::kMarker)) {
+      read_value<std::uint8_t>();
+      read(duration.value);
+      check_condition(duration.value != Duration{});
+    }
   }
 
   void read(std::complex<double>& value) { read_bytes(&value, sizeof value); }

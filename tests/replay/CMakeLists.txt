@@ -1,1 +1,1 @@
-wabp_add_tests(replay wabp_adapters wabp_decision wabp_measurement wabp_planner)
+wabp_add_tests(replay wabp_adapters wabp_command_replay wabp_measurement wabp_planner)

@@ -2,7 +2,6 @@
 #include <numbers>
 
 #include "replay/radial_grid_replay.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -55,9 +54,9 @@ class ZonePulseTest : public testing::TestWithParam<std::tuple<std::size_t, doub
   }
 };
 
-TEST_P(ZonePulseTest, PulseOfUpTo3MsTripsNothingAtAnyPeak) {
+TEST_P(ZonePulseTest, PulseOfUpTo7MsTripsNothingAtAnyPeak) {
   for (const double current_pu : {12, 70, 300}) {
-    for (const double width_ms : {1.2, 2.0, 3.0}) {
+    for (const double width_ms : {1.2, 2.0, 3.0, 5.0, 7.0}) {
       expect_no_trip(current_pu, -1.2, width_ms);
     }
   }
@@ -73,11 +72,7 @@ TEST_P(ZonePulseTest, LongerPulseThatDeliversEnergyTripsNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Zones, ZonePulseTest, testing::Combine(testing::Values(1, 2), testing::Values(0.5, 1)));
 
-TEST(LongPulseTest, PulseOf5MsTripsNothing) {
-  const std::vector<ZoneEvent> trips = replay_line_pulse(5, 399);
-  EXPECT_THAT(trips, testing::Each("AB"));
-  expect_known_failure("a current pulse of over 3 ms trips its line", [&] { EXPECT_THAT(trips, testing::IsEmpty()); });
-}
+TEST(LongPulseTest, PulseOf5MsTripsNothing) { EXPECT_THAT(replay_line_pulse(5, 399), testing::IsEmpty()); }
 
 }  // namespace
 }  // namespace wabp

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <numbers>
 
+#include "core/random.hpp"
 #include "replay/radial_grid_replay.hpp"
 #include "support/expected_failure.hpp"
 
@@ -63,9 +64,8 @@ TEST(PulseDuringDisturbanceTest, PulseJustBeforeAnExternalFaultTripsNothing) {
 }
 
 TEST(PulseDuringDisturbanceTest, TwoPulsesACycleApartTripNothing) {
-  const std::vector<ZoneEvent> trips = replay_radial_grid(make_pulse_case("AB", 70, -1.2, 2, 2)).trips;
-  EXPECT_THAT(trips, testing::Each("AB"));
-  expect_known_failure("two pulses a cycle apart trip their line", [&] { EXPECT_THAT(trips, testing::IsEmpty()); });
+  EXPECT_THAT(replay_radial_grid(make_pulse_case("AB", 70, -1.2, 2, 2)).trips, testing::IsEmpty());
+  EXPECT_THAT(replay_radial_grid(make_pulse_case("B 220kV", 70, -1.2, 2, 2)).trips, testing::IsEmpty());
 }
 
 TEST(PulseDuringDisturbanceTest, LongPulseAgainstTheVoltageTripsNothing) {
@@ -73,10 +73,33 @@ TEST(PulseDuringDisturbanceTest, LongPulseAgainstTheVoltageTripsNothing) {
   grid.faulted_phase_count = 1;
   grid.inception_ms = 165;
   grid.clearing_ms = 225;
-  const std::vector<ZoneEvent> trips = replay_radial_grid(grid).trips;
-  EXPECT_THAT(trips, testing::Each("AB"));
-  expect_known_failure("a pulse of over 3 ms during another disturbance trips its zone",
-                       [&] { EXPECT_THAT(trips, testing::IsEmpty()); });
+  EXPECT_THAT(replay_radial_grid(grid).trips, testing::IsEmpty());
+}
+
+TEST(PulseDuringDisturbanceTest, RandomPulsesTripNothing) {
+  Random random(1);
+  for (int index = 0; index < 60; ++index) {
+    const double current_pu = std::exp(random.draw_uniform(1, 5)) * (random.draw_bernoulli(0.7) ? 1 : -1);
+    const double voltage_pu = std::copysign(random.draw_uniform(0.2, 1.2), -current_pu);
+    const double width_ms = random.draw_uniform(0.5, 7);
+    RadialGridCase grid = make_pulse_case(index % 3 == 0 ? "B 220kV" : "AB", current_pu, voltage_pu, width_ms);
+    grid.faulted_phase_count = index % 2;
+    grid.inception_ms = random.draw_uniform(130, 200 - width_ms / 2);
+    grid.clearing_ms = grid.inception_ms + 60;
+    grid.fault_resistance_pu = std::exp(random.draw_uniform(-4, 0));
+    EXPECT_THAT(replay_radial_grid(grid).trips, testing::IsEmpty()) << "index " << index;
+  }
+}
+
+/// The master has decided before the external fault begins, whose current then continues the pulse's at each end.
+TEST(PulseDuringDisturbanceTest, LongPulseThatAnExternalFaultContinuesTripsNothing) {
+  RadialGridCase grid = make_pulse_case("AB", 20, -0.6, 6);
+  grid.faulted_phase_count = 3;
+  grid.fault_resistance_pu = 0.01;
+  grid.inception_ms = 202;
+  grid.clearing_ms = 262;
+  expect_known_failure("a pulse of over 3 ms trips its line if an external fault begins before it has ended",
+                       [&] { EXPECT_THAT(replay_radial_grid(grid).trips, testing::IsEmpty()); });
 }
 
 }  // namespace

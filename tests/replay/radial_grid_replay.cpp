@@ -14,6 +14,7 @@
 #include "planner/planner.hpp"
 #include "protection/faulted_phases.hpp"
 #include "support/sole_master_horizon.hpp"
+#include "testbed/replay/command_replay.hpp"
 
 namespace wabp {
 namespace {
@@ -188,11 +189,14 @@ class StationProcessBus {
 class RadialGridReplay final : public DecisionListener {
  public:
   RadialGridReplay(const RadialGridCase& grid, const Plan& plan)
-      : grid_(grid), master_(make_master_config(plan, plan.areas.at(0).masters[0])) {
+      : grid_(grid),
+        master_(make_master_config(plan, plan.areas.at(0).masters[0])),
+        commands_(master_.area.timing, grid.round_trip_ms * 1ms) {
     for (const NodeId id : {NodeId{0}, NodeId{1}, NodeId{2}}) {
       const SubstationConfig config = make_substation_config(plan, id);
       process_buses_.emplace_back(grid, config);
       monitors_.emplace_back(config);
+      commands_.add_substation(config);
     }
   }
 
@@ -205,8 +209,9 @@ class RadialGridReplay final : public DecisionListener {
     for (int time_ms = 1; time_ms < grid_.duration_ms; ++time_ms) {
       tick = kReplayStart + time_ms * 1ms;
       for (std::size_t index = 0; index < monitors_.size(); ++index) {
-        const auto records =
-            monitors_[index].process_measurement(*process_buses_[index].measure_tick(waveforms, time_ms), true);
+        const Measurement& measurement = *process_buses_[index].measure_tick(waveforms, time_ms);
+        const auto records = monitors_[index].process_measurement(measurement, true);
+        commands_.get_interlock(static_cast<NodeId>(index)).add_tick(measurement, records, monitors_[index]);
         std::vector<TaggedRecord> tagged(records.size());
         std::ranges::transform(records, tagged.begin(), [](const auto& record) { return TaggedRecord{record}; });
         frames.emplace(time_ms + grid_.path_delays_ms[index], std::tuple(static_cast<NodeId>(index), tick, tagged));
@@ -216,6 +221,14 @@ class RadialGridReplay final : public DecisionListener {
         engine.on_records(source, frame_tick, records, tick);
       }
       engine.on_timer(tick);
+      commands_.process_commands(tick, engine);
+    }
+    for (const ReplayedCommand& command : commands_.get_commands()) {
+      // The end of the replay must not hide a trip.
+      if (!command.signal_ticks.empty() || command.deadline > tick) {
+        outcome_.trips.emplace_back(make_event(*command.zone, command.evidence.tick)).zone +=
+            command.is_withheld_at_closed_end() ? ", partly withheld" : "";
+      }
     }
     for (std::size_t index = 0; index < master_.zones.size(); ++index) {
       if (engine.get_zone_impairment(index, tick)) {
@@ -227,7 +240,7 @@ class RadialGridReplay final : public DecisionListener {
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                    Timestamp /*evidence_at*/) override {
-    outcome_.trips.push_back(make_event(zone, evidence.tick));
+    commands_.add_decision(zone, window, evidence);
     for (const ZoneTerminal& breaker : zone.breakers) {
       if (grid_.starts_failure_timers) {
         monitors_.at(to_underlying(breaker.substation))
@@ -248,6 +261,7 @@ class RadialGridReplay final : public DecisionListener {
 
   const RadialGridCase& grid_;
   MasterConfig master_;
+  CommandReplay commands_;
   std::deque<StationProcessBus> process_buses_;
   std::vector<StationMonitor> monitors_;
   RadialGridOutcome outcome_;

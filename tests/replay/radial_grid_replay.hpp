@@ -48,6 +48,8 @@ struct RadialGridCase {
   bool starts_failure_timers = false;
   /// From A, B and C to the master.
   std::array<int, 3> path_delays_ms{};
+  /// From the deciding tick to the arrival of its command. The longest gives an interlock the most time.
+  int round_trip_ms = 18;
 
   /// By instrument: how much later than their counts say its unit takes the samples.
   std::map<std::string, double> clock_lags_ms{};
@@ -73,14 +75,17 @@ struct ZoneEvent {
 };
 
 struct RadialGridOutcome {
+  /// The decisions for which at least one substation sent trip signals. Unless each closed end did, the zone's name
+  /// ends in
+  /// ", partly withheld".
   std::vector<ZoneEvent> trips;
   std::vector<ZoneEvent> refusals;
   /// At the end of the replay.
   std::vector<std::string> impaired_zones;
 };
 
-/// Runs Sampled Values frames through the substations' adapters and monitors and a master's engine, in virtual time.
-/// Trips are not executed.
+/// Runs Sampled Values frames through the substations' adapters, monitors and interlocks and a master's engine, in
+/// virtual time. No breaker opens.
 RadialGridOutcome replay_radial_grid(const RadialGridCase& grid);
 
 }  // namespace wabp

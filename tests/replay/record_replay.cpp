@@ -8,6 +8,7 @@
 #include "planner/node_config.hpp"
 #include "protection/faulted_phases.hpp"
 #include "support/sole_master_horizon.hpp"
+#include "testbed/replay/command_replay.hpp"
 
 namespace wabp {
 namespace {
@@ -16,6 +17,7 @@ constexpr double kSynthesizedKv = 220;
 constexpr std::uint32_t kStartUnixS = 1'800'000'000;
 constexpr Tick kRecordStart{kStartUnixS * 1s};
 constexpr Tick kFirstTick = kRecordStart - 500ms;
+constexpr std::chrono::milliseconds kReplayRoundTrip = 10ms;
 
 ReplaySource make_source(const SubstationConfig& substation, const StationRecord& station) {
   ComtradeReplayConfig config{
@@ -45,11 +47,13 @@ ReplaySource make_source(const SubstationConfig& substation, const StationRecord
 class RecordReplay final : public DecisionListener {
  public:
   RecordReplay(const Plan& plan, const std::vector<StationRecord>& records)
-      : master_(make_master_config(plan, plan.areas.at(0).masters[0])) {
+      : master_(make_master_config(plan, plan.areas.at(0).masters[0])),
+        commands_(master_.area.timing, kReplayRoundTrip) {
     for (const StationRecord& station : records) {
       const SubstationConfig substation = make_substation_config(plan, static_cast<NodeId>(sources_.size()));
       sources_.push_back(make_source(substation, station));
       monitors_.emplace_back(substation);
+      commands_.add_substation(substation);
       end_time_ = std::max(end_time_, kRecordStart + station.start_offset + station.record.sample_offsets.back());
     }
   }
@@ -59,20 +63,30 @@ class RecordReplay final : public DecisionListener {
     for (now_ = kFirstTick; now_ < end_time_ + 200ms; now_ += 1ms) {
       for (std::size_t index = 0; index < sources_.size(); ++index) {
         std::vector<TaggedRecord> records;
-        for (const TerminalRecord& record :
-             monitors_[index].process_measurement(*sources_[index].read_measurement(now_), true)) {
+        const Measurement& measurement = *sources_[index].read_measurement(now_);
+        const auto station_records = monitors_[index].process_measurement(measurement, true);
+        commands_.get_interlock(static_cast<NodeId>(index)).add_tick(measurement, station_records, monitors_[index]);
+        for (const TerminalRecord& record : station_records) {
           records.push_back({record});
         }
         engine.on_records(static_cast<NodeId>(index), now_, records, now_);
       }
       engine.on_timer(now_);
+      commands_.process_commands(now_, engine);
+    }
+    for (const ReplayedCommand& command : commands_.get_commands()) {
+      // The replay outlasts the records, and so every deadline.
+      if (!command.signal_ticks.empty()) {
+        outcome_.trips.push_back({command.zone->name + (command.is_withheld_at_closed_end() ? ", partly withheld" : ""),
+                                  command.evidence.tick - kRecordStart});
+      }
     }
     return outcome_;
   }
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                    Timestamp /*evidence_at*/) override {
-    outcome_.trips.push_back({zone.name, now_ - kRecordStart});
+    commands_.add_decision(zone, window, evidence);
     for (const ZoneTerminal& breaker : zone.breakers) {
       monitors_.at(to_underlying(breaker.substation))
           .on_trip(breaker.terminal, window, now_, find_faulted_phases(zone, evidence));
@@ -86,6 +100,7 @@ class RecordReplay final : public DecisionListener {
 
  private:
   MasterConfig master_;
+  CommandReplay commands_;
   std::vector<ReplaySource> sources_;
   std::vector<StationMonitor> monitors_;
   ReplayOutcome outcome_;

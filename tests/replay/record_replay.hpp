@@ -57,6 +57,9 @@ struct ReplayedRefusal {
 };
 
 struct ReplayOutcome {
+  /// The decisions for which at least one substation sent trip signals. Unless each closed end did, the zone's name
+  /// ends in
+  /// ", partly withheld".
   std::vector<ReplayedTrip> trips;
   std::vector<ReplayedRefusal> refusals;
 };

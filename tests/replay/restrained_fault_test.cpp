@@ -2,7 +2,6 @@
 #include <numbers>
 
 #include "replay/radial_grid_replay.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -35,8 +34,7 @@ TEST(RestrainedFaultTest, GroundFaultThatRaisesTheSoundPhasesTripsWithinACycle) 
   };
   const std::vector<ZoneEvent> trips = replay_radial_grid(grid).trips;
   ASSERT_THAT(trips, testing::ElementsAre("AB"));
-  expect_known_failure("the arresters' bound of the sound phases delays a ground fault",
-                       [&] { EXPECT_LT(trips[0].delay_ms, 20); });
+  EXPECT_LT(trips[0].delay_ms, 20);
 }
 
 }  // namespace

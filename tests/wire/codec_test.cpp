@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <set>
 
+#include "core/log_entry.hpp"
 #include "wire/authenticator.hpp"
 
 namespace wabp {
@@ -141,10 +142,49 @@ TEST(CodecTest, RestoresTheMonitorStateBesideTheDirection) {
   EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
 }
 
+TEST(CodecTest, RestoresTheSamplesAndTheDirectionThatTheyDisplace) {
+  Frame frame;
+  for (const Direction direction : {Direction::forward, Direction::reverse, Direction::unpolarized}) {
+    frame.records.push_back(
+        {{.direction = direction,
+          .samples = CurrentSamples{15, direction == Direction::reverse, {1, -2, 3}, {-127, 5, 6}}}});
+  }
+  auto bytes = encode_message(frame);
+  EXPECT_EQ(std::get<Frame>(Decoder(bytes).read_value<Message>()).records, frame.records);
+  // The first byte of the last record's samples precedes six values and the count of its tags.
+  bytes.at(bytes.size() - 8) |= to_underlying(EncodedDirection::kHasSamples);
+  EXPECT_FALSE(is_decodable(bytes));
+}
+
+TEST(CodecTest, StoresAnInterlockWaitOnlyIfThereWasOne) {
+  CommandEntry entry{.verdict = Verdict::not_persistent};
+  const std::size_t released_size = get_encoded_size(entry);
+  entry.interlock_wait = {3ms};
+  std::vector<std::uint8_t> bytes(released_size + 1 + sizeof(Duration));
+  Encoder encoder(bytes);
+  encoder.write(entry);
+  EXPECT_EQ(encoder.get_size(), bytes.size());
+  EXPECT_EQ(Decoder(bytes).read_value<CommandEntry>(), entry);
+}
+
 TEST(CodecTest, LargestCommandFitsARelayRequest) {
   const auto request = make_largest<RelayRequest>();
   EXPECT_LE(encode_message(request).size(), kMaxPayloadSize);
-  EXPECT_LE(kHeaderSize + encode_message(make_largest<Command>()).size() + kMacSize, request.datagram.size());
+  // Only a branch has records of three other substations, and only a breaker-failure stage has both a remote record and
+  // more breakers than a branch.
+  auto branch = make_largest<Command>();
+  for (TaggedRecord& tagged : branch.content.remote_records) {
+    tagged.record.currents.overcurrent_phases = kHasVoltagesBit;
+    for (Checkpoint& checkpoint : tagged.record.checkpoints) {
+      checkpoint.voltage_angle = VoltageAngle::encode(0, 6, true);
+    }
+  }
+  Command breaker_failure = branch;
+  branch.content.decision.breakers.resize(kMaxZoneSubstations);
+  breaker_failure.content.remote_records.resize(1);
+  for (const Command& command : {branch, breaker_failure}) {
+    EXPECT_LE(kHeaderSize + encode_message(command).size() + kMacSize, request.datagram.size());
+  }
 }
 
 TEST(CodecTest, SplitsManyRecordsIntoFramesThatFit) {

@@ -44,7 +44,8 @@ SCHEMAS = {
     "DecisionEntry": "master:H window:Window breakers:*I tick:tick records:*Tagged epoch:Q _:9s evidence_at:q _:q",
     "RefusalEntry": "reporter:H window:Window reason:B substations:*H time:q",
     "CommandEntry": "substation:H master:H area:H window:Window breakers:*I tick:tick records:*Tagged epoch:Q "
-                    "current_epoch:Q _:Q issued_at:q deadline:q time:q was_staged:B verdict:B",
+                    "current_epoch:Q _:Q issued_at:q deadline:q time:q was_staged:B interlock_wait:marked verdict:B",
+    "Marked": "_:B value:q",
     "Operator": "_:str _:str",
     "Area": "id:H primary:H standby:H _:*H _:*H _:*H _:88s _:*Operator _:B",
     "Terminal": "terminal:I substation:H",
@@ -99,6 +100,9 @@ HAS_RISING_CURRENT_BIT = 0x40
 RISING_CURRENT_SIZE = 3
 HAS_BREAKER_DIGEST_BIT = 0x20
 BREAKER_DIGEST_SIZE = 3
+HAS_SAMPLES_BITS = 0x07
+SAMPLES_SIZE = 7
+DURATION_MARKER = 0xFF
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
 CHECKPOINT_COUNT_BITS = 0x3F
@@ -166,6 +170,8 @@ class Decoder:
             self.read_bytes(RISING_CURRENT_SIZE)
         if prefix[TERMINAL_ID_SIZE] & HAS_BREAKER_DIGEST_BIT:
             self.read_bytes(BREAKER_DIGEST_SIZE)
+        if prefix[TERMINAL_ID_SIZE] & HAS_SAMPLES_BITS == HAS_SAMPLES_BITS:
+            self.read_bytes(SAMPLES_SIZE)
         return self.data[start:self.offset]
 
     def read_value(self, kind: str) -> Any:
@@ -183,6 +189,8 @@ class Decoder:
             return [self.read_value(kind[1:]) for _ in range(count)]
         if kind[0] == "?":
             return self.read_value(kind[1:]) if self.read_value("B") else None
+        if kind == "marked":
+            return self.read_value("Marked").value if self.data[self.offset] == DURATION_MARKER else 0
         if kind == "tick":
             return int.from_bytes(self.read_bytes(6), "little") * MILLISECOND
         if kind == "record":

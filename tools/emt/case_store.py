@@ -24,6 +24,9 @@ class Event(TypedDict):
     zone: str
     # The tick of a trip's deciding frames, or the start of a refused window.
     time_ms: float
+    # Of a trip, by terminal: the tick of its trip signal, or None if the interlock withheld it. A relay without an
+    # interlock has none.
+    signals_ms: NotRequired[dict[str, float | None]]
     # Only of wabp's refusals in virtual time.
     reason: NotRequired[str]
 

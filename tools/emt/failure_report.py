@@ -34,7 +34,7 @@ def inject_failures(product: Product, failure_count: int, path: Path) -> Injecti
                       f"{instrument} feeders {'unmetered' if case['unmetered_buses'] else 'metered'}",
                       f"all {instrument}s", "all failures"):
             result.counts[label].update(counts)
-        if errors := format_errors(case, verdict, ("missed", "refused")):
+        if errors := format_errors(case, verdict, ("missed", "refused", "withheld")):
             untripped_faults = result.missed_faults if counts["missed"] else result.refused_faults
             (result.healthy_trips if verdict.healthy_trips else untripped_faults).append(
                 f"{case['name']} --failure {failure.number}: {'; '.join(errors)}; {failure.format_summary()}")

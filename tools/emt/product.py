@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import comtrade
+from .arrays import Array
 from .case_classes import SHADOW_MODE_CLASSES
 from .case_store import Case, Event, read_samples
 from .failures import Failure
@@ -29,6 +30,9 @@ class Product(NamedTuple):
     wabp: Path
     replay_driver: Path
     core_count: int
+    # From the deciding tick to the arrival of its command.
+    round_trip_ms: int = 10
+    trip_delay_ms: int = 0
 
 
 def list_nodes(case: Case) -> list[str]:
@@ -36,17 +40,18 @@ def list_nodes(case: Case) -> list[str]:
 
 
 def write_deployment(product: Product, case_path: Path, case: Case, directory: Path, start_unix_s: int,
-                     *plan_options: str) -> dict[str, Path]:
+                     *plan_options: str, samples: Array | None = None) -> dict[str, Path]:
     """Runs `wabp plan` and replaces the equipment with the case's records. Returns each node's configuration file."""
     network = NETWORKS[case["network"]]
     (directory / "grid").mkdir(parents=True, exist_ok=True)
     for name, text in case["grid"].items():
         (directory / "grid" / name).write_text(text)
+    plan_options += ("--trip-delay-ms", str(product.trip_delay_ms)) if product.trip_delay_ms else ()
     process = subprocess.run([str(product.wabp), "plan", str(directory / "grid"), "--output", str(directory / "plan"),
                               "--frequency", str(network.frequency_hz), *plan_options], capture_output=True, text=True)
     if process.returncode:
         raise RuntimeError(f"{case_path}: wabp plan exited with status {process.returncode}: {process.stderr[-500:]}")
-    samples = read_samples(case_path, network)
+    samples = read_samples(case_path, network) if samples is None else samples
     paths = {node: directory / "plan" / "nodes" / node / "config.toml" for node in list_nodes(case)}
     for node, path in paths.items():
         text = re.sub(r"realtime_priority = \d+", "realtime_priority = 0", path.read_text())
@@ -79,17 +84,18 @@ def encode_clock_errors(case: Case) -> list[dict[str, Any]]:
 
 
 def run_driver(product: Product, case_path: Path, case: Case, failures: list[Failure], traced_zone: str = "",
-               output_directory: Path | None = None) -> list[list[Event]]:
+               output_directory: Path | None = None, samples: Array | None = None) -> list[list[Event]]:
     """Returns the events of each of `failures`, and last those without a failure.
 
     With `traced_zone`, the driver prints that zone's records: of each failure's run, or without one of the plain run.
+    `samples` replaces those of the case.
     """
     with tempfile.TemporaryDirectory() as temporary_directory:
         paths = write_deployment(product, case_path, case, output_directory or Path(temporary_directory),
-                                 VIRTUAL_START_UNIX_S)
+                                 VIRTUAL_START_UNIX_S, samples=samples)
         job = {"master": str(paths[MASTERS[0]]), "duration_ms": int(case["duration_ms"]), "traced_zone": traced_zone,
                "substations": [str(path) for node, path in paths.items() if node not in MASTERS],
-               "clock_errors": encode_clock_errors(case),
+               "clock_errors": encode_clock_errors(case), "round_trip_ms": product.round_trip_ms,
                "failures": [encode_failure(case, failure, product.core_count) for failure in failures]}
         if output_directory:
             (output_directory / "job.json").write_text(json.dumps(job))
@@ -122,8 +128,12 @@ def read_decisions(wabp: Path, plan_directory: Path, start_unix_s: int) -> list[
         is_refused = decision["outcome"] == "refused"
         time_text = (decision["time"] if is_refused
                      else run_json_command(wabp, "explain", decision["id"], plan_directory)["frame_time"])
+        # The daemons' row does not give the time of each signal, so only a decision without any is marked.
+        is_withheld = decision["reason"] == "not_persistent" and not decision["executed_substations"]
         events.append(Event(type="refusal" if is_refused else "trip", zone=decision["zone"],
                             time_ms=round(1e3 * (datetime.fromisoformat(time_text).timestamp() - start_unix_s))))
+        if is_withheld:
+            events[-1]["signals_ms"] = dict.fromkeys(decision["breakers"])
     return events
 
 

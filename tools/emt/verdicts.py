@@ -15,9 +15,11 @@ LAST_RESORT_REASON = "unexplained_differential"
 
 class FaultOutcome(NamedTuple):
     fault: ZoneFault
-    # "tripped", "refused", "missed" or "undetectable".
+    # "tripped", "withheld", "refused", "missed" or "undetectable".
     outcome: str
+    # From the inception to the deciding tick, and to the last trip signal of a breaker that carried current.
     trip_ms: float | None = None
+    signal_ms: float | None = None
     # Only the reporter of last resort refused the fault.
     is_last_resort: bool = False
 
@@ -25,8 +27,21 @@ class FaultOutcome(NamedTuple):
 class Verdict(NamedTuple):
     outcomes: list[FaultOutcome]
     healthy_trips: list[Event]
-    # The first refusal of each row that the history would show for a zone without a fault.
+    # The first refusal, or the withheld decision, of each row that the history would show for a zone without a fault.
     healthy_rows: list[Event]
+
+
+def has_trip_signal(trip: Event) -> bool:
+    return "signals_ms" not in trip or any(time_ms is not None for time_ms in trip["signals_ms"].values())
+
+
+def list_necessary_signals(case: Case, trip: Event) -> list[float | None]:
+    """Returns the signal times of the breakers that carried current at the deciding tick, or else of all."""
+    signals_ms = trip.get("signals_ms", {})
+    tolerance_ms = case["max_clock_error_ms"]
+    return [time_ms for terminal, time_ms in signals_ms.items()
+            if any(start_ms - tolerance_ms <= trip["time_ms"] <= end_ms
+                   for start_ms, end_ms in case["conduction_intervals_ms"][terminal])] or list(signals_ms.values())
 
 
 def is_due_breaker_failure(case: Case, trip: Event) -> bool:
@@ -49,10 +64,14 @@ def judge_fault(case: Case, fault: ZoneFault, events: list[Event]) -> FaultOutco
     zone, start_ms, end_ms = fault["zone"], fault["inception_ms"], get_clearing_time(fault)
     if fault["current_pu"] < MIN_FAULT_CURRENT_PU:
         return FaultOutcome(fault, "undetectable")
-    delays_ms = [event["time_ms"] - start_ms for event in events
-                 if event["type"] == "trip" and is_in_interval(case, event, zone, start_ms, end_ms)]
-    if delays_ms:
-        return FaultOutcome(fault, "tripped", min(delays_ms))
+    trips = [event for event in events
+             if event["type"] == "trip" and is_in_interval(case, event, zone, start_ms, end_ms)]
+    for trip in sorted(trips, key=lambda event: event["time_ms"]):
+        if None not in (signals_ms := list_necessary_signals(case, trip)):
+            return FaultOutcome(fault, "tripped", trip["time_ms"] - start_ms,
+                                max((time_ms - start_ms for time_ms in signals_ms if time_ms), default=None))
+    if trips:
+        return FaultOutcome(fault, "withheld")
     reasons = {event.get("reason") for event in events
                if event["type"] == "refusal" and is_in_interval(case, event, zone, start_ms - WINDOW_LENGTH_MS, end_ms)}
     return FaultOutcome(fault, "refused" if reasons else "missed", is_last_resort=reasons == {LAST_RESORT_REASON})
@@ -60,7 +79,7 @@ def judge_fault(case: Case, fault: ZoneFault, events: list[Event]) -> FaultOutco
 
 def is_healthy_trip(case: Case, event: Event) -> bool:
     """A trip of a faulted zone counts as healthy once local relays have cleared the fault."""
-    return event["type"] == "trip" and not is_due_breaker_failure(case, event) and not any(
+    return event["type"] == "trip" and has_trip_signal(event) and not is_due_breaker_failure(case, event) and not any(
         is_in_interval(case, event, fault["zone"], fault["inception_ms"],
                        max(get_clearing_time(fault), fault["faulted_until_ms"])) for fault in case["faults"])
 
@@ -73,7 +92,7 @@ def find_healthy_rows(case: Case, events: list[Event]) -> list[Event]:
                          for fault in case["faults"])
         is_merged = any(row["zone"] == event["zone"] and event["time_ms"] <= row["time_ms"] + WINDOW_LENGTH_MS
                         for row in rows)
-        if event["type"] == "refusal" and not is_faulted and not is_merged:
+        if (event["type"] == "refusal" or not has_trip_signal(event)) and not is_faulted and not is_merged:
             rows.append(event)
     return rows
 

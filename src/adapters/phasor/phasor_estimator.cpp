@@ -48,7 +48,8 @@ CoreMeasurement make_core_measurement(const std::optional<PhasorEstimate>& estim
                        .fifth_harmonic_pu = get_max_magnitude(estimate->fifth_harmonic),
                        .samples = estimate->samples,
                        .impulse_error_pu = estimate->impulse_error,
-                       .dc_offset = estimate->dc_offset};
+                       .dc_offset = estimate->dc_offset,
+                       .has_samples = true};
   for (std::size_t phase = 0; phase < core.distortion_pu.size(); ++phase) {
     core.distortion_pu[phase] =
         std::sqrt(std::norm(estimate->second_harmonic[phase]) + std::norm(estimate->third_harmonic[phase]));

@@ -127,6 +127,9 @@ const Measurement* SimulatedSource::read_measurement(Timestamp now) {
   history_.select_phasor_taps(tick - clock_offset_, filter_length_, taps_);
   history_.select_phasor_taps(tick - clock_offset_, 1ms, tick_taps_);
   history_.select_increment_taps(tick - clock_offset_, increment_taps_);
+  if (!taps_.empty()) {
+    sample_tap_ = history_.make_sample_tap(tick - clock_offset_);
+  }
   fill_measurement(is_valid && !taps_.empty());
   if (!samples_.empty() && !history_.is_empty()) {
     fill_samples();
@@ -153,11 +156,16 @@ void SimulatedSource::read_core(const CtCore& core, const NoiseSlices& noise, Co
   instrument.read_phasors(tick_taps_, kTickNoiseGain * kCurrentPhasorNoisePu, noise.tick_phasor + noise_index,
                           reading.tick_current);
   reading.increment = read_increment(instrument, kCurrentSampleNoisePu, noise.increment + noise_index);
+  reading.samples = add_noise(instrument.compute_values({&sample_tap_, taps_.empty() ? 0U : 1U}), kCurrentSampleNoisePu,
+                              noise.tick_phasor + noise_index);
+  reading.has_samples = true;
   reading.second_harmonic_pu = 0;
   reading.distortion_pu = {};
   if (const std::optional<PhasorEstimate>& excitation = core.get_excitation_estimate()) {
-    const PhasorEstimate unsaturated{
-        .fundamental = reading.current, .last_tick = reading.tick_current, .increment = reading.increment};
+    const PhasorEstimate unsaturated{.fundamental = reading.current,
+                                     .last_tick = reading.tick_current,
+                                     .increment = reading.increment,
+                                     .samples = reading.samples};
     reading = make_core_measurement(subtract_estimates(unsaturated, *excitation));
   }
 }

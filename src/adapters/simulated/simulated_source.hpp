@@ -86,6 +86,8 @@ class SimulatedSource final : public MeasurementSource {
   std::vector<StateTap> taps_;
   std::vector<StateTap> tick_taps_;
   std::vector<StateTap> increment_taps_;
+  /// Valid unless `taps_` is empty.
+  StateTap sample_tap_;
   Duration clock_offset_{};
   Tick horizon_;
   std::optional<Tick> next_tick_;

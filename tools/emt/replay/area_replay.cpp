@@ -11,16 +11,19 @@
 
 namespace wabp {
 
-AreaReplay::AreaReplay(const MasterConfig& master, const std::vector<RecordedStation>& stations, Tick first_tick)
+AreaReplay::AreaReplay(const MasterConfig& master, const std::vector<RecordedStation>& stations, Tick first_tick,
+                       std::chrono::milliseconds round_trip)
     : master_(master),
       stations_(stations),
       record_start_(stations.front().get_record_start()),
       now_(first_tick),
       engine_(std::make_unique<DecisionEngine>(master, first_tick, static_cast<DecisionListener&>(*this),
-                                               static_cast<ConflictHorizon&>(*this))) {
+                                               static_cast<ConflictHorizon&>(*this))),
+      commands_(master.area.timing, round_trip) {
   monitors_.reserve(stations.size());
   for (const RecordedStation& station : stations) {
     monitors_.emplace_back(station.get_config());
+    commands_.add_substation(station.get_config());
   }
 }
 
@@ -29,13 +32,19 @@ void AreaReplay::run_until(Tick end_tick) {
     for (std::size_t index = 0; index < stations_.size(); ++index) {
       const RecordedStation& station = stations_[index];
       records_.clear();
-      for (const TerminalRecord& record :
-           monitors_[index].process_measurement(station.get_measurement(now_), station.is_clock_good(now_))) {
+      const Measurement& measurement = station.get_measurement(now_);
+      const auto records = monitors_[index].process_measurement(measurement, station.is_clock_good(now_));
+      commands_.get_interlock(station.get_config().id).add_tick(measurement, records, monitors_[index]);
+      for (const TerminalRecord& record : records) {
         records_.push_back({record});
       }
       engine_->on_records(station.get_config().id, now_, records_, now_);
     }
     engine_->on_timer(now_);
+    commands_.process_commands(now_, *engine_);
+    if (!master_.area.starts_in_shadow_mode) {
+      start_failure_timers();
+    }
     if (traced_zone_ != nullptr && now_ >= record_start_) {
       print_trace();
     }
@@ -43,11 +52,38 @@ void AreaReplay::run_until(Tick end_tick) {
 }
 
 nlohmann::json AreaReplay::run_branch(Tick end_tick) {
-  auto state = std::tuple(now_, monitors_, std::make_unique<DecisionEngine>(*engine_));
-  nlohmann::json events = events_;
+  auto state = std::tuple(now_, monitors_, std::make_unique<DecisionEngine>(*engine_), commands_, refusals_);
   run_until(end_tick);
-  std::tie(now_, monitors_, engine_) = std::move(state);
-  return std::exchange(events_, std::move(events));
+  nlohmann::json events = get_events();
+  std::tie(now_, monitors_, engine_, commands_, refusals_) = std::move(state);
+  return events;
+}
+
+nlohmann::json AreaReplay::get_events() const {
+  nlohmann::json events = refusals_;
+  for (const ReplayedCommand& command : commands_.get_commands()) {
+    nlohmann::json signals_ms;
+    for (const RecordedStation& station : stations_) {
+      const SubstationConfig& config = station.get_config();
+      for (const TerminalConfig& terminal : config.terminals) {
+        if (std::ranges::count(command.zone->breakers, terminal.id, &ZoneTerminal::terminal) == 0) {
+          continue;
+        }
+        nlohmann::json& signal_ms = signals_ms[terminal.name];
+        if (command.signal_ticks.contains(config.id)) {
+          signal_ms = (command.signal_ticks.at(config.id) - record_start_).count();
+        } else if (command.deadline >= now_) {
+          // The end of a run must not hide a healthy trip.
+          signal_ms = (command.deadline - record_start_).count();
+        }
+      }
+    }
+    events.push_back({{"type", "trip"},
+                      {"zone", command.zone->name},
+                      {"time_ms", (command.evidence.tick - record_start_).count()},
+                      {"signals_ms", signals_ms}});
+  }
+  return events;
 }
 
 void AreaReplay::start_trace(const std::string& zone_name) {
@@ -60,27 +96,33 @@ void AreaReplay::start_trace(const std::string& zone_name) {
 
 void AreaReplay::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                              Timestamp /*evidence_at*/) {
-  events_.push_back({{"type", "trip"}, {"zone", zone.name}, {"time_ms", (evidence.tick - record_start_).count()}});
-  if (master_.area.starts_in_shadow_mode) {
-    return;
-  }
-  for (const ZoneTerminal& breaker : zone.breakers) {
-    const auto station = std::ranges::find(stations_, breaker.substation,
-                                           [](const RecordedStation& candidate) { return candidate.get_config().id; });
-    monitors_.at(station - stations_.begin())
-        .on_trip(breaker.terminal, window, now_, find_faulted_phases(zone, evidence));
+  commands_.add_decision(zone, window, evidence);
+}
+
+void AreaReplay::start_failure_timers() {
+  for (const ReplayedCommand& command : commands_.get_commands()) {
+    for (const ZoneTerminal& breaker : command.zone->breakers) {
+      const auto signal = command.signal_ticks.find(breaker.substation);
+      if (signal == command.signal_ticks.end() || signal->second != now_) {
+        continue;
+      }
+      const auto station = std::ranges::find(
+          stations_, breaker.substation, [](const RecordedStation& candidate) { return candidate.get_config().id; });
+      monitors_.at(station - stations_.begin())
+          .on_trip(breaker.terminal, command.window, now_, find_faulted_phases(*command.zone, command.evidence));
+    }
   }
 }
 
 void AreaReplay::on_refusal(const Refusal& refusal) {
-  events_.push_back({{"type", "refusal"},
-                     {"zone", std::ranges::find(master_.zones, refusal.window.zone, &ZoneConfig::id)->name},
-                     {"time_ms", (refusal.window.start - record_start_).count()},
-                     {"reason", get_name(refusal.reason)}});
+  refusals_.push_back({{"type", "refusal"},
+                       {"zone", std::ranges::find(master_.zones, refusal.window.zone, &ZoneConfig::id)->name},
+                       {"time_ms", (refusal.window.start - record_start_).count()},
+                       {"reason", get_name(refusal.reason)}});
 }
 
-/// Prints each terminal's direction, flags, overcurrent bits and core bits (with * if the cores disagree),
-/// then each element's operate, restraint and threshold.
+/// Prints each terminal's direction, flags, overcurrent bits and core bits (with * if the cores disagree, + for another
+/// event), then each element's operate, restraint and threshold.
 void AreaReplay::print_trace() const {
   std::vector<const TerminalRecord*> records;
   std::string line = std::to_string((now_ - record_start_).count());
@@ -90,6 +132,7 @@ void AreaReplay::print_trace() const {
     line += fmt::format(" {}/{:02x}/{:02x}/{:02x}/{:02x}{}", get_name(record->direction), record->flags,
                         record->currents.overcurrent_phases, cores.bits, cores.distorted_phases,
                         cores.other_currents ? "*" : "");
+    line += record->samples && record->samples->has_other_event ? "+" : "";
   }
   for (const DifferentialValues& values : compute_differential(traced_zone_->settings, records)) {
     line += fmt::format(" | {} {} {}", values.operate_milli_pu, values.restraint_milli_pu, values.threshold_milli_pu);

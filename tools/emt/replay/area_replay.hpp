@@ -5,17 +5,17 @@
 #include <string>
 #include <vector>
 
-#include "decision/decision_engine.hpp"
-#include "measurement/station_monitor.hpp"
 #include "recorded_station.hpp"
+#include "testbed/replay/command_replay.hpp"
 
 namespace wabp {
 
-/// The substations' monitors and one master's decision engine, in virtual time and without a network.
+/// The substations' monitors and interlocks and one master's decision engine, in virtual time and without a network.
 class AreaReplay final : private DecisionListener, private ConflictHorizon {
  public:
   /// `master` and `stations` must outlive the replay.
-  AreaReplay(const MasterConfig& master, const std::vector<RecordedStation>& stations, Tick first_tick);
+  AreaReplay(const MasterConfig& master, const std::vector<RecordedStation>& stations, Tick first_tick,
+             std::chrono::milliseconds round_trip);
 
   /// Processes the ticks before `end_tick`.
   void run_until(Tick end_tick);
@@ -24,7 +24,7 @@ class AreaReplay final : private DecisionListener, private ConflictHorizon {
   /// Prints the records of each further tick of the zone `zone_name` to standard error; none if it is empty.
   void start_trace(const std::string& zone_name);
   /// Times are in milliseconds from the start of the records.
-  const nlohmann::json& get_events() const { return events_; }
+  nlohmann::json get_events() const;
 
  private:
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
@@ -35,6 +35,7 @@ class AreaReplay final : private DecisionListener, private ConflictHorizon {
   Timestamp get_tenure_start() const override { return {}; }
   bool may_refuse(const Window& /*window*/) const override { return true; }
 
+  void start_failure_timers();
   void print_trace() const;
 
   const MasterConfig& master_;
@@ -46,7 +47,8 @@ class AreaReplay final : private DecisionListener, private ConflictHorizon {
   std::unique_ptr<DecisionEngine> engine_;
   std::vector<TaggedRecord> records_;
   const ZoneConfig* traced_zone_ = nullptr;
-  nlohmann::json events_ = nlohmann::json::array();
+  CommandReplay commands_;
+  nlohmann::json refusals_ = nlohmann::json::array();
 };
 
 }  // namespace wabp

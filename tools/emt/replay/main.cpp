@@ -21,12 +21,14 @@ struct Job {
   std::string master;
   std::vector<std::string> substations;
   std::int64_t duration_ms = 0;
+  std::int64_t round_trip_ms = 0;
   std::string traced_zone;
   std::vector<ClockError> clock_errors;
   /// Each has a run of its own.
   std::vector<InstrumentFailure> failures;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, master, substations, duration_ms, traced_zone, clock_errors, failures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, master, substations, duration_ms, round_trip_ms, traced_zone, clock_errors,
+                                   failures)
 
 void print_events(std::size_t index, const nlohmann::json& events) {
   std::cout << nlohmann::json{{"index", index}, {"events", events}} << '\n';
@@ -48,7 +50,7 @@ void run_job(const Job& job) {
     find_station(error.substation).set_clock_error(error);
   }
   const Tick start = stations.at(0).get_record_start();
-  AreaReplay replay(master, stations, start - kLeadTime);
+  AreaReplay replay(master, stations, start - kLeadTime, job.round_trip_ms * 1ms);
   // Each failure continues the plain run from just before its start.
   std::vector<std::size_t> indexes(job.failures.size());
   std::iota(indexes.begin(), indexes.end(), 0);

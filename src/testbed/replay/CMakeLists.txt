@@ -1,0 +1,1 @@
+wabp_add_library(command_replay wabp_decision wabp_substation)

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "decision/decision_engine.hpp"
+#include "substation/persistence_interlock.hpp"
+
+namespace wabp {
+
+/// One decision on its way to the breakers.
+struct ReplayedCommand {
+  const ZoneConfig* zone = nullptr;
+  Window window;
+  Evidence evidence;
+  /// The first later evidence with a persistent differential.
+  std::optional<Evidence> follow_up;
+  /// The last tick at which a trip signal may leave.
+  Tick deadline;
+  /// By substation: when it sent its trip signals.
+  std::map<NodeId, Tick> signal_ticks;
+
+  bool is_complete() const { return signal_ticks.size() == get_substations(zone->breakers).size(); }
+  /// Returns whether a substation withheld its signals although its end of the zone was not open.
+  bool is_withheld_at_closed_end() const;
+};
+
+/// Passes a decision engine's commands through the substations' interlocks, for replays that have no network.
+class CommandReplay {
+ public:
+  /// `round_trip` runs from a tick of the evidence to the command's arrival. Half of it precedes the deadline's start.
+  CommandReplay(const TimingSettings& timing, std::chrono::milliseconds round_trip)
+      : timing_(timing), round_trip_(round_trip) {}
+
+  void add_substation(const SubstationConfig& config) { interlocks_.emplace(config.id, config); }
+  PersistenceInterlock& get_interlock(NodeId substation) { return interlocks_.at(substation); }
+  /// `zone` must outlive the replay.
+  void add_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence);
+  /// Call after the interlocks and `engine` have processed `tick`.
+  void process_commands(Tick tick, const DecisionEngine& engine);
+
+  const std::vector<ReplayedCommand>& get_commands() const { return commands_; }
+
+ private:
+  TimingSettings timing_;
+  std::chrono::milliseconds round_trip_;
+  std::map<NodeId, PersistenceInterlock> interlocks_;
+  std::vector<ReplayedCommand> commands_;
+};
+
+}  // namespace wabp
