@@ -37,7 +37,7 @@ The external fault's current, or its clearing, can complete a local count. All r
 | Never: only the 3 ms bound applies | 7 | 13.5 / 19.1 | 997 |
 | Always | 1 | 18.8 / 24.1 | 995 |
 | While an end measures another event; first version | 5 | 13.5 / 20.9 | 997 |
-| The same, corrected (chosen) | 1 | 13.6 / 22.9 | 997 |
+| The same, corrected (chosen) | 1, before the last two changes | 13.5 / 22.9 | 997 |
 
 The first row is this code without the call of `may_be_pulse`. It also withheld 3 of the storm's 100 faults, whose ends were already disturbed. The last row's trip is by a pulse that began with the fault. Four of the first version's five trips were within 10 ms of the external fault's clearing. They went
 when both instants had to be in one phase, and a depressed voltage no longer counted.
@@ -68,11 +68,19 @@ And a just-begun external fault was weighed by its size so far, which let `Pulse
 | Without the part for a surge that still flows | 12.6 ms | Switched capacitors in seven tests, with either core count |
 | As the second, and without the bound for undeclared plant (500 cases) | 12.3 ms | Not run; that bound exists for them |
 
-So the aim of 12.5 ms at the median is missed by 1 ms, for the sake of switched capacitors. The p99 is set by detection: closing onto a fault, pole slips, and heavy faults beside unmetered feeders.
+So the aim of 12.5 ms at the median is missed by 1 ms, for the sake of switched capacitors. The p99 is 22.9 ms, against an aim of 17 and 19.1 with release 0.6.0. It rests on six faults, and is set by detection:
+heavy faults beside unmetered feeders as before, and a closing onto a fault that now takes 13 instead of 9 ms, because the differential must still flow.
+
+## Result
+
+None of 1,000 fresh pulses (`--seed 77`) tripped, a third of them during an external fault; 262 were decided and withheld. The same 997 faults trip as with release 0.6.0, and none is withheld.
+
+The real record `line500_2019_CAG` is still refused with one core, and trips with two. The pulse bounds were not the cause: the differential exceeds its threshold from 5 ms on.
+That leaves the one-core check for a CT's error beside unmetered feeders. Which of its conditions holds was not traced, so no change to it was tried.
 
 ## What remains
 
-A pulse of over 3 ms trips its zone if an external fault begins during it or just after it: 18 of 170 such pulses that began up to 20 ms before a fault did with the first version, and 52 of 189 with release 0.6.0. `LongPulseThatAnExternalFaultContinuesTripsNothing` is expected to fail.
+A pulse of over 3 ms trips its zone if an external fault begins during it or just after it: 18 of 189 such pulses that began up to 20 ms before a fault do, and 52 did with release 0.6.0. `LongPulseThatAnExternalFaultContinuesTripsNothing` is expected to fail.
 
 No design with this trip time can close it for a line. With a round trip of 10 ms, an end that trips 13 ms after the onset knows the far end's current only for the first 3 ms. Until then the pulse equals an arc in the line.
 After that, an external fault just beyond the far bus gives this end the currents and voltages of a fault just before that bus. So all that the end knows equals a real fault that
