@@ -64,6 +64,10 @@ With four voters an area it did not finish in a minute; it now has only the two 
 
 ## Measurements
 
+`wabp campaign --class zone_move --seed 5000 --runs 300`, with two or three areas of 7 to 10 substations, ran 600 commits and 480 aborts without a failure. It had 772 crashed commands, 3,138 killed nodes, 1,057 lost disks,
+4,318 confirmed orders of 6,096, and 2,153 trip signals of moved zones. Every zone was armed within 832 ms of the command's start. The seeds include 5035, which failed before the last fix. No mutant has yet
+tested the campaign's own checks.
+
 On a 32-core host with a load average of 55 to 120 from other work, `bench/rolling/zone_move_benchmark.py DIR --seconds 260 --seed 11` ran 18 commits and 12 aborts on 18 real processes: four moves of tie lines, four of a substation
 and one merge, each there and back. It killed 7 commands and 34 nodes, and emptied 18 disks. A fault met one of the 37 confirmed blocks 765 times, and none tripped a blocked breaker. From the command's start until no
 unblocked zone read unprotected took 0.91 s in the median and 1.44 s at most. An earlier attempt at a load of 165 ended when the grid simulator fell behind.
