@@ -6,6 +6,7 @@ Every host computes the same plan and placement from the scenario and the hosts 
 hash of them. Only scenario actions cross the control connection. A run on one machine uses the same agent over a
 socket pair, so there is one code path. Shards run on the sending host: a central emulator would put each datagram on
 the network twice. Each host writes its own compressed record, 5 to 8 KB for a substation in a storm of 20 s.
+Since the runs below, [records stream](record-streaming.md) and [hosts may fail](real-host-failures.md).
 
 All figures below are single runs on shared VMs, with paths of 2 to 9 ms. Two runs with the same settings, on builds
 ten minutes apart, gave 89.8% and 79.0% on time, so differences under ten points mean little.

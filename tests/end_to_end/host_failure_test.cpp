@@ -205,6 +205,15 @@ TEST_P(FailingHostTest, IsPartitionedAndThenKilled) {
   ASSERT_FALSE(recovered_faults.empty());
   expect_planted_violations(recovered_faults.back());
 
+  // Only the recorded outages keep the same behavior from being the product's violation.
+  RunRecord without_outages = record;
+  without_outages.failures.outages.clear();
+  // The scenario injects nothing, so these are the outages that the sequencer saw.
+  without_outages.events.clear();
+  const std::size_t false_violation_count = list_violations(without_outages).size();
+  RecordProperty("violations_without_outages", static_cast<int>(false_violation_count));
+  EXPECT_GT(false_violation_count, 0);
+
   const std::vector<std::size_t> later_faults = find_timely_faults(losses.front().unobserved_until + 100ms, kNever);
   if (name == "feed") {
     EXPECT_THAT(later_faults, IsEmpty());
