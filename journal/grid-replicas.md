@@ -63,6 +63,17 @@ The profile had 22% in the transfer impedances and 15% in the tree paths. I esti
 little for machines of half the speed. A step of 45 ms for everything would open a breaker up to 90 ms after its trip, near the
 breaker-failure timer. So only inceptions, backup relays and returns to service take it, and wabp's trips keep 15 ms.
 
+## Runs with 16 replicas
+
+Both on one machine and the elastic clock, so their lag measures nothing.
+
+| Grid | Result |
+|---|---|
+| 160 substations, 96 faults, four holders killed | Valid, no violation, all on time |
+| 1,400 substations, 16 storms for 3 s | All areas were protected after 0.5 s. I stopped it after 160 s on a host that other work needed, without a verdict |
+
+The lag on real machines is not measured.
+
 ## Failures on the way
 
 - A test that started the scenario before its replica had reported was cancelled at once as 57 years behind. Lag now counts from time 0.
