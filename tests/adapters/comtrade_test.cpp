@@ -91,6 +91,16 @@ TEST_F(ComtradeTest, ReadsEachEncodingFromAPairAndFromACombinedFile) {
   }
 }
 
+TEST_F(ComtradeTest, ReadsTimesWithSpacesAroundAColon) {
+  expect_reference_content(read_pair(replace_all_copy(configuration_1999, ":", " : "), ascii_data));
+}
+
+TEST_F(ComtradeTest, ReadsSectionHeadersWithoutAColon) {
+  expect_reference_content(read_comtrade(directory.write_file(
+      "record.cff",
+      fmt::format("--- file type CFG ---\n{}--- file type DAT ASCII ---\n{}", configuration_1999, ascii_data))));
+}
+
 TEST_F(ComtradeTest, EachSampleFollowsItsOwnRate) {
   EXPECT_THAT(
       read_pair(replace_all_copy(configuration_1999, "1\n1000,3", "2\n1000,2\n50,3"), "1,,10,1\n2,,-4,0\n3,,,1\n")

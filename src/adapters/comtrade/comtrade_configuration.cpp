@@ -110,7 +110,7 @@ std::optional<Timestamp> read_time(FieldReader& reader, int revision) {
   double second = 0;
   char extra = 0;
   const int field_count =
-      std::sscanf(std::string(reader.get_text(1)).c_str(), "%2u:%2u:%lf%c", &hour, &minute, &second, &extra);
+      std::sscanf(std::string(reader.get_text(1)).c_str(), "%2u :%2u :%lf%c", &hour, &minute, &second, &extra);
   if (field_count == 3 && hour < 24 && minute < 60 && second >= 0 && second < 61) {
     return parse_date(reader, revision) + hour * 1h + minute * 1min + from_milliseconds(1e3 * second);
   }

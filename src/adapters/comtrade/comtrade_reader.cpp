@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "adapters/comtrade/comtrade_data.hpp"
@@ -31,8 +32,8 @@ FileSection read_to_header(FieldReader& reader, std::string_view type) {
   for (std::size_t rest_size = section.content.size(); reader.read_line();
        rest_size = reader.get_rest().content.size()) {
     std::string header(reader.get_text(0));
-    std::erase(header, ' ');
-    if (boost::istarts_with(header, fmt::format("---filetype:{}", type))) {
+    std::erase_if(header, boost::is_any_of(" :"));
+    if (boost::istarts_with(header, fmt::format("---filetype{}", type))) {
       section.content.remove_suffix(rest_size);
       return section;
     }
