@@ -34,25 +34,6 @@ std::set<fs::path> list_master_configs(const fs::path& nodes_directory) {
   return files;
 }
 
-MasterClients read_master_configs(const fs::path& nodes_directory, std::optional<ZoneId> zone) {
-  std::map<fs::path, std::future<MasterDaemonConfig>> configs;
-  for (const fs::path& file : list_master_configs(nodes_directory)) {
-    configs[file] = std::async(std::launch::async, read_config, file, zone);
-  }
-  MasterClients masters;
-  for (auto& [file, config] : configs) {
-    try {
-      masters.emplace_back(config.get());
-    } catch (const InputError&) {
-      // A substation's name may end like a master's.
-      if (!parse_toml_file(file).contains("substation")) {
-        throw;
-      }
-    }
-  }
-  return masters;
-}
-
 /// Returns the ids of the areas in `plan_file` that none of `masters` has. It is faster than read_plan_file(), and a
 /// damaged file stops no command.
 std::set<AreaId> find_missing_areas(const fs::path& plan_file, const MasterClients& masters) {
@@ -99,6 +80,25 @@ bool has_retired_area(const fs::path& path) {
 }
 
 }  // namespace
+
+MasterClients read_master_configs(const fs::path& nodes_directory, std::optional<ZoneId> zone) {
+  std::map<fs::path, std::future<MasterDaemonConfig>> configs;
+  for (const fs::path& file : list_master_configs(nodes_directory)) {
+    configs[file] = std::async(std::launch::async, read_config, file, zone);
+  }
+  MasterClients masters;
+  for (auto& [file, config] : configs) {
+    try {
+      masters.emplace_back(config.get());
+    } catch (const InputError&) {
+      // A substation's name may end like a master's.
+      if (!parse_toml_file(file).contains("substation")) {
+        throw;
+      }
+    }
+  }
+  return masters;
+}
 
 MasterClients find_masters(const fs::path& path, std::optional<ZoneId> zone) {
   MasterClients masters = read_master_configs(path / "nodes", zone);

@@ -6,6 +6,7 @@
 #include "control/target_location.hpp"
 #include "core/errors.hpp"
 #include "history/name_or_id.hpp"
+#include "monitor/substation_files.hpp"
 
 namespace wabp {
 namespace {
@@ -43,10 +44,16 @@ void add_breaker_matches(const AreaCatalog& catalog, const ZoneConfig& zone, con
 Matches match_breakers(const Catalogs& catalogs, const TargetSelection& selection) {
   constexpr std::string_view kRemovedPrefix = "unknown/";
   Matches matches;
-  for (const AreaCatalog* catalog : catalogs) {
-    for (const ZoneConfig& zone : catalog->get_master().zones) {
-      add_breaker_matches(*catalog, zone, selection.breaker, matches);
+  const auto add_matches = [&](const std::string& text) {
+    for (const AreaCatalog* catalog : catalogs) {
+      for (const ZoneConfig& zone : catalog->get_master().zones) {
+        add_breaker_matches(*catalog, zone, text, matches);
+      }
     }
+  };
+  add_matches(selection.breaker);
+  if (matches.empty()) {
+    std::ranges::for_each(find_terminal_selectors(selection.deployment_directory, selection.breaker), add_matches);
   }
   if (matches.empty() && selection.allows_removed_target && selection.breaker.starts_with(kRemovedPrefix)) {
     if (const NameOrId selector(selection.breaker.substr(kRemovedPrefix.size())); selector.id) {
@@ -101,9 +108,10 @@ OrderTarget resolve_targets(const MasterClients& masters, const TargetSelection&
         fmt::format("--{} \"{}\" is ambiguous: use one of {}", get_name(scope), text, fmt::join(selectors, ", ")));
   }
   if (matches.empty()) {
-    throw InputError(
-        fmt::format("--{0} \"{1}\": no such {0}; expected {2}", get_name(scope), text,
-                    scope == OrderScope::zone ? "a zone's name or id" : "SUBSTATION/TERMINAL_ID or SUBSTATION/ZONE"));
+    throw InputError(fmt::format("--{0} \"{1}\": no such {0}; expected {2}", get_name(scope), text,
+                                 scope == OrderScope::zone
+                                     ? "a zone's name or id"
+                                     : "SUBSTATION/TERMINAL_ID, SUBSTATION/ZONE or SUBSTATION/TERMINAL_NAME"));
   }
   target = {.scope = scope, .id = matches.begin()->first, .named_zone = matches.begin()->second.named_zone};
   for (const AreaCatalog* catalog : catalogs) {

@@ -9,10 +9,12 @@ struct TargetSelection {
   std::optional<std::uint16_t> area;
   /// A zone's NameOrId.
   std::string zone;
-  /// "SUBSTATION/" and a NameOrId: a terminal's id, or the name of the breaker's line or transformer.
+  /// "SUBSTATION/" and a NameOrId: a terminal's id or name, or the name of the breaker's line or transformer.
   std::string breaker;
   /// Also accepts the form in which the status prints a target that the configuration no longer has.
   bool allows_removed_target = false;
+  /// Has the substations' files, which name the terminals.
+  std::filesystem::path deployment_directory;
 };
 
 struct OrderTarget {

@@ -51,6 +51,7 @@ bool save_order_in_rollout(const std::string& path, OperatorOrder order) {
 OrderReport send_order(const OrderOptions& options, const OperatorKey& key, OperatorOrder& order) {
   const MasterClients masters = find_order_masters(options);
   TargetSelection selection = options.selection;
+  selection.deployment_directory = options.path;
   selection.allows_removed_target = options.action == OrderAction::unblock;
   const OrderTarget target = resolve_targets(masters, selection);
   order = {.action = options.action, .reason = {options.reason.begin(), options.reason.end()}};

@@ -1,5 +1,6 @@
 #include "apps/cli/monitoring/common_options.hpp"
 #include "core/errors.hpp"
+#include "monitor/substation_files.hpp"
 #include "monitor/text_output.hpp"
 
 namespace wabp {
@@ -18,6 +19,9 @@ MasterClients find_status_masters(const std::string& path) {
   try {
     return find_masters(path);
   } catch (const InputError& error) {
+    if (std::optional<MasterClients> masters = find_substation_masters(path)) {
+      return std::move(*masters);
+    }
     MasterClients masters = find_masters(path, kNoZone);
     fmt::print(stderr, "wabp: {}; the zones of the files are ignored\n", error.what());
     return masters;
