@@ -11,7 +11,7 @@ A second tester broke the first version of that twice: a new holder resumed alth
 The log must now work for that second, and the incarnation is compared with the one from before the lapse.
 
 **Cost.** The audit is incomplete during such a cut, and stays so if the peer restarts meanwhile, even with its disk. The cut is noticed after 0.8 s, so an order of its first 0.5 s can still be covered.
-A standby that reaches neither its peer nor the witnesses looks dead, so its trip tests are still covered by the holder. So is one that a standby with a failed disk reported as not synced;
-otherwise every failure of one disk would leave a gap. Expected to fail: `HolderDoesNotCoverAnOrderThatItsPeerNeverSynced`.
+A standby that reaches neither its peer nor the witnesses looks dead, and one with a failed disk syncs nothing, so the holder still covered their trip tests. A test now
+[runs only after its order is stored](audit-entries-stored-before-a-test-runs.md) at other nodes.
 
 **Tests.** `OrderCoverageTest.HolderThatIsCutFromItsPeerDoesNotCoverALostOrder`, `StandbyWhoseRequestsAreLost*`, `NewHolderThatCannotMerge*` and `PausedStandbyThatHearsTheNewLogFirst*`; `CutAndLaterLossOfOneMasterLeaveNoGap` for the ordinary case.

@@ -103,6 +103,14 @@ bool Master::on_common_message(const Envelope& envelope, const T& message) {
       }
     }
     return true;
+  } else if constexpr (std::is_same_v<T, AuditCopy>) {
+    if (envelope.sender == peer_) {
+      order_dispatcher_.on_audit_copy(peer_, message, now_);
+      return true;
+    }
+  } else if constexpr (std::is_same_v<T, AuditReceipt>) {
+    order_dispatcher_.on_audit_receipt(envelope.sender, message);
+    return true;
   } else if constexpr (std::is_same_v<T, OrderSync>) {
     orders_.on_message(envelope.sender, message, now_);
     return true;
@@ -245,6 +253,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   trace_recorder_.on_timer(drained_until);
   process_log();
   orders_.on_timer(now_);
+  order_dispatcher_.on_timer(now_);
   cache_warmer_.on_timer(clock, drained_until);
 }
 

@@ -96,24 +96,15 @@ OrderResult OrderDispatcher::run_action(const SignedOrder& signed_order, Timesta
     return OrderResult::standby_unavailable;
   }
   log_.append_entry(OrderEntry{signed_order});
+  action.audit_copy_id = audit_copy_sender_.add_entry(OrderEntry{signed_order}, now);
   return OrderResult::accepted;
-}
-
-void OrderDispatcher::copy_rejection(const RejectedOrderEntry& entry, Timestamp now) {
-  constexpr int kMaxCopyCount = 5;
-  int copy_count = 0;
-  for (const NodeId substation : config_.area.substations) {
-    if (copy_count < kMaxCopyCount && links_.find_path_delay(substation, now)) {
-      sender_.send_message(substation, RejectionCopy{entry}, now);
-      ++copy_count;
-    }
-  }
 }
 
 void OrderDispatcher::on_heartbeat(NodeId substation, std::size_t link_index, Timestamp now) {
   heartbeat_clock_origin_ = now - clock_monitor_.get_monotonic_time();
   for (const Action& action : std::span(actions_).first(std::min(action_count_, actions_.size()))) {
-    if (action.is_running_test(now) && action.awaits_result[link_index]) {
+    if (action.is_running_test(now) && action.awaits_result[link_index] &&
+        audit_copy_sender_.is_stored(action.audit_copy_id)) {
       const TripTest test{.signed_order = action.signed_order,
                           .zone_digest = links_.get_zone_digest(link_index),
                           .epoch = authority_.get_held_epoch(now).value_or(Epoch{}),

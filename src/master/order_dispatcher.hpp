@@ -1,5 +1,7 @@
 #pragma once
 
+#include "control/audit_copy_receiver.hpp"
+#include "master/audit_copy_sender.hpp"
 #include "master/order_replicator.hpp"
 
 namespace wabp {
@@ -12,8 +14,13 @@ class OrderDispatcher {
                   const ClockMonitor& clock_monitor);
 
   OrderResult submit_order(const SignedOrder& signed_order, Timestamp now);
-  /// Has a few reachable substations log `entry` too.
-  void copy_rejection(const RejectedOrderEntry& entry, Timestamp now);
+  /// Has other nodes log `entry` too.
+  void copy_rejection(const RejectedOrderEntry& entry, Timestamp now) { audit_copy_sender_.add_entry(entry, now); }
+  void on_audit_copy(NodeId peer, const AuditCopy& copy, Timestamp now) {
+    audit_copy_receiver_.on_copy(peer, copy, now);
+  }
+  void on_audit_receipt(NodeId sender, const AuditReceipt& receipt) { audit_copy_sender_.on_receipt(sender, receipt); }
+  void on_timer(Timestamp now) { audit_copy_sender_.on_timer(now); }
   void on_heartbeat(NodeId substation, std::size_t link_index, Timestamp now);
   void on_test_result(NodeId substation, std::size_t link_index, const TripTestResult& result, Timestamp now);
   /// `status.substations` must already be filled.
@@ -25,6 +32,8 @@ class OrderDispatcher {
     SignedOrder signed_order;
     /// The epoch that this master held when it accepted the order.
     std::optional<Epoch> epoch;
+    /// A test is sent only after this copy of its order is stored, so that the audit has every test that ran.
+    std::uint64_t audit_copy_id = 0;
     /// Both are in the order of SubstationLinks.
     std::vector<bool> awaits_result;
     std::vector<std::optional<TripTestResult>> test_results;
@@ -44,6 +53,8 @@ class OrderDispatcher {
   MessageSender& sender_;
   LogService& log_;
   const ClockMonitor& clock_monitor_;
+  AuditCopySender audit_copy_sender_{config_, links_, sender_};
+  AuditCopyReceiver audit_copy_receiver_{config_.area.id, log_, sender_};
   /// The time minus the monotonic time at the latest heartbeat. A step of the clock changes that difference.
   Timestamp heartbeat_clock_origin_;
   const Action* latest_test_ = nullptr;

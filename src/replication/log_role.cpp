@@ -13,8 +13,8 @@ constexpr std::size_t kMebibyte = 1024 * kKibibyte;
 constexpr TransferLimits kMasterLimits{.batch_size = 4 * kMebibyte, .max_retry_interval = 100ms};
 constexpr TransferLimits kSubstationLimits{.batch_size = 16 * kKibibyte, .max_retry_interval = 400ms};
 
-/// Selects the refusals, coverage, epochs, rejected orders and commands, except duplicates, that concern `area`. The
-/// area of a removed zone is unknown, so its refusals go to every area: no copy may hold the coverage without them.
+/// Selects the refusals, coverage, epochs, copied audit entries and commands, except duplicates, that concern `area`.
+/// The area of a removed zone is unknown, so its refusals go to every area: no copy may hold the coverage without them.
 std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationConfig& config,
                                                              const AreaConfig& area_config) {
   const AreaId area = area_config.id;
@@ -37,6 +37,9 @@ std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationCon
     }
     if (const auto* rejection = std::get_if<RejectedOrderEntry>(&entry)) {
       return std::ranges::count(masters, rejection->master) > 0;
+    }
+    if (const auto* order = std::get_if<OrderEntry>(&entry)) {
+      return order->signed_order.order.area == area && !is_setting(order->signed_order.order.action);
     }
     const auto* refusal = std::get_if<RefusalEntry>(&entry);
     return refusal != nullptr && !foreign_zones.contains(refusal->refusal.window.zone);

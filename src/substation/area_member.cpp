@@ -48,10 +48,8 @@ void AreaMember::on_master_message(const Envelope& envelope, const TripTest& tes
   order_receiver_.on_trip_test(envelope, test, epoch_error, now);
 }
 
-void AreaMember::on_master_message(const Envelope& envelope, const RejectionCopy& copy, Timestamp /*now*/) {
-  if (copy.entry.master == envelope.sender) {
-    station_.log.append_entry(copy.entry);
-  }
+void AreaMember::on_master_message(const Envelope& envelope, const AuditCopy& copy, Timestamp now) {
+  audit_copy_receiver_.on_copy(envelope.sender, copy, now);
 }
 
 void AreaMember::on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {

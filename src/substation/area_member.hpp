@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/audit_copy_receiver.hpp"
 #include "substation/dry_run_executor.hpp"
 #include "substation/frame_sender.hpp"
 #include "substation/refusal_reporter.hpp"
@@ -29,7 +30,7 @@ class AreaMember {
   }
   void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
-  void on_master_message(const Envelope& envelope, const RejectionCopy& copy, Timestamp now);
+  void on_master_message(const Envelope& envelope, const AuditCopy& copy, Timestamp now);
   bool on_order_query(NodeId sender, const OrderQuery& query, Timestamp now) {
     return order_receiver_.on_query(sender, query, now);
   }
@@ -69,6 +70,7 @@ class AreaMember {
   CoverageReporter coverage_reporter_;
   RefusalReporter refusal_reporter_;
   FrameSender frame_sender_;
+  AuditCopyReceiver audit_copy_receiver_{area_.id, station_.log, station_.endpoint};
   /// A replacement process raises Alarm::no_holder only after this.
   Timestamp heartbeat_expected_by_;
 };

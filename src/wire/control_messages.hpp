@@ -100,12 +100,22 @@ struct OrderQuery {
   StaticVector<SignedOrder, kMaxPageOrders> orders;
 };
 
-/// From a master to a few substations, from whose logs its peer merges the entry if the masters are not connected.
-struct RejectionCopy {
+/// A trip test, a handover or a rejection.
+using AuditEntry = std::variant<OrderEntry, RejectedOrderEntry>;
+
+/// From a master to its peer and to a few substations, which log the entry.
+struct AuditCopy {
   static constexpr std::uint8_t kTypeCode = 102;
-  RejectedOrderEntry entry;
+  std::uint64_t copy_id = 0;
+  AuditEntry entry;
 };
 
-using ControlMessage = std::variant<OrderSync, TripTest, TripTestResult, OrderQuery, RejectionCopy>;
+/// The sender has synced the entry of that AuditCopy.
+struct AuditReceipt {
+  static constexpr std::uint8_t kTypeCode = 110;
+  std::uint64_t copy_id = 0;
+};
+
+using ControlMessage = std::variant<OrderSync, TripTest, TripTestResult, OrderQuery, AuditCopy, AuditReceipt>;
 
 }  // namespace wabp

@@ -13,7 +13,7 @@ constexpr Duration kIsolationTimeout = 200ms;
 
 TrafficClass get_traffic_class(const Message& message) {
   using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, Frame, MasterHeartbeat, SubstationHeartbeat,
-                                                OrderSync, OrderQuery, RejectionCopy, PathProbe>;
+                                                OrderSync, OrderQuery, AuditCopy, AuditReceipt, PathProbe>;
   return std::visit(
       []<class T>(const T&) { return AlternativeOf<T, BulkMessage> ? TrafficClass::bulk : TrafficClass::urgent; },
       message);

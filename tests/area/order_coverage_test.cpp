@@ -2,7 +2,6 @@
 
 #include "area_harness/area_harness.hpp"
 #include "history/area_coverage.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -12,7 +11,6 @@ class OrderCoverageTest : public testing::Test, protected AreaHarness {
  protected:
   OrderCoverageTest() : AreaHarness("") { run_for(2s); }
 
-  /// A trip test is logged only by the master that accepts it.
   void submit_trip_test() { submit_trip_test(holder); }
   void submit_trip_test(NodeId master) {
     run_for(1s);
@@ -160,15 +158,57 @@ TEST_F(OrderCoverageTest, PausedStandbyThatHearsTheNewLogFirstDoesNotCoverALostO
   expect_gap_around_order();
 }
 
-TEST_F(OrderCoverageTest, HolderDoesNotCoverAnOrderThatItsPeerNeverSynced) {
+TEST_F(OrderCoverageTest, BothMastersLogATripTestThatTheStandbyNeverSynced) {
   get_host(standby).disk.set_full(true);
   submit_trip_test(standby);
   kill_node(standby);
   get_host(standby).disk.set_full(false);
   start_node(standby);
-  const std::vector<CoverageGap> gaps = find_order_gaps();
-  ASSERT_TRUE(read_entries<OrderEntry>(standby).empty());
-  expect_known_failure("a standby's unsynced trip test is lost without a gap", [&] { EXPECT_FALSE(gaps.empty()); });
+  run_for(4s);
+  EXPECT_THAT(tested_breakers, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(read_entries<OrderEntry>(holder).size(), 1);
+  EXPECT_EQ(read_entries<OrderEntry>(standby).size(), 1);
+}
+
+TEST_F(OrderCoverageTest, TripTestOfAStandbyThatIsCutFromItsPeerSurvivesItsDisk) {
+  set_peer_delay(1h);
+  submit_trip_test(standby);
+  replace_disk(standby);
+  run_for(1s);
+  EXPECT_THAT(tested_breakers, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(read_entries<OrderEntry>(holder).size(), 1);
+  EXPECT_EQ(read_entries<OrderEntry>(standby).size(), 1);
+}
+
+TEST_F(OrderCoverageTest, TripTestWaitsUntilAMajorityOfTheWitnessesHasSyncedItsOrder) {
+  set_peer_delay(1h);
+  const auto majority = std::span(area.witnesses).first(area.witnesses.size() / 2 + 1);
+  for (const NodeId witness : majority) {
+    get_host(witness).disk.set_stalled(true);
+  }
+  submit_trip_test(standby);
+  EXPECT_THAT(tested_breakers, testing::IsEmpty());
+  get_host(majority.front()).disk.set_stalled(false);
+  run_for(1s);
+  EXPECT_THAT(tested_breakers, testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(OrderCoverageTest, PeersLogSufficesForATripTestWithoutTheWitnessesDisks) {
+  for (const NodeId witness : area.witnesses) {
+    get_host(witness).disk.set_stalled(true);
+  }
+  submit_trip_test();
+  EXPECT_THAT(tested_breakers, testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(OrderCoverageTest, HandoverSurvivesTheHoldersStalledDisk) {
+  get_host(holder).disk.set_stalled(true);
+  ASSERT_EQ(submit_order(holder, {.action = OrderAction::handover, .target = to_underlying(holder)}),
+            OrderResult::accepted);
+  run_for(100ms);
+  replace_holder_disk();
+  run_for(1s);
+  EXPECT_EQ(read_entries<OrderEntry>(standby).size(), 1);
 }
 
 TEST_F(OrderCoverageTest, StandbyThatIsCutFromItsPeerStillCoversTheSubstations) {

@@ -31,6 +31,23 @@ TEST(RejectedOrder, SurvivesTheDiskOfAMasterThatIsCutFromItsPeer) {
   }
 }
 
+TEST(RejectedOrder, IsCopiedAfterTheIsolationOfAMasterWithAFullDisk) {
+  AreaHarness harness("");
+  const auto [primary, standby] = harness.area.masters;
+  harness.get_host(primary).disk.set_full(true);
+  for (const PlanNode& node : harness.plan.nodes) {
+    harness.extra_delays[{primary, node.id}] = 1h;
+  }
+  const RejectedOrderEntry rejection{.master = primary, .time = harness.now};
+  harness.get_host(primary).log->append_entry(rejection);
+  harness.get_master(primary).copy_rejection(rejection);
+  harness.run_for(2s);
+  ASSERT_THAT(harness.read_entries<RejectedOrderEntry>(standby), testing::IsEmpty());
+  harness.extra_delays.clear();
+  harness.run_for(1s);
+  EXPECT_THAT(harness.read_entries<RejectedOrderEntry>(standby), testing::ElementsAre(rejection));
+}
+
 TEST(RejectedOrder, SurvivesTheDiskOfAnIsolatedMaster) {
   AreaHarness harness("");
   const auto [primary, standby] = harness.area.masters;
