@@ -41,7 +41,14 @@ A handover is refused while the peer's order state says that it has not recovere
 
 `StatusPrediction.ZoneTripsIfAndOnlyIfItReadsProtected` gives an area of 8 substations three lasting failures of 13 kinds, and reads the status 1 ms before each of five faults.
 
-None of its 100 faults may contradict the status.
+With `WABP_PREDICTION_RUNS=300`:
+
+| Of 1,500 faults | Read protected | Of those, missed | Read unprotected | Of those, tripped |
+|---|---|---|---|---|
+| 0.6.0 | 987 | 0 | 513 | 154 |
+| Dry run | 1,141 | 0 | 359 | 0 |
+
+The random failures did not produce the three cases above, so each has its own test.
 
 Cost, in a simulated idle area of 120 substations over 6 s and its start: 5.0% more bytes (76.8 to 80.6 MB) and 1.7% more datagrams. About half of the bytes are the echoes.
 
@@ -50,6 +57,8 @@ The echo, the latch and the health beside an inhibition are new functions.
 
 ## Left alone
 
+- Relaying for 1 s after a missed run loads the link between the masters just when paths are congested. On paths of 4 Mbit/s, four storms had 346 of 400 faults on time with it, 364 with one relay for each miss, and 363 without dry runs or echoes.
+  At 2 Mbit/s the counts were 304, 296 and 309. Single seeds differ by up to 12 in 100, so the evidence is weak.
 - The master's own preconditions, its frames and blocks, are still read from its state.
 - A path whose delay straddles the deadline reads protected while one run in four is in time.
 - The hash of a breaker-failure zone omits its breakers, so the dry run does not compare them.

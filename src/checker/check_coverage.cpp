@@ -142,13 +142,10 @@ void check_gap_causes(const RunAnalysis& analysis, Report& report) {
 
 /// The masters' final logs, which the queries read, must not claim to cover a reported fault that they have lost.
 void check_covered_faults(const RunAnalysis& analysis, Report& report) {
-  std::vector<const NodeLog*> logs;
+  const std::vector<const NodeLog*> logs = collect_final_master_logs(analysis);
   boost::unordered_flat_set<std::uint64_t> hashes;
-  for (const NodeLog& log : analysis.record.final_logs) {
-    if (analysis.is_any_master(log.node) && !log.is_corrupt) {
-      logs.push_back(&log);
-      log.for_each_entry([&](const LogEntry& /*entry*/, ByteSpan bytes) { hashes.insert(compute_log_hash(bytes)); });
-    }
+  for (const NodeLog* log : logs) {
+    log->for_each_entry([&](const LogEntry& /*entry*/, ByteSpan bytes) { hashes.insert(compute_log_hash(bytes)); });
   }
   const CoverageIndex coverage(analysis, logs);
   const RefusalIndex refusals(

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "checker/coverage_index.hpp"
 #include "checker/feasibility.hpp"
 #include "checker/node_health.hpp"
 #include "checker/promise_checks.hpp"
@@ -22,7 +23,9 @@ Duration compute_disturbance_memory(const std::vector<ZoneConfig>& zones) {
 class RefusalCauseCheck {
  public:
   explicit RefusalCauseCheck(const RunAnalysis& analysis)
-      : analysis_(analysis), disturbance_memory_(compute_disturbance_memory(analysis.description.topology.zones)) {
+      : analysis_(analysis),
+        coverage_(analysis, collect_final_master_logs(analysis)),
+        disturbance_memory_(compute_disturbance_memory(analysis.description.topology.zones)) {
     const GridRecord& grid = analysis.record.grid;
     std::vector<TimeSpan> disturbances;
     for (const GridDisturbance& disturbance : grid.disturbances.value_or(std::vector<GridDisturbance>{})) {
@@ -62,6 +65,7 @@ class RefusalCauseCheck {
       add_violation(report, Promise::p4, "{} refused {}, although nothing disturbed the grid", reporter,
                     analysis_.format_window(window));
     } else if (!is_master(area, entry.reporter) && !is_faulted(zone.id, span) && !is_revised(entry, zone) &&
+               !is_superseded_after_loss(entry, area) &&
                could_masters_answer(entry.reporter, area, {window.start, window.start + kMaxRefusalDelay})) {
       add_violation(report, Promise::p4, "{} refused {}, a healthy zone that both masters observed", reporter,
                     analysis_.format_window(window));
@@ -74,6 +78,16 @@ class RefusalCauseCheck {
     const AreaConfig& area = analysis_.get_area(window.zone);
     return std::ranges::any_of(history.refusals, [&](const auto& entry) { return is_master(area, entry.reporter); }) ||
            std::ranges::count(history.outcomes, Outcome::unconfirmed, &OutcomeEntry::outcome) > 0;
+  }
+
+  /// Returns whether the history omits `entry`, and its confirmation may have been lost or held up in a way that no
+  /// injected condition shows: by a full queue, or by a stall of a real host.
+  bool is_superseded_after_loss(const RefusalEntry& entry, const AreaConfig& area) const {
+    const auto has_lost_datagrams = [&](const PathTraffic& path) {
+      return is_master(area, path.source) && path.destination == entry.reporter && path.dropped_count > 0;
+    };
+    return coverage_.is_superseded(entry) && (!analysis_.description.is_virtual_time ||
+                                              std::ranges::any_of(analysis_.record.traffic.paths, has_lost_datagrams));
   }
 
   /// Returns whether `entry` names a mismatch of `zone` while a grid change removes or restores one of its terminals.
@@ -127,6 +141,7 @@ class RefusalCauseCheck {
   }
 
   const RunAnalysis& analysis_;
+  CoverageIndex coverage_;
   Duration disturbance_memory_;
   TimeSet disturbances_;
   std::map<ZoneId, std::vector<TimeSpan>> fault_spans_;

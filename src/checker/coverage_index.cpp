@@ -21,18 +21,32 @@ bool is_unheard(const NodeTimeline& timeline, TimeSpan span) {
 CoverageIndex::CoverageIndex(const RunAnalysis& analysis, const std::vector<const NodeLog*>& logs)
     : analysis_(analysis) {
   std::map<std::pair<AreaId, NodeId>, std::vector<TimeSpan>> spans;
+  decltype(spans) master_spans;
   for (const NodeLog* log : logs) {
     log->for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
       if (const auto* coverage = std::get_if<CoverageEntry>(&entry)) {
         for (const auto& [substation, from] : coverage->substations) {
           spans[{coverage->area, substation}].push_back({from, coverage->until});
+          if (substation != coverage->reporter) {
+            master_spans[{coverage->area, substation}].push_back({from, coverage->until});
+          }
         }
       }
     });
   }
   for (const auto& [key, substation_spans] : spans) {
     covered_times_[key] = TimeSet(substation_spans);
+    master_times_[key] = TimeSet(master_spans[key]);
   }
+}
+
+bool CoverageIndex::is_superseded(const RefusalEntry& entry) const {
+  const Window& window = entry.refusal.window;
+  const ZoneConfig& zone = analysis_.get_zone(window.zone);
+  const auto covered = master_times_.find({zone.area, entry.reporter});
+  return entry.refusal.reason == RefusalReason::no_holder && covered != master_times_.end() &&
+         covered->second.covers({window.start, window.start + zone.settings.trip_delay +
+                                                   analysis_.get_area(zone.area).timing.window_length});
 }
 
 TimeSet CoverageIndex::find_gaps(AreaId area, NodeId substation) const {
@@ -95,6 +109,16 @@ bool may_lie_in_gap(const RunAnalysis& analysis, const Demand& demand, NodeId su
          are_observers_unheard(onset) ||
          (are_observers_unheard(demand.span) &&
           std::ranges::all_of(analysis.get_area(demand.zone).masters, has_missed_onset));
+}
+
+std::vector<const NodeLog*> collect_final_master_logs(const RunAnalysis& analysis) {
+  std::vector<const NodeLog*> logs;
+  for (const NodeLog& log : analysis.record.final_logs) {
+    if (analysis.is_any_master(log.node) && !log.is_corrupt) {
+      logs.push_back(&log);
+    }
+  }
+  return logs;
 }
 
 std::vector<const NodeLog*> collect_all_logs(const RunRecord& record) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checker/coverage_index.hpp"
 #include "checker/feasibility.hpp"
 #include "core/equipment_ports.hpp"
 
@@ -46,6 +47,11 @@ bool may_be_corrected(const RunAnalysis& analysis, const RefusalEntry& entry) {
   return !analysis.is_any_master(entry.reporter) && std::chrono::abs(offset) >= kMaxTickRegression;
 }
 
+bool is_omitted(const RefusalEntry& entry, const CoverageIndex& coverage,
+                const std::function<bool(const RefusalEntry&)>& is_selected) {
+  return coverage.is_superseded(entry) || (is_selected && !is_selected(entry));
+}
+
 }  // namespace
 
 bool is_unreportable(const RunAnalysis& analysis, const Demand& demand) {
@@ -54,10 +60,11 @@ bool is_unreportable(const RunAnalysis& analysis, const Demand& demand) {
 
 RefusalIndex::RefusalIndex(const RunAnalysis& analysis, const std::function<bool(const RefusalEntry&)>& is_selected)
     : analysis_(analysis) {
+  const CoverageIndex coverage(analysis, collect_final_master_logs(analysis));
   for (const auto& [window, history] : analysis.windows) {
     const SubstationSet zone_substations = get_substations(analysis.get_zone(window.zone).terminals);
     for (const RefusalEntry& refusal : history.refusals) {
-      if (is_selected && !is_selected(refusal)) {
+      if (is_omitted(refusal, coverage, is_selected)) {
         continue;
       }
       // The window's start is a reading of the clock of one of the zone's substations.

@@ -69,6 +69,9 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage&
     } else {
       (substation == kLegacyPeriodId ? legacy_ticks_ : covered_ticks_[substation]) +=
           make_interval(misdated.find_valid_start(entry, from), until);
+      if (substation != entry.reporter) {
+        master_ticks_[substation] += make_interval(misdated.find_valid_start(entry, from), until);
+      }
     }
   }
   const auto members = as_span(entry.substations);
@@ -107,6 +110,14 @@ AreaCoverage::TickSet AreaCoverage::find_covered_ticks(NodeId substation) const 
     ticks -= gaps->second;
   }
   return ticks;
+}
+
+bool AreaCoverage::is_covered_by_masters(NodeId substation, TickInterval ticks) const {
+  const auto covered = master_ticks_.find(substation);
+  const auto interval = make_interval(ticks.from, ticks.until);
+  // The second condition excludes revoked and overwritten time.
+  return covered != master_ticks_.end() && boost::icl::contains(covered->second, interval) &&
+         boost::icl::contains(find_covered_ticks(substation), interval);
 }
 
 std::optional<Tick> AreaCoverage::find_start(const std::set<NodeId>& substations) const {

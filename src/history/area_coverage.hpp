@@ -35,6 +35,9 @@ class AreaCoverage {
   std::optional<Tick> find_end() const { return end_; }
   /// Returns the gaps of `substations` inside `range`, newest first. Gaps with about the same start and end are joined.
   std::vector<CoverageGap> find_gaps(const std::set<NodeId>& substations, TickInterval range) const;
+  /// Returns whether the masters received the frames of `substation` throughout `ticks`, and logged every report of
+  /// them.
+  bool is_covered_by_masters(NodeId substation, TickInterval ticks) const;
 
  private:
   using TickSet = boost::icl::interval_set<Tick::rep>;
@@ -43,6 +46,8 @@ class AreaCoverage {
   TickSet find_covered_ticks(NodeId substation) const;
 
   std::map<NodeId, TickSet> covered_ticks_;
+  /// The part of `covered_ticks_` that masters have logged.
+  std::map<NodeId, TickSet> master_ticks_;
   std::map<NodeId, TickSet> overwritten_gaps_;
   std::map<NodeId, TickSet> outages_;
   /// The time in which releases up to 0.4.0 wrote the logs.

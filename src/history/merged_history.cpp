@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "history/superseded_refusals.hpp"
 #include "history/text_formats.hpp"
 
 namespace wabp {
@@ -375,7 +376,7 @@ std::vector<HistorySource> MergedHistory::get_readable_sources() {
 std::optional<FaultHistory> MergedHistory::read_fault() {
   std::optional<FaultHistory> row;
   do {
-    row = grouper_.read_row([this] { return merge_next_window(); });
+    row = grouper_.read_row([this] { return read_next_window(); });
     if (!row) {
       return std::nullopt;
     }
@@ -450,6 +451,16 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
     }
   }
   return merged;
+}
+
+std::optional<FaultHistory> MergedHistory::read_next_window() {
+  while (std::optional<FaultHistory> window = merge_next_window()) {
+    erase_superseded_refusals(*window, areas_.at(window->catalog->get_area().id).coverage);
+    if (!window->entries.empty()) {
+      return window;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& window) {

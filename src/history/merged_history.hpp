@@ -118,6 +118,8 @@ class MergedHistory {
   void load_page(Cursor& cursor, const LogPage& page);
   /// Returns the union of the cursors' entries for the next window, or nullopt if there is none.
   std::optional<FaultHistory> merge_next_window();
+  /// The same, without superseded refusals.
+  std::optional<FaultHistory> read_next_window();
 
   PageQuery query_;
   FaultGrouper grouper_;

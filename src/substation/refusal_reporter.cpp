@@ -74,7 +74,7 @@ void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, 
   covered_until = to_tick(close_at);
   coverage_.on_suspect({tick, covered_until});
   suspects_.push_back({zone_index, suspect_window, close_at, std::ranges::max(masters_heard_at_) + kHeartbeatTimeout,
-                       get_clock_error()});
+                       get_clock_error(), station_.clock_monitor.is_good() && tick >= repeated_until_});
 }
 
 Duration RefusalReporter::get_clock_error() const {
@@ -151,11 +151,13 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
 }
 
 void RefusalReporter::on_clock_fault(Timestamp now) {
+  repeated_until_ = std::max(repeated_until_, last_tick_);
   masters_heard_at_ = {now, {}};
   holder_heard_at_ = std::min(holder_heard_at_, now);
   last_refusal_at_ = std::min(last_refusal_at_, now);
   for (Suspect& suspect : suspects_) {
     suspect.report_at = now + area_.timing.window_length + kHeartbeatTimeout;
+    suspect.is_date_reliable = false;
   }
 }
 
@@ -166,9 +168,13 @@ Timestamp RefusalReporter::get_silence_deadline() const {
 
 void RefusalReporter::refuse_suspect(const Suspect& suspect, Timestamp now) {
   last_refusal_at_ = now;
-  Refusal refusal{suspect.window, std::ranges::count(is_zone_shared_[suspect.zone_index], false) > 0
-                                      ? RefusalReason::config_mismatch
-                                      : RefusalReason::no_holder};
+  Refusal refusal{suspect.window, RefusalReason::no_holder};
+  if (std::ranges::count(is_zone_shared_[suspect.zone_index], false) > 0) {
+    refusal.reason = RefusalReason::config_mismatch;
+  } else if (!suspect.is_date_reliable) {
+    // The masters' coverage of a wrong or repeated date must not supersede the refusal.
+    refusal.reason = RefusalReason::bad_quality;
+  }
   refusal.window.start = to_tick(suspect.window.start - suspect.clock_error);
   const Timestamp final_at = std::max(refusal.window.start + get_deferral_time(area_.timing),
                                       now - get_clock_error() + kAnnouncementTime + area_.timing.command_deadline);

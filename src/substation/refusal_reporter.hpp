@@ -34,6 +34,8 @@ class RefusalReporter {
     Timestamp report_at;
     /// get_clock_error() at the window's start.
     Duration clock_error{};
+    /// The clock has been trusted since then, and the ticks were no repetition.
+    bool is_date_reliable = false;
   };
 
   void detect_suspect(std::size_t zone_index, Tick tick, std::span<const TerminalRecord> records);
@@ -56,6 +58,8 @@ class RefusalReporter {
   /// For each of `zones_`, whether each master has the same zone, as far as its heartbeats have shown.
   std::vector<std::array<bool, 2>> is_zone_shared_;
   Tick last_tick_;
+  /// The highest tick before a clock fault.
+  Tick repeated_until_;
   /// Oldest first.
   std::vector<Suspect> suspects_;
   Timestamp holder_heard_at_;

@@ -130,9 +130,9 @@ TEST_F(LivePage, MarksBlocksAndShowsNoStateWithoutCurrentData) {
   send_order({"unblock", "--zone", bus});
 
   for (const int signal_number : {SIGSTOP, SIGKILL}) {
-    wait_for_text("#areas tbody tr", ContainsRegex("^0 (protected|degraded) . s area0-"));
+    wait_for_text("#areas tbody tr", ContainsRegex("^0 (protected|degraded) . s (protected|degraded) area0-"));
     monitor->send_signal(signal_number);
-    wait_for_text("#areas tbody tr", ContainsRegex("^0 unknown [0-9]+ s ?$"));
+    wait_for_text("#areas tbody tr", ContainsRegex("^0 unknown [0-9]+ s unknown ?$"));
     wait_for_text("#connection", ContainsRegex("Out of date: the last answer is [0-9]+ s old"));
     wait_for_text("#tiles .good, #areas .good, #map svg .good", "");
     monitor->send_signal(SIGCONT);

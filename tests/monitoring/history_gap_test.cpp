@@ -55,6 +55,28 @@ TEST_F(HistoryGaps, AnswerIsCompleteOnlyIfItsRangeHasNoGap) {
   EXPECT_EQ(query_history({.first = kStart + 7s, .last = kStart + 9999ms})["gaps"], make_gaps(9s, 10s));
 }
 
+TEST_F(HistoryGaps, MastersCoverageSupersedesOnlyASubstationsUnconfirmedRefusal) {
+  const auto make_refusal = [](NodeId reporter, Duration start, RefusalReason reason) {
+    return RefusalEntry{reporter, {{kLoggedZone, 1, to_tick(kStart + start)}, reason}, kStart + start + 500ms};
+  };
+  write_merged_logs({make_coverage_entry(kPrimary, 0s, 5s), make_coverage_entry(kSubstation, 0s, 9s),
+                     make_coverage_entry(kStandby, 7s, 9s), make_refusal(kSubstation, 1s, RefusalReason::no_holder),
+                     make_refusal(kSubstation, 2s, RefusalReason::config_mismatch),
+                     make_refusal(kSubstation, 3s, RefusalReason::bad_quality),
+                     make_refusal(kSubstation, 4s, RefusalReason::no_holder),
+                     make_refusal(kPrimary, 4s, RefusalReason::contradictory_evidence),
+                     make_refusal(kSubstation, 4950ms, RefusalReason::no_holder),
+                     make_refusal(kSubstation, 6s, RefusalReason::no_holder),
+                     make_refusal(kSubstation, 8s, RefusalReason::no_holder)});
+  MergedHistory history(sources, PageQuery{});
+  std::vector<std::int64_t> starts_ms;
+  while (const std::optional<FaultHistory> fault = history.read_fault()) {
+    EXPECT_EQ(fault->entries.size(), 1);
+    starts_ms.push_back((fault->window.start - kStart) / 1ms);
+  }
+  EXPECT_EQ(starts_ms, (std::vector<std::int64_t>{2000, 3000, 4000, 4950, 6000}));
+}
+
 TEST_F(HistoryGaps, ExplanationHasOnlyTheGapsAroundItsFault) {
   write_merged_logs({make_coverage_entry(kPrimary, 0s, 5s), make_coverage_entry(kPrimary, 7s, 9s)});
   EXPECT_TRUE(MergedHistory(sources, Window{kLoggedZone, 1, kStart + 8900ms}).is_complete());

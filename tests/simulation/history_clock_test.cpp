@@ -61,7 +61,7 @@ class HistoryClock : public testing::Test {
   std::vector<Tick> list_substation_refusal_starts() const {
     std::vector<Tick> starts;
     for (const RefusalEntry& entry : read_entries<RefusalEntry>()) {
-      if (entry.refusal.reason == RefusalReason::no_holder) {
+      if (!is_master(record_.description->topology.areas.front(), entry.reporter)) {
         starts.push_back(entry.refusal.window.start);
       }
     }
