@@ -88,3 +88,8 @@ restrikes or spreads along the line. Only waiting for the far end's later sample
 A bus or transformer has no such proof. It trips if the external fault saturates a CT, or its deep voltage change makes a small error count as the rest of a saturated CT.
 
 A withheld pulse uses up its window. A real fault of the same zone that begins after the deadline, and before a healthy checkpoint, then has only that `late` row.
+
+## A false violation that the changed timing exposed
+
+Mixed campaign seed 7 failed with a deadline counted 42 ns too late. **Wrong guess:** that the later tick of a repeated command misled the checker.
+`NodeTimeline::find_true_times` accepts candidates within 1 us, and that of another interval of the clock was 700 ns from the exact one, and was chosen. The more exact of two such candidates now wins.

@@ -162,9 +162,16 @@ std::vector<Timestamp> NodeTimeline::find_true_times(Timestamp node_time) const 
     }
     candidates.push_back(candidate);
   }
-  const auto get_residual = [&](Timestamp candidate) {
-    return std::max<Duration>(std::chrono::abs(candidate + get_clock_offset(candidate) - node_time), 1us);
+  const auto get_error = [&](Timestamp candidate) {
+    return std::chrono::abs(candidate + get_clock_offset(candidate) - node_time);
   };
+  // Another interval's candidate can approximate an instant within the tolerance below, and must not replace it.
+  std::erase_if(candidates, [&, others = candidates](Timestamp candidate) {
+    return std::ranges::any_of(others, [&](Timestamp other) {
+      return std::chrono::abs(other - candidate) <= 2us && get_error(other) < get_error(candidate);
+    });
+  });
+  const auto get_residual = [&](Timestamp candidate) { return std::max<Duration>(get_error(candidate), 1us); };
   const Duration least_residual = get_residual(std::ranges::min(candidates, {}, get_residual));
   // A time that the correction of a slow clock skipped cannot mean a later one, at which the clock was right.
   const bool was_skipped = least_residual > 1us && get_residual(node_time) == least_residual;
