@@ -59,6 +59,25 @@ TEST_P(WeakFaultTest, GradualFaultIsReportedAtAnyRate) {
   }
 }
 
+TEST_P(WeakFaultTest, GradualFaultBehindAnOpenCoreIsReportedBesideAnUnmeteredFeeder) {
+  grid.is_feeder_b_metered = false;
+  grid.fault_position = 1.5;
+  grid.fault_resistance_pu = 0.2;
+  grid.rise_time_ms = 6000;
+  grid.duration_ms = grid.inception_ms + 6300;
+  grid.distort_samples = [](const std::string& instrument, std::size_t core_index, double, PhaseSamples& samples) {
+    samples = instrument == "BC@B" && core_index == 0 ? PhaseSamples{} : samples;
+  };
+  grid.loads_pu = {1, 0.01};
+  const std::vector<ZoneEvent> reports = collect_reports();
+  const auto expect_report = [&] { EXPECT_THAT(reports, testing::Contains("BC")); };
+  if (grid.core_count == 1) {
+    expect_known_failure("a gradual fault behind a failed single core has no row", expect_report);
+  } else {
+    expect_report();
+  }
+}
+
 TEST_P(WeakFaultTest, StandingFaultIsRefusedOnce) {
   grid.rise_time_ms = 3000;
   grid.duration_ms = 6000;
