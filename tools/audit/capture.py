@@ -11,7 +11,7 @@ from typing import Any, Iterator
 from .formats import MILLISECOND, Decoder, decode_messages
 
 NANOSECOND_PCAP_MAGIC = b"\x4d\x3c\xb2\xa1"
-DATAGRAM_PREFIX = b"\xb7\x03"
+DATAGRAM_PREFIX = b"\xb7\x04"
 HEADER = struct.Struct("<2xHH8xq")
 MAC_SIZE = 16
 FRAME_TYPE = 1
