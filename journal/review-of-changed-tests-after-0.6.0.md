@@ -71,3 +71,9 @@ In docs/promises.md, P1 to P5 and P7 read as in 0.6.0. P6 gains the conditions o
 Those are the intended conditions, and the text weakens nothing beyond them.
 
 Three limits are missing from that page: the datagram lifetime for P1, the 2 s of an address for P5, and the checker's exemption from P6 after an outage of the feed.
+
+## Follow-up
+
+Corrected after the review, and not reviewed again: the exemption for a feed outage, the saved marks after a lost log,
+`narrow_paths.toml`, the seeds of `OneCoreSwitchingTest`, and `EpochFall` as an expected failure. The pulse that an
+external fault continues, the epoch's fall with intact disks and the gap that a boot id would show remain open bugs.

@@ -65,9 +65,35 @@ void check_confirmations(const RunAnalysis& analysis, LogImages& images, Report&
   }
 }
 
+/// The end of the peer's log was lost with its host. A mark then needs a recorded confirmation, or an entry from before
+/// that loss, or a later copy.
+void check_marks_after_lost_log(const RunAnalysis& analysis, NodeId master, NodeId peer, LogImages& images,
+                                Report& report) {
+  std::size_t confirmed_count = 0;
+  for (const ReplicationConfirmation& confirmation : analysis.record.traffic.confirmations) {
+    if (confirmation.master == peer) {
+      confirmed_count = std::max<std::size_t>(confirmed_count, confirmation.position.entry_count);
+    }
+  }
+  const TimeSet& unobserved_times = analysis.get_timeline(peer).get_unobserved_times();
+  for (const LogImage& image : images[master]) {
+    const std::size_t saved_count = std::min<std::size_t>(image.log->saved_entry_count, image.entries.size());
+    for (std::size_t index = confirmed_count; index < saved_count; ++index) {
+      const LogImage::Entry& entry = image.entries[index];
+      const auto holds_entry = [&](const LogImage& copy) { return copy.hashes.contains(entry.hash); };
+      if (entry.is_replicated && entry.window && !unobserved_times.intersects({entry.window->start, kNever}) &&
+          std::ranges::none_of(images[peer], holds_entry)) {
+        add_violation(report, Promise::p3, "{} marked {} as saved after the log of {} was lost",
+                      analysis.get_node_name(master), format_entry(analysis, entry), analysis.get_node_name(peer));
+        return;
+      }
+    }
+  }
+}
+
 void check_saved_marks(const RunAnalysis& analysis, NodeId master, NodeId peer, LogImages& images, Report& report) {
-  // A mark has no time, so it may concern the lost end of the peer's log. check_confirmations() judges the rest.
   if (analysis.get_timeline(peer).has_lost_log()) {
+    check_marks_after_lost_log(analysis, master, peer, images, report);
     return;
   }
   const std::vector<LogImage>& copies = images[peer];

@@ -60,7 +60,7 @@ bool is_delayed_by_outage(const RunFacts& facts, const TripSignal& signal) {
   return has_feed_outage(facts, facts.get_substation(signal.breaker), {signal.sent_at, signal.received_at});
 }
 
-bool is_caused_by_feed_outage(const RunFacts& facts, const Window& window) {
+bool is_caused_by_feed_outage(const RunAnalysis& facts, const Window& window) {
   const ZoneConfig& zone = facts.get_zone(window.zone);
   const TimeSpan timer_span{window.start - MeasurementSettings{}.breaker_failure_timeout, window.start};
   if (zone.kind != ZoneKind::breaker_failure || !has_feed_outage(facts, zone.terminals.at(0).substation, timer_span)) {
@@ -72,8 +72,15 @@ bool is_caused_by_feed_outage(const RunFacts& facts, const Window& window) {
     return signal.breaker == zone.terminals[0].terminal &&
            timer_span.widen_by(kFilterMemory, 0s).contains(signal.sent_at);
   };
-  return std::ranges::count_if(facts.record.trip_signals, is_cause) ==
-         std::ranges::count_if(late_signals, is_cause, &LateTripSignal::signal);
+  const auto has_started_timer = [&](const IndexedWindow& other) {
+    const CommandResult* execution = other.second.find_execution(zone.terminals[0].substation);
+    return other.first != window && execution != nullptr &&
+           timer_span.widen_by(kFilterMemory, 0s).contains(execution->true_time) &&
+           std::ranges::count(facts.get_zone(other.first.zone).breakers, zone.terminals[0]) > 0;
+  };
+  return std::ranges::any_of(facts.windows, has_started_timer) &&
+         std::ranges::count_if(facts.record.trip_signals, is_cause) ==
+             std::ranges::count_if(late_signals, is_cause, &LateTripSignal::signal);
 }
 
 void report_outages(const RunFacts& facts, Report& report) {

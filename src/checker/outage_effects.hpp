@@ -15,7 +15,7 @@ bool is_delayed_by_outage(const RunFacts& facts, const TripSignal& signal);
 
 /// Returns whether `window` is a breaker-failure stage, and an outage of that path held back the trip signal that
 /// started the stage's timer.
-bool is_caused_by_feed_outage(const RunFacts& facts, const Window& window);
+bool is_caused_by_feed_outage(const RunAnalysis& facts, const Window& window);
 
 /// Adds a note for the outages of each kind. A run in which no fault was observed becomes invalid.
 void report_outages(const RunFacts& facts, Report& report);

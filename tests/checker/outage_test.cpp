@@ -120,6 +120,27 @@ TEST_F(RealOutage, AnOutageExplainsNoBreakerFailureStageAfterATimelyTripSignal) 
   expect_violation(Promise::p6, "that breaker had not failed");
 }
 
+TEST_F(RealOutage, AnOutageExplainsNoBreakerFailureStageOfAnUncommandedBreaker) {
+  add_tenure();
+  add_trip({.targets = {kWest}});
+  add_trip(kBreakerFailureTrip);
+  add_outage(OutageKind::feed, kMiddle, kInception, kInception + 1s).peer_index = 0;
+  expect_violation(Promise::p6, "that breaker had not failed");
+}
+
+TEST_F(RealOutage, ASavedMarkMayRestOnlyOnTheLostEndOfThePeersLog) {
+  add_tenure();
+  lose_host(kStandby, kInception - 100ms);
+  add_trip();
+  logs[kStandby] = {};
+  logs[kPrimary].saved_entry_count = 1;
+  expect_no_violation();
+  Outage& loss = record.failures.outages.back();
+  loss.from = record.archived_logs.back().at = kInception - 1s;
+  loss.unobserved_until = kInception - 700ms;
+  expect_violation(Promise::p3, "as saved after the log of standby was lost");
+}
+
 TEST_F(RealOutage, TheClockOfAHostWidensNoToleranceOfAnotherArea) {
   Topology& run_topology = record.description->topology;
   run_topology.areas.push_back({.id = AreaId{1}, .masters = {NodeId{5}, NodeId{6}}});
