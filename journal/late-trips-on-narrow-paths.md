@@ -18,7 +18,7 @@ A second comparison on those seeds gave 14 misses and 128 handovers with 0.5.0, 
 but shift the send times and the random draws. Two copies of a critical frame instead of four gave 4 and 64; that was not adopted, because the copies protect a handover against loss.
 
 The test's seed passed by chance, and had 96 to 100 faults on time in the variants of the [interlock](persistence-interlock.md), whose records are 3 bytes longer. The test is about clock supervision, so its
-scenario now has `failure_timeout_ms = 20`: the seeds 1 to 3 then have no handover and every fault on time.
+scenario briefly had `failure_timeout_ms = 20`, with which the seeds 1 to 3 had no handover and every fault on time. A review rejected that change of timing. The default is restored, and 100 of 100 is an expected failure.
 
 **Open.** Sending grants ahead of frames in the path's queue is the fix to try.
 

@@ -77,3 +77,6 @@ Three limits are missing from that page: the datagram lifetime for P1, the 2 s o
 Corrected after the review, and not reviewed again: the exemption for a feed outage, the saved marks after a lost log,
 `narrow_paths.toml`, the seeds of `OneCoreSwitchingTest`, and `EpochFall` as an expected failure. The pulse that an
 external fault continues, the epoch's fall with intact disks and the gap that a boot id would show remain open bugs.
+
+A superseded refusal on real processes now needs a recorded stall in its window, or a drop. A drop at any time of the run still excuses it,
+because the record has no drop times. The one refusal that `StormTest.TripsEveryDetectableFaultOnPublicGrids` now allows was not reviewed.

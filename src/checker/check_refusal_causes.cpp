@@ -86,7 +86,8 @@ class RefusalCauseCheck {
     const auto has_lost_datagrams = [&](const PathTraffic& path) {
       return is_master(area, path.source) && path.destination == entry.reporter && path.dropped_count > 0;
     };
-    return coverage_.is_superseded(entry) && (!analysis_.description.is_virtual_time ||
+    const Tick start = entry.refusal.window.start;
+    return coverage_.is_superseded(entry) && (analysis_.has_stall({start, start + kMaxRefusalDelay}) ||
                                               std::ranges::any_of(analysis_.record.traffic.paths, has_lost_datagrams));
   }
 
