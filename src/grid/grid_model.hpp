@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <boost/describe/class.hpp>
 #include <cmath>
 #include <complex>
@@ -19,6 +20,7 @@ namespace wabp {
 using SubstationIndex = std::uint32_t;
 using BusIndex = std::uint32_t;
 using BranchIndex = std::uint32_t;
+using SwitchIndex = std::uint32_t;
 using Impedance = std::complex<double>;
 
 /// Planar coordinates: x to the east, y to the north.
@@ -51,6 +53,7 @@ struct CurrentTransformer {
 };
 BOOST_DESCRIBE_STRUCT(CurrentTransformer, (), (rating_a, noise_a, accuracy_class))
 
+/// A connectivity node: a busbar section, or a point between switches.
 struct Bus {
   std::string name;
   SubstationIndex substation = 0;
@@ -100,11 +103,24 @@ struct BranchEnd {
 };
 BOOST_DESCRIBE_STRUCT(BranchEnd, (), (ct, reactor_pu))
 
-/// A line or transformer: one protection zone, with a breaker at each end. Its ends may be in one substation.
+/// The winding of a transformer at Branch::buses[2].
+struct ThirdWinding {
+  Winding winding = Winding::delta;
+  /// The lag of buses[2] behind buses[0] in multiples of 30 degrees.
+  int clock_number = 0;
+  /// Continuous rating; 0 if unknown.
+  double rating_mva = 0;
+
+  bool operator==(const ThirdWinding&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(ThirdWinding, (), (winding, clock_number, rating_mva))
+
+/// A line or transformer. Its ends may be in one substation. An end has a breaker and a CT of its own unless its bus is
+/// a node of a Switch; see find_switched_buses().
 struct Branch {
   std::string name;
   BranchKind kind = BranchKind::line;
-  /// The distinct buses at the ends: two, or three or four for a tapped line.
+  /// The distinct buses at the ends: two, three for a three-winding transformer, or three or four for a tapped line.
   std::vector<BusIndex> buses;
   /// With two ends, one section from buses[0] to buses[1]. With more, section i runs from buses[i] to a common
   /// junction, which is not a bus and has no breaker.
@@ -125,14 +141,28 @@ struct Branch {
   std::vector<BranchEnd> ends;
   /// Set if a revision gave the branch its former name in place of the one that its row now gets.
   std::optional<bool> has_restored_name;
+  /// Set for each transformer with three ends. Its `sections` are the arms of the star equivalent.
+  std::optional<ThirdWinding> third_winding;
 };
 BOOST_DESCRIBE_STRUCT(Branch, (),
                       (name, kind, buses, sections, rating_mva, ratio, phase_shift_degrees, from_winding, to_winding,
-                       clock_number, has_stabilizing_winding, ends, has_restored_name))
+                       clock_number, has_stabilizing_winding, ends, has_restored_name, third_winding))
 
 inline double get_total_shift_degrees(const Branch& branch) {
   return branch.phase_shift_degrees + 30.0 * branch.clock_number;
 }
+
+/// The winding and the ideal transformer at one end of a branch: the section's positive-sequence voltage is the bus
+/// voltage divided by `ratio * exp(j * shift_degrees)`.
+struct EndWinding {
+  Winding winding = Winding::grounded_wye;
+  double ratio = 1;
+  double shift_degrees = 0;
+  /// The vector group's part of `shift_degrees`, from 0 to 11 steps of 30 degrees.
+  int clock_number = 0;
+};
+
+EndWinding get_end_winding(const Branch& branch, std::size_t end_index);
 
 /// Returns whether `branch` is a line whose input gives no charging susceptance. No real line has none.
 inline bool has_unknown_charging(const Branch& branch) {
@@ -158,6 +188,22 @@ BOOST_DESCRIBE_STRUCT(Source, (),
                       (bus, rating_mva, active_power_pu, voltage_setpoint_pu, is_slack, subtransient_impedance_pu,
                        zero_sequence_impedance_pu))
 
+enum class SwitchKind : std::uint8_t { breaker, disconnector };
+BOOST_DESCRIBE_ENUM(SwitchKind, breaker, disconnector)
+
+/// A row of breakers.csv: a connection without impedance between two buses of one substation and voltage.
+struct Switch {
+  /// Distinct from the names of all buses, branches and other switches.
+  std::string name;
+  SwitchKind kind = SwitchKind::breaker;
+  /// The columns `from` and `to`.
+  std::array<BusIndex, 2> buses{};
+  bool is_normally_open = false;
+  /// A breaker has a CT at the same point. A disconnector has none.
+  CurrentTransformer ct;
+};
+BOOST_DESCRIBE_STRUCT(Switch, (), (name, kind, buses, is_normally_open, ct))
+
 struct GridModel {
   std::string name;
   double frequency_hz = 60;
@@ -167,6 +213,7 @@ struct GridModel {
   std::vector<Source> sources;
   /// One sentence for each kind of data that the input lacked or that was left out.
   std::vector<std::string> assumptions;
+  std::vector<Switch> switches;
   /// The substations whose positions are derived. It is not stored in a plan.
   std::vector<SubstationIndex> unlocated_substations;
   /// Nor are these: the substations that are named after their first bus, the names that were made unique by the order
@@ -175,9 +222,13 @@ struct GridModel {
   std::set<std::string> numbered_names;
   std::set<BranchIndex> branches_with_omitted_circuit;
 };
-BOOST_DESCRIBE_STRUCT(GridModel, (), (name, frequency_hz, substations, buses, branches, sources, assumptions))
+BOOST_DESCRIBE_STRUCT(GridModel, (), (name, frequency_hz, substations, buses, branches, sources, assumptions, switches))
 
 /// Returns the distinct substations at the ends of `branch` in ascending order.
 std::vector<SubstationIndex> get_branch_substations(const GridModel& grid, const Branch& branch);
+
+/// Returns for each bus whether it is a node of a switch. A branch that ends at such a bus has no breaker or CT of its
+/// own there. A feeder has its own at any bus.
+std::vector<bool> find_switched_buses(const GridModel& grid);
 
 }  // namespace wabp

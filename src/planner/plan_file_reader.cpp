@@ -64,6 +64,7 @@ void check_branch(const JsonReader& json, const Branch& branch, std::size_t bus_
                    "two to four distinct indices into the buses");
   json.check_value(branch.sections.size() == (ends.size() == 2 ? 1 : ends.size()),
                    "one section, or one for each end of a tapped line");
+  json.check_value(!branch.third_winding, "no third_winding");
   json.check_value(branch.ratio > 0, "a positive ratio");
   json.check_value(branch.ends.empty() || branch.ends.size() == ends.size(), "no ends, or one for each bus");
   for (const BranchSection& section : branch.sections) {
@@ -80,6 +81,7 @@ GridModel read_grid(const JsonReader& json) {
       .check_value(grid.substations.size() >= 2 && grid.substations.size() <= kMaxSubstationCount,
                    fmt::format("2 to {} substations", kMaxSubstationCount));
   json.get_member("frequency_hz").check_value(grid.frequency_hz == 50 || grid.frequency_hz == 60, "50 or 60");
+  json.check_value(grid.switches.empty(), "no switches");
   std::size_t index = 0;
   for (const JsonReader& bus : json.get_member("buses").get_elements()) {
     bus.get_member("base_kv").check_value(grid.buses[index].base_kv > 0, "a positive voltage");

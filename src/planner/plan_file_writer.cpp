@@ -84,6 +84,10 @@ OrderedJson encode_plan(const Plan& plan) {
   for (LinkIndex link = 0; link < graph.links.size(); ++link) {
     document["links"][link]["sites"] = encode_names(sites, graph.links[link].sites);
   }
+  // Releases up to 0.6.0 reject the key.
+  if (plan.grid.switches.empty()) {
+    document["grid"].erase("switches");
+  }
   if (plan.delay_range) {
     document["delay_range"] = encode_json(*plan.delay_range);
   }
