@@ -154,6 +154,26 @@ TEST(GridSimulatorTest, RelatedFaultsArePlacedOnAnySeedDuringAStorm) {
   }
 }
 
+TEST(GridSimulatorTest, FaultStrikesTheNamedElementWithTheNamedBreakerStuck) {
+  const Plan& plan = get_test_plan();
+  const ZoneConfig& line = get_branch_zone(plan, 7);
+  const ZoneConfig& bus = get_bus_zone(plan, 90);
+  const TerminalId breaker = line.breakers.back().terminal;
+  const std::string& breaker_name = get_terminal(plan, breaker).config.name;
+  GridRun run({make_event(0s, FaultAction{.element_name = line.name, .stuck_breaker_name = breaker_name}),
+               make_event(2s, FaultAction{.element_name = bus.name, .stuck_breaker_name = breaker_name}),
+               make_event(4s, FaultAction{.stuck_breaker_name = breaker_name})});
+  run.advance_to(2450ms);
+  EXPECT_TRUE(run.read_terminal(breaker).is_breaker_closed);
+  run.advance_to(5s);
+  ASSERT_THAT(run.simulator.get_invalid_reasons(), IsEmpty());
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(run.get_fault(index).zone, index == 1 ? bus.id : line.id);
+    EXPECT_EQ(run.get_fault(index).stuck_breaker, breaker);
+    EXPECT_EQ(get_length_ms(run.get_fault(index).periods[0]) > 453, index != 1);
+  }
+}
+
 TEST(GridSimulatorTest, SmallOrMaskedFaultIsUndetectable) {
   GridRun run(
       {make_event(0s, FaultAction{.type = FaultType::ag, .resistance_ohm = 10'000}),

@@ -5,6 +5,22 @@
 
 namespace wabp {
 
+std::optional<TerminalId> find_breaker(const Plan& plan, std::string_view name) {
+  const auto terminal =
+      std::ranges::find_if(plan.terminals, [&](const PlanTerminal& other) { return other.config.name == name; });
+  return terminal == plan.terminals.end() ? std::nullopt : std::optional(terminal->config.id);
+}
+
+std::vector<ZoneId> find_named_elements(const Plan& plan, std::string_view name) {
+  std::vector<ZoneId> zones;
+  for (const ZoneConfig& zone : plan.zones) {
+    if (zone.kind != ZoneKind::breaker_failure && zone.name == name) {
+      zones.push_back(zone.id);
+    }
+  }
+  return zones;
+}
+
 ElementIndex::ElementIndex(const Plan& plan, std::uint64_t seed)
     : plan_(plan), seed_(seed), has_source_(plan.grid.buses.size()) {
   for (const Source& source : plan.grid.sources) {
@@ -76,6 +92,28 @@ std::optional<ZoneId> ElementIndex::find_opposite_zone(const FaultPlacement& pla
 
 bool ElementIndex::has_network_infeed(const FaultPlacement& placement, const TerminalPredicate& is_usable) const {
   return find_opposite_zone(placement) && find_infeed_path(placement, is_usable);
+}
+
+std::vector<FaultPlacement> ElementIndex::find_named_placements(const FaultAction& action) const {
+  const std::optional<TerminalId> stuck_breaker = find_breaker(plan_, action.stuck_breaker_name);
+  std::vector<ZoneId> zones = find_named_elements(plan_, action.element_name);
+  if (action.element_name.empty() && stuck_breaker) {
+    std::ranges::copy(get_terminal_zones(*stuck_breaker), std::back_inserter(zones));
+  }
+  const auto is_other_kind = [&](ZoneId zone) { return !is_of_kind(get_zone(zone), action.element); };
+  if (!std::ranges::all_of(zones, is_other_kind)) {
+    std::erase_if(zones, is_other_kind);
+  }
+  std::vector<FaultPlacement> placements;
+  for (const ZoneId zone : zones) {
+    const bool has_stuck_breaker = stuck_breaker && has_terminal(zone, *stuck_breaker);
+    for (const ZoneTerminal& end : get_zone(zone).terminals) {
+      if (!has_stuck_breaker || end.terminal == stuck_breaker) {
+        placements.push_back({zone, end.terminal});
+      }
+    }
+  }
+  return placements;
 }
 
 std::vector<FaultPlacement> ElementIndex::find_related_placements(const FaultPlacement& base,

@@ -19,6 +19,11 @@ struct FaultPlacement {
   TerminalId terminal{};
 };
 
+std::optional<TerminalId> find_breaker(const Plan& plan, std::string_view name);
+
+/// Returns the zones of the lines, transformers and buses that have `name`.
+std::vector<ZoneId> find_named_elements(const Plan& plan, std::string_view name);
+
 /// Answers the topological queries of fault placement. An element is identified by its zone.
 class ElementIndex {
  public:
@@ -33,6 +38,8 @@ class ElementIndex {
   /// Returns the elements of a kind that `area` owns or, if it owns none, that end in it. Their order is random but
   /// fixed, and is the rank of a storm's Zipf distribution.
   const std::vector<ZoneId>& get_elements(AreaId area, FaultElement kind);
+  /// Returns the placements on the element that `action` names or, without one, at its stuck breaker.
+  std::vector<FaultPlacement> find_named_placements(const FaultAction& action) const;
   /// Returns the placements that have the element kind and the relation of `action` to `base`.
   std::vector<FaultPlacement> find_related_placements(const FaultPlacement& base, const FaultAction& action) const;
 

@@ -36,10 +36,16 @@ void FaultInjector::inject_fault(const PlannedFault& planned, const FaultPlaceme
       record.necessary_breakers.push_back(breaker.terminal);
     }
   }
-  if (action.stuck_breaker) {
+  if (!action.stuck_breaker_name.empty()) {
+    record.stuck_breaker = find_breaker(system_.plan, action.stuck_breaker_name).value();
+  } else if (action.stuck_breaker) {
     record.stuck_breaker = placement.terminal;
-    system_.switchgear.set_condition(placement.terminal, BreakerCondition::stuck, true);
-    for (const ZoneTerminal& breaker : get_breaker_failure_zone(system_.plan, placement.terminal).breakers) {
+  }
+  if (record.stuck_breaker) {
+    system_.switchgear.set_condition(*record.stuck_breaker, BreakerCondition::stuck, true);
+  }
+  if (std::ranges::count(fault.isolating_breakers, record.stuck_breaker) > 0) {
+    for (const ZoneTerminal& breaker : get_breaker_failure_zone(system_.plan, *record.stuck_breaker).breakers) {
       fault.isolating_breakers.push_back(breaker.terminal);
     }
   }
@@ -169,9 +175,13 @@ void FaultInjector::end_period(const ActiveFault& fault) {
   record.periods.back().cleared_by = system_.switchgear.find_opening_origin(fault.isolating_breakers);
   const bool is_first_period = record.periods.size() == 1;
   if (is_first_period && record.stuck_breaker) {
-    system_.timeline.schedule_after(kStuckBreakerIsolationDelay, [this, terminal = *record.stuck_breaker] {
+    const TerminalId terminal = *record.stuck_breaker;
+    const bool is_isolating = std::ranges::count(fault.isolating_breakers, terminal) > 0;
+    system_.timeline.schedule_after(kStuckBreakerIsolationDelay, [this, terminal, is_isolating] {
       system_.switchgear.set_condition(terminal, BreakerCondition::stuck, false);
-      system_.switchgear.open_breaker(terminal);
+      if (is_isolating) {
+        system_.switchgear.open_breaker(terminal);
+      }
     });
   }
   if (is_first_period && fault.action->reclose_after) {

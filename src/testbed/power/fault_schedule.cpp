@@ -67,6 +67,9 @@ std::optional<TerminalId> FaultSchedule::find_fault_terminal(std::string_view fa
 }
 
 std::vector<FaultPlacement> FaultSchedule::list_placements(const PlannedFault& fault) {
+  if (fault.action.has_named_plant()) {
+    return elements_.find_named_placements(fault.action);
+  }
   std::vector<FaultPlacement> placements;
   for (const ZoneId zone : elements_.get_elements(fault.area, fault.action.element)) {
     for (const ZoneTerminal& end : elements_.get_zone(zone).terminals) {
@@ -77,7 +80,9 @@ std::vector<FaultPlacement> FaultSchedule::list_placements(const PlannedFault& f
 }
 
 void FaultSchedule::place_in_advance(PlannedFault& fault, std::vector<FaultPlacement> candidates) {
-  std::shuffle(candidates.begin(), candidates.end(), random_.get_engine());
+  if (fault.action.element_name.empty()) {
+    std::shuffle(candidates.begin(), candidates.end(), random_.get_engine());
+  }
   int best_penalty = std::numeric_limits<int>::max();
   for (auto candidate = candidates.begin(); candidate != candidates.end() && best_penalty > 0; ++candidate) {
     const int penalty = compute_penalty(fault, *candidate).value_or(best_penalty);

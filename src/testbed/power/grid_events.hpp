@@ -48,6 +48,12 @@ struct FaultAction {
   /// Name of another fault, or empty.
   std::string relative_to;
   FaultRelation relation = FaultRelation::same;
+  /// If not empty, the element of this name instead of a drawn one. `element` selects among elements of one name.
+  std::string element_name;
+  /// If not empty, the breaker of this name does not open, whatever `stuck_breaker` says.
+  std::string stuck_breaker_name;
+
+  bool has_named_plant() const { return !element_name.empty() || !stuck_breaker_name.empty(); }
 };
 
 struct StormAction {

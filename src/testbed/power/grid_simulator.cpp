@@ -46,6 +46,20 @@ std::chrono::milliseconds select_adaptive_step(std::chrono::milliseconds base_st
   return (is_untripped ? 3 : 1) * Switchgear::kMaxOpeningStep;
 }
 
+std::string describe_missing_element(const PlannedFault& fault) {
+  const FaultAction& action = fault.action;
+  if (!action.relative_to.empty()) {
+    return fmt::format("no {} has the relation '{}' to fault '{}'", get_name(action.element), get_name(action.relation),
+                       action.relative_to);
+  }
+  if (action.has_named_plant()) {
+    return fmt::format("another fault strikes {} within 400 ms", action.element_name.empty()
+                                                                     ? "the element at " + action.stuck_breaker_name
+                                                                     : action.element_name);
+  }
+  return fmt::format("area {} has no energized, unfaulted {}", to_underlying(fault.area), get_name(action.element));
+}
+
 }  // namespace
 
 class GridSimulator::Implementation {
@@ -103,16 +117,10 @@ class GridSimulator::Implementation {
   }
 
   void start_fault(const PlannedFault& fault) {
-    const FaultAction& action = fault.action;
     const auto placement = fault.is_placed_in_advance() ? fault.placement : draw_settled_placement(fault);
     const auto is_closed = [this](TerminalId end) { return system_.solver.is_breaker_closed(end); };
     if (!placement) {
-      report_unplaced(fault.event_index, fault.at,
-                      action.relative_to.empty()
-                          ? fmt::format("area {} has no energized, unfaulted {}", to_underlying(fault.area),
-                                        get_name(action.element))
-                          : fmt::format("no {} has the relation '{}' to fault '{}'", get_name(action.element),
-                                        get_name(action.relation), action.relative_to));
+      report_unplaced(fault.event_index, fault.at, describe_missing_element(fault));
     } else if (!elements_.find_supply_path(placement->zone, is_closed)) {
       report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is de-energized");
     } else if (!fault.repeats_element() && injector_.is_faulted(placement->zone)) {

@@ -114,9 +114,20 @@ class EventReader {
     if (reader_.read_optional("relative_to", action.relative_to)) {
       check_fault_name("relative_to", action.relative_to);
     }
+    read_plant_name("stuck_breaker_name", action.stuck_breaker_name);
+    if (read_plant_name("element_name", action.element_name) && !action.relative_to.empty()) {
+      reader_.throw_error("element_name", "this key excludes relative_to");
+    }
     if (reader_.read_optional("relation", action.relation)) {
       require_key(!action.relative_to.empty(), "relation", "relative_to");
     }
+  }
+
+  bool read_plant_name(std::string_view key, std::string& name) {
+    if (reader_.read_optional(key, name) && name.empty()) {
+      reader_.throw_error(key, "expected a name");
+    }
+    return !name.empty();
   }
 
   void read_keys(StormAction& action) {

@@ -5,6 +5,7 @@
 
 #include "core/errors.hpp"
 #include "planner/zone_settings.hpp"
+#include "testbed/power/element_index.hpp"
 
 namespace wabp {
 namespace {
@@ -19,21 +20,31 @@ void check_node_name(const Plan& plan, const ScenarioEvent& event, std::string_v
 }
 
 void check_terminal_name(const Plan& plan, const ScenarioEvent& event, const std::string& target) {
-  const auto has_name = [&](const PlanTerminal& terminal) { return terminal.config.name == target; };
   const std::optional<NodeId> node = find_node(plan, target);
   if (!target.empty() && !target.starts_with("terminal:") && (!node || get_node(plan, *node).is_master) &&
-      std::none_of(plan.terminals.begin(), plan.terminals.end(), has_name)) {
+      !find_breaker(plan, target)) {
     throw InputError(
         fmt::format(R"({}: target = "{}": no terminal or substation has this name)", event.location, target));
   }
 }
 
 void check_order_target(const Plan& plan, const ScenarioEvent& event, const OrderEvent& order) {
-  const auto has_name = [&](const PlanTerminal& terminal) { return terminal.config.name == order.target.name; };
   if (order.target.kind == NodeSelector::Kind::node && find_named_zone(plan, order) == nullptr &&
-      std::ranges::none_of(plan.terminals, has_name)) {
+      !find_breaker(plan, order.target.name)) {
     throw InputError(fmt::format(R"({}: target = "{}": no {}terminal has this name)", event.location, order.target.name,
                                  order.scope == BlockScope::zone ? "zone or " : ""));
+  }
+}
+
+void check_plant_names(const Plan& plan, const ScenarioEvent& event, const FaultAction& fault) {
+  if (!fault.element_name.empty() && find_named_elements(plan, fault.element_name).empty()) {
+    throw InputError(
+        fmt::format(R"({}: element_name = "{}": expected the name of a line, transformer or bus, such as "{}")",
+                    event.location, fault.element_name, plan.zones.front().name));
+  }
+  if (!fault.stuck_breaker_name.empty() && !find_breaker(plan, fault.stuck_breaker_name)) {
+    throw InputError(fmt::format(R"({}: stuck_breaker_name = "{}": expected the name of a breaker, such as "{}")",
+                                 event.location, fault.stuck_breaker_name, plan.terminals.front().config.name));
   }
 }
 
@@ -48,6 +59,8 @@ void check_event(const Plan& plan, const ScenarioEvent& event) {
     check_node_name(plan, event, "peer", node_action->peer);
   } else if (const auto* order = std::get_if<OrderEvent>(&event.action)) {
     check_order_target(plan, event, *order);
+  } else if (const auto* fault = std::get_if<FaultAction>(grid_action)) {
+    check_plant_names(plan, event, *fault);
   } else if (const auto* failure = std::get_if<InstrumentFailureAction>(grid_action)) {
     check_terminal_name(plan, event, failure->target);
   } else if (const auto* open_end = std::get_if<OpenEndAction>(grid_action)) {
