@@ -6,15 +6,13 @@
 
 #include "core/identifiers.hpp"
 #include "core/time.hpp"
+#include "core/traffic_class.hpp"
 
 namespace wabp {
 
 using ByteSpan = std::span<const std::uint8_t>;
 
 inline constexpr std::size_t kMaxDatagramSize = 1200;
-
-/// Commands, authority messages and frames that may complete a decision are `urgent`.
-enum class TrafficClass : std::uint8_t { bulk, urgent };
 
 /// Unreliable datagram delivery.
 class Transport {

@@ -78,7 +78,7 @@ void DryRunSender::send_heartbeat(std::size_t link_index, const MasterHeartbeat&
   encoder.write_with_type_code(heartbeat);
   encoder.write_with_type_code(run);
   if (has_content && !needs_relay && encoder.is_valid()) {
-    endpoint_.send_payload(substation, encoder.get_bytes(), TrafficClass::urgent, now);
+    endpoint_.send_payload(substation, encoder.get_bytes(), TrafficClass::critical, now);
     return;
   }
   // A heartbeat describes the direct path, so it takes no detour.

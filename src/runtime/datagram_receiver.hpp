@@ -10,6 +10,8 @@ struct ReceivedDatagram {
   SocketAddress source;
   /// Kernel receive time.
   Timestamp received_at;
+  /// See UdpSocketOptions::reads_traffic_class.
+  TrafficClass traffic_class{};
 };
 
 /// A queue of incoming UDP datagrams that never blocks.

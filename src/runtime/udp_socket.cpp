@@ -9,6 +9,9 @@
 namespace wabp {
 namespace {
 
+/// The DSCP is the upper six bits of the IPv4 type-of-service byte.
+constexpr unsigned kDscpShift = 2;
+
 bool set_socket_option(int descriptor, int option, int value) {
   return ::setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof value) == 0;
 }
@@ -40,6 +43,15 @@ Timestamp get_receive_time(msghdr& header, const KernelTimes& now) {
   return now.convert_timestamp(from_timespec(time));
 }
 
+TrafficClass get_received_class(msghdr& header) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
+      return classify_dscp(*CMSG_DATA(control) >> kDscpShift);
+    }
+  }
+  return TrafficClass::bulk;
+}
+
 }  // namespace
 
 UdpSocket::UdpSocket(const SocketAddress& local_address, const UdpSocketOptions& options)
@@ -51,6 +63,10 @@ UdpSocket::UdpSocket(const SocketAddress& local_address, const UdpSocketOptions&
       batch_(options.batch_size) {
   set_buffer_sizes(get_descriptor(), buffer_size_);
   set_socket_option(get_descriptor(), SO_TIMESTAMPNS, 1);
+  if (const int is_enabled = 1; options.reads_traffic_class) {
+    check_system_call(::setsockopt(get_descriptor(), IPPROTO_IP, IP_RECVTOS, &is_enabled, sizeof is_enabled),
+                      "IP_RECVTOS");
+  }
   const sockaddr_in native = to_native_address(local_address);
   const std::string operation = "cannot bind UDP address " + to_string(local_address);
   check_system_call(::bind(get_descriptor(), reinterpret_cast<const sockaddr*>(&native), sizeof native), operation);
@@ -90,14 +106,14 @@ bool UdpSocket::send_datagram(const SocketAddress& destination, ByteSpan datagra
   iovec buffer{const_cast<std::uint8_t*>(datagram.data()), datagram.size()};
   msghdr header{.msg_name = &native, .msg_namelen = sizeof native, .msg_iov = &buffer, .msg_iovlen = 1};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control_buffer{};
-  if (traffic_class == TrafficClass::urgent) {
+  if (traffic_class != TrafficClass::bulk) {
     header.msg_control = control_buffer.data();
     header.msg_controllen = control_buffer.size();
     cmsghdr* control = CMSG_FIRSTHDR(&header);
     control->cmsg_len = CMSG_LEN(sizeof(int));
     control->cmsg_level = IPPROTO_IP;
     control->cmsg_type = IP_TOS;
-    const int type_of_service = IPTOS_DSCP_EF;
+    const int type_of_service = get_dscp(traffic_class) << kDscpShift;
     std::memcpy(CMSG_DATA(control), &type_of_service, sizeof type_of_service);
   }
   return ::sendmsg(send_descriptor_.get() >= 0 ? send_descriptor_.get() : get_descriptor(), &header, 0) >= 0;
@@ -125,7 +141,8 @@ std::span<const ReceivedDatagram> UdpSocket::receive_batch() {
     const ReceiveSlot& slot = slots_[index];
     batch_[index] = {.bytes = {static_cast<const std::uint8_t*>(slot.buffer.iov_base), headers_[index].msg_len},
                      .source = from_native_address(slot.source),
-                     .received_at = get_receive_time(headers_[index].msg_hdr, now)};
+                     .received_at = get_receive_time(headers_[index].msg_hdr, now),
+                     .traffic_class = get_received_class(headers_[index].msg_hdr)};
     reset_header(index);
   }
   return std::span(batch_).first(count);

@@ -16,6 +16,8 @@ struct UdpSocketOptions {
   std::size_t max_datagram_size = kMaxDatagramSize;
   /// Size of each kernel buffer. Without CAP_NET_ADMIN, net.core.rmem_max and wmem_max limit it.
   int buffer_size = 4 << 20;
+  /// Sets ReceivedDatagram::traffic_class from the DSCP.
+  bool reads_traffic_class = false;
 };
 
 /// A bound, non-blocking UDP socket.
@@ -31,7 +33,7 @@ class UdpSocket final : public DatagramReceiver {
   /// Sets the destination of datagrams that have no address. Throws std::system_error.
   void connect_to(const SocketAddress& destination) const;
 
-  /// Returns false if the kernel did not take the datagram. Urgent datagrams have the DSCP Expedited Forwarding.
+  /// Returns false if the kernel did not take the datagram. It has the DSCP of `traffic_class`.
   bool send_datagram(const SocketAddress& destination, ByteSpan datagram,
                      TrafficClass traffic_class = TrafficClass::bulk) const;
 
@@ -45,7 +47,7 @@ class UdpSocket final : public DatagramReceiver {
   struct ReceiveSlot {
     sockaddr_in source{};
     iovec buffer{};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(1)> control{};
   };
 
   void reset_header(std::size_t index);

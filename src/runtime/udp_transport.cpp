@@ -40,11 +40,11 @@ Timestamp UdpTransport::send_datagram(NodeId destination, ByteSpan datagram, Tra
 void UdpTransport::queue_retry(const SocketAddress& destination, ByteSpan datagram, TrafficClass traffic_class) {
   if (retries_.size() == kMaxRetryCount) {
     ++counters_.abandoned_datagrams;
-    const auto bulk_retry = std::ranges::find(retries_, TrafficClass::bulk, &Retry::traffic_class);
-    if (traffic_class == TrafficClass::bulk || bulk_retry == retries_.end()) {
+    const auto lowest = std::ranges::min_element(retries_, {}, &Retry::traffic_class);
+    if (lowest->traffic_class >= traffic_class) {
       return;
     }
-    retries_.erase(bulk_retry);
+    retries_.erase(lowest);
   }
   retries_.push_back({.destination = destination,
                       .traffic_class = traffic_class,

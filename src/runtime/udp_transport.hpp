@@ -12,7 +12,7 @@ namespace wabp {
 /// A node's socket and the addresses of its peers. As a Pollable, it retries the datagrams that the kernel refused.
 class UdpTransport final : public Transport, public Pollable {
  public:
-  /// Most datagrams that wait for a retry. An urgent one displaces a bulk one.
+  /// Most datagrams that wait for a retry. One of a higher class displaces the oldest of the lowest.
   static constexpr std::size_t kMaxRetryCount = 64;
 
   UdpTransport(const RuntimeConfig& config, const UdpSocketOptions& options);

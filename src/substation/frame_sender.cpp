@@ -100,7 +100,7 @@ void FrameSender::flush_frames(Timestamp now) {
   if (frames.empty()) {
     return;
   }
-  send_frames(frames, urgency == Urgency::none ? TrafficClass::bulk : TrafficClass::urgent, now);
+  send_frames(frames, urgency == Urgency::none ? TrafficClass::routine : TrafficClass::urgent, now);
   for (int count = 1; urgency == Urgency::critical && count < kCriticalCopyCount; ++count) {
     send_frames(frames, TrafficClass::urgent, now);
   }

@@ -11,12 +11,19 @@ namespace {
 /// Four heartbeat intervals.
 constexpr Duration kIsolationTimeout = 200ms;
 
+template <class T>
+constexpr TrafficClass select_traffic_class() {
+  using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, AuditCopy, AuditReceipt>;
+  using RoutineMessage = std::variant<Frame, MasterHeartbeat, SubstationHeartbeat, OrderSync, OrderQuery, PathProbe>;
+  using UrgentMessage = std::variant<ForwardedEvidence, RefusalNotice>;
+  return AlternativeOf<T, BulkMessage>      ? TrafficClass::bulk
+         : AlternativeOf<T, RoutineMessage> ? TrafficClass::routine
+         : AlternativeOf<T, UrgentMessage>  ? TrafficClass::urgent
+                                            : TrafficClass::critical;
+}
+
 TrafficClass get_traffic_class(const Message& message) {
-  using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, Frame, MasterHeartbeat, SubstationHeartbeat,
-                                                OrderSync, OrderQuery, AuditCopy, AuditReceipt, PathProbe>;
-  return std::visit(
-      []<class T>(const T&) { return AlternativeOf<T, BulkMessage> ? TrafficClass::bulk : TrafficClass::urgent; },
-      message);
+  return std::visit([]<class T>(const T&) { return select_traffic_class<T>(); }, message);
 }
 
 }  // namespace

@@ -47,6 +47,19 @@ TEST_F(EventLoopTest, ReportsABacklogUntilTheSocketIsDrained) {
   EXPECT_GE(node.drained_until, after_sends);
 }
 
+TEST(UdpSocketTest, CarriesEachTrafficClassInTheDscp) {
+  UdpSocket socket{SocketAddress{}, {.batch_size = 1, .reads_traffic_class = true}};
+  for (const TrafficClass traffic_class :
+       {TrafficClass::critical, TrafficClass::bulk, TrafficClass::urgent, TrafficClass::routine}) {
+    ASSERT_TRUE(socket.send_datagram(socket.get_local_address(), std::vector<std::uint8_t>(1), traffic_class));
+    pollfd descriptor{.fd = socket.get_descriptor(), .events = POLLIN};
+    wait_for_events({&descriptor, 1}, 30s);
+    const std::span<const ReceivedDatagram> batch = socket.receive_batch();
+    ASSERT_EQ(batch.size(), 1);
+    EXPECT_EQ(batch.front().traffic_class, traffic_class);
+  }
+}
+
 TEST_F(EventLoopTest, KeepsAnOversizedDatagramRecognizable) {
   send_bytes(5000, TrafficClass::urgent);
   loop.run_iteration();
