@@ -14,7 +14,7 @@
 
 namespace wabp {
 
-/// Each breaker has a `breaker_failure` zone of its own, whose windows are stage 2.
+/// Each terminal has a `breaker_failure` zone of its own, whose windows are stage 2.
 enum class ZoneKind : std::uint8_t { line, transformer, bus, breaker_failure };
 BOOST_DESCRIBE_ENUM(ZoneKind, line, transformer, bus, breaker_failure)
 
@@ -37,6 +37,24 @@ struct FormerArea {
 };
 BOOST_DESCRIBE_STRUCT(FormerArea, (), (area, until_revision, was_in_initial_shadow_mode))
 
+/// The terminals around one node at which a line or transformer ends, and their breakers.
+struct ZoneEnd {
+  std::vector<TerminalId> terminals;
+  std::vector<TerminalId> breakers;
+
+  bool operator==(const ZoneEnd&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(ZoneEnd, (), (terminals, breakers))
+
+/// The breakers at the other ends of the line or transformer in front of `terminal`.
+struct FarBreakers {
+  TerminalId terminal{};
+  std::vector<TerminalId> breakers;
+
+  bool operator==(const FarBreakers&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(FarBreakers, (), (terminal, breakers))
+
 struct ZoneConfig {
   ZoneId id{};
   std::string name;
@@ -44,7 +62,8 @@ struct ZoneConfig {
   AreaId area{};
   /// The terminals whose records the fault rule requires.
   std::vector<ZoneTerminal> terminals;
-  /// The breakers that a decision trips: `terminals`, or for a breaker failure all others of both adjacent zones.
+  /// The breakers that a decision may trip: those of `terminals`, or for a breaker failure all others of both adjacent
+  /// zones.
   std::vector<ZoneTerminal> breakers;
   ZoneSettings settings;
   /// Also accepted by a substation, so that settings can be changed one node at a time.
@@ -58,10 +77,14 @@ struct ZoneConfig {
   std::optional<std::uint32_t> ownership_id;
   /// A revision gave the zone a breaker whose earlier blocks only other areas hold.
   std::optional<bool> has_gained_breaker;
+  /// Every end of a line or transformer of which one end has several terminals, a disconnector or an opposite terminal.
+  std::optional<std::vector<ZoneEnd>> ends;
+  /// Of a breaker failure: one element for each side of the breaker whose line or transformer has a disconnector.
+  std::optional<std::vector<FarBreakers>> far_breakers;
 };
 BOOST_DESCRIBE_STRUCT(ZoneConfig, (),
                       (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas, plant_tag,
-                       ownership_id, has_gained_breaker))
+                       ownership_id, has_gained_breaker, ends, far_breakers))
 
 struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.

@@ -16,6 +16,10 @@ namespace wabp {
 inline constexpr std::size_t kMaxZoneTerminals = 64;
 /// Most ends of one line or transformer, and so the most substations that one zone involves.
 inline constexpr std::size_t kMaxZoneSubstations = 4;
+/// Most terminals of one line or transformer.
+inline constexpr std::size_t kMaxBranchTerminals = 8;
+/// Most terminals of a zone outside the substation of any of its breakers. A command carries their records.
+inline constexpr std::size_t kMaxRemoteTerminals = 4;
 inline constexpr std::size_t kMaxZoneBreakers = kMaxZoneTerminals + kMaxZoneSubstations;
 
 struct Window {

@@ -11,7 +11,7 @@ enum class NodeId : std::uint16_t {};
 enum class AreaId : std::uint16_t {};
 enum class BusId : std::uint32_t {};
 enum class ZoneId : std::uint32_t {};
-/// A connection to a bus section with its current transformers and its breaker. Also identifies that breaker.
+/// A CT with an orientation, and its breaker. Also identifies that breaker, except with TerminalConfig::opposite_of.
 enum class TerminalId : std::uint32_t {};
 
 /// One unbroken tenure of authority. Its parity is the holder's index in AreaConfig::masters; 0 means none.

@@ -77,6 +77,8 @@ struct TerminalMeasurement : CoreMeasurement {
   bool shares_voltage_unit = false;
   /// False if `is_breaker_closed` is only assumed, because no input gives a valid position.
   bool has_position = true;
+  /// Bit `index`: a valid position input reads TerminalConfig::disconnectors[`index`] as open.
+  std::uint8_t open_disconnectors = 0;
 };
 
 /// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.

@@ -15,8 +15,10 @@ struct BusConfig {
   std::string name;
   /// Nominal line-to-line voltage.
   double base_kv = 0;
+  /// A line or transformer ends here without a CT of its own. The node has a VT, but no current sum and no bus zone.
+  std::optional<bool> is_junction;
 };
-BOOST_DESCRIBE_STRUCT(BusConfig, (), (id, name, base_kv))
+BOOST_DESCRIBE_STRUCT(BusConfig, (), (id, name, base_kv, is_junction))
 
 /// A `feeder` terminal connects a bus section's generation, load and shunts; it is in no line or transformer zone.
 enum class TerminalKind : std::uint8_t { line, transformer, feeder };
@@ -35,12 +37,21 @@ struct BranchImpedance {
 BOOST_DESCRIBE_STRUCT(BranchImpedance, (),
                       (resistance_pu, reactance_pu, zero_sequence_resistance_pu, zero_sequence_reactance_pu, share))
 
+inline constexpr std::size_t kMaxTerminalDisconnectors = 4;
+
+/// A disconnector whose position is an input of a terminal.
+struct DisconnectorConfig {
+  std::string name;
+};
+BOOST_DESCRIBE_STRUCT(DisconnectorConfig, (), (name))
+
+/// A CT with an orientation. Its current is positive from `bus`, whose VT it uses, into its element.
 struct TerminalConfig {
   TerminalId id{};
   std::string name;
   TerminalKind kind = TerminalKind::line;
   BusId bus{};
-  /// The other substations of the terminal's line or transformer, in ascending order.
+  /// The other substations of the lines and transformers on both sides of the terminal's breaker, in ascending order.
   std::vector<NodeId> remote_substations;
   /// This terminal's share of the element's positive-sequence and zero-sequence charging susceptance.
   double charging_susceptance_pu = 0;
@@ -66,10 +77,17 @@ struct TerminalConfig {
   std::optional<double> reactor_pu;
   /// The part of `phase_shift_degrees` that is the vector group's, in steps of 30 degrees. A-C-B rotation negates it.
   std::optional<int> clock_number;
+  /// The terminal with the same CT and breaker in the opposite orientation. That terminal has the inputs, and its id is
+  /// the breaker's.
+  std::optional<TerminalId> opposite_of;
+  /// In series between the terminal's end and its line or transformer, so that any open one isolates the element.
+  std::optional<std::vector<DisconnectorConfig>> disconnectors;
+
+  TerminalId get_breaker() const { return opposite_of.value_or(id); }
 };
 BOOST_DESCRIBE_STRUCT(TerminalConfig, (),
                       (id, name, kind, bus, remote_substations, charging_susceptance_pu, zero_sequence_susceptance_pu,
                        ratio, phase_shift_degrees, removes_zero_sequence, impedance, has_source, ct_rating_a,
-                       ct_noise_a, unknown_charging_pu, reactor_pu, clock_number))
+                       ct_noise_a, unknown_charging_pu, reactor_pu, clock_number, opposite_of, disconnectors))
 
 }  // namespace wabp

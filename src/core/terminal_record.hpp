@@ -206,6 +206,20 @@ struct MonitorState {
   bool operator==(const MonitorState&) const = default;
 };
 
+/// A terminal's relation to the switchgear at its end of a line or transformer.
+struct EndState {
+  /// 1 plus the index in ZoneConfig::ends if that end has several terminals, and otherwise 0.
+  std::uint8_t number = 0;
+  /// A disconnector between the terminal and its element reads open, and no current has contradicted that.
+  bool is_isolated = false;
+  /// Only with TerminalFlag::breaker_failed: the stage omits the ZoneConfig::far_breakers of this terminal, or of the
+  /// opposite one.
+  bool omits_far_breakers = false;
+  bool omits_opposite_far_breakers = false;
+
+  bool operator==(const EndState&) const = default;
+};
+
 /// One terminal's state at one tick.
 struct TerminalRecord {
   TerminalId terminal{};
@@ -243,6 +257,8 @@ struct TerminalRecord {
   MonitorState monitor_state{};
   /// At the terminal of a line or transformer, with has_current_change().
   std::optional<CurrentSamples> samples;
+  /// Encoded only if it is not the default.
+  EndState end{};
 
   /// Returns whether the terminal's branch ends at another substation, which has another clock.
   bool has_voltage_angles() const {

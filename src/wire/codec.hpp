@@ -63,13 +63,18 @@ struct EncodedDirection {
   MonitorState monitor_state{};
 };
 
-/// TerminalRecord::checkpoints of `record`. The high bits of their count hold or announce two later fields.
+/// TerminalRecord::checkpoints of `record`. The high bits of their count hold or announce three later fields.
 template <class Record>
 struct EncodedCheckpoints {
   Record& record;
 };
 inline constexpr std::uint8_t kHasLineVoltagesBit = 1U << 7U;
 inline constexpr std::uint8_t kHasBusMismatchBit = 1U << 6U;
+/// TerminalRecord::end follows the count, in one byte.
+inline constexpr std::uint8_t kHasEndStateBit = 1U << 5U;
+inline constexpr std::uint8_t kIsIsolatedBit = 1U << 5U;
+inline constexpr std::uint8_t kOmitsFarBreakersBit = 1U << 6U;
+inline constexpr std::uint8_t kOmitsOppositeFarBreakersBit = 1U << 7U;
 
 /// TerminalRecord::samples, with the direction that they have displaced.
 struct EncodedSamples {
@@ -142,7 +147,7 @@ void for_each_encoded_field(Record& record, Visitor visit_field) {
     } else if constexpr (std::is_same_v<const Field, const std::optional<CurrentSamples>>) {
       visit_samples(record, visit_field);
     } else if (!std::is_same_v<const Field, const bool> && !std::is_same_v<const Field, const UnitSkew> &&
-               !std::is_same_v<const Field, const MonitorState> &&
+               !std::is_same_v<const Field, const MonitorState> && !std::is_same_v<const Field, const EndState> &&
                (!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
                (!std::is_same_v<const Field, const CompactCurrent> || record.has_voltage_angles())) {
       visit_field(field);
@@ -208,8 +213,18 @@ class Encoder {
   void write(EncodedCheckpoints<const TerminalRecord> encoded) {
     const TerminalRecord& record = encoded.record;
     write(static_cast<std::uint8_t>(record.checkpoints.size() | (record.line_voltages ? kHasLineVoltagesBit : 0) |
-                                    (record.has_bus_mismatch ? kHasBusMismatchBit : 0)));
+                                    (record.has_bus_mismatch ? kHasBusMismatchBit : 0) |
+                                    (record.end != EndState{} ? kHasEndStateBit : 0)));
+    if (record.end != EndState{}) {
+      write(record.end);
+    }
     write_items(record.checkpoints.data(), record.checkpoints.size());
+  }
+
+  void write(EndState end) {
+    write(static_cast<std::uint8_t>(end.number | (end.is_isolated ? kIsIsolatedBit : 0) |
+                                    (end.omits_far_breakers ? kOmitsFarBreakersBit : 0) |
+                                    (end.omits_opposite_far_breakers ? kOmitsOppositeFarBreakersBit : 0)));
   }
 
   void write(const Checkpoint& checkpoint) {
@@ -383,9 +398,17 @@ class Decoder {
     const auto byte = read_value<std::uint8_t>();
     record.line_voltages = byte >= kHasLineVoltagesBit ? std::optional(LineVoltages{}) : std::nullopt;
     record.has_bus_mismatch = (byte & kHasBusMismatchBit) != 0;
-    const std::size_t count = byte % kHasBusMismatchBit;
+    record.end = (byte & kHasEndStateBit) != 0 ? read_value<EndState>() : EndState{};
+    const std::size_t count = byte % kHasEndStateBit;
     record.checkpoints.resize(check_condition(count <= kMaxCheckpoints) ? count : 0, boost::container::default_init);
     read_items(record.checkpoints.data(), record.checkpoints.size());
+  }
+
+  void read(EndState& end) {
+    const auto byte = read_value<std::uint8_t>();
+    end = {static_cast<std::uint8_t>(byte % kIsIsolatedBit), (byte & kIsIsolatedBit) != 0,
+           (byte & kOmitsFarBreakersBit) != 0, (byte & kOmitsOppositeFarBreakersBit) != 0};
+    check_condition(byte != 0 && end.number <= kMaxZoneSubstations);
   }
 
   void read(Checkpoint& checkpoint) {
