@@ -65,10 +65,13 @@ class RefusalCauseCheck {
       add_violation(report, Promise::p4, "{} refused {}, although nothing disturbed the grid", reporter,
                     analysis_.format_window(window));
     } else if (!is_master(area, entry.reporter) && !is_faulted(zone.id, span) && !is_revised(entry, zone) &&
-               !is_superseded_after_loss(entry, area) &&
                could_masters_answer(entry.reporter, area, {window.start, window.start + kMaxRefusalDelay})) {
-      add_violation(report, Promise::p4, "{} refused {}, a healthy zone that both masters observed", reporter,
-                    analysis_.format_window(window));
+      if (is_superseded_after_loss(entry, area)) {
+        ++report.excused_refusal_count;
+      } else {
+        add_violation(report, Promise::p4, "{} refused {}, a healthy zone that both masters observed", reporter,
+                      analysis_.format_window(window));
+      }
     }
   }
 
@@ -80,15 +83,25 @@ class RefusalCauseCheck {
            std::ranges::count(history.outcomes, Outcome::unconfirmed, &OutcomeEntry::outcome) > 0;
   }
 
-  /// Returns whether the history omits `entry`, and its confirmation may have been lost or held up in a way that no
-  /// injected condition shows: by a full queue, or by a stall of a real host.
+  /// Returns whether the history omits `entry`, and between its window's start and the refusal a path from a master to
+  /// its reporter dropped or queued a datagram, or the host of either stalled.
   bool is_superseded_after_loss(const RefusalEntry& entry, const AreaConfig& area) const {
-    const auto has_lost_datagrams = [&](const PathTraffic& path) {
-      return is_master(area, path.source) && path.destination == entry.reporter && path.dropped_count > 0;
-    };
     const Tick start = entry.refusal.window.start;
-    return coverage_.is_superseded(entry) && (analysis_.has_stall({start, start + kMaxRefusalDelay}) ||
-                                              std::ranges::any_of(analysis_.record.traffic.paths, has_lost_datagrams));
+    const Timestamp end = std::min<Timestamp>(entry.time, start + kMaxRefusalDelay);
+    const auto is_disruption = [&](const PathDisruption& path) {
+      return is_master(area, path.source) && path.destination == entry.reporter && path.from <= end &&
+             path.until >= start;
+    };
+    const auto is_on_path = [&](NodeId node) { return node == entry.reporter || is_master(area, node); };
+    const auto is_in_span = [&](const HostStall& stall) {
+      return stall.at <= end && stall.at + stall.duration >= start;
+    };
+    const auto has_stalled = [&](const HostRecord& host) {
+      return std::ranges::any_of(host.nodes, is_on_path) && std::ranges::any_of(host.stalls, is_in_span);
+    };
+    return coverage_.is_superseded(entry) &&
+           (std::ranges::any_of(analysis_.record.hosts, has_stalled) ||
+            std::ranges::any_of(analysis_.record.traffic.path_disruptions, is_disruption));
   }
 
   /// Returns whether `entry` names a mismatch of `zone` while a grid change removes or restores one of its terminals.

@@ -3,40 +3,12 @@
 #include <fmt/format.h>
 #include <algorithm>
 
+#include "checker/master_traffic.hpp"
 #include "checker/outage_effects.hpp"
 #include "checker/promise_checks.hpp"
 
 namespace wabp {
 namespace {
-
-/// Returns the largest sum of the counts of one second. The keys of `counts` are the starts of the intervals.
-std::uint64_t compute_peak_per_second(const std::map<Tick, std::uint64_t>& counts) {
-  std::uint64_t peak = 0;
-  std::uint64_t sum = 0;
-  auto oldest = counts.begin();
-  for (const auto& [tick, count] : counts) {
-    for (sum += count; oldest->first <= tick - 1s; ++oldest) {
-      sum -= oldest->second;
-    }
-    peak = std::max(peak, sum);
-  }
-  return peak;
-}
-
-void count_frames(const TrafficRecord& traffic, Report& report) {
-  std::map<NodeId, std::map<Tick, std::uint64_t>> master_counts;
-  for (const FrameCounts& part : traffic.frame_counts) {
-    Tick tick = part.from;
-    for (const std::uint32_t count : part.counts) {
-      master_counts[part.master][tick] += count;
-      tick += FrameCounts::kInterval;
-    }
-  }
-  for (const auto& [master, counts] : master_counts) {
-    report.master_peak_frames.emplace_back(master, compute_peak_per_second(counts));
-    report.peak_frames_per_second = std::max(report.peak_frames_per_second, report.master_peak_frames.back().second);
-  }
-}
 
 /// A master's host may lose power as part of a run. Without a substation's record, its trips cannot be judged.
 void count_processes(const RunFacts& facts, Report& report) {
@@ -84,7 +56,7 @@ Report check_run(const RunRecord& record, const CheckOptions& options) {
   report.handovers = find_handovers(analysis, analysis.tenures);
   count_processes(analysis, report);
   report_outages(analysis, report);
-  count_frames(record.traffic, report);
+  count_master_traffic(record, report);
   note_clock_holds(record, report);
   return report;
 }

@@ -93,6 +93,19 @@ struct Handover {
   bool is_needless = false;
 };
 
+/// What the network delivered to one master, with the IPv4 and UDP headers.
+struct MasterTraffic {
+  NodeId master{};
+  /// Each peak is that of the busiest second.
+  std::uint64_t peak_frames_per_second = 0;
+  double datagrams_per_second = 0;
+  double bytes_per_second = 0;
+  std::uint64_t peak_datagrams_per_second = 0;
+  std::uint64_t peak_bytes_per_second = 0;
+  std::uint64_t inbound_queue_drop_count = 0;
+  std::uint64_t outbound_queue_drop_count = 0;
+};
+
 struct Report {
   bool is_strict = false;
   std::vector<Violation> violations;
@@ -106,7 +119,7 @@ struct Report {
   std::size_t order_count = 0;
   std::size_t confirmed_order_count = 0;
   std::uint64_t peak_frames_per_second = 0;
-  std::vector<std::pair<NodeId, std::uint64_t>> master_peak_frames;
+  std::vector<MasterTraffic> masters;
   /// Decisions that only one of an area's two final logs holds.
   std::size_t unsaved_decision_count = 0;
   /// The masters' recorded confirmations of replication, and those that the record has no pair of logs to judge by.
@@ -114,6 +127,8 @@ struct Report {
   std::size_t unchecked_confirmation_count = 0;
   /// Decisions for a healthy zone, and second windows of a fault, that no breaker executed.
   std::size_t unexecuted_wrong_decision_count = 0;
+  /// Refusals of a healthy zone that are no violation only because they are superseded and their path was disrupted.
+  std::size_t excused_refusal_count = 0;
 };
 
 }  // namespace wabp

@@ -199,6 +199,22 @@ ReportJson make_order_json(const RunFacts& facts, const OrderRecord& record) {
            })}};
 }
 
+ReportJson make_master_json(const RunFacts& facts, const MasterTraffic& traffic) {
+  constexpr double kMbitPerByte = 8e-6;
+  // A record of release 0.6.0 or earlier has no loads.
+  const auto to_json = [&](auto value) {
+    return facts.record.traffic.master_loads.empty() ? ReportJson() : ReportJson(value);
+  };
+  return {{"name", facts.get_node_name(traffic.master)},
+          {"peak_frames_per_second", traffic.peak_frames_per_second},
+          {"received_datagrams_per_second", to_json(traffic.datagrams_per_second)},
+          {"received_mbit_per_second", to_json(kMbitPerByte * traffic.bytes_per_second)},
+          {"peak_received_datagrams_per_second", to_json(traffic.peak_datagrams_per_second)},
+          {"peak_received_mbit_per_second", to_json(kMbitPerByte * static_cast<double>(traffic.peak_bytes_per_second))},
+          {"inbound_queue_drop_count", to_json(traffic.inbound_queue_drop_count)},
+          {"outbound_queue_drop_count", to_json(traffic.outbound_queue_drop_count)}};
+}
+
 ReportJson make_events_json(const RunFacts& facts) {
   const auto get_node_name = [&](NodeId node) { return facts.get_node_name(node); };
   const auto get_time = [&](Timestamp time) { return facts.to_scenario_ms(time); };
@@ -247,6 +263,7 @@ ReportJson make_report_json(const RunRecord& record, const Report& report) {
       {"deadline_ms", to_milliseconds(areas.at(0).timing.command_deadline)},
       {"process_count", report.process_count},
       {"peak_frames_per_second", report.peak_frames_per_second},
+      {"excused_refusal_count", report.excused_refusal_count},
       {"unsaved_decision_count", report.unsaved_decision_count},
       {"confirmation_count", report.confirmation_count},
       {"unchecked_confirmation_count", report.unchecked_confirmation_count},
@@ -263,11 +280,7 @@ ReportJson make_report_json(const RunRecord& record, const Report& report) {
       {"areas",
        convert_items(areas, [&](const AreaConfig& area) { return make_summary_json(record, report, area.id); })},
       {"masters",
-       convert_items(
-           report.master_peak_frames,
-           [&](const auto& peak) {
-             return ReportJson{{"name", facts.get_node_name(peak.first)}, {"peak_frames_per_second", peak.second}};
-           })},
+       convert_items(report.masters, [&](const MasterTraffic& traffic) { return make_master_json(facts, traffic); })},
       {"handovers",
        convert_items(report.handovers, [&](const Handover& handover) { return make_handover_json(facts, handover); })},
       {"events", make_events_json(facts)},

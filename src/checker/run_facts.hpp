@@ -60,8 +60,6 @@ class RunFacts {
   Duration get_delivery_tolerance() const { return delivery_tolerance_; }
   /// The same as an instant, counting only the stalls that can have delayed a delivery at `scheduled_at`.
   Timestamp get_latest_arrival(Timestamp scheduled_at) const;
-  /// Returns whether a host of the testbed stalled during `span`.
-  bool has_stall(TimeSpan span) const { return stalls_.intersects(span); }
 
   double to_scenario_ms(Timestamp time) const { return to_milliseconds(time - description.started_at); }
   std::string format_time(Timestamp time) const;

@@ -149,6 +149,32 @@ struct FrameCounts {
   std::deque<std::uint32_t> counts;
 };
 
+/// One recorder's share of a master's traffic in the kInterval that starts at `from`.
+struct MasterLoad {
+  static constexpr std::chrono::milliseconds kInterval{100};
+
+  NodeId master{};
+  Tick from;
+  /// These two count the deliveries to the master, with the IPv4 and UDP headers.
+  std::uint32_t datagram_count = 0;
+  std::uint32_t byte_count = 0;
+  /// Datagrams to the master, and from it, that any queue of their route dropped.
+  std::uint32_t inbound_queue_drop_count = 0;
+  std::uint32_t outbound_queue_drop_count = 0;
+};
+
+/// An interval in which a path that was not cut dropped datagrams, or queued them for at least kMinStall.
+struct PathDisruption {
+  static constexpr Duration kMinStall = 10ms;
+  /// Disruptions that are at most this far apart share an item.
+  static constexpr Duration kMaxGap = 20ms;
+
+  NodeId source{};
+  NodeId destination{};
+  Timestamp from;
+  Timestamp until;
+};
+
 /// What the link emulator observed. Deques grow without copying their elements.
 struct TrafficRecord {
   std::deque<PathTraffic> paths;
@@ -161,6 +187,8 @@ struct TrafficRecord {
   std::deque<FrameCounts> frame_counts;
   std::deque<BreakerCommand> breaker_commands;
   std::deque<PeerGrantInterval> peer_grants;
+  std::deque<MasterLoad> master_loads;
+  std::deque<PathDisruption> path_disruptions;
 };
 
 }  // namespace wabp

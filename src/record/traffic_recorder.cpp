@@ -6,6 +6,7 @@
 
 #include "record/authority_recorder.hpp"
 #include "record/frame_recorder.hpp"
+#include "record/load_recorder.hpp"
 
 namespace wabp {
 namespace {
@@ -13,11 +14,9 @@ namespace {
 /// Activity older than this does not count towards is_protected(). It covers the polling interval of remote hosts.
 constexpr Duration kActivityTimeout = 250ms;
 
-/// IPv4 and UDP.
-constexpr std::size_t kPacketHeaderSize = 28;
-
 struct PathState {
   PathTraffic* traffic = nullptr;
+  PathDisruption* latest_disruption = nullptr;
   std::chrono::sys_seconds current_second;
   std::uint64_t current_second_byte_count = 0;
 };
@@ -34,6 +33,8 @@ struct TrafficRecorder::Parts {
     if (state.traffic == nullptr) {
       state.traffic = &record.paths.emplace_back(PathTraffic{datagram.source, destination});
     }
+    loads.record_master_load(datagram, destination);
+    loads.record_disruption(datagram, destination, state.latest_disruption);
     PathTraffic& path = *state.traffic;
     ++path.datagram_count;
     path.dropped_count += datagram.delivered_at ? 0 : 1;
@@ -152,6 +153,7 @@ struct TrafficRecorder::Parts {
   TrafficRecord record;
   FrameRecorder frames{record};
   AuthorityRecorder authority{record};
+  LoadRecorder loads{topology, record};
   Message message;
   boost::unordered_flat_map<std::pair<NodeId, NodeId>, PathState> paths;
   std::map<AreaId, boost::unordered_flat_map<std::pair<NodeId, NodeId>, CommandObstacle>> peer_obstacles;
@@ -175,6 +177,10 @@ void TrafficRecorder::record_datagram(const DatagramObservation& datagram) {
   for (MessageReader reader(datagram.bytes); reader.read_message(parts_->message);) {
     parts_->record_message(datagram, *header);
   }
+}
+
+void TrafficRecorder::record_load(const DatagramObservation& datagram, NodeId destination) {
+  parts_->loads.record_master_load(datagram, destination);
 }
 
 AreaActivity TrafficRecorder::get_area_activity(AreaId area, Timestamp now) const {

@@ -17,6 +17,10 @@ struct DatagramObservation {
   /// The scheduled delivery time. Absent if the datagram was dropped, or if its sender was killed before sending it.
   std::optional<Timestamp> delivered_at;
   InjectedConditions conditions;
+  Duration queue_wait{};
+  bool is_queue_drop = false;
+  bool is_cut_drop = false;
+  bool is_duplicated = false;
 };
 
 /// The latest activity of one area's nodes that one recorder saw. Trivially copyable, and wire/codec.hpp encodes it.
@@ -59,6 +63,8 @@ class TrafficRecorder {
   ~TrafficRecorder();
 
   void record_datagram(const DatagramObservation& datagram);
+  /// Counts `datagram` only as a load on the network.
+  void record_load(const DatagramObservation& datagram, NodeId destination);
 
   AreaActivity get_area_activity(AreaId area, Timestamp now) const;
 

@@ -244,6 +244,22 @@ TEST_F(CoverageCheck, FullDisksDoNotExplainASubstationsRefusalOfAHealthyZone) {
   expect_no_violation();
 }
 
+TEST_F(CoverageCheck, OnlyADisruptionOfItsPathBeforeASupersededRefusalExcusesIt) {
+  add_gap(kPrimary, {}, kStart, kStart);
+  add_trip();
+  add_refusal(kMiddle, {{kEastLine, 1, kInception}, RefusalReason::no_holder}, kInception + 2s);
+  record.traffic.paths.push_back({.source = kPrimary, .destination = kMiddle, .dropped_count = 1});
+  for (const PathDisruption& other :
+       {PathDisruption{kPrimary, kMiddle, kStart, kInception - 1ms},
+        PathDisruption{kPrimary, kMiddle, kInception + 2001ms, kEnd}, PathDisruption{kPrimary, kEast, kStart, kEnd}}) {
+    record.traffic.path_disruptions = {other};
+    expect_violation(Promise::p4, "a healthy zone that both masters observed");
+  }
+  record.traffic.path_disruptions = {{kPrimary, kMiddle, kInception + 1s, kInception + 1s}};
+  expect_no_violation();
+  EXPECT_EQ(check_run(record, {}).excused_refusal_count, 1);
+}
+
 TEST_F(CoverageCheck, GridChangeExplainsOnlyAMismatchOfTheChangedZone) {
   add_gap(kPrimary, {}, kStart, kStart);
   add_trip();

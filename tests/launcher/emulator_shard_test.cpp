@@ -98,6 +98,29 @@ TEST_P(EmulatorShardTest, KeepsTheOrderOfAPathAndNeverDeliversEarly) {
   }
 }
 
+TEST_P(EmulatorShardTest, AccessLinkServesDatagramsByTheirDscp) {
+  // A datagram takes about 8 ms.
+  SharedQueues queues(plan, {.master_access_mbit_s = 0.1}, 10ms);
+  context.shared_queues = &queues;
+  shards.clear();
+  UdpSocket socket(SocketAddress{}, kShardSocketOptions);
+  const SocketAddress address = socket.get_local_address();
+  shards.emplace_back(context, ShardSettings{{substation}}, std::move(socket));
+  const auto make_datagram = [&](int index) {
+    return make_test_datagram(substation, masters[0], Frame{.tick = Tick{index * 1ms}});
+  };
+  for (const int index : {0, 1, 2}) {
+    substation_socket.send_datagram(address, make_datagram(index),
+                                    index == 2 ? TrafficClass::critical : TrafficClass::routine);
+  }
+  start_pool();
+  for (const int index : {0, 2, 1}) {
+    EXPECT_TRUE(std::ranges::equal(receive_datagram().bytes, make_datagram(index))) << index;
+  }
+  channels.second.send_message(EmulatorRequest{StopRun{}});
+  EXPECT_EQ(result.get().paths.at(0).datagram_count, 3);
+}
+
 TEST_P(EmulatorShardTest, DeliversWhileAllThreadsButTheLastAreBlocked) {
   std::promise<void> delivery;
   start_pool([is_delivered = delivery.get_future().share(), thread_count = GetParam()](std::size_t index) {

@@ -67,7 +67,7 @@ SCHEMAS = {
     "GrantInterval": "_:4s _:Witnesses _:33s",
     "FrameCounts": "_:10s _:*I",
     "Traffic": "_:*Path _:*CommandTraffic _:*40s _:*Trace _:*44s _:*GrantInterval _:*28s _:*FrameCounts "
-               "_:*35s _:*45s",
+               "_:*35s _:*45s _:*26s _:*20s",
     "Log": "node:H _:9s entries:*B",
     "Archive": "time:q log:Log",
     "Run": "_:12s description:?Description _:*Host faults:*Fault trips:*Trip instrument_failures:*Instrument "

@@ -56,6 +56,7 @@ struct CampaignStatistics {
   std::size_t unplaced_event_count = 0;
   /// See Report.
   std::size_t unexecuted_wrong_decision_count = 0;
+  std::size_t excused_refusal_count = 0;
   std::map<FaultOutcome, std::size_t> outcome_counts;
   /// Detectable faults, except those with a command path of 14 ms or more and those that an order inhibited.
   std::size_t eligible_count = 0;

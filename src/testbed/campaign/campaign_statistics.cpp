@@ -49,6 +49,7 @@ void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
   statistics.order_count += report.order_count;
   statistics.confirmed_order_count += report.confirmed_order_count;
   statistics.unplaced_event_count += report.invalid_reasons.size();
+  statistics.excused_refusal_count += report.excused_refusal_count;
   statistics.unexecuted_wrong_decision_count += report.unexecuted_wrong_decision_count;
   add_zone_moves(statistics.zone_moves, run.zone_moves);
   if (!run.failures.empty()) {
@@ -83,6 +84,7 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           {"unplaced_event_count", statistics.unplaced_event_count},
           // The checker excuses none. The key stays for the readers of version 1.
           {"excused_healthy_trip_count", 0},
+          {"excused_refusal_count", statistics.excused_refusal_count},
           {"unexecuted_wrong_decision_count", statistics.unexecuted_wrong_decision_count},
           {"zone_moves", encode_json(statistics.zone_moves)},
           {"outcomes", outcomes},

@@ -18,6 +18,8 @@ constexpr std::size_t kFloodQueueCount = 4;
 using FloodBatchInterval = std::chrono::duration<std::int64_t, std::ratio<1, 2000>>;
 /// In batches of copies. Bounds the memory of a queue to 20 MB.
 constexpr std::size_t kMaxFloodQueueSize = 16'000;
+/// Exceeds the interval at which a busy shard reads its socket.
+constexpr Duration kSharedQueueCheckInterval = 250us;
 constexpr std::size_t kDatagramsInFlightPerPath = 20;
 
 bool has_command(ByteSpan datagram) {
@@ -38,7 +40,8 @@ EmulatorShard::EmulatorShard(const ShardContext& context, ShardSettings settings
       area_(get_area(context.plan, get_node(context.plan, settings_.sources.front()).area)),
       socket_(std::move(socket)),
       network_(context.plan, context.scenario.network, context.scenario.seed, to_underlying(settings_.sources.front())),
-      recorder_(context.topology) {
+      recorder_(context.topology),
+      forwarder_(network_, context.shared_queues, recorder_, std::bind_front(&EmulatorShard::schedule_delivery, this)) {
   const auto add_exclusive_queues = [this](std::span<const NodeId> destinations) {
     for (const NodeId destination : destinations) {
       exclusive_queues_.emplace(destination, nullptr);
@@ -125,8 +128,13 @@ bool EmulatorShard::poll_socket(Timestamp now, Duration min_interval, std::vecto
     drained_at_ = now;
   }
   for (auto& [source, flood] : floods_) {
-    generate_flood(flood, now);
+    flood.send_due_copies(now, forwarder_);
   }
+  forwarder_.advance_to(now);
+  if (context_.shared_queues != nullptr) {
+    next_queue_check_ = forwarder_.has_queued_datagrams() ? now + kSharedQueueCheckInterval : kNever;
+  }
+  queue_flood_batches(now);
   report_activity(now);
   report_traffic(now);
   std::ranges::move(reports_, std::back_inserter(reports));
@@ -143,7 +151,7 @@ bool EmulatorShard::send_due_datagrams(Timestamp now, DeliveryLog& log) {
 }
 
 Timestamp EmulatorShard::get_next_due_time() const {
-  Timestamp due_at = kNever;
+  Timestamp due_at = next_queue_check_.load(std::memory_order_relaxed);
   for (const std::unique_ptr<DeliveryQueue>& queue : queues_) {
     due_at = std::min(due_at, queue->get_next_due_time());
   }
@@ -170,7 +178,7 @@ void EmulatorShard::handle_request(const DecisionTrigger& trigger) {
 void EmulatorShard::handle_request(const SetFloodRate& request) {
   floods_.erase(request.node);
   if (request.datagrams_per_second > 0 && has_source(request.node)) {
-    floods_.try_emplace(request.node, request.node, request.datagrams_per_second, read_system_time());
+    floods_.try_emplace(request.node, request.datagrams_per_second, read_system_time());
   }
 }
 
@@ -178,8 +186,8 @@ void EmulatorShard::handle_request(const UnsentDatagram& datagram) {
   if (const std::optional<DatagramHeader> header = decode_header(datagram.bytes);
       header && has_source(datagram.source)) {
     receive_datagrams();
-    recorder_.record_datagram({datagram.source, datagram.bytes, datagram.at, std::nullopt,
-                               network_.get_conditions(datagram.source, header->receiver, datagram.at)});
+    forwarder_.record_unsent_datagram(
+        {.source = datagram.source, .destination = header->receiver, .bytes = datagram.bytes, .sent_at = datagram.at});
   }
 }
 
@@ -208,16 +216,25 @@ bool EmulatorShard::receive_datagrams() {
 
 void EmulatorShard::accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram) {
   check_triggers(source, datagram);
-  const Transmission transmission =
-      network_.transmit_datagram(source, destination, datagram.bytes.size(), datagram.received_at);
-  for (const Timestamp due_at : transmission.delivery_times) {
-    queue_datagram(select_queue(destination), destination, datagram.received_at, due_at,
-                   {.is_command = is_master(area_, source) && has_command(datagram.bytes)}, datagram.bytes);
-  }
-  recorder_.record_datagram(
-      {source, datagram.bytes, datagram.received_at, transmission.get_first_delivery(), transmission.conditions});
+  SentDatagram sent{source, destination, 0, datagram.traffic_class, datagram.bytes, datagram.received_at};
   if (const auto flood = floods_.find(source); flood != floods_.end() && is_master(area_, destination)) {
-    flood->second.set_datagram(destination, datagram.bytes, transmission);
+    flood->second.set_datagram(sent);
+  }
+  forwarder_.forward_datagram(sent);
+}
+
+void EmulatorShard::schedule_delivery(const SentDatagram& datagram, Transmission& transmission) {
+  for (Timestamp& due_at : transmission.delivery_times) {
+    if (!datagram.is_flood_copy) {
+      queue_datagram(select_queue(datagram.destination), datagram.destination, datagram.sent_at, due_at,
+                     {.is_command = is_master(area_, datagram.source) && has_command(datagram.bytes)}, datagram.bytes);
+      continue;
+    }
+    due_at = std::chrono::ceil<FloodBatchInterval>(due_at);
+    if (FloodBatch& batch = flood_batches_[{due_at, {datagram.source, datagram.destination}}];
+        batch.copy_count++ == 0) {
+      batch.bytes.assign(datagram.bytes.begin(), datagram.bytes.end());
+    }
   }
 }
 
@@ -250,22 +267,9 @@ void EmulatorShard::queue_flood_copies(Timestamp now, Timestamp due_at, NodeId d
   }
 }
 
-void EmulatorShard::generate_flood(Flood& flood, Timestamp now) {
-  struct Copies {
-    ByteSpan bytes;
-    std::size_t count = 0;
-  };
-  std::map<std::pair<Timestamp, NodeId>, Copies> batches;
-  flood.send_due_copies(now, recorder_, [&](NodeId source, NodeId destination, ByteSpan bytes, Timestamp sent_at) {
-    Transmission transmission = network_.transmit_datagram(source, destination, bytes.size(), sent_at);
-    for (Timestamp& due_at : transmission.delivery_times) {
-      due_at = std::chrono::ceil<FloodBatchInterval>(due_at);
-      ++batches.try_emplace({due_at, destination}, Copies{bytes}).first->second.count;
-    }
-    return transmission;
-  });
-  for (const auto& [key, copies] : batches) {
-    queue_flood_copies(now, key.first, key.second, copies.bytes, copies.count);
+void EmulatorShard::queue_flood_batches(Timestamp now) {
+  for (const auto& [key, batch] : std::exchange(flood_batches_, {})) {
+    queue_flood_copies(now, key.first, key.second.second, batch.bytes, batch.copy_count);
   }
 }
 

@@ -10,7 +10,8 @@
 
 namespace wabp {
 
-inline constexpr UdpSocketOptions kShardSocketOptions{.batch_size = 32, .buffer_size = 32 << 20};
+inline constexpr UdpSocketOptions kShardSocketOptions{
+    .batch_size = 32, .buffer_size = 32 << 20, .reads_traffic_class = true};
 
 /// What all shards of a host share. It must outlive them.
 struct ShardContext {
@@ -23,6 +24,8 @@ struct ShardContext {
   std::vector<std::optional<SocketAddress>> delay_lines;
   /// Each shard sends a TrafficReport every kChunkInterval.
   bool streams_record = false;
+  /// May be null. Otherwise all shards of the run must be in one process.
+  SharedQueues* shared_queues = nullptr;
 };
 
 struct ShardSettings {
@@ -56,12 +59,18 @@ class EmulatorShard {
   /// Returns kNever if no datagram is in flight.
   Timestamp get_next_due_time() const;
 
-  /// These three require that no other thread uses the shard.
+  /// These four require that no other thread uses the shard.
+  void flush_shared_queues() { forwarder_.advance_to(kNever); }
   std::uint64_t count_overflows() const;
   std::optional<TrafficReport> make_final_traffic_report(Timestamp now);
   TrafficRecord take_record() { return recorder_.take_record(); }
 
  private:
+  struct FloodBatch {
+    std::vector<std::uint8_t> bytes;
+    std::size_t copy_count = 0;
+  };
+
   void create_queues();
   void prepare_paths(NodeId source, std::span<const NodeId> destinations);
   DeliveryQueue& select_queue(NodeId destination);
@@ -83,7 +92,8 @@ class EmulatorShard {
   void accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram);
   void check_triggers(NodeId source, const ReceivedDatagram& datagram);
   void queue_flood_copies(Timestamp now, Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count);
-  void generate_flood(Flood& flood, Timestamp now);
+  void schedule_delivery(const SentDatagram& datagram, Transmission& transmission);
+  void queue_flood_batches(Timestamp now);
   void report_activity(Timestamp now);
   void report_traffic(Timestamp now);
 
@@ -100,16 +110,21 @@ class EmulatorShard {
   /// Bids and grants never wait behind the broadcasts of a handover, which would cause the next handover.
   boost::container::flat_map<NodeId, DeliveryQueue*> exclusive_queues_;
   alignas(64) std::atomic<Timestamp> drained_at_{};
+  /// When to look for the datagrams that have left the shared queues.
+  std::atomic<Timestamp> next_queue_check_{kNever};
 
   /// Guards the receive buffers of `socket_` and the members below.
   std::mutex receive_mutex_;
   NetworkModel network_;
   TrafficRecorder recorder_;
+  DatagramForwarder forwarder_;
   TrafficChangeTracker change_tracker_;
   Timestamp next_traffic_report_;
   std::uint32_t traffic_report_count_ = 0;
   std::list<DecisionDetector> detectors_;
   std::map<NodeId, Flood> floods_;
+  /// By due time, and by source and destination.
+  std::map<std::pair<Timestamp, std::pair<NodeId, NodeId>>, FloodBatch> flood_batches_;
   std::vector<EmulatorReport> reports_;
   /// For the sources' own area, and for each area that owns one of their tie lines.
   std::map<AreaId, Epoch> reported_epochs_;

@@ -61,6 +61,7 @@ TrafficRecord ShardPool::run_until_stopped(std::size_t thread_count,
   }
   TrafficRecord record;
   for (EmulatorShard& shard : shards_) {
+    shard.flush_shared_queues();
     summary.overflow_count += shard.count_overflows();
     if (const std::optional<TrafficReport> report = shard.make_final_traffic_report(read_system_time())) {
       channel_.send_message(EmulatorReport{*report});

@@ -34,6 +34,12 @@ std::size_t find_host_index(const std::vector<Host>& hosts, const LaunchOptions&
   return host - hosts.begin();
 }
 
+void reject_single_machine_keys(const NetworkSettings& network) {
+  if (network.substation_access_mbit_s || network.master_access_mbit_s) {
+    throw InputError("--hosts excludes the scenario's substation_access_mbit_s and master_access_mbit_s");
+  }
+}
+
 /// The coordinator needs one descriptor for each host.
 void raise_descriptor_limit() {
   rlimit limit{};
@@ -169,6 +175,7 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
     setup.placement =
         place_on_one_machine(setup.plan, port_reservation.emplace(SocketAddress{}).get_local_address().port);
   } else {
+    reject_single_machine_keys(setup.scenario.network);
     setup.placement = place_on_hosts(setup.plan, read_hosts_file(options.hosts_file));
     setup.host_index = find_host_index(setup.placement.hosts, options);
   }

@@ -42,9 +42,19 @@ std::vector<std::optional<SocketAddress>> get_delay_lines(const RunSetup& setup)
   return delay_lines;
 }
 
-int run_pool(const RunSetup& setup, const PoolPlan& plan, std::vector<UdpSocket>& sockets, ControlChannel& channel) {
+/// Returns null if no queue is shared. The emulators of several machines cannot share one.
+std::unique_ptr<SharedQueues> create_shared_queues(const RunSetup& setup) {
+  // The other half of the shortest path delay is the time in which a shard must read its socket.
+  const Duration lookahead = from_milliseconds(setup.plan.delay_range.value_or(DelayRange{}).min_ms / 2);
+  auto queues = std::make_unique<SharedQueues>(setup.plan, setup.scenario.network, lookahead);
+  return queues->is_empty() || setup.is_distributed() ? nullptr : std::move(queues);
+}
+
+int run_pool(const RunSetup& setup, const PoolPlan& plan, std::vector<UdpSocket>& sockets, SharedQueues* shared_queues,
+             ControlChannel& channel) {
   ShardContext context{setup.scenario, setup.plan, setup.topology, get_node_addresses(setup), get_delay_lines(setup)};
   context.streams_record = setup.is_distributed();
+  context.shared_queues = shared_queues;
   std::deque<EmulatorShard> shards;
   for (std::size_t index = 0; index < sockets.size(); ++index) {
     shards.emplace_back(context, plan.shards[index], std::move(sockets[index]));
@@ -64,8 +74,13 @@ int run_pool(const RunSetup& setup, const PoolPlan& plan, std::vector<UdpSocket>
 std::map<NodeId, SocketAddress> LinkEmulator::start_shards(RunSetup& setup) {
   is_distributed_ = setup.is_distributed();
   std::map<NodeId, SocketAddress> shard_addresses;
-  for (const PoolPlan& plan :
-       plan_pools(setup.plan, setup.placement.get_host_nodes(setup.host_index), setup.scheduler)) {
+  std::vector<PoolPlan> plans =
+      plan_pools(setup.plan, setup.placement.get_host_nodes(setup.host_index), setup.scheduler);
+  const std::unique_ptr<SharedQueues> shared_queues = create_shared_queues(setup);
+  if (shared_queues) {
+    plans = {merge_pools(plans)};
+  }
+  for (const PoolPlan& plan : plans) {
     shard_count_ += plan.shards.size();
     std::vector<UdpSocket> sockets;
     for (const ShardSettings& shard : plan.shards) {
@@ -75,8 +90,9 @@ std::map<NodeId, SocketAddress> LinkEmulator::start_shards(RunSetup& setup) {
         shard_addresses[source] = to_local_address(sockets.back().get_local_address());
       }
     }
-    pools_.push_back(WorkerProcess::fork_worker(
-        "wabp-emulator", [&](ControlChannel& channel) { return run_pool(setup, plan, sockets, channel); }));
+    pools_.push_back(WorkerProcess::fork_worker("wabp-emulator", [&](ControlChannel& channel) {
+      return run_pool(setup, plan, sockets, shared_queues.get(), channel);
+    }));
   }
   if (setup.delay_mode == DelayMode::total && is_distributed_ && !shard_addresses.empty()) {
     start_delay_line(setup);

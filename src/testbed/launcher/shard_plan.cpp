@@ -112,4 +112,21 @@ std::vector<PoolPlan> plan_pools(const Plan& plan, const std::vector<NodeId>& no
   return pools;
 }
 
+PoolPlan merge_pools(const std::vector<PoolPlan>& pools) {
+  PoolPlan merged;
+  for (const PoolPlan& pool : pools) {
+    for (ShardSettings shard : pool.shards) {
+      shard.thread_index += merged.threads.size();
+      if (shard.backup_thread_index) {
+        *shard.backup_thread_index += merged.threads.size();
+      } else if (pool.threads.size() == 1) {
+        shard.backup_thread_index = shard.thread_index;
+      }
+      merged.shards.push_back(std::move(shard));
+    }
+    merged.threads.insert(merged.threads.end(), pool.threads.begin(), pool.threads.end());
+  }
+  return merged;
+}
+
 }  // namespace wabp

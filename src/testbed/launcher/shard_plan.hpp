@@ -14,4 +14,7 @@ struct PoolPlan {
 /// Divides the nodes of one host among emulator shards and processes.
 std::vector<PoolPlan> plan_pools(const Plan& plan, const std::vector<NodeId>& nodes, HostScheduler& scheduler);
 
+/// Returns one process with the shards and threads of all `pools`.
+PoolPlan merge_pools(const std::vector<PoolPlan>& pools);
+
 }  // namespace wabp

@@ -1,1 +1,1 @@
-wabp_add_library(network wabp_planner)
+wabp_add_library(network wabp_planner wabp_record)

@@ -23,9 +23,13 @@ struct NetworkSettings {
   std::optional<double> bandwidth_mbit_s;
   /// Time from the cut of a link until its routes detour.
   Duration reroute = 50ms;
+  /// Rate of the queue that all of a node's traffic in one direction of one network shares.
+  std::optional<double> substation_access_mbit_s;
+  std::optional<double> master_access_mbit_s;
 };
 BOOST_DESCRIBE_STRUCT(NetworkSettings, (),
-                      (jitter, loss_percent, loss_burst_length, duplicate_percent, bandwidth_mbit_s, reroute))
+                      (jitter, loss_percent, loss_burst_length, duplicate_percent, bandwidth_mbit_s, reroute,
+                       substation_access_mbit_s, master_access_mbit_s))
 
 enum class NetworkChangeKind : std::uint8_t { cut, impair, cut_link };
 BOOST_DESCRIBE_ENUM(NetworkChangeKind, cut, impair, cut_link)

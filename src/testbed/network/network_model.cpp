@@ -30,19 +30,19 @@ bool uses_any_link(const NodePath& route, const std::vector<LinkIndex>& links) {
   return std::find_first_of(route.links.begin(), route.links.end(), links.begin(), links.end()) != route.links.end();
 }
 
-double get_bottleneck_mbit_s(const Plan& plan, const NodePath& route) {
-  double bandwidth_mbit_s = std::numeric_limits<double>::infinity();
-  for (const LinkIndex link : route.links) {
-    bandwidth_mbit_s = std::min(bandwidth_mbit_s, plan.communication.links[link].bandwidth_mbit_s);
-  }
-  return bandwidth_mbit_s;
-}
-
 }  // namespace
+
+Duration compute_serialization_time(double nanoseconds_per_byte, std::size_t payload_size) {
+  return Duration{static_cast<Duration::rep>(nanoseconds_per_byte * static_cast<double>(payload_size + kOverheadSize))};
+}
 
 NetworkModel::NetworkModel(const Plan& plan, const NetworkSettings& settings, std::uint64_t seed,
                            std::uint64_t shard_index)
-    : plan_(&plan), settings_(settings), path_model_(plan), random_(seed, kRandomStream + shard_index) {}
+    : plan_(&plan),
+      settings_(settings),
+      path_model_(plan),
+      shared_links_(plan.communication.links.size()),
+      random_(seed, kRandomStream + shard_index) {}
 
 void NetworkModel::add_change(const NetworkChange& change) {
   changes_.push_back(change);
@@ -51,14 +51,16 @@ void NetworkModel::add_change(const NetworkChange& change) {
 
 Transmission NetworkModel::transmit_datagram(NodeId source, NodeId destination, std::size_t size, Timestamp now) {
   PathState& path = get_path(source, destination, now);
-  Transmission transmission{.conditions = path.conditions};
+  Transmission transmission{
+      .conditions = path.conditions, .is_cut_drop = path.conditions.is_cut, .shared_links = path.shared_links};
   const Timestamp departure = std::max(now, path.busy_until);
-  if (path.conditions.is_cut || departure - now > kMaxQueueDelay) {
+  transmission.is_queue_drop = !transmission.is_cut_drop && departure - now > kMaxQueueDelay;
+  if (transmission.is_cut_drop || transmission.is_queue_drop) {
     return transmission;
   }
   // The path's delay includes one datagram's serialization, so only the wait behind earlier datagrams is added.
-  const double serialization_ns = path.nanoseconds_per_byte * static_cast<double>(size + kOverheadSize);
-  path.busy_until = departure + Duration{static_cast<Duration::rep>(serialization_ns)};
+  transmission.queue_wait = departure - now;
+  path.busy_until = departure + compute_serialization_time(path.nanoseconds_per_byte, size);
   if (draw_loss(path)) {
     return transmission;
   }
@@ -124,8 +126,25 @@ void NetworkModel::update_route(PathState& path, NodeId source, NodeId destinati
   path.conditions.is_cut = route == nullptr || uses_any_link(*route, undetected_links);
   if (route != nullptr) {
     path.conditions.delay = route->delay;
-    path.nanoseconds_per_byte = 8000 / settings_.bandwidth_mbit_s.value_or(get_bottleneck_mbit_s(*plan_, *route));
+    update_links(path, source, *route);
   }
+}
+
+void NetworkModel::update_links(PathState& path, NodeId source, const NodePath& route) const {
+  double bottleneck_mbit_s = std::numeric_limits<double>::infinity();
+  path.shared_links.clear();
+  SiteIndex site = get_node(*plan_, source).site;
+  for (const LinkIndex index : route.links) {
+    const CommunicationLink& link = plan_->communication.links[index];
+    const std::uint32_t sender_end = link.sites[0] == site ? 0 : 1;
+    site = link.sites[1 - sender_end];
+    if (shared_links_[index]) {
+      path.shared_links.push_back(2 * index + sender_end);
+    } else {
+      bottleneck_mbit_s = std::min(bottleneck_mbit_s, link.bandwidth_mbit_s);
+    }
+  }
+  path.nanoseconds_per_byte = to_nanoseconds_per_byte(settings_.bandwidth_mbit_s.value_or(bottleneck_mbit_s));
 }
 
 Timestamp NetworkModel::find_next_transition(Timestamp now) const {

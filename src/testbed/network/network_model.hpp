@@ -5,15 +5,26 @@
 
 #include "core/random.hpp"
 #include "planner/path_model.hpp"
+#include "planner/storm_traffic.hpp"
 #include "record/traffic_record.hpp"
 #include "testbed/network/network_change.hpp"
 
 namespace wabp {
 
+constexpr double to_nanoseconds_per_byte(double rate_mbit_s) { return 8000 / rate_mbit_s; }
+
+/// Counts the Ethernet, IPv4 and UDP headers beside `payload_size`.
+Duration compute_serialization_time(double nanoseconds_per_byte, std::size_t payload_size);
+
 struct Transmission {
   /// In ascending order: none for a dropped datagram, two for a duplicated one.
   StaticVector<Timestamp, 2> delivery_times;
   InjectedConditions conditions;
+  Duration queue_wait{};
+  bool is_queue_drop = false;
+  bool is_cut_drop = false;
+  /// The shared links of the route, in order. Valid until the next call of the NetworkModel.
+  std::span<const LinkDirection> shared_links;
 
   std::optional<Timestamp> get_first_delivery() const {
     return delivery_times.empty() ? std::nullopt : std::optional(delivery_times.front());
@@ -29,6 +40,10 @@ class NetworkModel {
 
   /// `plan` must outlive the model. Each model of one run needs a `shard_index` of its own.
   NetworkModel(const Plan& plan, const NetworkSettings& settings, std::uint64_t seed, std::uint64_t shard_index = 0);
+
+  /// `shared_links` is indexed by LinkIndex. Those links have SharedQueues, and so do not limit a path's own rate.
+  /// Call this before the first use of a path.
+  void set_shared_links(std::vector<bool> shared_links) { shared_links_ = std::move(shared_links); }
 
   /// `change.from` may be in the past or in the future.
   void add_change(const NetworkChange& change);
@@ -49,11 +64,13 @@ class NetworkModel {
     Timestamp busy_until;
     bool is_in_loss_burst = false;
     std::optional<NodePath> intact_route;
+    std::vector<LinkDirection> shared_links;
   };
 
   PathState& get_path(NodeId source, NodeId destination, Timestamp now);
   void update_path(PathState& path, NodeId source, NodeId destination, Timestamp now);
   void update_route(PathState& path, NodeId source, NodeId destination, Timestamp now);
+  void update_links(PathState& path, NodeId source, const NodePath& route) const;
   Timestamp find_next_transition(Timestamp now) const;
   bool draw_loss(PathState& path);
   Duration draw_jitter();
@@ -61,6 +78,7 @@ class NetworkModel {
   const Plan* plan_;
   NetworkSettings settings_;
   PathModel path_model_;
+  std::vector<bool> shared_links_;
   Random random_;
   std::vector<NetworkChange> changes_;
   std::uint64_t change_count_ = 0;

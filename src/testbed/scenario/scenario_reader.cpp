@@ -63,6 +63,8 @@ void read_network(const toml::table& table, Scenario& scenario) {
   read_bounded(reader, "loss_burst_length", network.loss_burst_length, kBurstLengthBounds);
   read_bounded(reader, "duplicate_percent", network.duplicate_percent, kPercentBounds);
   read_bounded(reader, "bandwidth_mbit_s", network.bandwidth_mbit_s, kBandwidthBounds);
+  read_bounded(reader, "substation_access_mbit_s", network.substation_access_mbit_s, kBandwidthBounds);
+  read_bounded(reader, "master_access_mbit_s", network.master_access_mbit_s, kBandwidthBounds);
   read_bounded(reader, "reroute_ms", network.reroute, kDelayBounds);
   reader.reject_unknown_keys();
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/node.hpp"
+#include "testbed/network/sent_datagram.hpp"
 
 namespace wabp {
 
@@ -14,8 +14,8 @@ inline constexpr Duration kTimerTime = 1us;
 class NodeEnvironment {
  public:
   virtual ~NodeEnvironment() = default;
-  /// Returns false, without transmitting, if the datagram fired a trigger that killed or paused `source`.
-  virtual bool transmit_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) = 0;
+  /// Returns false, without transmitting, if the datagram fired a trigger that killed or paused its source.
+  virtual bool transmit_datagram(SentDatagram datagram) = 0;
   virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
 };
 

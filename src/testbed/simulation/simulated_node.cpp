@@ -189,12 +189,12 @@ std::optional<LogStatus> SimulatedNode::get_log_status() const {
   return is_running_ ? std::optional(log_->get_status()) : std::nullopt;
 }
 
-Timestamp SimulatedNode::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass /*traffic_class*/) {
+Timestamp SimulatedNode::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) {
   executed_until_ += kSendTime;
   const bool is_sent = is_runnable() && executed_until_ < send_limit_ &&
-                       environment_.transmit_datagram(id_, destination, datagram, executed_until_);
+                       environment_.transmit_datagram({id_, destination, 0, traffic_class, datagram, executed_until_});
   if (!is_sent && is_running_) {
-    pending_sends_.push_back({executed_until_, destination, {datagram.begin(), datagram.end()}});
+    pending_sends_.push_back({executed_until_, destination, traffic_class, {datagram.begin(), datagram.end()}});
   }
   return to_local_time(executed_until_);
 }
@@ -229,7 +229,8 @@ void SimulatedNode::flush_pending_sends(Timestamp now, Timestamp send_limit) {
   while (is_runnable() && !pending_sends_.empty() && pending_sends_.front().time < send_limit) {
     PendingSend send = std::move(pending_sends_.front());
     pending_sends_.pop_front();
-    if (!environment_.transmit_datagram(id_, send.destination, send.datagram, std::max(now, send.time)) &&
+    if (!environment_.transmit_datagram(
+            {id_, send.destination, 0, send.traffic_class, send.datagram, std::max(now, send.time)}) &&
         is_running_) {
       pending_sends_.push_front(std::move(send));
     }

@@ -58,6 +58,7 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   struct PendingSend {
     Timestamp time;
     NodeId destination{};
+    TrafficClass traffic_class{};
     std::vector<std::uint8_t> datagram;
   };
 

@@ -123,9 +123,19 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     }
   }
 
+  /// Runs the shared queues until `limit`, a scenario event or a node's wake-up. Returns the time of that wake-up.
+  Timestamp advance_queues(Timestamp limit) {
+    for (Timestamp time = forwarder_.get_next_event_time();
+         time <= std::min({limit, next_event_, schedule_.get_earliest().time});
+         time = forwarder_.get_next_event_time()) {
+      forwarder_.advance_to(time);
+    }
+    return schedule_.get_earliest().time;
+  }
+
   /// Returns earlier if a scenario event is due.
   void run_nodes_until(Timestamp limit) {
-    while (schedule_.get_earliest().time < std::min(limit, next_event_)) {
+    while (advance_queues(limit) < std::min(limit, next_event_)) {
       const auto [time, node] = schedule_.get_earliest();
       now_ = time;
       // No datagram that another node has yet to send arrives within the shortest path delay, so this node can run that
@@ -163,8 +173,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
 
   void send_floods() {
     for (auto& [source, flood] : floods_) {
-      flood.send_due_copies(now_, recorder_,
-                            [this](auto... arguments) { return this->deliver_datagram(arguments...); });
+      flood.send_due_copies(now_, forwarder_);
     }
   }
 
@@ -198,6 +207,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
       record_.final_logs.push_back(get_disk(node.id).read_log());
     }
     record_.grid = grid_.get_record();
+    forwarder_.advance_to(kNever);
     record_.traffic = recorder_.take_record();
     record_.description = {.scenario_name = scenario_.name,
                            .seed = scenario_.seed,
@@ -234,15 +244,13 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     return is_replaced;
   }
 
-  Transmission deliver_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) {
-    Transmission transmission = network_.transmit_datagram(source, destination, datagram.size(), now);
+  void deliver_datagram(const SentDatagram& datagram, const Transmission& transmission) {
     for (const Timestamp arrival : transmission.delivery_times) {
-      get_simulated_node(destination).get_queue().add_datagram(datagram, arrival);
-      if (arrival < schedule_.get_time(destination)) {
-        update_schedule(destination);
+      get_simulated_node(datagram.destination).get_queue().add_datagram(datagram.bytes, arrival);
+      if (arrival < schedule_.get_time(datagram.destination)) {
+        update_schedule(datagram.destination);
       }
     }
-    return transmission;
   }
 
   /// Returns whether a trigger has killed or paused `source`.
@@ -260,17 +268,17 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     return is_source_stopped;
   }
 
-  bool transmit_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) override {
-    const bool is_source_stopped = fire_triggers(source, datagram, now);
-    const Transmission transmission =
-        is_source_stopped ? Transmission{.conditions = network_.get_conditions(source, destination, now)}
-                          : deliver_datagram(source, destination, datagram, now);
-    recorder_.record_datagram({source, datagram, now, transmission.get_first_delivery(), transmission.conditions});
-    const auto flood = floods_.find(source);
-    if (flood != floods_.end() && !is_source_stopped && get_node(plan_, destination).is_master) {
-      flood->second.set_datagram(destination, datagram, transmission);
+  bool transmit_datagram(SentDatagram datagram) override {
+    if (fire_triggers(datagram.source, datagram.bytes, datagram.sent_at)) {
+      forwarder_.record_unsent_datagram(datagram);
+      return false;
     }
-    return !is_source_stopped;
+    if (const auto flood = floods_.find(datagram.source);
+        flood != floods_.end() && get_node(plan_, datagram.destination).is_master) {
+      flood->second.set_datagram(datagram);
+    }
+    forwarder_.forward_datagram(datagram);
+    return true;
   }
 
   void trip_breaker(TerminalId breaker, Timestamp now) override { grid_.trip_breaker(breaker, now); }
@@ -320,7 +328,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   void set_flood_rate(NodeId node, double datagrams_per_second) override {
     floods_.erase(node);
     if (datagrams_per_second > 0) {
-      floods_.try_emplace(node, node, datagrams_per_second, now_);
+      floods_.try_emplace(node, datagrams_per_second, now_);
     }
   }
 
@@ -345,6 +353,8 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   SimulatedOperator operator_{plan_, nodes_};
   WakeupSchedule schedule_;
   Duration min_path_delay_;
+  SharedQueues queues_{plan_, scenario_.network, min_path_delay_};
+  DatagramForwarder forwarder_{network_, &queues_, recorder_, std::bind_front(&Simulation::deliver_datagram, this)};
   bool needs_disk_snapshots_;
   std::optional<ScenarioExecutor> executor_;
   std::vector<DecisionDetector> detectors_;

@@ -130,7 +130,11 @@ void ChangingDeployment::wait_for(Duration duration) {
   }
 }
 
-bool ChangingDeployment::transmit_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) {
+bool ChangingDeployment::transmit_datagram(SentDatagram sent) {
+  const NodeId source = sent.source;
+  const NodeId destination = sent.destination;
+  const ByteSpan datagram = sent.bytes;
+  const Timestamp now = sent.sent_at;
   for (const Timestamp arrival : network_.transmit_datagram(source, destination, datagram.size(), now).delivery_times) {
     get_simulated_node(destination).get_queue().add_datagram(datagram, arrival);
     if (arrival < schedule_.get_time(destination)) {

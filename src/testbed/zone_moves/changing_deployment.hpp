@@ -49,7 +49,7 @@ class ChangingDeployment final : public OrderPort, private NodeEnvironment {
   std::optional<NodeFiles> make_files(const Plan& revision, NodeId node) const;
   SimulatedNode& get_simulated_node(NodeId node) { return *nodes_[to_underlying(node)]; }
   void update_schedule(NodeId node) { schedule_.set_time(node, get_simulated_node(node).get_wakeup_time()); }
-  bool transmit_datagram(NodeId source, NodeId destination, ByteSpan datagram, Timestamp now) override;
+  bool transmit_datagram(SentDatagram sent) override;
   void trip_breaker(TerminalId breaker, Timestamp now) override;
 
   const Plan& plan_;
