@@ -20,3 +20,14 @@ after a lost disk. The report now has `unchecked_confirmation_count` beside `con
 
 **Limit.** The checker verifies no signature, so on real processes it would accept an order that a node had invented and
 logged. In virtual time it would not.
+
+## Two more after staggered steps
+
+Of 300 runs of the class `staggered_steps` from the seed 52000000, two reported a violation. Both were the checker's conversion of clock readings.
+
+| Seed | Report | Cause | Correction |
+|---|---|---|---|
+| 52000157 | P2: a trip after a refusal | All clocks stepped forward by 1.4 s during a fault at 630 ms. The master then refused consecutive windows of that fault, at 630, 720 and so on to 1,440 ms, which no clock ever showed. The checker read the last as true time, 4 ms before another fault | A master's window that its own clock and those of all the zone's substations skipped began at the step |
+| 52000179 | P4: a deadline counted from 1 s too late | The master's clock showed 545 ms twice. The checker rejected the first reading, because a repeated command carried records that were newer than it | The window's first evidence bounds the reading |
+
+The first guess for 52000157 was a real conflict, since the refused window lay exactly one step before the fault's checkpoint. Listing the master's refusals showed the chain of 90 ms, and the coincidence.

@@ -79,4 +79,6 @@ Corrected after the review, and not reviewed again: the exemption for a feed out
 external fault continues, the epoch's fall with intact disks and the gap that a boot id would show remain open bugs.
 
 A superseded refusal on real processes now needs a recorded stall in its window, or a drop. A drop at any time of the run still excuses it,
-because the record has no drop times. The one refusal that `StormTest.TripsEveryDetectableFaultOnPublicGrids` now allows was not reviewed.
+because the record has no drop times. A second review rejected that, and the argument that no design can show a gap for an isolated master's rejected order. It also had the saved marks
+after a lost log match confirmations by their prefix. It noted that the exemption for a feed outage passes a trip signal that was never sent: the record holds
+only signals that arrived, so it cannot tell those apart. The one refusal that `StormTest.TripsEveryDetectableFaultOnPublicGrids` now allows was not reviewed.

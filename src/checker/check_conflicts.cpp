@@ -40,6 +40,23 @@ void check_single_window(const RunAnalysis& analysis, const Demand& demand, Repo
   }
 }
 
+/// Returns the true time at which the window of `refusal` started.
+Timestamp find_refused_start(const RunAnalysis& analysis, const RefusalEntry& refusal, Tick start,
+                             Timestamp refused_at) {
+  const NodeTimeline& timeline = analysis.get_timeline(refusal.reporter);
+  // A master refuses each window of a disturbance that spans a forward step, also those that all its clocks skipped.
+  const auto has_skipped_start = [&](const ZoneTerminal& member) {
+    return analysis.get_timeline(member.substation).find_skipping_step(start).has_value();
+  };
+  if (const std::optional<Timestamp> stepped_at = timeline.find_skipping_step(start);
+      stepped_at && analysis.is_any_master(refusal.reporter) &&
+      std::ranges::all_of(analysis.get_zone(refusal.refusal.window.zone).terminals, has_skipped_start)) {
+    return *stepped_at;
+  }
+  return std::ranges::min(timeline.find_true_times(start), {},
+                          [&](Timestamp time) { return std::pair(time > refused_at, refused_at - time); });
+}
+
 /// Returns the true time of the first final refusal of `demand`, or kNever.
 Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand) {
   // A fault's window starts at most one checkpoint interval before its inception. An earlier one concerns another
@@ -49,11 +66,8 @@ Timestamp find_first_refusal(const RunAnalysis& analysis, const Demand& demand) 
   const auto end = analysis.windows.upper_bound({demand.zone, 1, Tick::max()});
   for (auto window = analysis.windows.lower_bound({demand.zone, 1, Tick::min()}); window != end; ++window) {
     for (const RefusalEntry& refusal : window->second.refusals) {
-      const NodeTimeline& timeline = analysis.get_timeline(refusal.reporter);
-      const Timestamp refused_at = timeline.to_latest_true_time(refusal.time);
-      const Timestamp started_at =
-          std::ranges::min(timeline.find_true_times(window->first.start), {},
-                           [&](Timestamp time) { return std::pair(time > refused_at, refused_at - time); });
+      const Timestamp refused_at = analysis.get_timeline(refusal.reporter).to_latest_true_time(refusal.time);
+      const Timestamp started_at = find_refused_start(analysis, refusal, window->first.start, refused_at);
       if (can_become_final(refusal.refusal.reason) && refused_at >= demand.span.from &&
           (start_span.contains(started_at) || std::ranges::count(demand.windows, &*window) > 0)) {
         first_refused_at = std::min(first_refused_at, refused_at);

@@ -69,14 +69,14 @@ void check_confirmations(const RunAnalysis& analysis, LogImages& images, Report&
 /// that loss, or a later copy.
 void check_marks_after_lost_log(const RunAnalysis& analysis, NodeId master, NodeId peer, LogImages& images,
                                 Report& report) {
-  std::size_t confirmed_count = 0;
-  for (const ReplicationConfirmation& confirmation : analysis.record.traffic.confirmations) {
-    if (confirmation.master == peer) {
-      confirmed_count = std::max<std::size_t>(confirmed_count, confirmation.position.entry_count);
-    }
-  }
   const TimeSet& unobserved_times = analysis.get_timeline(peer).get_unobserved_times();
   for (const LogImage& image : images[master]) {
+    std::size_t confirmed_count = 0;
+    for (const ReplicationConfirmation& confirmation : analysis.record.traffic.confirmations) {
+      if (confirmation.master == peer && image.has_prefix(confirmation.position)) {
+        confirmed_count = std::max<std::size_t>(confirmed_count, confirmation.position.entry_count);
+      }
+    }
     const std::size_t saved_count = std::min<std::size_t>(image.log->saved_entry_count, image.entries.size());
     for (std::size_t index = confirmed_count; index < saved_count; ++index) {
       const LogImage::Entry& entry = image.entries[index];

@@ -6,9 +6,12 @@ namespace wabp {
 
 Timestamp to_true_evidence_time(const RunAnalysis& analysis, const IndexedWindow& window, NodeId master, Tick tick,
                                 Timestamp stated_time) {
+  // A repeated command may carry records that are newer than the deadline's origin.
+  const Tick first_tick = window.second.get_first_evidence_tick().value_or(tick);
   Timestamp measured_at;
   for (const NodeId substation : get_substations(analysis.get_zone(window.first.zone).terminals)) {
-    measured_at = std::max(measured_at, std::ranges::min(analysis.get_timeline(substation).find_true_times(tick)));
+    measured_at =
+        std::max(measured_at, std::ranges::min(analysis.get_timeline(substation).find_true_times(first_tick)));
   }
   // A clock that was set back shows a time twice, but no master holds a record before it is measured.
   return std::ranges::min(analysis.get_timeline(master).find_true_times(stated_time), {}, [&](Timestamp time) {

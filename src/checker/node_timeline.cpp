@@ -187,6 +187,16 @@ Timestamp NodeTimeline::to_true_time(Timestamp node_time, Timestamp estimate) co
                           [&](Timestamp time) { return std::chrono::abs(time - estimate); });
 }
 
+std::optional<Timestamp> NodeTimeline::find_skipping_step(Timestamp node_time) const {
+  const Timestamp time = to_true_time(node_time);
+  const auto step = std::ranges::find_if(clock_events_, [&](const InjectedEvent* event) {
+    const Timestamp reading = event->at + get_clock_offset(event->at);
+    return node_time >= reading - event->clock_offset && node_time < reading;
+  });
+  const bool was_shown = std::chrono::abs(time + get_clock_offset(time) - node_time) <= 1us;
+  return was_shown || step == clock_events_.end() ? std::nullopt : std::optional((*step)->at);
+}
+
 Duration NodeTimeline::get_step_sum(Timestamp time) const {
   Duration sum{};
   for (const InjectedEvent* event : clock_events_) {

@@ -49,6 +49,8 @@ class NodeTimeline {
   /// Returns the instant at which the clock showed `node_time` with the least error.
   Timestamp to_true_time(Timestamp node_time) const { return to_true_time(node_time, node_time); }
   Timestamp to_latest_true_time(Timestamp node_time) const { return to_true_time(node_time, kNever); }
+  /// Returns the instant at which the clock stepped over `node_time`, unless it ever showed that value.
+  std::optional<Timestamp> find_skipping_step(Timestamp node_time) const;
 
  private:
   Duration get_step_sum(Timestamp time) const;

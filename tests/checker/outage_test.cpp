@@ -139,6 +139,10 @@ TEST_F(RealOutage, ASavedMarkMayRestOnlyOnTheLostEndOfThePeersLog) {
   loss.from = record.archived_logs.back().at = kInception - 1s;
   loss.unobserved_until = kInception - 700ms;
   expect_violation(Promise::p3, "as saved after the log of standby was lost");
+  // This confirmation is of another log, such as the primary's before a new disk.
+  record.traffic.confirmations.push_back(
+      {.master = kStandby, .peer = kPrimary, .position = {.entry_count = 1, .digest = 1}, .sent_at = kStart});
+  expect_violation(Promise::p3, "as saved after the log of standby was lost");
 }
 
 TEST_F(RealOutage, TheClockOfAHostWidensNoToleranceOfAnotherArea) {

@@ -65,8 +65,10 @@ TEST_P(StaggeredSteps, CauseNoWrongDecisionAndNoConflict) {
 }
 
 // Release 0.6.0 tripped a refused fault with the first two seeds, lowered the epoch with the next two, and tripped a
-// healthy zone with the others.
-INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredSteps, testing::Values(21, 72, 137, 178, 47, 53, 113, 139, 192),
+// healthy zone with the next five. The last two have a refused window in skipped time, and a command with newer
+// evidence in repeated time.
+INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredSteps,
+                         testing::Values(21, 72, 137, 178, 47, 53, 113, 139, 192, 52000157, 52000179),
                          testing::PrintToStringParamName());
 
 TEST(SteppedClocks, RefuseNoFaultOnceALargeStepIsTrusted) {
