@@ -53,6 +53,23 @@ A first version excused every mismatch that `is_mismatch_a_rotation` accepted. T
 A far end cannot know that the other has one core and no bus sum. Sending its voltages at each disturbed tick raised the mean record of a storm from 66.5 to 72.0 bytes,
 and 3 of 100 faults were late on paths of 10 Mbit/s. It sends them at every eighth tick instead, which gives 67.5 bytes and no late fault, and the reporter skips the ticks between.
 
+### Voltages of an undisturbed end
+
+At first an end sent its voltages only while it was disturbed. A fault behind a failed single core that rose over 6 s never disturbed the far end, and had no row.
+
+| Option | Result |
+|---|---|
+| The checkpoints' voltage angle, which every record has | Not built: it lacks the magnitude, which a fault on an inductive line mostly changes |
+| Voltages in every idle frame | Not built: about 17 bytes for each line end at 60 frames a second |
+| Only where the far end has one core | Not built: a substation does not know another's equipment |
+| **Every closed line end, at each multiple of 50 ms (chosen)** | A third of the idle frames. Two samples fit the reporter's longest gap of 55 ms |
+
+A tick without those voltages can now show a fault by its currents, but cannot end an interval. That one rule replaces the special case for two cores. The periodic scan
+reads the newest complete tick, which in a streaming area is rarely a multiple of 50, so it also reads the latest such multiple.
+
+The trip rule sees these voltages too. On 16 mixed runs from the seed 61000000 with 60% single cores, 2,720 faults were on time before and 2,740 after, and neither had a healthy trip
+or an unreported fault. A storm of 60 faults with 70% single cores had 60 rows with both. The change moved `narrow_paths.toml` from 99 to 100 of 100 on time, by chance, so that test has its original assertion again.
+
 ### Merging into a later trip
 
 | Option | Why not |
@@ -82,4 +99,3 @@ and heavy, so the fault rule sees them. Its gain shows only in the replay tests 
 
 - A [flashover through an open one-core CT](flashover-through-an-open-ct.md) has the readings of a fault in the next zone.
 - A fault under 8.5% of the through and shunt current, or one behind a failed single core that changes the voltage across the line by under 3%, is within the [instruments' class errors](fault-within-class-error.md).
-- The voltage law needs the far end's voltages, which it sends only while disturbed. A fault behind a failed single core beside an unmetered feeder must therefore change that end's voltage by 2%, or its current by its pickup, within about 0.1 s.

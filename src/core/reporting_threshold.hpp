@@ -17,6 +17,12 @@ inline constexpr std::chrono::milliseconds kReportingDelay{10};
 /// Outside a heavy fault, a terminal with two cores sends TerminalRecord::voltages only at these ticks.
 constexpr bool is_voltage_report_tick(Tick tick) { return tick.time_since_epoch().count() % 8 == 0; }
 
+/// Returns the latest tick, up to `tick`, at which every closed line terminal sends TerminalRecord::voltages, even if
+/// it is undisturbed. These are every third tick of the idle frames.
+constexpr Tick get_idle_voltage_tick(Tick tick) {
+  return tick - tick.time_since_epoch() % std::chrono::milliseconds{50};
+}
+
 /// Returns the characteristic above which a differential current must be reported even if it cannot trip: the
 /// documented pickup, with a slope that just exceeds the ratio errors of healthy CTs.
 constexpr ZoneSettings make_reporting_settings(ZoneSettings settings) {

@@ -4,7 +4,9 @@
 #include <memory>
 
 #include "core/prefetch.hpp"
+#include "core/reporting_threshold.hpp"
 #include "protection/alignment.hpp"
+#include "protection/unexplained_differential.hpp"
 
 namespace wabp {
 namespace {
@@ -300,6 +302,10 @@ void DecisionEngine::scan_zones(Timestamp now) {
     if (is_branch_zone(zone.config)) {
       zone.alignment.add_records(*tick, as_span(records));
       zone.tracker.on_periodic_records(*tick, as_span(records));
+    }
+    if (lacks_required_voltages(zone.config, as_span(records))) {
+      const Tick voltage_tick = get_idle_voltage_tick(*tick);
+      zone.reporter.add_records(zone.config, voltage_tick, as_span(find_zone_records(zone, voltage_tick)), now);
     }
     zone.reporter.add_records(zone.config, *tick, as_span(records), now);
     track_candidate(index);

@@ -16,13 +16,16 @@ constexpr Duration kMaxIntervalGap = 1s;
 
 void DifferentialReporter::add_records(const ZoneConfig& zone, Tick tick, ZoneRecords records, Timestamp received_at) {
   const Duration gap = tick - newest_tick_;
-  if ((gap <= Duration{} && gap > -kMaxIntervalGap) || !has_reporter_evidence(tick, records)) {
+  if ((gap <= Duration{} && gap > -kMaxIntervalGap) || !RecordSummary(records).has_usable_evidence()) {
+    return;
+  }
+  const bool is_unexplained =
+      has_unexplained_differential(zone, tick, records, interval_start_ ? kDropoutPercent / 100.0 : 1);
+  if (!is_unexplained && lacks_required_voltages(zone, records)) {
     return;
   }
   newest_tick_ = tick;
   newest_received_at_ = received_at;
-  const bool is_unexplained =
-      has_unexplained_differential(zone, tick, records, interval_start_ ? kDropoutPercent / 100.0 : 1);
   if (!is_unexplained || std::chrono::abs(gap) > kMaxRunGap) {
     run_start_ = Tick::max();
   }

@@ -11,7 +11,7 @@ namespace wabp {
 /// has_unexplained_differential() once, unless a decision or another refusal reports it; see docs/refusals.md.
 class DifferentialReporter {
  public:
-  /// Ignores records without has_reporter_evidence(), and ticks that are not the newest.
+  /// Ignores unusable records, those that prove neither a fault nor its absence, and ticks that are not the newest.
   void add_records(const ZoneConfig& zone, Tick tick, ZoneRecords records, Timestamp received_at);
 
   /// Returns the earliest start of a refusal that may still become due; Tick::max() if there is none.

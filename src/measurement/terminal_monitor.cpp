@@ -243,6 +243,10 @@ void TerminalMonitor::add_voltages(const BusConditions& bus, std::uint8_t ct_evi
   }
 }
 
+bool TerminalMonitor::is_idle_voltage_due(Tick tick, const TerminalRecord& record) const {
+  return !is_transformer_ && record.has_flag(TerminalFlag::breaker_closed) && tick == get_idle_voltage_tick(tick);
+}
+
 /// Unlike an overcurrent, also detects a fault current that is still cancelling an opposite load current.
 PhaseSet TerminalMonitor::detect_fault_infeed(const ThreePhase& superimposed_current, const BusConditions& bus) const {
   const double limit_pu = kInfeedRatio * (load_pu_.value_or(0) + 1);

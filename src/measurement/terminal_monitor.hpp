@@ -72,6 +72,9 @@ class TerminalMonitor {
   /// Sets TerminalRecord::voltages after update_record(), if the terminal has an impedance.
   void add_voltages(const BusConditions& bus, std::uint8_t ct_evidence, TerminalRecord& record) const;
 
+  /// Returns whether the reporter needs the voltages of `record` whatever its direction.
+  bool is_idle_voltage_due(Tick tick, const TerminalRecord& record) const;
+
   /// Returns the phases of the record's currents that `phases` of the measured current affect.
   std::uint8_t encode_phases(PhaseSet phases) const;
   const InceptionTracker& get_inceptions() const { return inceptions_; }

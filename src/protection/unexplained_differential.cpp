@@ -114,13 +114,12 @@ bool has_hidden_line_fault(ZoneRecords records, double level) {
 
 }  // namespace
 
-bool has_reporter_evidence(Tick tick, ZoneRecords records) {
-  const auto omits_voltages = [tick](const TerminalRecord* end) {
-    return end->cores && is_towards_element(end->direction) && !end->has_voltages() && !is_voltage_report_tick(tick);
+bool lacks_required_voltages(const ZoneConfig& zone, ZoneRecords records) {
+  const auto omits_voltages = [](const TerminalRecord* end) {
+    return end->has_flag(TerminalFlag::breaker_closed) && !end->has_voltages();
   };
-  return RecordSummary(records).has_usable_evidence() &&
-         !(std::ranges::any_of(records, &TerminalRecord::lacks_bus_sum) &&
-           std::ranges::any_of(records, omits_voltages));
+  return zone.kind == ZoneKind::line && std::ranges::any_of(records, &TerminalRecord::lacks_bus_sum) &&
+         std::ranges::any_of(records, omits_voltages);
 }
 
 bool has_unexplained_differential(const ZoneConfig& zone, Tick tick, ZoneRecords records, double level) {

@@ -5,8 +5,8 @@
 
 namespace wabp {
 
-/// Returns whether `records` of `tick` are complete, usable, and not between two that have the voltages of a line end.
-bool has_reporter_evidence(Tick tick, ZoneRecords records);
+/// Returns whether only the voltages could show a fault of `zone`, and one of the complete `records` omits them.
+bool lacks_required_voltages(const ZoneConfig& zone, ZoneRecords records);
 
 /// Returns whether the complete records of `tick` contradict a healthy `zone` by over `level` times the reporting
 /// threshold. No error bound, direction or restraint of the fault rule applies; see docs/refusals.md.

@@ -69,13 +69,9 @@ TEST_P(WeakFaultTest, GradualFaultBehindAnOpenCoreIsReportedBesideAnUnmeteredFee
     samples = instrument == "BC@B" && core_index == 0 ? PhaseSamples{} : samples;
   };
   grid.loads_pu = {1, 0.01};
-  const std::vector<ZoneEvent> reports = collect_reports();
-  const auto expect_report = [&] { EXPECT_THAT(reports, testing::Contains("BC")); };
-  if (grid.core_count == 1) {
-    expect_known_failure("a gradual fault behind a failed single core has no row", expect_report);
-  } else {
-    expect_report();
-  }
+  EXPECT_THAT(collect_reports(), testing::Contains("BC"));
+  grid.faulted_phase_count = 0;
+  EXPECT_THAT(collect_reports(), testing::IsEmpty());
 }
 
 TEST_P(WeakFaultTest, StandingFaultIsRefusedOnce) {

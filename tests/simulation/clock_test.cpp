@@ -116,13 +116,10 @@ INSTANTIATE_TEST_SUITE_P(Offsets, CorrectedClocks, testing::Values(1000, 1500, 2
 TEST(GoodClocks, AsymmetryAndQueueingDelayNoFault) {
   EXPECT_EQ(simulate_clock_case("asymmetry_with_good_clocks").count_outcomes(FaultOutcome::on_time), 100);
   const SimulatedRun run = simulate_clock_case("narrow_paths");
-  const std::size_t late_count = run.count_outcomes(FaultOutcome::late);
-  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time) + late_count, 100);
-  EXPECT_LE(late_count, 1);
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 100);
   for (const FaultReport& fault : run.report.faults) {
     EXPECT_NE(fault.rejection, Verdict::bad_clock);
   }
-  expect_known_failure("leases lapse on paths of 10 Mbit/s", [&] { EXPECT_EQ(late_count, 0); });
 }
 
 }  // namespace

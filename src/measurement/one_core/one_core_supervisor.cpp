@@ -145,7 +145,7 @@ void OneCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   if (ct.status != CtStatus::verified) {
     record.currents.overcurrent_phases |= kCtUnverifiedBit;
   }
-  if (is_disturbed(record.direction) || record.is_ct_unverified() ||
+  if (is_disturbed(record.direction) || record.is_ct_unverified() || monitor.is_idle_voltage_due(sample.tick, record) ||
       (record.has_flag(TerminalFlag::undervoltage) && record.has_flag(TerminalFlag::breaker_closed))) {
     monitor.add_voltages(input.bus, collect_evidence(position, ct, monitor, record), record);
   } else if (record.direction == Direction::open) {

@@ -33,6 +33,12 @@ void add_offset_evidence(const CtMonitor& ct, const TerminalMonitor& monitor, Co
   }
 }
 
+/// A far end with one core may need the voltages, to clear its CT in a heavy fault or to show one that its CT hides.
+bool is_fault_voltage_due(Tick tick, const TerminalRecord& record, bool has_overcurrent) {
+  return is_towards_element(record.direction) &&
+         (has_overcurrent || record.has_flag(TerminalFlag::undervoltage) || is_voltage_report_tick(tick));
+}
+
 }  // namespace
 
 TwoCoreSupervisor::TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config)
@@ -342,10 +348,8 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
   }
   evidence.distorted_phases = monitor.encode_phases(distorted_phases);
   add_offset_evidence(ct, monitor, evidence);
-  // A far end with one core may need the voltages, to clear its CT in a heavy fault or to show one that its CT hides.
-  if (is_towards_element(record.direction) &&
-      (terminal.has_overcurrent || record.has_flag(TerminalFlag::undervoltage) ||
-       is_voltage_report_tick(voltage_.get_tick()))) {
+  if (monitor.is_idle_voltage_due(voltage_.get_tick(), record) ||
+      is_fault_voltage_due(voltage_.get_tick(), record, terminal.has_overcurrent)) {
     monitor.add_voltages(input.bus, 0, record);
   }
 }
