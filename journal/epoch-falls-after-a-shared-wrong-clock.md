@@ -34,10 +34,29 @@ It found a bug in the first design, which 0.6.0 had too. A substation discarded 
 One that alone knew the higher epoch, and whose clock passed it meanwhile, rejected the holder's commands until the next handover. It now discards the epoch at the step.
 Each of the other rules has a counterexample without it. The fresh epoch after a rise needs five rounds and three restarts to show.
 
+## The stored epoch
+
+This entry first claimed that a disk does not help, because it may be empty. That was wrong: it helps whenever one master or two substations keep theirs, as after a power loss of the whole area.
+
+| Where a starting node finds its highest epoch | Verdict |
+|---|---|
+| Scan the log for `EpochEntry` | Unbounded: one epoch can last for months of records |
+| Query the index for entries after the present | The index has an entry's time. Under a lead, the epoch is in the future while its time is not |
+| Replay every `EpochEntry`, like orders | Changes the key of stored entries, and the replay grows with each handover. Substations log only their first epoch |
+| A field of `LogState`, which each commit writes anyway | Chosen. No scan, 12 bytes an area, and earlier releases ignore it |
+
+The two threads share one atomic for each area, which both only raise. The stored epoch is one more report to `EpochLead`, so it needs no rule of its own, and one substation's disk
+has no more power than its heartbeat. It never becomes a substation's current epoch, so a wrong one rejects no command. It costs each node one sync for each new epoch, off the decision thread.
+
+Nothing new waits for a disk. A master already waits for its orders until its log is replayed, has failed, or has stalled for 0.5 s, and the epoch is read before that replay ends. A full disk is read
+without writing. An epoch that is read later raises the lead then, and costs one fresh epoch. Waiting for a stalled disk without a limit would trade protection for a counter.
+
+With any mix of kept, slow and lost logs (`-DLOG_MODES=7`), the model has 6.5 million states and no violation. `SKIP_STORED_EPOCH` finds the former fall.
+
 ## What no design can fix
 
-If every node that knew the higher epoch restarts, the area is the same to all of them as one whose clocks never were ahead. A disk does not help, because it may be empty.
-They select the same epoch in both cases, and the earlier error can have been of any size, so that epoch can be the lower one.
+Let every node that knew the higher epoch restart with a log that is lost, unreadable, or from before that epoch's sync. To all of them the area is the same as one whose clocks never were ahead.
+Syncing before an epoch's first use would remove only the last case, and would put a disk into every handover. They select the same epoch in both cases, and the earlier error can have been of any size, so that epoch can be the lower one.
 
 ## No stale command executes
 
@@ -49,6 +68,8 @@ Let a command be issued at the reading t under a tenure that has ended, and let 
    it still needs the higher epoch's proof, which it accepts only once its clock has reached those grants. They are renewed each second.
 4. If the clocks have not stepped since t, the fall needs masters that have started since then, which hold nothing for 62 ms. The deadline has passed.
 5. If they have stepped back by S, the command must be under way for S, less at most that second, and across the restarts that made the area forget the epoch.
+
+The argument uses no stored state, so it covers lost, old and unsynced logs alike. A log that is read late only raises the lead, after which the tenure has a higher epoch again.
 
 So a stale command executes only if the network holds a datagram back during a restart of the area, and delivers it when the clocks repeat its time. docs/clocks.md assumes that it does not,
 and the model fails without that assumption. No protocol without stable storage needs less: to a new process, that datagram equals a fresh one. Even then, a substation that measures

@@ -2,16 +2,21 @@
  * Epochs across a backward step of all clocks, for two masters and three substations; see docs/authority.md.
  *
  * Time advances in rounds. Each clock steps back by STEP in a round of its own choice, and is then distrusted for one
- * round. In the first FAILURE_ROUNDS rounds, up to FAILURE_BUDGET nodes restart with no state, one substation may be
- * cut off, and any trusted master may start an epoch, which any of the substations adopt. grants.pml shows that the
- * tenures are disjoint. Then the network heals. With FAULTY_REPORTS no clock steps, and one substation reports
- * any epoch.
+ * round. In the first FAILURE_ROUNDS rounds, up to FAILURE_BUDGET nodes restart, one substation may be cut off, and any
+ * trusted master may start an epoch, which any of the substations adopt. grants.pml shows that the tenures are
+ * disjoint. Then the network heals. With FAULTY_REPORTS no clock steps, and one substation reports any epoch.
+ *
+ * LOG_MODES is the set of ways in which a restarted node may read its highest epoch: at once (1), only after the last
+ * failure (2), or never, because its log is lost or the epoch was not synced (4). All three together take 9 minutes.
  *
  * Each SKIP_ macro removes one rule or assumption and must make an assertion fail.
  */
 
 #ifndef FAILURE_BUDGET
 #define FAILURE_BUDGET 5
+#endif
+#ifndef LOG_MODES
+#define LOG_MODES 4
 #endif
 #ifndef STEP
 #define STEP 6
@@ -37,12 +42,14 @@
 /* Nodes 0 and 1 are the masters. */
 bool has_stepped[5], is_settling[5], is_trusted[5];
 byte lead[5], highest_epoch[5], current_epoch[5];
+/* The epoch in a log that the node has yet to read. */
+byte unread_epoch[5];
 /* The number of the latest tenure that a substation has adopted since its start. */
 byte adopted_tenure[5];
 byte now = 1, failure_budget = FAILURE_BUDGET;
 bool is_cut;
 byte holder = NONE, held_epoch, tenure, latest_epoch;
-/* Some node that knew `latest_epoch` has restarted or is cut off. */
+/* Some node that knew `latest_epoch` has restarted without reading it from its log. */
 bool has_lost_knowledge;
 /* The one command that is under way. */
 byte command_epoch, command_tenure, command_time;
@@ -173,9 +180,25 @@ inline disturb_node() {
   :: skip
   :: failure_budget > 0 && MAY_FAIL ->
      failure_budget--;
-     has_lost_knowledge = has_lost_knowledge || highest_epoch[n] >= latest_epoch;
+     if
+     :: (LOG_MODES & 1) || highest_epoch[n] == 0
+#ifdef SKIP_STORED_EPOCH
+        ; highest_epoch[n] = 0
+#endif
+     :: (LOG_MODES & 6) && highest_epoch[n] > 0 ->
+        has_lost_knowledge = has_lost_knowledge || highest_epoch[n] >= latest_epoch;
+        if
+        :: LOG_MODES & 4
+        :: LOG_MODES & 2 -> unread_epoch[n] = MAX(unread_epoch[n], highest_epoch[n])
+        fi;
+        highest_epoch[n] = 0
+     fi;
      is_settling[n] = true;
-     lead[n] = 0; highest_epoch[n] = 0; current_epoch[n] = 0; adopted_tenure[n] = 0
+     lead[n] = 0; current_epoch[n] = 0; adopted_tenure[n] = 0
+  fi;
+  if
+  :: now > FAILURE_ROUNDS + 1 -> highest_epoch[n] = MAX(highest_epoch[n], unread_epoch[n]); unread_epoch[n] = 0
+  :: else
   fi;
   is_trusted[n] = is_trusted[n] && !is_settling[n]
 }

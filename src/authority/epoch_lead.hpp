@@ -22,6 +22,8 @@ class EpochLead {
   /// Raises the lead above the reports, which needs a trusted `now`. An epoch that is at most `tolerance` ahead needs
   /// none. Returns whether the lead rose.
   bool update_lead(Timestamp now, Duration tolerance);
+  /// Returns the highest epoch that `node` has reported.
+  Epoch get_highest_epoch(NodeId node) const { return reports_.at(node).highest_epoch; }
   Duration get_lead() const { return lead_; }
 
  private:

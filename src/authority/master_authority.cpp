@@ -278,8 +278,8 @@ std::optional<Duration> MasterAuthority::get_epoch_lead() const {
 void MasterAuthority::send_epoch_report(Timestamp now) {
   if (std::chrono::abs(now - epoch_reported_at_) >= kEpochReportInterval) {
     epoch_reported_at_ = now;
-    sender_.send_message(get_peer_master(area_, self_), EpochReport{area_.id, {started_epoch_, epoch_lead_.get_lead()}},
-                         now);
+    sender_.send_message(get_peer_master(area_, self_),
+                         EpochReport{area_.id, {get_highest_epoch(), epoch_lead_.get_lead()}}, now);
   }
 }
 

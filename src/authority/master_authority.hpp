@@ -38,7 +38,7 @@ class MasterAuthority {
   void on_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   /// Called once for each datagram of frames.
   void on_frame(const Envelope& envelope, Epoch reported_epoch);
-  /// Takes a substation's heartbeat or the peer's EpochReport, whatever the clocks read.
+  /// Takes a substation's heartbeat, the peer's EpochReport or this master's stored epoch, whatever the clocks read.
   void on_epoch_knowledge(NodeId sender, const EpochKnowledge& knowledge) { epoch_lead_.on_report(sender, knowledge); }
   void set_config_mismatch(NodeId substation, bool has_mismatch);
   /// Called once for each decision whose commands `substation` accepted, or received only after the deadline.
@@ -72,6 +72,8 @@ class MasterAuthority {
   std::optional<Epoch> get_held_epoch(Timestamp now) const;
   /// Returns the epoch for staged decisions, or Epoch{} while this master has none.
   Epoch get_bid_epoch() const { return tenure_.get_epoch(); }
+  /// Returns the highest epoch that this master knows to have started, even before a step of its clock or a restart.
+  Epoch get_highest_epoch() const { return std::max(started_epoch_, epoch_lead_.get_highest_epoch(self_)); }
   /// Returns MasterHeartbeat::epoch_lead.
   std::optional<Duration> get_epoch_lead() const;
   EpochProof get_proof(NodeId target, Timestamp now) const;

@@ -32,10 +32,14 @@ class SubstationAuthority {
   bool adopt_held_epoch(Epoch epoch, Timestamp now);
   /// `epoch` must be known to have started, as is one that this substation's previous process had adopted.
   void adopt_epoch(Epoch epoch);
+  /// Reports `epoch` to the masters from now on. It does not become current, because the clock may have stepped since.
+  void on_stored_epoch(Epoch epoch) { stored_epoch_ = epoch; }
 
   Timestamp get_next_deadline() const;
   Epoch get_current_epoch() const { return current_epoch_; }
-  EpochKnowledge get_epoch_knowledge() const { return {highest_epoch_, epoch_lead_}; }
+  /// Returns the highest epoch that this process has adopted.
+  Epoch get_highest_epoch() const { return highest_epoch_; }
+  EpochKnowledge get_epoch_knowledge() const { return {std::max(highest_epoch_, stored_epoch_), epoch_lead_}; }
   /// False for an epoch below the current one.
   bool is_epoch_held(Epoch epoch, Timestamp now) const;
   bool is_witness() const;
@@ -59,6 +63,7 @@ class SubstationAuthority {
   Epoch current_epoch_{};
   /// Unlike `current_epoch_`, it is never discarded.
   Epoch highest_epoch_{};
+  Epoch stored_epoch_{};
   /// The masters' EpochLead, and when one of them last stated it.
   Duration epoch_lead_{};
   Timestamp lead_confirmed_at_;

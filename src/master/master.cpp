@@ -288,6 +288,8 @@ void Master::process_log() {
   while (const auto* entry = std::get_if<OrderEntry>(log_.read_replayed_entry())) {
     orders_.replay_order(entry->signed_order);
   }
+  // This follows the replay, for whose end a starting master waits, so that its first epoch exceeds the stored one.
+  authority_.on_epoch_knowledge(config_.id, {log_.store_epoch(config_.area.id, authority_.get_highest_epoch())});
 }
 
 void Master::send_heartbeats() {

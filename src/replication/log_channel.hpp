@@ -5,6 +5,7 @@
 #include "replication/entry_queue.hpp"
 #include "replication/log_record.hpp"
 #include "replication/log_role.hpp"
+#include "replication/shared_epochs.hpp"
 
 namespace wabp {
 
@@ -30,9 +31,12 @@ class MessageQueue : public ByteQueue {
 /// Everything that the decision thread and the log thread share.
 struct LogChannel {
   explicit LogChannel(const LogRole& role)
-      : appended_entries(role.entry_queue_capacity),
+      : highest_epochs(role.areas),
+        appended_entries(role.entry_queue_capacity),
         inbound_messages(role.message_queue_capacity),
         outbound_messages(role.message_queue_capacity) {}
+
+  SharedEpochs highest_epochs;
 
   // Written by the decision thread.
   EntryQueue appended_entries;

@@ -24,6 +24,7 @@ LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel
       scrubber_(store, state_.end.entry_count),
       is_catalog_stored_(check_catalogs()) {
   state_.is_history_complete = false;
+  channel_.highest_epochs.merge_epochs(state_);
   for (const LogSubscriber& subscriber : role.subscribers) {
     senders_.try_emplace(subscriber.node, subscriber, incarnation, subscriber.node == role_.peer_master);
   }
@@ -70,6 +71,7 @@ void LogReplica::exchange_messages(Timestamp now) {
 }
 
 void LogReplica::run_background_work(Timestamp now) {
+  is_state_changed_ |= channel_.highest_epochs.merge_epochs(state_);
   replay_entries();
   scrubber_.run_step(state_.end.entry_count, now);
 }

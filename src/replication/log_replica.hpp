@@ -23,7 +23,8 @@ class LogReplica {
   /// carries or confirms an unsynced entry.
   void exchange_messages(Timestamp now);
 
-  /// Verifies a bounded number of records and passes on replayed entries. Requires that the last commit is durable.
+  /// Takes new epochs, passes on replayed entries and verifies a bounded number of records. Requires that the last
+  /// commit is durable.
   void run_background_work(Timestamp now);
 
   bool has_uncommitted_changes() const { return is_state_changed_ || !received_batches_.empty(); }

@@ -66,6 +66,7 @@ std::function<bool(const LogEntry&)> make_moved_zone_filter(const SubstationConf
 LogRole make_log_role(const MasterConfig& config, LogCatalog catalog) {
   const NodeId peer = get_peer_master(config.area, config.id);
   LogRole role{.peer_master = peer,
+               .areas = {config.area.id},
                .sources = {{peer, kMasterLimits}},
                .subscribers = {{peer, kMasterLimits, is_replicated}},
                .entry_queue_capacity = 8 * kMebibyte,
@@ -86,6 +87,7 @@ LogRole make_log_role(const SubstationConfig& config, LogCatalog catalog) {
   LogRole role{
       .entry_queue_capacity = 512 * kKibibyte, .message_queue_capacity = 32 * kKibibyte, .catalog = std::move(catalog)};
   for (const AreaConfig& area : config.areas) {
+    role.areas.push_back(area.id);
     for (const NodeId master : area.masters) {
       role.subscribers.push_back(
           {master, kSubstationLimits, make_breaker_log_filter(config, area), make_moved_zone_filter(config, area.id)});

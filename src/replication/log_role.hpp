@@ -37,6 +37,7 @@ struct LogSubscriber {
 struct LogRole {
   /// Set in a master only.
   std::optional<NodeId> peer_master;
+  std::vector<AreaId> areas;
   std::vector<LogSource> sources;
   std::vector<LogSubscriber> subscribers;
   /// In a master, the substations that each zone's decisions command.

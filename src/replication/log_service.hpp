@@ -48,6 +48,9 @@ class LogService {
   /// Returns the next durable entry whose type declares `kIsReplayed`, or nullptr: first those found in the log at
   /// start-up, then each one that is appended or merged. Entries may repeat. Valid until the next call.
   virtual const LogEntry* read_replayed_entry() { return nullptr; }
+  /// Makes `epoch` durable in the background, unless the log has a higher one for `area`. Returns the higher of the
+  /// two, which includes the epochs from before this process once LogStatus::is_replay_complete.
+  virtual Epoch store_epoch(AreaId /*area*/, Epoch epoch) { return epoch; }
 };
 
 }  // namespace wabp

@@ -35,6 +35,8 @@ struct LogState {
   /// Only releases up to 0.3.0 use these two fields of the stored format.
   boost::container::flat_map<NodeId, Tick> merged_ticks;
   Tick latest_decision_tick;
+  /// See LogService::store_epoch().
+  boost::container::flat_map<AreaId, Epoch> highest_epochs;
 };
 
 /// An append-only sequence of records with one index. Every function may throw StoreError.

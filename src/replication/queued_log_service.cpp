@@ -104,4 +104,10 @@ const LogEntry* QueuedLogService::read_replayed_entry() {
   return nullptr;
 }
 
+Epoch QueuedLogService::store_epoch(AreaId area, Epoch epoch) {
+  const Epoch previous_epoch = channel_.highest_epochs.raise_epoch(area, epoch);
+  has_input_ |= epoch > previous_epoch;
+  return std::max(epoch, previous_epoch);
+}
+
 }  // namespace wabp

@@ -15,6 +15,7 @@ class QueuedLogService : public virtual LogService {
   void on_timer(Timestamp now, MessageSender& sender) final;
   LogStatus get_status() const final;
   const LogEntry* read_replayed_entry() final;
+  Epoch store_epoch(AreaId area, Epoch epoch) final;
 
  protected:
   explicit QueuedLogService(const LogRole& role);

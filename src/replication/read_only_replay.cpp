@@ -6,11 +6,13 @@
 namespace wabp {
 namespace {
 
-std::optional<std::vector<LogEntry>> try_read_replayed_entries(const LogRole& role, LogStore& store) {
+std::optional<std::vector<LogEntry>> try_read_replayed_entries(const LogRole& role, LogStore& store,
+                                                               SharedEpochs& epochs) {
   std::vector<LogEntry> entries;
   try {
-    store.read_without_writing([&](LogStore& snapshot, const LogState& state) {
+    store.read_without_writing([&](LogStore& snapshot, LogState state) {
       check_stored_catalogs(snapshot, state, role.catalog, snapshot.was_salvaged());
+      epochs.merge_epochs(state);
       std::vector<IndexRow> rows = snapshot.find_rows(kReplayKey);
       std::ranges::sort(rows, {}, &IndexRow::sequence);
       entries.clear();
@@ -28,7 +30,7 @@ std::optional<std::vector<LogEntry>> try_read_replayed_entries(const LogRole& ro
 
 void ReadOnlyReplay::run_step(const LogRole& role, LogStore& store, LogChannel& channel) {
   if (!entries_) {
-    entries_ = try_read_replayed_entries(role, store);
+    entries_ = try_read_replayed_entries(role, store, channel.highest_epochs);
   }
   ByteQueue& queue = channel.replayed_entries;
   while (entries_ && queued_count_ <= entries_->size() &&

@@ -14,7 +14,7 @@ struct EntryBlobHeader {
 
 constexpr std::size_t kEntryBlobHeaderSize = 12;
 
-/// Calls `visitor` with each member of `state`, in stored order.
+/// Calls `visitor` with each member of `state`, in stored order, except `highest_epochs`.
 template <class State, class Visitor>
 void for_each_state_field(State& state, Visitor visitor) {
   visitor(state.end);
@@ -32,8 +32,8 @@ template <class Field>
 void write_state_field(ByteVector& blob, const Field& field) {
   if constexpr (requires { typename Field::mapped_type; }) {
     append_encoded(blob, static_cast<std::uint16_t>(field.size()));
-    for (const auto& [node, value] : field) {
-      append_encoded(blob, node, value);
+    for (const auto& [key, value] : field) {
+      append_encoded(blob, key, value);
     }
   } else {
     append_encoded(blob, field);
@@ -44,7 +44,7 @@ template <class Field>
 void read_state_field(Decoder& decoder, Field& field) {
   if constexpr (requires { typename Field::mapped_type; }) {
     for (auto count = decoder.read_value<std::uint16_t>(); count > 0; --count) {
-      decoder.read(field[decoder.read_value<NodeId>()]);
+      decoder.read(field[decoder.read_value<typename Field::key_type>()]);
     }
   } else {
     decoder.read(field);
@@ -79,6 +79,7 @@ ByteVector encode_state_blob(const LogState& state) {
   ByteVector blob;
   append_encoded(blob, kLogFormatVersion);
   for_each_state_field(state, [&](const auto& field) { write_state_field(blob, field); });
+  write_state_field(blob, state.highest_epochs);
   append_encoded(blob, compute_log_hash(blob));
   return blob;
 }
@@ -95,6 +96,10 @@ LogState decode_state_blob(ByteSpan blob) {
   }
   LogState state;
   for_each_state_field(state, [&](auto& field) { read_state_field(decoder, field); });
+  // Releases up to 0.6.0 neither write nor read this field.
+  if (!decoder.is_at_end()) {
+    read_state_field(decoder, state.highest_epochs);
+  }
   if (!decoder.is_valid()) {
     throw CorruptionError("the log's state is malformed");
   }

@@ -96,6 +96,7 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
   refusal_reporter_.on_timer(now, drained_until);
   coverage_reporter_.on_timer(refusal_reporter_.get_first_pending_start());
   order_receiver_.on_timer(now);
+  authority_.on_stored_epoch(station_.log.store_epoch(area_.id, authority_.get_highest_epoch()));
 }
 
 void AreaMember::on_clock_fault(Timestamp now) {

@@ -54,7 +54,7 @@ class AreaMember {
   bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
   bool has_waiting_command() const { return executor_.has_waiting_command(); }
   bool has_unconfirmed_suspect() const { return refusal_reporter_.has_unconfirmed_suspect(); }
-  Epoch get_highest_epoch() const { return authority_.get_epoch_knowledge().highest_epoch; }
+  Epoch get_highest_epoch() const { return authority_.get_highest_epoch(); }
   void add_to_snapshot(SubstationSnapshot& snapshot);
   void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
 

@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 
 #include "simulation/simulated_run.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -23,8 +22,8 @@ event = [{{at_ms = 2000, action = "restart", target = "masters"}},
   return report;
 }
 
-std::string format_restart(int at_ms, std::string_view target) {
-  return fmt::format("{{at_ms = {}, action = 'restart', target = '{}'}},", at_ms, target);
+std::string format_restart(int at_ms, std::string_view target, std::string_view disk = "keep") {
+  return fmt::format("{{at_ms = {}, action = 'restart', target = '{}', disk = '{}'}},", at_ms, target, disk);
 }
 
 /// The parameter is the step in milliseconds.
@@ -45,15 +44,31 @@ TEST_P(BackwardStep, LowersNoEpochWhileAnyGroupOfNodesKeepsRunning) {
 
 INSTANTIATE_TEST_SUITE_P(Steps, BackwardStep, testing::Values(1800, 3'600'000));
 
-TEST(EpochFall, FollowsARestartOfEveryNodeAndIsReported) {
-  const Report report =
-      simulate_backward_step(3'600'000, format_restart(2600, "masters") + format_restart(2600, "substations") +
-                                            "{at_ms = 4500, action = 'fault'}");
+TEST(EpochFall, DoesNotFollowARestartOfEveryNodeWhileAnyGroupKeepsItsLogs) {
+  for (const std::string& restarts :
+       {format_restart(2600, "masters", "power_loss") + format_restart(2600, "substations", "power_loss"),
+        format_restart(2600, "masters", "empty") + format_restart(2600, "substations"),
+        format_restart(2600, "masters") + format_restart(2600, "substations", "empty"),
+        format_restart(2600, "holder", "empty") + format_restart(2600, "standby") +
+            format_restart(2600, "substations", "empty"),
+        "{at_ms = 2550, action = 'disk_full', target = 'masters', duration_ms = 1000}," +
+            format_restart(2600, "masters") + format_restart(2600, "substations", "empty"),
+        format_restart(3600, "masters") + format_restart(3600, "substations")}) {
+    SCOPED_TRACE(restarts);
+    const Report report = simulate_backward_step(3'600'000, restarts + "{at_ms = 5500, action = 'fault'}");
+    EXPECT_THAT(report.violations, testing::IsEmpty());
+    EXPECT_GE(report.handovers.size(), 2);
+    EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
+  }
+}
+
+TEST(EpochFall, FollowsTheLossOfEveryLogAndIsReported) {
+  const Report report = simulate_backward_step(3'600'000, format_restart(2600, "masters", "empty") +
+                                                              format_restart(2600, "substations", "empty") +
+                                                              "{at_ms = 4500, action = 'fault'}");
   EXPECT_THAT(report.violations,
-              testing::Each(testing::Field(&Violation::detail, testing::HasSubstr("after the higher epoch"))));
+              testing::ElementsAre(testing::Field(&Violation::detail, testing::HasSubstr("after the higher epoch"))));
   EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
-  expect_known_failure("the epoch falls after a restart of every node, although their logs hold it",
-                       [&] { EXPECT_THAT(report.violations, testing::IsEmpty()); });
 }
 
 }  // namespace

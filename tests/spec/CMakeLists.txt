@@ -27,9 +27,12 @@ add_negative_control(replaced_process REACH_TAKEOVER is_reached)
 add_test(NAME spec.grants.unequal_leads
          COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DUNEQUAL_LEADS -DFAILURE_BUDGET=2)
 add_test(NAME spec.epoch_lead COMMAND ${spec_directory}/check.sh ${spec_directory}/epoch_lead.pml)
+add_test(NAME spec.epoch_lead.stored_epochs
+         COMMAND ${spec_directory}/check.sh ${spec_directory}/epoch_lead.pml -DLOG_MODES=3 -DFAILURE_ROUNDS=3)
 add_test(NAME spec.epoch_lead.faulty_reports
          COMMAND ${spec_directory}/check.sh ${spec_directory}/epoch_lead.pml -DFAULTY_REPORTS)
 add_negative_control(epoch_lead SKIP_DISTRUSTED_REPORTS has_epoch_fallen)
+add_negative_control(epoch_lead SKIP_STORED_EPOCH has_epoch_fallen -DLOG_MODES=1)
 add_negative_control(epoch_lead SKIP_PEER_REPORT has_epoch_fallen)
 add_negative_control(epoch_lead SKIP_SINGLE_REPORT_LIMIT is_lead_inflated -DFAULTY_REPORTS)
 add_negative_control(epoch_lead SKIP_DISCARD_AT_STEP is_blind)

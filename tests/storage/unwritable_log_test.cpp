@@ -6,12 +6,15 @@
 namespace wabp {
 namespace {
 
+constexpr Epoch kStoredEpoch{42};
+
 /// The parameter says whether the node had crashed, and so left its write-ahead log.
 class UnwritableLog : public ThreadedLog, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     ::getrlimit(RLIMIT_FSIZE, &original_limit_);
     start_master(kPrimary);
+    get_service(kPrimary)->store_epoch(AreaId{}, kStoredEpoch);
     // More than the replay's queue holds at once.
     for (std::uint32_t target = 0; target < 2000; ++target) {
       get_service(kPrimary)->append_entry(entries.emplace_back(OrderEntry{{.order = {.target = target}}}));
@@ -59,6 +62,11 @@ TEST_P(UnwritableLog, ReplaysItsOrdersAndIsWrittenOnceTheDiskRecovers) {
   append_decisions(1);
   ASSERT_TRUE(run_until_synced());
   EXPECT_TRUE(read_log(get_directory(kPrimary)).entries == entries);
+}
+
+TEST_P(UnwritableLog, ReturnsItsStoredEpoch) {
+  replay_until([&] { return get_status(kPrimary).is_replay_complete; });
+  EXPECT_EQ(get_service(kPrimary)->store_epoch(AreaId{}, Epoch{1}), kStoredEpoch);
 }
 
 TEST_P(UnwritableLog, IsNotReplayedBeforeItsPendingSalvage) {
