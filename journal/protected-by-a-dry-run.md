@@ -55,6 +55,13 @@ Cost, in a simulated idle area of 120 substations over 6 s and its start: 5.0% m
 The change was meant to remove more code than it added, and did not: `src/` lost about 520 lines and gained 840. The key comparison, three obstacles of the authority protocol and the lists of remote blocks went.
 The echo, the latch and the health beside an inhibition are new functions.
 
+## A lifted block read `orders_unknown`
+
+The load check with the seed 990003 flagged a persistent `orders_unknown`. It was not persistent: the check gives 15 orders a second, and after each unblock the
+substation's last verdict, `blocked`, stood until the next dry run. Status took a block that the master lacks for a failure, in 1,080 of 3,169 answers. The zone
+read unprotected either way, so only the reason was wrong. For 400 ms after the master's orders change, such a verdict now reads `operator_block`.
+Discarding the verdict instead was rejected: the zone would read protected while the substation may still be blocked.
+
 ## Left alone
 
 - Relaying for 1 s after a missed run loads the link between the masters just when paths are congested. On paths of 4 Mbit/s, four storms had 346 of 400 faults on time with it, 364 with one relay for each miss, and 363 without dry runs or echoes.

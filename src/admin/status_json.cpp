@@ -118,11 +118,13 @@ void assess_zone(UnprotectedZone& row, std::size_t zone_index, const MasterStatu
   }
   const bool is_inhibited_by_master = row.inhibition.has_value();
   for (const auto& [substation, verdict] : get_zone_value(status.breaker_verdicts, zone_index)) {
-    // A block that the master lacks is one that the substation cannot verify the end of, or the master the start.
-    if (!verdict.is_healthy() || (verdict.verdict == Verdict::blocked && !is_inhibited_by_master)) {
+    // A lasting block that the master lacks is one that the substation cannot verify the end of, or the master the
+    // start.
+    const bool is_lasting_block = verdict.verdict == Verdict::blocked && !status.has_recent_order;
+    if (!verdict.is_healthy() || (is_lasting_block && !is_inhibited_by_master)) {
       set_failure(get_failure_name(verdict), {substation});
-    } else if (verdict.verdict == Verdict::shadow && !row.inhibition) {
-      row.inhibition = Alarm::shadow_mode;
+    } else if (is_inhibited(verdict.verdict) && !row.inhibition) {
+      row.inhibition = verdict.verdict == Verdict::shadow ? Alarm::shadow_mode : Alarm::operator_block;
       set_failure(kHealthy, {substation});
     }
   }

@@ -106,6 +106,7 @@ void OrderReplicator::on_timer(Timestamp now) {
   last_scan_at_ = now;
   if (announced_version_ != replica_.table.get_version()) {
     announced_version_ = replica_.table.get_version();
+    table_changed_at_ = now;
     reset_backoffs();
     has_news_ = true;
   }
@@ -260,6 +261,8 @@ void OrderReplicator::add_status(MasterStatus& status) const {
   });
   replica_.table.fill_orders(status.postdated_orders,
                              [&](const OperatorOrder& order) { return is_postdated(order, status.time); });
+  status.has_recent_order =
+      announced_version_ != table.get_version() || std::chrono::abs(status.time - table_changed_at_) < kDryRunLifetime;
   status.alarms.raise_if(Alarm::orders_unknown, !replica_.has_recovered);
   for (SubstationLinkStatus& link : status.substations) {
     const OrderLink& exchange = get_link(link.substation);

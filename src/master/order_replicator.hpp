@@ -90,6 +90,7 @@ class OrderReplicator final : private MessageSender {
   std::size_t submitted_count_ = 0;
   std::uint64_t latest_confirmation_round_ = 0;
   std::uint32_t announced_version_ = 0;
+  Timestamp table_changed_at_;
   /// A message has arrived, or the table has changed, since the progress was last updated.
   bool has_news_ = false;
   PullLimiter pull_limiter_;

@@ -235,6 +235,21 @@ TEST_F(ProtectedStatus, PathThatDropsTheLargestDatagramsInEitherDirectionIsUnpro
   }
 }
 
+TEST_F(ProtectedStatus, LiftedBlockReadsAsABlockUntilTheNextDryRun) {
+  run_for(1s);
+  OperatorOrder order{.action = OrderAction::block, .scope = OrderScope::zone, .target = to_underlying(line)};
+  ASSERT_EQ(submit_order(primary, order), OrderResult::accepted);
+  run_for(500ms);
+  order.action = OrderAction::unblock;
+  ASSERT_EQ(submit_order(primary, order), OrderResult::accepted);
+  std::set<std::string> reasons;
+  for (int step = 0; step < 50; ++step) {
+    reasons.insert(find_reason(summarize_masters({primary, standby})));
+    run_for(10ms);
+  }
+  EXPECT_THAT(reasons, testing::ElementsAre("", "operator_block"));
+}
+
 TEST_F(ProtectedStatus, ShadowModeAndBlocksAreShownBesideTheHealth) {
   ASSERT_EQ(submit_order(primary, {.action = OrderAction::shadow_on}), OrderResult::accepted);
   run_for(500ms);
