@@ -8,6 +8,7 @@
 
 #include "core/errors.hpp"
 #include "grid/coordinate_layout.hpp"
+#include "grid/node_groups.hpp"
 #include "grid/series_capacitor_check.hpp"
 #include "grid/source_completion.hpp"
 #include "grid/station_layout_check.hpp"
@@ -31,6 +32,9 @@ void derive_base_voltages(GridModel& grid) {
         levels.union_set(branch.buses[0], bus);
       }
     }
+  }
+  for (const Switch& device : grid.switches) {
+    levels.union_set(device.buses[0], device.buses[1]);
   }
   std::vector<double> level_kv(grid.buses.size(), kDefaultBaseKv);
   for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
@@ -158,7 +162,7 @@ void derive_sequence_data(GridModel& grid) {
                  "their reactance and is less sensitive; a cable needs its value, or it can trip");
 }
 
-/// Joins buses with the same substation name, and unnamed buses that share a position or a transformer.
+/// Joins buses with the same substation name, and unnamed buses that share a position, a transformer or a switch.
 boost::disjoint_sets_with_storage<> group_buses(const GridDraft& draft) {
   boost::disjoint_sets_with_storage<> groups(draft.grid.buses.size());
   std::map<std::string, BusIndex> bus_by_name;
@@ -174,8 +178,13 @@ boost::disjoint_sets_with_storage<> group_buses(const GridDraft& draft) {
   const auto is_unnamed = [&](BusIndex bus) { return draft.bus_locations[bus].substation_name.empty(); };
   for (const Branch& branch : draft.grid.branches) {
     if (branch.kind == BranchKind::transformer && std::ranges::all_of(branch.buses, is_unnamed)) {
-      groups.union_set(branch.buses[0], branch.buses[1]);
+      for (const BusIndex bus : branch.buses) {
+        groups.union_set(branch.buses[0], bus);
+      }
     }
+  }
+  for (const Switch& device : draft.grid.switches) {
+    groups.union_set(device.buses[0], device.buses[1]);
   }
   return groups;
 }
@@ -280,6 +289,11 @@ GridModel complete_grid(GridDraft draft) {
         grid.numbered_names.size(), *grid.numbered_names.rbegin()));
   }
   complete_sources(grid, draft.infeed_buses);
+  try {
+    std::ignore = NodeGroups(grid);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", draft.origin, error.what()));
+  }
   return std::move(draft.grid);
 }
 

@@ -9,6 +9,7 @@
 #include "grid/grid_draft.hpp"
 #include "grid/link_design.hpp"
 #include "grid/planar_mesh.hpp"
+#include "grid/station_generator.hpp"
 #include "grid/typical_equipment.hpp"
 
 namespace wabp {
@@ -59,6 +60,9 @@ class GridGenerator {
     input.communication = make_corridor_links(input.grid);
     add_shared_ducts(input.communication);
     add_backup_links(input.grid, input.communication, list_single_cuts(input.communication));
+    if (options_.station_layouts == StationLayouts::mixed) {
+      draw_station_layouts(input.grid, random_);
+    }
     return input;
   }
 

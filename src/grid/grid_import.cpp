@@ -8,6 +8,7 @@
 #include "grid/matpower_reader.hpp"
 #include "grid/plain_table_reader.hpp"
 #include "grid/pypsa_reader.hpp"
+#include "grid/switch_table_reader.hpp"
 
 namespace wabp {
 namespace {
@@ -29,11 +30,9 @@ GridInput finish_import(GridDraft draft, const TableSet& tables, ColumnNames lin
 
 /// Ignoring the table would trip breakers that do not exist.
 void reject_breaker_table(const TableSet& tables) {
-  if (const std::optional<std::filesystem::path> path = tables.find_file("breakers|breaker|circuit breakers")) {
-    throw InputError(fmt::format(
-        "{}: a table of breakers is not supported: wabp needs one breaker at each end of each line and transformer, "
-        "and cannot protect a ring bus or a breaker-and-a-half station. Remove the file if the grid has neither",
-        path->string()));
+  if (const std::optional<std::filesystem::path> path = tables.find_file(kBreakersFile)) {
+    throw InputError(
+        fmt::format("{}: a table of breakers is read only with plain tables, not with a PyPSA export", path->string()));
   }
 }
 
@@ -67,12 +66,14 @@ GridInput import_matpower_case(const std::filesystem::path& path, const ImportOp
 }  // namespace
 
 GridInput import_tables(const TableSet& tables, const ImportOptions& options) {
-  reject_breaker_table(tables);
+  const bool is_pypsa = is_pypsa_network(tables);
+  if (is_pypsa) {
+    reject_breaker_table(tables);
+  }
   // PyPSA's own links.csv holds DC lines and converters, not communication links.
   GridInput input =
-      is_pypsa_network(tables)
-          ? finish_import(read_pypsa_network(tables, options), tables, kLinksFile, options)
-          : finish_import(read_plain_tables(tables), tables, fmt::format("links|{}", kLinksFile), options);
+      is_pypsa ? finish_import(read_pypsa_network(tables, options), tables, kLinksFile, options)
+               : finish_import(read_plain_tables(tables), tables, fmt::format("links|{}", kLinksFile), options);
   note_unread_tables(tables, input.grid);
   return input;
 }

@@ -34,4 +34,17 @@ std::vector<bool> find_switched_buses(const GridModel& grid) {
   return is_switched;
 }
 
+std::vector<bool> find_feeder_buses(const GridModel& grid) {
+  std::vector<bool> has_feeder;
+  has_feeder.reserve(grid.buses.size());
+  for (const Bus& bus : grid.buses) {
+    has_feeder.push_back(bus.load_pu != 0.0 || bus.shunt_pu != 0.0 || bus.has_idle_feeder == true ||
+                         bus.feeder_ct != CurrentTransformer{});
+  }
+  for (const Source& source : grid.sources) {
+    has_feeder[source.bus] = true;
+  }
+  return has_feeder;
+}
+
 }  // namespace wabp

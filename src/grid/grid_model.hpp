@@ -148,6 +148,14 @@ BOOST_DESCRIBE_STRUCT(Branch, (),
                       (name, kind, buses, sections, rating_mva, ratio, phase_shift_degrees, from_winding, to_winding,
                        clock_number, has_stabilizing_winding, ends, has_restored_name, third_winding))
 
+struct BranchEndIndex {
+  BranchIndex branch = 0;
+  /// Index into Branch::buses.
+  std::uint32_t end_index = 0;
+
+  bool operator==(const BranchEndIndex&) const = default;
+};
+
 inline double get_total_shift_degrees(const Branch& branch) {
   return branch.phase_shift_degrees + 30.0 * branch.clock_number;
 }
@@ -177,7 +185,7 @@ struct Source {
   /// Dispatch. The source holds its bus at `voltage_setpoint_pu`, with no reactive limit.
   double active_power_pu = 0;
   double voltage_setpoint_pu = 1;
-  /// Exactly one source of each island is the slack, and every island has a source.
+  /// Exactly one source of each island is the slack. An island has a source unless only open switches connect it.
   bool is_slack = false;
   /// Positive and negative sequence.
   Impedance subtransient_impedance_pu;
@@ -193,7 +201,7 @@ BOOST_DESCRIBE_ENUM(SwitchKind, breaker, disconnector)
 
 /// A row of breakers.csv: a connection without impedance between two buses of one substation and voltage.
 struct Switch {
-  /// Distinct from the names of all buses, branches and other switches.
+  /// Unique among the switches.
   std::string name;
   SwitchKind kind = SwitchKind::breaker;
   /// The columns `from` and `to`.
@@ -230,5 +238,8 @@ std::vector<SubstationIndex> get_branch_substations(const GridModel& grid, const
 /// Returns for each bus whether it is a node of a switch. A branch that ends at such a bus has no breaker or CT of its
 /// own there. A feeder has its own at any bus.
 std::vector<bool> find_switched_buses(const GridModel& grid);
+
+/// Returns for each bus whether it has a feeder: a source, a load, a shunt or a feeder CT.
+std::vector<bool> find_feeder_buses(const GridModel& grid);
 
 }  // namespace wabp

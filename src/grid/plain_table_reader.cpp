@@ -2,12 +2,13 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <regex>
 
 #include "core/errors.hpp"
 #include "core/measurement.hpp"
 #include "grid/station_tables.hpp"
+#include "grid/switch_table_reader.hpp"
 #include "grid/typical_equipment.hpp"
+#include "grid/winding_reader.hpp"
 
 namespace wabp {
 namespace {
@@ -16,22 +17,9 @@ constexpr ColumnNames kLinesFile = "lines|line|branches|branch";
 constexpr ColumnNames kBranchNameColumn = "name|line name|line|transformer|id|line id|uid";
 constexpr ColumnNames kThirdEndColumn =
     "third|third end|third substation|third terminal|tap substation|tee|to 2|end c|end 3";
-constexpr ColumnNames kVectorGroupColumn = "vector_group";
-constexpr ColumnNames kTertiaryColumn = "tertiary_kv|tv kv|mv kv|third kv";
-constexpr std::string_view kTertiaryAdvice =
-    "wabp cannot protect a transformer with a loaded tertiary. For an unloaded delta, write the vector group as YNa0+d "
-    "or YNyn0+d";
 constexpr ColumnNames kRatioColumn = "ratio|tap ratio|tr ratio";
-constexpr ColumnNames kPhaseShiftColumn = "phase_shift_degrees|phase shift";
 constexpr ColumnNames kRatingColumn = "rating_mva|mva|rating|cont rating|capacity mva|s nom";
 constexpr ColumnNames kGeneratorBusColumn = "bus|bus id|substation|substation id|station";
-
-Winding parse_winding(const std::string& letters) {
-  if (letters == "d") {
-    return Winding::delta;
-  }
-  return letters == "y" ? Winding::wye : Winding::grounded_wye;
-}
 
 /// A column with an end's prefix takes precedence over the column for all ends.
 BranchEnd read_end(const CsvRow& row, const Branch& branch, std::size_t end_index, const std::string& bus_name) {
@@ -69,6 +57,7 @@ class PlainTableReader {
 
   GridDraft read_draft() {
     GridModel& grid = draft_.grid;
+    unswitched_buses_ = read_switch_table(tables_, stations_, draft_);
     read_branches(kLinesFile, kFromColumn, &PlainTableReader::read_line);
     read_branches("transformers|transformer", fmt::format("{}|{}", kSubstationColumn, kFromColumn),
                   &PlainTableReader::read_transformer);
@@ -77,10 +66,7 @@ class PlainTableReader {
     add_assumption(grid, unitless_count_, grid.branches.size(),
                    "branches have r, x and b columns with no unit: assumed as per unit on 100 MVA (for ohms, name the "
                    "columns r_ohm, x_ohm and b_us)");
-    add_assumption(grid, std::ranges::count(grid.branches, true, &Branch::has_stabilizing_winding),
-                   grid.branches.size(),
-                   "branches are transformers with a tertiary: assumed to be an unloaded delta; a load or reactor on "
-                   "it can trip the transformer");
+    windings_.add_assumptions();
     stations_.finish_substations();
     return std::move(draft_);
   }
@@ -152,6 +138,12 @@ class PlainTableReader {
     if (std::ranges::count(branch.buses, bus) > 0) {
       row.throw_error(column, "is the same bus as another end of the branch");
     }
+    if (const auto entry = unswitched_buses_.find(bus); entry != unswitched_buses_.end()) {
+      row.throw_error(column, fmt::format("has only switches that are out of service ({}), so the branch would be "
+                                          "given a breaker of its own; set normally_open instead, or take the branch "
+                                          "out of service too",
+                                          entry->second));
+    }
     branch.buses.push_back(bus);
   }
 
@@ -204,47 +196,21 @@ class PlainTableReader {
     draft_.grid.branches.insert(draft_.grid.branches.end(), std::lround(circuit_count), line);
   }
 
-  void read_vector_group(const CsvRow& row, Branch& transformer) {
-    static const std::regex kPattern("(yn|y|d)(yn|y|d|a)(1[01]|[0-9])(d?)");
-    const std::string text = normalize_label(row.get_text(kVectorGroupColumn));
-    std::smatch match;
-    if (text.empty()) {
-      return;
-    }
-    if (text.size() > 9 || !std::regex_match(text, match, kPattern)) {
-      row.throw_error(
-          kVectorGroupColumn,
-          fmt::format("is not a two-winding vector group such as YNyn0, YNd11 or Dyn5; {}", kTertiaryAdvice));
-    }
-    transformer.from_winding = parse_winding(match[1]);
-    transformer.to_winding = parse_winding(match[2]);
-    transformer.clock_number = std::stoi(match[3]);
-    if (transformer.clock_number != 0 && std::abs(std::remainder(transformer.phase_shift_degrees, 360)) ==
-                                             std::abs(std::remainder(30.0 * transformer.clock_number, 360))) {
-      row.throw_error(kPhaseShiftColumn, "repeats the shift of the vector group, to which it would be added; omit it");
-    }
-    transformer.has_stabilizing_winding = match.length(4) > 0;
-    // A vector group names the high-voltage winding first.
-    if (draft_.grid.buses[transformer.buses[0]].base_kv < draft_.grid.buses[transformer.buses[1]].base_kv) {
-      std::swap(transformer.from_winding, transformer.to_winding);
-      transformer.clock_number = (12 - transformer.clock_number) % 12;
-    }
-    ++draft_.vector_group_count;
-  }
-
   void read_transformer(const CsvRow& row) {
     Branch transformer{.kind = BranchKind::transformer};
     const bool names_ends = !row.get_text(kFromColumn).empty();
     add_end(transformer, row, names_ends ? kFromColumn : kSubstationColumn, "from_kv|hv kv|high kv|primary kv");
     add_end(transformer, row, names_ends ? kToColumn : kSubstationColumn, "to_kv|lv kv|low kv|secondary kv");
+    if (!row.get_text(kThirdWindingColumn).empty()) {
+      add_end(transformer, row, kThirdWindingColumn, kTertiaryVoltageColumn);
+    }
     read_branch(row, transformer);
     const std::optional<double> impedance_percent =
         row.get_number("impedance_percent|uk percent|vk percent|z percent|x percent", 0, 100);
     if (impedance_percent && transformer.rating_mva > 0) {
       transformer.sections[0].impedance_pu = {0, *impedance_percent / 100 * kBaseMva / transformer.rating_mva};
     }
-    read_vector_group(row, transformer);
-    transformer.has_stabilizing_winding |= row.get_number(kTertiaryColumn, 0).value_or(0) > 0;
+    windings_.read_windings(row, transformer);
     draft_.grid.branches.push_back(std::move(transformer));
   }
 
@@ -264,6 +230,9 @@ class PlainTableReader {
   const TableSet& tables_;
   GridDraft draft_;
   StationTables stations_;
+  WindingReader windings_{draft_};
+  /// See read_switch_table().
+  std::map<BusIndex, std::string> unswitched_buses_;
   std::size_t unitless_count_ = 0;
 };
 

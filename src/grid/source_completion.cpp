@@ -5,6 +5,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <map>
 #include <numeric>
+#include <span>
 
 #include "core/measurement.hpp"
 #include "grid/grid_draft.hpp"
@@ -21,6 +22,8 @@ constexpr double kAssumedUtilization = 0.25;
 struct Island {
   std::vector<BusIndex> buses;
   std::vector<Source> sources;
+  /// A normally open switch leads to another island. Without a source, the island is de-energized.
+  bool has_open_switch = false;
 };
 
 std::vector<Island> find_islands(const GridModel& grid) {
@@ -30,18 +33,32 @@ std::vector<Island> find_islands(const GridModel& grid) {
       sets.union_set(branch.buses[0], bus);
     }
   }
+  for (const Switch& device : grid.switches) {
+    if (!device.is_normally_open) {
+      sets.union_set(device.buses[0], device.buses[1]);
+    }
+  }
   std::vector<Island> islands(grid.buses.size());
+  for (const Switch& device : grid.switches) {
+    if (sets.find_set(device.buses[0]) != sets.find_set(device.buses[1])) {
+      islands[sets.find_set(device.buses[0])].has_open_switch = true;
+      islands[sets.find_set(device.buses[1])].has_open_switch = true;
+    }
+  }
   for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
     islands[sets.find_set(bus)].buses.push_back(bus);
   }
   for (const Source& source : grid.sources) {
     islands[sets.find_set(source.bus)].sources.push_back(source);
   }
-  std::erase_if(islands, [](const Island& island) { return island.buses.empty(); });
+  std::erase_if(islands, [&](const Island& island) {
+    return island.buses.empty() || (island.has_open_switch && island.sources.empty() && !grid.sources.empty());
+  });
   return islands;
 }
 
-void add_infeeds(const GridModel& grid, const std::set<std::string>& infeed_buses, Island& island) {
+void add_infeeds(const GridModel& grid, const std::set<std::string>& infeed_buses, const std::vector<bool>& is_switched,
+                 Island& island) {
   for (const BusIndex bus : island.buses) {
     if (infeed_buses.contains(grid.buses[bus].name)) {
       island.sources.push_back({.bus = bus, .rating_mva = kInfeedRatingMva});
@@ -50,8 +67,14 @@ void add_infeeds(const GridModel& grid, const std::set<std::string>& infeed_buse
   if (!island.sources.empty()) {
     return;
   }
-  for (std::size_t index = 0; index < island.buses.size(); index += kBusesPerInfeed) {
-    island.sources.push_back({.bus = island.buses[index], .rating_mva = kInfeedRatingMva});
+  // An infeed at a node of a switch would add a breaker to a station that the input describes in full.
+  std::vector<BusIndex> buses = island.buses;
+  std::erase_if(buses, [&](BusIndex bus) { return is_switched[bus]; });
+  if (buses.empty() && !island.has_open_switch) {
+    buses = {island.buses[0]};
+  }
+  for (std::size_t index = 0; index < buses.size(); index += kBusesPerInfeed) {
+    island.sources.push_back({.bus = buses[index], .rating_mva = kInfeedRatingMva});
   }
 }
 
@@ -115,9 +138,10 @@ bool derive_dispatch(const GridModel& grid, Island& island) {
 }
 
 /// Diffuses each source's output over the nearby buses as load, which keeps the flows within what branches carry.
-void derive_loads(GridModel& grid) {
+void derive_loads(GridModel& grid, const std::vector<bool>& is_switched) {
   constexpr int kDiffusionSteps = 12;
   constexpr double kReactiveShare = 0.2;
+  const std::vector<bool> has_feeder = find_feeder_buses(grid);
   const bool has_dispatch =
       std::ranges::any_of(grid.sources, [](const Source& source) { return source.active_power_pu != 0; });
   for (Source& source : grid.sources) {
@@ -126,15 +150,27 @@ void derive_loads(GridModel& grid) {
     }
     grid.buses[source.bus].load_pu = source.active_power_pu * std::complex(1.0, kReactiveShare);
   }
+  const auto equalize_loads = [&](std::span<const BusIndex> buses) {
+    std::complex<double> total_pu;
+    for (const BusIndex bus : buses) {
+      total_pu += grid.buses[bus].load_pu;
+    }
+    for (const BusIndex bus : buses) {
+      grid.buses[bus].load_pu = total_pu / static_cast<double>(buses.size());
+    }
+  };
   for (int step = 0; step < kDiffusionSteps; ++step) {
     for (const Branch& branch : grid.branches) {
-      std::complex<double> total_pu;
-      for (const BusIndex bus : branch.buses) {
-        total_pu += grid.buses[bus].load_pu;
-      }
-      for (const BusIndex bus : branch.buses) {
-        grid.buses[bus].load_pu = total_pu / static_cast<double>(branch.buses.size());
-      }
+      equalize_loads(branch.buses);
+    }
+    for (const Switch& device : grid.switches) {
+      equalize_loads(device.buses);
+    }
+  }
+  // A load would add a feeder to a node of a switch. The slack takes up the difference.
+  for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
+    if (is_switched[bus] && !has_feeder[bus]) {
+      grid.buses[bus].load_pu = 0;
     }
   }
   grid.assumptions.emplace_back(
@@ -148,12 +184,16 @@ void complete_sources(GridModel& grid, const std::set<std::string>& infeed_buses
   add_assumption(grid, std::ranges::count(grid.sources, Impedance(), &Source::subtransient_impedance_pu),
                  grid.sources.size(), "generators have no sequence data: assumed as X\" = 0.25 pu and Z0 = 0.5 Z\"");
   std::vector<Island> islands = find_islands(grid);
+  const std::vector<bool> is_switched = find_switched_buses(grid);
   grid.sources.clear();
   std::size_t infeed_count = 0;
   std::size_t dispatch_count = 0;
   for (Island& island : islands) {
     if (island.sources.empty()) {
-      add_infeeds(grid, infeed_buses, island);
+      add_infeeds(grid, infeed_buses, is_switched, island);
+      if (island.sources.empty()) {
+        continue;
+      }
       ++infeed_count;
     }
     std::ranges::for_each(island.sources, derive_impedances);
@@ -171,7 +211,7 @@ void complete_sources(GridModel& grid, const std::set<std::string>& infeed_buses
   add_assumption(grid, dispatch_count, islands.size(),
                  "islands have no dispatch: derived by sharing the load among the sources by rating");
   if (std::ranges::all_of(grid.buses, [](const Bus& bus) { return bus.load_pu == 0.0; })) {
-    derive_loads(grid);
+    derive_loads(grid, is_switched);
   }
 }
 

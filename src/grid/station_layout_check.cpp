@@ -32,8 +32,8 @@ struct BusConnections {
 
 [[noreturn]] void throw_layout_error(const GridDraft& draft, BusIndex bus, std::string_view evidence) {
   throw InputError(fmt::format(
-      "{}: substation \"{}\": {}, as in a ring bus or a breaker-and-a-half station. Each line and transformer needs "
-      "a breaker of its own at each end, so wabp cannot protect this layout; leave the substation out",
+      "{}: substation \"{}\": {}, as in a ring bus or a breaker-and-a-half station. As a line, a coupler would need "
+      "a breaker at each end. List this station's breakers in a breakers.csv of plain tables instead",
       draft.origin, draft.grid.substations[draft.grid.buses[bus].substation].name, evidence));
 }
 

@@ -233,10 +233,10 @@ void StationTables::check_default_bus(Station& station) {
 
 void StationTables::finish_substations() {
   GridModel& grid = draft_.grid;
-  std::vector<bool> has_transformer(grid.buses.size());
+  std::vector<bool> is_described = find_switched_buses(grid);
   for (const Branch& branch : grid.branches) {
     if (branch.kind == BranchKind::transformer) {
-      has_transformer[branch.buses[0]] = has_transformer[branch.buses[1]] = true;
+      is_described[branch.buses[0]] = is_described[branch.buses[1]] = true;
     }
   }
   const std::size_t given_count = grid.branches.size();
@@ -247,7 +247,7 @@ void StationTables::finish_substations() {
       throw InputError(fmt::format("{}: substation \"{}\" has no coordinates, voltage or line; remove a note or total",
                                    station.origin, station.location.substation_name));
     }
-    if (std::ranges::any_of(station.buses, [&](BusIndex bus) { return has_transformer[bus]; })) {
+    if (std::ranges::any_of(station.buses, [&](BusIndex bus) { return is_described[bus]; })) {
       continue;
     }
     const BusIndex top_bus = get_station_bus(station, std::nullopt);

@@ -26,8 +26,18 @@ class StationTables {
   /// Resolves a cell that names a bus, or a substation; then `voltage_column` selects, or creates, one of its buses.
   BusIndex resolve_bus(const CsvRow& row, ColumnNames column, ColumnNames voltage_column);
 
+  /// Returns the row of buses.csv with this name or id.
+  [[nodiscard]] std::optional<BusIndex> find_listed_bus(const std::string& name) const {
+    return bus_names_.find_index(name);
+  }
+
+  /// Resolves a cell that must name a row of buses.csv.
+  [[nodiscard]] BusIndex resolve_listed_bus(const CsvRow& row, ColumnNames column) const {
+    return bus_names_.resolve_cell(row, column, "a row of buses.csv in service");
+  }
+
   /// Call after the last branch is in the draft. Gives every substation a bus, and joins the voltage levels of each
-  /// substation that has no transformer.
+  /// substation that has neither a transformer nor a switch.
   void finish_substations();
 
  private:

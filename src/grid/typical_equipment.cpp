@@ -42,8 +42,7 @@ BranchSection make_line_section(const LineParameters& parameters, double length_
 }
 
 Impedance get_typical_transformer_impedance(double rating_mva) {
-  constexpr double kDefaultRatingMva = 300;
-  return Impedance(0.003, 0.12) * kBaseMva / (rating_mva > 0 ? rating_mva : kDefaultRatingMva);
+  return Impedance(0.003, 0.12) * kBaseMva / (rating_mva > 0 ? rating_mva : kTypicalTransformerRatingMva);
 }
 
 }  // namespace wabp

@@ -7,6 +7,9 @@ namespace wabp {
 /// Length of a line or cable route divided by the straight distance between its ends.
 inline constexpr double kRouteFactor = 1.15;
 
+/// Of a transformer whose rating is unknown.
+inline constexpr double kTypicalTransformerRatingMva = 300;
+
 /// Per kilometer of one circuit.
 struct LineParameters {
   Impedance impedance_ohm;

@@ -25,11 +25,30 @@ void replace_ids(const PermanentIds& ids, T& value) {
   }
 }
 
+/// Makes the node files independent of the order of rows, and of which end of a line is `from`.
+void sort_zone_ends(ZoneConfig& zone) {
+  if (zone.ends) {
+    for (ZoneEnd& end : *zone.ends) {
+      std::ranges::sort(end.terminals);
+      std::ranges::sort(end.breakers);
+    }
+    if (zone.kind == ZoneKind::line) {
+      std::ranges::sort(*zone.ends, {}, &ZoneEnd::terminals);
+    }
+  }
+  if (zone.far_breakers) {
+    for (FarBreakers& far : *zone.far_breakers) {
+      std::ranges::sort(far.breakers);
+    }
+  }
+}
+
 void sort_zones(std::vector<ZoneConfig>& zones) {
   std::ranges::sort(zones, {}, &ZoneConfig::id);
   for (ZoneConfig& zone : zones) {
     std::ranges::sort(zone.terminals, {}, &ZoneTerminal::terminal);
     std::ranges::sort(zone.breakers, {}, &ZoneTerminal::terminal);
+    sort_zone_ends(zone);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "grid/node_groups.hpp"
 #include "grid/unique_names.hpp"
 #include "planner/described_json.hpp"
 
@@ -149,6 +150,7 @@ class IdAssignment {
       ids_.zones.push_back(zone);
       ids_.plant_tags.push_back(registry_.buses[index].plant_tag);
     }
+    assign_breakers();
     assign_terminals();
   }
 
@@ -248,14 +250,59 @@ class IdAssignment {
     }
   }
 
-  void assign_terminals() {
+  void assign_breakers() {
+    std::vector<BreakerIdentity> identities = registry_.breakers.value_or(std::vector<BreakerIdentity>());
     IdentityIndex index(
-        registry_.terminals,
-        +[](const TerminalIdentity& terminal) { return std::pair(terminal.bus, terminal.element); });
+        identities, +[](const BreakerIdentity& breaker) { return std::pair(breaker.name, breaker.substation); });
+    for (SwitchIndex switch_index = 0; switch_index < plan_.grid.switches.size(); ++switch_index) {
+      if (const Switch& device = plan_.grid.switches[switch_index]; device.kind == SwitchKind::breaker) {
+        ids_.breakers[switch_index] =
+            index.claim_identity({device.name, ids_.nodes[plan_.grid.buses[device.buses[0]].substation]},
+                                 [](BreakerIdentity& /*breaker*/) {});
+      }
+    }
+    if (!identities.empty()) {
+      registry_.breakers = std::move(identities);
+    }
+  }
+
+  std::optional<SwitchgearIdentity> identify_switchgear(const PlanTerminal& terminal, const NodeGroups& groups) const {
+    SwitchgearIdentity identity{.is_opposite = terminal.config.opposite_of.has_value()};
+    std::span<const BusIndex> sides(&terminal.node, 1);
+    if (terminal.switch_index) {
+      identity.breaker = ids_.breakers.at(*terminal.switch_index);
+      sides = plan_.grid.switches[*terminal.switch_index].buses;
+    } else if (!is_junction(plan_, terminal.node)) {
+      return std::nullopt;
+    }
+    for (const BusIndex bus : sides) {
+      identity.zones.push_back(ids_.get_id(plan_.bus_zones[bus]));
+      if (const NodeGroup& group = groups.get_group(bus); group.branch_end) {
+        std::ranges::transform(group.breakers, std::back_inserter(identity.junction_breakers),
+                               [&](SwitchIndex breaker) { return ids_.breakers.at(breaker); });
+        std::ranges::transform(group.feeder_buses, std::back_inserter(identity.junction_feeders),
+                               [&](BusIndex feeder) { return ids_.buses[feeder]; });
+      }
+    }
+    std::ranges::sort(identity.zones);
+    std::ranges::sort(identity.junction_breakers);
+    std::ranges::sort(identity.junction_feeders);
+    return identity;
+  }
+
+  void assign_terminals() {
+    const NodeGroups groups(plan_.grid);
+    IdentityIndex index(
+        registry_.terminals, +[](const TerminalIdentity& terminal) {
+          return std::tuple(terminal.bus, terminal.element, terminal.switchgear);
+        });
     for (const PlanTerminal& terminal : plan_.terminals) {
-      const ZoneConfig& element = terminal.branch ? get_branch_zone(plan_, *terminal.branch)
-                                                  : get_bus_zone(plan_, to_underlying(terminal.config.bus));
-      const std::size_t position = index.claim_identity({ids_.get_id(terminal.config.bus), ids_.get_id(element.id)},
+      const ZoneConfig& element = get_front_zone(plan_, terminal);
+      // Several feeders may share a main bus, and a breaker stays the same when it gains an isolator.
+      const BusId bus = terminal.switch_index ? terminal.config.bus : BusId{terminal.node};
+      const std::size_t position = index.claim_identity({.bus = ids_.get_id(bus),
+                                                         .element = ids_.get_id(element.id),
+                                                         .switchgear = identify_switchgear(terminal, groups)},
                                                         [&](TerminalIdentity& identity) {
                                                           identity.id = allocators_.terminals.issue_id();
                                                           identity.breaker_failure_zone = allocators_.zones.issue_id();

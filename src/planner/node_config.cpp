@@ -12,41 +12,25 @@ namespace {
 
 using KeySecret = std::array<unsigned char, crypto_kdf_KEYBYTES>;
 
-/// Returns the node's own area, then each other area that owns one of its branches.
+/// Returns the node's own area, then each other area that owns one of its branches, then those that own only the
+/// failure of a remote breaker that one of its breakers backs up.
 std::vector<AreaId> get_node_areas(const Plan& plan, const PlanNode& node) {
   std::vector<AreaId> areas{node.area};
   if (node.is_master) {
     return areas;
   }
-  for (const TerminalId terminal : plan.substation_terminals[node.substation]) {
-    const AreaId area = get_breaker_failure_zone(plan, terminal).area;
-    if (std::ranges::count(areas, area) == 0) {
-      areas.push_back(area);
+  const auto add_area = [&](const ZoneConfig& zone) {
+    if (std::ranges::count(areas, zone.area) == 0) {
+      areas.push_back(zone.area);
     }
+  };
+  for (const TerminalId terminal : plan.substation_terminals[node.substation]) {
+    add_area(get_breaker_failure_zone(plan, terminal));
+  }
+  for (const ZoneId zone : plan.substation_zones[node.substation]) {
+    add_area(plan.zones[to_underlying(zone)]);
   }
   return areas;
-}
-
-/// Returns false for a bus without terminals, and for the failure of the breaker of an isolated bus's feeder.
-bool can_trip(const ZoneConfig& zone) { return !zone.breakers.empty(); }
-
-std::vector<ZoneId> get_substation_zones(const Plan& plan, SubstationIndex substation) {
-  std::vector<ZoneId> zones;
-  for (const TerminalId id : plan.substation_terminals[substation]) {
-    const PlanTerminal& terminal = get_terminal(plan, id);
-    zones.push_back(get_bus_zone(plan, to_underlying(terminal.config.bus)).id);
-    zones.push_back(get_breaker_failure_zone(plan, id).id);
-    if (terminal.branch) {
-      const ZoneConfig& branch_zone = get_branch_zone(plan, *terminal.branch);
-      zones.push_back(branch_zone.id);
-      for (const ZoneTerminal& end : branch_zone.terminals) {
-        zones.push_back(get_breaker_failure_zone(plan, end.terminal).id);
-      }
-    }
-  }
-  sort_unique(zones);
-  std::erase_if(zones, [&](ZoneId zone) { return !can_trip(plan.zones[to_underlying(zone)]); });
-  return zones;
 }
 
 /// Returns whether the files of `node` list `member`, a substation that `area` serves.
@@ -59,10 +43,10 @@ bool is_listed(const Plan& plan, const AreaConfig& area, NodeId node, NodeId mem
       area.substations, [&](NodeId candidate) { return std::ranges::count(area.witnesses, candidate) == 0; });
   return std::ranges::count(area.witnesses, node) > 0 ||
          (spare_witness != area.substations.end() && *spare_witness == node) ||
-         std::ranges::any_of(plan.substation_terminals[to_underlying(member)], [&](TerminalId terminal) {
-           // A branch's owner area gives its ends their keys for each other.
-           return get_breaker_failure_zone(plan, terminal).area == area.id &&
-                  std::ranges::count(get_terminal(plan, terminal).config.remote_substations, node) > 0;
+         std::ranges::any_of(plan.substation_zones[to_underlying(member)], [&](ZoneId zone) {
+           // A zone's owner area gives its substations their keys for each other.
+           return plan.zones[to_underlying(zone)].area == area.id &&
+                  std::ranges::binary_search(plan.substation_zones[to_underlying(node)], zone);
          });
 }
 
@@ -106,11 +90,14 @@ SubstationConfig make_substation_config(const Plan& plan, NodeId substation) {
   for (const BusId id : plan.substation_buses[node.substation]) {
     const Bus& bus = plan.grid.buses[to_underlying(id)];
     config.buses.push_back({id, bus.name, bus.base_kv});
+    if (is_junction(plan, to_underlying(id))) {
+      config.buses.back().is_junction = true;
+    }
   }
   for (const TerminalId terminal : plan.substation_terminals[node.substation]) {
     config.terminals.push_back(get_terminal(plan, terminal).config);
   }
-  for (const ZoneId zone : get_substation_zones(plan, node.substation)) {
+  for (const ZoneId zone : plan.substation_zones[node.substation]) {
     config.zones.push_back(plan.zones[to_underlying(zone)]);
   }
   return config;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/describe/class.hpp>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -50,14 +51,38 @@ struct BranchIdentity {
 };
 BOOST_DESCRIBE_STRUCT(BranchIdentity, (), (name, kind, buses, zone, plant_tag))
 
+struct BreakerIdentity {
+  std::string name;
+  NodeId substation{};
+};
+BOOST_DESCRIBE_STRUCT(BreakerIdentity, (), (name, substation))
+
+/// The switchgear on both sides of a terminal. When a breaker or a feeder joins or leaves a junction, all terminals
+/// around it get new ids. So a master with an old file finds no records of a zone whose boundary has changed.
+struct SwitchgearIdentity {
+  /// The terminal's own, as an index into IdRegistry::breakers. A feeder has none.
+  std::optional<std::uint32_t> breaker;
+  /// In ascending order: the zones on both sides, and the breakers and feeder buses of the junctions among them.
+  std::vector<ZoneId> zones;
+  std::vector<std::uint32_t> junction_breakers;
+  std::vector<BusId> junction_feeders;
+  bool is_opposite = false;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted comparison.
+  auto operator<=>(const SwitchgearIdentity&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(SwitchgearIdentity, (), (breaker, zones, junction_breakers, junction_feeders, is_opposite))
+
 struct TerminalIdentity {
   BusId bus{};
   /// The zone of its line or transformer or, for a feeder, of its bus.
   ZoneId element{};
   TerminalId id{};
   ZoneId breaker_failure_zone{};
+  /// Set for a listed breaker, and for a feeder at a junction.
+  std::optional<SwitchgearIdentity> switchgear;
 };
-BOOST_DESCRIBE_STRUCT(TerminalIdentity, (), (bus, element, id, breaker_failure_zone))
+BOOST_DESCRIBE_STRUCT(TerminalIdentity, (), (bus, element, id, breaker_failure_zone, switchgear))
 
 /// The zones that one revision moved from one area to another; see AreaConfig::revision.
 struct ZoneMove {
@@ -94,10 +119,12 @@ struct IdRegistry {
   std::optional<std::vector<RemovedZone>> removed_zones;
   /// See ZoneConfig::has_gained_breaker.
   std::optional<std::vector<ZoneId>> zones_with_gained_breakers;
+  /// The breakers of GridModel::switches. Their indices are permanent.
+  std::optional<std::vector<BreakerIdentity>> breakers;
 };
 BOOST_DESCRIBE_STRUCT(IdRegistry, (),
                       (plan_id, substations, areas, buses, branches, terminals, zone_moves, removed_zones,
-                       zones_with_gained_breakers))
+                       zones_with_gained_breakers, breakers))
 
 inline std::span<const RemovedZone> get_removed_zones(const IdRegistry& registry) {
   return registry.removed_zones ? std::span(*registry.removed_zones) : std::span<const RemovedZone>();
@@ -112,6 +139,8 @@ struct PermanentIds {
   std::vector<ZoneId> zones;
   /// Each zone's ZoneConfig::plant_tag.
   std::vector<std::optional<std::uint32_t>> plant_tags;
+  /// For each switch that is a breaker, its index in IdRegistry::breakers.
+  std::map<SwitchIndex, std::uint32_t> breakers;
 
   NodeId get_id(NodeId index) const { return nodes[to_underlying(index)]; }
   AreaId get_id(AreaId index) const { return areas[to_underlying(index)]; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "grid/sort_unique.hpp"
+
 namespace wabp {
 namespace {
 
@@ -10,14 +12,27 @@ std::vector<BranchIndex> find_outgoing_branches(const Plan& plan, SubstationInde
   std::vector<BranchIndex> branches;
   for (const TerminalId id : plan.substation_terminals[substation]) {
     const PlanTerminal& terminal = get_terminal(plan, id);
-    if (terminal.branch && !terminal.config.remote_substations.empty()) {
-      branches.push_back(*terminal.branch);
+    if (terminal.element &&
+        get_branch_substations(plan.grid, plan.grid.branches[terminal.element->branch]).size() > 1) {
+      branches.push_back(terminal.element->branch);
     }
   }
+  sort_unique(branches);
   return branches;
 }
 
 }  // namespace
+
+CurrentTransformer get_current_transformer(const GridModel& grid, const PlanTerminal& terminal) {
+  if (terminal.switch_index) {
+    return grid.switches[*terminal.switch_index].ct;
+  }
+  if (!terminal.branch) {
+    return grid.buses[terminal.node].feeder_ct;
+  }
+  const std::vector<BranchEnd>& ends = grid.branches[*terminal.branch].ends;
+  return ends.empty() ? CurrentTransformer{} : ends[terminal.end_index].ct;
+}
 
 std::optional<NodeId> find_node(const Plan& plan, std::string_view name) {
   const auto node = std::ranges::find(plan.nodes, name, &PlanNode::name);

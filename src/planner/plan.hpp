@@ -47,15 +47,24 @@ struct PlanNode {
   SiteIndex site = 0;
 };
 
+/// An end of a branch with a breaker of its own, one orientation of a listed breaker, or else a feeder.
 struct PlanTerminal {
-  /// `config.bus` is the index into GridModel::buses.
+  /// `config.bus` is the index into GridModel::buses of the main bus of the NodeGroup of `node`.
   TerminalConfig config;
   NodeId substation{};
-  /// Empty for a feeder terminal.
+  /// Set for an end of a branch with a breaker of its own.
   std::optional<BranchIndex> branch;
-  /// Index into Branch::buses.
+  /// The index of `node` in Branch::buses or Switch::buses.
   std::uint32_t end_index = 0;
+  /// Set for a breaker of GridModel::switches.
+  std::optional<SwitchIndex> switch_index;
+  /// The bus behind the CT, or the feeder's.
+  BusIndex node = 0;
+  /// The line or transformer into which the current is positive. A feeder has one only at a junction.
+  std::optional<BranchEndIndex> element;
 };
+
+CurrentTransformer get_current_transformer(const GridModel& grid, const PlanTerminal& terminal);
 
 /// `nodes`, `areas`, `terminals` and `zones` are indexed by their identifiers.
 struct Plan {
@@ -70,10 +79,15 @@ struct Plan {
   /// The substations, then the primary and the standby of each area.
   std::vector<PlanNode> nodes;
   std::vector<AreaConfig> areas;
-  /// The ends of each branch in order, then the feeders.
+  /// The ends of each branch that have their own breakers, the feeders, then the listed breakers. An opposite terminal
+  /// follows its breaker's first.
   std::vector<PlanTerminal> terminals;
   /// One for each branch, then one for each bus, then a breaker-failure zone for each terminal.
   std::vector<ZoneConfig> zones;
+  /// For each bus, the zone that contains it. The bus's own zone is empty unless it is that one.
+  std::vector<ZoneId> bus_zones;
+  /// For each substation, the zones that can trip and have a terminal or a breaker in it, in ascending order.
+  std::vector<std::vector<ZoneId>> substation_zones;
   /// For each substation, its buses and its terminals in ascending order, which is the order of its SubstationConfig.
   std::vector<std::vector<BusId>> substation_buses;
   std::vector<std::vector<TerminalId>> substation_terminals;
@@ -97,12 +111,27 @@ inline const PlanTerminal& get_terminal(const Plan& plan, TerminalId terminal) {
   return plan.terminals[to_underlying(terminal)];
 }
 
-/// The zone's terminals are in the order of Branch::buses, and its name is the branch's.
+/// The zone's terminals are in the order of their ends in Branch::buses, and its name is the branch's.
 inline const ZoneConfig& get_branch_zone(const Plan& plan, BranchIndex branch) { return plan.zones[branch]; }
 
 inline const ZoneConfig& get_bus_zone(const Plan& plan, BusIndex bus) {
   return plan.zones[plan.grid.branches.size() + bus];
 }
+
+inline const ZoneConfig& get_covering_zone(const Plan& plan, BusIndex bus) {
+  return plan.zones[to_underlying(plan.bus_zones[bus])];
+}
+
+/// Returns whether `bus` lies inside the zone of a line or transformer.
+inline bool is_junction(const Plan& plan, BusIndex bus) { return get_covering_zone(plan, bus).kind != ZoneKind::bus; }
+
+/// Returns the zone of the terminal's line or transformer or, if it faces none, of its bus.
+inline const ZoneConfig& get_front_zone(const Plan& plan, const PlanTerminal& terminal) {
+  return terminal.element ? get_branch_zone(plan, terminal.element->branch) : get_covering_zone(plan, terminal.node);
+}
+
+/// Returns false for a bus without terminals, and for the failure of the breaker of an isolated bus's feeder.
+inline bool can_trip(const ZoneConfig& zone) { return !zone.breakers.empty(); }
 
 inline const ZoneConfig& get_breaker_failure_zone(const Plan& plan, TerminalId terminal) {
   return plan.zones[plan.grid.branches.size() + plan.grid.buses.size() + to_underlying(terminal)];

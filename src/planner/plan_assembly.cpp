@@ -99,10 +99,10 @@ std::vector<AreaId> find_branch_owners(const Plan& plan, const std::vector<AreaL
 }
 
 void add_tie_substations(Plan& plan) {
-  for (const ZoneConfig& zone : plan.zones) {
-    for (const ZoneTerminal& terminal : zone.terminals) {
-      if (get_node(plan, terminal.substation).area != zone.area) {
-        plan.areas[to_underlying(zone.area)].tie_substations.push_back(terminal.substation);
+  for (SubstationIndex substation = 0; substation < plan.substation_zones.size(); ++substation) {
+    for (const ZoneId zone : plan.substation_zones[substation]) {
+      if (const AreaId area = plan.zones[to_underlying(zone)].area; plan.nodes[substation].area != area) {
+        plan.areas[to_underlying(area)].tie_substations.push_back(plan.nodes[substation].id);
       }
     }
   }

@@ -31,7 +31,7 @@ class LayoutError : public InputError {
 };
 
 /// Creates the nodes, terminals and zones, with the permanent ids of `registry`. Throws LayoutError, or InputError for
-/// a bus with too many terminals.
+/// a layout without fixed zones or a zone that is too large.
 Plan assemble_plan(GridInput input, const std::vector<AreaLayout>& layouts, IdRegistry registry = {});
 
 std::vector<AreaLayout> get_area_layouts(const Plan& plan);

@@ -64,7 +64,9 @@ void check_branch(const JsonReader& json, const Branch& branch, std::size_t bus_
                    "two to four distinct indices into the buses");
   json.check_value(branch.sections.size() == (ends.size() == 2 ? 1 : ends.size()),
                    "one section, or one for each end of a tapped line");
-  json.check_value(!branch.third_winding, "no third_winding");
+  json.check_value(branch.third_winding.has_value() == (branch.kind == BranchKind::transformer && ends.size() > 2) &&
+                       (!branch.third_winding || ends.size() == 3),
+                   "a third_winding if and only if it is a transformer with three buses");
   json.check_value(branch.ratio > 0, "a positive ratio");
   json.check_value(branch.ends.empty() || branch.ends.size() == ends.size(), "no ends, or one for each bus");
   for (const BranchSection& section : branch.sections) {
@@ -75,13 +77,26 @@ void check_branch(const JsonReader& json, const Branch& branch, std::size_t bus_
   }
 }
 
+void check_switches(const JsonReader& json, const GridModel& grid) {
+  NameTable("switch").add_names(json);
+  std::size_t index = 0;
+  for (const JsonReader& element : json.get_elements()) {
+    const Switch& device = grid.switches[index++];
+    const auto [from, to] = device.buses;
+    element.get_member("buses").check_value(from != to && std::max(from, to) < grid.buses.size() &&
+                                                grid.buses[from].substation == grid.buses[to].substation &&
+                                                grid.buses[from].base_kv == grid.buses[to].base_kv,
+                                            "two distinct indices into the buses, of one substation and voltage");
+    check_ct_class(element, device.ct);
+  }
+}
+
 GridModel read_grid(const JsonReader& json) {
   auto grid = json.decode_value<GridModel>();
   json.get_member("substations")
       .check_value(grid.substations.size() >= 2 && grid.substations.size() <= kMaxSubstationCount,
                    fmt::format("2 to {} substations", kMaxSubstationCount));
   json.get_member("frequency_hz").check_value(grid.frequency_hz == 50 || grid.frequency_hz == 60, "50 or 60");
-  json.check_value(grid.switches.empty(), "no switches");
   std::size_t index = 0;
   for (const JsonReader& bus : json.get_member("buses").get_elements()) {
     bus.get_member("base_kv").check_value(grid.buses[index].base_kv > 0, "a positive voltage");
@@ -96,6 +111,9 @@ GridModel read_grid(const JsonReader& json) {
   index = 0;
   for (const JsonReader& source : json.get_member("sources").get_elements()) {
     source.get_member("bus").check_value(grid.sources[index++].bus < grid.buses.size(), "an index into the buses");
+  }
+  if (json.has_member("switches")) {
+    check_switches(json.get_member("switches"), grid);
   }
   return grid;
 }

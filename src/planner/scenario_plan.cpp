@@ -42,7 +42,9 @@ std::size_t count_missing_line_kinds(const Plan& plan) {
 /// Plans the seed's first variant in which a scenario can draw each kind of line in each area.
 Plan make_generated_plan(const GridSpecification& specification, std::uint64_t seed,
                          std::optional<DelayRange> delay_range) {
-  GeneratorOptions options{.substation_count = specification.substation_count, .seed = seed};
+  GeneratorOptions options{.substation_count = specification.substation_count,
+                           .seed = seed,
+                           .station_layouts = specification.station_layouts};
   const double areas_per_substation = static_cast<double>(specification.area_count.value_or(1)) /
                                       static_cast<double>(std::max<std::size_t>(1, options.substation_count));
   options.special_line_share = std::clamp(2 * areas_per_substation, options.special_line_share, 0.25);

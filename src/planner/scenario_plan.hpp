@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "grid/grid_generator.hpp"
 #include "planner/plan.hpp"
 
 namespace wabp {
@@ -17,6 +18,8 @@ struct GridSpecification {
   std::optional<std::filesystem::path> case_path;
   /// A plan.json, or the directory that holds it.
   std::optional<std::filesystem::path> plan_path;
+  /// Of a generated grid.
+  StationLayouts station_layouts = StationLayouts::single;
 };
 
 /// Returns the best plan, even if it misses a constraint. Deterministic. `seed` affects only a generated grid.

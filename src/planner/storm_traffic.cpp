@@ -13,7 +13,7 @@ constexpr double kFramesPerSecond = 1000;
 
 std::size_t get_record_size(const Plan& plan, const PlanTerminal& terminal) {
   const std::size_t checkpoint_count =
-      terminal.branch ? get_checkpoint_count(get_branch_zone(plan, *terminal.branch).settings) : 0;
+      terminal.element ? get_checkpoint_count(get_front_zone(plan, terminal).settings) : 0;
   const std::size_t alignment_size =
       terminal.config.remote_substations.empty() ? 0 : checkpoint_count * sizeof(VoltageAngle) + sizeof(CompactCurrent);
   return get_encoded_size(TaggedRecord{}) + checkpoint_count * get_encoded_size(Checkpoint{}) + alignment_size +

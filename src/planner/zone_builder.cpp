@@ -5,147 +5,11 @@
 #include <set>
 
 #include "core/errors.hpp"
-#include "core/terminal_ratings.hpp"
+#include "planner/terminal_builder.hpp"
 #include "planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
-
-void add_terminal(Plan& plan, PlanTerminal terminal) {
-  const SubstationIndex substation = plan.grid.buses[to_underlying(terminal.config.bus)].substation;
-  terminal.config.id = static_cast<TerminalId>(plan.terminals.size());
-  terminal.substation = static_cast<NodeId>(substation);
-  plan.substation_terminals[substation].push_back(terminal.config.id);
-  plan.terminals.push_back(std::move(terminal));
-}
-
-/// Returns nothing for a tapped line whose sections are not proportional to one impedance.
-std::optional<BranchImpedance> make_branch_impedance(const Branch& branch, std::size_t end_index) {
-  constexpr double kTolerance = 0.02;
-  Impedance positive;
-  Impedance zero;
-  for (const BranchSection& section : branch.sections) {
-    positive += section.impedance_pu;
-    zero += section.zero_sequence_impedance_pu;
-  }
-  const auto get_share = [&](const BranchSection& section) { return std::abs(section.impedance_pu / positive); };
-  const bool is_proportional = std::ranges::all_of(branch.sections, [&](const BranchSection& section) {
-    return std::abs(section.impedance_pu / positive - get_share(section)) < kTolerance &&
-           std::abs(section.zero_sequence_impedance_pu / zero - get_share(section)) < kTolerance;
-  });
-  if (!is_proportional) {
-    return std::nullopt;
-  }
-  return BranchImpedance{positive.real(), positive.imag(), zero.real(), zero.imag(),
-                         branch.buses.size() > 2 ? get_share(branch.sections[end_index]) : 0.5};
-}
-
-/// Returns nothing for 0, so that the terminal's default applies.
-std::optional<double> omit_zero(double value) { return value > 0 ? std::optional(value) : std::nullopt; }
-
-TerminalConfig make_branch_terminal(const GridModel& grid, const Branch& branch, std::size_t end_index) {
-  const Bus& bus = grid.buses[branch.buses[end_index]];
-  const bool is_transformer = branch.kind == BranchKind::transformer;
-  TerminalConfig terminal{.name = fmt::format("{} at {}", branch.name, bus.name),
-                          .kind = is_transformer ? TerminalKind::transformer : TerminalKind::line,
-                          .bus = BusId{branch.buses[end_index]},
-                          .impedance = make_branch_impedance(branch, end_index)};
-  for (const SubstationIndex substation : get_branch_substations(grid, branch)) {
-    if (substation != bus.substation) {
-      terminal.remote_substations.push_back(static_cast<NodeId>(substation));
-    }
-  }
-  const auto end_count = static_cast<double>(branch.buses.size());
-  for (const BranchSection& section : branch.sections) {
-    terminal.charging_susceptance_pu += section.susceptance_pu / end_count;
-    terminal.zero_sequence_susceptance_pu += section.zero_sequence_susceptance_pu / end_count;
-  }
-  // The default needs the terminal's impedance.
-  if (has_unknown_charging(branch) && !terminal.impedance) {
-    terminal.unknown_charging_pu =
-        estimate_max_charging_pu(branch.sections[end_index].impedance_pu.imag(), bus.base_kv);
-  }
-  if (!branch.ends.empty()) {
-    const BranchEnd& end = branch.ends[end_index];
-    terminal.ct_rating_a = omit_zero(end.ct.rating_a);
-    terminal.ct_noise_a = omit_zero(end.ct.noise_a);
-    terminal.reactor_pu = omit_zero(end.reactor_pu);
-  }
-  if (end_index == 0) {
-    terminal.ratio = branch.ratio;
-    terminal.phase_shift_degrees = get_total_shift_degrees(branch);
-    if (branch.clock_number != 0) {
-      terminal.clock_number = branch.clock_number;
-    }
-  }
-  terminal.removes_zero_sequence = branch.from_winding != Winding::grounded_wye ||
-                                   branch.to_winding != Winding::grounded_wye || get_total_shift_degrees(branch) != 0 ||
-                                   branch.has_stabilizing_winding;
-  return terminal;
-}
-
-/// Searches for the sources that feed a bus fault.
-class SourceFinder {
- public:
-  explicit SourceFinder(const GridModel& grid) : neighbors_(grid.buses.size()) {
-    for (const Source& source : grid.sources) {
-      source_buses_.insert(source.bus);
-    }
-    for (const Branch& branch : grid.branches) {
-      for (const BusIndex bus : branch.buses) {
-        neighbors_[bus].insert(neighbors_[bus].end(), branch.buses.begin(), branch.buses.end());
-      }
-    }
-  }
-
-  bool has_source(BusIndex bus) const { return source_buses_.contains(bus); }
-
-  /// Returns whether `branch` leads to a source without passing through `bus`.
-  bool has_source_behind(const Branch& branch, BusIndex bus) const {
-    std::set<BusIndex> visited{bus};
-    std::vector<BusIndex> queue = branch.buses;
-    for (std::size_t index = 0; index < queue.size(); ++index) {
-      if (const BusIndex next = queue[index]; visited.insert(next).second) {
-        if (has_source(next)) {
-          return true;
-        }
-        queue.insert(queue.end(), neighbors_[next].begin(), neighbors_[next].end());
-      }
-    }
-    return false;
-  }
-
- private:
-  std::set<BusIndex> source_buses_;
-  std::vector<std::vector<BusIndex>> neighbors_;
-};
-
-void add_terminals(Plan& plan) {
-  const GridModel& grid = plan.grid;
-  const SourceFinder sources(grid);
-  plan.substation_terminals.resize(grid.substations.size());
-  plan.substation_buses.resize(grid.substations.size());
-  for (BranchIndex branch = 0; branch < grid.branches.size(); ++branch) {
-    for (std::uint32_t end_index = 0; end_index < grid.branches[branch].buses.size(); ++end_index) {
-      add_terminal(plan, {make_branch_terminal(grid, grid.branches[branch], end_index), {}, branch, end_index});
-      plan.terminals.back().config.has_source =
-          sources.has_source_behind(grid.branches[branch], grid.branches[branch].buses[end_index]);
-    }
-  }
-  for (BusIndex index = 0; index < grid.buses.size(); ++index) {
-    const Bus& bus = grid.buses[index];
-    plan.substation_buses[bus.substation].push_back(BusId{index});
-    if (sources.has_source(index) || bus.load_pu != 0.0 || bus.shunt_pu != 0.0 || bus.has_idle_feeder == true ||
-        bus.feeder_ct != CurrentTransformer{}) {
-      add_terminal(plan, {{.name = "feeder at " + bus.name,
-                           .kind = TerminalKind::feeder,
-                           .bus = BusId{index},
-                           .has_source = sources.has_source(index),
-                           .ct_rating_a = omit_zero(bus.feeder_ct.rating_a),
-                           .ct_noise_a = omit_zero(bus.feeder_ct.noise_a)}});
-    }
-  }
-}
 
 void add_zone(Plan& plan, ZoneConfig zone) {
   zone.id = static_cast<ZoneId>(plan.zones.size());
@@ -154,35 +18,124 @@ void add_zone(Plan& plan, ZoneConfig zone) {
 }
 
 void add_zone_terminal(ZoneConfig& zone, const PlanTerminal& terminal) {
-  if (zone.terminals.size() == kMaxZoneTerminals) {
+  zone.terminals.push_back({terminal.config.id, terminal.substation});
+  zone.breakers.push_back({terminal.config.get_breaker(), terminal.substation});
+}
+
+/// Gives each branch's zone the terminals that face it, by end, and each busbar's zone the terminals that lie on it.
+void add_zone_terminals(Plan& plan) {
+  std::vector<std::vector<ZoneEnd>> branch_ends;
+  for (const Branch& branch : plan.grid.branches) {
+    branch_ends.emplace_back(branch.buses.size());
+  }
+  for (const PlanTerminal& terminal : plan.terminals) {
+    if (terminal.element) {
+      ZoneEnd& end = branch_ends[terminal.element->branch][terminal.element->end_index];
+      end.terminals.push_back(terminal.config.id);
+      end.breakers.push_back(terminal.config.get_breaker());
+    }
+    if (!is_junction(plan, terminal.node)) {
+      add_zone_terminal(plan.zones[to_underlying(plan.bus_zones[terminal.node])], terminal);
+    }
+  }
+  for (BranchIndex branch = 0; branch < branch_ends.size(); ++branch) {
+    ZoneConfig& zone = plan.zones[branch];
+    bool needs_ends = plan.grid.branches[branch].third_winding.has_value();
+    for (const ZoneEnd& end : branch_ends[branch]) {
+      for (const TerminalId id : end.terminals) {
+        const PlanTerminal& terminal = get_terminal(plan, id);
+        add_zone_terminal(zone, terminal);
+        needs_ends |= end.terminals.size() > 1 || terminal.config.disconnectors || terminal.config.opposite_of;
+      }
+    }
+    if (needs_ends) {
+      zone.ends = std::move(branch_ends[branch]);
+    }
+  }
+}
+
+/// Adds an element to ZoneConfig::far_breakers of `zone` if a disconnector can isolate the branch that `side` faces.
+void add_far_breakers(const Plan& plan, const PlanTerminal& side, ZoneConfig& zone) {
+  const ZoneConfig& branch_zone = get_front_zone(plan, side);
+  const auto has_disconnector = [&](const ZoneTerminal& member) {
+    return get_terminal(plan, member.terminal).config.disconnectors.has_value();
+  };
+  if (!side.element || std::ranges::none_of(branch_zone.terminals, has_disconnector)) {
+    return;
+  }
+  FarBreakers far{side.config.id};
+  for (const ZoneTerminal& member : branch_zone.terminals) {
+    if (const PlanTerminal& other = get_terminal(plan, member.terminal); other.element != side.element) {
+      far.breakers.push_back(other.config.get_breaker());
+    }
+  }
+  (zone.far_breakers ? *zone.far_breakers : zone.far_breakers.emplace()).push_back(std::move(far));
+}
+
+/// `sides` are the one or two terminals of the breaker of `terminal`.
+ZoneConfig make_breaker_failure_zone(const Plan& plan, const PlanTerminal& terminal,
+                                     std::span<const PlanTerminal> sides) {
+  ZoneConfig zone{.name = "breaker of " + terminal.config.name,
+                  .kind = ZoneKind::breaker_failure,
+                  .area = get_front_zone(plan, terminal).area,
+                  .terminals = {{terminal.config.id, terminal.substation}}};
+  for (const PlanTerminal& side : sides) {
+    for (const ZoneConfig* adjacent : {&get_covering_zone(plan, side.node), &get_front_zone(plan, side)}) {
+      zone.breakers.insert(zone.breakers.end(), adjacent->breakers.begin(), adjacent->breakers.end());
+    }
+    add_far_breakers(plan, side, zone);
+  }
+  std::ranges::sort(zone.breakers, {}, &ZoneTerminal::terminal);
+  zone.breakers.erase(std::unique(zone.breakers.begin(), zone.breakers.end()), zone.breakers.end());
+  std::erase(zone.breakers, ZoneTerminal{terminal.config.get_breaker(), terminal.substation});
+  return zone;
+}
+
+void add_breaker_failure_zones(Plan& plan) {
+  for (std::size_t index = 0; index < plan.terminals.size();) {
+    const bool has_opposite = index + 1 < plan.terminals.size() && plan.terminals[index + 1].config.opposite_of;
+    const auto sides = std::span(plan.terminals).subspan(index, has_opposite ? 2 : 1);
+    for (const PlanTerminal& terminal : sides) {
+      add_zone(plan, make_breaker_failure_zone(plan, terminal, sides));
+    }
+    index += sides.size();
+  }
+}
+
+/// Lists `zone` in each substation that has one of its terminals or breakers. Throws InputError if it is too large.
+void register_zone(Plan& plan, const ZoneConfig& zone) {
+  if (zone.kind == ZoneKind::bus && zone.terminals.size() > kMaxZoneTerminals) {
     throw InputError(
         fmt::format("bus \"{}\" has more than {} terminals; split it into sections", zone.name, kMaxZoneTerminals));
   }
-  zone.terminals.push_back({terminal.config.id, terminal.substation});
-  zone.breakers.push_back(zone.terminals.back());
-}
-
-ZoneConfig make_breaker_failure_zone(const Plan& plan, const PlanTerminal& terminal) {
-  const ZoneConfig& bus_zone = get_bus_zone(plan, to_underlying(terminal.config.bus));
-  ZoneConfig zone{.name = "breaker of " + terminal.config.name,
-                  .kind = ZoneKind::breaker_failure,
-                  .area = bus_zone.area,
-                  .terminals = {{terminal.config.id, terminal.substation}},
-                  .breakers = bus_zone.terminals};
-  if (terminal.branch) {
-    const ZoneConfig& branch_zone = get_branch_zone(plan, *terminal.branch);
-    zone.area = branch_zone.area;
-    zone.breakers.insert(zone.breakers.end(), branch_zone.terminals.begin(), branch_zone.terminals.end());
+  const auto check_count = [&](std::size_t count, std::size_t limit, std::string_view noun) {
+    if (count > limit) {
+      throw InputError(fmt::format(R"(the {} zone "{}" has {} {}; wabp supports at most {})", get_name(zone.kind),
+                                   zone.name, count, noun, limit));
+    }
+  };
+  std::set<NodeId> substations;
+  for (const auto& members : {std::span(zone.terminals), std::span(zone.breakers)}) {
+    std::ranges::transform(members, std::inserter(substations, substations.end()), &ZoneTerminal::substation);
   }
-  std::erase(zone.breakers, zone.terminals[0]);
-  std::ranges::sort(zone.breakers, {}, &ZoneTerminal::terminal);
-  return zone;
+  check_count(substations.size(), kMaxZoneSubstations, "substations");
+  check_count(zone.breakers.size(), kMaxZoneBreakers, "breakers");
+  check_count(is_branch_kind(zone.kind) ? zone.terminals.size() : 0, kMaxBranchTerminals, "CTs");
+  for (const NodeId substation : substations) {
+    check_count(zone.terminals.size() - std::ranges::count(zone.terminals, substation, &ZoneTerminal::substation),
+                kMaxRemoteTerminals,
+                fmt::format(R"(CTs outside substation "{}")", plan.grid.substations[to_underlying(substation)].name));
+    if (can_trip(zone)) {
+      plan.substation_zones[to_underlying(substation)].push_back(zone.id);
+    }
+  }
 }
 
 }  // namespace
 
 void add_terminals_and_zones(Plan& plan, const std::vector<AreaId>& branch_owners) {
-  add_terminals(plan);
+  const NodeGroups groups(plan.grid);
+  add_terminals(plan, groups);
   for (const Branch& branch : plan.grid.branches) {
     const ZoneKind kind = branch.kind == BranchKind::line ? ZoneKind::line : ZoneKind::transformer;
     add_zone(plan, {.name = branch.name, .kind = kind, .area = branch_owners[plan.zones.size()]});
@@ -190,14 +143,16 @@ void add_terminals_and_zones(Plan& plan, const std::vector<AreaId>& branch_owner
   for (const Bus& bus : plan.grid.buses) {
     add_zone(plan, {.name = bus.name, .kind = ZoneKind::bus, .area = plan.nodes[bus.substation].area});
   }
-  for (const PlanTerminal& terminal : plan.terminals) {
-    if (terminal.branch) {
-      add_zone_terminal(plan.zones[*terminal.branch], terminal);
-    }
-    add_zone_terminal(plan.zones[plan.grid.branches.size() + to_underlying(terminal.config.bus)], terminal);
+  for (BusIndex bus = 0; bus < plan.grid.buses.size(); ++bus) {
+    const NodeGroup& group = groups.get_group(bus);
+    plan.bus_zones.push_back(group.branch_end ? get_branch_zone(plan, group.branch_end->branch).id
+                                              : get_bus_zone(plan, group.main_bus).id);
   }
-  for (const PlanTerminal& terminal : plan.terminals) {
-    add_zone(plan, make_breaker_failure_zone(plan, terminal));
+  add_zone_terminals(plan);
+  add_breaker_failure_zones(plan);
+  plan.substation_zones.resize(plan.grid.substations.size());
+  for (const ZoneConfig& zone : plan.zones) {
+    register_zone(plan, zone);
   }
 }
 

@@ -25,10 +25,11 @@ TEST(StationLayout, RefusesElementsThatShareBreakers) {
   }
 }
 
-TEST(StationLayout, RefusesATableOfBreakers) {
-  Files files = make_station_files("");
-  files["Breakers.csv"] = "name,substation,from,to\nQ1,Alpha,BB1,A-B\n";
-  EXPECT_THAT([&] { import_files(files); }, throws_input_error("Breakers.csv: a table of breakers is not supported"));
+TEST(StationLayout, RefusesATableOfBreakersBesideAPypsaExport) {
+  const Files files{{"buses.csv", "name,v_nom\nA,380\nB,380\n"},
+                    {"lines.csv", "name,bus0,bus1,x\nL1,A,B,10\n"},
+                    {"Breakers.csv", "name,from,to\nQ1,A,B\n"}};
+  EXPECT_THAT([&] { import_files(files); }, throws_input_error("Breakers.csv: a table of breakers is read only with"));
 }
 
 TEST(StationLayout, NotesABusCoupler) {
@@ -48,7 +49,7 @@ TEST(StationLayout, NotesANegativeReactanceBetweenSubstations) {
               Contains(testing::ContainsRegex("^1 of 4 branches are lines with a negative reactance.*SC2")));
 }
 
-TEST(StationLayout, RefusesThreeWindingsAndNotesATertiary) {
+TEST(StationLayout, RefusesThreeWindingsOnTwoBusesAndNotesATertiary) {
   const auto import_transformer = [](const std::string& cells) {
     Files files = make_station_files("");
     files["buses.csv"] += "B225,Beta,225\n";
@@ -56,7 +57,7 @@ TEST(StationLayout, RefusesThreeWindingsAndNotesATertiary) {
     return import_files(files).grid;
   };
   EXPECT_THAT([&] { import_transformer(",YNa0d11"); }, throws_input_error("loaded tertiary"));
-  for (const char* cells : {"20,YNyn0", ",YNa0+d"}) {
+  for (const char* cells : {"20,YNyn0", ",YNa0+d", ",YNa0+d1"}) {
     const GridModel grid = import_transformer(cells);
     EXPECT_TRUE(grid.branches.back().has_stabilizing_winding);
     EXPECT_THAT(grid.assumptions, Contains(HasSubstr("assumed to be an unloaded delta")));

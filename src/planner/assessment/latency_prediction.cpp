@@ -97,12 +97,19 @@ std::vector<ZonePrediction> predict_latencies(const Plan& plan, const CutAnalysi
   for (const AreaConfig& area : plan.areas) {
     AreaPredictor predictor(area, paths, cuts);
     for (std::size_t zone = 0; zone < predictions.size(); ++zone) {
-      if (plan.zones[zone].area == area.id) {
+      if (plan.zones[zone].area == area.id && can_trip(plan.zones[zone])) {
         predictions[zone] = predictor.predict_zone(plan.zones[zone]);
       }
     }
   }
-  return predictions;
+  // A node of a switch that lies inside another zone has an empty zone.
+  std::vector<ZonePrediction> zone_predictions;
+  for (std::size_t zone = 0; zone < predictions.size(); ++zone) {
+    if (can_trip(plan.zones[zone])) {
+      zone_predictions.push_back(std::move(predictions[zone]));
+    }
+  }
+  return zone_predictions;
 }
 
 }  // namespace wabp

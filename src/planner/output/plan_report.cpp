@@ -84,9 +84,11 @@ std::string format_unknown_class_cts(const Plan& plan, const std::vector<std::st
   if (names.empty()) {
     return "";
   }
+  const auto ct_count =
+      std::ranges::count_if(plan.terminals, [](const PlanTerminal& terminal) { return !terminal.config.opposite_of; });
   const std::size_t listed_count = std::min(kMaxNameCount, names.size());
   return fmt::format("note: {} of {} CTs have an unknown class (ct_class); each must be of a protection class: {}{}\n",
-                     names.size(), plan.terminals.size(), fmt::join(std::span(names).first(listed_count), ", "),
+                     names.size(), ct_count, fmt::join(std::span(names).first(listed_count), ", "),
                      listed_count < names.size() ? ", and more in the report" : "");
 }
 

@@ -10,10 +10,12 @@ namespace wabp {
 std::vector<std::string> describe_current_thresholds(const Plan& plan) {
   std::map<std::pair<double, std::string>, std::size_t, std::greater<>> counts;
   for (const PlanTerminal& terminal : plan.terminals) {
+    if (terminal.config.opposite_of) {
+      continue;
+    }
     const double base_kv = plan.grid.buses[to_underlying(terminal.config.bus)].base_kv;
     const auto [rating, noise, pickup, detector] = derive_thresholds_a(terminal.config, base_kv);
-    const ZoneConfig& zone = terminal.branch ? get_branch_zone(plan, *terminal.branch)
-                                             : get_bus_zone(plan, to_underlying(terminal.config.bus));
+    const ZoneConfig& zone = get_front_zone(plan, terminal);
     ++counts[{base_kv, fmt::format("{:.0f} A{}: noise {:.1f} A, disturbance {:.0f} A, differential {:.0f} A, breaker "
                                    "failure {:.0f} A",
                                    rating, terminal.config.ct_rating_a ? "" : " (assumed)", noise, pickup,

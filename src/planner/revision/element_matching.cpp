@@ -17,6 +17,9 @@ std::vector<SubstationIndex> get_end_substations(const GridModel& /*grid*/, cons
 std::vector<SubstationIndex> get_end_substations(const GridModel& grid, const Branch& branch) {
   return get_branch_substations(grid, branch);
 }
+std::vector<SubstationIndex> get_end_substations(const GridModel& grid, const Switch& device) {
+  return {grid.buses[device.buses[0]].substation};
+}
 
 /// Returns `name` with each key of `new_names` replaced, the longest at each position.
 std::string replace_substation_names(std::string_view name, const Renames& new_names) {
@@ -85,7 +88,7 @@ class ElementMatcher {
     if (!unused_renames_.empty()) {
       const auto& [old_name, new_name] = *unused_renames_.begin();
       throw InputError(fmt::format(
-          R"(--rename "{0}" "{1}": expected a substation, bus, line or transformer "{0}" in the plan, and one "{1}" )"
+          R"(--rename "{0}" "{1}": expected a substation, bus, line, transformer or switch "{0}" in the plan, and one "{1}" )"
           "of the same kind in the grid that no other --rename names",
           old_name, new_name));
     }
@@ -114,6 +117,16 @@ Identity& rename_identity(std::vector<Identity>& identities, Id Identity::*membe
   std::rotate(identity, identity + 1, identities.end());
   identities.back().name = name;
   return identities.back();
+}
+
+/// Any other entry of that name is a removed breaker's, or is renamed too.
+void rename_breaker(std::vector<BreakerIdentity>& breakers, std::uint32_t index, const std::string& name) {
+  for (BreakerIdentity& other : breakers) {
+    if (other.name == name) {
+      other.name.clear();
+    }
+  }
+  breakers[index].name = name;
 }
 
 /// The permanent buses of a branch, and its name without a circuit number.
@@ -209,6 +222,12 @@ ElementMatching match_elements(const Plan& previous, const GridModel& grid, cons
         rename_identity(registry.branches, &BranchIdentity::zone, ids.zones[index], name).is_declared =
             renames.contains(previous.grid.branches[index].name);
       });
+  matching.switches =
+      matcher.match_names(previous.grid.switches, grid.switches, [&](std::size_t index, const std::string& name) {
+        if (ids.breakers.contains(index)) {
+          rename_breaker(*registry.breakers, ids.breakers.at(index), name);
+        }
+      });
   matcher.check_renames_used();
   return matching;
 }
@@ -216,7 +235,8 @@ ElementMatching match_elements(const Plan& previous, const GridModel& grid, cons
 bool has_same_plant_data(const Branch& first, const Branch& second) {
   const auto get_data = [](const Branch& branch) {
     return std::tie(branch.sections, branch.ends, branch.rating_mva, branch.ratio, branch.phase_shift_degrees,
-                    branch.from_winding, branch.to_winding, branch.clock_number, branch.has_stabilizing_winding);
+                    branch.from_winding, branch.to_winding, branch.clock_number, branch.has_stabilizing_winding,
+                    branch.third_winding);
   };
   return get_data(first) == get_data(second);
 }

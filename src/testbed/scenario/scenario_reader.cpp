@@ -40,7 +40,11 @@ void read_grid(const toml::table& table, const std::filesystem::path& base_direc
   read_bounded(reader, "areas", grid.area_count, kAreaCountBounds);
   read_input_path(reader, "case", base_directory, grid.case_path);
   read_input_path(reader, "plan", base_directory, grid.plan_path);
+  const bool has_layouts = reader.read_optional("station_layouts", grid.station_layouts);
   reader.reject_unknown_keys();
+  if (has_layouts && (grid.case_path || grid.plan_path)) {
+    reader.throw_error("station_layouts", "this key excludes case and plan");
+  }
   if (grid.plan_path && (is_generated || grid.case_path || grid.area_count)) {
     reader.throw_error("plan", "this key excludes substations, areas and case");
   }

@@ -238,7 +238,7 @@ void add_revision_options(CLI::App& parser, RevisionOptions& options) {
   };
   parser
       .add_option_function<std::vector<std::pair<std::string, std::string>>>(
-          "--rename", add_renames, "The existing plan's substation, bus, line or transformer OLD is now NEW")
+          "--rename", add_renames, "The existing plan's substation, bus, branch or switch OLD is now NEW")
       ->type_name("OLD NEW")
       ->allow_extra_args(false);
   parser.add_flag("--repartition", options.repartitions, "Choose the existing plan's areas and sites anew");
@@ -291,6 +291,14 @@ CommandHandler configure_plan_parser(CLI::App& parser) {
                        ->excludes(grid);
   parser.add_option("--seed", arguments->generator.seed, "Of the generated grid")
       ->capture_default_str()
+      ->needs(generate);
+  parser
+      .add_option("--station-layouts", arguments->generator.station_layouts,
+                  "Of the generated grid: single (default), or mixed from 230 kV up")
+      ->transform(CLI::CheckedTransformer(std::map<std::string, StationLayouts>{{"single", StationLayouts::single},
+                                                                                {"mixed", StationLayouts::mixed}})
+                      .description(""))
+      ->type_name("LAYOUTS")
       ->needs(generate);
   add_planning_options(parser, arguments->planner);
   add_revision_options(parser, arguments->revision);
