@@ -79,6 +79,36 @@ void validate_zone_settings(const ZoneSettings& settings, const TomlLocation& lo
                                             to_milliseconds(kMaxTripDelay));
 }
 
+/// Checks that ZoneConfig::ends partitions the zone's terminals and breakers.
+void validate_ends(const ZoneConfig& zone, const TomlLocation& location) {
+  location["ends"].check_condition(
+      !zone.ends || (is_branch_kind(zone.kind) && zone.ends->size() >= 2 && zone.ends->size() <= kMaxZoneSubstations),
+      "expected 2 to {} ends, and only in a line or transformer", kMaxZoneSubstations);
+  location["far_breakers"].check_condition(!zone.far_breakers || zone.kind == ZoneKind::breaker_failure,
+                                           "expected only in a breaker_failure zone");
+  if (!zone.ends) {
+    return;
+  }
+  const auto validate_partition = [&](const char* key, std::vector<TerminalId> ZoneEnd::*list,
+                                      std::vector<ZoneTerminal> remaining) {
+    location["ends"].for_each_element(*zone.ends, [&](const ZoneEnd& end, const TomlLocation& end_location) {
+      end_location[key].check_condition(!(end.*list).empty(), "expected at least one element");
+      std::optional<NodeId> substation;
+      end_location[key].for_each_element(end.*list, [&](TerminalId id, const TomlLocation& element) {
+        const auto member = std::ranges::find(remaining, id, &ZoneTerminal::terminal);
+        element.check_condition(member != remaining.end(), "not among the zone's {}, or listed twice", key);
+        element.check_condition(substation.value_or(member->substation) == member->substation,
+                                "the {} of an end must be in one substation", key);
+        substation = member->substation;
+        remaining.erase(member);
+      });
+    });
+    location["ends"].check_condition(remaining.empty(), "{} of the zone's {} are in no end", remaining.size(), key);
+  };
+  validate_partition("terminals", &ZoneEnd::terminals, zone.terminals);
+  validate_partition("breakers", &ZoneEnd::breakers, zone.breakers);
+}
+
 /// Also calls `validate_terminal(terminal, location)` for each terminal and breaker.
 template <class TerminalValidator>
 void validate_zone(const ZoneConfig& zone, const TomlLocation& location, TerminalValidator validate_terminal) {
@@ -95,16 +125,25 @@ void validate_zone(const ZoneConfig& zone, const TomlLocation& location, Termina
       validate_terminal(terminal, element);
     });
   };
-  const std::size_t max_end_count = zone.kind == ZoneKind::breaker_failure ? 1 : kMaxZoneSubstations;
+  const std::size_t max_end_count =
+      zone.kind == ZoneKind::breaker_failure ? 1 : (zone.ends ? kMaxBranchTerminals : kMaxZoneSubstations);
   validate_list(zone.terminals, location["terminals"], zone.kind == ZoneKind::bus ? kMaxZoneTerminals : max_end_count);
   validate_list(zone.breakers, location["breakers"], kMaxZoneBreakers);
+  validate_ends(zone, location);
+  const std::size_t max_remote_count = zone.ends ? kMaxRemoteTerminals : kMaxZoneSubstations - 1;
   // A command carries one record of each terminal outside its target's substation.
   location["breakers"].for_each_element(zone.breakers, [&](const ZoneTerminal& breaker, const TomlLocation& element) {
     const std::size_t remote_count =
         zone.terminals.size() - std::ranges::count(zone.terminals, breaker.substation, &ZoneTerminal::substation);
-    element["substation"].check_condition(remote_count < kMaxZoneSubstations,
+    element["substation"].check_condition(remote_count <= max_remote_count,
                                           "{} terminals of the zone are in other substations; expected at most {}",
-                                          remote_count, kMaxZoneSubstations - 1);
+                                          remote_count, max_remote_count);
+    const Duration trip_delay =
+        std::max(zone.settings.trip_delay, zone.alternate_settings.value_or(zone.settings).trip_delay);
+    element["substation"].check_condition(
+        remote_count < kMaxRemoteTerminals || trip_delay <= kMaxTripDelayOfLargeZone,
+        "{} terminals of zone \"{}\" are in other substations, so its trip_delay_ms must be at most {}", remote_count,
+        zone.name, to_milliseconds(kMaxTripDelayOfLargeZone));
   });
   location["ownership_id"].check_condition(zone.ownership_id != 0U, "must be positive");
   if (zone.former_areas) {
@@ -156,6 +195,9 @@ void validate_terminal(const TerminalConfig& terminal, NodeId substation, const 
   location["reactor_pu"].check_condition(terminal.reactor_pu.value_or(0) >= 0, "must not be negative");
   const int clock_number = terminal.clock_number.value_or(0);
   location["clock_number"].check_condition(clock_number >= 0 && clock_number < 12, "must be from 0 to 11");
+  location["disconnectors"].check_condition(
+      !terminal.disconnectors || terminal.disconnectors->size() <= kMaxTerminalDisconnectors,
+      "expected at most {} elements", kMaxTerminalDisconnectors);
   if (terminal.impedance) {
     location["impedance"]["share"].check_condition(terminal.impedance->share > 0 && terminal.impedance->share < 1,
                                                    "must be between 0 and 1");
@@ -172,8 +214,34 @@ std::set<TerminalId> validate_station_layout(const SubstationConfig& config, con
       config.terminals, [&](const TerminalConfig& terminal, const TomlLocation& element) {
         element["bus"].check_condition(buses.contains(terminal.bus), "no element of substation.buses has this id");
         validate_terminal(terminal, config.id, element);
+        if (terminal.opposite_of) {
+          const std::size_t index = find_terminal_index(config, *terminal.opposite_of);
+          element["opposite_of"].check_condition(
+              index < config.terminals.size() && !config.terminals[index].opposite_of &&
+                  std::ranges::count(config.terminals, terminal.opposite_of, &TerminalConfig::opposite_of) == 1,
+              "expected a terminal of this substation that has no opposite_of, and that no other terminal names");
+        }
       });
   return location["terminals"].collect_unique_ids(config.terminals);
+}
+
+void validate_local_members(const ZoneConfig& zone, const SubstationConfig& config, const TomlLocation& location) {
+  location["breakers"].for_each_element(zone.breakers, [&](const ZoneTerminal& breaker, const TomlLocation& element) {
+    const std::size_t index = find_terminal_index(config, breaker.terminal);
+    element["terminal"].check_condition(index == config.terminals.size() || !config.terminals[index].opposite_of,
+                                        "this terminal has opposite_of, whose value is the id of its breaker");
+  });
+  location["terminals"].for_each_element(zone.terminals, [&](const ZoneTerminal& member, const TomlLocation& element) {
+    const std::size_t index = find_terminal_index(config, member.terminal);
+    if (index == config.terminals.size() || zone.kind == ZoneKind::breaker_failure || zone.ends) {
+      return;
+    }
+    const TerminalConfig& terminal = config.terminals[index];
+    const bool is_at_junction = std::ranges::find(config.buses, terminal.bus, &BusConfig::id)->is_junction == true;
+    element["terminal"].check_condition(!is_at_junction, "its bus is a junction, so only a zone with ends may have it");
+    element["terminal"].check_condition(zone.kind == ZoneKind::bus || !terminal.disconnectors,
+                                        "it has disconnectors, so its zone needs ends");
+  });
 }
 
 /// Calls `validate(document)` on the TOML form of `settings`, and puts `origin` in place of the line in an error.
@@ -278,6 +346,7 @@ void validate_config(const SubstationDaemonConfig& config, const toml::table& do
           terminals.contains(terminal.terminal) == (terminal.substation == substation.id),
           "substation.terminals must list exactly the terminals of substation {}", to_underlying(substation.id));
     });
+    validate_local_members(zone, substation, zone_location);
   });
   validate_runtime(config.runtime, masters, TomlLocation(document)["runtime"]);
   if (config.admin) {

@@ -128,6 +128,7 @@ BOOST_DESCRIBE_STRUCT(GooseTripConfig, (),
                        terminals, pulse, min_interval, max_interval, sends_test_frames, test_gocb_ref, test_appid))
 
 struct GoosePositionInput {
+  /// The breaker. Empty with `disconnector`.
   std::string terminal;
   std::string gocb_ref;
   /// Default: that of the first usable message.
@@ -137,8 +138,10 @@ struct GoosePositionInput {
   std::size_t entry_index = 0;
   /// Default: the next entry, if it is a quality.
   std::optional<std::size_t> quality_index;
+  /// The name of an element of TerminalConfig::disconnectors.
+  std::optional<std::string> disconnector;
 };
-BOOST_DESCRIBE_STRUCT(GoosePositionInput, (), (terminal, gocb_ref, conf_rev, entry_index, quality_index))
+BOOST_DESCRIBE_STRUCT(GoosePositionInput, (), (terminal, gocb_ref, conf_rev, entry_index, quality_index, disconnector))
 
 struct GoosePositionConfig {
   std::string interface;

@@ -40,6 +40,24 @@ double get_base_kv(const SubstationConfig& config, const TerminalConfig& termina
   return std::ranges::find(config.buses, terminal.bus, &BusConfig::id)->base_kv;
 }
 
+std::size_t find_terminal_index(const SubstationConfig& config, TerminalId terminal) {
+  return std::ranges::find(config.terminals, terminal, &TerminalConfig::id) - config.terminals.begin();
+}
+
+std::vector<std::size_t> find_end_terminals(const SubstationConfig& config, TerminalId terminal) {
+  std::vector<TerminalId> terminals{terminal};
+  for (const ZoneConfig& zone : config.zones) {
+    for (const ZoneEnd& end : zone.get_ends()) {
+      if (std::ranges::count(end.terminals, terminal) > 0) {
+        terminals = end.terminals;
+      }
+    }
+  }
+  std::vector<std::size_t> indexes(terminals.size());
+  std::ranges::transform(terminals, indexes.begin(), [&](TerminalId id) { return find_terminal_index(config, id); });
+  return indexes;
+}
+
 bool is_master(const AreaConfig& area, NodeId node) { return area.masters[0] == node || area.masters[1] == node; }
 
 std::size_t get_master_index(const AreaConfig& area, NodeId master) { return area.masters[0] == master ? 0 : 1; }

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/describe/class.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,14 @@ struct FarBreakers {
 };
 BOOST_DESCRIBE_STRUCT(FarBreakers, (), (terminal, breakers))
 
+struct TerminalName {
+  TerminalId terminal{};
+  std::string name;
+
+  bool operator==(const TerminalName&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(TerminalName, (), (terminal, name))
+
 struct ZoneConfig {
   ZoneId id{};
   std::string name;
@@ -77,14 +86,22 @@ struct ZoneConfig {
   std::optional<std::uint32_t> ownership_id;
   /// A revision gave the zone a breaker whose earlier blocks only other areas hold.
   std::optional<bool> has_gained_breaker;
-  /// Every end of a line or transformer of which one end has several terminals, a disconnector or an opposite terminal.
+  /// Every end of a transformer with three windings, or of a line or transformer of which one end has several
+  /// terminals, a disconnector or an opposite terminal. Such a zone trips only with two cores in every CT.
   std::optional<std::vector<ZoneEnd>> ends;
   /// Of a breaker failure: one element for each side of the breaker whose line or transformer has a disconnector.
   std::optional<std::vector<FarBreakers>> far_breakers;
+  /// Of those of `terminals` and `breakers` that the grid's tables name.
+  std::optional<std::vector<TerminalName>> terminal_names;
+
+  std::span<const ZoneEnd> get_ends() const { return ends ? std::span(*ends) : std::span<const ZoneEnd>(); }
+  std::span<const FarBreakers> get_far_breakers() const {
+    return far_breakers ? std::span(*far_breakers) : std::span<const FarBreakers>();
+  }
 };
 BOOST_DESCRIBE_STRUCT(ZoneConfig, (),
                       (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas, plant_tag,
-                       ownership_id, has_gained_breaker, ends, far_breakers))
+                       ownership_id, has_gained_breaker, ends, far_breakers, terminal_names))
 
 struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.
@@ -165,6 +182,13 @@ BreakerDigest compute_breaker_digest(const ZoneConfig& zone);
 
 /// Returns the nominal voltage of the terminal's bus, which `config` must have.
 double get_base_kv(const SubstationConfig& config, const TerminalConfig& terminal);
+
+/// Returns the index of `terminal` in SubstationConfig::terminals, or their count if it is another substation's.
+std::size_t find_terminal_index(const SubstationConfig& config, TerminalId terminal);
+
+/// Returns the indexes of the terminals of `config` at the same element of ZoneConfig::ends as `terminal`, which is one
+/// of them.
+std::vector<std::size_t> find_end_terminals(const SubstationConfig& config, TerminalId terminal);
 
 bool is_master(const AreaConfig& area, NodeId node);
 

@@ -8,6 +8,10 @@
 
 namespace wabp {
 
+inline ThreePhase add_phasors(const ThreePhase& left, const ThreePhase& right) {
+  return {left[0] + right[0], left[1] + right[1], left[2] + right[2]};
+}
+
 inline ThreePhase subtract_phasors(const ThreePhase& left, const ThreePhase& right) {
   return {left[0] - right[0], left[1] - right[1], left[2] - right[2]};
 }

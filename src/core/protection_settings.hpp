@@ -34,6 +34,8 @@ BOOST_DESCRIBE_STRUCT(MeasurementSettings, (), (breaker_failure_timeout))
 
 inline constexpr std::chrono::milliseconds kCheckpointInterval = 32ms;
 inline constexpr Duration kMaxTripDelay = 256ms;
+/// For a zone whose commands carry kMaxRemoteTerminals records, so that their checkpoints fit a datagram.
+inline constexpr Duration kMaxTripDelayOfLargeZone = 128ms;
 
 constexpr std::chrono::milliseconds get_trip_delay(const ZoneSettings& settings) {
   return std::chrono::ceil<std::chrono::milliseconds>(std::clamp(settings.trip_delay, Duration{}, kMaxTripDelay));

@@ -208,7 +208,7 @@ struct MonitorState {
 
 /// A terminal's relation to the switchgear at its end of a line or transformer.
 struct EndState {
-  /// 1 plus the index in ZoneConfig::ends if that end has several terminals, and otherwise 0.
+  /// 1 plus the index in ZoneConfig::ends, or 0 if the zone has none.
   std::uint8_t number = 0;
   /// A disconnector between the terminal and its element reads open, and no current has contradicted that.
   bool is_isolated = false;

@@ -11,6 +11,9 @@ AreaCatalog::AreaCatalog(const MasterDaemonConfig& config) : config_(config) {
   }
   for (const ZoneConfig& zone : config.master.zones) {
     zones_[zone.id] = &zone;
+    for (const auto& [terminal, name] : zone.terminal_names.value_or(std::vector<TerminalName>{})) {
+      terminal_names_[terminal] = name;
+    }
     for (const auto* terminals : {&zone.terminals, &zone.breakers}) {
       for (const ZoneTerminal& terminal : *terminals) {
         terminal_substations_[terminal.terminal] = terminal.substation;
@@ -32,8 +35,9 @@ std::string AreaCatalog::get_node_name(NodeId node) const {
 
 std::string AreaCatalog::get_terminal_name(TerminalId terminal) const {
   const auto found = terminal_substations_.find(terminal);
+  const auto name = terminal_names_.find(terminal);
   return fmt::format("{}/{}", found == terminal_substations_.end() ? "unknown" : get_node_name(found->second),
-                     to_underlying(terminal));
+                     name == terminal_names_.end() ? std::to_string(to_underlying(terminal)) : name->second);
 }
 
 }  // namespace wabp

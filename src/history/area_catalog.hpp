@@ -37,6 +37,7 @@ class AreaCatalog {
   std::map<NodeId, std::string> node_names_;
   std::map<ZoneId, const ZoneConfig*> zones_;
   std::map<TerminalId, NodeId> terminal_substations_;
+  std::map<TerminalId, std::string> terminal_names_;
 };
 
 }  // namespace wabp

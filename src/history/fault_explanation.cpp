@@ -24,6 +24,9 @@ OrderedJson describe_record(const AreaCatalog& catalog, const TerminalRecord& re
       description["flags"].push_back(kFlagNames[bit]);
     }
   }
+  if (record.end.is_isolated) {
+    description["flags"].push_back("disconnector_open");
+  }
   if (record.is_ct_unverified()) {
     description["flags"].push_back("ct_unverified");
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protection/breaker_selection.hpp"
 #include "protection/config_hash.hpp"
 #include "protection/fault_rule.hpp"
 #include "protection/persistence.hpp"
@@ -107,20 +108,29 @@ CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConf
       open_decisions_.emplace_back(zone, window, get_window_close_time(window, zone.settings, config_.area.timing));
   decision.content.config_hash = zone_hashes_[&zone - config_.zones.data()];
   decision.content.deadline = evidence_at + config_.area.timing.command_deadline;
-  for (const ZoneTerminal& breaker : zone.breakers) {
+  SubstationSet substations;
+  for (const ZoneTerminal& breaker : select_breakers(zone, evidence)) {
     decision.content.decision.breakers.push_back(breaker.terminal);
+    add_substation(substations, breaker.substation);
   }
-  for (const NodeId substation : get_substations(zone.breakers)) {
+  for (const NodeId substation : substations) {
     decision.targets.emplace_back().substation = substation;
   }
   decision.set_command_evidence(evidence);
   return decision;
 }
 
+bool CommandDispatcher::find_newer_evidence(const OpenDecision& decision, Evidence& evidence) const {
+  const ProvenDecision& content = decision.content;
+  return engine_.find_newer_evidence(*decision.zone, content.decision.window, content.evidence_tick, evidence) &&
+         std::ranges::equal(as_span(content.decision.breakers), select_breakers(*decision.zone, evidence), {}, {},
+                            &ZoneTerminal::terminal);
+}
+
 void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) const {
   const ProvenDecision& content = decision.content;
   Evidence evidence;
-  if (!engine_.find_newer_evidence(*decision.zone, content.decision.window, content.evidence_tick, evidence)) {
+  if (!find_newer_evidence(decision, evidence)) {
     return;
   }
   decision.set_command_evidence(evidence);
@@ -135,10 +145,7 @@ void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) 
 }
 
 void CommandDispatcher::add_persistence(OpenDecision& decision, Timestamp now) const {
-  const ProvenDecision& content = decision.content;
-  if (Evidence evidence;
-      engine_.find_newer_evidence(*decision.zone, content.decision.window, content.evidence_tick, evidence) &&
-      is_differential_persistent(evidence)) {
+  if (Evidence evidence; find_newer_evidence(decision, evidence) && is_differential_persistent(evidence)) {
     decision.set_command_evidence(evidence);
     for (Target& target : decision.targets) {
       target.next_send_at = now;
@@ -214,8 +221,8 @@ void CommandDispatcher::apply_orders(const ZoneConfig& zone, ProvenDecision& con
   const OrderTable& table = orders_.get_table();
   content.is_shadow = table.is_shadow_mode();
   content.blocked_mask.reset();
-  for (std::size_t index = 0; index < zone.breakers.size(); ++index) {
-    if (table.is_blocked(zone.id, zone.breakers[index].terminal)) {
+  for (std::size_t index = 0; index < content.decision.breakers.size(); ++index) {
+    if (table.is_blocked(zone.id, content.decision.breakers[index])) {
       content.mark_blocked(index);
     }
   }

@@ -83,6 +83,8 @@ class CommandDispatcher {
   Role get_role(Timestamp now) const;
   OpenDecision& open_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                               Timestamp evidence_at);
+  /// Returns false unless a later tick trips the same window and breakers.
+  bool find_newer_evidence(const OpenDecision& decision, Evidence& evidence) const;
   /// Makes further commands rest on the latest tick that trips. The window and the deadline stay.
   void refresh_evidence(OpenDecision& decision, Timestamp now) const;
   /// The same, once that tick shows a persistent differential.

@@ -4,6 +4,7 @@
 
 #include "core/phasor_math.hpp"
 #include "core/terminal_ratings.hpp"
+#include "measurement/record_encoding.hpp"
 
 namespace wabp {
 namespace {
@@ -30,21 +31,8 @@ constexpr double kStepDecay = 0.92;
 /// Smaller steps are noise. They are sent as 0, so that the field is constant in idle frames.
 constexpr double kMinStepPu = 0.015;
 
-double to_per_unit(int mantissa, const PhaseCurrents& currents) {
-  return static_cast<double>(mantissa) * static_cast<double>(1U << currents.exponent) / kCurrentUnitsPerPu;
-}
-
 CompactCurrent encode_compact(double current_pu) {
   return CompactCurrent::encode(std::llround(current_pu * kCurrentUnitsPerPu));
-}
-
-ThreePhase decode_currents(const PhaseCurrents& currents) {
-  ThreePhase phasors;
-  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
-    phasors[phase] = {to_per_unit(currents.mantissas[2 * phase], currents),
-                      to_per_unit(currents.mantissas[2 * phase + 1], currents)};
-  }
-  return phasors;
 }
 
 bool has_remote_end(const SubstationConfig& config, TerminalId terminal) {
@@ -77,6 +65,7 @@ AlignmentMonitor::AlignmentMonitor(const SubstationConfig& config) : is_60_hz_(c
       continue;
     }
     LocalBranch& branch = local_branches_.emplace_back();
+    branch.has_spare_terminals = zone.ends.has_value();
     for (std::size_t index = 0; index < config.terminals.size(); ++index) {
       if (std::ranges::count(zone.terminals, config.terminals[index].id, &ZoneTerminal::terminal) > 0) {
         branch.ends.push_back(make_terminal(config, index));
@@ -91,6 +80,7 @@ AlignmentMonitor::Terminal AlignmentMonitor::make_terminal(const SubstationConfi
   Terminal result{index, static_cast<std::size_t>(bus - config.buses.begin()),
                   std::polar(1 / terminal.ratio, -terminal.phase_shift_degrees * degree), std::nullopt,
                   terminal.kind == TerminalKind::line};
+  result.end_terminals = find_end_terminals(config, terminal.id);
   result.noise_pu = std::max(derive_thresholds_pu(terminal, bus->base_kv).noise, kMinStepPu);
   if (const std::optional<BranchImpedance>& impedance = terminal.impedance) {
     result.impedance_pu = impedance->share * Phasor{impedance->resistance_pu, impedance->reactance_pu};
@@ -112,12 +102,17 @@ void AlignmentMonitor::verify_polarity(LocalBranch& branch, const Measurement& m
   const auto compute_voltage = [&](const Terminal& end) {
     return compute_positive_sequence(measurement.buses[end.bus_index].voltage) * end.voltage_gain;
   };
-  if (measurement.tick == get_checkpoint_tick(measurement.tick) &&
-      std::ranges::all_of(branch.ends, [&](const Terminal& end) {
-        return records[end.index].is_usable() && get_magnitude(compute_voltage(end)) > kMinBusVoltagePu;
-      })) {
+  const auto is_energized = [&](const Terminal& end) {
+    return records[end.index].is_usable() && get_magnitude(compute_voltage(end)) > kMinBusVoltagePu;
+  };
+  const auto is_comparable = [&](const Terminal& end) {
+    return is_energized(end) || (branch.has_spare_terminals && records[end.index].direction == Direction::open);
+  };
+  if (measurement.tick == get_checkpoint_tick(measurement.tick) && std::ranges::all_of(branch.ends, is_comparable) &&
+      std::ranges::count_if(branch.ends, is_energized) > 1) {
+    const Phasor reference = compute_voltage(*std::ranges::find_if(branch.ends, is_energized));
     branch.is_polarity_verified = std::ranges::all_of(branch.ends, [&](const Terminal& end) {
-      return project_phasor(compute_voltage(end), compute_voltage(branch.ends.front())) > 0;
+      return !is_energized(end) || project_phasor(compute_voltage(end), reference) > 0;
     });
   }
   for (const Terminal& end : branch.ends) {
@@ -139,7 +134,11 @@ void AlignmentMonitor::discard_common_skews(const Measurement& measurement, std:
   }
   for (const Terminal& terminal : terminals_) {
     TerminalRecord& record = records[terminal.index];
-    if (record.unit_skew != UnitSkew{} && measurement.terminals[terminal.index].shares_voltage_unit) {
+    const auto has_same_unit = [&](std::size_t index) {
+      return measurement.terminals[index].unit == measurement.terminals[terminal.index].unit;
+    };
+    if (record.unit_skew != UnitSkew{} && measurement.terminals[terminal.index].shares_voltage_unit &&
+        std::ranges::all_of(terminal.end_terminals, has_same_unit)) {
       record.unit_skew = {};
     }
   }
@@ -155,6 +154,7 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
     TerminalRecord& record = records[terminal.index];
     History& history = terminal.history;
     if (!record.has_flag(TerminalFlag::breaker_closed) ||
+        measurement.terminals[terminal.index].open_disconnectors != 0 ||
         may_have_open_pole(measurement.terminals[terminal.index], terminal.noise_pu)) {
       history.closed_from = tick + kFilterLength;
     }
@@ -169,7 +169,7 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
       history.last_idle_tick = {};
     }
     if (record.is_usable() && tick == get_checkpoint_tick(tick)) {
-      record.checkpoints.front().voltage_angle = measure_angle(terminal, measurement, record);
+      record.checkpoints.front().voltage_angle = measure_angle(terminal, measurement, records);
     }
     const ThreePhase current = decode_currents(record.currents);
     const double step_pu = history.tick == Tick{} ? 0 : get_max_magnitude(subtract_phasors(current, history.current));
@@ -179,6 +179,28 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
     record.current_step = history.peak_step_pu > kMinStepPu ? encode_compact(history.peak_step_pu) : CompactCurrent{};
     // A transformer's inrush is no evidence of a fault.
     record.rising_current = terminal.is_line ? track_rising_current(record, history) : std::nullopt;
+  }
+  if (tick == get_checkpoint_tick(tick)) {
+    share_angles(records);
+  }
+}
+
+/// The voltage behind an open breaker is not the branch's, and may be 0 while the end's other breaker is in service.
+void AlignmentMonitor::share_angles(std::span<TerminalRecord> records) const {
+  const auto get_tolerance = [](const TerminalRecord& record) {
+    const VoltageAngle angle = record.checkpoints.front().voltage_angle;
+    return angle.is_known() ? angle.get_tolerance() : kAngleUnitsPerTurn;
+  };
+  for (const Terminal& terminal : terminals_) {
+    TerminalRecord& record = records[terminal.index];
+    if (record.direction != Direction::open || !record.is_usable() || record.checkpoints.empty()) {
+      continue;
+    }
+    for (const std::size_t index : terminal.end_terminals) {
+      if (get_tolerance(records[index]) < get_tolerance(record)) {
+        record.checkpoints.front().voltage_angle = records[index].checkpoints.front().voltage_angle;
+      }
+    }
   }
 }
 
@@ -200,11 +222,17 @@ std::optional<RisingCurrent> AlignmentMonitor::track_rising_current(const Termin
 }
 
 VoltageAngle AlignmentMonitor::measure_angle(const Terminal& terminal, const Measurement& measurement,
-                                             const TerminalRecord& record) const {
+                                             std::span<const TerminalRecord> records) const {
+  const TerminalRecord& record = records[terminal.index];
   const ThreePhase& bus_voltage = measurement.buses[terminal.bus_index].voltage;
   Phasor voltage = compute_positive_sequence(bus_voltage) * terminal.voltage_gain;
-  const Phasor current = compute_positive_sequence(decode_currents(record.currents));
-  const double current_error_pu = to_per_unit(record.currents.error_bound, record.currents);
+  Phasor current;
+  double current_error_pu = 0;
+  for (const std::size_t index : terminal.end_terminals) {
+    const PhaseCurrents& currents = records[index].currents;
+    current += compute_positive_sequence(decode_currents(currents));
+    current_error_pu += to_per_unit(currents.error_bound, currents);
+  }
   const Phasor drop = terminal.impedance_pu.value_or(0) * current;
   const double voltage_error_pu = terminal.impedance_pu ? kDropToleranceRatio * get_magnitude(drop) +
                                                               get_magnitude(*terminal.impedance_pu) * current_error_pu

@@ -43,6 +43,8 @@ class AlignmentMonitor {
     std::optional<Phasor> impedance_pu;
     bool is_line = false;
     double noise_pu = 0;
+    /// See find_end_terminals().
+    std::vector<std::size_t> end_terminals{};
     History history{};
   };
 
@@ -51,6 +53,8 @@ class AlignmentMonitor {
     std::vector<Terminal> ends;
     /// The ends' voltages had the same polarity when they were last all energized.
     bool is_polarity_verified = false;
+    /// The branch can stay in service while a terminal is open and its bus dead.
+    bool has_spare_terminals = false;
   };
 
   static Terminal make_terminal(const SubstationConfig& config, std::size_t index);
@@ -59,7 +63,8 @@ class AlignmentMonitor {
   void discard_common_skews(const Measurement& measurement, std::span<TerminalRecord> records) const;
   static std::optional<RisingCurrent> track_rising_current(const TerminalRecord& record, History& history);
   VoltageAngle measure_angle(const Terminal& terminal, const Measurement& measurement,
-                             const TerminalRecord& record) const;
+                             std::span<const TerminalRecord> records) const;
+  void share_angles(std::span<TerminalRecord> records) const;
 
   std::vector<Terminal> terminals_;
   std::vector<LocalBranch> local_branches_;

@@ -36,11 +36,12 @@ bool is_mismatch_in_filter_only(const BusSample& sample) {
 
 BusMonitor::BusMonitor(const SubstationConfig& config, std::size_t bus_index)
     : bus_index_(bus_index),
+      is_junction_(config.buses[bus_index].is_junction.value_or(false)),
       terminals_(make_terminals(config, config.buses[bus_index])),
       references_(get_history_length(terminals_), terminals_.size()),
       one_core_(find_bus_terminals(config, bus_index)),
-      two_cores_(find_bus_terminals(config, bus_index), config),
-      skew_monitor_(terminals_.size(), config.frequency_hz),
+      two_cores_(find_bus_terminals(config, bus_index), config, is_junction_),
+      skew_monitor_(terminals_.size(), config.frequency_hz, !is_junction_),
       sum_monitor_(find_bus_settings(find_bus_terminals(config, bus_index), config)) {
   readings_.resize(terminals_.size());
   sample_.currents.resize(terminals_.size());
@@ -141,6 +142,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     record.unit_skew =
         record.checkpoints.empty() ? UnitSkew{} : UnitSkew::encode(skew_monitor_.get_skew_bound(position));
     TerminalInput input{get_reading(measurement, position), conditions, oldest.get_current(position)};
+    input.is_isolated = measurement.terminals[terminal.index].open_disconnectors != 0;
     std::optional<RedundantReading> redundant_reading;
     if (terminal.monitor.has_failure_timer()) {
       redundant_reading = compute_redundant_reading(measurement.terminals[terminal.index], sample_, position);
@@ -200,7 +202,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   sample_.mismatch = {};
   sample_.restraint_pu = 0;
   sample_.is_from_waveforms = false;
-  sample_.has_unmetered_feeder = false;
+  sample_.has_unmetered_feeder = is_junction_;
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     const TerminalMeasurement& reading = get_reading(measurement, position);
     readings_[position] = &reading;
@@ -215,8 +217,11 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
     sample_.mismatch = subtract_phasors(sample_.mismatch, reading.current);
     sample_.restraint_pu = std::max(sample_.restraint_pu, get_max_magnitude(reading.current));
   }
+  const double magnitude_pu =
+      std::sqrt(sum_norms(sample_.voltage) + sum_norms(sample_.mismatch)) + sample_.restraint_pu;
+  sample_.mismatch = is_junction_ ? ThreePhase{} : sample_.mismatch;
   sample_.mismatch_pu = get_max_magnitude(sample_.mismatch);
-  return std::sqrt(sum_norms(sample_.voltage) + sum_norms(sample_.mismatch)) + sample_.restraint_pu < kMaxReadingPu;
+  return magnitude_pu < kMaxReadingPu;
 }
 
 BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Reference& reference) {

@@ -50,6 +50,8 @@ class BusMonitor {
   std::uint16_t update_bus_age(std::uint8_t flags);
 
   std::size_t bus_index_;
+  /// See BusConfig::is_junction.
+  bool is_junction_;
   std::vector<Terminal> terminals_;
   ReferenceHistory references_;
   OneCoreSupervisor one_core_;

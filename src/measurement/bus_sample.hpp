@@ -49,7 +49,7 @@ struct BusSample {
   double restraint_pu = 0;
   /// See TerminalMeasurement::tick_current.
   std::vector<ThreePhase> tick_currents = currents;
-  /// A feeder's current is the balance of the others, so `mismatch` is 0 whatever their CTs read.
+  /// A feeder, or the element of a junction, has no CT, so `mismatch` is 0 whatever the others read.
   bool has_unmetered_feeder = false;
   /// Otherwise the phasors follow each step with a straight ramp, and the tick currents have no ripple.
   bool is_from_waveforms = false;

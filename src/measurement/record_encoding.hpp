@@ -60,4 +60,17 @@ inline LineVoltages encode_line_voltages(const ThreePhase& voltages) {
   return encoded;
 }
 
+inline double to_per_unit(int mantissa, const PhaseCurrents& currents) {
+  return static_cast<double>(mantissa) * static_cast<double>(1U << currents.exponent) / kCurrentUnitsPerPu;
+}
+
+inline ThreePhase decode_currents(const PhaseCurrents& currents) {
+  ThreePhase phasors;
+  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+    phasors[phase] = {to_per_unit(currents.mantissas[2 * phase], currents),
+                      to_per_unit(currents.mantissas[2 * phase + 1], currents)};
+  }
+  return phasors;
+}
+
 }  // namespace wabp

@@ -52,8 +52,9 @@ const CoreMeasurement& select_valid_core(const TerminalMeasurement& measurement,
 
 }  // namespace
 
-SkewMonitor::SkewMonitor(std::size_t terminal_count, double frequency_hz)
+SkewMonitor::SkewMonitor(std::size_t terminal_count, double frequency_hz, bool has_current_sum)
     : radians_per_ms_(2 * std::numbers::pi * frequency_hz / 1000),
+      has_current_sum_(has_current_sum),
       comparisons_(terminal_count),
       skew_bounds_(terminal_count) {}
 
@@ -63,7 +64,8 @@ void SkewMonitor::add_measurements(Tick tick, Duration max_skew,
   std::ranges::transform(measurements, skew_bounds_.begin(), [max_skew](const TerminalMeasurement* measurement) {
     return measurement->unit == kNoUnit ? Duration{} : max_skew;
   });
-  if (max_skew == Duration{} || !std::ranges::all_of(measurements, [](const TerminalMeasurement* measurement) {
+  if (max_skew == Duration{} || !has_current_sum_ ||
+      !std::ranges::all_of(measurements, [](const TerminalMeasurement* measurement) {
         return measurement->is_metered && select_valid_core(*measurement, 0).is_valid;
       })) {
     return;

@@ -22,7 +22,8 @@ struct SkewEvidence {
 class SkewMonitor {
  public:
   /// No other member function allocates.
-  SkewMonitor(std::size_t terminal_count, double frequency_hz);
+  /// `has_current_sum`: the terminals enclose the node.
+  SkewMonitor(std::size_t terminal_count, double frequency_hz, bool has_current_sum = true);
 
   /// `max_skew` is Measurement::max_skew.
   void add_measurements(Tick tick, Duration max_skew, std::span<const TerminalMeasurement* const> measurements);
@@ -64,6 +65,7 @@ class SkewMonitor {
   bool detect_skewed_onset(Comparison& comparison) const;
 
   double radians_per_ms_;
+  bool has_current_sum_;
   /// At the position of each unit's first terminal.
   std::vector<std::array<Comparison, 2>> comparisons_;
   std::vector<Duration> skew_bounds_;

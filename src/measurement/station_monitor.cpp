@@ -19,7 +19,11 @@ std::optional<BreakerDigest> find_breaker_digest(const SubstationConfig& config,
 }  // namespace
 
 StationMonitor::StationMonitor(const SubstationConfig& config)
-    : alignment_monitor_(config), tap_trackers_(make_tap_trackers(config)), taps_(config.terminals.size()) {
+    : opposites_(config),
+      end_monitor_(config),
+      alignment_monitor_(config),
+      tap_trackers_(make_tap_trackers(config)),
+      taps_(config.terminals.size()) {
   for (std::size_t index = 0; index < config.buses.size(); ++index) {
     buses_.emplace_back(config, index);
   }
@@ -27,6 +31,12 @@ StationMonitor::StationMonitor(const SubstationConfig& config)
     records_.push_back({.terminal = terminal.id});
     zone_digests_.push_back({find_breaker_digest(config, terminal.id, ZoneKind::bus),
                              find_breaker_digest(config, terminal.id, ZoneKind::breaker_failure)});
+    terminal_zones_.emplace_back();
+    for (const ZoneConfig& zone : config.zones) {
+      if (std::ranges::count(zone.terminals, terminal.id, &ZoneTerminal::terminal) > 0) {
+        terminal_zones_.back().push_back(zone.id);
+      }
+    }
   }
   initial_buses_ = buses_;
   reset_state();
@@ -35,20 +45,23 @@ StationMonitor::StationMonitor(const SubstationConfig& config)
 void StationMonitor::reset_state() {
   // Every vector keeps its size, so the assignment does not allocate.
   buses_ = initial_buses_;
+  end_monitor_.reset_state();
   alignment_monitor_.reset_state();
   for (TerminalRecord& record : records_) {
     record = {.terminal = record.terminal, .flags = to_underlying(TerminalFlag::bad_quality)};
   }
 }
 
-std::span<const TerminalRecord> StationMonitor::process_measurement(const Measurement& measurement,
-                                                                    bool is_clock_good) {
+std::span<const TerminalRecord> StationMonitor::process_measurement(const Measurement& readings, bool is_clock_good) {
+  opposites_.add_measurement(readings);
+  const Measurement& measurement = get_completed(readings);
   for (TapTracker& tracker : tap_trackers_) {
     tracker.update_correction(measurement, taps_);
   }
   for (BusMonitor& bus : buses_) {
     bus.update_records(measurement, is_clock_good, taps_, records_);
   }
+  end_monitor_.update_records(measurement, opposites_, records_);
   alignment_monitor_.update_records(measurement, records_);
   update_breaker_digests();
   remaining_startup_time_ = std::max<Duration>(remaining_startup_time_ - 1ms, {});
@@ -77,12 +90,22 @@ void StationMonitor::update_breaker_digests() {
   }
 }
 
-void StationMonitor::on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases) {
-  const auto record = std::find_if(records_.begin(), records_.end(), [breaker](const TerminalRecord& candidate) {
-    return candidate.terminal == breaker;
-  });
+void StationMonitor::on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases,
+                             bool is_partial) {
+  std::size_t index = std::ranges::find(records_, breaker, &TerminalRecord::terminal) - records_.begin();
+  if (index == records_.size()) {
+    return;
+  }
+  // The timer runs in the terminal that bounds the tripped zone.
+  if (const auto opposite = opposites_.find_opposite(index);
+      opposite && std::ranges::count(terminal_zones_[*opposite], window.zone) > 0) {
+    index = *opposite;
+  }
+  if (window.stage == 1) {
+    end_monitor_.on_trip(index, is_partial);
+  }
   for (BusMonitor& bus : buses_) {
-    bus.on_trip(record - records_.begin(), window, time, phases);
+    bus.on_trip(index, window, time, phases);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "core/measurement.hpp"
 #include "measurement/alignment_monitor.hpp"
 #include "measurement/bus_monitor.hpp"
+#include "measurement/end_monitor.hpp"
 
 namespace wabp {
 
@@ -19,7 +20,12 @@ class StationMonitor {
 
   /// Returns one record for each of SubstationConfig::terminals, in that order, valid until the next call. Ticks must
   /// increase and may have gaps.
-  std::span<const TerminalRecord> process_measurement(const Measurement& measurement, bool is_clock_good);
+  std::span<const TerminalRecord> process_measurement(const Measurement& readings, bool is_clock_good);
+
+  /// `measurement` must be the latest. Returns it with the readings of the opposite terminals.
+  const Measurement& get_completed(const Measurement& measurement) const {
+    return opposites_.get_completed(measurement);
+  }
 
   /// Discards all history.
   void reset_state();
@@ -27,8 +33,9 @@ class StationMonitor {
   void skip_startup() { remaining_startup_time_ = {}; }
 
   /// Starts the breaker-failure timer of `breaker`, which was tripped for `window` at `time`. `phases` is
-  /// empty if they are unknown.
-  void on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases = {});
+  /// empty if they are unknown. `is_partial`: the decision omitted some of the zone's breakers.
+  void on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases = {},
+               bool is_partial = false);
   /// Stops every breaker-failure timer.
   void discard_trips();
 
@@ -55,12 +62,16 @@ class StationMonitor {
 
   std::vector<BusMonitor> buses_;
   std::vector<BusMonitor> initial_buses_;
+  OppositeTerminals opposites_;
+  EndMonitor end_monitor_;
   AlignmentMonitor alignment_monitor_;
   std::vector<TapTracker> tap_trackers_;
   std::vector<TerminalRecord> records_;
   /// For each of `records_`.
   std::vector<TapCorrection> taps_;
   std::vector<ZoneDigests> zone_digests_;
+  /// For each of `records_`, the zones that require it.
+  std::vector<std::vector<ZoneId>> terminal_zones_;
   Tick last_tick_;
   Tick last_good_tick_;
   Duration remaining_startup_time_ = kMaxBridgedGap;

@@ -52,46 +52,69 @@ const CoreMeasurement& select_larger_core(const TerminalMeasurement& terminal) {
 
 }  // namespace
 
-TapTracker::TapTracker(const SubstationConfig& config, std::array<std::size_t, 2> terminal_indexes)
-    : windings_{make_winding(config, terminal_indexes[0]), make_winding(config, terminal_indexes[1])},
+TapTracker::TapTracker(const SubstationConfig& config, const std::vector<std::size_t>& tapped_indexes,
+                       const std::vector<std::size_t>& other_indexes)
+    : windings_{make_winding(config, tapped_indexes), make_winding(config, other_indexes)},
       radians_per_ms_(2 * std::numbers::pi * config.frequency_hz / 1000) {}
 
-TapTracker::Winding TapTracker::make_winding(const SubstationConfig& config, std::size_t terminal_index) {
-  const TerminalConfig& terminal = config.terminals[terminal_index];
-  const auto bus = std::ranges::find(config.buses, terminal.bus, &BusConfig::id);
-  return {terminal_index, static_cast<std::size_t>(bus - config.buses.begin()),
-          CurrentCompensator(terminal, get_base_kv(config, terminal))};
+TapTracker::Winding TapTracker::make_winding(const SubstationConfig& config,
+                                             const std::vector<std::size_t>& terminal_indexes) {
+  Winding winding;
+  for (const std::size_t index : terminal_indexes) {
+    const TerminalConfig& terminal = config.terminals[index];
+    const auto bus = std::ranges::find(config.buses, terminal.bus, &BusConfig::id);
+    winding.push_back(
+        {index, static_cast<std::size_t>(bus - config.buses.begin()), CurrentCompensator(terminal, bus->base_kv)});
+  }
+  return winding;
+}
+
+ThreePhase TapTracker::sum_currents(const Winding& winding, const Measurement& measurement, const ThreePhase& voltage) {
+  ThreePhase sum{};
+  for (const Terminal& terminal : winding) {
+    const CoreMeasurement& core = select_larger_core(measurement.terminals[terminal.terminal_index]);
+    sum = add_phasors(sum, terminal.compensator.compensate_current(core.current, voltage));
+  }
+  return sum;
 }
 
 std::optional<TapTracker::WindingPhasors> TapTracker::read_winding(const Winding& winding,
                                                                    const Measurement& measurement) {
-  const BusMeasurement& bus = measurement.buses[winding.bus_index];
-  const CoreMeasurement& core = select_larger_core(measurement.terminals[winding.terminal_index]);
-  const std::optional<ThreePhase> voltage = winding.compensator.divide_by_impedance(bus.voltage);
-  if (!voltage || !bus.is_valid || !core.is_valid || get_min_magnitude(bus.voltage) < kMinTapVoltagePu ||
-      !std::isfinite(sum_norms(bus.voltage) + sum_norms(core.current))) {
+  const auto get_reading = [&](const Terminal& terminal) -> auto& {
+    return measurement.terminals[terminal.terminal_index];
+  };
+  const auto connected = std::ranges::find_if(winding, [&](const Terminal& terminal) {
+    return get_reading(terminal).is_breaker_closed && get_reading(terminal).open_disconnectors == 0;
+  });
+  const Terminal& voltage_terminal = connected == winding.end() ? winding.front() : *connected;
+  const BusMeasurement& bus = measurement.buses[voltage_terminal.bus_index];
+  const std::optional<ThreePhase> voltage = voltage_terminal.compensator.divide_by_impedance(bus.voltage);
+  const ThreePhase current = sum_currents(winding, measurement, bus.voltage);
+  const auto is_valid = [&](const Terminal& terminal) { return select_larger_core(get_reading(terminal)).is_valid; };
+  if (!voltage || !bus.is_valid || !std::ranges::all_of(winding, is_valid) ||
+      get_min_magnitude(bus.voltage) < kMinTapVoltagePu ||
+      !std::isfinite(sum_norms(bus.voltage) + sum_norms(current))) {
     return std::nullopt;
   }
-  return WindingPhasors{compute_positive_sequence(winding.compensator.compensate_current(core.current, bus.voltage)),
-                        compute_positive_sequence(*voltage)};
+  return WindingPhasors{compute_positive_sequence(current), compute_positive_sequence(*voltage)};
 }
 
 void TapTracker::update_correction(const Measurement& measurement, std::span<TapCorrection> corrections) {
-  if (std::ranges::any_of(windings_, [&](const Winding& winding) {
-        return winding.bus_index >= measurement.buses.size() || winding.terminal_index >= measurement.terminals.size();
-      })) {
+  const auto lacks_reading = [&](const Terminal& terminal) {
+    return terminal.bus_index >= measurement.buses.size() || terminal.terminal_index >= measurement.terminals.size();
+  };
+  if (std::ranges::any_of(windings_[0], lacks_reading) || std::ranges::any_of(windings_[1], lacks_reading)) {
     return;
   }
   const std::optional<WindingPhasors> first = read_winding(windings_[0], measurement);
-  const auto get_current = [&](const Winding& winding) {
-    const CoreMeasurement& core = select_larger_core(measurement.terminals[winding.terminal_index]);
-    return winding.compensator.compensate_current(core.current, {});
-  };
   const std::optional<WindingPhasors> second = read_winding(windings_[1], measurement);
   const bool has_voltage_factor = first && second && update_factor(*first, *second);
-  const ThreePhase first_current = get_current(windings_[0]);
-  const ThreePhase second_current = get_current(windings_[1]);
-  TapCorrection& correction = corrections[windings_[0].terminal_index] = {factor_};
+  const ThreePhase first_current = sum_currents(windings_[0], measurement, {});
+  const ThreePhase second_current = sum_currents(windings_[1], measurement, {});
+  for (const Terminal& terminal : windings_[0]) {
+    corrections[terminal.terminal_index] = {factor_};
+  }
+  TapCorrection& correction = corrections[windings_[0].front().terminal_index];
   if (!std::isfinite(sum_norms(first_current) + sum_norms(second_current))) {
     return;
   }
@@ -114,8 +137,11 @@ void TapTracker::update_correction(const Measurement& measurement, std::span<Tap
 
 /// Under a balanced load, the clock error of a merging unit measures like a phase shift.
 double TapTracker::bound_clock_rotation(const Measurement& measurement) const {
-  const auto get_unit = [&](const Winding& winding) { return measurement.terminals[winding.terminal_index].unit; };
-  return get_unit(windings_[0]) == get_unit(windings_[1])
+  const auto has_first_unit = [&](const Terminal& terminal) {
+    return measurement.terminals[terminal.terminal_index].unit ==
+           measurement.terminals[windings_[0].front().terminal_index].unit;
+  };
+  return std::ranges::all_of(windings_[0], has_first_unit) && std::ranges::all_of(windings_[1], has_first_unit)
              ? 0
              : std::min(std::abs(std::arg(factor_)), radians_per_ms_ * to_milliseconds(measurement.max_skew));
 }
@@ -191,17 +217,20 @@ bool TapTracker::update_factor(const WindingPhasors& first, const WindingPhasors
 
 std::vector<TapTracker> make_tap_trackers(const SubstationConfig& config) {
   std::vector<TapTracker> trackers;
-  const auto find_index = [&](const ZoneTerminal& member) -> std::size_t {
-    return std::ranges::find(config.terminals, member.terminal, &TerminalConfig::id) - config.terminals.begin();
-  };
   for (const ZoneConfig& zone : config.zones) {
-    if (zone.kind != ZoneKind::transformer || zone.terminals.size() != 2) {
+    if (zone.kind != ZoneKind::transformer || (!zone.ends && zone.terminals.size() != 2) ||
+        std::ranges::any_of(zone.terminals, [&](const ZoneTerminal& member) {
+          return find_terminal_index(config, member.terminal) == config.terminals.size();
+        })) {
       continue;
     }
-    const std::array indexes{find_index(zone.terminals[0]), find_index(zone.terminals[1])};
-    if (std::ranges::max(indexes) < config.terminals.size()) {
-      trackers.emplace_back(config, indexes);
+    const std::vector<ZoneEnd> ends = zone.ends.value_or(
+        std::vector<ZoneEnd>{{{zone.terminals.front().terminal}, {}}, {{zone.terminals.back().terminal}, {}}});
+    std::vector<std::size_t> other_indexes;
+    for (const ZoneEnd& end : std::span(ends).subspan(1)) {
+      std::ranges::copy(find_end_terminals(config, end.terminals.front()), std::back_inserter(other_indexes));
     }
+    trackers.emplace_back(config, find_end_terminals(config, ends.front().terminals.front()), other_indexes);
   }
   return trackers;
 }

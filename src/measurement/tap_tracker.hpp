@@ -16,24 +16,27 @@ struct TapCorrection {
   double error_pu = 0;
 };
 
-/// Follows the ratio and the angle of a transformer whose two terminals are in this substation. A new value needs
+/// Follows the ratio and the angle of a transformer whose terminals are all in this substation. A new value needs
 /// both the voltages and the currents: a fault or a failed CT changes only the ratio of the currents, and a failed VT
 /// only that of the voltages.
 class TapTracker {
  public:
-  /// `terminal_indexes` are into SubstationConfig::terminals.
-  TapTracker(const SubstationConfig& config, std::array<std::size_t, 2> terminal_indexes);
+  /// The indexes are into SubstationConfig::terminals: those of the tapped winding, and those of the other windings.
+  TapTracker(const SubstationConfig& config, const std::vector<std::size_t>& tapped_indexes,
+             const std::vector<std::size_t>& other_indexes);
 
-  /// Sets the first terminal's element of `corrections`, which has one for each of SubstationConfig::terminals.
+  /// Sets the tapped winding's elements of `corrections`, which has one for each of SubstationConfig::terminals.
   void update_correction(const Measurement& measurement, std::span<TapCorrection> corrections);
 
  private:
-  struct Winding {
+  struct Terminal {
     std::size_t terminal_index = 0;
     std::size_t bus_index = 0;
     /// For the planned ratio.
     CurrentCompensator compensator;
   };
+  using Winding = std::vector<Terminal>;
+
   /// One winding's positive sequence, referred to the series branch by the planned ratio.
   struct WindingPhasors {
     Phasor current;
@@ -41,7 +44,9 @@ class TapTracker {
     Phasor voltage;
   };
 
-  static Winding make_winding(const SubstationConfig& config, std::size_t terminal_index);
+  static Winding make_winding(const SubstationConfig& config, const std::vector<std::size_t>& terminal_indexes);
+  /// Returns the sum of the currents, referred by the planned ratio.
+  static ThreePhase sum_currents(const Winding& winding, const Measurement& measurement, const ThreePhase& voltage);
   /// Returns nothing unless the readings are valid and the voltage is normal.
   static std::optional<WindingPhasors> read_winding(const Winding& winding, const Measurement& measurement);
   /// Returns false if the current is too high for the voltages to show the factor.

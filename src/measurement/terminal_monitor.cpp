@@ -92,12 +92,6 @@ void discard_cleared_fault(double pickup_pu, TerminalRecord& record) {
   }
 }
 
-bool is_element_zone(const ZoneConfig& zone, TerminalId terminal) {
-  return (zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer) &&
-         std::any_of(zone.terminals.begin(), zone.terminals.end(),
-                     [terminal](const ZoneTerminal& member) { return member.terminal == terminal; });
-}
-
 std::optional<double> find_line_impedance(const TerminalConfig& terminal) {
   if (terminal.kind != TerminalKind::line || !terminal.impedance) {
     return std::nullopt;
@@ -114,13 +108,26 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
       sampler_(config.frequency_hz),
       switching_bound_(find_line_impedance(terminal)),
       is_transformer_(terminal.kind == TerminalKind::transformer),
-      has_line_shunt_(!is_transformer_ && compensator_.get_shunt_error_bound(kMaxVoltagePu) > kNegligibleShuntPu),
+      has_line_shunt_(!is_transformer_ && compensator_.get_shunt_error_bound(kMaxVoltagePu) *
+                                                  static_cast<double>(find_end_terminals(config, terminal.id).size()) >
+                                              kNegligibleShuntPu),
       impedance_share_(
           std::min(std::lround(terminal.impedance.value_or(BranchImpedance{}).share * kImpedanceShareUnits),
                    kImpedanceShareUnits - 1)) {
+  // A bus section's window needs the checkpoints of one of its terminals.
+  const bool has_only_feeders = std::ranges::all_of(config.terminals, [&](const TerminalConfig& other) {
+    return other.bus != terminal.bus || other.kind == TerminalKind::feeder;
+  });
   for (const ZoneConfig& zone : config.zones) {
-    if (is_element_zone(zone, terminal.id)) {
+    if (std::ranges::count(zone.terminals, terminal.id, &ZoneTerminal::terminal) == 0) {
+      continue;
+    }
+    if (is_branch_kind(zone.kind)) {
       element_zone_ = zone.id;
+      // The terminal's current alone does not give the voltage drop along such a branch.
+      impedance_share_ = zone.ends ? 0 : impedance_share_;
+    }
+    if (is_branch_kind(zone.kind) || (zone.kind == ZoneKind::bus && has_only_feeders)) {
       checkpoint_capacity_ = std::max(get_checkpoint_count(zone.settings),
                                       get_checkpoint_count(zone.alternate_settings.value_or(zone.settings)));
     }
@@ -349,11 +356,12 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
                                       TerminalRecord& record) {
   const BusConditions& bus = input.bus;
   const BusSample& sample = bus.sample;
-  const ThreePhase voltage = breaker_.mask_open_poles(sample.voltage);
+  const ThreePhase voltage = input.is_isolated ? ThreePhase{} : breaker_.mask_open_poles(sample.voltage);
   const ThreePhase current = compensator_.compensate_current(input.measurement.current, voltage);
   // The bus VT does not measure the element behind an open pole, and a low reading may be a blown fuse.
-  const double voltage_error_pu =
-      std::max(kMaxVoltagePu - (breaker_.is_steadily_conducting(sample.tick) ? bus.lowest_voltage_pu : 0), 0.0);
+  const double voltage_error_pu = std::max(
+      kMaxVoltagePu - (breaker_.is_steadily_conducting(sample.tick) && !input.is_isolated ? bus.lowest_voltage_pu : 0),
+      0.0);
   // A reversed VT falsifies the compensation by twice its end's share, which the bounds of two equal ends cover
   // together. Its phasor passes through 0 as it reverses, and this end then covers all of it.
   last_voltage_loss_ = bus.lowest_voltage_pu < kLostVoltagePu ? sample.tick : last_voltage_loss_;

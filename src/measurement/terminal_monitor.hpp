@@ -44,6 +44,8 @@ struct TerminalInput {
   double margin_pu = 0;
   /// Required while TerminalMonitor::has_failure_timer().
   const RedundantReading* redundant_reading = nullptr;
+  /// A disconnector reads open, so the element may have another voltage than the bus.
+  bool is_isolated = false;
 };
 
 /// Maintains the direction, currents, breaker state and checkpoints in one terminal's record.

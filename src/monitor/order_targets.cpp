@@ -26,14 +26,20 @@ void add_breaker_matches(const AreaCatalog& catalog, const ZoneConfig& zone, con
                          Matches& matches) {
   for (const ZoneTerminal& breaker : zone.breakers) {
     const std::string prefix = catalog.get_node_name(breaker.substation) + "/";
-    if (!text.starts_with(prefix)) {
+    // The name that the grid's tables give a breaker needs no prefix.
+    const std::string terminal_name = catalog.get_terminal_name(breaker.terminal);
+    const bool is_listed_name =
+        zone.terminal_names &&
+        std::ranges::count(*zone.terminal_names, breaker.terminal, &TerminalName::terminal) > 0 &&
+        (terminal_name == text || terminal_name == prefix + text);
+    if (!is_listed_name && !text.starts_with(prefix)) {
       continue;
     }
-    const NameOrId selector(text.substr(prefix.size()));
+    const NameOrId selector(is_listed_name ? "" : text.substr(prefix.size()));
     const std::uint32_t id = to_underlying(breaker.terminal);
     // A breaker-failure zone is named after the one breaker that it does not trip.
     const bool is_named = zone.kind != ZoneKind::breaker_failure && selector.name == zone.name;
-    if (is_named || selector.id == id) {
+    if (is_listed_name || is_named || selector.id == id) {
       TargetMatch& match = matches[id];
       match.selector = fmt::format("{}id:{}", prefix, id);
       match.named_zone = is_named ? &zone : match.named_zone;

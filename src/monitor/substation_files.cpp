@@ -56,7 +56,7 @@ std::vector<std::string> find_terminal_selectors(const std::filesystem::path& de
   std::vector<std::string> selectors;
   for (const TerminalConfig& terminal : substation->terminals) {
     if (terminal.name == breaker.substr(separator + 1)) {
-      selectors.push_back(fmt::format("{}/id:{}", node_name, to_underlying(terminal.id)));
+      selectors.push_back(fmt::format("{}/id:{}", node_name, to_underlying(terminal.get_breaker())));
     }
   }
   return selectors;

@@ -122,8 +122,9 @@ bool is_checkpoint_misaligned(ZoneRecords records, std::size_t index, int freque
   if (!range || to_time(range->lower, frequency_hz) <= kMaxMisalignment) {
     return false;
   }
-  BranchCurrents currents = collect_checkpoint_currents(records, index);
+  BranchCurrents currents;
   for (std::size_t end = 0; end < records.size(); ++end) {
+    currents.add_terminal(records[end]->checkpoints[index].currents, 0);
     currents.rotate_end(end, -records[end]->checkpoints[index].voltage_angle.get_angle());
   }
   const std::int64_t uncertainty =
@@ -207,7 +208,9 @@ std::int64_t bound_mismatch(Tick tick, ZoneRecords records, const BranchCurrents
     // Only the error bound has the step of a core that disagrees.
     const bool has_other_core = record->cores && record->cores->other_currents;
     const std::int64_t other_step = has_other_core ? record->currents.error_bound * get_scale(record->currents) : 0;
-    largest_step = std::max({largest_step, record->current_step.get_value(), other_step});
+    const std::int64_t end_step =
+        sum_over_end(records, record, [](const TerminalRecord& terminal) { return terminal.current_step.get_value(); });
+    largest_step = std::max({largest_step, end_step, other_step});
     step_sum += record->current_step.get_value();
   }
   const std::int64_t shift = largest_step * misalignment / milliseconds{1};
@@ -280,7 +283,7 @@ bool is_mismatch_a_rotation(Tick tick, ZoneRecords records) {
   if (const std::optional<int> frequency_hz = find_frequency_hz(records)) {
     BranchCurrents currents;
     for (const TerminalRecord* record : records) {
-      currents.add_end(record->currents);
+      currents.add_terminal(record->currents, get_clock_group(*record));
     }
     const int max_angle = to_angle(bound_misalignment(tick, records, *frequency_hz), *frequency_hz);
     return currents.compute_least_mismatch(max_angle) <= compute_ct_error(currents);
@@ -308,8 +311,8 @@ std::optional<RefusalReason> find_alignment_defect(const ZoneSettings& settings,
       needs_fit && closed_end == nullptr ? bound_saturation_errors(settings, records) : PhaseBounds{};
   const bool may_be_clock_error = any_core_choice(records, [&](const auto& choice) {
     BranchCurrents currents;
-    for (const PhaseCurrents* end_currents : choice) {
-      currents.add_end(*end_currents);
+    for (std::size_t index = 0; index < choice.size(); ++index) {
+      currents.add_terminal(*choice[index], get_clock_group(*records[index]));
     }
     if (const bool is_rotation = is_pure_rotation(currents); is_rotation || !needs_fit) {
       return is_rotation;

@@ -1,5 +1,6 @@
 #include "protection/config_hash.hpp"
 
+#include <set>
 #include "wire/authenticator.hpp"
 
 namespace wabp {
@@ -26,6 +27,15 @@ ConfigHash compute_hash(const ZoneConfig& zone, const ZoneSettings& settings, st
        {std::span(zone.terminals), std::span(zone.breakers).first(includes_breakers ? zone.breakers.size() : 0)}) {
     for (const ZoneTerminal& terminal : terminals) {
       update_digest(digest, terminal);
+    }
+  }
+  for (const ZoneEnd& end : zone.get_ends()) {
+    for (const std::vector<TerminalId>* ids : {&end.terminals, &end.breakers}) {
+      // The order within an end has no meaning.
+      for (const TerminalId id : std::set(ids->begin(), ids->end())) {
+        update_digest(digest, id);
+      }
+      update_digest(digest, static_cast<std::uint32_t>(ids->size()));
     }
   }
   return Decoder(digest).read_value<ConfigHash>();

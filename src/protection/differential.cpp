@@ -52,7 +52,7 @@ std::int64_t to_milli_pu(std::int64_t current) {
 }  // namespace
 
 template <class Mantissa>
-void Differential::add_currents(const BlockCurrents<Mantissa>& currents) {
+void Differential::add_currents(const BlockCurrents<Mantissa>& currents, std::size_t end_number) {
   const IntegerPhasor a = decode_phase(currents, 0);
   const IntegerPhasor b = decode_phase(currents, 1);
   const IntegerPhasor c = decode_phase(currents, 2);
@@ -63,6 +63,16 @@ void Differential::add_currents(const BlockCurrents<Mantissa>& currents) {
     if (compute_norm(phasors[index]) > compute_norm(element.largest)) {
       element.largest = phasors[index];
     }
+  }
+  if (end_number == 0 || end_number > kMaxZoneSubstations) {
+    return;
+  }
+  // A through current divides between the CTs of an end, and a clock error or a tap acts on all of it.
+  end_sums_.resize(std::max(end_sums_.size(), end_number));
+  for (std::size_t index = 0; index < kDifferentialElementCount; ++index) {
+    IntegerPhasor& end_sum = end_sums_[end_number - 1][index];
+    end_sum += phasors[index];
+    elements_[index].largest = std::ranges::max(elements_[index].largest, end_sum, {}, compute_norm);
   }
 }
 
@@ -75,13 +85,13 @@ void Differential::add_uncertainty(const BlockCurrents<Mantissa>& currents) {
   overcurrent_phases_ |= currents.overcurrent_phases;
 }
 
-void Differential::add_terminal(const PhaseCurrents& currents) {
-  add_currents(currents);
+void Differential::add_terminal(const PhaseCurrents& currents, std::size_t end_number) {
+  add_currents(currents, end_number);
   add_uncertainty(currents);
 }
 
-void Differential::add_checkpoint(const Checkpoint& checkpoint) {
-  add_currents(checkpoint.currents);
+void Differential::add_checkpoint(const Checkpoint& checkpoint, std::size_t end_number) {
+  add_currents(checkpoint.currents, end_number);
   add_uncertainty(checkpoint.currents);
 }
 
@@ -204,7 +214,7 @@ std::array<DifferentialValues, kDifferentialElementCount> Differential::get_valu
   });
   for (const TerminalRecord* record : records) {
     if (!is_bus) {
-      differential.add_terminal(record->currents);
+      differential.add_terminal(record->currents, record->end.number);
       continue;
     }
     const bool has_bus_currents = record->cores && record->cores->bus_currents;
@@ -232,7 +242,7 @@ PhaseBounds bound_saturation_errors(const ZoneSettings& settings, ZoneRecords re
 Differential make_checkpoint_differential(const ZoneSettings& settings, ZoneRecords records, std::size_t index) {
   Differential differential(settings);
   for (const TerminalRecord* record : records) {
-    differential.add_checkpoint(record->checkpoints[index]);
+    differential.add_checkpoint(record->checkpoints[index], record->end.number);
   }
   return differential;
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "core/decision.hpp"
 #include "core/protection_settings.hpp"
 #include "core/terminal_record.hpp"
 #include "protection/integer_phasor.hpp"
@@ -13,6 +14,18 @@ namespace wabp {
 
 /// One tick's records in the order of ZoneConfig::terminals; nullptr for a missing record.
 using ZoneRecords = std::span<const TerminalRecord* const>;
+
+/// Returns the sum of `get_value` over the terminals at the same end as `record`.
+template <class ValueGetter>
+auto sum_over_end(ZoneRecords records, const TerminalRecord* record, ValueGetter get_value) {
+  auto sum = get_value(*record);
+  for (const TerminalRecord* other : record->end.number == 0 ? ZoneRecords{} : records) {
+    if (other != record && other->end.number == record->end.number) {
+      sum += get_value(*other);
+    }
+  }
+  return sum;
+}
 
 enum class DifferentialElement : std::uint8_t { phase_a, phase_b, phase_c, negative_sequence, zero_sequence };
 BOOST_DESCRIBE_ENUM(DifferentialElement, phase_a, phase_b, phase_c, negative_sequence, zero_sequence)
@@ -53,8 +66,9 @@ class Differential {
  public:
   explicit Differential(const ZoneSettings& settings) : settings_(settings) {}
 
-  void add_terminal(const PhaseCurrents& currents);
-  void add_checkpoint(const Checkpoint& checkpoint);
+  /// Each CT restrains by itself, and so does the sum of those with the same nonzero EndState::number.
+  void add_terminal(const PhaseCurrents& currents, std::size_t end_number = 0);
+  void add_checkpoint(const Checkpoint& checkpoint, std::size_t end_number = 0);
   void set_evidence(const SaturationEvidence& evidence) { evidence_ = evidence; }
   void set_restraint(CoreRestraint restraint) { core_restraint_ = restraint; }
 
@@ -76,9 +90,10 @@ class Differential {
     IntegerPhasor sum;
     IntegerPhasor largest;
   };
+  using ElementCurrents = std::array<IntegerPhasor, kDifferentialElementCount>;
 
   template <class Mantissa>
-  void add_currents(const BlockCurrents<Mantissa>& currents);
+  void add_currents(const BlockCurrents<Mantissa>& currents, std::size_t end_number);
   template <class Mantissa>
   void add_uncertainty(const BlockCurrents<Mantissa>& currents);
   bool may_be_distorted(std::size_t phase) const;
@@ -89,6 +104,7 @@ class Differential {
 
   ZoneSettings settings_;
   std::array<Element, kDifferentialElementCount> elements_{};
+  StaticVector<ElementCurrents, kMaxZoneSubstations> end_sums_;
   std::int64_t error_bound_ = 0;
   std::int64_t charging_bound_ = 0;
   /// Bit sets of the phases with overcurrent at one or more terminals, and at two or more.

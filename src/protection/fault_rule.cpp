@@ -155,6 +155,10 @@ class ZoneEvaluation {
   /// A branch with ends of both kinds must pass both checks.
   bool are_cts_cleared(const Differential& differential) const {
     const std::size_t two_core_count = count_two_core_ends(records_);
+    // The check of a single core needs the bus sum, and the impedance between two CTs.
+    if (two_core_count < records_.size() && records_.front()->end.number != 0) {
+      return false;
+    }
     return (two_core_count == 0 || operates_with_every_core(settings_, records_)) &&
            (two_core_count == records_.size() || !may_be_ct_error(records_, differential.find_operating_phases()));
   }

@@ -21,7 +21,10 @@ std::int64_t bound_tap_error_percent(ZoneRecords records) {
         })) {
       continue;
     }
-    const BranchCurrents currents = collect_checkpoint_currents(records, index);
+    BranchCurrents currents;
+    for (const TerminalRecord* record : records) {
+      currents.add_terminal(record->checkpoints[index].currents, record->end.number);
+    }
     const std::int64_t mismatch = currents.compute_mismatch() + currents.get_error_bound();
     error_percent = std::min(error_percent, kTapStepPercent + 100 * mismatch / (currents.get_smallest_current() + 1));
   }
@@ -31,18 +34,19 @@ std::int64_t bound_tap_error_percent(ZoneRecords records) {
 }  // namespace
 
 bool may_be_remote_tap_error(const ZoneSettings& settings, ZoneRecords records) {
-  if (records.size() != 2 || std::ranges::none_of(records, &TerminalRecord::has_voltage_angles)) {
+  if (records.size() > kMaxBranchTerminals || std::ranges::none_of(records, &TerminalRecord::has_voltage_angles)) {
     return false;
   }
   const std::int64_t error_percent = bound_tap_error_percent(records) * kTapMarginPercent / 100;
   return any_core_choice(records, [&](const auto& choice) {
     BranchCurrents currents;
-    for (const PhaseCurrents* end_currents : choice) {
-      currents.add_end(*end_currents);
+    for (std::size_t index = 0; index < choice.size(); ++index) {
+      currents.add_terminal(*choice[index], records[index]->end.number);
     }
     const std::int64_t half_pickup = settings.pickup_milli_pu * kCurrentUnitsPerPu / 2000;
-    return currents.compute_mismatch() <=
-           half_pickup + currents.get_error_bound() + currents.get_smallest_current() * error_percent / 100;
+    return currents.get_end_count() == 2 &&
+           currents.compute_mismatch() <=
+               half_pickup + currents.get_error_bound() + currents.get_smallest_current() * error_percent / 100;
   });
 }
 

@@ -54,20 +54,37 @@ std::int64_t compute_max_magnitude(std::span<const IntegerPhasor> phases) {
 
 }  // namespace
 
+void BranchCurrents::add_phases(const Phases& phases, std::uint8_t end_number) {
+  const std::size_t index =
+      end_number == 0 ? ends_.size() : std::ranges::find(end_numbers_, end_number) - end_numbers_.begin();
+  if (index == ends_.size()) {
+    ends_.push_back({});
+    end_numbers_.push_back(end_number);
+  }
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    ends_[index][phase] += phases[phase];
+    if (end_number != 0) {
+      largest_terminal_[phase] = std::ranges::max(largest_terminal_[phase], phases[phase], {}, compute_norm);
+    }
+  }
+}
+
 void BranchCurrents::rotate_end(std::size_t end, int angle) { rotate_phases(ends_[end], make_direction(angle)); }
 
 BranchCurrents BranchCurrents::select_phases(unsigned phases) const {
   BranchCurrents selection = *this;
-  for (Phases& end : selection.ends_) {
+  const auto clear_other_phases = [phases](Phases& currents) {
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-      end[phase] = (phases >> phase & 1U) != 0 ? end[phase] : IntegerPhasor{};
+      currents[phase] = (phases >> phase & 1U) != 0 ? currents[phase] : IntegerPhasor{};
     }
-  }
+  };
+  std::ranges::for_each(selection.ends_, clear_other_phases);
+  clear_other_phases(selection.largest_terminal_);
   return selection;
 }
 
 std::int64_t BranchCurrents::get_largest_current() const {
-  std::int64_t largest = 0;
+  std::int64_t largest = compute_max_magnitude(largest_terminal_);
   for (const Phases& phases : ends_) {
     largest = std::max(largest, compute_max_magnitude(phases));
   }
@@ -116,7 +133,7 @@ std::int64_t BranchCurrents::compute_least_mismatch(int max_angle) const {
 BranchCurrents collect_checkpoint_currents(ZoneRecords records, std::size_t index) {
   BranchCurrents currents;
   for (const TerminalRecord* record : records) {
-    currents.add_end(record->checkpoints[index].currents);
+    currents.add_terminal(record->checkpoints[index].currents, get_clock_group(*record));
   }
   return currents;
 }

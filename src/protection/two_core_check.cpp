@@ -47,7 +47,9 @@ std::int64_t bound_saturation_error(ZoneRecords records, std::size_t phase, bool
   for (const TerminalRecord* end : records) {
     const CoreEvidence cores = end->cores.value_or(CoreEvidence{});
     is_nonlinear |= has_phase(cores.bits, phase);
-    through_bound = std::max(through_bound, cores.through_bounds[phase].get_value());
+    through_bound = std::max(through_bound, sum_over_end(records, end, [phase](const TerminalRecord& terminal) {
+                               return terminal.cores ? terminal.cores->through_bounds[phase].get_value() : 0;
+                             }));
     is_distorted |= has_phase(cores.distorted_phases, phase);
     const bool has_changed = is_disturbed(end->direction) && end->direction != Direction::weak_infeed;
     if (has_phase(
@@ -81,13 +83,15 @@ std::int64_t bound_offset_loss(ZoneRecords records, std::size_t phase) {
   bool is_closing = false;
   for (const TerminalRecord* end : records) {
     const std::int64_t current = compute_magnitude(decode_phase(end->currents, phase));
-    largest_current = std::max(largest_current, current);
+    const IntegerPhasor end_current = sum_over_end(
+        records, end, [phase](const TerminalRecord& terminal) { return decode_phase(terminal.currents, phase); });
+    largest_current = std::max({largest_current, current, compute_magnitude(end_current)});
     current_sum += current;
     is_closing |= end->has_flag(CoreFlag::pole_closing);
   }
   const OffsetLossLimits limits = is_closing ? kClosingLossLimits : kSteadyLossLimits;
   return std::min(largest_current * limits.largest_current_percent,
-                  (current_sum - largest_current) * limits.other_currents_percent) /
+                  std::max<std::int64_t>(current_sum - largest_current, 0) * limits.other_currents_percent) /
          100;
 }
 
@@ -118,8 +122,8 @@ bool has_core_choice(const ZoneSettings& settings, ZoneRecords records, bool is_
   return any_core_choice(records, [&](const auto& choice) {
     Differential differential(settings);
     differential.set_restraint(restraint);
-    for (const PhaseCurrents* currents : choice) {
-      differential.add_terminal(*currents);
+    for (std::size_t index = 0; index < choice.size(); ++index) {
+      differential.add_terminal(*choice[index], records[index]->end.number);
     }
     return differential.exceeds_threshold(100) == is_operating;
   });

@@ -15,8 +15,8 @@ CoreRestraint find_core_restraint(ZoneRecords records);
 /// Returns whether `predicate` holds for the ends' currents, as a range of pointers, with some choice of their cores.
 template <class Predicate>
 bool any_core_choice(ZoneRecords records, Predicate predicate) {
-  // A branch has at most four ends, so the limits only bound the work for an invalid configuration.
-  const std::size_t end_count = std::min(records.size(), kMaxZoneSubstations);
+  // The limits only bound the work for an invalid configuration.
+  const std::size_t end_count = std::min(records.size(), kMaxBranchTerminals);
   for (unsigned other_cores = 0; other_cores < 1U << end_count; ++other_cores) {
     StaticVector<const PhaseCurrents*, kMaxZoneTerminals> currents;
     bool is_distinct = true;

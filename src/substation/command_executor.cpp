@@ -244,7 +244,8 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
   // The process can be stalled between any two instructions.
   const auto is_late = [&] { return station_.endpoint.read_time(now) > last_timely_time; };
   for (const ZoneTerminal& breaker : zone.breakers) {
-    if (breaker.substation != station_.config.id) {
+    if (breaker.substation != station_.config.id ||
+        std::ranges::count(as_span(content.decision.breakers), breaker.terminal) == 0) {
       continue;
     }
     if (!content.commands_breaker(breaker.terminal) || order_receiver_.is_blocked(zone.id, breaker.terminal)) {
@@ -259,7 +260,8 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
         has_failed = true;
         station_.breaker_driver.set_send_deadline(breaker.terminal, last_timely_time);
       } else {
-        station_.monitor.on_trip(breaker.terminal, content.decision.window, now, find_faulted_phases(zone, evidence));
+        station_.monitor.on_trip(breaker.terminal, content.decision.window, now, find_faulted_phases(zone, evidence),
+                                 content.decision.breakers.size() < zone.breakers.size());
       }
     }
   }

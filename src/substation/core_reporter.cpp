@@ -14,6 +14,9 @@ int count_cores(const TerminalMeasurement& terminal) {
 
 CoreReporter::CoreReporter(const SubstationConfig& config) {
   core_counts_.reserve(config.terminals.size());
+  for (const TerminalConfig& terminal : config.terminals) {
+    input_indices_.push_back(find_terminal_index(config, terminal.get_breaker()));
+  }
   for (const AreaConfig& area : config.areas) {
     std::vector<std::size_t>& indices = reported_indices_.emplace_back();
     for (const TerminalId terminal : list_reported_terminals(config.zones, area.id, config.id)) {
@@ -23,12 +26,15 @@ CoreReporter::CoreReporter(const SubstationConfig& config) {
 }
 
 bool CoreReporter::update_core_counts(const Measurement& measurement) {
-  if (std::ranges::equal(core_counts_, measurement.terminals, {}, {}, count_cores)) {
+  const auto count_input_cores = [&](std::size_t index) {
+    return index < measurement.terminals.size() ? count_cores(measurement.terminals[index]) : 0;
+  };
+  if (std::ranges::equal(core_counts_, input_indices_, {}, {}, count_input_cores)) {
     return false;
   }
   const bool is_first_measurement = core_counts_.empty();
-  core_counts_.resize(measurement.terminals.size());
-  std::ranges::transform(measurement.terminals, core_counts_.begin(), count_cores);
+  core_counts_.resize(input_indices_.size());
+  std::ranges::transform(input_indices_, core_counts_.begin(), count_input_cores);
   return !is_first_measurement;
 }
 

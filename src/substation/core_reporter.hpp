@@ -24,6 +24,8 @@ class CoreReporter {
   CoreReport make_report(std::size_t area_index, const StationMonitor& monitor) const;
 
  private:
+  /// For each terminal, the index of the one that has the inputs of its CT.
+  std::vector<std::size_t> input_indices_;
   /// For each of SubstationConfig::terminals; 0 for an unmetered feeder. Empty until the first measurement.
   std::vector<int> core_counts_;
   /// For each area, the index in SubstationConfig::terminals of each terminal of its report.

@@ -1,5 +1,6 @@
 #include "substation/decision_verifier.hpp"
 
+#include "protection/breaker_selection.hpp"
 #include "protection/fault_rule.hpp"
 #include "substation/trip_preconditions.hpp"
 
@@ -7,8 +8,8 @@ namespace wabp {
 namespace {
 
 /// The other breakers on the bus of a failed breaker are verified only by the substation that has them.
-bool has_expected_breakers(const Decision& decision, const LocalZone& zone, const SubstationConfig& config) {
-  const std::vector<ZoneTerminal>& expected = zone.config->breakers;
+bool has_expected_breakers(const Decision& decision, std::span<const ZoneTerminal> expected, const LocalZone& zone,
+                           const SubstationConfig& config) {
   if (zone.config->kind != ZoneKind::breaker_failure || zone.terminal_indices[0]) {
     return std::ranges::equal(as_span(decision.breakers), expected, {}, {}, &ZoneTerminal::terminal);
   }
@@ -50,7 +51,8 @@ std::optional<Verdict> collect_evidence(const ProvenDecision& content, const Loc
 
 Verdict verify_decision(const ProvenDecision& content, const LocalZone& zone, const TimingSettings& timing,
                         const StationServices& station, Timestamp now, Evidence& evidence) {
-  if (!has_expected_breakers(content.decision, zone, station.config)) {
+  const bool is_selectable = has_selectable_breakers(*zone.config);
+  if (!is_selectable && !has_expected_breakers(content.decision, zone.config->breakers, zone, station.config)) {
     return Verdict::config_mismatch;
   }
   if (const std::optional<Verdict> error =
@@ -70,7 +72,15 @@ Verdict verify_decision(const ProvenDecision& content, const LocalZone& zone, co
   }
   const RuleResult result =
       evaluate_zone(zone.config->id, zone.config->kind, *settings, evidence.tick, as_span(records));
-  return result.is_trip && result.window == content.decision.window ? Verdict::executed : Verdict::rule_not_satisfied;
+  if (!result.is_trip || result.window != content.decision.window) {
+    return Verdict::rule_not_satisfied;
+  }
+  if (is_selectable) {
+    const BreakerSelection expected = select_breakers(*zone.config, evidence);
+    return has_expected_breakers(content.decision, as_span(expected), zone, station.config) ? Verdict::executed
+                                                                                            : Verdict::config_mismatch;
+  }
+  return Verdict::executed;
 }
 
 }  // namespace wabp

@@ -101,7 +101,7 @@ std::optional<DryRunVerdict> DryRunExecutor::find_evidence_error(const LocalZone
       return DryRunVerdict{*error};
     }
   }
-  if (least_core_count < (zone.config->kind == ZoneKind::bus ? 2U : 1U)) {
+  if (least_core_count < (zone.config->kind == ZoneKind::bus || zone.config->ends ? 2U : 1U)) {
     return DryRunVerdict{Verdict::rule_not_satisfied, least_core_count == 0};
   }
   return std::nullopt;

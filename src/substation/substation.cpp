@@ -156,7 +156,7 @@ std::span<const TerminalRecord> Substation::monitor_measurement(const Measuremen
   }
   last_recorded_tick_ = measurement.tick;
   const auto records = station_.monitor.process_measurement(measurement, is_clock_good);
-  station_.interlock.add_tick(measurement, records, station_.monitor);
+  station_.interlock.add_tick(station_.monitor.get_completed(measurement), records, station_.monitor);
   return records;
 }
 
@@ -180,7 +180,7 @@ void Substation::process_measurement(const Measurement& measurement) {
       monitor_measurement(measurement, station_.clock_monitor.is_good() && remaining_step_time_ == Duration{});
   remaining_step_time_ = std::max<Duration>(remaining_step_time_ - 1ms, {});
   station_.history.store_records(measurement.tick, records);
-  const Urgency urgency = urgency_detector_.detect_urgency(measurement, records);
+  const Urgency urgency = urgency_detector_.detect_urgency(station_.monitor.get_completed(measurement), records);
   for (const auto& member : members_) {
     member->on_records(measurement.tick, records, urgency, now_);
     if (urgency_detector_.is_onset()) {

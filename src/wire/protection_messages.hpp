@@ -45,7 +45,7 @@ struct ProvenDecision {
   Timestamp deadline;
   Tick evidence_tick;
   /// The required records of other substations. The target takes its own records from its history.
-  StaticVector<TaggedRecord, kMaxZoneSubstations - 1> remote_records;
+  StaticVector<TaggedRecord, kMaxRemoteTerminals> remote_records;
   /// The sender's orders. The target verifies and logs the decision, but is not commanded to trip any breaker in shadow
   /// mode, nor one whose index in Decision::breakers is a bit of `blocked_mask`.
   bool is_shadow = false;

@@ -230,6 +230,28 @@ TEST_F(GoosePositionTest, OpenPositionExpiresWithItsTimeAllowedToLive) {
   EXPECT_TRUE(receive_position({.st_num = 1}, kOff));
 }
 
+TEST_F(GoosePositionTest, DisconnectorIsAnInputOfEachTerminalThatListsIt) {
+  SubstationConfig station = make_test_station();
+  station.terminals[0].disconnectors = {{"Q8"}, {"Q9"}};
+  station.terminals[1].disconnectors = {{"Q9"}};
+  source = {station, {{.gocb_ref = "bay", .disconnector = "Q9"}}, std::make_shared<ConstantSource>()};
+  EXPECT_FALSE(receive_position({.st_num = 1}, kOff));
+  EXPECT_EQ(source.read_measurement(now)->terminals[0].open_disconnectors, 2);
+  EXPECT_EQ(source.read_measurement(now)->terminals[1].open_disconnectors, 1);
+  now += 101ms;
+  EXPECT_EQ(source.read_measurement(now)->terminals[0].open_disconnectors, 0);
+  EXPECT_THAT(
+      [&] { GoosePositionSource(station, {{.disconnector = "Q7"}}, nullptr); },
+      testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(disconnector = "Q7": expected one of "Q8", "Q9")")));
+}
+
+TEST_F(GoosePositionTest, OppositeTerminalHasNoInput) {
+  SubstationConfig station = make_test_station();
+  station.terminals[1].opposite_of = station.terminals[0].id;
+  EXPECT_THAT([&] { GoosePositionSource(station, {{.terminal = "feeder"}}, nullptr); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(this is the opposite side of "line")")));
+}
+
 TEST_F(GoosePositionTest, OpenPositionExpiresAtABackwardClockStep) {
   EXPECT_TRUE(receive_position({.st_num = 9}, kOff));
   now -= 1h;

@@ -103,6 +103,31 @@ TEST_F(ConfigFile, FormerAreaWithoutARevisionIsRejected) {
               throws_input_error("master.toml:23: until_revision is not set"));
 }
 
+TEST_F(ConfigFile, EndsMustPartitionTheTerminalsAndBreakersOfTheirZone) {
+  const auto read_ends = [&](const std::string& second_end) {
+    read_edited_example("settings =", "ends = [{ terminals = [0], breakers = [0] }" + second_end + "]\nsettings =");
+  };
+  EXPECT_NO_THROW(read_ends(", { terminals = [1], breakers = [1] }"));
+  EXPECT_THAT([&] { read_ends(""); }, throws_input_error("expected 2 to 4 ends"));
+  EXPECT_THAT([&] { read_ends(", { terminals = [0], breakers = [1] }"); },
+              throws_input_error("master.toml:23: terminals = 0: not among the zone's terminals, or listed twice"));
+  EXPECT_THAT([&] { read_ends(", { terminals = [1], breakers = [] }"); }, throws_input_error("at least one element"));
+}
+
+TEST_F(ConfigFile, OppositeTerminalNeedsAMeasuredOneAndIsNoBreaker) {
+  SubstationDaemonConfig config = make_substation_example();
+  const auto read_written = [&] {
+    write_config_file(file, config);
+    read_substation_config(file);
+  };
+  config.substation.terminals.push_back({.id = TerminalId{5}, .opposite_of = TerminalId{0}});
+  EXPECT_NO_THROW(read_written());
+  config.substation.zones.front().breakers.front().terminal = TerminalId{5};
+  EXPECT_THAT(read_written, throws_input_error("terminal = 5: this terminal has opposite_of"));
+  config.substation.terminals.back().opposite_of = TerminalId{5};
+  EXPECT_THAT(read_written, throws_input_error("opposite_of = 5: expected a terminal of this substation"));
+}
+
 TEST_F(ConfigFile, SubstationConfigRoundTrips) {
   const SubstationDaemonConfig expected = make_substation_example();
   write_config_file(file, expected);

@@ -24,7 +24,7 @@ TEST(TapTrackerTest, AngleThatMayBeAClockErrorStaysInTheErrorBound) {
     measurement.terminals[0].unit = UnitIndex{1};
     measurement.terminals[1].unit = second_unit;
     std::array<TapCorrection, 2> corrections;
-    TapTracker(config, {0, 1}).update_correction(measurement, corrections);
+    TapTracker(config, {0}, {1}).update_correction(measurement, corrections);
     return corrections[0].error_pu;
   };
   EXPECT_GT(compute_error_pu(UnitIndex{2}), get_magnitude(1.0 - rotation));

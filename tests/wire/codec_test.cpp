@@ -42,6 +42,7 @@ void maximize_size(T& value) {
     // So do these and the bus currents.
     static_assert(sizeof(LineVoltages) <= sizeof(PhaseCurrents));
     value.line_voltages.reset();
+    value.end.number = 1;
   }
 }
 
@@ -182,9 +183,14 @@ TEST(CodecTest, LargestCommandFitsARelayRequest) {
     }
   }
   Command breaker_failure = branch;
-  branch.content.decision.breakers.resize(kMaxZoneSubstations);
+  branch.content.decision.breakers.resize(kMaxBranchTerminals);
   breaker_failure.content.remote_records.resize(1);
-  for (const Command& command : {branch, breaker_failure}) {
+  Command large_branch = branch;
+  branch.content.remote_records.resize(kMaxRemoteTerminals - 1);
+  for (TaggedRecord& tagged : large_branch.content.remote_records) {
+    tagged.record.checkpoints.resize(get_checkpoint_count({.trip_delay = kMaxTripDelayOfLargeZone}));
+  }
+  for (const Command& command : {branch, large_branch, breaker_failure}) {
     EXPECT_LE(kHeaderSize + encode_message(command).size() + kMacSize, request.datagram.size());
   }
 }

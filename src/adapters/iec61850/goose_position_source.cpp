@@ -37,6 +37,26 @@ bool is_later_counter(std::uint32_t counter, std::uint32_t previous) {
   return static_cast<std::int32_t>(counter - previous) > 0;
 }
 
+std::vector<std::uint8_t> find_disconnector_masks(const SubstationConfig& substation, const GoosePositionInput& input) {
+  if (!input.terminal.empty()) {
+    throw InputError(
+        fmt::format(R"(equipment: an input has terminal = "{}" and disconnector = "{}"; expected one of them)",
+                    input.terminal, *input.disconnector));
+  }
+  std::vector<std::uint8_t> masks;
+  std::vector<DisconnectorConfig> known;
+  for (const TerminalConfig& terminal : substation.terminals) {
+    const auto disconnectors = terminal.disconnectors.value_or(std::vector<DisconnectorConfig>{});
+    const auto match = std::ranges::find(disconnectors, *input.disconnector, &DisconnectorConfig::name);
+    masks.push_back(match == disconnectors.end() ? 0 : 1U << (match - disconnectors.begin()));
+    std::ranges::copy_if(disconnectors, std::back_inserter(known), [&](const DisconnectorConfig& disconnector) {
+      return std::ranges::count(known, disconnector.name, &DisconnectorConfig::name) == 0;
+    });
+  }
+  find_name_index(known, *input.disconnector, "disconnector");
+  return masks;
+}
+
 }  // namespace
 
 bool GoosePositionSource::Subscription::is_expired(Timestamp now) const {
@@ -62,7 +82,11 @@ GoosePositionSource::GoosePositionSource(const SubstationConfig& substation,
                                          std::shared_ptr<MeasurementSource> source)
     : source_(std::move(source)) {
   for (const GoosePositionInput& input : inputs) {
-    subscriptions_.push_back({input, find_name_index(substation.terminals, input.terminal, "terminal")});
+    if (input.disconnector) {
+      subscriptions_.push_back({input, 0, find_disconnector_masks(substation, input)});
+    } else {
+      subscriptions_.push_back({input, find_wired_terminal(substation, input.terminal, "terminal")});
+    }
   }
   measurement_.buses.reserve(substation.buses.size());
   measurement_.terminals.reserve(substation.terminals.size());
@@ -94,9 +118,18 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
   }
   measurement_ = *measurement;
   for (const Subscription& subscription : subscriptions_) {
-    TerminalMeasurement& terminal = measurement_.terminals[subscription.terminal_index];
-    terminal.has_position = !subscription.is_expired(now) && subscription.is_open.has_value();
-    terminal.is_breaker_closed = !terminal.has_position || !*subscription.is_open;
+    const bool has_position = !subscription.is_expired(now) && subscription.is_open.has_value();
+    const bool is_open = has_position && *subscription.is_open;
+    for (std::size_t index = 0; index < subscription.disconnector_masks.size(); ++index) {
+      const std::uint8_t mask = subscription.disconnector_masks[index];
+      std::uint8_t& open_disconnectors = measurement_.terminals[index].open_disconnectors;
+      open_disconnectors = is_open ? open_disconnectors | mask : open_disconnectors & ~mask;
+    }
+    if (!subscription.input.disconnector) {
+      TerminalMeasurement& terminal = measurement_.terminals[subscription.terminal_index];
+      terminal.has_position = has_position;
+      terminal.is_breaker_closed = !is_open;
+    }
   }
   return &measurement_;
 }

@@ -10,11 +10,11 @@
 
 namespace wabp {
 
-/// Adds the breaker positions from GOOSE subscriptions to the measurements of another source. An open end permits a
+/// Adds the switch positions from GOOSE subscriptions to the measurements of another source. An open end permits a
 /// trip, so a breaker whose position is unknown counts as closed. Does no I/O.
 class GoosePositionSource final : public MeasurementSource, public FrameHandler {
  public:
-  /// Throws InputError if an input names no terminal of the substation.
+  /// Throws InputError if an input names no breaker or disconnector of the substation.
   GoosePositionSource(const SubstationConfig& substation, const std::vector<GoosePositionInput>& inputs,
                       std::shared_ptr<MeasurementSource> source);
 
@@ -28,6 +28,8 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
   struct Subscription {
     GoosePositionInput input;
     std::size_t terminal_index = 0;
+    /// Of a disconnector: its bit in TerminalMeasurement::open_disconnectors, for each terminal.
+    std::vector<std::uint8_t> disconnector_masks{};
     Timestamp received_at;
     /// The end of the last message's time allowed to live.
     Timestamp expires_at;

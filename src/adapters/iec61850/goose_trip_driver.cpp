@@ -61,9 +61,12 @@ std::vector<std::optional<TerminalId>> list_breakers(const SubstationConfig& sub
     if (name.starts_with(GooseTripConfig::kSparePrefix)) {
       return std::nullopt;
     }
-    return substation.terminals[find_name_index(substation.terminals, name, "terminals")].id;
+    return substation.terminals[find_wired_terminal(substation, name, "terminals")].id;
   });
   for (const TerminalConfig& terminal : substation.terminals) {
+    if (terminal.opposite_of) {
+      continue;
+    }
     if (names.empty()) {
       breakers.push_back(terminal.id);
     } else if (std::ranges::count(breakers, terminal.id) == 0) {

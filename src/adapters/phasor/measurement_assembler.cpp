@@ -34,7 +34,9 @@ MeasurementAssembler::MeasurementAssembler(const SubstationConfig& substation, c
     check_input_count(Target::bus, index, substation.buses[index].name);
   }
   for (std::size_t index = 0; index < substation.terminals.size(); ++index) {
-    check_input_count(Target::first_core, index, substation.terminals[index].name);
+    if (!substation.terminals[index].opposite_of) {
+      check_input_count(Target::first_core, index, substation.terminals[index].name);
+    }
   }
 }
 
@@ -50,7 +52,7 @@ MeasurementAssembler::Input MeasurementAssembler::make_input(const SubstationCon
     return {Target::bus, index, input.scale * std::numbers::sqrt3 / (1e3 * substation.buses[index].base_kv), estimator};
   }
   if (input.terminal && !input.bus) {
-    const std::size_t index = find_name_index(substation.terminals, *input.terminal, "terminal");
+    const std::size_t index = find_wired_terminal(substation, *input.terminal, "terminal");
     const BusConfig& bus = *std::ranges::find(substation.buses, substation.terminals[index].bus, &BusConfig::id);
     const double scale = waveform.is_second_core ? input.second_scale.value_or(input.scale) : input.scale;
     return {waveform.is_second_core ? Target::second_core : Target::first_core, index,
@@ -67,6 +69,13 @@ void MeasurementAssembler::add_unmetered_feeder(const SubstationConfig& substati
   if (feeder.kind != TerminalKind::feeder) {
     throw InputError(fmt::format(R"(equipment: unmetered_feeders = "{}": this is a {} terminal, not a feeder)", name,
                                  get_name(feeder.kind)));
+  }
+  if (std::ranges::any_of(substation.terminals, [&](const TerminalConfig& other) {
+        return (other.bus == feeder.bus && other.opposite_of) || other.opposite_of == feeder.id;
+      })) {
+    throw InputError(fmt::format(
+        R"(equipment: unmetered_feeders = "{}": its bus has a breaker whose CT two zones share, so the feeder needs an input)",
+        name));
   }
   for (const Balance& other : balances_) {
     if (substation.terminals[other.terminal_index].bus == feeder.bus) {

@@ -41,10 +41,12 @@ bool is_fault_voltage_due(Tick tick, const TerminalRecord& record, bool has_over
 
 }  // namespace
 
-TwoCoreSupervisor::TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config)
+TwoCoreSupervisor::TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config,
+                                     bool is_junction)
     : swing_filter_(config.frequency_hz),
       differentials_{BusDifferential(find_bus_settings(terminals, config), 0),
-                     BusDifferential(find_bus_settings(terminals, config), 1)} {
+                     BusDifferential(find_bus_settings(terminals, config), 1)},
+      is_junction_(is_junction) {
   for (const TerminalConfig& terminal : terminals) {
     const CurrentThresholds thresholds_pu = derive_thresholds_pu(terminal, get_base_kv(config, terminal));
     swing_filter_.add_terminal(thresholds_pu.pickup);
@@ -64,7 +66,7 @@ bool TwoCoreSupervisor::add_measurements(Tick tick, const BusMeasurement& bus, d
 bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
                                      std::span<const TerminalMeasurement* const> measurements) {
   bool is_usable = true;
-  is_metered_ = true;
+  is_metered_ = !is_junction_;
   for (std::size_t position = 0; position < cts_.size(); ++position) {
     Terminal& terminal = terminals_[position];
     terminal.last_open_tick = measurements[position]->is_breaker_closed ? terminal.last_open_tick : voltage_.get_tick();
@@ -270,9 +272,9 @@ double TwoCoreSupervisor::bound_ct_error(const CtMonitor& ct) const {
          kErrorMargin * std::min(differentials_[0].get_mismatch(phases), differentials_[1].get_mismatch(phases));
 }
 
-/// Returns the error that the failure of a CT's only remaining core may have caused.
+/// Returns the error that the failure of a CT's only remaining core may have caused; at a junction, of both cores.
 double TwoCoreSupervisor::bound_single_core_error(const CtMonitor& ct, const ThreePhase& reference_current) const {
-  if (!ct.has_single_core()) {
+  if (!ct.has_single_core() && !is_junction_) {
     return 0;
   }
   if (is_metered_) {

@@ -14,8 +14,8 @@ namespace wabp {
 /// A `position` counts the terminals of the bus section.
 class TwoCoreSupervisor {
  public:
-  /// `terminals` are those of the bus section.
-  TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config);
+  /// `terminals` are those of the bus section. See BusConfig::is_junction.
+  TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config, bool is_junction);
 
   /// See VoltageMonitor::add_sample(). Each of `measurements` must have a second core. Returns false if a CT has no
   /// usable core.
@@ -66,6 +66,7 @@ class TwoCoreSupervisor {
   SkewEvidence skew_;
   /// The last tick at which each phase was not in SkewEvidence::explained_phases.
   std::array<Tick, 3> last_unexplained_ticks_{};
+  bool is_junction_;
   bool is_metered_ = true;
   BusVerdict verdict_;
   Tick last_balanced_tick_;

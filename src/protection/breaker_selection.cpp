@@ -1,0 +1,103 @@
+#include "protection/breaker_selection.hpp"
+
+#include <algorithm>
+
+#include "protection/two_core_check.hpp"
+
+namespace wabp {
+namespace {
+
+/// The errors of two class 5P CTs in a bay's through current, and a clock error of 0.2 ms between their merging units.
+constexpr std::int64_t kBayErrorPercent = 15;
+
+using EndRecords = StaticVector<const TerminalRecord*, kMaxBranchTerminals>;
+
+EndRecords find_end_records(const ZoneEnd& end, const Evidence& evidence) {
+  EndRecords records;
+  for (const TaggedRecord& tagged : evidence.records) {
+    if (std::ranges::count(end.terminals, tagged.record.terminal) > 0 && records.size() < records.capacity()) {
+      records.push_back(&tagged.record);
+    }
+  }
+  return records;
+}
+
+bool is_end_isolated(const EndRecords& records) {
+  return std::ranges::all_of(records, [](const TerminalRecord* record) { return record->end.is_isolated; });
+}
+
+/// Returns whether no current leaves the part of a zone that `records` bound, with some choice of their cores.
+bool is_part_balanced(const ZoneSettings& settings, ZoneRecords records) {
+  return any_core_choice(records, [&](const auto& choice) {
+    return std::ranges::all_of(std::array{0, 1, 2}, [&](std::size_t phase) {
+      IntegerPhasor sum;
+      std::int64_t largest = 0;
+      std::int64_t tolerance = settings.pickup_milli_pu * kCurrentUnitsPerPu / 2000;
+      for (const PhaseCurrents* currents : choice) {
+        sum += decode_phase(*currents, phase);
+        largest = std::max(largest, compute_magnitude(decode_phase(*currents, phase)));
+        tolerance += std::abs(currents->charging_bound * get_scale(*currents));
+      }
+      return compute_magnitude(sum) <= tolerance + largest * kBayErrorPercent / 100;
+    });
+  });
+}
+
+/// Open disconnectors divide a branch into parts: the stub of each isolated end, and the element with the other ends.
+void omit_balanced_parts(const ZoneConfig& zone, const Evidence& evidence, BreakerSelection& breakers) {
+  EndRecords connected_records;
+  for (const ZoneEnd& end : zone.get_ends()) {
+    if (const EndRecords records = find_end_records(end, evidence); !is_end_isolated(records)) {
+      connected_records.insert(connected_records.end(), records.begin(), records.end());
+    }
+  }
+  if (connected_records.size() == evidence.records.size()) {
+    return;
+  }
+  BreakerSelection selection = breakers;
+  for (const ZoneEnd& end : zone.get_ends()) {
+    const EndRecords records = find_end_records(end, evidence);
+    if (is_part_balanced(zone.settings, as_span(is_end_isolated(records) ? records : connected_records))) {
+      const auto is_omitted = [&](const ZoneTerminal& breaker) {
+        return std::ranges::count(end.breakers, breaker.terminal) > 0;
+      };
+      selection.erase(std::remove_if(selection.begin(), selection.end(), is_omitted), selection.end());
+    }
+  }
+  // The zone is faulted, so the positions are wrong if every part is balanced.
+  if (!selection.empty()) {
+    breakers = selection;
+  }
+}
+
+void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& record, BreakerSelection& breakers) {
+  // Parallel lines can share a far breaker, which then trips unless both sides omit it.
+  const auto is_omitted = [&](const ZoneTerminal& breaker) {
+    bool is_listed = false;
+    for (const FarBreakers& side : zone.get_far_breakers()) {
+      if (std::ranges::count(side.breakers, breaker.terminal) > 0) {
+        is_listed = true;
+        if (!(side.terminal == record.terminal ? record.end.omits_far_breakers
+                                               : record.end.omits_opposite_far_breakers)) {
+          return false;
+        }
+      }
+    }
+    return is_listed;
+  };
+  breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
+}
+
+}  // namespace
+
+BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence) {
+  BreakerSelection breakers(zone.breakers.begin(), zone.breakers.end());
+  if (zone.ends) {
+    omit_balanced_parts(zone, evidence, breakers);
+  } else if (zone.far_breakers) {
+    omit_far_breakers(zone, evidence.records.front().record, breakers);
+  }
+  return breakers;
+}
+
+}  // namespace wabp
