@@ -29,8 +29,8 @@ its trusted clock skipped, and the query draws the conclusion: every interval be
 **A query by a distrusted clock.** With both masters 60 s ahead, `checked_until` was 57 s in the future, since it came from the master's status. Ignoring that clock would have hidden the gap that lasts
 until the present, so the master subtracts its distrusted steps. If it never trusted its clock, it subtracts the age of the substations' dropped datagrams. The client's own clock counts unless it shares the error.
 
-**What no design can fix.** Until the correction, every input of every node equals that of a shorter outage with right clocks, in which the same coverage is true. The same holds for good if the clocks are corrected while all nodes are down.
+**A wrong proof.** We claimed that until the correction, every input of every node equals that of a shorter outage with right clocks. That overlooked the boot clock and the kernel's synchronization state; see [boot-clock-measures-an-outage.md](boot-clock-measures-an-outage.md).
 
 **Tests.** `HistoryClock.AreaWhoseClocksRepeatAnOutageKeepsItsGap` and `AreaWhoseClocksWereAheadHidesNoLaterOutage`,
 `AreaThatRestartsWithItsClocksBehindKeepsAnEarlierGap`, `MasterThatStartsBehindDatesItsServiceAfterTheCorrection`. `AreaWhoseClocksResumeInsideAnOutageKeepsItsGap`,
-`MastersThatRestartBeforeTheCorrectionKeepTheGap`, `CorrectionThatNoMasterSeesKeepsTheGap`, `UndoneForwardStepLengthensNoEarlierGap`, `AdminService.DistrustedClockDoesNotDateTheCheckedRange`. Expected to fail: `UncorrectedClocksThatResumeInsideAnOutageKeepItsGap`.
+`MastersThatRestartBeforeTheCorrectionKeepTheGap`, `CorrectionThatNoMasterSeesKeepsTheGap`, `UndoneForwardStepLengthensNoEarlierGap`, `AdminService.DistrustedClockDoesNotDateTheCheckedRange`.

@@ -29,6 +29,25 @@ inline constexpr NodeId kMisdatedCoverageId{0xFFFC};
 /// end to this member's start. Releases up to 0.6.0 ignore it.
 inline constexpr NodeId kSkippedTimeId{0xFFFB};
 
+/// Two members of every CoverageEntry of a master. Their starts are ClockReading::boot_id, as a count of ticks, and
+/// ClockReading::get_boot_time(). Releases up to 0.6.0 omit and ignore them.
+inline constexpr NodeId kHostBootId{0xFFFA};
+inline constexpr NodeId kHostBootTimeId{0xFFF9};
+
+/// A member of a substation's CoverageEntry whose interval is the first after a restart, with the same start. Releases
+/// up to 0.6.0 omit and ignore it.
+inline constexpr NodeId kProcessStartId{0xFFF8};
+
+/// A member of a master's CoverageEntry. At its start, the kernel first told the process that its clock was within
+/// kGapAccuracy. Releases up to 0.6.0 omit and ignore it.
+inline constexpr NodeId kSynchronizedId{0xFFF7};
+
+/// Returns whether the member `id` of a CoverageEntry is a substation, and none of the reserved ids.
+constexpr bool is_covered_substation(NodeId id) { return id < NodeId{0xFFF0}; }
+
+/// A smaller clock step moves the end of a gap by less than its accuracy.
+inline constexpr Duration kGapAccuracy = 100ms;
+
 /// The ticks from `from` up to, but not including, `until`.
 struct TickInterval {
   Tick from;

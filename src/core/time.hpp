@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 
 namespace wabp {
 
@@ -32,6 +33,13 @@ struct ClockReading {
   bool is_synchronized = true;
   /// The kernel's bound on the error of `time`; Duration::max() if it is not synchronized.
   Duration max_error{};
+  /// Identifies the host's present boot; 0 if the clock has no host.
+  std::uint32_t boot_id = 0;
+  /// CLOCK_BOOTTIME minus `monotonic`.
+  Duration boot_offset{};
+
+  /// Returns when the host booted, by this clock. Within one boot, only a step changes it.
+  Timestamp get_boot_time() const { return time - monotonic - boot_offset; }
 };
 
 }  // namespace wabp

@@ -11,10 +11,6 @@ constexpr auto kJoinTolerance = 100ms;
 /// A substation of a new area that starts later than this after the first master has a gap.
 constexpr auto kMaxStartupTime = 1min;
 
-auto make_interval(Tick from, Tick until) {
-  return boost::icl::interval<Tick::rep>::right_open(from.time_since_epoch().count(), until.time_since_epoch().count());
-}
-
 /// `gaps` is sorted by start. Each joined gap encloses its members.
 std::vector<CoverageGap> join_gaps(const std::vector<CoverageGap>& gaps) {
   std::vector<CoverageGap> joined;
@@ -44,15 +40,19 @@ void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId ma
   for (const CoverageEntry& entry : entries) {
     latest_own_end = entry.reporter == master ? std::max(latest_own_end, entry.until) : latest_own_end;
   }
-  const MisdatedCoverage misdated(entries);
+  const HostBoots boots(entries);
+  const MisdatedCoverage misdated(entries, boots);
   const Tick extended_end = extended_entry_end == Tick{} ? latest_own_end : extended_entry_end;
   for (const CoverageEntry& entry : entries) {
     const bool is_extended = entry.reporter == master && entry.until == extended_end;
     add_entry(entry, misdated, is_extended ? std::max(entry.until, covered_until) : entry.until);
   }
-  for (const auto& [substation, gaps] : find_overwritten_gaps(entries)) {
-    for (const TickInterval& gap : gaps) {
-      overwritten_gaps_[substation] += make_interval(gap.from, gap.until);
+  for (const NodeGaps& node_gaps : {find_overwritten_gaps(entries), find_overwritten_restarts(entries),
+                                    boots.find_overwritten_outages(), boots.find_unverified_times()}) {
+    for (const auto& [substation, gaps] : node_gaps) {
+      for (const TickInterval& gap : gaps) {
+        overwritten_gaps_[substation] += make_interval(gap.from, gap.until);
+      }
     }
   }
 }
@@ -66,7 +66,7 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage&
       orders_from = from;
     } else if (substation == kRevokedCoverageId) {
       covered_ticks_[substation] += make_interval(from, until);
-    } else {
+    } else if (is_covered_substation(substation) || substation == kLegacyPeriodId) {
       (substation == kLegacyPeriodId ? legacy_ticks_ : covered_ticks_[substation]) +=
           make_interval(misdated.find_valid_start(entry, from), until);
       if (substation != entry.reporter) {
@@ -82,7 +82,8 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage&
   if (is_by_master) {
     const auto service = std::ranges::find(members, kMasterServiceId, &CoveredSubstation::substation);
     const Tick service_from = service != members.end() ? service->from : earliest_from;
-    covered_ticks_[kMasterServiceId] += make_interval(orders_from.value_or(service_from), until);
+    covered_ticks_[kMasterServiceId] +=
+        make_interval(misdated.find_valid_start(entry, orders_from.value_or(service_from)), until);
     service_start_ = std::min(service_start_, service_from);
   }
 }
@@ -95,7 +96,7 @@ void AreaCoverage::add_outage(NodeId substation, TickInterval ticks) {
   end_ = std::max(end_.value_or(ticks.until), ticks.until);
 }
 
-AreaCoverage::TickSet AreaCoverage::find_covered_ticks(NodeId substation) const {
+TickSet AreaCoverage::find_covered_ticks(NodeId substation) const {
   TickSet ticks = legacy_ticks_ - make_interval(service_start_, Tick::max());
   if (const auto outage = outages_.find(substation); outage != outages_.end()) {
     ticks -= outage->second;

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <boost/icl/interval_set.hpp>
 #include <map>
 #include <optional>
 #include <set>
 
 #include "core/log_entry.hpp"
 #include "history/misdated_coverage.hpp"
+#include "history/tick_set.hpp"
 
 namespace wabp {
 
@@ -40,8 +40,6 @@ class AreaCoverage {
   bool is_covered_by_masters(NodeId substation, TickInterval ticks) const;
 
  private:
-  using TickSet = boost::icl::interval_set<Tick::rep>;
-
   void add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until);
   TickSet find_covered_ticks(NodeId substation) const;
 

@@ -2,21 +2,18 @@
 
 #include <map>
 
+#include "history/coverage_members.hpp"
+
 namespace wabp {
 namespace {
 
 /// The readings after one step differ by less than this between the nodes that log it and a master that revokes it.
 constexpr auto kMaxStepSpread = 1s;
 
-std::optional<Tick> find_member_start(const CoverageEntry& entry, NodeId id) {
-  const auto members = as_span(entry.substations);
-  const auto member = std::ranges::find(members, id, &CoveredSubstation::substation);
-  return member == members.end() ? std::nullopt : std::optional(member->from);
-}
-
 }  // namespace
 
-MisdatedCoverage::MisdatedCoverage(std::span<const CoverageEntry> entries) {
+MisdatedCoverage::MisdatedCoverage(std::span<const CoverageEntry> entries, const HostBoots& boots)
+    : skipped_intervals_(boots.find_unobserved_forward_steps()) {
   std::vector<Tick> revoked_starts;
   for (const CoverageEntry& entry : entries) {
     if (const std::optional<Tick> start = find_member_start(entry, kRevokedCoverageId)) {

@@ -6,6 +6,7 @@
 
 #include "core/coverage.hpp"
 #include "core/log_entry.hpp"
+#include "history/host_boots.hpp"
 
 namespace wabp {
 
@@ -13,8 +14,8 @@ namespace wabp {
 /// Each gap before the step may then have ended that much later; see docs/refusals.md.
 class MisdatedCoverage {
  public:
-  /// `entries` are all of one log.
-  explicit MisdatedCoverage(std::span<const CoverageEntry> entries);
+  /// `entries` are all of one log, and `boots` are derived from them.
+  MisdatedCoverage(std::span<const CoverageEntry> entries, const HostBoots& boots);
 
   /// Returns the tick from which the interval of `entry` that begins at `from` holds.
   Tick find_valid_start(const CoverageEntry& entry, Tick from) const;

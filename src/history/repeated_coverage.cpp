@@ -1,5 +1,7 @@
 #include "history/repeated_coverage.hpp"
 
+#include <set>
+
 namespace wabp {
 namespace {
 
@@ -27,7 +29,7 @@ void append_overwritten_gaps(std::span<const ProcessInterval> intervals, std::ve
 
 }  // namespace
 
-std::map<NodeId, std::vector<TickInterval>> find_overwritten_gaps(std::span<const CoverageEntry> entries) {
+NodeGaps find_overwritten_gaps(std::span<const CoverageEntry> entries) {
   // The latest end, by master and substation, and then by the starts of the interval and of the process.
   std::map<std::pair<NodeId, NodeId>, std::map<std::pair<Tick, Tick>, Tick>> interval_ends;
   for (const CoverageEntry& entry : entries) {
@@ -38,19 +40,50 @@ std::map<NodeId, std::vector<TickInterval>> find_overwritten_gaps(std::span<cons
     }
     for (const auto& [substation, from] : members) {
       // A substation's quiet interval can begin before the process.
-      if (const Tick start = std::max(from, service->from); substation != kMasterServiceId && start < entry.until) {
+      if (const Tick start = std::max(from, service->from); is_covered_substation(substation) && start < entry.until) {
         Tick& end = interval_ends[{entry.reporter, substation}][{start, service->from}];
         end = std::max(end, entry.until);
       }
     }
   }
-  std::map<NodeId, std::vector<TickInterval>> gaps;
+  NodeGaps gaps;
   for (const auto& [nodes, ends] : interval_ends) {
     std::vector<ProcessInterval> intervals;
     for (const auto& [starts, end] : ends) {
       intervals.push_back({{starts.first, end}, starts.second});
     }
     append_overwritten_gaps(intervals, gaps[nodes.second]);
+  }
+  return gaps;
+}
+
+NodeGaps find_overwritten_restarts(std::span<const CoverageEntry> entries) {
+  std::map<NodeId, std::set<Tick>> restarts;
+  // The latest end, by substation, and then by the start of the interval and its reporter.
+  std::map<NodeId, std::map<std::pair<Tick, NodeId>, Tick>> interval_ends;
+  for (const CoverageEntry& entry : entries) {
+    for (const auto& [substation, from] : entry.substations) {
+      if (substation == kProcessStartId) {
+        restarts[entry.reporter].insert(from);
+      } else if (is_covered_substation(substation)) {
+        Tick& end = interval_ends[substation][{from, entry.reporter}];
+        end = std::max(end, entry.until);
+      }
+    }
+  }
+  NodeGaps gaps;
+  for (const auto& [substation, ticks] : restarts) {
+    const auto& ends = interval_ends[substation];
+    for (const auto& [key, end] : ends) {
+      for (auto restart = ticks.upper_bound(to_tick(key.first + kGapAccuracy));
+           restart != ticks.end() && *restart <= end; ++restart) {
+        const bool is_end_overwritten = std::any_of(ends.lower_bound({*restart, NodeId{}}),
+                                                    ends.lower_bound({to_tick(*restart + kGapAccuracy), NodeId{}}),
+                                                    [until = end](const auto& later) { return later.second > until; });
+        const Tick gap_from = is_end_overwritten ? end : *restart - 1ms;
+        gaps[substation].push_back({gap_from, gap_from + 1ms});
+      }
+    }
   }
   return gaps;
 }

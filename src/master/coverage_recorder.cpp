@@ -54,6 +54,9 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
     intact_from_ = to_tick(clock.time);
   }
   service_from_ = service_from_.value_or(to_tick(clock.time));
+  if (!synchronized_from_ && clock.max_error <= kGapAccuracy) {
+    synchronized_from_ = to_tick(clock.time);
+  }
   for (std::size_t index = 0; index < links_.size(); ++index) {
     // The first checkpoint after a substation's start gives its direction elements their reference.
     const TickInterval run = substation_links_.get_frame_run(index);
@@ -70,6 +73,12 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
     CoverageEntry entry = make_entry(skipped->from);
     entry.substations.push_back({kSkippedTimeId, skipped->until});
     log_.append_entry(entry);
+  }
+  // The members identify a series of entries, so the jitter of a reading must not change them.
+  if (const Tick boot_time = std::max(to_tick(clock.get_boot_time()), Tick{});
+      boot_id_ != clock.boot_id || std::chrono::abs(boot_time - boot_time_) > kMaxBridgedStep) {
+    boot_id_ = clock.boot_id;
+    boot_time_ = boot_time;
   }
   settled_until_ = std::max(settled_until_, reported_until - kSettlingTime);
   last_change_tick_ = std::max(last_change_tick_, std::min(last_disturbance_tick, settled_until_));
@@ -110,6 +119,8 @@ void CoverageRecorder::update_order_interval(const ClockReading& clock, bool is_
 void CoverageRecorder::on_peer_incarnation(Incarnation incarnation, Timestamp now) {
   if (std::exchange(peer_incarnation_, incarnation) != incarnation) {
     resumable_orders_from_ = Tick::max();
+    // The next entries show that this master ran through the peer's restart; see HostBoots.
+    last_change_tick_ = settled_until_;
   } else if (merging_from_ < to_tick(now - kBacklogMergeTime)) {
     orders_from_ = std::min(orders_from_, std::exchange(resumable_orders_from_, Tick::max()));
   }
@@ -130,6 +141,9 @@ void CoverageRecorder::on_clock_step(const ClockMonitor& clock_monitor) {
   if (repeated_until_ == Tick{} && service_from_) {
     // The start was dated by a clock that has never been trusted.
     service_from_ = to_tick(*service_from_ + clock_monitor.get_last_step());
+    if (synchronized_from_) {
+      synchronized_from_ = to_tick(*synchronized_from_ + clock_monitor.get_last_step());
+    }
   }
   if (const TickInterval revoked = clock_monitor.get_revoked_ticks(); !revoked.is_empty()) {
     log_.append_entry(
@@ -160,6 +174,13 @@ CoverageEntry CoverageRecorder::make_entry(Tick until) const {
   CoverageEntry entry{config_.id, config_.area.id, until, {{kMasterServiceId, service_from_.value_or(until)}}};
   if (orders_from_ > service_from_) {
     entry.substations.push_back({kMasterServiceId, std::min(orders_from_, until)});
+  }
+  if (boot_id_ != 0) {
+    entry.substations.push_back({kHostBootId, Tick{boot_id_ * 1ms}});
+    entry.substations.push_back({kHostBootTimeId, boot_time_});
+    if (synchronized_from_) {
+      entry.substations.push_back({kSynchronizedId, *synchronized_from_});
+    }
   }
   return entry;
 }

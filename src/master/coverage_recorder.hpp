@@ -64,7 +64,12 @@ class CoverageRecorder {
   Tick repeated_until_;
   /// The start of the interval of kMasterServiceId.
   std::optional<Tick> service_from_;
+  /// The start of the interval of kSynchronizedId.
+  std::optional<Tick> synchronized_from_;
   ForwardStepTracker forward_steps_;
+  /// From the latest reading of the good clock.
+  std::uint32_t boot_id_ = 0;
+  Tick boot_time_;
   /// Earlier orders may be missing from the log. Tick::max() while the peer may accept orders unknown to this master.
   Tick orders_from_ = Tick::max();
   /// `orders_from_` before a lapse. It holds again if the peer's log outlasts the lapse.

@@ -2,6 +2,8 @@
 
 #include <sys/timex.h>
 #include <algorithm>
+#include <fstream>
+#include <random>
 
 #include "core/clock_limits.hpp"
 
@@ -65,6 +67,22 @@ std::optional<Duration> read_max_clock_error() {
                                             : std::optional<Duration>(std::chrono::microseconds{state.maxerror});
 }
 
+Duration read_boot_offset() {
+  while (true) {
+    const Duration before = read_monotonic_time();
+    const Duration offset = read_posix_clock(CLOCK_BOOTTIME) - before;
+    if (read_monotonic_time() - before <= 1ms) {
+      return offset;
+    }
+  }
+}
+
+std::uint32_t read_boot_id() {
+  std::uint32_t boot_id = 0;
+  std::ifstream file("/proc/sys/kernel/random/boot_id");
+  return std::max(1U, file >> std::hex >> boot_id ? boot_id : std::random_device()());
+}
+
 Duration read_monotonic_time() { return read_posix_clock(CLOCK_MONOTONIC); }
 
 bool wait_for_events(std::span<pollfd> descriptors, Duration timeout) {
@@ -76,6 +94,7 @@ ClockReading SystemClock::read_clock() {
   ClockReading reading{.monotonic = read_monotonic_time()};
   if (reading.monotonic >= next_check_) {
     next_check_ = reading.monotonic + kSynchronizationCheckInterval;
+    boot_offset_ = read_boot_offset();
     max_error_ = read_max_clock_error();
     was_ever_synchronized_ |= max_error_.has_value();
   }
@@ -87,6 +106,8 @@ ClockReading SystemClock::read_clock() {
   } while (reading.monotonic - before > kMaxClockReadDuration);
   reading.is_synchronized = max_error_ || !was_ever_synchronized_;
   reading.max_error = max_error_.value_or(Duration::max());
+  reading.boot_id = boot_id_;
+  reading.boot_offset = boot_offset_;
   return reading;
 }
 

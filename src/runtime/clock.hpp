@@ -28,6 +28,11 @@ Timestamp read_system_time();
 Duration read_monotonic_time();
 /// Returns the kernel's bound on the clock's error, or nothing if the clock is not synchronized.
 std::optional<Duration> read_max_clock_error();
+/// Returns the first 32 bits of the kernel's random boot id, but never 0. If /proc does not show it, returns a random
+/// number, so that the process counts as a boot of its own.
+std::uint32_t read_boot_id();
+/// Returns CLOCK_BOOTTIME minus CLOCK_MONOTONIC, which is the time for which the host has been suspended.
+Duration read_boot_offset();
 
 /// Sleeps until one of `descriptors` is ready, a signal arrives or `timeout` passes. A negative timeout counts as 0.
 /// Returns false if a signal or an error ended the wait.
@@ -41,6 +46,8 @@ class SystemClock {
   Duration next_check_{};
   bool was_ever_synchronized_ = false;
   std::optional<Duration> max_error_;
+  std::uint32_t boot_id_ = read_boot_id();
+  Duration boot_offset_{};
 };
 
 }  // namespace wabp

@@ -144,6 +144,7 @@ void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) {
 
 void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now) {
   heartbeat_expected_by_ = now + 5 * kHeartbeatInterval;
+  coverage_reporter_.on_replacement();
   for (const SignedOrder& order : snapshot.orders) {
     if (order.order.area == area_.id) {
       order_receiver_.get_orders().restore_order(order, false);

@@ -15,6 +15,7 @@ void CoverageReporter::on_measurement(Tick tick) {
     // The first checkpoint gives the direction elements their reference.
     own_interval_.from = std::max<Tick>(tick + kCheckpointInterval, repeated_until_);
     quiet_from_ = std::max(quiet_from_, own_interval_.from);
+    restart_tick_ = restart_tick_.value_or(own_interval_.from);
   }
   last_measured_tick_ = tick;
 }
@@ -89,6 +90,7 @@ void CoverageReporter::log_forward_step() {
 void CoverageReporter::discard_intervals() {
   log_own_interval();
   was_clock_trusted_ = false;
+  restart_tick_ = Tick{};
   repeated_until_ = station_.clock_monitor.get_trusted_until();
   last_measured_tick_.reset();
   delegated_.reset();
@@ -127,7 +129,11 @@ void CoverageReporter::log_own_interval() {
   }
   logged_until_ = own_interval_.until;
   const NodeId substation = station_.config.id;
-  station_.log.append_entry(CoverageEntry{substation, area_, logged_until_, {{substation, own_interval_.from}}});
+  CoverageEntry entry{substation, area_, logged_until_, {{substation, own_interval_.from}}};
+  if (own_interval_.from == restart_tick_) {
+    entry.substations.push_back({kProcessStartId, own_interval_.from});
+  }
+  station_.log.append_entry(entry);
 }
 
 }  // namespace wabp

@@ -29,6 +29,8 @@ class CoverageReporter {
   /// Logs the own interval before the process is replaced. Returns the tick from which the replacement's interval may
   /// continue it, or nothing if a suspect is unresolved.
   std::optional<Tick> close_interval(Tick first_pending_start);
+  /// This process has replaced a running one, so its start is no outage.
+  void on_replacement() { restart_tick_ = Tick{}; }
   /// Continues from `tick`, the result of the predecessor's close_interval(). The monitor must have its reference.
   void resume_interval(Tick tick);
 
@@ -54,6 +56,8 @@ class CoverageReporter {
   Tick suspect_until_;
   /// The substation measured throughout, and its own log has every report.
   TickInterval own_interval_;
+  /// The start of this process's first own interval. Tick{} after a replacement, or if a wrong clock dated it.
+  std::optional<Tick> restart_tick_;
   /// Encloses the delegated suspects that end the own interval once every earlier suspect is resolved.
   std::optional<TickInterval> delegated_;
   Tick logged_until_;

@@ -22,17 +22,14 @@ class ForwardStepTracker {
   /// last trusted reading before them that is as long as their sum.
   std::optional<TickInterval> take_skipped_ticks() {
     const Tick from = std::exchange(trusted_until_, Tick{});
-    if (from == Tick{} || step_sum_ <= std::exchange(trusted_step_sum_, step_sum_) + kMinStep ||
-        step_sum_ <= kMinStep) {
+    if (from == Tick{} || step_sum_ <= std::exchange(trusted_step_sum_, step_sum_) + kGapAccuracy ||
+        step_sum_ <= kGapAccuracy) {
       return std::nullopt;
     }
     return TickInterval{from, to_tick(from + step_sum_)};
   }
 
  private:
-  /// A smaller step moves the end of a gap by less than its accuracy.
-  static constexpr Duration kMinStep = 100ms;
-
   Duration step_sum_{};
   /// `step_sum_` when the clock was last trusted.
   Duration trusted_step_sum_{};

@@ -8,6 +8,7 @@
 #include <map>
 #include <thread>
 
+#include "core/coverage.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/udp_socket.hpp"
 #include "testbed/clock/clock_page.hpp"
@@ -66,6 +67,15 @@ class ElasticClockTest : public testing::Test {
 };
 
 TEST_F(ElasticClockTest, IsHeldWhileAProcessIsStalled) { EXPECT_LT(stall_worker(), 50ms); }
+
+TEST_F(ElasticClockTest, KeepsTheBootTimeWhileItIsHeld) {
+  const ClockReading before = SystemClock().read_clock();
+  stall_worker();
+  const ClockReading after = SystemClock().read_clock();
+  EXPECT_NE(before.boot_id, 0U);
+  EXPECT_EQ(after.boot_id, before.boot_id);
+  EXPECT_LT(std::chrono::abs(after.get_boot_time() - before.get_boot_time()), kMaxBridgedStep);
+}
 
 TEST_F(ElasticClockTest, RunsOnWithoutAPausedKilledOrBlockedProcess) {
   const std::array workers{start_worker(), start_worker(), start_worker([] { ::pause(); })};

@@ -1,4 +1,9 @@
+#include "config/config_file.hpp"
 #include "end_to_end/two_area_test.hpp"
+#include "history/text_formats.hpp"
+#include "replication/deterministic_log_service.hpp"
+#include "runtime/clock.hpp"
+#include "storage/sqlite_log_store.hpp"
 
 namespace wabp {
 namespace {
@@ -37,6 +42,26 @@ class RolloutTest : public TwoAreaTest {
     for (const std::string& node : nodes) {
       std::filesystem::remove_all(get_path("run/nodes/" + node + "/data"));
     }
+  }
+
+  /// The substations measure nothing, so this adds to the stopped `master`'s log that it covered all of them.
+  void log_coverage(const std::string& master, TickInterval ticks) const {
+    const MasterDaemonConfig config = read_master_config(get_path("run/nodes/" + master + "/config.toml"));
+    CoverageEntry entry{config.master.id, config.master.area.id, ticks.until};
+    for (std::uint16_t node = 0; node < 12; ++node) {
+      if (!is_master(config.master.area, NodeId{node})) {
+        entry.substations.push_back({NodeId{node}, ticks.from});
+      }
+    }
+    SqliteLogStore store(config.runtime.data_directory, AccessMode::read_write);
+    const auto log = make_deterministic_log_service(config.master, store, Incarnation{}, {});
+    log->append_entry(entry);
+    log->flush_entries();
+  }
+
+  nlohmann::json query_decisions(const std::string& zone, TickInterval ticks) const {
+    return query_run(
+        {"decisions", "--zone", zone, "--from", format_time(ticks.from), "--until", format_time(ticks.until - 1ms)});
   }
 };
 
@@ -117,6 +142,32 @@ TEST_F(RolloutTest, MergeTakesBlocksFromTheRemovedAreaAtEveryStep) {
   restart_nodes();
   run_rollout("commit");
   expect_blocks(UnorderedElementsAre("0 L7", "0 L3", "0 L6"));
+}
+
+TEST_F(RolloutTest, HistoryOfAMergedZoneIsIncompleteBeforeTheMerge) {
+  start_deployment();
+  const Tick now = to_tick(read_system_time());
+  const TickInterval ticks{now, now + 10ms};
+  stop_nodes();
+  log_coverage("area0-primary", ticks);
+  log_coverage("area1-primary", ticks);
+  restart_nodes();
+  ASSERT_TRUE(wait_until([&] { return query_decisions("L7", ticks)["complete"] == true; }));
+  revise_plan("run", {"--areas", "1"});
+  run_rollout("begin");
+  restart_nodes();
+  run_rollout("commit");
+  // Area 0 has always owned L4.
+  ASSERT_TRUE(wait_until([&] { return query_decisions("L4", ticks)["complete"] == true; }));
+  const nlohmann::json answer = query_decisions("L7", ticks);
+  EXPECT_EQ(answer["complete"], false);
+  ASSERT_EQ(answer["gaps"].size(), 1);
+  EXPECT_EQ(answer["gaps"][0]["from"], format_time(ticks.from));
+  EXPECT_THAT(answer["gaps"][0]["substations"].dump(), HasSubstr("Farrow"));
+  EXPECT_EQ(
+      query_run({"decisions", "--from", format_time(ticks.from), "--until", format_time(ticks.from + 9ms)})["gaps"]
+          .size(),
+      1);
 }
 
 TEST_F(RolloutTest, PlanThatHasNeverRunNeedsSkipBlockCheck) {

@@ -63,12 +63,14 @@ TEST_F(InjectionTest, StepMovesOnlyTheRealtimeClock) {
   page.clock_error.store({.offset = 60min, .step_sum = 60min});
   EXPECT_EQ(measure_offset(CLOCK_REALTIME), 60min);
   EXPECT_EQ(measure_offset(CLOCK_MONOTONIC), 0min);
+  EXPECT_EQ(measure_offset(CLOCK_BOOTTIME), 0min);
 }
 
 TEST_F(InjectionTest, DriftMovesBothClocks) {
   page.clock_error.store({.since = read_system_time() - 1000h, .drift_ppm = 1000});
   EXPECT_EQ(measure_offset(CLOCK_REALTIME), 60min);
   EXPECT_EQ(measure_offset(CLOCK_MONOTONIC), 60min);
+  EXPECT_EQ(measure_offset(CLOCK_BOOTTIME), 60min);
 }
 
 TEST_F(InjectionTest, StepMovesReceiveTimestamps) {

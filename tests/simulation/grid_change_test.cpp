@@ -1,6 +1,7 @@
 #include "testbed/simulation/grid_change.hpp"
 
 #include "catalog/catalog.hpp"
+#include "history/repeated_coverage.hpp"
 #include "simulation/simulated_run.hpp"
 #include "testbed/campaign/campaign.hpp"
 #include "testbed/power/grid_simulator.hpp"
@@ -44,6 +45,13 @@ TEST_P(GridChangeRollout, MissesNoFaultAndKeepsEveryPromise) {
     EXPECT_TRUE(!is_eligible(fault) || fault.outcome == FaultOutcome::on_time) << fault.miss_cause;
   }
   EXPECT_GE(join_catalog_parts(read_catalog_parts(record.final_logs.back())).size(), 2);
+  std::vector<CoverageEntry> coverage;
+  record.final_logs.back().for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+    if (const auto* match = std::get_if<CoverageEntry>(&entry)) {
+      coverage.push_back(*match);
+    }
+  });
+  EXPECT_THAT(find_overwritten_restarts(coverage), testing::IsEmpty()) << "a replacement is no restart";
 }
 
 INSTANTIATE_TEST_SUITE_P(Elements, GridChangeRollout, testing::Values("line", "substation"),

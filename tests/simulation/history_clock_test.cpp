@@ -34,6 +34,18 @@ class HistoryClock : public testing::Test {
         target, from_ms, until_ms);
   }
 
+  /// With the scope "host", the nodes reboot.
+  static std::string format_outage(std::string_view target, int from_ms, int until_ms, std::string_view scope) {
+    return fmt::format(
+        "{{at_ms = {1}, action = 'kill', target = '{0}', scope = '{3}'}},"
+        "{{at_ms = {2}, action = 'restart', target = '{0}'}},",
+        target, from_ms, until_ms, scope);
+  }
+
+  static std::string format_area_outage(int from_ms, int until_ms, std::string_view scope) {
+    return format_outage("substations", from_ms, until_ms, scope) + format_outage("masters", from_ms, until_ms, scope);
+  }
+
   Tick get_tick(Duration scenario_time) const { return to_tick(record_.description->started_at + scenario_time); }
 
   template <class Entry>
@@ -47,12 +59,12 @@ class HistoryClock : public testing::Test {
     return entries;
   }
 
-  /// Returns for how many milliseconds between two scenario times the first substation has a gap.
-  std::int64_t measure_gaps(Duration from, Duration until) const {
+  /// Returns for how many milliseconds between two scenario times `member` has a gap, by default the first substation.
+  std::int64_t measure_gaps(Duration from, Duration until, NodeId member = NodeId{0}) const {
     AreaCoverage coverage;
     coverage.add_entries(read_entries<CoverageEntry>(), record_.final_logs.back().node, Tick{});
     Duration total{};
-    for (const CoverageGap& gap : coverage.find_gaps({NodeId{0}}, {get_tick(from), get_tick(until)})) {
+    for (const CoverageGap& gap : coverage.find_gaps({member}, {get_tick(from), get_tick(until)})) {
       total += gap.ticks.until - gap.ticks.from;
     }
     return total / 1ms;
@@ -122,11 +134,128 @@ TEST_F(HistoryClock, AreaWhoseClocksResumeInsideAnOutageKeepsItsGap) {
 }
 
 TEST_F(HistoryClock, UncorrectedClocksThatResumeInsideAnOutageKeepItsGap) {
-  simulate_events(9000, format_area_step(4500, -2000, 9000) + format_outage("substations", 2000, 4600) +
-                            format_outage("masters", 2000, 4600));
+  simulate_events(9000, format_area_step(4500, -2000, 9000) + format_area_outage(2000, 4600, "process"));
   EXPECT_EQ(measure_gaps(2s, 2500ms), 500);
-  expect_known_failure("an area that starts with one wrong clock hides a gap until the correction",
-                       [&] { EXPECT_EQ(measure_gaps(3s, 4s), 1000); });
+  EXPECT_EQ(measure_gaps(3s, 4s), 1000);
+  EXPECT_EQ(measure_gaps(2s, 4600ms), 2600);
+  EXPECT_EQ(measure_gaps(2s, 4600ms, kMasterServiceId), 2600);
+  EXPECT_EQ(measure_gaps(0s, 900ms), 0);
+  EXPECT_EQ(measure_gaps(4750ms, 5500ms), 0);
+}
+
+TEST_F(HistoryClock, UncorrectedClocksThatResumeBeforeAnOutageKeepTheGapOfALaterSubstation) {
+  simulate_events(10000, format_area_step(3500, -3000, 9000) + format_outage("masters", 3000, 3600, "process") +
+                             format_outage("substations", 3000, 4600, "process"));
+  EXPECT_EQ(measure_gaps(3s, 4600ms), 1600);
+  EXPECT_EQ(measure_gaps(4750ms, 5500ms), 0);
+}
+
+// A simulated host that boots with a wrong clock is not synchronized until the correction.
+TEST_F(HistoryClock, RebootWithUncorrectedClocksKeepsTheGapWhereverTheyResume) {
+  for (const int offset_ms : {-2500, -5000}) {
+    SCOPED_TRACE(offset_ms);
+    simulate_events(6000 - offset_ms,
+                    format_area_step(3500, offset_ms, 20'000) + format_area_outage(3000, 3600, "host"));
+    EXPECT_EQ(measure_gaps(3s, 3600ms), 600);
+    EXPECT_EQ(measure_gaps(3s, 3600ms, kMasterServiceId), 600);
+    EXPECT_EQ(measure_gaps(0s, 1700ms), 0);
+  }
+}
+
+TEST_F(HistoryClock, CorrectionAfterARebootKeepsTheGap) {
+  simulate_events(10000, format_area_step(4500, -2000, 2500) + format_area_outage(2000, 4600, "host"));
+  EXPECT_EQ(measure_gaps(2s, 4600ms), 2600);
+  EXPECT_EQ(measure_gaps(2s, 4600ms, kMasterServiceId), 2600);
+  EXPECT_EQ(measure_gaps(7100ms, 8500ms), 0);
+}
+
+TEST_F(HistoryClock, SlewedCorrectionAfterARebootKeepsTheGap) {
+  std::string events = format_area_step(2500, -400, 20'000) + format_area_outage(2000, 2600, "host");
+  for (const char* target : {"masters", "substations"}) {
+    events += fmt::format(
+        "{{at_ms = 3500, action = 'clock_drift', target = '{}', drift_ppm = 80000, duration_ms = 5000}},", target);
+  }
+  simulate_events(11000, events);
+  EXPECT_EQ(measure_gaps(2s, 2600ms), 600);
+  EXPECT_EQ(measure_gaps(8600ms, 9500ms), 0);
+}
+
+// The step follows the boot at once, so the kernels report that the wrong clocks are synchronized.
+TEST_F(HistoryClock, RebootUnderAWrongTimeSourceIsAGapWhereverTheClocksResume) {
+  for (const int offset_ms : {-2500, -5000}) {
+    SCOPED_TRACE(offset_ms);
+    simulate_events(6000 - offset_ms,
+                    format_area_step(3601, offset_ms, 20'000) + format_area_outage(3000, 3600, "host"));
+    // The last coverage entries precede the crash by up to 1.3 s.
+    EXPECT_GT(measure_gaps(1700ms, 3s), 0);
+    EXPECT_GT(measure_gaps(1700ms, 3s, kMasterServiceId), 0);
+    expect_known_failure("a time source that is behind from a reboot of the whole area on shortens its gap",
+                         [&] { EXPECT_EQ(measure_gaps(3s, 3600ms), 600); });
+  }
+}
+
+// The substations' coverage resumes before the end of the masters' last entries, and the masters' service after it.
+TEST_F(HistoryClock, SubstationsThatRebootBeforeTheirMastersUnderAWrongTimeSourceKeepAGap) {
+  simulate_events(9000, format_area_step(3500, -2800, 9000) + format_outage("substations", 3000, 3600, "host") +
+                            format_outage("masters", 3000, 3100, "host") +
+                            format_outage("masters", 3101, 6000, "process"));
+  EXPECT_EQ(measure_gaps(0s, 1700ms), 0);
+  EXPECT_GT(measure_gaps(1700ms, 3s), 0);
+}
+
+TEST_F(HistoryClock, CorrectionWhileNoNodeRunsKeepsTheGap) {
+  for (const auto& [first_scope, second_scope] :
+       {std::pair("process", "host"), {"host", "process"}, {"host", "host"}}) {
+    SCOPED_TRACE(fmt::format("{}, {}", first_scope, second_scope));
+    simulate_events(12500, format_area_step(4500, -2000, 4500) + format_area_outage(2000, 4600, first_scope) +
+                               format_area_outage(8900, 9100, second_scope));
+    EXPECT_EQ(measure_gaps(2s, 4600ms), 2600);
+    EXPECT_EQ(measure_gaps(8900ms, 9100ms), 200);
+    EXPECT_EQ(measure_gaps(0s, 900ms), 0);
+    EXPECT_EQ(measure_gaps(9250ms, 11s), 0);
+  }
+}
+
+TEST_F(HistoryClock, WrongTimeSourceThatIsCorrectedWhileNoNodeRunsKeepsTheGap) {
+  simulate_events(12500, format_area_step(4601, -2000, 4400) + format_area_outage(2000, 4600, "host") +
+                             format_area_outage(8900, 9100, "process"));
+  EXPECT_EQ(measure_gaps(2s, 4600ms), 2600);
+  EXPECT_EQ(measure_gaps(9250ms, 11s), 0);
+}
+
+TEST_F(HistoryClock, RestartsOfAnAreaWithRightClocksLengthenNoGap) {
+  for (const char* scope : {"process", "host"}) {
+    SCOPED_TRACE(scope);
+    simulate_events(9000, format_area_outage(1500, 2000, scope) + format_area_outage(5000, 6000, scope));
+    EXPECT_EQ(measure_gaps(2150ms, 3700ms), 0);
+    EXPECT_EQ(measure_gaps(6150ms, 7500ms), 0);
+  }
+}
+
+TEST_F(HistoryClock, RebootsOfBothMastersBesideRunningSubstationsLengthenNoGap) {
+  simulate_events(10000, format_outage("masters", 1500, 2000, "host") + format_outage("s0000", 2500, 2600) +
+                             format_outage("masters", 6000, 7000, "host"));
+  EXPECT_EQ(measure_gaps(2750ms, 8500ms), 0);
+}
+
+TEST_F(HistoryClock, MasterThatRebootsUnsynchronizedBesideItsPeerMakesNoGap) {
+  simulate_events(
+      7000,
+      format_outage("area0-standby", 1500, 2000, "host") +
+          "{at_ms = 1600, action = 'clock_step', target = 'area0-standby', offset_ms = -500, duration_ms = 1500},");
+  EXPECT_EQ(measure_gaps(0s, 5500ms), 0);
+}
+
+TEST_F(HistoryClock, UndoneForwardStepBetweenTwoProcessesLengthensNoEarlierGap) {
+  simulate_events(11000, format_area_outage(1000, 1500, "process") + format_area_step(4600, 60'000, 2500) +
+                             format_area_outage(4500, 4700, "process"));
+  EXPECT_EQ(measure_gaps(1700ms, 3200ms), 0);
+}
+
+TEST_F(HistoryClock, BackwardStepThatThePeerRanThroughMakesNoGapOfAMastersDowntime) {
+  simulate_events(10000, format_outage("area0-standby", 1500, 6500, "process") + format_area_step(4500, -500, 9000));
+  EXPECT_EQ(measure_gaps(0s, 4s), 0);
+  EXPECT_EQ(measure_gaps(5500ms, 8s), 0);
 }
 
 TEST_F(HistoryClock, MastersThatRestartBeforeTheCorrectionKeepTheGap) {

@@ -87,9 +87,10 @@ struct ClockPage {
   static constexpr std::size_t kMaxThreadCount = 16'384;
 
   ElasticTimeScale time_scale;
-  /// CLOCK_REALTIME and CLOCK_TAI minus CLOCK_MONOTONIC.
+  /// CLOCK_REALTIME, CLOCK_TAI and CLOCK_BOOTTIME minus CLOCK_MONOTONIC.
   Duration utc_offset{};
   Duration tai_offset{};
+  Duration boot_offset{};
   /// No slot past this count has been used.
   std::atomic<std::size_t> used_slot_count{0};
   std::array<ThreadSlot, kMaxThreadCount> slots{};

@@ -26,6 +26,11 @@ void SimulatedNode::start_process(Timestamp now, Incarnation incarnation) {
   if (source_ != nullptr) {
     source_->discard_backlog();
   }
+  if (!booted_at_) {
+    booted_at_ = now;
+    ++boot_id_;
+    is_synchronized_ = is_clock_accurate(now);
+  }
   create_process(now, incarnation);
 }
 
@@ -89,8 +94,11 @@ void SimulatedNode::kill_process(FailureScope scope, Timestamp now) {
   is_paused_ = false;
   pending_sends_.clear();
   set_watchdog_paused(false, std::max(now, executed_until_));
-  if (watchdog_ && scope == FailureScope::host) {
-    watchdog_->kill_process();
+  if (scope == FailureScope::host) {
+    booted_at_.reset();
+    if (watchdog_) {
+      watchdog_->kill_process();
+    }
   }
 }
 
@@ -127,6 +135,7 @@ void SimulatedNode::set_watchdog_paused(bool is_paused, Timestamp now) {
 
 void SimulatedNode::set_clock_error(const ClockError& error, Timestamp now) {
   clock_error_ = error;
+  is_synchronized_ |= is_clock_accurate(now);
   if (source_ != nullptr) {
     source_->set_clock_offset(error.get_offset(now));
   }
@@ -205,7 +214,11 @@ void SimulatedNode::trip_breaker(TerminalId breaker, Timestamp /*now*/) {
 
 ClockReading SimulatedNode::read_clock_at(Timestamp true_time) const {
   const Timestamp time = to_local_time(true_time);
-  return {.time = time, .monotonic = time.time_since_epoch() - clock_error_.step_sum};
+  return {.time = time,
+          .monotonic = time.time_since_epoch() - clock_error_.step_sum,
+          .max_error = is_synchronized_ ? Duration{} : Duration::max(),
+          .boot_id = boot_id_,
+          .boot_offset = -booted_at_.value_or(true_time).time_since_epoch()};
 }
 
 Timestamp SimulatedNode::deliver_datagrams() {

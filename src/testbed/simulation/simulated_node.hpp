@@ -69,6 +69,7 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   MeasurementSource& connect_source(const SubstationConfig& config);
   bool is_runnable() const { return is_running_ && !is_paused_; }
   Timestamp to_local_time(Timestamp true_time) const { return true_time + clock_error_.get_offset(true_time); }
+  bool is_clock_accurate(Timestamp now) const { return std::chrono::abs(clock_error_.get_offset(now)) <= kGapAccuracy; }
   Timestamp get_process_wakeup_time() const;
   Timestamp get_watchdog_wakeup_time() const { return watchdog_ ? watchdog_->get_wakeup_time(is_runnable()) : kNever; }
   ClockReading read_clock_at(Timestamp true_time) const;
@@ -95,6 +96,11 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   bool is_running_ = false;
   bool is_paused_ = false;
   std::uint64_t start_count_ = 0;
+  /// Empty while the host is down.
+  std::optional<Timestamp> booted_at_;
+  std::uint32_t boot_id_ = 0;
+  /// False from a boot with a wrong clock until its correction. The kernel does not know of a later error.
+  bool is_synchronized_ = true;
   ClockError clock_error_;
   /// The true time up to which the process has executed.
   Timestamp executed_until_;

@@ -63,6 +63,8 @@ std::optional<Duration> find_clock_offset(clockid_t clock) {
       return page->utc_offset;
     case CLOCK_TAI:
       return page->tai_offset;
+    case CLOCK_BOOTTIME:
+      return page->boot_offset;
     default:
       return std::nullopt;
   }

@@ -89,7 +89,8 @@ Duration compute_limit(ClockPage& page, Duration now) {
   auto* page = new (address)
       ClockPage{.time_scale = ElasticTimeScale(now),
                 .utc_offset = times.utc - now,
-                .tai_offset = times.utc - now + std::chrono::round<std::chrono::seconds>(times.tai - times.utc)};
+                .tai_offset = times.utc - now + std::chrono::round<std::chrono::seconds>(times.tai - times.utc),
+                .boot_offset = read_boot_offset()};
   const ChildProcess supervisor = ChildProcess::fork_function("wabp-clock", [&] { return advance_clock(*page); });
   std::vector<std::string> environment = make_preload_environment(
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("libwabp-elastic-clock.so"));

@@ -11,7 +11,7 @@ namespace {
 Duration get_clock_offset(clockid_t clock) {
   const ClockError error = get_injection_page().clock_error.load();
   const Duration offset = error.drift_ppm == 0 ? error.offset : error.get_offset(read_true_time());
-  return clock == CLOCK_MONOTONIC ? offset - error.step_sum : offset;
+  return clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME ? offset - error.step_sum : offset;
 }
 
 /// Returns `timeout` in true time, which may be in `storage`.
@@ -36,7 +36,8 @@ Timestamp read_true_time() {
 
 WABP_INTERPOSED int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const int result = WABP_ORIGINAL(clock_gettime)(clock, time);
-  if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_TAI || clock == CLOCK_MONOTONIC)) {
+  if (result == 0 &&
+      (clock == CLOCK_REALTIME || clock == CLOCK_TAI || clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME)) {
     if (const Duration offset = get_clock_offset(clock); offset != Duration{}) {
       *time = to_timespec(from_timespec(*time) + offset);
     }
