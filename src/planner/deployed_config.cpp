@@ -49,6 +49,22 @@ void sort_zones(std::vector<ZoneConfig>& zones) {
     std::ranges::sort(zone.terminals, {}, &ZoneTerminal::terminal);
     std::ranges::sort(zone.breakers, {}, &ZoneTerminal::terminal);
     sort_zone_ends(zone);
+    if (zone.terminal_names) {
+      std::ranges::sort(*zone.terminal_names, {}, &TerminalName::terminal);
+    }
+  }
+}
+
+void erase_unused_names(ZoneConfig& zone) {
+  if (!zone.terminal_names) {
+    return;
+  }
+  std::erase_if(*zone.terminal_names, [&](const TerminalName& name) {
+    return std::ranges::count(zone.terminals, name.terminal, &ZoneTerminal::terminal) == 0 &&
+           std::ranges::count(zone.breakers, name.terminal, &ZoneTerminal::terminal) == 0;
+  });
+  if (zone.terminal_names->empty()) {
+    zone.terminal_names.reset();
   }
 }
 
@@ -105,6 +121,7 @@ SubstationConfig normalize_config(SubstationConfig config) {
         zone.terminals[0].substation != config.id) {
       std::erase_if(zone.breakers,
                     [&](const ZoneTerminal& breaker) { return breaker.substation == zone.terminals[0].substation; });
+      erase_unused_names(zone);
     }
   }
   std::ranges::sort(std::span(config.areas).subspan(config.areas.empty() ? 0 : 1), {}, &AreaConfig::id);

@@ -191,8 +191,7 @@ class TerminalBuilder {
                                    grid_.buses[front.main_bus].name, kMaxTerminalDisconnectors));
     }
     for (const SwitchIndex index : front.line_disconnectors) {
-      (config.disconnectors ? *config.disconnectors : config.disconnectors.emplace())
-          .push_back({grid_.switches[index].name});
+      get_or_create(config.disconnectors).push_back({grid_.switches[index].name});
     }
     return config;
   }

@@ -69,7 +69,7 @@ void add_far_breakers(const Plan& plan, const PlanTerminal& side, ZoneConfig& zo
       far.breakers.push_back(other.config.get_breaker());
     }
   }
-  (zone.far_breakers ? *zone.far_breakers : zone.far_breakers.emplace()).push_back(std::move(far));
+  get_or_create(zone.far_breakers).push_back(std::move(far));
 }
 
 /// `sides` are the one or two terminals of the breaker of `terminal`.
@@ -99,6 +99,19 @@ void add_breaker_failure_zones(Plan& plan) {
       add_zone(plan, make_breaker_failure_zone(plan, terminal, sides));
     }
     index += sides.size();
+  }
+}
+
+/// Names the members that are listed breakers, which users know by the names of their rows.
+void add_terminal_names(const Plan& plan, ZoneConfig& zone) {
+  std::set<TerminalId> named_ids;
+  for (const auto& members : {std::span(zone.terminals), std::span(zone.breakers)}) {
+    for (const ZoneTerminal& member : members) {
+      const PlanTerminal& terminal = get_terminal(plan, member.terminal);
+      if (terminal.switch_index && named_ids.insert(member.terminal).second) {
+        get_or_create(zone.terminal_names).push_back({member.terminal, terminal.config.name});
+      }
+    }
   }
 }
 
@@ -151,7 +164,8 @@ void add_terminals_and_zones(Plan& plan, const std::vector<AreaId>& branch_owner
   add_zone_terminals(plan);
   add_breaker_failure_zones(plan);
   plan.substation_zones.resize(plan.grid.substations.size());
-  for (const ZoneConfig& zone : plan.zones) {
+  for (ZoneConfig& zone : plan.zones) {
+    add_terminal_names(plan, zone);
     register_zone(plan, zone);
   }
 }

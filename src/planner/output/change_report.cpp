@@ -5,6 +5,7 @@
 
 #include "config/toml_writer.hpp"
 #include "core/measurement_layout.hpp"
+#include "planner/output/ct_polarity.hpp"
 #include "planner/revision/rollout_order.hpp"
 
 namespace wabp {
@@ -177,6 +178,13 @@ class ChangeReport {
     }
     if (config == nullptr || old_config == nullptr) {
       return;
+    }
+    for (const MovedCt& ct : list_moved_cts(plan_, old_config->substation, config->substation)) {
+      if (ct.is_reversed) {
+        add_line(R"(changed: terminal "{}": positive direction; the scale of its inputs is negated)", ct.name);
+      } else {
+        add_line(R"(to do: {}: check the polarity of "{}", which is on another bus)", config->substation.name, ct.name);
+      }
     }
     const std::vector<TerminalConfig>& terminals = config->substation.terminals;
     for (TerminalConfig old_terminal : old_config->substation.terminals) {

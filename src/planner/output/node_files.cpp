@@ -13,6 +13,7 @@
 #include "grid/input_file.hpp"
 #include "planner/deployed_config.hpp"
 #include "planner/node_config.hpp"
+#include "planner/output/ct_polarity.hpp"
 #include "planner/output/site_settings.hpp"
 #include "planner/output/source_flags.hpp"
 #include "planner/partition/parallel_shards.hpp"
@@ -159,6 +160,7 @@ NodeFileUpdate::NodeFileUpdate(const Plan& plan, const ExistingNodes& existing, 
     const auto* old_config = node != nullptr ? &std::get<SubstationDaemonConfig>(node->config) : nullptr;
     if (old_config != nullptr) {
       copy_site_settings(*old_config, config);
+      keep_ct_polarities(plan_, old_config->substation, config);
     } else {
       config.equipment.simulated = {.distributor_address = std::string(kPlaceholderDistributorAddress)};
     }

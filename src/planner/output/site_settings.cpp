@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "config/toml_traits.hpp"
 
@@ -21,32 +22,49 @@ void copy_host_settings(const Config& existing, Config& config) {
 }
 
 template <class Item>
-void add_new_names(const std::vector<Item>& old_items, const std::vector<Item>& items, NewNames& names) {
+NewNames find_new_names(const std::vector<Item>& old_items, const std::vector<Item>& items) {
+  NewNames names;
   for (const Item& old_item : old_items) {
     if (const auto item = std::ranges::find(items, old_item.id, &Item::id); item != items.end()) {
       names[old_item.name] = item->name;
     }
   }
+  return names;
 }
 
-/// Replaces the names of buses and terminals in `value`, which is under the key `key`.
+/// A disconnector is known by its index at a terminal that keeps its id.
+NewNames find_new_disconnector_names(const SubstationConfig& existing, const SubstationConfig& config) {
+  NewNames names;
+  for (const TerminalConfig& old_terminal : existing.terminals) {
+    const auto terminal = std::ranges::find(config.terminals, old_terminal.id, &TerminalConfig::id);
+    if (terminal != config.terminals.end() && terminal->disconnectors && old_terminal.disconnectors &&
+        terminal->disconnectors->size() == old_terminal.disconnectors->size()) {
+      for (std::size_t index = 0; index < terminal->disconnectors->size(); ++index) {
+        names[(*old_terminal.disconnectors)[index].name] = (*terminal->disconnectors)[index].name;
+      }
+    }
+  }
+  return names;
+}
+
+/// Replaces the names under any of `keys` in `value`, which is under the key `key`.
 template <class T>
-void replace_names(const NewNames& names, std::string_view key, T& value) {
+void replace_names(const NewNames& names, const std::set<std::string_view>& keys, std::string_view key, T& value) {
   if constexpr (std::is_same_v<T, std::string>) {
-    if ((key == "bus" || key == "terminal" || key == "terminals" || key == "unmetered_feeders") &&
-        names.contains(value)) {
+    if (keys.contains(key) && names.contains(value)) {
       value = names.at(value);
     }
   } else if constexpr (TomlOptional<T>) {
     if (value) {
-      replace_names(names, key, *value);
+      replace_names(names, keys, key, *value);
     }
   } else if constexpr (TomlArray<T>) {
     for (auto& item : value) {
-      replace_names(names, key, item);
+      replace_names(names, keys, key, item);
     }
   } else if constexpr (TomlStruct<T>) {
-    for_each_toml_member(value, [&](const std::string& name, auto& member) { replace_names(names, name, member); });
+    for_each_toml_member(value,
+                         [&](const std::string& name, auto& member) { replace_names(names, keys, name, member); });
   }
 }
 
@@ -84,15 +102,20 @@ void copy_site_settings(const SubstationDaemonConfig& existing, SubstationDaemon
   if (auto& trips = config.equipment.goose_trips;
       trips && trips->terminals.empty() &&
       !std::ranges::equal(old_terminals, config.substation.terminals, {}, &TerminalConfig::id, &TerminalConfig::id)) {
-    std::ranges::transform(old_terminals, std::back_inserter(trips->terminals), &TerminalConfig::name);
+    for (const TerminalConfig& terminal : old_terminals) {
+      if (!terminal.opposite_of) {
+        trips->terminals.push_back(terminal.name);
+      }
+    }
   }
-  NewNames names;
-  add_new_names(existing.substation.buses, config.substation.buses, names);
-  add_new_names(old_terminals, config.substation.terminals, names);
+  const NewNames names = find_new_names(old_terminals, config.substation.terminals);
   if (config.equipment.goose_trips) {
     update_spare_booleans(existing.substation, config.substation, names, config.equipment.goose_trips->terminals);
   }
-  replace_names(names, "", config.equipment);
+  replace_names(names, {"terminal", "terminals", "unmetered_feeders"}, "", config.equipment);
+  replace_names(find_new_names(existing.substation.buses, config.substation.buses), {"bus"}, "", config.equipment);
+  replace_names(find_new_disconnector_names(existing.substation, config.substation), {"disconnector"}, "",
+                config.equipment);
 }
 
 }  // namespace wabp

@@ -222,12 +222,11 @@ ElementMatching match_elements(const Plan& previous, const GridModel& grid, cons
         rename_identity(registry.branches, &BranchIdentity::zone, ids.zones[index], name).is_declared =
             renames.contains(previous.grid.branches[index].name);
       });
-  matching.switches =
-      matcher.match_names(previous.grid.switches, grid.switches, [&](std::size_t index, const std::string& name) {
-        if (ids.breakers.contains(index)) {
-          rename_breaker(*registry.breakers, ids.breakers.at(index), name);
-        }
-      });
+  matcher.match_names(previous.grid.switches, grid.switches, [&](std::size_t index, const std::string& name) {
+    if (ids.breakers.contains(index)) {
+      rename_breaker(*registry.breakers, ids.breakers.at(index), name);
+    }
+  });
   matcher.check_renames_used();
   return matching;
 }

@@ -24,10 +24,9 @@ NameIndices index_names(const std::vector<Element>& elements) {
 struct ElementMatching {
   /// The plan's registry, with the new names.
   IdRegistry registry;
-  /// For each substation, branch and switch of the plan, its index in the new grid unless it is gone.
+  /// For each substation and each branch of the plan, its index in the new grid unless it is gone.
   std::vector<std::optional<SubstationIndex>> substations;
   std::vector<std::optional<BranchIndex>> branches;
-  std::vector<std::optional<SwitchIndex>> switches;
 };
 
 /// Matches elements by name, in any letter case and Unicode form. A bus or branch whose name contains that of one of
