@@ -6,6 +6,8 @@
  * state. Then the network heals, although one master may stay dead, and one witness may stay dead or report the
  * largest epoch for ever.
  *
+ * With MAX_GRANT_LENGTH above 2, the masters request any length up to that, anew in each of the first rounds.
+ *
  * With UNEQUAL_LEADS, the epochs of one master are three rounds ahead, which no other node learns. Only exclusion holds.
  *
  * Each SKIP_ macro removes one rule and must make an assertion fail.
@@ -18,6 +20,9 @@
 #define RECOVERY_ROUNDS 10
 #define LAST_ROUND (FAILURE_ROUNDS + RECOVERY_ROUNDS + 2)
 #define GRANT_LENGTH 2
+#ifndef MAX_GRANT_LENGTH
+#define MAX_GRANT_LENGTH GRANT_LENGTH
+#endif
 #define BID_TIMEOUT 2
 #define VACANCY_TIMEOUT 4
 #define NO_MASTER 2
@@ -37,13 +42,14 @@ typedef Witness {
   byte vacant_rounds;
   byte quarantined_until;
   /* What any substation may have received: for each round from now and each master, the epoch that can start. */
-  byte announced[2 * GRANT_LENGTH]
+  byte announced[2 * MAX_GRANT_LENGTH]
 }
 typedef Master { byte epoch; byte granted_until; bool is_bidding; Grant answers[3] }
 
 Witness witnesses[3];
 Master masters[2];
 byte now = 1;
+byte requested_length;
 byte failure_budget = FAILURE_BUDGET;
 byte dead_master = NO_MASTER;
 bool is_witness_dead, is_witness_faulty;
@@ -84,8 +90,10 @@ inline set_bid(target, new_epoch, new_holds_authority, new_time_to_live) {
 inline restart_witness() {
 #ifdef SKIP_QUARANTINE
   WITNESS.quarantined_until = now;
-#else
+#elif defined(SKIP_LONGEST_QUARANTINE)
   WITNESS.quarantined_until = now + GRANT_LENGTH - 1;
+#else
+  WITNESS.quarantined_until = now + MAX_GRANT_LENGTH - 1;
 #endif
   SET_GRANT(WITNESS.grant, 0, 0, 0, MAKE_EPOCH(WITNESS.quarantined_until, 0));
 #if defined(SKIP_EPOCH_FLOOR) || defined(SKIP_QUARANTINE)
@@ -114,20 +122,24 @@ inline update_grant(extension) {
 #define BID WITNESS.bids[selected]
   if
   :: IS_BIDDING(selected) && BID.epoch == WITNESS.grant.epoch ->
+#ifdef SKIP_MONOTONIC_END
      WITNESS.grant.until = (BID.time_to_live == BID_TIMEOUT -> now + extension : WITNESS.grant.until);
+#else
+     WITNESS.grant.until = MAX(WITNESS.grant.until, (BID.time_to_live == BID_TIMEOUT -> now + extension : 0));
+#endif
      WITNESS.is_confirmed = WITNESS.is_confirmed || (IS_CLAIMING(selected) && WITNESS.grant.from <= now)
-  :: IS_BIDDING(selected) && BID.epoch != WITNESS.grant.epoch &&
+  :: IS_BIDDING(selected) && BID.epoch != WITNESS.grant.epoch && WITNESS.grant.until <= now + requested_length &&
      (BID.epoch >= WITNESS.grant.highest_epoch || BID.holds_authority) ->
      WITNESS.vacant_rounds = (selected == GRANTEE -> WITNESS.vacant_rounds : 0);
      WITNESS.is_confirmed = false;
 #ifdef SKIP_GRANT_EXPIRY
      WITNESS.grant.until = now;
 #endif
-     SET_GRANT(WITNESS.grant, BID.epoch, MAX(WITNESS.grant.until, now), now + GRANT_LENGTH,
+     SET_GRANT(WITNESS.grant, BID.epoch, MAX(WITNESS.grant.until, now), now + requested_length,
                MAX(WITNESS.grant.highest_epoch, BID.epoch))
   :: else
   fi;
-  for (offset : 0 .. GRANT_LENGTH - 1) {
+  for (offset : 0 .. MAX_GRANT_LENGTH - 1) {
     if
     :: WITNESS.grant.from <= now + offset && now + offset < WITNESS.grant.until &&
        (WITNESS.grant.highest_epoch <= WITNESS.grant.epoch || WITNESS.is_confirmed) ->
@@ -153,9 +165,9 @@ inline run_witness() {
     fi
   }
   if
-  :: d_step { select_master(); update_grant(GRANT_LENGTH) }
+  :: d_step { select_master(); update_grant(requested_length) }
   :: inject_failure(); d_step { select_master(); update_grant(GRANT_LENGTH - 1) }
-  :: inject_failure(); d_step { selected = 1 - GRANTEE; update_grant(GRANT_LENGTH) }
+  :: inject_failure(); d_step { selected = 1 - GRANTEE; update_grant(requested_length) }
   fi;
   for (m : 0 .. 1) {
     if
@@ -232,8 +244,10 @@ inline advance_time() {
       :: WITNESS.bids[m].time_to_live > 1 -> WITNESS.bids[m].time_to_live--
       :: else -> set_bid(WITNESS.bids[m], 0, false, 0)
       fi;
-      WITNESS.announced[m] = WITNESS.announced[2 + m];
-      WITNESS.announced[2 + m] = 0;
+      for (offset : 1 .. MAX_GRANT_LENGTH - 1) {
+        WITNESS.announced[2 * offset - 2 + m] = WITNESS.announced[2 * offset + m]
+      }
+      WITNESS.announced[2 * MAX_GRANT_LENGTH - 2 + m] = 0;
       SET_GRANT(MASTER.answers[w], 0, 0, 0, 0);
       is_paused[m] = false
     }
@@ -241,6 +255,7 @@ inline advance_time() {
   }
   w = 0;
   m = 0;
+  requested_length = 0;
   now++
 }
 
@@ -279,6 +294,11 @@ init {
   :: now > LAST_ROUND -> break
   :: atomic {
        now <= LAST_ROUND ->
+       if
+       :: requested_length = GRANT_LENGTH
+       :: MAX_GRANT_LENGTH > GRANT_LENGTH && now <= FAILURE_ROUNDS ->
+          select (requested_length : (GRANT_LENGTH + 1) .. MAX_GRANT_LENGTH)
+       fi;
        inject_node_failures();
        for (w : 0 .. 2) {
          if

@@ -24,6 +24,11 @@ foreach(rule REVOCATION_LIMIT GRANT_LIMIT SILENCE_QUARANTINE)
 endforeach()
 add_negative_control(replaced_process REACH_TAKEOVER is_reached)
 
+add_test(NAME spec.grants.variable_lengths
+         COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DMAX_GRANT_LENGTH=4 -DFAILURE_BUDGET=1)
+foreach(rule LONGEST_QUARANTINE MONOTONIC_END)
+  add_negative_control(grants SKIP_${rule} has_two_holders -DMAX_GRANT_LENGTH=4 -DFAILURE_BUDGET=2)
+endforeach()
 add_test(NAME spec.grants.unequal_leads
          COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DUNEQUAL_LEADS -DFAILURE_BUDGET=2)
 add_test(NAME spec.epoch_lead COMMAND ${spec_directory}/check.sh ${spec_directory}/epoch_lead.pml)
