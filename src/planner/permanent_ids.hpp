@@ -4,6 +4,7 @@
 #include <boost/describe/class.hpp>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 

@@ -1,2 +1,2 @@
 wabp_add_library(area_harness wabp_master wabp_planner wabp_power wabp_replacement wabp_replication wabp_scenario wabp_substation)
-target_include_directories(wabp_area_harness PUBLIC ..)
+target_include_directories(wabp_area_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
