@@ -16,7 +16,7 @@ Record = dict[str, Any]
 
 BASE_VA = 100e6
 FREQUENCY_HZ = 50
-BUS_KV = [380, 380, 380, 220, 220, 220, 110, 110, 20, 110]
+BUS_KV = [380, 380, 380, 220, 220, 220, 110, 110, 20, 110, 30, 110, 20]
 FAULT_CODES = {
     "abc": (pgm.FaultType.three_phase, pgm.FaultPhase.abc),
     "ag": (pgm.FaultType.single_phase_to_ground, pgm.FaultPhase.a),
@@ -46,6 +46,15 @@ def make_transformer(buses: list[int], windings: tuple[str, str], clock_number: 
             "from_winding": windings[0], "to_winding": windings[1], "clock_number": clock_number}
 
 
+def make_three_winding_transformer(buses: list[int], windings: tuple[str, str, str], clock_numbers: tuple[int, int],
+                                   reactances: tuple[float, float, float]) -> Record:
+    """`reactances` are those of the star equivalent's arms."""
+    sections = [{key: [reactance / 40, reactance] for key in ("impedance_pu", "zero_sequence_impedance_pu")}
+                for reactance in reactances]
+    return {**make_transformer(buses, windings[:2], clock_numbers[0], 1.0), "sections": sections,
+            "third_winding": {"winding": windings[2], "clock_number": clock_numbers[1], "rating_mva": 0}}
+
+
 def make_source(bus: int, reactance: float) -> Record:
     return {"bus": bus, "subtransient_impedance_pu": [reactance / 20, reactance],
             "zero_sequence_impedance_pu": [reactance / 40, reactance / 2]}
@@ -63,6 +72,9 @@ BRANCHES = [
     make_transformer([5, 6], ("delta", "grounded_wye"), 11, 1.05),
     make_transformer([2, 8], ("grounded_wye", "delta"), 5, 0.975),
     make_transformer([4, 9], ("grounded_wye", "grounded_wye"), 6, 1.0),
+    make_three_winding_transformer([0, 5, 10], ("grounded_wye", "grounded_wye", "delta"), (0, 11),
+                                   (0.03, -0.004, 0.09)),
+    make_three_winding_transformer([3, 12, 11], ("grounded_wye", "delta", "grounded_wye"), (5, 6), (0.05, 0.07, 0.01)),
 ]
 SOURCES = [make_source(0, 0.008), make_source(2, 0.03), make_source(4, 0.05)]
 
@@ -85,6 +97,8 @@ class ReferenceNetwork:
             statuses = [int(case.get("open_end") != [index, end]) for end in range(len(branch["buses"]))]
             if branch["kind"] == "line":
                 self.add_line(index, statuses)
+            elif "third_winding" in branch:
+                self.add_three_winding_transformer(branch, statuses)
             else:
                 self.add_transformer(branch, statuses)
         for fault in case["faults"]:
@@ -132,6 +146,22 @@ class ReferenceNetwork:
             tap_side=0, tap_pos=0, tap_min=0, tap_max=0, tap_size=0)
         self.terminals += [("transformer", identifier, "from"), ("transformer", identifier, "to")]
 
+    def add_three_winding_transformer(self, branch: Record, statuses: list[int]) -> None:
+        third = branch["third_winding"]
+        attributes: Record = {"clock_12": branch["clock_number"], "clock_13": third["clock_number"]}
+        windings = (branch["from_winding"], branch["to_winding"], third["winding"])
+        for side, (bus, status, winding) in enumerate(zip(branch["buses"], statuses, windings), start=1):
+            attributes |= {f"node_{side}": bus, f"status_{side}": status, f"u{side}": BUS_KV[bus] * 1e3,
+                           f"sn_{side}": BASE_VA, f"winding_{side}": WINDINGS[winding]}
+        arms = [complex(*section["impedance_pu"]) for section in branch["sections"]]
+        for first, second in itertools.combinations(range(3), 2):
+            impedance = arms[first] + arms[second]
+            attributes |= {f"uk_{first + 1}{second + 1}": abs(impedance),
+                           f"pk_{first + 1}{second + 1}": impedance.real * BASE_VA}
+        identifier = self.add_component("three_winding_transformer", **attributes, i0=0, p0=0, tap_side=0, tap_pos=0,
+                                        tap_min=0, tap_max=0, tap_size=0)
+        self.terminals += [("three_winding_transformer", identifier, side) for side in "123"]
+
     def compute_terminal_currents(self) -> list[list[list[float]]]:
         """Returns the real and imaginary part, in per unit, of each phase current of each branch end."""
         dataset = {kind: pgm.initialize_array("input", kind, len(rows)) for kind, rows in self.components.items()}
@@ -159,9 +189,14 @@ def make_cases() -> list[Record]:
         {"faults": [{"branch": 6, "position": 0.8}]},
         {"faults": [{"branch": 2, "position": 0.7}], "open_end": [2, 1]},
         {"faults": [{"branch": 1, "position": 0.6}, {"branch": 5, "position": 0.3}, {"bus": 7}]},
+        {"faults": [{"bus": 11}]},
+        {"faults": [{"bus": 5}], "open_end": [11, 0]},
     ]
-    return [{"type": fault_type, "resistance_ohm": resistance, **situation}
-            for situation in situations for fault_type in FAULT_CODES for resistance in (0, 20)]
+    cases = [{"type": fault_type, "resistance_ohm": resistance, **situation}
+             for situation in situations for fault_type in FAULT_CODES for resistance in (0, 20)]
+    # A delta winding feeds no fault to ground.
+    return cases + [{"type": fault_type, "resistance_ohm": 0, "faults": [{"bus": bus}]}
+                    for bus in (10, 12) for fault_type in ("abc", "bc")]
 
 
 def main() -> None:

@@ -71,7 +71,13 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
 void check_reported_outcome(const RunAnalysis& analysis, const WindowHistory& history, const OutcomeEntry& outcome,
                             Report& report) {
   const ZoneConfig& zone = analysis.get_zone(outcome.window.zone);
-  const SubstationSet targets = get_substations(zone.breakers);
+  // An open disconnector keeps some of the zone's breakers out of a decision.
+  std::vector<ZoneTerminal> breakers = zone.breakers;
+  std::erase_if(breakers, [&](const ZoneTerminal& breaker) {
+    return !history.decisions.empty() &&
+           !std::ranges::binary_search(history.decisions.front().breakers, breaker.terminal);
+  });
+  const SubstationSet targets = get_substations(breakers);
   const TimeSpan command_span{outcome.window.start, outcome.window.start + zone.settings.trip_delay +
                                                         analysis.get_area(zone.area).timing.window_length};
   const auto has_executed = [&](NodeId substation) {

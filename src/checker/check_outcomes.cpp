@@ -87,13 +87,14 @@ class OutcomeCheck {
   /// The stage is due if wabp tripped the stuck, closed breaker, the fault outlasted its timer, and its substation
   /// could tell.
   bool is_breaker_failure_due(const Demand& demand) const {
-    const TerminalId breaker = analysis_.get_zone(demand.zone).terminals.at(0).terminal;
+    const TerminalId breaker = analysis_.get_failed_breaker(analysis_.get_zone(demand.zone));
     const Timestamp latest_trip = demand.span.until - MeasurementSettings{}.breaker_failure_timeout - kReportTime;
     const auto trip = trips_.lower_bound({breaker, demand.span.from});
     const InjectedFault& fault = analysis_.record.grid.faults[demand.fault_index];
     // The grid simulator frees the breaker after the first period.
     const bool was_stuck_closed =
-        std::ranges::count(fault.necessary_breakers, breaker) > 0 && demand.span.from <= fault.periods.front().from;
+        std::ranges::count(report_.faults[demand.fault_index].necessary_breakers, breaker) > 0 &&
+        demand.span.from <= fault.periods.front().from;
     return was_stuck_closed && trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
            has_carried_current(breaker,
                                {trip->second + MeasurementSettings{}.breaker_failure_timeout, demand.span.until}) &&
@@ -155,7 +156,7 @@ class OutcomeCheck {
   }
 
   FaultReport compute_result(const Demand& demand) const {
-    FaultReport result{.area = analysis_.get_zone(demand.zone).area};
+    FaultReport result{.area = analysis_.get_zone(demand.zone).area, .necessary_breakers = demand.necessary_breakers};
     const auto window = std::ranges::max_element(demand.windows, {}, [](const IndexedWindow* candidate) {
       return std::pair(candidate->second.executions.size(), candidate->second.decisions.size());
     });

@@ -22,7 +22,7 @@ void report_late_signals(const RunAnalysis& analysis, std::span<const LateTripSi
 /// Returns whether `window` is the breaker-failure stage that `late` demanded of a correct substation.
 bool is_caused_by(const RunAnalysis& analysis, const Window& window, const LateTripSignal& late) {
   const ZoneConfig& zone = analysis.get_zone(window.zone);
-  if (zone.kind != ZoneKind::breaker_failure || zone.terminals.at(0).terminal != late.signal.breaker) {
+  if (zone.kind != ZoneKind::breaker_failure || analysis.get_failed_breaker(zone) != late.signal.breaker) {
     return false;
   }
   const Duration tolerance = 2ms + analysis.get_host_clock_tolerance(zone.id);
@@ -52,8 +52,8 @@ void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window
   }
 }
 
-void check_breaker_set(const RunAnalysis& analysis, const Window& window, const CommandResult& execution,
-                       Report& report) {
+void check_zone_membership(const RunAnalysis& analysis, const Window& window, const CommandResult& execution,
+                           Report& report) {
   for (const TerminalId breaker : execution.logged->breakers) {
     if (std::ranges::count(analysis.get_zone(window.zone).breakers, breaker, &ZoneTerminal::terminal) == 0) {
       add_violation(report, Promise::p6, "{} with breaker {}, which is not in that zone",
@@ -74,7 +74,7 @@ void check_selectivity(const RunAnalysis& analysis, Report& report) {
   for (const auto& [window, history] : analysis.windows) {
     for (const CommandResult& execution : history.executions) {
       if (execution.logged) {
-        check_breaker_set(analysis, window, execution, report);
+        check_zone_membership(analysis, window, execution, report);
       }
     }
   }

@@ -178,8 +178,8 @@ bool FeasibilityJudge::can_detect_breaker_failure(const Demand& demand) const {
   const ZoneConfig& zone = analysis_.get_zone(demand.zone);
   const ZoneTerminal& breaker = zone.terminals.at(0);
   const auto is_ct_open = [&](const InstrumentFailure& failure) {
-    return failure.terminal == breaker.terminal && failure.kind == "ct_open" && failure.from <= demand.span.until &&
-           failure.until.value_or(kNever) >= demand.span.from;
+    return failure.terminal == analysis_.get_failed_breaker(zone) && failure.kind == "ct_open" &&
+           failure.from <= demand.span.until && failure.until.value_or(kNever) >= demand.span.from;
   };
   return !analysis_.get_timeline(breaker.substation).is_down(demand.span) &&
          std::ranges::none_of(analysis_.record.grid.instrument_failures, is_ct_open);
@@ -212,7 +212,9 @@ std::string FeasibilityJudge::find_instrument_failure(const ZoneConfig& zone, No
   }
   for (const InstrumentFailure& failure : analysis_.record.grid.instrument_failures) {
     const auto shares_bus = [&](const ZoneTerminal& member) {
-      return bus_zones_.at(to_underlying(member.terminal)) == bus_zones_.at(to_underlying(failure.terminal));
+      const std::optional<ZoneId> bus_zone = bus_zones_.at(to_underlying(member.terminal));
+      return analysis_.get_breaker(member.terminal) == failure.terminal ||
+             (bus_zone && bus_zone == bus_zones_.at(to_underlying(failure.terminal)));
     };
     const bool is_needed =
         (zone.kind == ZoneKind::bus || failure.kind != "vt_fuse") && std::ranges::any_of(zone.terminals, shares_bus);

@@ -66,7 +66,7 @@ class FeasibilityJudge {
 
   const RunAnalysis& analysis_;
   /// By TerminalId.
-  std::vector<ZoneId> bus_zones_;
+  std::vector<std::optional<ZoneId>> bus_zones_;
   /// The witness sets of each area, by the time of their first grant.
   std::map<AreaId, std::map<Timestamp, const WitnessSet*>> witness_sets_;
 };

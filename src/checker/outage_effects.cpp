@@ -69,14 +69,15 @@ bool is_caused_by_feed_outage(const RunAnalysis& facts, const Window& window) {
   // After a timely signal the breaker opened, whatever the substation was able to measure.
   const std::vector<LateTripSignal> late_signals = find_late_trip_signals(facts.record);
   const auto is_cause = [&](const TripSignal& signal) {
-    return signal.breaker == zone.terminals[0].terminal &&
+    return signal.breaker == facts.get_failed_breaker(zone) &&
            timer_span.widen_by(kFilterMemory, 0s).contains(signal.sent_at);
   };
   const auto has_started_timer = [&](const IndexedWindow& other) {
     const CommandResult* execution = other.second.find_execution(zone.terminals[0].substation);
     return other.first != window && execution != nullptr &&
            timer_span.widen_by(kFilterMemory, 0s).contains(execution->true_time) &&
-           std::ranges::count(facts.get_zone(other.first.zone).breakers, zone.terminals[0]) > 0;
+           std::ranges::count(facts.get_zone(other.first.zone).breakers, facts.get_failed_breaker(zone),
+                              &ZoneTerminal::terminal) > 0;
   };
   return std::ranges::any_of(facts.windows, has_started_timer) &&
          std::ranges::count_if(facts.record.trip_signals, is_cause) ==

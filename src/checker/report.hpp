@@ -70,6 +70,7 @@ struct FaultReport {
   /// Set if an operator's block or shadow mode kept a breaker closed.
   std::optional<Verdict> inhibition;
   std::vector<NodeId> missing_substations;
+  std::vector<TerminalId> necessary_breakers;
   /// Including those of a breaker-failure stage.
   std::vector<TerminalId> tripped_breakers;
   /// For a late or refused fault: the injected condition that did not allow it on time. Empty if there was none.

@@ -92,7 +92,7 @@ ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, co
           {"missing_substations", convert_items(result.missing_substations, get_node_name)},
           {"miss_cause", result.miss_cause.empty() ? ReportJson() : ReportJson(result.miss_cause)},
           {"miss_stage", convert_optional(result.miss_stage, get_name<MissStage>)},
-          {"necessary_breakers", convert_items(fault.necessary_breakers, get_terminal_name)},
+          {"necessary_breakers", convert_items(result.necessary_breakers, get_terminal_name)},
           {"tripped_breakers", convert_items(result.tripped_breakers, get_terminal_name)},
           {"stuck_breaker", convert_optional(fault.stuck_breaker, get_terminal_name)},
           {"cleared_by", get_name(period.cleared_by)},

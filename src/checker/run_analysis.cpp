@@ -5,32 +5,54 @@
 namespace wabp {
 namespace {
 
-void add_fault_demands(const RunFacts& facts, std::size_t fault_index, std::vector<Demand>& demands) {
+std::vector<TerminalId> find_necessary_breakers(const PlantHistory& plant, const InjectedFault& fault) {
+  if (!plant.has_model()) {
+    return fault.necessary_breakers;
+  }
+  const Timestamp inception = fault.periods.at(0).from;
+  std::vector<TerminalId> breakers = plant.find_region(fault.element.value(), inception).breakers;
+  std::erase_if(breakers, [&](TerminalId breaker) { return !plant.is_breaker_closed(breaker, inception); });
+  return breakers;
+}
+
+void add_fault_demands(const RunFacts& facts, const PlantHistory& plant, std::size_t fault_index,
+                       std::vector<Demand>& demands) {
   const InjectedFault& fault = facts.record.grid.faults[fault_index];
   for (const FaultPeriod& period : fault.periods) {
     demands.push_back({fault_index,
                        &period == &fault.periods.front() ? DemandKind::fault : DemandKind::reclose,
                        fault.zone,
                        {period.from, period.until.value_or(std::max(period.from, facts.description.ended_at))},
-                       fault.necessary_breakers,
+                       find_necessary_breakers(plant, fault),
                        fault.is_detectable && period.is_detectable,
                        period.masked_duration});
   }
 }
 
 /// The demand spans the whole fault period: its start depends on a timer in the substation.
-Demand make_breaker_failure_demand(const Demand& demand, const ZoneConfig& zone) {
+Demand make_breaker_failure_demand(const PlantHistory& plant, const Demand& demand, TerminalId stuck_breaker,
+                                   const ZoneConfig& zone) {
   std::vector<TerminalId> further_breakers;
-  for (const ZoneTerminal& breaker : zone.breakers) {
-    if (std::ranges::count(demand.necessary_breakers, breaker.terminal) == 0) {
-      further_breakers.push_back(breaker.terminal);
-    }
+  if (plant.has_model()) {
+    further_breakers = plant.find_failure_region(stuck_breaker, demand.span.from).breakers;
+  } else {
+    std::ranges::transform(zone.breakers, std::back_inserter(further_breakers), &ZoneTerminal::terminal);
   }
+  std::erase_if(further_breakers,
+                [&](TerminalId breaker) { return std::ranges::count(demand.necessary_breakers, breaker) > 0; });
   return {demand.fault_index, DemandKind::breaker_failure, zone.id, demand.span,
           further_breakers,   demand.is_detectable};
 }
 
-std::vector<Demand> make_demands(const RunFacts& facts) {
+/// A breaker between two elements has a terminal and a breaker-failure zone for each of them.
+TerminalId find_stuck_terminal(const RunFacts& facts, const InjectedFault& fault) {
+  const std::vector<ZoneTerminal>& members = facts.get_zone(fault.zone).terminals;
+  const auto member = std::ranges::find(members, fault.stuck_breaker,
+                                        [&](const ZoneTerminal& other) { return facts.get_breaker(other.terminal); });
+  return member != members.end() ? member->terminal : fault.stuck_breaker.value();
+}
+
+std::vector<Demand> make_demands(const RunFacts& facts, const PlantHistory& plant) {
   std::map<TerminalId, const ZoneConfig*> breaker_failure_zones;
   for (const ZoneConfig& zone : facts.description.topology.zones) {
     if (zone.kind == ZoneKind::breaker_failure) {
@@ -40,11 +62,12 @@ std::vector<Demand> make_demands(const RunFacts& facts) {
   std::vector<Demand> demands;
   for (std::size_t fault_index = 0; fault_index < facts.record.grid.faults.size(); ++fault_index) {
     const std::size_t first_index = demands.size();
-    add_fault_demands(facts, fault_index, demands);
+    add_fault_demands(facts, plant, fault_index, demands);
     const InjectedFault& fault = facts.record.grid.faults[fault_index];
     if (fault.stuck_breaker && breaker_failure_zones.contains(*fault.stuck_breaker)) {
+      const ZoneConfig& zone = *breaker_failure_zones.at(find_stuck_terminal(facts, fault));
       for (std::size_t index = first_index; index < first_index + fault.periods.size(); ++index) {
-        demands.push_back(make_breaker_failure_demand(demands[index], *breaker_failure_zones[*fault.stuck_breaker]));
+        demands.push_back(make_breaker_failure_demand(plant, demands[index], *fault.stuck_breaker, zone));
       }
     }
   }
@@ -140,7 +163,8 @@ RunAnalysis::RunAnalysis(const RunRecord& run_record)
       frames(record.traffic),
       tenures(build_tenure_index(record.traffic, description.topology.areas)),
       held_times(compute_held_times(*this, tenures)),
-      demands(make_demands(*this)) {
+      plant(description.topology.plant, record.grid),
+      demands(make_demands(*this, plant)) {
   match_windows(*this);
 }
 

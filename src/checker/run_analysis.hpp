@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "checker/frame_index.hpp"
+#include "checker/plant_history.hpp"
 #include "checker/tenures.hpp"
 #include "checker/window_index.hpp"
 
@@ -39,6 +40,7 @@ struct RunAnalysis : RunFacts {
   TenureIndex tenures;
   /// The union of each master's tenures.
   std::map<NodeId, TimeSet> held_times;
+  PlantHistory plant;
   /// In the order of the faults. Each fault's first demand has the kind `fault`.
   std::vector<Demand> demands;
   /// Decided windows that belong to no demand.

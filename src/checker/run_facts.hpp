@@ -23,6 +23,13 @@ class RunFacts {
   const std::string& get_terminal_name(TerminalId terminal) const {
     return description.topology.terminal_names.at(to_underlying(terminal));
   }
+  /// Returns the breaker at the CT of `terminal`.
+  TerminalId get_breaker(TerminalId terminal) const {
+    const std::vector<TerminalId>& breakers = description.topology.terminal_breakers;
+    return breakers.empty() ? terminal : breakers.at(to_underlying(terminal));
+  }
+  /// Returns the breaker whose failure is the subject of `zone`.
+  TerminalId get_failed_breaker(const ZoneConfig& zone) const { return get_breaker(zone.terminals.at(0).terminal); }
   /// Returns the substation of a breaker.
   NodeId get_substation(TerminalId terminal) const { return terminal_substations_.at(to_underlying(terminal)); }
   /// False if the record of the node's host is missing, and with it the node's log and everything that it sent.

@@ -7,6 +7,7 @@
 #include "core/enum_names.hpp"
 #include "core/identifiers.hpp"
 #include "core/time.hpp"
+#include "record/node_breaker_model.hpp"
 
 namespace wabp {
 
@@ -29,7 +30,7 @@ struct FaultPeriod {
 /// The ground truth of one fault.
 struct InjectedFault {
   std::size_t event_index = 0;
-  /// The faulted element.
+  /// The zone that covers the faulted element.
   ZoneId zone{};
   /// The scenario's name for the fault, or empty.
   std::string name;
@@ -40,11 +41,13 @@ struct InjectedFault {
   double resistance_ohm = 0;
   /// The first starts at inception; each further one at a reclose onto the fault. Never empty.
   std::vector<FaultPeriod> periods;
-  /// The zone's breakers that were closed at inception.
+  /// The breakers around the element that were closed at inception. With `element`, the checker derives them itself.
   std::vector<TerminalId> necessary_breakers;
   std::optional<TerminalId> stuck_breaker;
   /// False if the fault current stayed under the documented pickup.
   bool is_detectable = true;
+  /// In Topology::plant. Absent in a record of release 0.6.0 or earlier.
+  std::optional<VertexIndex> element;
 };
 
 /// One trip signal, as the grid simulator received it. Includes trips of open and of stuck breakers.
@@ -58,7 +61,7 @@ struct BreakerOperation {
 
 struct InstrumentFailure {
   TerminalId terminal{};
-  /// "vt_fuse", "ct_open" or "ct_reversed".
+  /// "vt_fuse", "ct_open", "ct_reversed", or "wrong_position" of one of the terminal's disconnectors.
   std::string kind;
   Timestamp from;
   std::optional<Timestamp> until;
@@ -72,12 +75,13 @@ struct StuckBreakerGap {
   Timestamp until;
 };
 
-/// A change of the power flow that is not a fault: a swing, an overload, CT saturation or a breaker's movement.
+/// A change of the power flow that is not a fault: a swing, an overload, CT saturation or a switch's movement.
 struct GridDisturbance {
   Timestamp from;
   Timestamp until;
-  /// The breaker that moved. Every breaker is closed at first.
+  /// The breaker or disconnector that moved. Each is closed at first; a normally open one moves at the epoch of time.
   std::optional<TerminalId> breaker;
+  std::optional<ConnectionIndex> disconnector;
 };
 
 /// The grid simulator's part of a run record.

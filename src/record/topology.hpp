@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/config.hpp"
+#include "record/node_breaker_model.hpp"
 
 namespace wabp {
 
@@ -23,6 +24,10 @@ struct Topology {
   std::vector<std::string> terminal_names;
   /// In no particular order.
   std::vector<DirectedLink> links;
+  /// Both are empty in a record of release 0.6.0 or earlier, in which each terminal is a breaker.
+  NodeBreakerModel plant;
+  /// See TerminalConfig::get_breaker.
+  std::vector<TerminalId> terminal_breakers;
 };
 
 }  // namespace wabp

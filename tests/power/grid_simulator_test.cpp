@@ -85,6 +85,9 @@ double get_length_ms(const FaultPeriod& period) { return to_milliseconds(period.
 
 TEST(GridSimulatorTest, TripClearsEachKindOfElementAndItReturnsToService) {
   for_each_enumerator<FaultElement>([](FaultElement element) {
+    if (element == FaultElement::stub) {
+      return;  // Only the grids of station_test.cpp have one.
+    }
     SCOPED_TRACE(get_name(element));
     GridRun run({make_event(100ms, FaultAction{.element = element, .type = FaultType::abc, .name = "first"})});
     run.advance_to(125ms);

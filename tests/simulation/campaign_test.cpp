@@ -64,6 +64,12 @@ TEST(Campaign, GeneratesEveryAction) {
       }
     }
   }
+  // Only a grid with listed switches needs `switch`.
+  for (const GridEvent& event : make_grid_events(parse_scenario(generate_stations_scenario(1, {}, false), "s.toml"))) {
+    if (std::holds_alternative<SwitchAction>(event.action)) {
+      grid_actions.insert(event.action.index());
+    }
+  }
   EXPECT_EQ(grid_actions.size(), std::variant_size_v<GridAction>);
   EXPECT_EQ(node_actions.size(), 11);
   EXPECT_EQ(disk_modes.size(), 5);

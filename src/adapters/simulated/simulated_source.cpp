@@ -184,6 +184,7 @@ void SimulatedSource::fill_measurement(bool is_valid) {
     TerminalMeasurement& terminal = measurement_.terminals[instrument.get_channel_index() - vts_.size()];
     terminal.is_breaker_closed = taps_.empty() || instrument.get_state(taps_.front()).is_breaker_closed;
     if (!taps_.empty()) {
+      terminal.open_disconnectors = instrument.get_state(taps_.front()).open_disconnectors;
       core.advance_tick(history_, instrument.get_state(taps_.front()), measurement_.tick, clock_offset_);
     }
     CoreMeasurement& reading =

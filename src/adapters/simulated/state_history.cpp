@@ -21,7 +21,8 @@ bool is_step(const ChannelState& before, const ChannelState& after, double thres
       return true;
     }
   }
-  return before.is_breaker_closed != after.is_breaker_closed || before.ct_condition != after.ct_condition;
+  return before.is_breaker_closed != after.is_breaker_closed || before.open_disconnectors != after.open_disconnectors ||
+         before.ct_condition != after.ct_condition;
 }
 
 double get_max_offset_pu(const StationUpdate& update) {

@@ -43,6 +43,8 @@ struct ChannelState {
   /// At the start of the state. As in an inductive circuit, they keep a current continuous, until a breaker opens.
   std::array<std::int32_t, 3> dc_offsets{};
   std::optional<CtCondition> ct_condition;
+  /// See TerminalMeasurement.
+  std::uint8_t open_disconnectors = 0;
 
   /// In per unit.
   Phasor get_phasor(std::size_t phase) const {

@@ -4,17 +4,11 @@
 #include <future>
 #include <mutex>
 
+#include "testbed/campaign/scenario_builder.hpp"
 #include "testbed/simulation/simulation.hpp"
 
 namespace wabp {
 namespace {
-
-/// METIS keeps its random state in a global variable.
-Plan make_plan_exclusively(const Scenario& scenario) {
-  static std::mutex mutex;
-  const std::scoped_lock lock(mutex);
-  return make_plan(scenario);
-}
 
 std::string format_miss(const RunRecord& record, std::size_t fault_index, const FaultReport& fault) {
   const Duration at = record.grid.faults[fault_index].periods.front().from - record.description->started_at;

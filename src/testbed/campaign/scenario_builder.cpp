@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <cmath>
+#include <mutex>
 #include <sstream>
 
 namespace wabp {
@@ -15,11 +16,21 @@ constexpr int kTriggerTimeoutMs = 50;
 /// Writes the events last.
 std::string format_document(const toml::table& settings, const toml::array& events) {
   std::ostringstream text;
-  text << settings << "\n\n" << toml::table{{"event", events}} << '\n';
+  text << settings << "\n\n";
+  // An empty array would be written as a key of the last table.
+  if (!events.empty()) {
+    text << toml::table{{"event", events}} << '\n';
+  }
   return text.str();
 }
 
 }  // namespace
+
+Plan make_plan_exclusively(const Scenario& scenario) {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  return make_plan(scenario);
+}
 
 std::string add_ct_cores(const std::string& scenario_text, std::uint64_t seed, std::optional<double> one_core_percent) {
   constexpr std::array kOneCorePercents{0.0, 100.0, 25.0};

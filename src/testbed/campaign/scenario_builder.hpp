@@ -5,8 +5,12 @@
 
 #include "core/random.hpp"
 #include "testbed/campaign/campaign_scenarios.hpp"
+#include "testbed/scenario/scenario.hpp"
 
 namespace wabp {
+
+/// Calls make_plan() in one thread at a time, because METIS keeps its random state in a global variable.
+Plan make_plan_exclusively(const Scenario& scenario);
 
 /// Assembles the text of a random scenario file. Times are whole milliseconds.
 class ScenarioBuilder {

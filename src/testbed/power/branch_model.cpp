@@ -7,13 +7,21 @@
 namespace wabp {
 namespace {
 
-Complex compute_turns(const Branch& branch, Sequence sequence) {
+/// Clock numbers 2, 6 and 10 reverse the polarity of the windings; 4 and 8 only relabel the phases.
+bool reverses_polarity(int clock_number) { return clock_number % 4 == 2; }
+
+Complex compute_turns(const Branch& branch, std::size_t end_index, Sequence sequence) {
+  const EndWinding end = get_end_winding(branch, end_index);
   if (sequence == Sequence::zero) {
-    // Clock numbers 2, 6 and 10 reverse the polarity of the windings; 4 and 8 only relabel the phases.
-    return (branch.clock_number % 4 == 2 ? -1 : 1) / branch.ratio;
+    // The sections are in phase with the second winding. If that is a delta, only the first is a reference.
+    const bool is_reversed =
+        end_index == 2 && end.clock_number % 2 != 0
+            ? reverses_polarity(branch.clock_number) != reverses_polarity(branch.third_winding->clock_number)
+            : reverses_polarity(end.clock_number);
+    return (is_reversed ? -1 : 1) / end.ratio;
   }
-  const double shift = get_total_shift_degrees(branch) * boost::math::double_constants::degree;
-  return make_portable_polar(1 / branch.ratio, sequence == Sequence::positive ? -shift : shift);
+  const double shift = end.shift_degrees * boost::math::double_constants::degree;
+  return make_portable_polar(1 / end.ratio, sequence == Sequence::positive ? -shift : shift);
 }
 
 }  // namespace
@@ -25,15 +33,12 @@ BranchModel::BranchModel(const Branch& branch, Sequence sequence) {
     const BranchSection& section = branch.sections[is_tapped ? end_index : 0];
     const Complex impedance = is_zero_sequence ? section.zero_sequence_impedance_pu : section.impedance_pu;
     const Complex shunt{0, (is_zero_sequence ? section.zero_sequence_susceptance_pu : section.susceptance_pu) / 2};
-    arms_.push_back({branch.buses[end_index], is_tapped ? impedance : impedance / 2.0, shunt});
+    arms_.push_back({branch.buses[end_index], is_tapped ? impedance : impedance / 2.0, shunt,
+                     compute_turns(branch, end_index, sequence),
+                     is_zero_sequence ? get_end_winding(branch, end_index).winding : Winding::grounded_wye});
     if (is_tapped) {
       junction_shunt_ += shunt;
     }
-  }
-  arms_[0].turns = compute_turns(branch, sequence);
-  if (is_zero_sequence) {
-    arms_[0].winding = branch.from_winding;
-    arms_[1].winding = branch.to_winding;
   }
   for (std::size_t end_index = 0; end_index < arms_.size(); ++end_index) {
     set_end_closed(end_index, true);
@@ -113,6 +118,14 @@ Complex BranchModel::compute_internal_impedance(const BranchPoint& first, const 
   return impedance;
 }
 
+void add_switch_to_matrix(const Switch& device, Complex admittance, SparseLdu& matrix) {
+  for (const BusIndex row : device.buses) {
+    for (const BusIndex column : device.buses) {
+      matrix.add_to_entry(row, column, row == column ? admittance : -admittance);
+    }
+  }
+}
+
 SparseLdu make_bus_matrix(const GridModel& grid) {
   std::vector<SparseLdu::Edge> edges;
   for (const Branch& branch : grid.branches) {
@@ -121,6 +134,9 @@ SparseLdu make_bus_matrix(const GridModel& grid) {
         edges.emplace_back(branch.buses[first], branch.buses[second]);
       }
     }
+  }
+  for (const Switch& device : grid.switches) {
+    edges.emplace_back(device.buses[0], device.buses[1]);
   }
   return {grid.buses.size(), edges};
 }

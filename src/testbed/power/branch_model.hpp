@@ -12,6 +12,10 @@ inline constexpr std::size_t kMaxBranchEndCount = 4;
 /// Conductance to ground at every node, which keeps a de-energized or ungrounded island solvable.
 inline constexpr double kLeakagePu = 1e-5;
 
+/// Of a closed switch: 1.6 milliohm at 400 kV. It is the same for all, so that parallel paths through a station share a
+/// current in inverse proportion to their numbers of switches.
+inline constexpr Complex kSwitchAdmittancePu{0, -1e6};
+
 /// A point on the arm of a branch that leads to Branch::buses[end_index].
 struct BranchPoint {
   std::size_t end_index = 0;
@@ -67,6 +71,8 @@ class BranchModel {
   Complex junction_shunt_ = kLeakagePu;
   Complex junction_impedance_;
 };
+
+void add_switch_to_matrix(const Switch& device, Complex admittance, SparseLdu& matrix);
 
 /// Returns a zero matrix with the pattern of the bus admittance matrix.
 SparseLdu make_bus_matrix(const GridModel& grid);

@@ -20,10 +20,19 @@ struct IslandMember {
 
 std::vector<IslandMember> find_islands(const GridModel& grid) {
   std::vector<std::vector<std::pair<BusIndex, int>>> neighbors(grid.buses.size());
+  const auto add_neighbors = [&](BusIndex leading, BusIndex lagging, int clock_number) {
+    neighbors[leading].emplace_back(lagging, clock_number);
+    neighbors[lagging].emplace_back(leading, -clock_number);
+  };
   for (const Branch& branch : grid.branches) {
-    for (const BusIndex bus : std::span(branch.buses).subspan(1)) {
-      neighbors[branch.buses[0]].emplace_back(bus, branch.clock_number);
-      neighbors[bus].emplace_back(branch.buses[0], -branch.clock_number);
+    for (std::size_t index = 1; index < branch.buses.size(); ++index) {
+      add_neighbors(branch.buses[0], branch.buses[index],
+                    index == 2 && branch.third_winding ? branch.third_winding->clock_number : branch.clock_number);
+    }
+  }
+  for (const Switch& device : grid.switches) {
+    if (!device.is_normally_open) {
+      add_neighbors(device.buses[0], device.buses[1], 0);
     }
   }
   std::vector<IslandMember> members(grid.buses.size());
@@ -67,6 +76,17 @@ std::vector<Complex> compute_balanced_injections(const GridModel& grid, const st
   return injections;
 }
 
+/// Only the sign counts. A negative arm of a three-winding transformer can make one side of its delta equivalent
+/// negative.
+double compute_transfer_reactance(const Branch& branch, std::size_t first, std::size_t second) {
+  const auto get_reactance = [&](std::size_t index) { return branch.sections[index].impedance_pu.imag(); };
+  if (!branch.third_winding) {
+    return get_reactance(0);
+  }
+  return get_reactance(first) + get_reactance(second) +
+         get_reactance(first) * get_reactance(second) / get_reactance(3 - first - second);
+}
+
 /// Adds `branch` to the susceptance matrix, and its phase shift to `shift_injections`.
 void add_branch(const Branch& branch, SparseLdu& matrix, std::vector<Complex>& shift_injections) {
   const BranchModel model(branch, Sequence::positive);
@@ -75,8 +95,8 @@ void add_branch(const Branch& branch, SparseLdu& matrix, std::vector<Complex>& s
       if (row == column) {
         continue;
       }
-      const double susceptance =
-          std::copysign(std::abs(model.compute_admittance(row, column)), branch.sections[0].impedance_pu.imag());
+      const double susceptance = std::copysign(std::abs(model.compute_admittance(row, column)),
+                                               compute_transfer_reactance(branch, row, column));
       matrix.add_to_entry(branch.buses[row], branch.buses[row], susceptance);
       matrix.add_to_entry(branch.buses[row], branch.buses[column], -susceptance);
       shift_injections[branch.buses[row]] += (row == 0 ? 1 : -1) * susceptance * branch.phase_shift_degrees * degree;
@@ -92,6 +112,9 @@ DcPowerFlow solve_dc_power_flow(const GridModel& grid) {
   std::vector<Complex> shift_injections(grid.buses.size());
   for (const Branch& branch : grid.branches) {
     add_branch(branch, matrix, shift_injections);
+  }
+  for (const Switch& device : grid.switches) {
+    add_switch_to_matrix(device, device.is_normally_open ? 0 : std::abs(kSwitchAdmittancePu), matrix);
   }
   for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
     if (members[bus].reference_bus == bus) {

@@ -41,7 +41,9 @@ double compute_envelope(Duration elapsed, Duration duration) {
   return std::min(1.0, to_milliseconds(std::min(elapsed, duration - elapsed)) / kEnvelopeRampMs);
 }
 
-bool is_bus_in_area(const Plan& plan, BusIndex bus, AreaId area) { return get_bus_zone(plan, bus).area == area; }
+bool is_bus_in_area(const Plan& plan, BusIndex bus, AreaId area) {
+  return plan.nodes[plan.grid.buses[bus].substation].area == area;
+}
 
 ThreePhase draw_failure_gain(InstrumentFailureKind kind, Random& random) {
   const Phasor failed_gain = kind == InstrumentFailureKind::ct_reversed ? -1 : 0;
@@ -123,21 +125,49 @@ void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Dura
   }
 }
 
-void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement, const FaultAction& action) {
-  const BusId bus = get_terminal(system.plan, placement.terminal).config.bus;
-  const ZoneConfig& bus_zone = get_bus_zone(system.plan, to_underlying(bus));
-  const bool is_branch_fault = placement.zone != bus_zone.id;
-  if (is_branch_fault) {
-    saturate_terminal(system, placement.terminal, action);
+void start_wrong_position(PowerSystem& system, SwitchIndex disconnector, std::optional<Duration> duration) {
+  const std::optional<TerminalId> terminal = system.publisher.set_position_error(disconnector, true);
+  InstrumentFailure failure{terminal.value_or(TerminalId{}),
+                            std::string(get_name(InstrumentFailureKind::wrong_position)),
+                            system.timeline.get_present()};
+  if (duration) {
+    failure.until = failure.from + *duration;
+    system.timeline.schedule_after(
+        *duration, [&system, disconnector] { system.publisher.set_position_error(disconnector, false); });
   }
-  std::vector<ZoneTerminal> healthy_ends = bus_zone.terminals;
-  std::erase_if(healthy_ends, [&](const ZoneTerminal& end) {
-    return !get_terminal(system.plan, end.terminal).branch || (is_branch_fault && end.terminal == placement.terminal);
+  if (terminal) {
+    system.record.instrument_failures.push_back(failure);
+  }
+}
+
+void operate_switch(PowerSystem& system, const SwitchAction& action) {
+  const std::optional<SwitchIndex> disconnector = find_disconnector(system.plan.grid, action.name);
+  const ConnectionIndex connection =
+      disconnector ? *disconnector : system.circuit.get_breaker_index(find_breaker(system.plan, action.name).value());
+  if (system.switchgear.operate_switch(connection, action.state == SwitchState::closed) && disconnector &&
+      action.position_delay > 0ms) {
+    start_wrong_position(system, *disconnector, action.position_delay);
+  }
+}
+
+void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement, const FaultAction& action) {
+  Region region = system.circuit.find_present_region(placement.element);
+  std::optional<TerminalId> own_breaker;
+  if (is_branch_kind(system.plan.zones[to_underlying(placement.zone)].kind)) {
+    own_breaker = placement.terminal;
+    saturate_terminal(system, placement.terminal, action);
+    const auto [first, second] = system.circuit.get_connection(system.circuit.get_breaker_index(*own_breaker)).vertices;
+    region = system.circuit.find_present_region(std::ranges::count(region.vertices, first) > 0 ? second : first);
+  }
+  const NodeId substation = get_terminal(system.plan, placement.terminal).substation;
+  std::erase_if(region.breakers, [&](TerminalId breaker) {
+    const PlanTerminal& terminal = get_terminal(system.plan, breaker);
+    return is_feeder(terminal) || terminal.substation != substation || breaker == own_breaker;
   });
   const auto strongest = std::ranges::max_element(
-      healthy_ends, {}, [&](const ZoneTerminal& end) { return system.solver.get_max_phase_current(end.terminal); });
-  if (strongest != healthy_ends.end()) {
-    saturate_terminal(system, strongest->terminal, action);
+      region.breakers, {}, [&](TerminalId breaker) { return system.solver.get_max_phase_current(breaker); });
+  if (strongest != region.breakers.end()) {
+    saturate_terminal(system, *strongest, action);
   }
 }
 

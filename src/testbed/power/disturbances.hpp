@@ -17,7 +17,13 @@ void start_instrument_failure(PowerSystem& system, TerminalId terminal, const In
 
 void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Duration> duration);
 
-/// Saturates the current transformers of the fault's terminal, and of the healthy branch that feeds its bus most.
+/// The disconnector's position input reads the opposite of its state.
+void start_wrong_position(PowerSystem& system, SwitchIndex disconnector, std::optional<Duration> duration);
+
+/// Throws std::bad_optional_access if no switch has the action's name.
+void operate_switch(PowerSystem& system, const SwitchAction& action);
+
+/// Saturates the CT of the fault's terminal, and the one through which most current reaches the node behind it.
 void start_ct_saturation(PowerSystem& system, const FaultPlacement& placement, const FaultAction& action);
 
 }  // namespace wabp

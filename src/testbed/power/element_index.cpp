@@ -5,33 +5,42 @@
 
 namespace wabp {
 
-std::optional<TerminalId> find_breaker(const Plan& plan, std::string_view name) {
-  const auto terminal =
-      std::ranges::find_if(plan.terminals, [&](const PlanTerminal& other) { return other.config.name == name; });
-  return terminal == plan.terminals.end() ? std::nullopt : std::optional(terminal->config.id);
-}
-
-std::vector<ZoneId> find_named_elements(const Plan& plan, std::string_view name) {
-  std::vector<ZoneId> zones;
-  for (const ZoneConfig& zone : plan.zones) {
-    if (zone.kind != ZoneKind::breaker_failure && zone.name == name) {
-      zones.push_back(zone.id);
-    }
+std::vector<VertexIndex> find_named_elements(const GridModel& grid, std::string_view name) {
+  std::vector<VertexIndex> elements;
+  if (const auto branch = std::ranges::find(grid.branches, name, &Branch::name); branch != grid.branches.end()) {
+    elements.push_back(get_branch_vertex(grid, branch - grid.branches.begin()));
   }
-  return zones;
+  if (const auto bus = std::ranges::find(grid.buses, name, &Bus::name); bus != grid.buses.end()) {
+    elements.push_back(bus - grid.buses.begin());
+  }
+  return elements;
 }
 
-ElementIndex::ElementIndex(const Plan& plan, std::uint64_t seed)
-    : plan_(plan), seed_(seed), has_source_(plan.grid.buses.size()) {
+ElementIndex::ElementIndex(const Plan& plan, const Circuit& circuit, std::uint64_t seed)
+    : plan_(plan), circuit_(circuit), seed_(seed), vertex_zones_(plan.bus_zones), has_source_(plan.grid.buses.size()) {
   for (const Source& source : plan.grid.sources) {
     has_source_[source.bus] = true;
   }
+  for (BranchIndex branch = 0; branch < plan.grid.branches.size(); ++branch) {
+    vertex_zones_.push_back(get_branch_zone(plan, branch).id);
+  }
 }
 
-bool ElementIndex::is_of_kind(const ZoneConfig& zone, FaultElement kind) const {
+VertexIndex ElementIndex::get_zone_element(ZoneId zone) const {
+  return is_branch_kind(get_zone(zone).kind) ? get_branch_vertex(plan_.grid, to_underlying(zone))
+                                             : to_underlying(zone) - plan_.grid.branches.size();
+}
+
+bool ElementIndex::is_of_kind(VertexIndex element, FaultElement kind) const {
+  const ZoneConfig& zone = get_zone(vertex_zones_[element]);
+  if (element != get_zone_element(zone.id)) {
+    return kind == FaultElement::stub && is_branch_kind(zone.kind);
+  }
   const bool is_line = zone.kind == ZoneKind::line;
   const BranchIndex branch = to_underlying(zone.id);
   switch (kind) {
+    case FaultElement::stub:
+      return false;
     case FaultElement::bus:
       return zone.kind == ZoneKind::bus;
     case FaultElement::transformer:
@@ -48,19 +57,19 @@ bool ElementIndex::is_of_kind(const ZoneConfig& zone, FaultElement kind) const {
   return is_line;
 }
 
-const std::vector<ZoneId>& ElementIndex::get_elements(AreaId area, FaultElement kind) {
+const std::vector<VertexIndex>& ElementIndex::get_elements(AreaId area, FaultElement kind) {
   const auto [entry, is_new] = elements_.try_emplace({area, kind});
-  std::vector<ZoneId>& elements = entry->second;
+  std::vector<VertexIndex>& elements = entry->second;
   if (!is_new) {
     return elements;
   }
   const auto is_in_area = [&](const ZoneTerminal& end) { return get_node(plan_, end.substation).area == area; };
-  for (const ZoneConfig& zone : plan_.zones) {
-    if (std::ranges::any_of(zone.terminals, is_in_area) && is_of_kind(zone, kind)) {
-      elements.push_back(zone.id);
+  for (VertexIndex element = 0; element < vertex_zones_.size(); ++element) {
+    if (std::ranges::any_of(get_zone(vertex_zones_[element]).terminals, is_in_area) && is_of_kind(element, kind)) {
+      elements.push_back(element);
     }
   }
-  const auto is_foreign = [&](ZoneId zone) { return get_zone(zone).area != area; };
+  const auto is_foreign = [&](VertexIndex element) { return get_zone(vertex_zones_[element]).area != area; };
   if (!std::ranges::all_of(elements, is_foreign)) {
     std::erase_if(elements, is_foreign);
   }
@@ -68,52 +77,69 @@ const std::vector<ZoneId>& ElementIndex::get_elements(AreaId area, FaultElement 
   return elements;
 }
 
-StaticVector<ZoneId, 2> ElementIndex::get_terminal_zones(TerminalId terminal) const {
-  const PlanTerminal& end = get_terminal(plan_, terminal);
-  StaticVector<ZoneId, 2> zones{get_bus_zone(plan_, to_underlying(end.config.bus)).id};
-  if (end.branch) {
-    zones.push_back(get_branch_zone(plan_, *end.branch).id);
+std::vector<TerminalId> ElementIndex::find_breakers(VertexIndex element) const {
+  std::vector<TerminalId> breakers = circuit_.find_present_region(element).breakers;
+  std::erase_if(breakers, [this](TerminalId breaker) { return circuit_.is_switched_open(breaker); });
+  return breakers;
+}
+
+StaticVector<ZoneId, 2> ElementIndex::get_breaker_zones(TerminalId breaker) const {
+  StaticVector<ZoneId, 2> zones;
+  for (const VertexIndex vertex : circuit_.get_connection(circuit_.get_breaker_index(breaker)).vertices) {
+    if (vertex < vertex_zones_.size()) {
+      zones.push_back(vertex_zones_[vertex]);
+    }
   }
   return zones;
 }
 
-bool ElementIndex::has_terminal(ZoneId zone, TerminalId terminal) const {
-  return std::ranges::count(get_terminal_zones(terminal), zone) > 0;
+bool ElementIndex::has_breaker(ZoneId zone, TerminalId breaker) const {
+  return std::ranges::count(get_breaker_zones(breaker), zone) > 0;
 }
 
-std::optional<ZoneId> ElementIndex::find_opposite_zone(const FaultPlacement& placement) const {
-  for (const ZoneId zone : get_terminal_zones(placement.terminal)) {
-    if (zone != placement.zone) {
-      return zone;
-    }
-  }
-  return std::nullopt;
-}
-
-bool ElementIndex::has_network_infeed(const FaultPlacement& placement, const TerminalPredicate& is_usable) const {
-  return find_opposite_zone(placement) && find_infeed_path(placement, is_usable);
+std::vector<TerminalId> ElementIndex::list_breakers(NodeId substation) const {
+  std::vector<TerminalId> breakers = plan_.substation_terminals[to_underlying(substation)];
+  std::erase_if(breakers, [this](TerminalId terminal) { return !circuit_.has_breaker(terminal); });
+  return breakers;
 }
 
 std::vector<FaultPlacement> ElementIndex::find_named_placements(const FaultAction& action) const {
   const std::optional<TerminalId> stuck_breaker = find_breaker(plan_, action.stuck_breaker_name);
-  std::vector<ZoneId> zones = find_named_elements(plan_, action.element_name);
-  if (action.element_name.empty() && stuck_breaker) {
-    std::ranges::copy(get_terminal_zones(*stuck_breaker), std::back_inserter(zones));
+  std::vector<VertexIndex> elements;
+  if (!action.element_name.empty()) {
+    elements = find_named_elements(plan_.grid, action.element_name);
+  } else {
+    for (const ZoneId zone : get_breaker_zones(stuck_breaker.value())) {
+      elements.push_back(get_zone_element(zone));
+    }
   }
-  const auto is_other_kind = [&](ZoneId zone) { return !is_of_kind(get_zone(zone), action.element); };
-  if (!std::ranges::all_of(zones, is_other_kind)) {
-    std::erase_if(zones, is_other_kind);
+  const auto is_other_kind = [&](VertexIndex element) { return !is_of_kind(element, action.element); };
+  if (!std::ranges::all_of(elements, is_other_kind)) {
+    std::erase_if(elements, is_other_kind);
   }
   std::vector<FaultPlacement> placements;
-  for (const ZoneId zone : zones) {
-    const bool has_stuck_breaker = stuck_breaker && has_terminal(zone, *stuck_breaker);
-    for (const ZoneTerminal& end : get_zone(zone).terminals) {
-      if (!has_stuck_breaker || end.terminal == stuck_breaker) {
-        placements.push_back({zone, end.terminal});
+  for (const VertexIndex element : elements) {
+    const bool has_stuck_breaker = stuck_breaker && has_breaker(vertex_zones_[element], *stuck_breaker);
+    for (const ZoneTerminal& breaker : get_zone(vertex_zones_[element]).breakers) {
+      if (!has_stuck_breaker || breaker.terminal == stuck_breaker) {
+        placements.push_back(make_placement(element, breaker.terminal));
       }
     }
   }
   return placements;
+}
+
+std::vector<FaultPlacement> ElementIndex::find_adjacent_buses(const FaultPlacement& base) const {
+  std::vector<FaultPlacement> placements;
+  for (const TerminalId breaker : list_breakers(get_terminal(plan_, base.terminal).substation)) {
+    for (const ZoneId zone : get_breaker_zones(breaker)) {
+      if (zone != base.zone && get_zone(zone).kind == ZoneKind::bus && has_breaker(base.zone, breaker)) {
+        placements.push_back(make_placement(get_zone_element(zone), breaker));
+      }
+    }
+  }
+  const auto own = std::ranges::find(placements, base.terminal, &FaultPlacement::terminal);
+  return own != placements.end() ? std::vector{*own} : placements;
 }
 
 std::vector<FaultPlacement> ElementIndex::find_related_placements(const FaultPlacement& base,
@@ -121,70 +147,90 @@ std::vector<FaultPlacement> ElementIndex::find_related_placements(const FaultPla
   if (action.relation == FaultRelation::same) {
     return {base};
   }
-  const PlanTerminal& base_terminal = get_terminal(plan_, base.terminal);
-  const ZoneId bus_zone = get_bus_zone(plan_, to_underlying(base_terminal.config.bus)).id;
+  const ZoneKind base_kind = get_zone(base.zone).kind;
   const bool is_adjacent = action.relation == FaultRelation::adjacent;
-  if (is_adjacent && action.element == FaultElement::bus && base.zone != bus_zone) {
-    return {{bus_zone, base.terminal}};
+  if (is_adjacent && action.element == FaultElement::bus) {
+    return find_adjacent_buses(base);
+  }
+  // The zone that adjacent elements border on.
+  ZoneId common_zone = base.zone;
+  for (const ZoneId zone : get_breaker_zones(base.terminal)) {
+    common_zone = zone != base.zone && base_kind != ZoneKind::bus ? zone : common_zone;
   }
   std::vector<BranchIndex> parallel_lines;
-  if (get_zone(base.zone).kind == ZoneKind::line) {
+  if (base_kind == ZoneKind::line) {
     parallel_lines = find_parallel_lines(plan_, to_underlying(base.zone));
   }
   std::vector<FaultPlacement> placements;
-  for (const TerminalId terminal_id : plan_.substation_terminals[to_underlying(base_terminal.substation)]) {
-    const PlanTerminal& terminal = get_terminal(plan_, terminal_id);
-    if (!terminal.branch) {
-      continue;
-    }
-    const ZoneConfig& zone = get_branch_zone(plan_, *terminal.branch);
-    const bool is_parallel = std::ranges::count(parallel_lines, *terminal.branch) > 0;
-    const bool shares_bus = zone.id != base.zone && terminal.config.bus == base_terminal.config.bus;
-    if (is_adjacent ? shares_bus && !is_parallel && is_of_kind(zone, action.element) : is_parallel) {
-      placements.push_back({zone.id, terminal_id});
+  for (const TerminalId breaker : list_breakers(get_terminal(plan_, base.terminal).substation)) {
+    for (const ZoneId zone : get_breaker_zones(breaker)) {
+      if (zone == base.zone || !is_branch_kind(get_zone(zone).kind)) {
+        continue;
+      }
+      const VertexIndex element = get_zone_element(zone);
+      const bool is_parallel = std::ranges::count(parallel_lines, to_underlying(zone)) > 0;
+      if (is_adjacent ? has_breaker(common_zone, breaker) && !is_parallel && is_of_kind(element, action.element)
+                      : is_parallel) {
+        placements.push_back(make_placement(element, breaker));
+      }
     }
   }
   return placements;
 }
 
-std::optional<std::vector<ZoneId>> ElementIndex::find_infeed_path(const FaultPlacement& placement,
+bool ElementIndex::has_network_infeed(const FaultPlacement& placement, const TerminalPredicate& is_usable) const {
+  const Region region = circuit_.find_present_region(placement.element);
+  return !is_feeder(get_terminal(plan_, placement.terminal)) &&
+         std::ranges::binary_search(region.breakers, placement.terminal) &&
+         find_infeed_path(region, placement.terminal, is_usable);
+}
+
+std::optional<std::vector<ZoneId>> ElementIndex::find_infeed_path(const Region& region, TerminalId breaker,
                                                                   const TerminalPredicate& is_usable) const {
   struct Step {
-    /// A zone, and the terminal through which the search leaves it.
-    FaultPlacement exit;
+    /// A vertex, and the connection through which the search leaves it.
+    VertexIndex vertex = 0;
+    ConnectionIndex exit = 0;
     std::size_t parent_index = 0;
   };
-  std::vector<Step> steps{{placement}};
-  std::set<ZoneId> visited_zones{placement.zone};
+  std::set<VertexIndex> visited(region.vertices.begin(), region.vertices.end());
+  const ConnectionIndex first_exit = circuit_.get_breaker_index(breaker);
+  const auto [first_side, second_side] = circuit_.get_connection(first_exit).vertices;
+  std::vector<Step> steps{{visited.contains(first_side) ? first_side : second_side, first_exit}};
   for (std::size_t index = 0; index < steps.size(); ++index) {
-    const FaultPlacement exit = steps[index].exit;
-    const std::optional<ZoneId> zone = find_opposite_zone(exit);
-    if (!zone && has_source_[to_underlying(get_terminal(plan_, exit.terminal).config.bus)]) {
+    const Step step = steps[index];
+    if (circuit_.is_switched_open(step.exit)) {
+      continue;
+    }
+    const VertexIndex vertex = circuit_.get_connection(step.exit).get_other_vertex(step.vertex);
+    const bool is_feeder_vertex = vertex >= vertex_zones_.size();
+    if (is_feeder_vertex && has_source_[step.vertex]) {
       std::vector<ZoneId> path;
       for (; index != 0; index = steps[index].parent_index) {
-        path.push_back(steps[index].exit.zone);
+        path.push_back(vertex_zones_[steps[index].vertex]);
       }
       return path;
     }
-    if (!zone || !visited_zones.insert(*zone).second) {
+    if (is_feeder_vertex || !visited.insert(vertex).second) {
       continue;
     }
-    for (const ZoneTerminal& end : get_zone(*zone).terminals) {
-      if (is_usable(end.terminal)) {
-        steps.push_back({{*zone, end.terminal}, index});
+    for (const ConnectionIndex exit : circuit_.get_connections(vertex)) {
+      if (const std::optional<TerminalId> next = circuit_.get_connection(exit).breaker; !next || is_usable(*next)) {
+        steps.push_back({vertex, exit, index});
       }
     }
   }
   return std::nullopt;
 }
 
-std::optional<std::vector<ZoneId>> ElementIndex::find_supply_path(ZoneId zone,
+std::optional<std::vector<ZoneId>> ElementIndex::find_supply_path(VertexIndex element,
                                                                   const TerminalPredicate& is_usable) const {
-  for (const ZoneTerminal& end : get_zone(zone).terminals) {
-    if (!is_usable(end.terminal)) {
+  const Region region = circuit_.find_present_region(element);
+  for (const TerminalId breaker : region.breakers) {
+    if (!is_usable(breaker)) {
       continue;
     }
-    if (auto path = find_infeed_path({zone, end.terminal}, is_usable)) {
+    if (auto path = find_infeed_path(region, breaker, is_usable)) {
       return path;
     }
   }

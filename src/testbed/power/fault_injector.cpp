@@ -10,10 +10,23 @@ constexpr Duration kStuckBreakerIsolationDelay = 50ms;
 /// The documented current detector of the breaker-failure stage, 0.05 pu, plus measurement noise.
 constexpr double kDetectableBreakerCurrentPu = 0.06;
 
+/// Returns the index of the end of `branch` at which `breaker` is.
+std::size_t find_end_index(const Plan& plan, BranchIndex branch, TerminalId breaker) {
+  for (const ZoneTerminal& member : get_branch_zone(plan, branch).terminals) {
+    if (const PlanTerminal& terminal = get_terminal(plan, member.terminal); terminal.config.get_breaker() == breaker) {
+      return terminal.element.value().end_index;
+    }
+  }
+  return 0;
+}
+
 ShortCircuit make_short_circuit(const Plan& plan, const FaultAction& action, const FaultPlacement& placement) {
-  const FaultSite site = plan.zones[to_underlying(placement.zone)].kind == ZoneKind::bus
-                             ? FaultSite{to_underlying(get_terminal(plan, placement.terminal).config.bus)}
-                             : make_branch_site(plan, placement.terminal, action.position.value());
+  FaultSite site{placement.element};
+  if (placement.element >= plan.grid.buses.size()) {
+    const BranchIndex branch = placement.element - plan.grid.buses.size();
+    site =
+        make_branch_site(plan.grid, branch, find_end_index(plan, branch, placement.terminal), action.position.value());
+  }
   return make_short_circuit(plan.grid, site, action.type.value(), action.resistance_ohm);
 }
 
@@ -22,20 +35,18 @@ ShortCircuit make_short_circuit(const Plan& plan, const FaultAction& action, con
 void FaultInjector::inject_fault(const PlannedFault& planned, const FaultPlacement& placement) {
   const FaultAction& action = planned.action;
   ActiveFault fault{&action, placement, make_short_circuit(system_.plan, action, placement),
-                    system_.record.faults.size()};
+                    system_.record.faults.size(), system_.circuit.find_present_region(placement.element).breakers};
   InjectedFault record{.event_index = planned.event_index,
                        .zone = placement.zone,
                        .name = action.name,
                        .type = std::string(get_name(fault.short_circuit.type)),
                        .position = action.position.value(),
                        .resistance_ohm = action.resistance_ohm,
-                       .is_detectable = false};
-  for (const ZoneTerminal& breaker : system_.plan.zones[to_underlying(placement.zone)].breakers) {
-    fault.isolating_breakers.push_back(breaker.terminal);
-    if (system_.solver.is_breaker_closed(breaker.terminal)) {
-      record.necessary_breakers.push_back(breaker.terminal);
-    }
-  }
+                       .is_detectable = false,
+                       .element = placement.element};
+  fault.isolating_breakers = fault.breakers;
+  std::ranges::copy_if(fault.breakers, std::back_inserter(record.necessary_breakers),
+                       [this](TerminalId breaker) { return system_.solver.is_breaker_closed(breaker); });
   if (!action.stuck_breaker_name.empty()) {
     record.stuck_breaker = find_breaker(system_.plan, action.stuck_breaker_name).value();
   } else if (action.stuck_breaker) {
@@ -44,10 +55,9 @@ void FaultInjector::inject_fault(const PlannedFault& planned, const FaultPlaceme
   if (record.stuck_breaker) {
     system_.switchgear.set_condition(*record.stuck_breaker, BreakerCondition::stuck, true);
   }
-  if (std::ranges::count(fault.isolating_breakers, record.stuck_breaker) > 0) {
-    for (const ZoneTerminal& breaker : get_breaker_failure_zone(system_.plan, *record.stuck_breaker).breakers) {
-      fault.isolating_breakers.push_back(breaker.terminal);
-    }
+  if (std::ranges::count(fault.breakers, record.stuck_breaker) > 0) {
+    std::ranges::copy(system_.circuit.find_backup_breakers(*record.stuck_breaker),
+                      std::back_inserter(fault.isolating_breakers));
   }
   system_.record.faults.push_back(std::move(record));
   begin_period(fault);
@@ -71,24 +81,22 @@ void FaultInjector::begin_period(const ActiveFault& fault) {
 }
 
 void FaultInjector::schedule_local_relays(const std::shared_ptr<ActiveFault>& fault) {
-  const ZoneConfig& zone = system_.plan.zones[to_underlying(fault->placement.zone)];
   if (const std::optional<Duration> local_clear = fault->action->local_clear) {
-    for (const ZoneTerminal& breaker : zone.breakers) {
+    for (const TerminalId breaker : fault->breakers) {
       // The relays trip together, so that even the slowest breaker is open at `local_clear`.
       const Duration relay_time = std::max<Duration>(*local_clear - Switchgear::kMaxOpeningTime, 1ms);
-      const Duration opening_time =
-          std::min(system_.switchgear.get_opening_time(breaker.terminal), *local_clear - relay_time);
+      const Duration opening_time = std::min(system_.switchgear.get_opening_time(breaker), *local_clear - relay_time);
       schedule_while_active(fault, relay_time, [this, breaker, opening_time](ActiveFault& /*fault*/) {
-        system_.switchgear.trip_breaker(breaker.terminal, TripOrigin::primary_relay, system_.timeline.get_present(),
+        system_.switchgear.trip_breaker(breaker, TripOrigin::primary_relay, system_.timeline.get_present(),
                                         opening_time);
       });
     }
   }
-  schedule_while_active(fault, kZone2Delay, [this, &zone](ActiveFault& /*fault*/) { trip_by_backup_relay(zone); });
-  schedule_while_active(fault, kLocalBreakerFailureDelay, [this, &zone](ActiveFault& /*fault*/) {
-    for (const ZoneTerminal& breaker : zone.breakers) {
-      if (system_.solver.is_breaker_closed(breaker.terminal)) {
-        trip_by_backup_relay(get_breaker_failure_zone(system_.plan, breaker.terminal));
+  schedule_while_active(fault, kZone2Delay, [this](ActiveFault& lasting) { trip_by_backup_relay(lasting.breakers); });
+  schedule_while_active(fault, kLocalBreakerFailureDelay, [this](ActiveFault& lasting) {
+    for (const TerminalId breaker : lasting.breakers) {
+      if (system_.solver.is_breaker_closed(breaker)) {
+        trip_by_backup_relay(system_.circuit.find_backup_breakers(breaker));
       }
     }
   });
@@ -104,10 +112,10 @@ void FaultInjector::schedule_while_active(const std::shared_ptr<ActiveFault>& fa
   });
 }
 
-void FaultInjector::trip_by_backup_relay(const ZoneConfig& zone) {
-  for (const ZoneTerminal& breaker : zone.breakers) {
-    if (system_.solver.is_breaker_closed(breaker.terminal)) {
-      system_.switchgear.trip_breaker(breaker.terminal, TripOrigin::backup_relay, system_.timeline.get_present());
+void FaultInjector::trip_by_backup_relay(const std::vector<TerminalId>& breakers) {
+  for (const TerminalId breaker : breakers) {
+    if (system_.solver.is_breaker_closed(breaker)) {
+      system_.switchgear.trip_breaker(breaker, TripOrigin::backup_relay, system_.timeline.get_present());
     }
   }
 }
@@ -176,7 +184,7 @@ void FaultInjector::end_period(const ActiveFault& fault) {
   const bool is_first_period = record.periods.size() == 1;
   if (is_first_period && record.stuck_breaker) {
     const TerminalId terminal = *record.stuck_breaker;
-    const bool is_isolating = std::ranges::count(fault.isolating_breakers, terminal) > 0;
+    const bool is_isolating = std::ranges::count(fault.breakers, terminal) > 0;
     system_.timeline.schedule_after(kStuckBreakerIsolationDelay, [this, terminal, is_isolating] {
       system_.switchgear.set_condition(terminal, BreakerCondition::stuck, false);
       if (is_isolating) {

@@ -33,7 +33,9 @@ class FaultInjector {
     FaultPlacement placement;
     ShortCircuit short_circuit;
     std::size_t record_index = 0;
-    /// The zone's breakers, and those around a stuck breaker.
+    /// The breakers around the element at inception.
+    std::vector<TerminalId> breakers;
+    /// Those, and the breakers around a stuck one.
     std::vector<TerminalId> isolating_breakers;
     bool is_extinguished = false;
     /// The CTs are selected by the first solution with the fault.
@@ -52,7 +54,7 @@ class FaultInjector {
   /// Calls `action` after `delay`, unless the period has ended.
   void schedule_while_active(const std::shared_ptr<ActiveFault>& fault, Duration delay,
                              std::function<void(ActiveFault&)> action);
-  void trip_by_backup_relay(const ZoneConfig& zone);
+  void trip_by_backup_relay(const std::vector<TerminalId>& breakers);
   void update_detectability(ActiveFault& fault, const ThreePhase& current);
   void record_stuck_breaker_gap(ActiveFault& fault);
   void end_extinguished_periods();

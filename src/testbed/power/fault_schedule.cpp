@@ -71,9 +71,9 @@ std::vector<FaultPlacement> FaultSchedule::list_placements(const PlannedFault& f
     return elements_.find_named_placements(fault.action);
   }
   std::vector<FaultPlacement> placements;
-  for (const ZoneId zone : elements_.get_elements(fault.area, fault.action.element)) {
-    for (const ZoneTerminal& end : elements_.get_zone(zone).terminals) {
-      placements.push_back({zone, end.terminal});
+  for (const VertexIndex element : elements_.get_elements(fault.area, fault.action.element)) {
+    for (const TerminalId breaker : elements_.find_breakers(element)) {
+      placements.push_back(elements_.make_placement(element, breaker));
     }
   }
   return placements;
@@ -134,9 +134,9 @@ bool FaultSchedule::can_place_dependents(const PlannedFault& fault, const FaultP
   const auto [first, last] = dependents_.equal_range(&fault);
   return std::all_of(first, last, [&](const auto& entry) {
     const PlannedFault& dependent = *entry.second;
-    const auto is_supplied_without = [&](ZoneId zone, ZoneId excluded) {
-      return zone == excluded || elements_.find_supply_path(zone, [&](TerminalId terminal) {
-        return !elements_.has_terminal(excluded, terminal);
+    const auto is_supplied_without = [&](const FaultPlacement& supplied, ZoneId excluded) {
+      return supplied.zone == excluded || elements_.find_supply_path(supplied.element, [&](TerminalId breaker) {
+        return !elements_.has_breaker(excluded, breaker);
       });
     };
     return std::ranges::any_of(
@@ -145,8 +145,8 @@ bool FaultSchedule::can_place_dependents(const PlannedFault& fault, const FaultP
           extended.emplace(related.zone, dependent.at);
           const bool is_placed = !collides_with_other_fault(dependent, related.zone, faulted_elements_) &&
                                  !collides_with_other_fault(dependent, related.zone, tentative) &&
-                                 is_supplied_without(related.zone, placement.zone) &&
-                                 (dependent.at >= fault.at || is_supplied_without(placement.zone, related.zone)) &&
+                                 is_supplied_without(related, placement.zone) &&
+                                 (dependent.at >= fault.at || is_supplied_without(placement, related.zone)) &&
                                  can_place_dependents(dependent, related, extended);
           if (is_placed) {
             tentative = std::move(extended);
@@ -159,44 +159,44 @@ bool FaultSchedule::can_place_dependents(const PlannedFault& fault, const FaultP
 std::optional<std::vector<ZoneId>> FaultSchedule::find_reservable_supply(const PlannedFault& fault,
                                                                          const FaultPlacement& placement) const {
   const bool is_terminal_opened = opened_names_.contains(fault.action.name);
-  return elements_.find_supply_path(placement.zone, [&](TerminalId terminal) {
+  return elements_.find_supply_path(placement.element, [&](TerminalId terminal) {
     const auto is_faulted = [&](ZoneId zone) {
       return zone != placement.zone && has_reservation(faulted_elements_, zone, fault.at - kLongestOutage, fault.at);
     };
     return !(is_terminal_opened && terminal == placement.terminal) &&
-           std::ranges::none_of(elements_.get_terminal_zones(terminal), is_faulted);
+           std::ranges::none_of(elements_.get_breaker_zones(terminal), is_faulted);
   });
 }
 
 std::optional<FaultPlacement> FaultSchedule::draw_placement(const PlannedFault& fault,
                                                             const TerminalPredicate& is_usable) {
-  const std::vector<ZoneId>& zones = elements_.get_elements(fault.area, fault.action.element);
   // Sorting by these keys samples without replacement in proportion to rank^-zipf_exponent (the Gumbel-max method).
-  std::vector<std::pair<double, ZoneId>> candidates;
-  for (const ZoneId zone : zones) {
+  std::vector<std::pair<double, VertexIndex>> candidates;
+  for (const VertexIndex element : elements_.get_elements(fault.area, fault.action.element)) {
     const auto rank = static_cast<double>(candidates.size() + 1);
     const double gumbel = std::extreme_value_distribution<double>()(random_.get_engine());
-    candidates.emplace_back(fault.zipf_exponent * std::log(rank) - gumbel, zone);
+    candidates.emplace_back(fault.zipf_exponent * std::log(rank) - gumbel, element);
   }
   std::ranges::sort(candidates);
-  for (const auto& [key, zone] : candidates) {
-    if (std::ranges::all_of(elements_.get_zone(zone).terminals, is_usable, &ZoneTerminal::terminal) &&
+  for (const auto& [key, element] : candidates) {
+    const ZoneId zone = elements_.get_element_zone(element);
+    if (std::ranges::all_of(elements_.find_breakers(element), is_usable) &&
         !has_reservation(faulted_elements_, zone, fault.at, fault.at + kLongestOutage) &&
         !has_reservation(supply_elements_, zone, fault.at, fault.at + kLongestOutage) &&
-        elements_.find_supply_path(zone, is_usable)) {
-      return FaultPlacement{zone, draw_terminal(zone, is_usable)};
+        elements_.find_supply_path(element, is_usable)) {
+      return elements_.make_placement(element, draw_breaker(element, is_usable));
     }
   }
   return std::nullopt;
 }
 
-TerminalId FaultSchedule::draw_terminal(ZoneId zone, const TerminalPredicate& is_usable) {
-  std::vector<ZoneTerminal> ends = elements_.get_zone(zone).terminals;
-  std::shuffle(ends.begin(), ends.end(), random_.get_engine());
-  const auto feeding_end = std::ranges::find_if(ends, [&](const ZoneTerminal& end) {
-    return elements_.has_network_infeed({zone, end.terminal}, is_usable);
+TerminalId FaultSchedule::draw_breaker(VertexIndex element, const TerminalPredicate& is_usable) {
+  std::vector<TerminalId> breakers = elements_.find_breakers(element);
+  std::shuffle(breakers.begin(), breakers.end(), random_.get_engine());
+  const auto feeding = std::ranges::find_if(breakers, [&](TerminalId breaker) {
+    return elements_.has_network_infeed(elements_.make_placement(element, breaker), is_usable);
   });
-  return (feeding_end != ends.end() ? *feeding_end : ends.front()).terminal;
+  return feeding != breakers.end() ? *feeding : breakers.front();
 }
 
 }  // namespace wabp

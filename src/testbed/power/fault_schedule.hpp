@@ -40,7 +40,7 @@ class FaultSchedule {
   bool can_place_dependents(const PlannedFault& fault, const FaultPlacement& placement, Reservations& tentative) const;
   std::optional<std::vector<ZoneId>> find_reservable_supply(const PlannedFault& fault,
                                                             const FaultPlacement& placement) const;
-  TerminalId draw_terminal(ZoneId zone, const TerminalPredicate& is_usable);
+  TerminalId draw_breaker(VertexIndex element, const TerminalPredicate& is_usable);
 
   ElementIndex& elements_;
   Random& random_;

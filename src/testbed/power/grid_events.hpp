@@ -11,8 +11,9 @@
 
 namespace wabp {
 
-enum class FaultElement : std::uint8_t { line, bus, tie_line, parallel_line, radial_line, transformer };
-BOOST_DESCRIBE_ENUM(FaultElement, line, bus, tie_line, parallel_line, radial_line, transformer)
+/// A `stub` is a node inside the zone of a line or transformer.
+enum class FaultElement : std::uint8_t { line, bus, tie_line, parallel_line, radial_line, transformer, stub };
+BOOST_DESCRIBE_ENUM(FaultElement, line, bus, tie_line, parallel_line, radial_line, transformer, stub)
 
 enum class FaultType : std::uint8_t { abc, ag, bc, bcg };
 BOOST_DESCRIBE_ENUM(FaultType, abc, ag, bc, bcg)
@@ -20,8 +21,8 @@ BOOST_DESCRIBE_ENUM(FaultType, abc, ag, bc, bcg)
 enum class FaultRelation : std::uint8_t { same, parallel, adjacent };
 BOOST_DESCRIBE_ENUM(FaultRelation, same, parallel, adjacent)
 
-enum class InstrumentFailureKind : std::uint8_t { vt_fuse, ct_open, ct_reversed };
-BOOST_DESCRIBE_ENUM(InstrumentFailureKind, vt_fuse, ct_open, ct_reversed)
+enum class InstrumentFailureKind : std::uint8_t { vt_fuse, ct_open, ct_reversed, wrong_position };
+BOOST_DESCRIBE_ENUM(InstrumentFailureKind, vt_fuse, ct_open, ct_reversed, wrong_position)
 
 /// What the fault rule assumes of a CT with one core.
 inline constexpr std::uint8_t kDefaultMinTimeToSaturateMs = 4;
@@ -72,7 +73,7 @@ struct OverloadAction {
 
 struct InstrumentFailureAction {
   /// `terminal:NAME`, a terminal's name, a substation's name (one of its line terminals is drawn), or empty (a line
-  /// terminal of the area is drawn).
+  /// terminal of the area is drawn). For `wrong_position`, a disconnector's name.
   std::string target;
   InstrumentFailureKind kind = InstrumentFailureKind::ct_open;
   /// Lasts to the end of the run if absent.
@@ -85,8 +86,19 @@ struct OpenEndAction {
   std::optional<Duration> duration;
 };
 
-using GridAction =
-    std::variant<FaultAction, StormAction, PowerSwingAction, OverloadAction, InstrumentFailureAction, OpenEndAction>;
+enum class SwitchState : std::uint8_t { open, closed };
+BOOST_DESCRIBE_ENUM(SwitchState, open, closed)
+
+struct SwitchAction {
+  /// Of a breaker or a disconnector.
+  std::string name;
+  SwitchState state = SwitchState::open;
+  /// Of a disconnector: how long its position input still reads the former state.
+  Duration position_delay{};
+};
+
+using GridAction = std::variant<FaultAction, StormAction, PowerSwingAction, OverloadAction, InstrumentFailureAction,
+                                OpenEndAction, SwitchAction>;
 
 /// One occurrence of a scenario event: the caller expands `repeat`.
 struct GridEvent {

@@ -68,7 +68,7 @@ class GridSimulator::Implementation {
       : events_(std::move(events)),
         lookahead_(lookahead),
         system_(plan, seed),
-        elements_(plan, system_.random.draw_bits()),
+        elements_(plan, system_.circuit, system_.random.draw_bits()),
         schedule_(events_, elements_, system_.random),
         injector_(system_),
         base_step_(select_time_step(plan.grid, schedule_.get_faults())) {
@@ -110,9 +110,9 @@ class GridSimulator::Implementation {
     return schedule_.draw_placement(fault, [this](TerminalId end) { return system_.switchgear.is_settled(end); });
   }
 
-  bool is_every_breaker_tripped(ZoneId zone) const {
-    return std::ranges::all_of(elements_.get_zone(zone).terminals, [this](const ZoneTerminal& end) {
-      return system_.switchgear.is_opening_or_stuck(end.terminal) || !system_.solver.is_breaker_closed(end.terminal);
+  bool is_every_breaker_tripped(VertexIndex element) const {
+    return std::ranges::all_of(elements_.find_breakers(element), [this](TerminalId breaker) {
+      return system_.switchgear.is_opening_or_stuck(breaker) || !system_.solver.is_breaker_closed(breaker);
     });
   }
 
@@ -121,11 +121,11 @@ class GridSimulator::Implementation {
     const auto is_closed = [this](TerminalId end) { return system_.solver.is_breaker_closed(end); };
     if (!placement) {
       report_unplaced(fault.event_index, fault.at, describe_missing_element(fault));
-    } else if (!elements_.find_supply_path(placement->zone, is_closed)) {
+    } else if (!elements_.find_supply_path(placement->element, is_closed)) {
       report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is de-energized");
     } else if (!fault.repeats_element() && injector_.is_faulted(placement->zone)) {
       report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is still faulted");
-    } else if (!injector_.is_faulted(placement->zone) && is_every_breaker_tripped(placement->zone)) {
+    } else if (!injector_.is_faulted(placement->zone) && is_every_breaker_tripped(placement->element)) {
       report_unplaced(fault.event_index, fault.at, elements_.get_zone(placement->zone).name + " is already tripped");
     } else {
       injector_.inject_fault(fault, *placement);
@@ -143,8 +143,9 @@ class GridSimulator::Implementation {
     const std::optional<NodeId> substation = find_node(system_.plan, target);
     std::vector<TerminalId> matches;
     for (const PlanTerminal& terminal : system_.plan.terminals) {
-      if (terminal.config.name == target || (terminal.substation == substation && terminal.branch)) {
-        matches.push_back(terminal.config.id);
+      if (terminal.config.name == target ||
+          (terminal.substation == substation && !is_feeder(terminal) && !terminal.config.opposite_of)) {
+        matches.push_back(terminal.config.get_breaker());
       }
     }
     return matches.empty() ? std::nullopt : std::optional(matches[system_.random.draw_index(matches.size())]);
@@ -164,13 +165,17 @@ class GridSimulator::Implementation {
     } else if (const auto* overload = std::get_if<OverloadAction>(&event.action)) {
       start_overload(system_, event.area, overload->duration);
     } else if (const auto* failure = std::get_if<InstrumentFailureAction>(&event.action)) {
-      if (const std::optional<TerminalId> terminal = resolve_target(event, failure->target)) {
+      if (failure->kind == InstrumentFailureKind::wrong_position) {
+        start_wrong_position(system_, find_disconnector(system_.plan.grid, failure->target).value(), failure->duration);
+      } else if (const std::optional<TerminalId> terminal = resolve_target(event, failure->target)) {
         start_instrument_failure(system_, *terminal, *failure);
       }
     } else if (const auto* open_end = std::get_if<OpenEndAction>(&event.action)) {
       if (const std::optional<TerminalId> terminal = resolve_target(event, open_end->target)) {
         start_open_end(system_, *terminal, open_end->duration);
       }
+    } else if (const auto* switching = std::get_if<SwitchAction>(&event.action)) {
+      operate_switch(system_, *switching);
     }
   }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <numbers>
 
+#include "testbed/power/circuit.hpp"
 #include "testbed/power/portable_math.hpp"
 
 namespace wabp {
@@ -81,6 +82,12 @@ Eigen::VectorXcd solve_loop_currents(const std::array<SequenceNetwork, 3>& netwo
   return loops.empty() ? voltages : impedances.partialPivLu().solve(voltages).eval();
 }
 
+/// Returns whether the terminal's orientation opposes that of SequenceNetwork::get_current. A feeder inside the zone of
+/// a branch points into that zone.
+bool is_reversed(const PlanTerminal& terminal) {
+  return terminal.switch_index ? terminal.end_index == 1 : is_feeder(terminal) && terminal.element.has_value();
+}
+
 }  // namespace
 
 ThreePhase to_phase_values(const SequenceValues& values) {
@@ -91,11 +98,16 @@ ThreePhase to_phase_values(const SequenceValues& values) {
   return {values[0] + sum, common - quadrature, common + quadrature};
 }
 
+FaultSite make_branch_site(const GridModel& grid, BranchIndex branch, std::size_t end_index, double position) {
+  const std::vector<BusIndex>& buses = grid.branches[branch].buses;
+  const std::size_t arm_index = position <= 0.5 ? end_index : (end_index + 1) % buses.size();
+  return {
+      buses.at(arm_index), branch, {arm_index, grid.branches[branch].third_winding ? 1 : std::abs(1 - 2 * position)}};
+}
+
 FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double position) {
   const PlanTerminal& end = get_terminal(plan, terminal);
-  const std::vector<BusIndex>& buses = plan.grid.branches[end.branch.value()].buses;
-  const std::size_t end_index = position <= 0.5 ? end.end_index : (end.end_index + 1) % buses.size();
-  return {buses[end_index], end.branch, {end_index, std::abs(1 - 2 * position)}};
+  return make_branch_site(plan.grid, end.branch.value(), end.end_index, position);
 }
 
 ShortCircuit make_short_circuit(const GridModel& grid, const FaultSite& site, FaultType type, double resistance_ohm) {
@@ -108,25 +120,51 @@ NetworkSolver::NetworkSolver(const Plan& plan, OperatingPoint operating_point)
       operating_point_(std::move(operating_point)),
       networks_{{{plan, Sequence::zero}, {plan, Sequence::positive}, {plan, Sequence::negative}}},
       feeders_(plan.grid.buses.size()),
-      is_closed_(plan.terminals.size(), true) {
+      is_closed_(plan.terminals.size(), true),
+      is_switch_closed_(plan.grid.switches.size()),
+      switch_terminals_(plan.grid.switches.size()) {
   fix_eigen_block_sizes();
   for (std::size_t source_index = 0; source_index < plan.grid.sources.size(); ++source_index) {
     feeders_[plan.grid.sources[source_index].bus].source_index = source_index;
   }
   for (const PlanTerminal& terminal : plan.terminals) {
-    if (!terminal.branch) {
-      feeders_[to_underlying(terminal.config.bus)].terminal = terminal.config.id;
-      update_feeder(to_underlying(terminal.config.bus));
+    current_signs_.push_back(is_reversed(terminal) ? -1 : 1);
+    if (terminal.switch_index) {
+      switch_terminals_[*terminal.switch_index].push_back(terminal.config.id);
+    } else if (!terminal.branch) {
+      feeders_[terminal.node].terminal = terminal.config.id;
+      update_feeder(terminal.node);
     }
+  }
+  for (SwitchIndex index = 0; index < plan.grid.switches.size(); ++index) {
+    set_switch_closed(index, !plan.grid.switches[index].is_normally_open);
+  }
+}
+
+void NetworkSolver::set_switch_closed(SwitchIndex index, bool is_closed) {
+  for (const TerminalId terminal : switch_terminals_[index]) {
+    is_closed_[to_underlying(terminal)] = is_closed;
+  }
+  if (is_switch_closed_[index] == is_closed) {
+    return;
+  }
+  is_switch_closed_[index] = is_closed;
+  solved_short_circuits_.reset();
+  for (SequenceNetwork& network : networks_) {
+    network.set_switch_closed(index, is_closed);
   }
 }
 
 void NetworkSolver::set_breaker_closed(TerminalId terminal, bool is_closed) {
+  const PlanTerminal& end = get_terminal(plan_, terminal);
+  if (end.switch_index) {
+    set_switch_closed(*end.switch_index, is_closed);
+    return;
+  }
   is_closed_[to_underlying(terminal)] = is_closed;
   solved_short_circuits_.reset();
-  const PlanTerminal& end = get_terminal(plan_, terminal);
   if (!end.branch) {
-    update_feeder(to_underlying(end.config.bus));
+    update_feeder(end.node);
     return;
   }
   for (SequenceNetwork& network : networks_) {

@@ -31,19 +31,24 @@ struct ShortCircuitResult {
   bool is_energized = false;
 };
 
-/// Returns the site at `position`, from 0 at `terminal` to 1 at the next end of its branch.
+/// Returns the site at `position`, from 0 at the end `end_index` to 1 at the next end. In a three-winding transformer,
+/// whose star equivalent has no physical points, it is the nearer of those ends.
+FaultSite make_branch_site(const GridModel& grid, BranchIndex branch, std::size_t end_index, double position);
+/// The same from `terminal`, which is a branch's own.
 FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double position);
 
 ShortCircuit make_short_circuit(const GridModel& grid, const FaultSite& site, FaultType type, double resistance_ohm);
 
-/// Solves a grid's steady state with any number of simultaneous short circuits and open breakers.
+/// Solves a grid's steady state with any number of simultaneous short circuits and open switches.
 class NetworkSolver {
  public:
-  /// `plan` must outlive the solver.
+  /// `plan` must outlive the solver. The switches start in their normal states.
   NetworkSolver(const Plan& plan, OperatingPoint operating_point);
 
   void set_breaker_closed(TerminalId terminal, bool is_closed);
   bool is_breaker_closed(TerminalId terminal) const { return is_closed_[to_underlying(terminal)]; }
+  void set_switch_closed(SwitchIndex index, bool is_closed);
+  bool is_switch_closed(SwitchIndex index) const { return is_switch_closed_[index]; }
   /// Advances the source at `bus` by `angle` radians from its operating point.
   void set_source_angle(BusIndex bus, double angle);
   void set_load_scale(BusIndex bus, double scale);
@@ -57,8 +62,11 @@ class NetworkSolver {
   SequenceValues get_voltage(BusIndex bus) const {
     return {networks_[0].get_voltage(bus), networks_[1].get_voltage(bus), networks_[2].get_voltage(bus)};
   }
+  /// In the terminal's orientation.
   SequenceValues get_current(TerminalId terminal) const {
-    return {networks_[0].get_current(terminal), networks_[1].get_current(terminal), networks_[2].get_current(terminal)};
+    const double sign = current_signs_[to_underlying(terminal)];
+    return {sign * networks_[0].get_current(terminal), sign * networks_[1].get_current(terminal),
+            sign * networks_[2].get_current(terminal)};
   }
   double get_max_phase_current(TerminalId terminal) const {
     return get_max_magnitude(to_phase_values(get_current(terminal)));
@@ -80,7 +88,12 @@ class NetworkSolver {
   /// Indexed by Sequence.
   std::array<SequenceNetwork, 3> networks_;
   std::vector<Feeder> feeders_;
+  /// For each terminal.
   std::vector<bool> is_closed_;
+  std::vector<double> current_signs_;
+  /// For each switch.
+  std::vector<bool> is_switch_closed_;
+  std::vector<StaticVector<TerminalId, 2>> switch_terminals_;
   /// The input of `results_`; empty after a change of the network.
   std::optional<std::vector<ShortCircuit>> solved_short_circuits_;
   std::vector<ShortCircuitResult> results_;

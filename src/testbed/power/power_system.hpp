@@ -11,8 +11,9 @@ struct PowerSystem {
       : plan(grid_plan),
         random(seed, kRandomStream),
         core_random(seed, kRandomStream + 1),
+        circuit(plan),
         solver(plan, compute_operating_point(plan.grid)),
-        switchgear(plan, timeline, solver, record.breaker_operations, disturbances, random),
+        switchgear(plan, circuit, timeline, solver, record.breaker_operations, disturbances, random),
         publisher(plan, solver) {
     solver.solve_network({});
     for (const PlanTerminal& terminal : plan.terminals) {
@@ -29,6 +30,7 @@ struct PowerSystem {
   Timeline timeline;
   GridRecord record;
   std::vector<GridDisturbance>& disturbances = record.disturbances.emplace();
+  Circuit circuit;
   NetworkSolver solver;
   Switchgear switchgear;
   StatePublisher publisher;

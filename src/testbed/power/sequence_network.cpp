@@ -5,16 +5,25 @@ namespace wabp {
 SequenceNetwork::SequenceNetwork(const Plan& plan, Sequence sequence)
     : plan_(plan),
       matrix_(make_bus_matrix(plan.grid)),
+      end_terminals_(plan.grid.branches.size()),
+      switch_terminals_(plan.grid.switches.size()),
       source_currents_(plan.terminals.size()),
       injections_(plan.grid.buses.size()) {
   for (const PlanTerminal& terminal : plan.terminals) {
     first_term_indices_.push_back(current_terms_.size());
-    if (!terminal.branch) {
-      current_terms_.push_back({terminal.config.id, to_underlying(terminal.config.bus)});
-      continue;
-    }
-    for (const BusIndex bus : plan.grid.branches[*terminal.branch].buses) {
-      current_terms_.push_back({terminal.config.id, bus});
+    const auto add_terms = [&](const auto& buses) {
+      for (const BusIndex bus : buses) {
+        current_terms_.push_back({terminal.config.id, bus});
+      }
+    };
+    if (terminal.switch_index) {
+      switch_terminals_[*terminal.switch_index].push_back(terminal.config.id);
+      add_terms(plan.grid.switches[*terminal.switch_index].buses);
+    } else if (terminal.branch) {
+      end_terminals_[*terminal.branch][terminal.end_index] = terminal.config.id;
+      add_terms(plan.grid.branches[*terminal.branch].buses);
+    } else {
+      add_terms(std::array{terminal.node});
     }
   }
   for (BusIndex bus = 0; bus < plan.grid.buses.size(); ++bus) {
@@ -28,12 +37,22 @@ SequenceNetwork::SequenceNetwork(const Plan& plan, Sequence sequence)
 
 void SequenceNetwork::add_branch(BranchIndex branch) {
   branches_[branch].add_to_matrix(matrix_, 1);
-  const std::vector<ZoneTerminal>& ends = get_branch_zone(plan_, branch).terminals;
-  for (std::size_t row = 0; row < ends.size(); ++row) {
-    const std::size_t first_index = first_term_indices_[to_underlying(ends[row].terminal)];
-    for (std::size_t column = 0; column < ends.size(); ++column) {
-      current_terms_[first_index + column].admittance = branches_[branch].compute_admittance(row, column);
+  const std::size_t end_count = plan_.grid.branches[branch].buses.size();
+  for (std::size_t row = 0; row < end_count; ++row) {
+    const std::optional<TerminalId> terminal = end_terminals_[branch][row];
+    for (std::size_t column = 0; terminal && column < end_count; ++column) {
+      current_terms_[first_term_indices_[to_underlying(*terminal)] + column].admittance =
+          branches_[branch].compute_admittance(row, column);
     }
+  }
+}
+
+void SequenceNetwork::set_switch_closed(SwitchIndex index, bool is_closed) {
+  add_switch_to_matrix(plan_.grid.switches[index], is_closed ? kSwitchAdmittancePu : -kSwitchAdmittancePu, matrix_);
+  for (const TerminalId terminal : switch_terminals_[index]) {
+    const std::size_t first_index = first_term_indices_[to_underlying(terminal)];
+    current_terms_[first_index].admittance = is_closed ? kSwitchAdmittancePu : 0;
+    current_terms_[first_index + 1].admittance = is_closed ? -kSwitchAdmittancePu : 0;
   }
 }
 
@@ -97,10 +116,10 @@ void SequenceNetwork::apply_fault_currents(const std::vector<Complex>& currents)
     if (!reduced.site.branch) {
       continue;
     }
-    const std::vector<ZoneTerminal>& ends = get_branch_zone(plan_, *reduced.site.branch).terminals;
-    for (std::size_t end_index = 0; end_index < ends.size(); ++end_index) {
-      currents_[to_underlying(ends[end_index].terminal)] +=
-          reduced.current_shares[end_index].value * currents[site_index];
+    for (std::size_t end_index = 0; end_index < reduced.current_shares.size(); ++end_index) {
+      if (const std::optional<TerminalId> terminal = end_terminals_[*reduced.site.branch][end_index]) {
+        currents_[to_underlying(*terminal)] += reduced.current_shares[end_index].value * currents[site_index];
+      }
     }
   }
   voltages_ = matrix_.solve_backward(intermediate_);

@@ -27,10 +27,12 @@ struct FeederModel {
 /// equivalent at the fault sites, and apply_fault_currents() finds all voltages and currents.
 class SequenceNetwork {
  public:
-  /// `plan` must outlive the network. All breakers start closed, and all feeders empty.
+  /// `plan` must outlive the network. All branches start connected, all switches open, and all feeders empty.
   SequenceNetwork(const Plan& plan, Sequence sequence);
 
   void set_end_closed(BranchIndex branch, std::size_t end_index, bool is_closed);
+  /// The switch must be in the other state.
+  void set_switch_closed(SwitchIndex index, bool is_closed);
   void set_feeder(TerminalId terminal, const FeederModel& feeder);
 
   void reduce_to_sites(const std::vector<FaultSite>& sites);
@@ -42,7 +44,7 @@ class SequenceNetwork {
 
   Complex get_voltage(BusIndex bus) const { return voltages_[bus]; }
   std::span<const Complex> get_voltages() const { return voltages_; }
-  /// Positive from the bus into the element.
+  /// Positive from the bus into the branch or feeder, or from the first bus of a switch to the second.
   Complex get_current(TerminalId terminal) const { return currents_[to_underlying(terminal)]; }
 
  private:
@@ -64,6 +66,9 @@ class SequenceNetwork {
   const Plan& plan_;
   SparseLdu matrix_;
   std::vector<BranchModel> branches_;
+  /// For each branch, the terminal at each end that has one.
+  std::vector<std::array<std::optional<TerminalId>, kMaxBranchEndCount>> end_terminals_;
+  std::vector<StaticVector<TerminalId, 2>> switch_terminals_;
   std::vector<CurrentTerm> current_terms_;
   /// For each terminal, the index of its first element of `current_terms_`.
   std::vector<std::size_t> first_term_indices_;

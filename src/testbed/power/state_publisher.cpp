@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <algorithm>
+#include <map>
 
 #include "core/errors.hpp"
 #include "core/phasor_math.hpp"
@@ -62,6 +63,7 @@ ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phas
     state.dc_offsets[phase] = to_channel_units(dc_offsets[phase]);
   }
   state.is_breaker_closed = is_breaker_closed;
+  state.open_disconnectors = open_disconnectors;
   state.ct_condition = encode_condition();
   return state;
 }
@@ -84,7 +86,18 @@ StatePublisher::StatePublisher(const Plan& plan, const NetworkSolver& solver)
       solver_(solver),
       voltages_(plan.grid.buses.size()),
       currents_(plan.terminals.size()),
-      stations_(plan.grid.substations.size()) {
+      stations_(plan.grid.substations.size()),
+      position_error_counts_(plan.grid.switches.size()) {
+  std::map<std::string_view, SwitchIndex> switch_indices;
+  for (const Switch& device : plan.grid.switches) {
+    switch_indices.emplace(device.name, switch_indices.size());
+  }
+  for (const PlanTerminal& terminal : plan.terminals) {
+    for (const DisconnectorConfig& disconnector :
+         terminal.config.disconnectors.value_or(std::vector<DisconnectorConfig>{})) {
+      currents_[to_underlying(terminal.config.id)].disconnectors.push_back(switch_indices.at(disconnector.name));
+    }
+  }
   for (std::size_t index = 0; index < stations_.size(); ++index) {
     const std::size_t channel_count = plan.substation_buses[index].size() + plan.substation_terminals[index].size();
     if (channel_count > kMaxChannelCount) {
@@ -117,6 +130,29 @@ void StatePublisher::end_saturation(TerminalId terminal) { --modify_channel(term
 void StatePublisher::set_core_gain(TerminalId terminal, std::size_t core_index, DistortionId distortion,
                                    const ThreePhase& gain) {
   modify_channel(terminal).core_gains.at(core_index).set_gain(distortion, gain);
+}
+
+std::optional<TerminalId> StatePublisher::set_position_error(SwitchIndex disconnector, bool is_present) {
+  position_error_counts_[disconnector] += is_present ? 1 : -1;
+  const SubstationIndex substation = plan_.grid.buses[plan_.grid.switches[disconnector].buses[0]].substation;
+  stations_[substation].is_update_forced = true;
+  for (const TerminalId terminal : plan_.substation_terminals[substation]) {
+    if (std::ranges::count(currents_[to_underlying(terminal)].disconnectors, disconnector) > 0) {
+      return get_terminal(plan_, terminal).config.get_breaker();
+    }
+  }
+  return std::nullopt;
+}
+
+std::uint8_t StatePublisher::read_open_disconnectors(const CurrentChannel& channel) const {
+  std::uint8_t bits = 0;
+  for (std::size_t index = 0; index < channel.disconnectors.size(); ++index) {
+    const SwitchIndex disconnector = channel.disconnectors[index];
+    if (solver_.is_switch_closed(disconnector) == (position_error_counts_[disconnector] > 0)) {
+      bits |= 1U << index;
+    }
+  }
+  return bits;
 }
 
 void StatePublisher::set_feeder_fault_current(TerminalId terminal, const ThreePhase& current) {
@@ -180,6 +216,7 @@ bool StatePublisher::has_changed(std::size_t station_index, const ChangeToleranc
   const auto has_terminal_changed = [&](TerminalId terminal) {
     const CurrentChannel& channel = currents_[to_underlying(terminal)];
     return channel.is_breaker_closed != solver_.is_breaker_closed(terminal) ||
+           channel.open_disconnectors != read_open_disconnectors(channel) ||
            exceeds_tolerance(solver_.get_current(terminal), channel.published, tolerance.current_pu,
                              tolerance.current_fraction);
   };
@@ -205,6 +242,7 @@ void StatePublisher::fill_channels(std::size_t station_index, bool has_dc_offset
     CurrentChannel& channel = currents_[to_underlying(terminal)];
     channel.published = solver_.get_current(terminal);
     channel.is_breaker_closed = solver_.is_breaker_closed(terminal);
+    channel.open_disconnectors = read_open_disconnectors(channel);
     update_.channels.push_back(channel.advance_state(dc_decay, carrier));
     station.dc_offset_pu =
         std::max({station.dc_offset_pu, std::ranges::max(channel.dc_offsets), -std::ranges::min(channel.dc_offsets)});

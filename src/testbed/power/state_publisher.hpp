@@ -33,6 +33,9 @@ class StatePublisher {
   /// unless it is a few times `load_pu` or less.
   void begin_saturation(TerminalId terminal, double load_pu, std::uint8_t min_time_to_saturate_ms);
   void end_saturation(TerminalId terminal);
+  /// While an error is present, the disconnector's position reads inverted. Errors are counted. Returns the breaker of
+  /// a terminal that has this position as an input, if any has.
+  std::optional<TerminalId> set_position_error(SwitchIndex disconnector, bool is_present);
   /// Adds the current of a fault behind the terminal's CT, which the solver has on the bus.
   void set_feeder_fault_current(TerminalId terminal, const ThreePhase& current);
   /// Makes currents jump at each step.
@@ -60,6 +63,9 @@ class StatePublisher {
   struct CurrentChannel {
     SequenceValues published{};
     bool is_breaker_closed = true;
+    /// In the order of TerminalConfig::disconnectors.
+    std::vector<SwitchIndex> disconnectors;
+    std::uint8_t open_disconnectors = 0;
     int saturation_count = 0;
     double saturating_current_pu = 0;
     std::uint8_t min_time_to_saturate_ms = 0;
@@ -87,6 +93,7 @@ class StatePublisher {
   /// Also forces an update of the terminal's substation.
   CurrentChannel& modify_channel(TerminalId terminal);
   bool has_changed(std::size_t station_index, const ChangeTolerance& tolerance) const;
+  std::uint8_t read_open_disconnectors(const CurrentChannel& channel) const;
   bool has_breaker_opened() const;
   void fill_channels(std::size_t station_index, bool has_dc_offsets);
 
@@ -95,6 +102,8 @@ class StatePublisher {
   std::vector<VoltageChannel> voltages_;
   std::vector<CurrentChannel> currents_;
   std::vector<Station> stations_;
+  /// For each switch.
+  std::vector<int> position_error_counts_;
   StationUpdate update_;
   bool has_dc_offsets_ = true;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "grid/sort_unique.hpp"
+
 namespace wabp {
 namespace {
 
@@ -10,10 +12,11 @@ using ReturnInterval = std::chrono::duration<std::int64_t, std::ratio<1, 20>>;
 
 }  // namespace
 
-Switchgear::Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solver,
+Switchgear::Switchgear(const Plan& plan, Circuit& circuit, Timeline& timeline, NetworkSolver& solver,
                        std::vector<BreakerOperation>& operations, std::vector<GridDisturbance>& disturbances,
                        Random& random)
     : plan_(plan),
+      circuit_(circuit),
       timeline_(timeline),
       solver_(solver),
       operations_(operations),
@@ -21,6 +24,12 @@ Switchgear::Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solv
       breakers_(plan.terminals.size()) {
   for (Breaker& breaker : breakers_) {
     breaker.opening_time_quantile = random.draw_uniform();
+  }
+  for (SwitchIndex index = 0; index < plan.grid.switches.size(); ++index) {
+    if (circuit.is_switched_open(index)) {
+      const std::optional<TerminalId> breaker = circuit.get_connection(index).breaker;
+      disturbances_.push_back({{}, {}, breaker, breaker ? std::nullopt : std::optional(index)});
+    }
   }
 }
 
@@ -64,10 +73,28 @@ void Switchgear::open_breaker(TerminalId terminal) {
 }
 
 void Switchgear::close_breaker(TerminalId terminal) {
-  if (!solver_.is_breaker_closed(terminal) &&
+  if (!solver_.is_breaker_closed(terminal) && !circuit_.is_switched_open(terminal) &&
       !breakers_[to_underlying(terminal)].has_condition(BreakerCondition::locked_open)) {
     move_breaker(terminal, true);
   }
+}
+
+bool Switchgear::operate_switch(ConnectionIndex connection, bool is_closed) {
+  const bool has_changed = circuit_.is_switched_open(connection) == is_closed;
+  circuit_.set_switched_open(connection, !is_closed);
+  if (const std::optional<TerminalId> breaker = circuit_.get_connection(connection).breaker) {
+    if (!is_closed) {
+      open_breaker(*breaker);
+    } else if (breakers_[to_underlying(*breaker)].has_condition(BreakerCondition::isolating)) {
+      schedule_return(*breaker, 1ms);
+    } else {
+      close_breaker(*breaker);
+    }
+  } else if (has_changed) {
+    disturbances_.push_back({timeline_.get_present(), timeline_.get_present(), std::nullopt, connection});
+    solver_.set_switch_closed(connection, is_closed);
+  }
+  return has_changed;
 }
 
 void Switchgear::move_breaker(TerminalId terminal, bool is_closed) {
@@ -106,22 +133,34 @@ void Switchgear::schedule_return(TerminalId terminal, Duration delay) {
                         [this, terminal] { return_to_service(terminal); });
 }
 
-void Switchgear::return_to_service(TerminalId terminal) {
-  std::vector<ZoneTerminal> ends{{terminal}};
-  if (const std::optional<BranchIndex> branch = get_terminal(plan_, terminal).branch) {
-    ends = get_branch_zone(plan_, *branch).terminals;
+std::vector<TerminalId> Switchgear::find_return_group(TerminalId breaker) const {
+  const auto is_branch = [this](VertexIndex vertex) {
+    return vertex >= plan_.grid.buses.size() && vertex < plan_.grid.buses.size() + plan_.grid.branches.size();
+  };
+  std::vector<TerminalId> group{breaker};
+  for (const VertexIndex side : circuit_.get_connection(circuit_.get_breaker_index(breaker)).vertices) {
+    if (const Region region = circuit_.find_present_region(side); std::ranges::any_of(region.vertices, is_branch)) {
+      group.insert(group.end(), region.breakers.begin(), region.breakers.end());
+    }
   }
-  const bool is_blocked = std::ranges::any_of(ends, [this](const ZoneTerminal& end) {
-    const Breaker& breaker = breakers_[to_underlying(end.terminal)];
-    return !solver_.is_breaker_closed(end.terminal) && (breaker.has_condition(BreakerCondition::isolating) ||
-                                                        breaker.changed_at + kDeadTime > timeline_.get_present());
+  sort_unique(group);
+  std::erase_if(group, [this](TerminalId member) { return circuit_.is_switched_open(member); });
+  return group;
+}
+
+void Switchgear::return_to_service(TerminalId terminal) {
+  const std::vector<TerminalId> group = find_return_group(terminal);
+  const bool is_blocked = std::ranges::any_of(group, [this](TerminalId member) {
+    const Breaker& breaker = breakers_[to_underlying(member)];
+    return !solver_.is_breaker_closed(member) && (breaker.has_condition(BreakerCondition::isolating) ||
+                                                  breaker.changed_at + kDeadTime > timeline_.get_present());
   });
   if (is_blocked) {
     schedule_return(terminal, 1ms);
     return;
   }
-  for (const ZoneTerminal& end : ends) {
-    close_breaker(end.terminal);
+  for (const TerminalId member : group) {
+    close_breaker(member);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/random.hpp"
 #include "record/grid_record.hpp"
+#include "testbed/power/circuit.hpp"
 #include "testbed/power/network_solver.hpp"
 #include "testbed/power/timeline.hpp"
 
@@ -19,7 +20,7 @@ enum class BreakerCondition : std::uint8_t {
   locked_open
 };
 
-/// The breakers of a grid: their opening times, and the return of tripped elements to service.
+/// The switches of a grid: the breakers' opening times, and the return of tripped elements to service.
 class Switchgear {
  public:
   static constexpr Duration kMinOpeningTime = 33ms;
@@ -30,15 +31,18 @@ class Switchgear {
   /// Time after closing until an element may be drawn for a fault.
   static constexpr Duration kSettlingTime = 100ms;
 
-  Switchgear(const Plan& plan, Timeline& timeline, NetworkSolver& solver, std::vector<BreakerOperation>& operations,
-             std::vector<GridDisturbance>& disturbances, Random& random);
+  Switchgear(const Plan& plan, Circuit& circuit, Timeline& timeline, NetworkSolver& solver,
+             std::vector<BreakerOperation>& operations, std::vector<GridDisturbance>& disturbances, Random& random);
 
   /// Records the trip signal, and opens the breaker after `opening_time`, which defaults to its own.
   void trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp now,
                     std::optional<Duration> opening_time = std::nullopt);
   void open_breaker(TerminalId terminal);
-  /// Has no effect on a breaker that is locked open.
+  /// Has no effect on a breaker that is locked or switched open.
   void close_breaker(TerminalId terminal);
+  /// Opens a breaker or disconnector until further notice, or closes it. A breaker that isolates a fault closes when
+  /// its element returns to service. Returns whether the switch had been in the other state.
+  bool operate_switch(ConnectionIndex connection, bool is_closed);
   void set_condition(TerminalId terminal, BreakerCondition condition, bool is_present);
 
   /// Returns whether the breaker has been closed for kSettlingTime, and is neither opening nor next to a fault.
@@ -68,9 +72,12 @@ class Switchgear {
   void complete_trip(std::size_t operation_index);
   void move_breaker(TerminalId terminal, bool is_closed);
   void schedule_return(TerminalId terminal, Duration delay);
+  /// Returns `breaker`, and all breakers of the lines and transformers on its two sides.
+  std::vector<TerminalId> find_return_group(TerminalId breaker) const;
   void return_to_service(TerminalId terminal);
 
   const Plan& plan_;
+  Circuit& circuit_;
   Timeline& timeline_;
   NetworkSolver& solver_;
   std::vector<BreakerOperation>& operations_;

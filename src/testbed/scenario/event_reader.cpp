@@ -25,7 +25,7 @@ constexpr KeyBounds kSentCountBounds{0, 100};
 
 /// In the order of GridAction's alternatives.
 constexpr std::array<std::string_view, std::variant_size_v<GridAction>> kGridActionNames{
-    "fault", "storm", "power_swing", "overload", "instrument_failure", "open_end"};
+    "fault", "storm", "power_swing", "overload", "instrument_failure", "open_end", "switch"};
 constexpr std::array kNodeActions{InjectedAction::kill,       InjectedAction::restart,     InjectedAction::pause,
                                   InjectedAction::clock_step, InjectedAction::clock_drift, InjectedAction::disk_stall,
                                   InjectedAction::disk_full,  InjectedAction::flood,       InjectedAction::cut,
@@ -148,6 +148,12 @@ class EventReader {
   void read_keys(OpenEndAction& action) {
     action.target = read_terminal_target();
     read_duration(action);
+  }
+
+  void read_keys(SwitchAction& action) {
+    reader_.read_required("name", action.name);
+    reader_.read_required("state", action.state);
+    read_bounded(reader_, "position_delay_ms", action.position_delay, kTimeBounds);
   }
 
   template <class AnyAction>
@@ -306,7 +312,8 @@ class EventReader {
 FaultNames collect_fault_names(const toml::array& tables) {
   FaultNames names;
   for (const toml::node& table : tables) {
-    if (const auto name = toml::node_view(table)["name"].value<std::string>(); name && !name->empty()) {
+    const toml::node_view keys(table);
+    if (const auto name = keys["name"].value<std::string>(); name && !name->empty() && !keys["state"]) {
       names.insert(*name);
     }
   }

@@ -37,7 +37,7 @@ void check_order_target(const Plan& plan, const ScenarioEvent& event, const Orde
 }
 
 void check_plant_names(const Plan& plan, const ScenarioEvent& event, const FaultAction& fault) {
-  if (!fault.element_name.empty() && find_named_elements(plan, fault.element_name).empty()) {
+  if (!fault.element_name.empty() && find_named_elements(plan.grid, fault.element_name).empty()) {
     throw InputError(
         fmt::format(R"({}: element_name = "{}": expected the name of a line, transformer or bus, such as "{}")",
                     event.location, fault.element_name, plan.zones.front().name));
@@ -45,6 +45,29 @@ void check_plant_names(const Plan& plan, const ScenarioEvent& event, const Fault
   if (!fault.stuck_breaker_name.empty() && !find_breaker(plan, fault.stuck_breaker_name)) {
     throw InputError(fmt::format(R"({}: stuck_breaker_name = "{}": expected the name of a breaker, such as "{}")",
                                  event.location, fault.stuck_breaker_name, plan.terminals.front().config.name));
+  }
+}
+
+void check_instrument_name(const Plan& plan, const ScenarioEvent& event, const InstrumentFailureAction& failure) {
+  if (failure.kind != InstrumentFailureKind::wrong_position) {
+    check_terminal_name(plan, event, failure.target);
+  } else if (!find_disconnector(plan.grid, failure.target)) {
+    throw InputError(fmt::format(R"({}: target = "{}": wrong_position expects the name of a disconnector)",
+                                 event.location, failure.target));
+  }
+}
+
+void check_switch_name(const Plan& plan, const ScenarioEvent& event, const SwitchAction& action) {
+  if (find_disconnector(plan.grid, action.name)) {
+    return;
+  }
+  if (!find_breaker(plan, action.name)) {
+    throw InputError(
+        fmt::format(R"({}: name = "{}": no breaker or disconnector has this name)", event.location, action.name));
+  }
+  if (action.position_delay > 0ms) {
+    throw InputError(fmt::format(R"({}: name = "{}": position_delay_ms expects a disconnector, not a breaker)",
+                                 event.location, action.name));
   }
 }
 
@@ -62,7 +85,9 @@ void check_event(const Plan& plan, const ScenarioEvent& event) {
   } else if (const auto* fault = std::get_if<FaultAction>(grid_action)) {
     check_plant_names(plan, event, *fault);
   } else if (const auto* failure = std::get_if<InstrumentFailureAction>(grid_action)) {
-    check_terminal_name(plan, event, failure->target);
+    check_instrument_name(plan, event, *failure);
+  } else if (const auto* switching = std::get_if<SwitchAction>(grid_action)) {
+    check_switch_name(plan, event, *switching);
   } else if (const auto* open_end = std::get_if<OpenEndAction>(grid_action)) {
     check_terminal_name(plan, event, open_end->target);
   }

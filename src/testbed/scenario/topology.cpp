@@ -2,6 +2,7 @@
 
 #include "planner/node_config.hpp"
 #include "planner/path_model.hpp"
+#include "testbed/power/circuit.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {
@@ -39,12 +40,13 @@ DirectedLinks collect_master_links(const Plan& plan) {
 }  // namespace
 
 Topology make_topology(const Plan& plan) {
-  Topology topology{.areas = plan.areas, .zones = plan.zones};
+  Topology topology{.areas = plan.areas, .zones = plan.zones, .plant = make_node_breaker_model(plan)};
   for (const PlanNode& node : plan.nodes) {
     topology.node_names.push_back(node.name);
   }
   for (const PlanTerminal& terminal : plan.terminals) {
     topology.terminal_names.push_back(terminal.config.name);
+    topology.terminal_breakers.push_back(terminal.config.get_breaker());
   }
   for (auto& [key, link] : collect_master_links(plan)) {
     topology.links.push_back(std::move(link));

@@ -1,0 +1,151 @@
+#include <fmt/core.h>
+
+#include "testbed/campaign/campaign_scenarios.hpp"
+#include "testbed/campaign/scenario_builder.hpp"
+#include "testbed/power/circuit.hpp"
+
+// Faults in and around stations with listed switches, each in a drawn switching state.
+
+namespace wabp {
+namespace {
+
+constexpr int kEpisodeCount = 20;
+/// An episode switches, has one fault, and restores the normal state once local relays would have cleared it.
+constexpr int kEpisodeMs = 1800;
+constexpr int kSwitchingStepMs = 60;
+constexpr int kEarliestFaultMs = 350;
+constexpr int kLatestFaultMs = 550;
+constexpr int kRestorationMs = 1450;
+
+class EpisodeWriter {
+ public:
+  EpisodeWriter(ScenarioBuilder& builder, const Plan& plan) : builder_(builder), plan_(plan), circuit_(plan) {}
+
+  void add_episode(int start_ms, bool has_instrument_failure) {
+    start_ms_ = start_ms;
+    const Switch& device = plan_.grid.switches[draw_index(plan_.grid.switches.size())];
+    const Region region = circuit_.find_present_region(device.buses[draw_index(2)]);
+    const int fault_ms = start_ms + builder_.draw_integer(kEarliestFaultMs, kLatestFaultMs);
+    const std::vector<ConnectionIndex> disconnectors = list_disconnectors(region);
+    const bool has_wrong_position = has_instrument_failure && !disconnectors.empty() && builder_.draw_bernoulli(0.3);
+    const bool is_position_late = has_wrong_position && builder_.draw_bernoulli(0.5);
+    if (!disconnectors.empty() && (is_position_late || builder_.draw_bernoulli(0.3))) {
+      isolate_element(region, draw_item(disconnectors), is_position_late);
+    } else if (builder_.draw_bernoulli(0.4)) {
+      const TerminalId breaker = draw_nearby_breaker(region);
+      add_switching(0, get_breaker_name(breaker), "open");
+      add_switching(kRestorationMs, get_breaker_name(breaker), "closed");
+    }
+    if (has_instrument_failure && !is_position_late) {
+      const int at_ms =
+          fault_ms - builder_.draw_choice({builder_.draw_integer(-10, 10), builder_.draw_integer(0, 350)});
+      const std::string target = has_wrong_position ? plan_.grid.switches[draw_item(disconnectors)].name
+                                                    : get_breaker_name(draw_nearby_breaker(region));
+      const char* kind =
+          has_wrong_position ? "wrong_position" : builder_.draw_choice({"ct_open", "ct_reversed", "vt_fuse"});
+      builder_.add_event(
+          at_ms, "instrument_failure",
+          toml::table{{"target", target}, {"kind", kind}, {"duration_ms", start_ms + kRestorationMs - at_ms}});
+    }
+    add_fault(fault_ms, region);
+  }
+
+ private:
+  std::size_t draw_index(std::size_t count) { return builder_.draw_integer(0, static_cast<int>(count) - 1); }
+
+  template <class Item>
+  Item draw_item(const std::vector<Item>& items) {
+    return items[draw_index(items.size())];
+  }
+
+  const std::string& get_breaker_name(TerminalId breaker) const { return get_terminal(plan_, breaker).config.name; }
+
+  /// Returns a breaker of `region` or of a region next to it.
+  TerminalId draw_nearby_breaker(const Region& region) {
+    const TerminalId breaker = draw_item(region.breakers);
+    const std::vector<TerminalId> neighbors = circuit_.find_backup_breakers(breaker);
+    return neighbors.empty() || builder_.draw_bernoulli(0.5) ? breaker : draw_item(neighbors);
+  }
+
+  std::vector<ConnectionIndex> list_disconnectors(const Region& region) const {
+    std::vector<ConnectionIndex> disconnectors;
+    for (SwitchIndex index = 0; index < plan_.grid.switches.size(); ++index) {
+      const Switch& device = plan_.grid.switches[index];
+      if (device.kind == SwitchKind::disconnector && std::ranges::count(region.vertices, device.buses[0]) > 0) {
+        disconnectors.push_back(index);
+      }
+    }
+    return disconnectors;
+  }
+
+  void add_switching(int offset_ms, const std::string& name, std::string_view state, toml::table keys = {}) {
+    keys.insert("name", name);
+    keys.insert("state", state);
+    builder_.add_event(start_ms_ + offset_ms, "switch", std::move(keys));
+  }
+
+  /// As an operator does, moves the disconnector only while the breakers of `region` are open.
+  void isolate_element(const Region& region, ConnectionIndex disconnector, bool is_position_late) {
+    const Switch& device = plan_.grid.switches[disconnector];
+    const bool is_element_energized = builder_.draw_bernoulli(0.5);
+    for (const TerminalId breaker : region.breakers) {
+      const std::string& name = get_breaker_name(breaker);
+      add_switching(0, name, "open");
+      if (is_element_energized ||
+          to_underlying(get_terminal(plan_, breaker).substation) == plan_.grid.buses[device.buses[0]].substation) {
+        add_switching(2 * kSwitchingStepMs, name, "closed");
+      }
+      add_switching(kRestorationMs, name, "open");
+      add_switching(kRestorationMs + 2 * kSwitchingStepMs, name, "closed");
+    }
+    add_switching(kSwitchingStepMs, device.name, "open",
+                  toml::table{{"position_delay_ms", is_position_late ? builder_.draw_integer(200, 700) : 0}});
+    add_switching(kRestorationMs + kSwitchingStepMs, device.name, "closed");
+  }
+
+  void add_fault(int at_ms, const Region& region) {
+    const GridModel& grid = plan_.grid;
+    const VertexIndex last = std::ranges::max(region.vertices);
+    const VertexIndex element = builder_.draw_bernoulli(0.3) ? last : draw_item(region.vertices);
+    const bool is_node = element < grid.buses.size();
+    toml::table keys{
+        {"element_name", is_node ? grid.buses[element].name : grid.branches[element - grid.buses.size()].name},
+        {"element", is_node ? "bus" : "line"},
+        {"ct_saturation", builder_.draw_bernoulli(0.2)}};
+    if (builder_.draw_bernoulli(0.25)) {
+      keys.insert("stuck_breaker_name", get_breaker_name(draw_item(region.breakers)));
+    } else if (builder_.draw_bernoulli(0.15)) {
+      keys.insert("reclose_after_ms", builder_.draw_integer(200, 350));
+      keys.insert("permanent", builder_.draw_bernoulli(0.5));
+    }
+    builder_.add_fault(at_ms, std::move(keys));
+  }
+
+  ScenarioBuilder& builder_;
+  const Plan& plan_;
+  Circuit circuit_;
+  int start_ms_ = 0;
+};
+
+}  // namespace
+
+std::string generate_stations_scenario(std::uint64_t seed, const AreaSizes& area_sizes, bool has_instrument_failures) {
+  ScenarioBuilder builder(seed);
+  const int area_count = builder.draw_choice({1, 1, 1, 2});
+  const int substation_count = area_count * builder.draw_area_size(area_sizes, {10, 16});
+  builder.set_table(
+      "grid", toml::table{{"substations", substation_count}, {"areas", area_count}, {"station_layouts", "mixed"}});
+  builder.set_table("network", toml::table{{"delay_ms", toml::array{2, 9}}, {"jitter_ms", 0.2}, {"loss_percent", 0.1}});
+  const Plan plan = make_plan_exclusively(parse_scenario(builder.format_scenario(0), "stations"));
+  EpisodeWriter writer(builder, plan);
+  for (int episode = 0; episode < kEpisodeCount; ++episode) {
+    if (plan.grid.switches.empty()) {
+      builder.add_fault(episode * kEpisodeMs);
+    } else {
+      writer.add_episode(episode * kEpisodeMs, has_instrument_failures);
+    }
+  }
+  return builder.format_scenario(kEpisodeCount * kEpisodeMs);
+}
+
+}  // namespace wabp
