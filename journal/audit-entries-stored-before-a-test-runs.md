@@ -23,9 +23,8 @@ and that both masters use the configured witnesses; during a change of witnesses
 **Cost.** A trip test starts at least 10 ms later. It does not run at a master that reaches neither a peer with a working disk nor a majority of the witnesses; its paths read `no_answer`. A handover or a rejection does not wait.
 Each entry takes about 18 datagrams and an entry in five substations' logs. The results of a test's paths are still only in the masters' logs.
 
-**What no design can fix.** A master that reaches no other node receives an order, and loses its disk before it reaches one. The order has had no effect. Every surviving log, and every message that any other node received,
+**A wrong argument.** An independent review rejected this paragraph, and the audit [now shows a gap](audit-gap-for-a-silent-master.md), which also replaces the coverage rule above. A master that reaches no other node receives an order, and loses its disk before it reaches one. The order has had no effect. Every surviving log, and every message that any other node received,
 is the same as if that master had been dead. So the audit is the same in both cases: either it has a gap in both, or in neither. A gap in both breaks the promise that the loss of one master, with its disk, leaves the history complete.
 Withholding the answer does not help: the attempt is still missing from the audit, the operator loses the cause of the rejection, and an isolated master must still take a block. Such a block or test is reported as not confirmed.
-`RejectedOrder.SurvivesTheDiskOfAnIsolatedMaster` stays an expected failure.
 
 **Tests.** `OrderCoverageTest.BothMastersLogATripTestThatTheStandbyNeverSynced`, `TripTestOfAStandbyThatIsCutFromItsPeer*`, `TripTestWaitsUntil*`, `PeersLogSuffices*`, `HandoverSurvives*` and `RejectedOrder.IsCopiedAfter*`.

@@ -14,8 +14,14 @@ inline constexpr Duration kMaxBridgedGap = 2 * kCheckpointInterval;
 inline constexpr Duration kMaxBridgedStep = 10ms;
 
 /// Takes the place of a substation in a master's CoverageEntry. Its interval begins with the master's process. The log
-/// has every order of that time or, if the id occurs twice, of the second interval. Releases up to 0.5.0 omit it.
+/// has both masters' orders of that time or, if the id occurs twice, of the second interval. Releases up to 0.5.0 omit
+/// it.
 inline constexpr NodeId kMasterServiceId{0xFFFF};
+
+/// Takes the place of a substation in a master's CoverageEntry. The log has every order that the reporter itself
+/// received in this interval. A start before the process is the end of the reporter's last entry in the log that the
+/// process opened. Releases up to 0.6.0 omit and ignore it.
+inline constexpr NodeId kOwnOrdersId{0xFFF0};
 
 /// The reporter and the only substation of a CoverageEntry whose interval is a gap, whatever other entries say: a clock
 /// that was ahead has covered it before it began. Releases up to 0.5.0 ignore it.

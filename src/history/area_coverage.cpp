@@ -64,6 +64,10 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage&
     earliest_from = std::min(earliest_from, from);
     if (substation == kMasterServiceId) {
       orders_from = from;
+    } else if (substation == kOwnOrdersId) {
+      const Tick service_from = entry.substations.front().from;
+      const Tick valid_from = misdated.find_valid_start(entry, std::max(from, service_from));
+      own_orders_.add_interval(entry.reporter, service_from, {valid_from > service_from ? valid_from : from, until});
     } else if (substation == kRevokedCoverageId) {
       covered_ticks_[substation] += make_interval(from, until);
     } else if (is_covered_substation(substation) || substation == kLegacyPeriodId) {
@@ -97,12 +101,18 @@ void AreaCoverage::add_outage(NodeId substation, TickInterval ticks) {
 }
 
 TickSet AreaCoverage::find_covered_ticks(NodeId substation) const {
+  if (substation == kOwnOrdersId) {
+    return find_covered_ticks(kMasterServiceId) + own_orders_.find_running_ticks();
+  }
   TickSet ticks = legacy_ticks_ - make_interval(service_start_, Tick::max());
   if (const auto outage = outages_.find(substation); outage != outages_.end()) {
     ticks -= outage->second;
   }
   if (const auto covered = covered_ticks_.find(substation); covered != covered_ticks_.end()) {
     ticks += covered->second;
+  }
+  if (substation == kMasterServiceId) {
+    ticks += own_orders_.find_complete_ticks();
   }
   if (const auto revoked = covered_ticks_.find(kRevokedCoverageId); revoked != covered_ticks_.end()) {
     ticks -= revoked->second;

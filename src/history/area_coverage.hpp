@@ -6,6 +6,7 @@
 
 #include "core/log_entry.hpp"
 #include "history/misdated_coverage.hpp"
+#include "history/own_order_coverage.hpp"
 #include "history/tick_set.hpp"
 
 namespace wabp {
@@ -35,6 +36,8 @@ class AreaCoverage {
   std::optional<Tick> find_end() const { return end_; }
   /// Returns the gaps of `substations` inside `range`, newest first. Gaps with about the same start and end are joined.
   std::vector<CoverageGap> find_gaps(const std::set<NodeId>& substations, TickInterval range) const;
+  /// Returns the times inside `range` at which no master is known to have run, newest first.
+  std::vector<CoverageGap> find_master_outages(TickInterval range) const { return find_gaps({kOwnOrdersId}, range); }
   /// Returns whether the masters received the frames of `substation` throughout `ticks`, and logged every report of
   /// them.
   bool is_covered_by_masters(NodeId substation, TickInterval ticks) const;
@@ -48,6 +51,7 @@ class AreaCoverage {
   std::map<NodeId, TickSet> master_ticks_;
   std::map<NodeId, TickSet> overwritten_gaps_;
   std::map<NodeId, TickSet> outages_;
+  OwnOrderCoverage own_orders_;
   /// The time in which releases up to 0.4.0 wrote the logs.
   TickSet legacy_ticks_;
   /// The earliest start of a master that the logs record.

@@ -323,7 +323,7 @@ std::vector<AreaGap> MergedHistory::find_gaps_before_catalog_changes(const Area&
   std::vector<AreaGap> gaps;
   for (std::size_t index = 1; index < periods.size() && periods[index - 1].first.from < range.until; ++index) {
     const auto& [ticks, catalog] = periods[index - 1];
-    const std::vector<CoverageGap> outages = area.coverage.find_gaps({kMasterServiceId}, ticks);
+    const std::vector<CoverageGap> outages = area.coverage.find_master_outages(ticks);
     // A master logs its catalog's use a moment after its service begins.
     if (outages.empty() || outages.front().ticks.until + kMaxCoverageDelay < ticks.until ||
         outages.front().ticks.from >= range.until) {

@@ -8,8 +8,8 @@
 namespace wabp {
 
 /// Copies the audit entries that no order table replicates (trip tests, handovers and rejections) to other nodes' logs.
-/// An entry is stored once the peer or a majority of the witnesses has synced it. The peer covers the audit only while
-/// it follows this master's log or holds authority, so it then merges one of those copies.
+/// An entry is stored once the peer or a majority of the witnesses has synced it. The peer covers the audit alone only
+/// while it follows this master's log, when it also receives these copies.
 class AuditCopySender {
  public:
   AuditCopySender(const MasterConfig& config, const SubstationLinks& links, MessageSender& sender);

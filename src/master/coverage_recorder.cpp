@@ -1,5 +1,7 @@
 #include "master/coverage_recorder.hpp"
 
+#include "wire/codec.hpp"
+
 namespace wabp {
 namespace {
 
@@ -7,10 +9,12 @@ namespace {
 constexpr Duration kUpdateInterval = 25ms;
 /// Lets the frames of a window arrive, and a heartbeat bridge a loss of frames.
 constexpr auto kSettlingTime = 250ms;
-/// Longer than a handover. The peer's orders of a shorter lapse are merged just after it.
-constexpr Duration kMaxUninformedTime = 500ms;
-/// Lets this master merge the entries that its peer wrote during a longer lapse.
-constexpr Duration kBacklogMergeTime = 1s;
+/// The peer's log sends a confirmation every 100 ms.
+constexpr Duration kPeerLogTimeout = 500ms;
+/// An AuditCopy that the peer sent this long before a confirmation has arrived, or has been repeated three times.
+constexpr auto kAuditCopyTime = 100ms;
+/// The start of an empty interval. It is constant, so that entries with it supersede each other.
+constexpr Tick kEmptyIntervalStart = to_tick(Timestamp{kMaxEncodedTime}) - 1ms;
 
 }  // namespace
 
@@ -48,15 +52,18 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   const LogStatus log_status = log_.get_status();
   const bool has_lost_entries =
       std::exchange(log_loss_count_, log_status.get_loss_count()) != log_status.get_loss_count();
-  update_order_interval(clock, is_clock_good, authority, has_lost_entries);
   if (has_lost_entries) {
     discard_intervals();
+    followed_.reset();
     intact_from_ = to_tick(clock.time);
   }
   service_from_ = service_from_.value_or(to_tick(clock.time));
   if (!synchronized_from_ && clock.max_error <= kGapAccuracy) {
     synchronized_from_ = to_tick(clock.time);
   }
+  update_followed_interval(clock,
+                           is_clock_good && log_status.is_history_complete && !authority.is_cut_from_peer(clock.time));
+  update_own_orders_start(log_status, has_lost_entries, is_clock_good ? to_tick(clock.time) : Tick::max());
   for (std::size_t index = 0; index < links_.size(); ++index) {
     // The first checkpoint after a substation's start gives its direction elements their reference.
     const TickInterval run = substation_links_.get_frame_run(index);
@@ -80,7 +87,8 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
     boot_id_ = clock.boot_id;
     boot_time_ = boot_time;
   }
-  settled_until_ = std::max(settled_until_, reported_until - kSettlingTime);
+  const Tick followed_until = followed_ ? followed_->ticks.until : Tick::max();
+  settled_until_ = std::max(settled_until_, std::min(reported_until - kSettlingTime, followed_until));
   last_change_tick_ = std::max(last_change_tick_, std::min(last_disturbance_tick, settled_until_));
   if (has_unlogged_change()) {
     last_change_tick_ = settled_until_;
@@ -93,36 +101,24 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   }
 }
 
-void CoverageRecorder::update_order_interval(const ClockReading& clock, bool is_clock_good,
-                                             const MasterAuthority& authority, bool has_lost_entries) {
-  const LogStatus log_status = log_.get_status();
-  const bool follows_peer = std::exchange(has_heard_peer_log_, false) && log_status.is_history_complete;
-  const bool is_informed =
-      !authority.is_cut_from_peer(clock.time) && (authority.get_held_epoch(clock.time) || follows_peer);
-  if (has_lost_entries || clock.monotonic - informed_monotonic_.value_or(clock.monotonic) > kMaxUninformedTime) {
-    const bool are_logs_intact = !has_lost_entries && informed_incarnation_ == peer_incarnation_;
-    resumable_orders_from_ = are_logs_intact ? std::min(resumable_orders_from_, orders_from_) : Tick::max();
-    orders_from_ = merging_from_ = Tick::max();
-  }
-  if (is_informed) {
-    informed_monotonic_ = clock.monotonic;
-    informed_incarnation_ = peer_incarnation_;
-    const Tick tick = is_clock_good ? to_tick(clock.time) : Tick::max();
-    orders_from_ = std::min(orders_from_, tick);
-    merging_from_ = std::min(merging_from_, tick);
-  }
-  if (!log_status.is_history_complete || log_status.is_disk_failed || log_status.is_disk_stalled) {
-    merging_from_ = Tick::max();
+void CoverageRecorder::update_own_orders_start(const LogStatus& log_status, bool has_lost_entries, Tick trusted_tick) {
+  if (log_loss_count_ == 0) {
+    own_orders_from_ = std::min(*service_from_, log_status.previous_coverage_end);
+  } else if (has_lost_entries || own_orders_from_ == Tick::max()) {
+    own_orders_from_ = trusted_tick;
   }
 }
 
-void CoverageRecorder::on_peer_incarnation(Incarnation incarnation, Timestamp now) {
-  if (std::exchange(peer_incarnation_, incarnation) != incarnation) {
-    resumable_orders_from_ = Tick::max();
-    // The next entries show that this master ran through the peer's restart; see HostBoots.
-    last_change_tick_ = settled_until_;
-  } else if (merging_from_ < to_tick(now - kBacklogMergeTime)) {
-    orders_from_ = std::min(orders_from_, std::exchange(resumable_orders_from_, Tick::max()));
+void CoverageRecorder::update_followed_interval(const ClockReading& clock, bool can_follow_peer) {
+  const std::optional<PeerConfirmation> confirmation = std::exchange(peer_confirmation_, std::nullopt);
+  if (followed_ && (clock.monotonic - followed_->extended_monotonic > kPeerLogTimeout ||
+                    (confirmation && confirmation->incarnation != followed_->incarnation))) {
+    flush_intervals();
+    followed_.reset();
+  }
+  if (confirmation && can_follow_peer) {
+    const Tick from = followed_ ? followed_->ticks.from : std::max(to_tick(clock.time), repeated_until_);
+    followed_ = {{from, confirmation->received_tick - kAuditCopyTime}, confirmation->incarnation, clock.monotonic};
   }
 }
 
@@ -135,6 +131,8 @@ void CoverageRecorder::flush_intervals() {
 void CoverageRecorder::on_clock_step(const ClockMonitor& clock_monitor) {
   flush_intervals();
   forward_steps_.on_step(clock_monitor);
+  followed_.reset();
+  peer_confirmation_.reset();
   discard_intervals();
   intact_from_ = {};
   repeated_until_ = clock_monitor.get_trusted_until();
@@ -163,7 +161,8 @@ bool CoverageRecorder::is_closed_and_unlogged(const Interval& interval) const {
 }
 
 bool CoverageRecorder::has_unlogged_change() const {
-  return orders_from_ != logged_orders_from_ || std::ranges::any_of(links_, [this](const Link& link) {
+  return std::pair(own_orders_from_, get_followed_start()) != logged_order_starts_ ||
+         std::ranges::any_of(links_, [this](const Link& link) {
            return find_open_start(link) != link.logged_from ||
                   std::ranges::any_of(link.intervals,
                                       [this](const Interval& item) { return is_closed_and_unlogged(item); });
@@ -172,9 +171,8 @@ bool CoverageRecorder::has_unlogged_change() const {
 
 CoverageEntry CoverageRecorder::make_entry(Tick until) const {
   CoverageEntry entry{config_.id, config_.area.id, until, {{kMasterServiceId, service_from_.value_or(until)}}};
-  if (orders_from_ > service_from_) {
-    entry.substations.push_back({kMasterServiceId, std::min(orders_from_, until)});
-  }
+  entry.substations.push_back({kMasterServiceId, std::min(get_followed_start(), kEmptyIntervalStart)});
+  entry.substations.push_back({kOwnOrdersId, std::min(own_orders_from_, kEmptyIntervalStart)});
   if (boot_id_ != 0) {
     entry.substations.push_back({kHostBootId, Tick{boot_id_ * 1ms}});
     entry.substations.push_back({kHostBootTimeId, boot_time_});
@@ -211,7 +209,7 @@ void CoverageRecorder::log_intervals() {
   // Even without a substation, the entry shows that the area was in service.
   log_.append_entry(open_entry);
   logged_until_ = settled_until_;
-  logged_orders_from_ = orders_from_;
+  logged_order_starts_ = {own_orders_from_, get_followed_start()};
   logged_entry_count_ = log_.get_status().appended_count;
 }
 

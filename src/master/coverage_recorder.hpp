@@ -14,8 +14,9 @@ class CoverageRecorder {
 
   /// The substation of link `link_index` measured throughout `interval` and had nothing to report.
   void on_quiet_interval(std::size_t link_index, TickInterval interval) { add_interval(links_[link_index], interval); }
-  void on_peer_log_message() { has_heard_peer_log_ = true; }
-  void on_peer_incarnation(Incarnation incarnation, Timestamp now);
+  void on_peer_confirmation(Incarnation incarnation, Timestamp received_at) {
+    peer_confirmation_ = {incarnation, to_tick(received_at)};
+  }
   /// Every window that starts before `reported_until` has been appended to the log, if it is to be reported.
   void on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick, bool is_clock_good,
                 const MasterAuthority& authority);
@@ -41,9 +42,22 @@ class CoverageRecorder {
     std::optional<Tick> logged_from;
   };
 
+  struct PeerConfirmation {
+    Incarnation incarnation{};
+    Tick received_tick;
+  };
+
+  /// A time in which this master follows one incarnation of its peer's log, and so has the peer's orders.
+  struct FollowedInterval {
+    TickInterval ticks;
+    Incarnation incarnation{};
+    Duration extended_monotonic{};
+  };
+
   void add_interval(Link& link, TickInterval added) const;
-  void update_order_interval(const ClockReading& clock, bool is_clock_good, const MasterAuthority& authority,
-                             bool has_lost_entries);
+  void update_own_orders_start(const LogStatus& log_status, bool has_lost_entries, Tick trusted_tick);
+  void update_followed_interval(const ClockReading& clock, bool can_follow_peer);
+  Tick get_followed_start() const { return followed_ ? followed_->ticks.from : Tick::max(); }
   /// Returns the start of the interval of `link` that reaches `settled_until_`.
   std::optional<Tick> find_open_start(const Link& link) const;
   bool is_closed_and_unlogged(const Interval& interval) const;
@@ -70,20 +84,13 @@ class CoverageRecorder {
   /// From the latest reading of the good clock.
   std::uint32_t boot_id_ = 0;
   Tick boot_time_;
-  /// Earlier orders may be missing from the log. Tick::max() while the peer may accept orders unknown to this master.
-  Tick orders_from_ = Tick::max();
-  /// `orders_from_` before a lapse. It holds again if the peer's log outlasts the lapse.
-  Tick resumable_orders_from_ = Tick::max();
-  Incarnation peer_incarnation_{};
-  /// `peer_incarnation_` at `informed_monotonic_`.
-  Incarnation informed_incarnation_{};
-  /// Since when this master is informed and its log can merge the peer's, or Tick::max().
-  Tick merging_from_ = Tick::max();
-  Tick logged_orders_from_;
-  /// When this master last held authority or followed its peer's log, and was not cut from a running peer.
-  std::optional<Duration> informed_monotonic_;
-  /// Since the latest update.
-  bool has_heard_peer_log_ = false;
+  /// The start of the interval of kOwnOrdersId, or Tick::max().
+  Tick own_orders_from_ = Tick::max();
+  std::optional<FollowedInterval> followed_;
+  /// The latest one since the previous update.
+  std::optional<PeerConfirmation> peer_confirmation_;
+  /// `own_orders_from_` and get_followed_start() in the latest entries.
+  std::pair<Tick, Tick> logged_order_starts_;
   /// LogStatus::appended_count after the latest entries.
   std::uint64_t logged_entry_count_ = 0;
   Tick settled_until_;

@@ -96,10 +96,9 @@ bool Master::on_common_message(const Envelope& envelope, const T& message) {
     }
   } else if constexpr (AlternativeOf<T, ReplicationMessage>) {
     log_.on_message(envelope.sender, message);
-    if (envelope.sender == peer_) {
-      coverage_.on_peer_log_message();
-      if constexpr (std::is_same_v<T, LogConfirmation>) {
-        coverage_.on_peer_incarnation(message.incarnation, now_);
+    if constexpr (std::is_same_v<T, LogConfirmation>) {
+      if (envelope.sender == peer_) {
+        coverage_.on_peer_confirmation(message.incarnation, envelope.received_at);
       }
     }
     return true;

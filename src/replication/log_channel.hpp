@@ -63,6 +63,8 @@ struct LogChannel {
   std::atomic<std::uint64_t> corruption_count = 0;
   /// Numbers the disk operation in progress; 0 if there is none.
   std::atomic<std::uint64_t> operation_number = 0;
+  /// See LogStatus.
+  std::atomic<Tick> previous_coverage_end = Tick::max();
   std::atomic<bool> is_disk_failed = false;
   std::atomic<bool> is_history_complete = false;
   /// The text of a ForeignLogError, which is written once, before `is_log_foreign` is set.

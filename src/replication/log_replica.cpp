@@ -84,6 +84,7 @@ void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
     }
   }
   append_entries(local_entries);
+  record_coverage_end(local_entries);
   for (const auto& [source, batch] : received_batches_) {
     merge_batch(source, batch);
   }
@@ -169,6 +170,17 @@ void LogReplica::append_entries(const EntryList& entries) {
   entries.for_each_entry([&](ByteSpan entry_bytes) {
     if (const LogEntry* entry = appender.append_entry(entry_bytes)) {
       on_entry_appended(*entry);
+    }
+  });
+}
+
+void LogReplica::record_coverage_end(const EntryList& local_entries) {
+  local_entries.for_each_entry([&](ByteSpan entry_bytes) {
+    if (role_.master && entry_bytes.front() == CoverageEntry::kTypeCode) {
+      const auto entry = Decoder(entry_bytes.subspan(1)).read_value<CoverageEntry>();
+      if (entry.reporter == role_.master) {
+        state_.coverage_ends[entry.reporter] = entry.until;
+      }
     }
   });
 }

@@ -45,6 +45,7 @@ class LogReplica {
   void on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp now);
   void send_due_confirmation(NodeId peer, Timestamp now);
   void append_entries(const EntryList& entries);
+  void record_coverage_end(const EntryList& local_entries);
   void on_entry_appended(const LogEntry& entry);
   void merge_batch(NodeId source, const LogBatch& batch);
   bool check_catalogs();

@@ -72,6 +72,7 @@ LogRole make_log_role(const MasterConfig& config, LogCatalog catalog) {
                .entry_queue_capacity = 8 * kMebibyte,
                .message_queue_capacity = 2 * kMebibyte,
                .catalog = std::move(catalog)};
+  role.master = config.id;
   for (const ZoneConfig& zone : config.zones) {
     role.zone_targets[zone.id] = get_substations(zone.breakers);
   }

@@ -35,6 +35,8 @@ struct LogSubscriber {
 
 /// Whose logs a node merges, and who merges its log.
 struct LogRole {
+  /// The log's own node. Set in a master only.
+  std::optional<NodeId> master;
   /// Set in a master only.
   std::optional<NodeId> peer_master;
   std::vector<AreaId> areas;

@@ -32,8 +32,10 @@ struct LogState {
   bool is_history_complete = false;
   /// How much of each other node's log has been merged into this one.
   boost::container::flat_map<NodeId, LogPosition> merged_positions;
-  /// Only releases up to 0.3.0 use these two fields of the stored format.
-  boost::container::flat_map<NodeId, Tick> merged_ticks;
+  /// By master, the end of the last coverage entry that it appended to this log; merged entries do not count. Releases
+  /// up to 0.3.0 stored other ticks here, for other nodes than the log's own.
+  boost::container::flat_map<NodeId, Tick> coverage_ends;
+  /// Only releases up to 0.3.0 use this field of the stored format.
   Tick latest_decision_tick;
   /// See LogService::store_epoch().
   boost::container::flat_map<AreaId, Epoch> highest_epochs;

@@ -88,6 +88,10 @@ void LogWorker::open_replica() {
   if (!find_decision_count(store_, synced_end_)) {
     throw CorruptionError(fmt::format("the log no longer has its {} synced entries", synced_end_.entry_count));
   }
+  const auto& coverage_ends = replica_->get_state().coverage_ends;
+  if (!std::exchange(has_opened_log_, true) && role_.master && coverage_ends.contains(*role_.master)) {
+    channel_.previous_coverage_end = coverage_ends.at(*role_.master);
+  }
 }
 
 EntryList LogWorker::select_valid_entries() const {

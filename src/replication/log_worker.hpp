@@ -42,6 +42,7 @@ class LogWorker {
   /// Entries taken from the queue that are not durable yet. They are written again after a failure.
   EntryList pending_entries_;
   bool is_committing_ = false;
+  bool has_opened_log_ = false;
   /// The end of the last commit. A reopened log must still contain it.
   LogPosition synced_end_;
   std::uint64_t operation_count_ = 0;

@@ -90,7 +90,8 @@ LogStatus QueuedLogService::get_status() const {
           .is_disk_failed = channel_.is_disk_failed,
           .is_history_complete = !is_master_ || channel_.is_history_complete,
           .is_replay_complete = is_replay_complete_,
-          .corruption_count = channel_.observed_corruption_count};
+          .corruption_count = channel_.observed_corruption_count,
+          .previous_coverage_end = channel_.previous_coverage_end};
 }
 
 const LogEntry* QueuedLogService::read_replayed_entry() {

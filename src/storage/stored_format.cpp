@@ -25,7 +25,7 @@ void for_each_state_field(State& state, Visitor visitor) {
   visitor(state.is_history_complete);
   visitor(state.latest_decision_tick);
   visitor(state.merged_positions);
-  visitor(state.merged_ticks);
+  visitor(state.coverage_ends);
 }
 
 template <class Field>

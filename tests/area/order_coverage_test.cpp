@@ -20,11 +20,24 @@ class OrderCoverageTest : public testing::Test, protected AreaHarness {
   }
 
   void replace_holder_disk() { replace_disk(holder); }
-  void replace_disk(NodeId master) {
+  void replace_disk(NodeId master, const MemoryLogStore& disk = {}) {
     kill_node(master);
-    const MemoryLogStore empty_store;
-    get_host(master).disk = empty_store;
+    get_host(master).disk = disk;
     start_node(master);
+  }
+
+  void isolate_holder() {
+    for (const PlanNode& node : plan.nodes) {
+      extra_delays[{holder, node.id}] = 1h;
+    }
+  }
+
+  void reject_order_at_holder() {
+    ordered_at = now;
+    const RejectedOrderEntry rejection{.master = holder, .time = now};
+    get_host(holder).log->append_entry(rejection);
+    get_master(holder).copy_rejection(rejection);
+    run_for(100ms);
   }
 
   void set_peer_delay(Duration delay) { extra_delays[{holder, standby}] = extra_delays[{standby, holder}] = delay; }
@@ -32,10 +45,12 @@ class OrderCoverageTest : public testing::Test, protected AreaHarness {
   std::vector<CoverageGap> find_order_gaps() { return find_gaps({kMasterServiceId}); }
   std::vector<CoverageGap> find_gaps(const std::set<NodeId>& nodes) {
     run_for(4s);
-    const MasterStatus status = get_status(standby);
     AreaCoverage coverage;
-    coverage.add_entries(read_entries<CoverageEntry>(standby), standby, status.covered_until,
-                         status.extended_entry_end);
+    for (const NodeId master : queried_masters) {
+      const MasterStatus status = get_status(master);
+      coverage.add_entries(read_entries<CoverageEntry>(master), master, status.covered_until,
+                           status.extended_entry_end);
+    }
     return coverage.find_gaps(nodes, {to_tick(started_at), to_tick(now - 1s)});
   }
 
@@ -51,6 +66,7 @@ class OrderCoverageTest : public testing::Test, protected AreaHarness {
   const Timestamp started_at = now;
   const NodeId holder = get_holder();
   const NodeId standby = get_peer_master(area, holder);
+  std::vector<NodeId> queried_masters{standby};
   Timestamp ordered_at;
 };
 
@@ -99,15 +115,126 @@ TEST_F(OrderCoverageTest, RunningMasterDoesNotCoverTheTimeBeforeItLostEntries) {
   expect_gap_around_order();
 }
 
-TEST_F(OrderCoverageTest, CutAndLaterLossOfOneMasterLeaveNoGap) {
+TEST_F(OrderCoverageTest, CutLeavesNoGapAndALaterDiskLossOnlyItsOwn) {
   set_peer_delay(1h);
   submit_trip_test();
   set_peer_delay(0s);
-  run_for(2s);
+  EXPECT_THAT(find_order_gaps(), testing::IsEmpty());
+  const Timestamp killed_at = now;
   kill_node(holder);
   run_for(2s);
+  const Timestamp restarted_at = now;
   replace_holder_disk();
+  const std::vector<CoverageGap> gaps = find_order_gaps();
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_GT(gaps[0].ticks.from, killed_at - 250ms);
+  EXPECT_LE(gaps[0].ticks.from, killed_at);
+  EXPECT_EQ(gaps[0].ticks.until, to_tick(restarted_at));
+}
+
+TEST_F(OrderCoverageTest, RejectionOfAnIsolatedMasterThatLosesItsDiskIsInAGap) {
+  isolate_holder();
+  reject_order_at_holder();
+  replace_holder_disk();
+  extra_delays.clear();
+  expect_gap_around_order();
+  EXPECT_THAT(read_entries<RejectedOrderEntry>(standby), testing::IsEmpty());
+}
+
+TEST_F(OrderCoverageTest, RejectionOfAnIsolatedMasterWithASalvagedLogIsInAGap) {
+  isolate_holder();
+  reject_order_at_holder();
+  kill_node(holder);
+  get_host(holder).disk.corrupt_records(1);
+  start_node(holder);
+  extra_delays.clear();
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, RejectionOfAnIsolatedMasterThatIsRestoredFromABackupIsInAGap) {
+  const MemoryLogStore backup = get_host(holder).disk;
+  run_for(2s);
+  isolate_holder();
+  reject_order_at_holder();
+  replace_disk(holder, backup);
+  extra_delays.clear();
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, RejectionOfAnIsolatedMasterThatIsRestoredFromItsPeersLogIsInAGap) {
+  isolate_holder();
+  reject_order_at_holder();
+  replace_disk(holder, get_host(standby).disk);
+  extra_delays.clear();
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, RestartAfterARefillKeepsTheGap) {
+  isolate_holder();
+  reject_order_at_holder();
+  replace_holder_disk();
+  extra_delays.clear();
+  run_for(200ms);
+  ASSERT_GT(std::ranges::count(read_entries<CoverageEntry>(holder), holder, &CoverageEntry::reporter), 0);
+  kill_node(holder);
+  start_node(holder);
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, RejectionThatIsLostWhileThePeerIsStoppedIsInAGap) {
+  kill_node(standby);
+  isolate_holder();
+  run_for(2s);
+  reject_order_at_holder();
+  replace_holder_disk();
+  extra_delays.clear();
+  start_node(standby);
+  expect_gap_around_order();
+}
+
+TEST_F(OrderCoverageTest, GapOfASilentMasterClosesWhenItsIntactLogIsMerged) {
+  isolate_holder();
+  reject_order_at_holder();
+  kill_node(holder);
+  const std::vector<CoverageGap> gaps = find_order_gaps();
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_LT(gaps[0].ticks.from, ordered_at);
+  EXPECT_EQ(gaps[0].ticks.until, to_tick(now - 1s));
+  extra_delays.clear();
+  start_node(holder);
   EXPECT_THAT(find_order_gaps(), testing::IsEmpty());
+  EXPECT_EQ(read_entries<RejectedOrderEntry>(standby).size(), 1);
+}
+
+TEST_F(OrderCoverageTest, AlternatingRestartsAndAPauseLeaveNoGap) {
+  for (const NodeId master : {holder, standby, holder}) {
+    kill_node(master);
+    run_for(1s);
+    start_node(master);
+    run_for(2s);
+  }
+  std::unique_ptr<Node> paused_process = std::move(get_host(standby).process);
+  run_for(2s);
+  get_host(standby).process = std::move(paused_process);
+  EXPECT_THAT(find_order_gaps(), testing::IsEmpty());
+}
+
+TEST_F(OrderCoverageTest, QueryOfBothMastersHasNoGapDuringACut) {
+  set_peer_delay(1h);
+  queried_masters = {holder, standby};
+  EXPECT_THAT(find_order_gaps(), testing::IsEmpty());
+}
+
+TEST_F(OrderCoverageTest, RestoreOfBothMastersFromBackupsIsAGap) {
+  const MemoryLogStore holder_backup = get_host(holder).disk;
+  const MemoryLogStore standby_backup = get_host(standby).disk;
+  submit_trip_test();
+  replace_disk(holder, holder_backup);
+  replace_disk(standby, standby_backup);
+  const std::vector<CoverageGap> gaps = find_order_gaps();
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_LT(gaps[0].ticks.from, ordered_at);
+  EXPECT_GT(gaps[0].ticks.until, ordered_at);
 }
 
 TEST_F(OrderCoverageTest, HolderThatIsCutFromItsPeerDoesNotCoverALostOrder) {

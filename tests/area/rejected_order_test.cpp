@@ -2,7 +2,6 @@
 
 #include "area_harness/area_harness.hpp"
 #include "control/rejection_limiter.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -46,18 +45,6 @@ TEST(RejectedOrder, IsCopiedAfterTheIsolationOfAMasterWithAFullDisk) {
   harness.extra_delays.clear();
   harness.run_for(1s);
   EXPECT_THAT(harness.read_entries<RejectedOrderEntry>(standby), testing::ElementsAre(rejection));
-}
-
-TEST(RejectedOrder, SurvivesTheDiskOfAnIsolatedMaster) {
-  AreaHarness harness("");
-  const auto [primary, standby] = harness.area.masters;
-  for (const PlanNode& node : harness.plan.nodes) {
-    harness.extra_delays[{primary, node.id}] = 1h;
-  }
-  const RejectedOrderEntry rejection = reject_order_before_disk_loss(harness, primary);
-  const auto entries = harness.read_entries<RejectedOrderEntry>(standby);
-  expect_known_failure("an isolated master's rejected order is lost with its disk",
-                       [&] { EXPECT_THAT(entries, testing::ElementsAre(rejection)); });
 }
 
 }  // namespace

@@ -1,0 +1,40 @@
+# The audit has a gap for a silent master
+
+**Problem.** An isolated master rejected an order and lost its disk. Its peer held authority, and so covered the audit: `wabp audit` read `complete` without the order.
+We had [argued](audit-entries-stored-before-a-test-runs.md) that no design can fix this, because the survivors cannot tell an isolated master from a dead one.
+An independent reviewer (a model) rejected that. It proves only that the order cannot be *listed*. The audit can show a gap in both cases, and the promise that one master's loss leaves no gap concerns faults, not orders.
+We had also dismissed such a gap as permanent after every failover. It need not be: a master that returns with its log closes it.
+
+**Options.** Only the last was built.
+
+| Option | Result |
+|---|---|
+| The peer logs an explicit gap, and later an entry that closes it | Needs a second rule for a peer that was down itself, and the open gap must survive the peer's own restart |
+| The peer compares log incarnations, as it did for cuts | An incarnation changes at every restart, so every restart would leave a permanent gap |
+| A restarted master looks for its last coverage entry in its log | A refill returns those entries to an empty disk, so a second restart would close the gap |
+| Each master covers its own orders, and the query intersects | Chosen. It also replaces the logic that resumed an interval after a cut |
+
+**Design.** A time is complete if one master followed the other's log, or if one ran and the other covers its own orders (`kOwnOrdersId`). Holding authority no longer counts.
+
+- The log's state stores the end of the last coverage entry that its master appended, not merged. The next process starts its interval there. A new log, a salvaged one and a copy of the peer's have no such value.
+  The state had an unused map from nodes to ticks, so the file format is unchanged.
+- The query accepts that start only if it is the end of the preceding process. A backup has an earlier one.
+- Two stopped masters still leave a gap, because both may have been restored.
+- Following now ends 100 ms before the peer's last `LogConfirmation`, and at a new incarnation. It used to last 0.25 s into the silence, which would have covered the order of the original test.
+  The recorder holds back its settled time meanwhile. Ending the interval after 150 ms instead would start a new series of entries at each lost confirmation.
+- Entries of earlier releases keep their meaning, so their logs gain no gap.
+
+**Cost.** 8 bytes in each coverage entry. The audit is incomplete while one master is down, and a replaced disk leaves a permanent gap from about 0.2 s before the failure until the restart.
+The first start after an upgrade has no stored end, so the upgrade's gap lasts until both masters run.
+
+**Measured.** 40 mixed scenarios (seeds 27100000 to 27100040 except 27100035, 7 to 16 substations), simulated before and after: 30 and 33 runs have an audit gap, of 82.2 and 83.5 s in all. Most runs replace disks or crash both masters.
+Two of the three added runs restore or corrupt disks. In the third, both masters lose power within 0.7 s, before the second has logged that it ran during the first one's outage. The new query gives the earlier build's logs exactly their former gaps.
+
+**Limits.** An entry that reached neither a disk nor another node (an isolated master crashes before its sync, or with a failed disk) leaves the same state as an ordinary crash. So does a backup that has every coverage entry that the peer merged.
+Only a permanent gap after every crash would show those. No such order is confirmed, and no such trip test runs.
+
+**Mistakes.** A process's first entry ends 0.25 s before the process starts, so a second restart closed the end of the gap; `RestartAfterARefillKeepsTheGap` found it.
+The first constant for an empty interval was 1 ms beyond what the decoder accepts, so the log silently skipped every entry of a master without a peer. Two tests of the substations' coverage found it.
+
+**Tests.** `OrderCoverageTest.Rejection*`, `RestartAfterARefill*`, `GapOfASilentMaster*`, `AlternatingRestarts*`, `QueryOfBothMasters*` and `RestoreOfBothMasters*`.
+`CutAndLaterLossOfOneMasterLeaveNoGap` asserted the rejected rule; its replacement bounds the gap at both ends.
