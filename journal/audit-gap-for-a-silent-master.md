@@ -36,5 +36,9 @@ Only a permanent gap after every crash would show those. No such order is confir
 **Mistakes.** A process's first entry ends 0.25 s before the process starts, so a second restart closed the end of the gap; `RestartAfterARefillKeepsTheGap` found it.
 The first constant for an empty interval was 1 ms beyond what the decoder accepts, so the log silently skipped every entry of a master without a peer. Two tests of the substations' coverage found it.
 
+**Model.** `spec/audit_copy.pml` has 256,500 states and takes under 1 s; each of its nine rules is needed. A first version with a queue and a log for each witness passed 23 million states, so the witnesses are now two counters.
+That version also failed its assertion; the second adds the rule that a log counts only once it has merged its peer's since the restart.
+The model assumes that the masters have merged the intact witnesses' logs. Nothing waits for that: if a master crashes before its sync and both masters are then cut from the witnesses, a query can omit its trip test until they reconnect.
+
 **Tests.** `OrderCoverageTest.Rejection*`, `RestartAfterARefill*`, `GapOfASilentMaster*`, `AlternatingRestarts*`, `QueryOfBothMasters*` and `RestoreOfBothMasters*`.
 `CutAndLaterLossOfOneMasterLeaveNoGap` asserted the rejected rule; its replacement bounds the gap at both ends.

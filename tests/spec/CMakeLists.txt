@@ -62,6 +62,13 @@ foreach(state FAST_RELEASE RENEWAL EXTENSION RETURN)
   add_negative_control(peer_grant REACH_${state} is_reached -DEPOCH_BUDGET=1)
 endforeach()
 
+add_test(NAME spec.audit_copy COMMAND ${spec_directory}/check.sh ${spec_directory}/audit_copy.pml)
+foreach(rule WAIT_FOR_RECEIPTS MAJORITY SYNC_BEFORE_RECEIPT BOTH_MASTERS INCARNATION LOCAL_END END_COMPARISON
+             NEW_INTERVAL_AFTER_LOSS MERGE_AFTER_RESTART)
+  add_negative_control(audit_copy SKIP_${rule} is_audit_truthful)
+endforeach()
+add_negative_control(audit_copy REACH_CLOSED_GAP is_reached)
+
 add_test(NAME spec.rollout COMMAND ${spec_directory}/check.sh ${spec_directory}/rollout.pml)
 foreach(rule OWNERSHIP_ID MERGE_BEFORE_COUNT MOVED_ANSWER COMPLETENESS RELEASE_AT_BREAKER COPY_CONFIRMATION CLOSING LOCK
              ABORT_RELEASE)
