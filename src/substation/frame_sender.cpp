@@ -75,7 +75,9 @@ void FrameSender::queue_frame(Tick tick, Urgency urgency, Epoch epoch, Timestamp
   frame_.tick = tick;
   frame_.epoch = epoch;
   frame_.part_index = 0;
-  for (std::span<const TaggedRecord> remaining = tagged_records_; !remaining.empty(); ++frame_.part_index) {
+  // A substation that has only breakers in the area sends empty frames, which keep its links supervised.
+  for (std::span<const TaggedRecord> remaining = tagged_records_; frame_.part_index == 0 || !remaining.empty();
+       ++frame_.part_index) {
     remaining = fill_records(frame_, remaining);
     if (packer_.is_empty() || !packer_.append_frame(frame_)) {
       flush_frames(now);
