@@ -106,3 +106,7 @@ not is untraced. `StormTest.TripsEveryDetectableFaultOnPublicGrids` allows that 
 
 An independent [review](review-of-changed-tests-after-0.6.0.md) rejected the argument under "What remains": the option "Always" is a design that
 would close the case for lines, and only misses the aim from inception. That pulse is therefore an open bug.
+
+## Replaced
+
+[The far end's records](far-end-confirmation.md) have replaced the local count and the wait for other events. That closes the pulse above, and the refusal with one core: its two ticks trip again.

@@ -32,7 +32,7 @@ bool CommandDispatcher::Target::has_final_result() const {
 
 void CommandDispatcher::OpenDecision::set_command_evidence(const Evidence& command_evidence) {
   content.evidence_tick = command_evidence.tick;
-  lacks_persistence = is_branch_kind(zone->kind) && !is_differential_persistent(command_evidence);
+  lacks_persistence = is_branch_kind(zone->kind) && !is_differential_persistent(zone->settings, command_evidence);
   for (Target& target : targets) {
     target.remote_records.clear();
     for (std::size_t index = 0; index < zone->terminals.size(); ++index) {
@@ -145,7 +145,8 @@ void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) 
 }
 
 void CommandDispatcher::add_persistence(OpenDecision& decision, Timestamp now) const {
-  if (Evidence evidence; find_newer_evidence(decision, evidence) && is_differential_persistent(evidence)) {
+  if (Evidence evidence;
+      find_newer_evidence(decision, evidence) && is_differential_persistent(decision.zone->settings, evidence)) {
     decision.set_command_evidence(evidence);
     for (Target& target : decision.targets) {
       target.next_send_at = now;

@@ -2,7 +2,6 @@
 
 #include "core/current_samples.hpp"
 #include "measurement/current_compensator.hpp"
-#include "measurement/two_cores/onset_detector.hpp"
 
 namespace wabp {
 
@@ -18,24 +17,14 @@ class CurrentSampler {
   CurrentSamples encode_samples() const;
 
  private:
-  struct Entry {
-    PhaseSamples change{};
-    /// The peaks that the increment or the superimposed phasors show, whichever is larger.
-    double current_pu = 0;
-    double voltage_pu = 0;
-    /// An event behind the terminal has begun.
-    bool is_reverse_onset = false;
-  };
+  /// Three ticks include the half cycle of 50 and of 60 Hz, after which a saturated CT conducts again.
+  static constexpr std::size_t kEarlierTickCount = 3;
 
-  const Entry& get_entry(std::size_t age) const { return entries_[(tick_count_ - age) % entries_.size()]; }
-  bool has_other_event() const;
+  const PhaseSamples& get_change(std::size_t age) const { return changes_[(tick_count_ - age) % changes_.size()]; }
 
   double frequency_hz_;
-  std::array<Entry, 2 * std::size_t{kPersistenceTickCount}> entries_{};
+  std::array<PhaseSamples, 2 * std::size_t{kPersistenceTickCount}> changes_{};
   std::size_t tick_count_ = 0;
-  OnsetDetector onsets_;
-  /// The decaying sum of the products of the two increments. An event behind the terminal makes it positive.
-  double incremental_energy_ = 0;
 };
 
 }  // namespace wabp

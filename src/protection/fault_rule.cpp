@@ -137,7 +137,7 @@ class ZoneEvaluation {
         (kind_ != ZoneKind::transformer || !may_be_remote_tap_error(settings_, records_));
     const std::optional<RefusalReason> alignment_defect =
         is_operating ? find_alignment_defect(settings_, tick_, records_) : std::nullopt;
-    const bool is_faulted = is_operating && !alignment_defect && !may_be_pulse(records_);
+    const bool is_faulted = is_operating && !alignment_defect && !may_be_ended_pulse(records_);
     if (const TerminalRecord* tripped = find_record(TerminalFlag::tripped)) {
       const bool is_same_fault =
           milliseconds{tripped->since_age_ms} < kCheckpointInterval * get_checkpoint_count(settings_) &&

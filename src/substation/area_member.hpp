@@ -38,6 +38,7 @@ class AreaMember {
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_dropped_datagram(ByteSpan datagram, DropCause cause, Timestamp received_at);
   void on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now);
+  void process_waiting_commands(Timestamp now) { executor_.process_waiting_commands(now); }
   void on_disturbance(Timestamp now) { authority_.on_disturbance(now); }
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault(Timestamp now);

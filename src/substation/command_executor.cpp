@@ -1,5 +1,7 @@
 #include "substation/command_executor.hpp"
 
+#include <utility>
+
 #include "protection/fault_rule.hpp"
 #include "protection/faulted_phases.hpp"
 #include "substation/decision_verifier.hpp"
@@ -131,7 +133,8 @@ void CommandExecutor::judge_decision(const Issuance& issuance, const ProvenDecis
     } else if (!held->final_verdict) {
       reject_waiting_command(*held, Verdict::not_persistent, now);
     }
-    *held = HeldCommand{issuance, content, now, now, station_.interlock.get_last_tick()};
+    *held = HeldCommand{
+        issuance, content, now, now, station_.interlock.get_last_tick(), station_.far_ends.get_received_count()};
   } else if (is_waiting && (is_expiry(entry.verdict) || find_execution(content.decision.window) != nullptr)) {
     finish_waiting(*held, entry);
   } else {
@@ -158,7 +161,10 @@ void CommandExecutor::reject_waiting_command(HeldCommand& held, Verdict verdict,
 void CommandExecutor::process_waiting_commands(Timestamp now) {
   for (HeldCommand& held : held_commands_) {
     const Tick tick = station_.interlock.get_last_tick();
-    if (held.final_verdict || (tick == held.examined_tick && now <= held.content.deadline)) {
+    const std::uint64_t record_count = station_.far_ends.get_received_count();
+    const bool has_new_data =
+        std::exchange(held.far_end_record_count, record_count) != record_count || tick != held.examined_tick;
+    if (held.final_verdict || (!has_new_data && now <= held.content.deadline)) {
       continue;
     }
     now = station_.endpoint.read_time(now);
@@ -166,7 +172,7 @@ void CommandExecutor::process_waiting_commands(Timestamp now) {
     entry.verdict = held.content.epoch < get_current_epoch() ? Verdict::stale_epoch
                                                              : execute_decision(held.content, now, entry.evidence);
     if (entry.verdict == Verdict::not_persistent) {
-      held.examined_at = now;
+      held.examined_at = tick == held.examined_tick ? held.examined_at : now;
       held.examined_tick = tick;
     } else {
       finish_waiting(held, entry);
@@ -218,14 +224,15 @@ Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timesta
       verdict != Verdict::executed) {
     return verdict;
   }
+  const Timestamp last_timely_time =
+      std::min(content.deadline, get_window_close_time(window, *zone.find_settings(content.config_hash), area_.timing));
+  station_.far_ends.on_command(window.zone, last_timely_time);
   if (const std::optional<Verdict> error = find_readiness_error(*zone.config, order_receiver_)) {
     return *error;
   }
-  if (!station_.interlock.permits_trip(window, evidence)) {
+  if (!station_.interlock.permits_trip(window, evidence, station_.history, station_.far_ends)) {
     return Verdict::not_persistent;
   }
-  const Timestamp last_timely_time =
-      std::min(content.deadline, get_window_close_time(window, *zone.find_settings(content.config_hash), area_.timing));
   const Verdict verdict = trip_breakers(*zone.config, content, evidence, now, last_timely_time);
   ExecutionHistory& history = executions_[*zone_index];
   std::shift_right(history.begin(), history.end(), 1);

@@ -63,6 +63,8 @@ class CommandExecutor {
     /// When the interlock last examined a new tick for it, and that tick.
     Timestamp examined_at;
     Tick examined_tick;
+    /// FarEndExchange::get_received_count() at the last examination.
+    std::uint64_t far_end_record_count = 0;
     /// Once set, the command no longer waits, and this answers its late copies.
     std::optional<Verdict> final_verdict;
   };

@@ -1,46 +1,27 @@
 #include "substation/persistence_interlock.hpp"
 
-#include <numbers>
-
-#include "measurement/two_cores/onset_detector.hpp"
 #include "protection/persistence.hpp"
 
 namespace wabp {
 namespace {
 
-constexpr std::chrono::milliseconds kPersistenceTime{kPersistenceTickCount};
-/// A local zone's differential counts for this long.
-constexpr std::chrono::milliseconds kDifferentialHistory = 40ms;
-/// For a cycle at 60 Hz, an increment is the change from the waveform before the event.
-constexpr std::chrono::milliseconds kFrozenReferenceTime = 16ms;
-/// The zero crossing of a fault's current. After a longer pause, a change may be that of another event.
-constexpr int kMaxPauseTickCount = 2;
+/// A differential counts for this many ticks.
+constexpr int kHistoryTickCount = 40;
+/// A bus section's differential counts while it exceeds this share of its peak.
+constexpr double kActiveRatio = 0.25;
 /// Saturation ends the current that a CT reports, but not such a change of the voltage.
 constexpr double kDeepVoltageChangePu = 0.3;
-/// Shares of a local zone's largest current: what the errors of linear CTs can leave as a differential, and the least
+/// Shares of a bus section's largest current: what the errors of linear CTs can leave as a differential, and the least
 /// differential of saturated CTs that all feed a fault.
 constexpr double kErrorRestraintRatio = 0.05;
 constexpr double kSaturatedRestraintRatio = 0.5;
+/// A through current whose reading has fallen under kCollapsedThroughRatio of its peak may have saturated a CT. The
+/// true current may since have grown to kMaxThroughGrowth times that peak.
+constexpr double kCollapsedThroughRatio = 0.5;
+constexpr double kMaxThroughGrowth = 5;
 
-/// Sums the currents of one core of each of a zone's terminals.
-class CurrentSum {
- public:
-  void add_terminal(const PhaseSamples& currents) {
-    std::ranges::transform(sums_, currents, sums_.begin(), std::plus{});
-    largest_pu_ = std::max(largest_pu_, get_max_value(currents));
-  }
-  double get_differential() const { return get_max_value(sums_); }
-  double get_restraint() const { return largest_pu_; }
-
- private:
-  PhaseSamples sums_{};
-  double largest_pu_ = 0;
-};
-
-PhaseSamples decode_present_samples(const TerminalRecord& record) {
-  const CurrentSamples samples = record.samples.value_or(CurrentSamples{});
-  const double scale = static_cast<double>(samples.get_scale()) / kCurrentUnitsPerPu;
-  return {scale * samples.present[0], scale * samples.present[1], scale * samples.present[2]};
+std::size_t get_history_slot(Tick tick) {
+  return static_cast<std::size_t>(tick.time_since_epoch().count()) % kHistoryTickCount;
 }
 
 }  // namespace
@@ -50,60 +31,51 @@ PersistenceInterlock::PersistenceInterlock(const SubstationConfig& config) {
     if (zone_config.kind == ZoneKind::breaker_failure) {
       continue;
     }
-    Zone& zone = zones_.emplace_back(Zone{zone_config.id, zone_config.kind});
-    for (const ZoneTerminal& member : zone_config.terminals) {
+    Zone& zone = zones_.emplace_back(Zone{zone_config.id, zone_config.settings});
+    zone.samples.resize(zone_config.kind == ZoneKind::bus ? kHistoryTickCount : 0);
+    for (const ZoneTerminal& zone_terminal : zone_config.terminals) {
+      Member& member = zone.members.emplace_back(Member{zone_terminal.terminal});
       const auto terminal = std::ranges::find(config.terminals, member.terminal, &TerminalConfig::id);
       if (terminal != config.terminals.end()) {
-        const auto bus = std::ranges::find(config.buses, terminal->bus, &BusConfig::id);
-        zone.terminals.emplace_back(terminal - config.terminals.begin(), bus - config.buses.begin());
+        member.terminal_index = terminal - config.terminals.begin();
+        member.bus_index = std::ranges::find(config.buses, terminal->bus, &BusConfig::id) - config.buses.begin();
       }
     }
-    zone.is_local = zone.terminals.size() == zone_config.terminals.size();
   }
 }
 
-PersistenceInterlock::Sample PersistenceInterlock::Zone::get_sample(Tick tick) const {
-  const Sample& sample = history[static_cast<std::size_t>(tick.time_since_epoch().count()) % history.size()];
-  return sample.tick == tick ? sample : Sample{};
+const PersistenceInterlock::BusZoneSample& PersistenceInterlock::Zone::get_sample(Tick tick) const {
+  static constexpr BusZoneSample kEmptySample;
+  const BusZoneSample& sample = samples[get_history_slot(tick)];
+  return sample.tick == tick ? sample : kEmptySample;
 }
 
-PersistenceInterlock::Sample PersistenceInterlock::Zone::find_peak(Tick first_tick, Tick last_tick) const {
-  Sample peak;
-  for (Tick tick = first_tick; tick <= last_tick; tick += 1ms) {
-    const Sample sample = get_sample(tick);
-    peak.current = std::max(peak.current, sample.current);
-    peak.voltage = std::max(peak.voltage, sample.voltage);
-    peak.voltage_deviation = std::max(peak.voltage_deviation, sample.voltage_deviation);
-  }
-  return peak;
-}
-
-PersistenceInterlock::Sample PersistenceInterlock::measure_zone(const Zone& zone, const Measurement& measurement,
-                                                                std::span<const TerminalRecord> records,
-                                                                const StationMonitor& monitor) {
-  Sample sample{measurement.tick};
-  CurrentSum sum;
-  for (const auto& [index, bus_index] : zone.terminals) {
-    const BusMonitor& bus = monitor.get_bus(bus_index);
+PersistenceInterlock::BusZoneSample PersistenceInterlock::measure_bus(const Zone& zone, const Measurement& measurement,
+                                                                      std::span<const TerminalRecord> records,
+                                                                      const StationMonitor& monitor) {
+  BusZoneSample sample{measurement.tick};
+  PhaseSamples increment_sums{};
+  for (const auto& [terminal, index, bus_index] : zone.members) {
+    if (!index || records[*index].is_unmeasured()) {
+      return {};
+    }
     if (measurement.buses[bus_index].is_valid) {
-      sample.voltage = std::max(sample.voltage, get_max_value(measurement.buses[bus_index].increment));
+      sample.voltage_increment = get_max_value(measurement.buses[bus_index].increment);
     }
-    sample.voltage_deviation = std::max(sample.voltage_deviation, std::numbers::sqrt2 * bus.get_superimposed_voltage());
-    if (records[index].is_unmeasured()) {
-      // The failed instrument may be another one.
-      if (zone.is_local || !measurement.terminals[index].is_valid) {
-        return {};
-      }
-      sum.add_terminal(measurement.terminals[index].increment);
-    } else if (zone.kind == ZoneKind::bus) {
-      sum.add_terminal(bus.get_used_core(measurement, index).samples);
-    } else {
-      sum.add_terminal(zone.is_local ? decode_present_samples(records[index])
-                                     : bus.get_used_core(measurement, index).increment);
+    const CoreMeasurement& core = monitor.get_bus(bus_index).get_used_core(measurement, *index);
+    for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+      PhaseSample& values = sample.phases[phase];
+      values.differential += core.samples[phase];
+      values.largest_current = std::max(values.largest_current, std::abs(core.samples[phase]));
+      values.through_increment += std::abs(core.increment[phase]);
+      increment_sums[phase] += core.increment[phase];
     }
   }
-  sample.current = sum.get_differential();
-  sample.restraint = sum.get_restraint();
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    PhaseSample& values = sample.phases[phase];
+    values.differential = std::abs(values.differential);
+    values.through_increment = (values.through_increment - std::abs(increment_sums[phase])) / 2;
+  }
   return sample;
 }
 
@@ -111,73 +83,75 @@ void PersistenceInterlock::add_tick(const Measurement& measurement, std::span<co
                                     const StationMonitor& monitor) {
   last_tick_ = measurement.tick;
   for (Zone& zone : zones_) {
-    zone.history[static_cast<std::size_t>(last_tick_.time_since_epoch().count()) % zone.history.size()] =
-        measure_zone(zone, measurement, records, monitor);
+    if (!zone.samples.empty()) {
+      zone.samples[get_history_slot(last_tick_)] = measure_bus(zone, measurement, records, monitor);
+    }
   }
 }
 
-bool PersistenceInterlock::has_differential_persisted(const Zone& zone, Tick window_start) const {
-  const Tick first_tick = std::max(window_start, last_tick_ - kDifferentialHistory + 1ms);
-  const double threshold_pu = kActiveRatio * zone.find_peak(first_tick, last_tick_).current;
-  int active_count = 0;
+int PersistenceInterlock::count_active_ticks(const Zone& zone, std::size_t phase, Tick window_start) const {
+  const Tick first_tick = std::max(window_start, last_tick_ - (kHistoryTickCount - 1) * 1ms);
+  double peak_pu = 0;
   for (Tick tick = first_tick; tick <= last_tick_; tick += 1ms) {
-    const Sample sample = zone.get_sample(tick);
-    const bool is_saturated =
-        sample.voltage > kDeepVoltageChangePu && sample.current > kSaturatedRestraintRatio * sample.restraint;
-    const bool is_flowing = sample.current > std::max(threshold_pu, kErrorRestraintRatio * sample.restraint);
-    active_count += sample.current > kMinActiveCurrentPu && (is_flowing || is_saturated) ? 1 : 0;
+    for (const PhaseSample& values : zone.get_sample(tick).phases) {
+      peak_pu = std::max(peak_pu, values.differential);
+    }
   }
-  return active_count >= kPersistenceTickCount;
+  int active_count = 0;
+  double through_peak_pu = 0;
+  for (Tick tick = first_tick; tick <= last_tick_; tick += 1ms) {
+    const BusZoneSample& sample = zone.get_sample(tick);
+    const auto [differential, largest_current, through_increment] = sample.phases[phase];
+    through_peak_pu = std::max(through_peak_pu, through_increment);
+    const bool may_be_error = through_increment < kCollapsedThroughRatio * through_peak_pu &&
+                              differential < kMaxThroughGrowth * through_peak_pu;
+    const bool is_saturated =
+        sample.voltage_increment > kDeepVoltageChangePu && differential > kSaturatedRestraintRatio * largest_current;
+    const bool is_flowing = differential > std::max(kActiveRatio * peak_pu, kErrorRestraintRatio * largest_current);
+    active_count += differential > kMinActiveCurrentPu && !may_be_error && (is_flowing || is_saturated) ? 1 : 0;
+  }
+  return active_count;
 }
 
-/// The fault rule has demanded a persistent differential unless the event began within kPersistenceTime of the
-/// evidence.
-bool PersistenceInterlock::has_change_persisted(const Zone& zone, Tick evidence_tick) const {
-  const Tick quiet_tick = evidence_tick - kPersistenceTime;
-  const Sample standing = zone.find_peak(quiet_tick - kPersistenceTime + 1ms, quiet_tick);
-  const Sample onset_peak = zone.find_peak(quiet_tick + 1ms, evidence_tick);
-  // A quantity that changed before the event cannot show how long the event lasts. Nor can a voltage that an earlier
-  // fault still depresses, because its clearing will change it again.
-  const bool counts_current = standing.current <= std::max(kMinActiveCurrentPu, kActiveRatio * onset_peak.current);
-  const bool counts_voltage = std::max(standing.voltage, standing.voltage_deviation) <=
-                              std::max(kMinActiveVoltagePu, kActiveRatio * onset_peak.voltage);
-  const auto is_active = [&](const Sample& sample, const Sample& peak) {
-    return (counts_current && sample.current > std::max(kMinActiveCurrentPu, kActiveRatio * peak.current)) ||
-           (counts_voltage && (peak.current < kMaxWeakCurrentPu || peak.voltage > kDeepVoltageChangePu) &&
-            sample.voltage > std::max(kMinActiveVoltagePu, kActiveRatio * peak.voltage));
+bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, const Evidence& evidence,
+                                                             const RecordHistory& history,
+                                                             const FarEndExchange& far_ends) const {
+  using Records = StaticVector<const TerminalRecord*, kMaxZoneTerminals>;
+  const auto find_records = [&](Tick tick) {
+    const std::span<const TerminalRecord> local_records = history.find_records(tick);
+    Records records;
+    for (const Member& member : local_records.empty() ? std::span<const Member>{} : zone.members) {
+      records.push_back(member.terminal_index ? &local_records[*member.terminal_index]
+                                              : far_ends.find_record(member.terminal, tick));
+    }
+    return std::ranges::count(as_span(records), nullptr) == 0 ? records : Records{};
   };
-  Tick onset = quiet_tick + 1ms;
-  while (onset <= evidence_tick && !is_active(zone.get_sample(onset), onset_peak)) {
-    onset += 1ms;
-  }
-  int pause_count = 0;
-  for (Tick end_tick = onset; end_tick <= std::min(last_tick_, onset + kFrozenReferenceTime - 1ms); end_tick += 1ms) {
-    const Sample peak = zone.find_peak(onset, end_tick);
-    pause_count = is_active(zone.get_sample(end_tick), peak) ? 0 : pause_count + 1;
-    if (pause_count > kMaxPauseTickCount) {
-      return false;
-    }
-    int active_count = 0;
-    for (Tick tick = onset; tick <= end_tick; tick += 1ms) {
-      active_count += is_active(zone.get_sample(tick), peak) ? 1 : 0;
-    }
-    if (active_count >= kPersistenceTickCount) {
+  const Records evidence_records = list_records(evidence);
+  for (Tick tick = last_tick_; tick > std::max(evidence.tick, last_tick_ - kHistoryTickCount * 1ms); tick -= 1ms) {
+    const Records records = find_records(tick);
+    if (!records.empty() && has_differential_outlasted_pulse(zone.settings, as_span(evidence_records),
+                                                             {tick - evidence.tick, as_span(records),
+                                                              as_span(find_records(tick - kLatestTickCount * 1ms))})) {
       return true;
     }
   }
   return false;
 }
 
-bool PersistenceInterlock::permits_trip(const Window& window, const Evidence& evidence) const {
+bool PersistenceInterlock::permits_trip(const Window& window, const Evidence& evidence, const RecordHistory& history,
+                                        const FarEndExchange& far_ends) const {
   const auto zone = std::ranges::find(zones_, window.zone, &Zone::id);
   // The timer of a breaker failure has outlasted any pulse.
   if (zone == zones_.end()) {
     return true;
   }
-  if (zone->kind != ZoneKind::bus && is_differential_persistent(evidence)) {
-    return true;
+  if (zone->samples.empty()) {
+    return is_differential_persistent(zone->settings, evidence) ||
+           has_branch_differential_persisted(*zone, evidence, history, far_ends);
   }
-  return zone->is_local ? has_differential_persisted(*zone, window.start) : has_change_persisted(*zone, evidence.tick);
+  return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2}, [&](std::size_t phase) {
+    return count_active_ticks(*zone, phase, window.start) >= kPersistenceTickCount;
+  });
 }
 
 }  // namespace wabp

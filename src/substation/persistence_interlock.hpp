@@ -6,11 +6,15 @@
 #include "core/config.hpp"
 #include "core/measurement.hpp"
 #include "measurement/station_monitor.hpp"
+#include "protection/integer_phasor.hpp"
+#include "substation/far_end_exchange.hpp"
+#include "substation/record_history.hpp"
 
 namespace wabp {
 
-/// Permits a trip only once the fault has outlasted any single pulse. A master decides after about 2 ms, and the
-/// substation measures on while the command travels. See docs/fault-rule.md and journal/persistence-interlock.md.
+/// Permits a trip only once the zone's differential has outlasted any single pulse. A master decides after about 2 ms,
+/// and the substations measure on while the command travels. See docs/fault-rule.md and
+/// journal/far-end-confirmation.md.
 class PersistenceInterlock {
  public:
   /// No other member function allocates.
@@ -19,44 +23,47 @@ class PersistenceInterlock {
   /// Takes each tick's `measurement`, after `monitor` has turned it into `records`.
   void add_tick(const Measurement& measurement, std::span<const TerminalRecord> records, const StationMonitor& monitor);
   /// Returns whether the breakers may trip for `window`, whose decision rests on `evidence`.
-  bool permits_trip(const Window& window, const Evidence& evidence) const;
+  bool permits_trip(const Window& window, const Evidence& evidence, const RecordHistory& history,
+                    const FarEndExchange& far_ends) const;
   Tick get_last_tick() const { return last_tick_; }
 
  private:
-  /// The largest phase's instantaneous values at one tick, in per unit.
-  struct Sample {
-    Tick tick = Tick::min();
-    /// The differential current of a local zone. Otherwise the increment of the zone's current at this substation.
-    double current = 0;
-    /// The increment of the voltage.
-    double voltage = 0;
-    /// The peak of the voltage's difference from its pre-fault reference.
-    double voltage_deviation = 0;
-    /// The largest current of a local zone's terminals.
-    double restraint = 0;
+  /// The instantaneous values of one phase of a bus section, in per unit.
+  struct PhaseSample {
+    double differential = 0;
+    double largest_current = 0;
+    /// The part of the currents' increments that passes through the bus section.
+    double through_increment = 0;
   };
-  /// Covers a window's length without a trip delay, and the ticks that precede the evidence.
-  using History = std::array<Sample, 64>;
+  struct BusZoneSample {
+    Tick tick = Tick::min();
+    std::array<PhaseSample, kPhaseCount> phases{};
+    /// Of the largest phase.
+    double voltage_increment = 0;
+  };
 
+  struct Member {
+    TerminalId terminal{};
+    /// In SubstationConfig::terminals and ::buses, unless the terminal is in another substation.
+    std::optional<std::size_t> terminal_index{};
+    std::size_t bus_index = 0;
+  };
   struct Zone {
     ZoneId id{};
-    ZoneKind kind = ZoneKind::line;
-    /// All terminals are in this substation.
-    bool is_local = false;
-    /// For each local terminal, its index in SubstationConfig::terminals, and that of its bus.
-    std::vector<std::pair<std::size_t, std::size_t>> terminals;
-    History history{};
+    ZoneSettings settings;
+    std::vector<Member> members{};
+    /// By tick. Empty for a branch.
+    std::vector<BusZoneSample> samples{};
 
     /// Returns zeros for a tick that is not stored.
-    Sample get_sample(Tick tick) const;
-    /// Returns the largest values of the ticks from `first_tick` to `last_tick`.
-    Sample find_peak(Tick first_tick, Tick last_tick) const;
+    const BusZoneSample& get_sample(Tick tick) const;
   };
 
-  static Sample measure_zone(const Zone& zone, const Measurement& measurement, std::span<const TerminalRecord> records,
-                             const StationMonitor& monitor);
-  bool has_differential_persisted(const Zone& zone, Tick window_start) const;
-  bool has_change_persisted(const Zone& zone, Tick evidence_tick) const;
+  static BusZoneSample measure_bus(const Zone& zone, const Measurement& measurement,
+                                   std::span<const TerminalRecord> records, const StationMonitor& monitor);
+  int count_active_ticks(const Zone& zone, std::size_t phase, Tick window_start) const;
+  bool has_branch_differential_persisted(const Zone& zone, const Evidence& evidence, const RecordHistory& history,
+                                         const FarEndExchange& far_ends) const;
 
   /// Without the breaker-failure zones.
   std::vector<Zone> zones_;

@@ -23,6 +23,7 @@ struct StationServices {
   ClockMonitor clock_monitor;
   StationMonitor monitor;
   PersistenceInterlock interlock;
+  FarEndExchange far_ends;
   CoreReporter core_reporter;
   RecordHistory history;
   /// In the order of SubstationConfig::areas.

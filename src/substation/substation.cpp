@@ -20,6 +20,7 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
                .clock_monitor = ClockMonitor(config.areas.front(), 2 * config.areas.size(), start),
                .monitor = StationMonitor(config),
                .interlock = PersistenceInterlock(config),
+               .far_ends = FarEndExchange(config),
                .core_reporter = CoreReporter(config),
                .history = RecordHistory(config.terminals.size())},
       transport_(transport),
@@ -39,6 +40,7 @@ void Substation::update_clock(const ClockReading& clock) {
   now_ = clock.time;
   if (station_.clock_monitor.detect_fault(clock)) {
     station_.endpoint.on_clock_step(station_.clock_monitor.get_last_step());
+    station_.far_ends.discard_records();
     last_read_tick_ = to_tick(now_);
     // The ticks continue without a gap, although a breaker may open and reclose before the clock reaches the next one.
     if (station_.clock_monitor.get_last_step() < -kMaxBridgedStep) {
@@ -63,6 +65,12 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
         return true;
       }
     }
+  } else if constexpr (std::is_same_v<T, FarEndRecord>) {
+    const bool is_expected = station_.far_ends.on_message(envelope.sender, message);
+    for (const auto& member : members_) {
+      member->process_waiting_commands(now_);
+    }
+    return is_expected;
   } else if constexpr (std::is_same_v<T, OrderQuery>) {
     return master_area == nullptr && std::ranges::any_of(members_, [&](const auto& member) {
              return member->on_order_query(envelope.sender, message, now_);
@@ -187,13 +195,15 @@ void Substation::process_measurement(const Measurement& measurement) {
       member->on_disturbance(now_);
     }
   }
+  station_.far_ends.send_due_records(station_.monitor.get_completed(measurement), station_.history, station_.endpoint,
+                                     now_);
 }
 
 Timestamp Substation::get_next_deadline() const {
   // Heartbeats and the log need a timer even while the measurement source is silent.
   constexpr Duration kMaxTimerInterval = 18ms;
   Timestamp deadline = now_ + kMaxTimerInterval;
-  Tick required_tick = Tick::max();
+  Tick required_tick = station_.far_ends.is_command_open(last_read_tick_ + 1ms) ? last_read_tick_ + 1ms : Tick::max();
   for (const auto& member : members_) {
     deadline = std::min(deadline, member->get_next_deadline());
     required_tick = std::min(required_tick, member->get_next_send_tick(last_read_tick_));

@@ -78,7 +78,6 @@ inline constexpr std::uint8_t kOmitsOppositeFarBreakersBit = 1U << 7U;
 
 /// TerminalRecord::samples, with the direction that they have displaced.
 struct EncodedSamples {
-  static constexpr std::uint8_t kHasOtherEventBit = 1U << 3U;
   static constexpr std::uint8_t kExponentFactor = 1U << 4U;
 
   Direction direction = Direction::none;
@@ -268,9 +267,8 @@ class Encoder {
 
   void write(const EncodedSamples& encoded) {
     write(static_cast<std::uint8_t>(to_underlying(encoded.direction) |
-                                    (encoded.samples.has_other_event ? EncodedSamples::kHasOtherEventBit : 0) |
                                     encoded.samples.exponent * EncodedSamples::kExponentFactor));
-    write(encoded.samples.present);
+    write(encoded.samples.latest);
     write(encoded.samples.earlier);
   }
 
@@ -461,11 +459,10 @@ class Decoder {
 
   void read(EncodedSamples& encoded) {
     const auto byte = read_value<std::uint8_t>();
-    encoded.direction = static_cast<Direction>(byte % EncodedSamples::kHasOtherEventBit);
+    encoded.direction = static_cast<Direction>(byte % EncodedSamples::kExponentFactor);
     check_enumerator(encoded.direction);
-    encoded.samples.has_other_event = (byte & EncodedSamples::kHasOtherEventBit) != 0;
     encoded.samples.exponent = byte / EncodedSamples::kExponentFactor;
-    read(encoded.samples.present);
+    read(encoded.samples.latest);
     read(encoded.samples.earlier);
   }
 

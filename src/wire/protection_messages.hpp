@@ -89,6 +89,13 @@ struct ForwardedEvidence {
   StaticVector<TaggedRecord, kMaxFrameRecords> records;
 };
 
+/// From one end of a line or transformer to another, whose persistence interlock may need it.
+struct FarEndRecord {
+  static constexpr std::uint8_t kTypeCode = 20;
+  Tick tick;
+  TerminalRecord record;
+};
+
 /// A datagram from the sender to a substation, which the peer master passes on unchanged.
 struct RelayRequest {
   static constexpr std::uint8_t kTypeCode = 6;
@@ -257,7 +264,8 @@ struct RefusalNotice {
   }
 };
 
-using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
-                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice, DryRun, PathProbe>;
+using ProtectionMessage =
+    std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest, MasterHeartbeat,
+                 SubstationHeartbeat, RefusalNotice, DryRun, PathProbe, FarEndRecord>;
 
 }  // namespace wabp

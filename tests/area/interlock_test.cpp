@@ -16,6 +16,9 @@ class InterlockTest : public testing::Test, protected AreaHarness {
       for (const NodeId master : area.masters) {
         extra_delays[{substation, master}] = extra_delays[{master, substation}] = -2ms;
       }
+      for (const NodeId neighbor : area.substations) {
+        extra_delays[{substation, neighbor}] = -2ms;
+      }
     }
   }
 
@@ -61,8 +64,22 @@ TEST_F(InterlockTest, VerifiedCommandWaitsUntilTheFaultHasPersisted) {
   EXPECT_EQ(read_entries<OutcomeEntry>(get_holder()).at(0).outcome, Outcome::on_time);
 }
 
-TEST_F(InterlockTest, LaterEvidenceReleasesAnEndThatMeasuresNoFurtherChange) {
-  alter_later_readings([](CoreMeasurement& core, BusMeasurement& bus) { core.increment = bus.increment = {}; });
+TEST_F(InterlockTest, FarEndsRecordsReleaseTheFirstCommand) {
+  run_for(600ms);
+  const DecisionEntry decision = read_entries<DecisionEntry>(get_holder()).at(0);
+  const std::vector<CommandEntry> executions = find_commands(Verdict::executed);
+  ASSERT_EQ(executions.size(), 2);
+  for (const CommandEntry& execution : executions) {
+    EXPECT_EQ(execution.evidence.tick, decision.evidence.tick);
+  }
+}
+
+TEST_F(InterlockTest, LaterEvidenceReleasesEndsThatCannotReachEachOther) {
+  alter_datagram = [](std::vector<std::uint8_t>& datagram) {
+    if (datagram.at(kHeaderSize) == FarEndRecord::kTypeCode) {
+      datagram.clear();
+    }
+  };
   run_for(600ms);
   const DecisionEntry decision = read_entries<DecisionEntry>(get_holder()).at(0);
   const std::vector<CommandEntry> executions = find_commands(Verdict::executed);

@@ -4,7 +4,6 @@
 #include "closed_loop/harness/workloads.hpp"
 #include "planner/scenario_plan.hpp"
 #include "support/ct_cores_test.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -78,18 +77,11 @@ TEST_P(StormTest, TripsEveryDetectableFaultOnPublicGrids) {
   if (!std::filesystem::exists(directory)) {
     GTEST_SKIP() << directory << " does not exist";
   }
-  std::size_t refused_count = 0;
   for (const char* name : {"case39.m", "case300.m", "rts-gmlc"}) {
     SCOPED_TRACE(name);
     Assessment assessment = assess_workload(WorkloadKind::storm, GetParam(), {.case_path = directory / name}, 2s);
     expect_no_violation(assessment);
-    EXPECT_LE(assessment.counts[Finding::refused], GetParam() == CtCores::one ? 1 : 0) << assessment.details;
-    refused_count += assessment.counts[Finding::refused];
-  }
-  if (GetParam() == CtCores::one) {
-    EXPECT_LE(refused_count, 1);
-    expect_known_failure("with one core, a line fault during another event can be refused",
-                         [&] { EXPECT_EQ(refused_count, 0); });
+    EXPECT_EQ(assessment.counts[Finding::refused], 0) << assessment.details;
   }
 }
 

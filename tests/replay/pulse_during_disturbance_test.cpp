@@ -3,7 +3,6 @@
 
 #include "core/random.hpp"
 #include "replay/radial_grid_replay.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -93,13 +92,20 @@ TEST(PulseDuringDisturbanceTest, RandomPulsesTripNothing) {
 
 /// The master has decided before the external fault begins, whose current then continues the pulse's at each end.
 TEST(PulseDuringDisturbanceTest, LongPulseThatAnExternalFaultContinuesTripsNothing) {
-  RadialGridCase grid = make_pulse_case("AB", 20, -0.6, 6);
-  grid.faulted_phase_count = 3;
-  grid.fault_resistance_pu = 0.01;
-  grid.inception_ms = 202;
-  grid.clearing_ms = 262;
-  expect_known_failure("a pulse of over 3 ms trips its line if an external fault begins before it has ended",
-                       [&] { EXPECT_THAT(replay_radial_grid(grid).trips, testing::IsEmpty()); });
+  for (const std::size_t core_count : {1, 2}) {
+    for (const double inception_ms : {200, 202, 203, 205}) {
+      for (const std::size_t faulted_phase_count : {1, 3}) {
+        RadialGridCase grid = make_pulse_case("AB", 20, -0.6, 6);
+        grid.core_count = core_count;
+        grid.faulted_phase_count = faulted_phase_count;
+        grid.fault_resistance_pu = 0.01;
+        grid.inception_ms = inception_ms;
+        grid.clearing_ms = inception_ms + 60;
+        EXPECT_THAT(replay_radial_grid(grid).trips, testing::IsEmpty())
+            << core_count << " cores, " << faulted_phase_count << " phases from " << inception_ms << " ms";
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -211,7 +211,7 @@ class RadialGridReplay final : public DecisionListener {
       for (std::size_t index = 0; index < monitors_.size(); ++index) {
         const Measurement& measurement = *process_buses_[index].measure_tick(waveforms, time_ms);
         const auto records = monitors_[index].process_measurement(measurement, true);
-        commands_.get_interlock(static_cast<NodeId>(index)).add_tick(measurement, records, monitors_[index]);
+        commands_.add_tick(static_cast<NodeId>(index), measurement, records, monitors_[index]);
         std::vector<TaggedRecord> tagged(records.size());
         std::ranges::transform(records, tagged.begin(), [](const auto& record) { return TaggedRecord{record}; });
         frames.emplace(time_ms + grid_.path_delays_ms[index], std::tuple(static_cast<NodeId>(index), tick, tagged));

@@ -65,7 +65,7 @@ class RecordReplay final : public DecisionListener {
         std::vector<TaggedRecord> records;
         const Measurement& measurement = *sources_[index].read_measurement(now_);
         const auto station_records = monitors_[index].process_measurement(measurement, true);
-        commands_.get_interlock(static_cast<NodeId>(index)).add_tick(measurement, station_records, monitors_[index]);
+        commands_.add_tick(static_cast<NodeId>(index), measurement, station_records, monitors_[index]);
         for (const TerminalRecord& record : station_records) {
           records.push_back({record});
         }

@@ -149,13 +149,12 @@ TEST(CodecTest, RestoresTheSamplesAndTheDirectionThatTheyDisplace) {
   Frame frame;
   for (const Direction direction : {Direction::forward, Direction::reverse, Direction::unpolarized}) {
     frame.records.push_back(
-        {{.direction = direction,
-          .samples = CurrentSamples{15, direction == Direction::reverse, {1, -2, 3}, {-127, 5, 6}}}});
+        {{.direction = direction, .samples = CurrentSamples{15, {{{1, -2, 3}, {4, 5, 6}, {7, 8, 9}}}, {-127, 5, 6}}}});
   }
   auto bytes = encode_message(frame);
   EXPECT_EQ(std::get<Frame>(Decoder(bytes).read_value<Message>()).records, frame.records);
-  // The first byte of the last record's samples precedes six values and the count of its tags.
-  bytes.at(bytes.size() - 8) |= to_underlying(EncodedDirection::kHasSamples);
+  // The first byte of the last record's samples precedes 12 values and the count of its tags.
+  bytes.at(bytes.size() - 14) |= to_underlying(EncodedDirection::kHasSamples);
   EXPECT_FALSE(is_decodable(bytes));
 }
 

@@ -24,6 +24,7 @@ SCHEMAS = {
     "StagedDecision": "content:Proven",
     "Acknowledgement": "window:Window result:Result",
     "ForwardedEvidence": "tick:tick records:*Tagged",
+    "FarEndRecord": "_:tick _:record",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q _:Q _:+I _:?q",
     "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I _:16s",
@@ -92,6 +93,7 @@ MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowled
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment",
                                 "PeerGrantRequest", "PeerGrant", "EpochReport"], 32))
 MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe"], 10))
+MESSAGE_TYPES[20] = "FarEndRecord"
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
@@ -104,7 +106,7 @@ RISING_CURRENT_SIZE = 3
 HAS_BREAKER_DIGEST_BIT = 0x20
 BREAKER_DIGEST_SIZE = 3
 HAS_SAMPLES_BITS = 0x07
-SAMPLES_SIZE = 7
+SAMPLES_SIZE = 13
 DURATION_MARKER = 0xFF
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11

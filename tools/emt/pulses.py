@@ -15,7 +15,7 @@ from .product import Product, run_driver
 from .verdicts import has_trip_signal, judge_events
 
 # timing: range of the pulse's start after the inception of the case's fault, which is external to the pulse's zone
-DELAYS_MS = {"steady": (-250, -150), "during": (0, 110), "before": (-20, 0)}
+DELAYS_MS = {"steady": (-250, -150), "during": (0, 110), "before": (-20, 0), "onset": (-12, 12)}
 DEFAULT_TIMINGS = ["steady", "steady", "during"]
 WIDTHS_MS = (0.3, 7)
 # Of the peaks. The current is log-uniform.

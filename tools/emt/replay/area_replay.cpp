@@ -34,7 +34,7 @@ void AreaReplay::run_until(Tick end_tick) {
       records_.clear();
       const Measurement& measurement = station.get_measurement(now_);
       const auto records = monitors_[index].process_measurement(measurement, station.is_clock_good(now_));
-      commands_.get_interlock(station.get_config().id).add_tick(measurement, records, monitors_[index]);
+      commands_.add_tick(station.get_config().id, measurement, records, monitors_[index]);
       for (const TerminalRecord& record : records) {
         records_.push_back({record});
       }
@@ -121,8 +121,8 @@ void AreaReplay::on_refusal(const Refusal& refusal) {
                        {"reason", get_name(refusal.reason)}});
 }
 
-/// Prints each terminal's direction, flags, overcurrent bits and core bits (with * if the cores disagree, + for another
-/// event), then each element's operate, restraint and threshold.
+/// Prints each terminal's direction, flags, overcurrent bits and core bits (with * if the cores disagree), its present
+/// and earlier samples, then each element's operate, restraint and threshold.
 void AreaReplay::print_trace() const {
   std::vector<const TerminalRecord*> records;
   std::string line = std::to_string((now_ - record_start_).count());
@@ -132,7 +132,14 @@ void AreaReplay::print_trace() const {
     line += fmt::format(" {}/{:02x}/{:02x}/{:02x}/{:02x}{}", get_name(record->direction), record->flags,
                         record->currents.overcurrent_phases, cores.bits, cores.distorted_phases,
                         cores.other_currents ? "*" : "");
-    line += record->samples && record->samples->has_other_event ? "+" : "";
+    if (const auto& samples = record->samples) {
+      const auto format_values = [&](const auto& mantissas) {
+        const double scale_pu = static_cast<double>(samples->get_scale()) / kCurrentUnitsPerPu;
+        return fmt::format("{:.1f},{:.1f},{:.1f}", scale_pu * mantissas[0], scale_pu * mantissas[1],
+                           scale_pu * mantissas[2]);
+      };
+      line += fmt::format("({};{})", format_values(samples->latest[0]), format_values(samples->earlier));
+    }
   }
   for (const DifferentialValues& values : compute_differential(traced_zone_->settings, records)) {
     line += fmt::format(" | {} {} {}", values.operate_milli_pu, values.restraint_milli_pu, values.threshold_milli_pu);

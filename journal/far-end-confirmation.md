@@ -1,0 +1,64 @@
+# Confirming a fault with the far end's records
+
+**Problem.** The first [persistence interlock](persistence-interlock.md) let each end of a line count how long its own current stayed changed. An external fault that began during a
+pulse of 3 to 7 ms, or just after it, completed that count: 20 of 400 pulses up to 20 ms before a fault tripped a healthy zone (`pulse --timings before --seed 5`; 16 lines, 3 transformers, 1 bus).
+The rule also waited about 8 ms whenever an end measured another event, which in a storm was 30% of all faults.
+
+Transient figures are from the 1,350 cases of `generate --seed 88001 --fault-count 6 --switching-count 3 --sequence-count 4 --draws 3`, on which the thresholds were chosen.
+
+## The floor
+
+An arc at the far end of a line that goes out at a current zero, just as the far bus flashes over, gives the near end exactly the waveforms of a lasting fault. So no test of one end's samples closes the case,
+whether of direction, shape or continuity. An end needs the far end's current from over 7 ms after the onset. The earliest safe trip signal is therefore 7 ms, plus half a tick, plus the way of that sample.
+
+| Design | That way | Signal after the inception, with a round trip of 10 ms | Outcome |
+|---|---|---|---|
+| The master waits for a persistent differential | The round trip | 18.8 ms, measured earlier | Rejected: 15 ms would need a round trip under 7 ms |
+| Each end fits one event to its own samples | None | 13.5 ms | Not built: by the argument above it only makes the trip rarer |
+| Each end checks its distance to the fault | None | 13.5 ms for low resistances within its reach, otherwise 19 | Not built: the plan has no zero-sequence impedance, and both ends must reach |
+| The master excludes a half sine by its shape | The round trip | About 15 ms, estimated | Not built: one more bound for one waveform |
+| **The ends send each other their records** | One path, usually the shortest of the area | 13.6 ms with a path of 5 ms | Chosen |
+
+The ends already had each other's addresses and keys, for relayed commands and for tags. The master still decides alone, and the exchange can only delay a command, so the models of authority and orders need no change.
+
+## What counts as a lasting differential
+
+**Wrong guess:** that the existing test, a differential at two instants 8 to 10 ticks apart, was safe. An external fault makes a line ring, and the instantaneous values contain its charging current, up to 6 pu on 140 km at 400 kV.
+That paired with the pulse. The table replays the traces of 670 decided pulses of 3 to 7 ms, four in five of them within 15 ms before an external fault, and of 679 decided branch faults.
+
+| The later instant must | Pulses confirmed | Faults not confirmed | Confirming tick, p50 / p99 ms |
+|---|---|---|---|
+| Exceed 20% of the phasor, as before | 75 | 2 | 9.5 / 12.2 |
+| And the bound for saturation | 59 | 3 | 9.5 / 12.4 |
+| And 60% of the phasor | 14 | 3 | 9.6 / 12.4 |
+| The same, with one sign for two ticks | 1 | 3 | 9.7 / 13.1 |
+| 20%, with one sign for three ticks | 1 | 3 | 9.8 / 13.9 |
+| 50% for three ticks, 7 instead of 8 ticks after the earlier one (chosen) | 0 | 2 | 8.5 / 11.5 |
+| The same on each end's smallest value, which would save 3 bytes | 1 | 2 | 8.5 / 11.5 |
+
+Both unconfirmed faults lose their measurements 6 ms after the inception, at a step of the merging units' clock. A record's samples grew from 7 to 13 bytes.
+
+Four corrections came from the sweeps and the tests:
+
+- One of 900 pulses tripped 15 ms later, on the change of the charging current at the power frequency. The differential must now exceed the charging bound, and its phasor the pickup.
+- A CT that saturates after 2 ms reports only a small rest for a cycle, and such faults were withheld. Six ticks of one sign now count at any share of the phasor, and the deciding tick serves as the earlier instant.
+- "Two ends feed it" is no proof against saturation: on a teed line two ends feed an external fault. Every terminal must.
+- An end that sends only after its command did so one tick before the deadline on a path of 9 ms, and that tick could be a zero crossing. It now adds three earlier records.
+
+A bus keeps its count, now by phase. A tick no longer counts while the reading of a through current has collapsed. A transformer uses the lines' test on its own records.
+
+## Costs
+
+A storm of 100 faults on 60 substations with paths of 2 to 9 ms (`scenarios/storm.toml` with those sizes, seed 1):
+
+| | On time | From inception, p50 / max ms |
+|---|---|---|
+| The local count | 99 | 16.1 / 26.9 |
+| The far end's records | 100 | 13.8 / 21.9 |
+| The same with every path between substations cut | 93 | 19.9 / 25.4 |
+
+The gain is the wait for other events, which is gone with its flag. Without the direct path, the master's repeated command comes 6 to 10 ms after the first, and the deadline leaves it a path of only 5 to 9 ms.
+A new deadline for it would close that gap, but fresher frames must not restart the deadline.
+
+An end that stops, or is cut off from everything, within 8 ms of the inception now also withholds the other end's trip. Until then that end's measurements equal a pulse's, so this follows from the floor.
+`failures/lost_acknowledgements` cut all of one end's datagrams at the decision, and now cuts those to the masters.
