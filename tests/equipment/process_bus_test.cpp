@@ -1,9 +1,11 @@
 #include <net/if.h>
+#include <nlohmann/json.hpp>
 
 #include "adapters/iec61850/packet_socket.hpp"
 #include "adapters/merging_unit.hpp"
 #include "adapters/packet_capture.hpp"
 #include "equipment/cluster_test.hpp"
+#include "support/station_examples.hpp"
 #include "testbed/process_bus/virtual_links.hpp"
 
 namespace wabp {
@@ -121,6 +123,24 @@ TEST_F(ProcessBusTest, StormIsClearedThroughTheProcessBus) {
   run_program({"wabp", "run", scenario, "--output", get_path("run"), "--process-bus"});
   EXPECT_THAT(directory.read_file("run/nodes/s0000/config.toml"), testing::HasSubstr("[equipment.sampled_values]"));
   EXPECT_THAT(directory.read_file("run/report.json"), testing::HasSubstr(R"("cleared_by": "wabp")"));
+}
+
+TEST_F(ProcessBusTest, BreakerAndAHalfStationTripsForAStuckMiddleBreakerAndForAStub) {
+  const auto scenario = write_scenario(
+      1500,
+      R"({at_ms = 100, action = "fault", element_name = "ASH-BEL-1", type = "abc", stuck_breaker_name = "CB02"},
+         {at_ms = 1200, action = "switch", name = "DS01", state = "open"},
+         {at_ms = 1500, action = "fault", element_name = "ASH_N0", type = "ag"})",
+      "case = '" + get_station_example_path("breaker-and-a-half").string() + "'");
+  run_program({"wabp", "run", scenario, "--output", get_path("run"), "--process-bus"});
+  const auto faults = nlohmann::json::parse(directory.read_file("run/report.json")).at("faults");
+  EXPECT_THAT(faults.at(0).at("tripped_breakers").get<std::vector<std::string>>(),
+              testing::UnorderedElementsAre("CB01", "CB02", "ASH-BEL-1 at BEL400", "CB03", "ASH-CAR at CAR400"));
+  EXPECT_THAT(faults.at(1).at("tripped_breakers").get<std::vector<std::string>>(),
+              testing::UnorderedElementsAre("CB01", "CB02"));
+  for (const auto& fault : faults) {
+    EXPECT_EQ(fault.at("cleared_by"), "wabp");
+  }
 }
 
 TEST_F(ProcessBusTest, FaultIsClearedOnSeveralHostsAndTheirInterfacesAreRemoved) {

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <map>
 
 #include "testbed/campaign/campaign_scenarios.hpp"
 #include "testbed/campaign/scenario_builder.hpp"
@@ -9,7 +9,10 @@
 namespace wabp {
 namespace {
 
-constexpr int kEpisodeCount = 20;
+constexpr int kDurationMs = 14'000;
+/// Episodes start this far apart, on plant that is free.
+constexpr int kEpisodeIntervalMs = 150;
+constexpr int kMaxDrawCount = 20;
 /// An episode switches, has one fault, and restores the normal state once local relays would have cleared it.
 constexpr int kEpisodeMs = 1800;
 constexpr int kSwitchingStepMs = 60;
@@ -21,10 +24,19 @@ class EpisodeWriter {
  public:
   EpisodeWriter(ScenarioBuilder& builder, const Plan& plan) : builder_(builder), plan_(plan), circuit_(plan) {}
 
-  void add_episode(int start_ms, bool has_instrument_failure) {
+  /// Adds none if the drawn plant is too close to that of an episode in progress.
+  bool add_episode(int start_ms, bool has_instrument_failure) {
     start_ms_ = start_ms;
     const Switch& device = plan_.grid.switches[draw_index(plan_.grid.switches.size())];
     const Region region = circuit_.find_present_region(device.buses[draw_index(2)]);
+    const TerminalId failed_breaker = draw_nearby_breaker(region);
+    std::vector<TerminalId> central_breakers = region.breakers;
+    if (has_instrument_failure) {
+      central_breakers.push_back(failed_breaker);
+    }
+    if (!reserve_breakers(central_breakers)) {
+      return false;
+    }
     const int fault_ms = start_ms + builder_.draw_integer(kEarliestFaultMs, kLatestFaultMs);
     const std::vector<ConnectionIndex> disconnectors = list_disconnectors(region);
     const bool has_wrong_position = has_instrument_failure && !disconnectors.empty() && builder_.draw_bernoulli(0.3);
@@ -39,8 +51,8 @@ class EpisodeWriter {
     if (has_instrument_failure && !is_position_late) {
       const int at_ms =
           fault_ms - builder_.draw_choice({builder_.draw_integer(-10, 10), builder_.draw_integer(0, 350)});
-      const std::string target = has_wrong_position ? plan_.grid.switches[draw_item(disconnectors)].name
-                                                    : get_breaker_name(draw_nearby_breaker(region));
+      const std::string target =
+          has_wrong_position ? plan_.grid.switches[draw_item(disconnectors)].name : get_breaker_name(failed_breaker);
       const char* kind =
           has_wrong_position ? "wrong_position" : builder_.draw_choice({"ct_open", "ct_reversed", "vt_fuse"});
       builder_.add_event(
@@ -48,6 +60,7 @@ class EpisodeWriter {
           toml::table{{"target", target}, {"kind", kind}, {"duration_ms", start_ms + kRestorationMs - at_ms}});
     }
     add_fault(fault_ms, region);
+    return true;
   }
 
  private:
@@ -65,6 +78,21 @@ class EpisodeWriter {
     const TerminalId breaker = draw_item(region.breakers);
     const std::vector<TerminalId> neighbors = circuit_.find_backup_breakers(breaker);
     return neighbors.empty() || builder_.draw_bernoulli(0.5) ? breaker : draw_item(neighbors);
+  }
+
+  /// Reserves the breakers of the plant on both sides of each of `breakers`, unless another episode has one of
+  /// `breakers`. So no zone has two failed instruments, or one and another episode's fault.
+  bool reserve_breakers(const std::vector<TerminalId>& breakers) {
+    if (std::ranges::any_of(breakers, [this](TerminalId breaker) { return reserved_until_ms_[breaker] > start_ms_; })) {
+      return false;
+    }
+    for (const TerminalId breaker : breakers) {
+      reserved_until_ms_[breaker] = start_ms_ + kEpisodeMs;
+      for (const TerminalId neighbor : circuit_.find_backup_breakers(breaker)) {
+        reserved_until_ms_[neighbor] = start_ms_ + kEpisodeMs;
+      }
+    }
+    return true;
   }
 
   std::vector<ConnectionIndex> list_disconnectors(const Region& region) const {
@@ -124,6 +152,7 @@ class EpisodeWriter {
   ScenarioBuilder& builder_;
   const Plan& plan_;
   Circuit circuit_;
+  std::map<TerminalId, int> reserved_until_ms_;
   int start_ms_ = 0;
 };
 
@@ -138,14 +167,18 @@ std::string generate_stations_scenario(std::uint64_t seed, const AreaSizes& area
   builder.set_table("network", toml::table{{"delay_ms", toml::array{2, 9}}, {"jitter_ms", 0.2}, {"loss_percent", 0.1}});
   const Plan plan = make_plan_exclusively(parse_scenario(builder.format_scenario(0), "stations"));
   EpisodeWriter writer(builder, plan);
-  for (int episode = 0; episode < kEpisodeCount; ++episode) {
-    if (plan.grid.switches.empty()) {
-      builder.add_fault(episode * kEpisodeMs);
-    } else {
-      writer.add_episode(episode * kEpisodeMs, has_instrument_failures);
+  if (plan.grid.switches.empty()) {
+    builder.add_fault(0);
+    return builder.format_scenario(0);
+  }
+  for (int start_ms = 0; start_ms + kEpisodeMs <= kDurationMs; start_ms += kEpisodeIntervalMs) {
+    for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
+      if (writer.add_episode(start_ms, has_instrument_failures)) {
+        break;
+      }
     }
   }
-  return builder.format_scenario(kEpisodeCount * kEpisodeMs);
+  return builder.format_scenario(kDurationMs);
 }
 
 }  // namespace wabp

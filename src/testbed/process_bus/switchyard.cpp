@@ -25,15 +25,42 @@ std::uint8_t get_first_index(std::size_t waveform_index) {
   return static_cast<std::uint8_t>(3 * (waveform_index % kWaveformsPerStream));
 }
 
-/// Returns the channel of each second core.
-std::vector<std::size_t> list_second_cores(const SubstationConfig& substation, const SimulatedEquipmentConfig& feed) {
-  std::vector<std::size_t> channel_indexes;
+/// Returns the index of each terminal that has a CT and a breaker of its own.
+std::vector<std::size_t> list_wired_terminals(const SubstationConfig& substation) {
+  std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < substation.terminals.size(); ++index) {
-    if (has_second_core(substation.terminals[index].id, feed.one_core_percent, static_cast<std::uint64_t>(feed.seed))) {
-      channel_indexes.push_back(substation.buses.size() + index);
+    if (!substation.terminals[index].opposite_of) {
+      indexes.push_back(index);
     }
   }
-  return channel_indexes;
+  return indexes;
+}
+
+/// Returns the index of the first core's waveform for each second core.
+std::vector<std::size_t> list_second_cores(const SubstationConfig& substation, const SimulatedEquipmentConfig& feed) {
+  std::vector<std::size_t> waveform_indexes;
+  std::size_t waveform_index = substation.buses.size();
+  for (const std::size_t index : list_wired_terminals(substation)) {
+    if (has_second_core(substation.terminals[index].id, feed.one_core_percent, static_cast<std::uint64_t>(feed.seed))) {
+      waveform_indexes.push_back(waveform_index);
+    }
+    ++waveform_index;
+  }
+  return waveform_indexes;
+}
+
+/// Lists each disconnector once, although all terminals of an end have it.
+std::vector<DisconnectorInput> list_disconnectors(const SubstationConfig& substation) {
+  std::vector<DisconnectorInput> inputs;
+  for (std::size_t index = 0; index < substation.terminals.size(); ++index) {
+    const auto& disconnectors = substation.terminals[index].disconnectors;
+    for (std::size_t bit = 0; disconnectors && bit < disconnectors->size(); ++bit) {
+      if (std::ranges::count(inputs, (*disconnectors)[bit].name, &DisconnectorInput::name) == 0) {
+        inputs.push_back({(*disconnectors)[bit].name, index, bit});
+      }
+    }
+  }
+  return inputs;
 }
 
 void append_samples(FrameBuffer& data, const PhaseSamples& samples, double units_per_pu, bool is_valid) {
@@ -76,14 +103,18 @@ EquipmentConfig make_process_bus_config(const SubstationConfig& substation, cons
     add_input({.bus = bus.name});
   }
   GoosePositionConfig positions{.interface = interface};
-  for (const TerminalConfig& terminal : substation.terminals) {
+  for (const std::size_t index : list_wired_terminals(substation)) {
+    const TerminalConfig& terminal = substation.terminals[index];
     add_input({.terminal = terminal.name});
     positions.inputs.push_back({terminal.name, kPositionReference, 1, positions.inputs.size()});
   }
+  for (const DisconnectorInput& input : list_disconnectors(substation)) {
+    positions.inputs.push_back({"", kPositionReference, 1, positions.inputs.size(), std::nullopt, input.name});
+  }
   std::size_t waveform_index = streams.inputs.size();
-  for (const std::size_t channel_index : list_second_cores(substation, feed)) {
-    streams.inputs[channel_index].second_sv_id = get_sv_id(waveform_index / kWaveformsPerStream);
-    streams.inputs[channel_index].second_first_index = get_first_index(waveform_index++);
+  for (const std::size_t input_index : list_second_cores(substation, feed)) {
+    streams.inputs[input_index].second_sv_id = get_sv_id(waveform_index / kWaveformsPerStream);
+    streams.inputs[input_index].second_first_index = get_first_index(waveform_index++);
   }
   return {.sampled_values = streams,
           .goose_trips = GooseTripConfig{.interface = interface,
@@ -96,24 +127,28 @@ EquipmentConfig make_process_bus_config(const SubstationConfig& substation, cons
 Switchyard::Switchyard(const SubstationConfig& substation, const SimulatedEquipmentConfig& feed, PacketSocket socket)
     : equipment_(substation, feed, /*is_sampled=*/true),
       socket_(std::move(socket)),
-      trip_signals_(substation.terminals.size()),
-      position_pdu_{.gocb_ref = kPositionReference,
-                    .time_allowed_to_live_ms = 10 * kPositionInterval / 1ms,
-                    .dat_set = "YARDCTRL/LLN0$Pos",
-                    .go_id = kPositionReference,
-                    .st_num = 0,
-                    .conf_rev = 1,
-                    .num_dat_set_entries = static_cast<std::uint32_t>(substation.terminals.size())} {
+      wired_terminals_(list_wired_terminals(substation)),
+      disconnectors_(list_disconnectors(substation)),
+      trip_signals_(wired_terminals_.size()),
+      position_pdu_{
+          .gocb_ref = kPositionReference,
+          .time_allowed_to_live_ms = 10 * kPositionInterval / 1ms,
+          .dat_set = "YARDCTRL/LLN0$Pos",
+          .go_id = kPositionReference,
+          .st_num = 0,
+          .conf_rev = 1,
+          .num_dat_set_entries = static_cast<std::uint32_t>(wired_terminals_.size() + disconnectors_.size())} {
   for (const BusConfig& bus : substation.buses) {
     waveforms_.push_back({waveforms_.size(), 0, 1e5 * bus.base_kv / std::numbers::sqrt3});
   }
-  for (const TerminalConfig& terminal : substation.terminals) {
-    const double base_kv = std::ranges::find(substation.buses, terminal.bus, &BusConfig::id)->base_kv;
-    waveforms_.push_back({waveforms_.size(), 0, 1e6 * kBaseMva / (std::numbers::sqrt3 * base_kv)});
+  for (const std::size_t index : wired_terminals_) {
+    const TerminalConfig& terminal = substation.terminals[index];
+    const double base_kv = get_base_kv(substation, terminal);
+    waveforms_.push_back({substation.buses.size() + index, 0, 1e6 * kBaseMva / (std::numbers::sqrt3 * base_kv)});
     breakers_.push_back(terminal.id);
   }
-  for (const std::size_t channel_index : list_second_cores(substation, feed)) {
-    waveforms_.push_back({channel_index, 1, waveforms_[channel_index].units_per_pu});
+  for (const std::size_t index : list_second_cores(substation, feed)) {
+    waveforms_.push_back({waveforms_[index].channel_index, 1, waveforms_[index].units_per_pu});
   }
 }
 
@@ -150,8 +185,12 @@ void Switchyard::publish_stream(std::size_t stream_index, Tick tick, bool is_val
 
 void Switchyard::publish_positions(const Measurement& measurement) {
   FrameBuffer positions;
-  for (const TerminalMeasurement& terminal : measurement.terminals) {
-    append_unsigned(positions, kBooleanDataTag, terminal.is_breaker_closed);
+  for (const std::size_t index : wired_terminals_) {
+    append_unsigned(positions, kBooleanDataTag, measurement.terminals[index].is_breaker_closed);
+  }
+  for (const DisconnectorInput& input : disconnectors_) {
+    append_unsigned(positions, kBooleanDataTag,
+                    (measurement.terminals[input.terminal_index].open_disconnectors >> input.bit & 1U) == 0);
   }
   if (positions != positions_) {
     positions_ = positions;

@@ -12,6 +12,13 @@ VirtualLink get_process_bus_link(NodeId substation);
 /// Returns the tables that connect `substation` to its Switchyard.
 EquipmentConfig make_process_bus_config(const SubstationConfig& substation, const SimulatedEquipmentConfig& feed);
 
+/// Where a measurement holds a disconnector's position.
+struct DisconnectorInput {
+  std::string name;
+  std::size_t terminal_index = 0;
+  std::size_t bit = 0;
+};
+
 /// The merging units and breaker controllers of one substation. Publishes the grid simulator's state as Sampled Values
 /// and GOOSE positions, and passes GOOSE trips to it.
 class Switchyard {
@@ -38,7 +45,10 @@ class Switchyard {
 
   SimulatedEquipment equipment_;
   PacketSocket socket_;
-  /// The buses, the terminals, then the second cores.
+  /// Indexes into SubstationConfig::terminals. The data sets of trips and of positions start with these.
+  std::vector<std::size_t> wired_terminals_;
+  std::vector<DisconnectorInput> disconnectors_;
+  /// The buses, the first cores, then the second cores.
   std::vector<Waveform> waveforms_;
   std::vector<TerminalId> breakers_;
   std::vector<bool> trip_signals_;
