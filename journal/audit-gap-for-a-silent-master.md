@@ -36,9 +36,20 @@ Only a permanent gap after every crash would show those. No such order is confir
 **Mistakes.** A process's first entry ends 0.25 s before the process starts, so a second restart closed the end of the gap; `RestartAfterARefillKeepsTheGap` found it.
 The first constant for an empty interval was 1 ms beyond what the decoder accepts, so the log silently skipped every entry of a master without a peer. Two tests of the substations' coverage found it.
 
-**Model.** `spec/audit_copy.pml` has 256,500 states and takes under 1 s; each of its nine rules is needed. A first version with a queue and a log for each witness passed 23 million states, so the witnesses are now two counters.
+**Model.** `spec/audit_copy.pml` takes under 1 s; each of its ten rules is needed. A first version with a queue and a log for each witness passed 23 million states, so the witnesses are now two counters.
 That version also failed its assertion; the second adds the rule that a log counts only once it has merged its peer's since the restart.
-The model assumes that the masters have merged the intact witnesses' logs. Nothing waits for that: if a master crashes before its sync and both masters are then cut from the witnesses, a query can omit its trip test until they reconnect.
+
+**The witnesses' copies.** The model at first assumed that the masters have merged the intact witnesses' logs, and nothing waited for that. A master that ran a trip test on the witnesses' receipts, crashed before its own sync
+and returned cut from them closed its gap without the order. `UnsyncedTripTestIsAGapUntilTheWitnessesLogsAreMerged` showed that.
+
+| Option | Result |
+|---|---|
+| Run the test only after the master's own sync | Not built: a master with a failed disk could then test nothing without its peer, and it does not cover blocks |
+| Close the gap once a majority of the witnesses is merged | The model failed: one witness of the storing majority may lose its disk |
+| **Once four of five witnesses are merged, and the orders are recovered (chosen)** | The model passes without the assumption, in 242,134 states. The first request of a new process is no long poll, so an idle witness answers too |
+
+While two witnesses are unreachable, a restarted master's gap therefore stays open. The recovery returns only the orders in force. So a confirmed block and its unblock can both be missing if
+their master's disk stalled throughout, its peer heard no node, and it then crashed.
 
 **Tests.** `OrderCoverageTest.Rejection*`, `RestartAfterARefill*`, `GapOfASilentMaster*`, `AlternatingRestarts*`, `QueryOfBothMasters*` and `RestoreOfBothMasters*`.
 `CutAndLaterLossOfOneMasterLeaveNoGap` asserted the rejected rule; its replacement bounds the gap at both ends.

@@ -6,13 +6,14 @@
  * node may crash any number of times, and one disk fails: it is emptied, restored from a backup or drops the entry, or
  * its witness cannot be merged. A query may come in any state, and reads either master's log or both.
  *
- * Assumptions: a copy arrives if a later LogConfirmation of the same process does (kAuditCopyTime), a backup lacks a
- * coverage entry that the peer has merged, and the queried logs have merged those of the intact witnesses.
+ * Assumptions: a copy arrives if a later LogConfirmation of the same process does (kAuditCopyTime), and a backup
+ * lacks a coverage entry that the peer has merged.
  *
  * Each SKIP_ macro removes one rule and must make the assertion fail. So must REACH_CLOSED_GAP.
  */
 
 #define WITNESS_COUNT 3
+#define MERGED_WITNESS_COUNT ((WITNESS_COUNT + 1) / 2 + 1)
 #define MASTER 0
 #define PEER 1
 
@@ -79,7 +80,7 @@ hidden byte is_audit_truthful, is_reached;
   (((log) & PEER_FOLLOWED) || (((log) & PEER_RAN) && ((log) & MASTER_OWN)) || \
    (((log) & MASTER_RAN) && ((log) & PEER_EXTENDED)))
 #endif
-#define IS_TRUTHFUL(log) (!is_required || ((log) & ENTRY) || witness_copy_count > 0 || !IS_COVERED(log))
+#define IS_TRUTHFUL(log) (!is_required || ((log) & ENTRY) || !IS_COVERED(log))
 
 /* MergedHistory::are_logs_merged */
 #ifdef SKIP_MERGE_AFTER_RESTART
@@ -160,7 +161,15 @@ active proctype run_area() {
        commit_entries(MASTER, (has_dropped_entry -> 0 : MASTER_RAN))
 #endif
      }
-  :: d_step { !masters[MASTER].is_original -> commit_entries(MASTER, masters[MASTER].extension) }
+  /* LogReplica::has_merged_witnesses. The merged logs may be those with the fewest copies. */
+  :: d_step {
+       !masters[MASTER].is_original ->
+#ifdef SKIP_WITNESS_MERGE
+       commit_entries(MASTER, masters[MASTER].extension)
+#else
+       commit_entries(MASTER, masters[MASTER].extension | (witness_copy_count + MERGED_WITNESS_COUNT > WITNESS_COUNT -> ENTRY : 0))
+#endif
+     }
   :: d_step { commit_entries(PEER, (masters[PEER].is_original -> PEER_RAN : masters[PEER].extension)) }
   /* CoverageRecorder::update_followed_interval */
   :: d_step { masters[PEER].is_original && masters[MASTER].is_original -> commit_entries(PEER, ENTRY | PEER_FOLLOWED) }

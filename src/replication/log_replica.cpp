@@ -211,6 +211,8 @@ void LogReplica::merge_batch(NodeId source, const LogBatch& batch) {
     state_.is_history_complete &= std::exchange(merged_incarnation_, incarnation) == incarnation;
     state_.is_history_complete |= batch.header.is_last;
     senders_.at(source).exclude_records(batch.header.source_incarnation, start, state_.end);
+  } else if (batch.header.is_last && std::ranges::count(role_.witnesses, source) > 0) {
+    merged_witnesses_.insert(source);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "replication/batch_receiver.hpp"
 #include "replication/batch_sender.hpp"
@@ -35,6 +36,11 @@ class LogReplica {
   const LogState& get_state() const { return state_; }
   /// True once the log has been verified and has merged the peer's.
   bool is_history_complete() const { return state_.is_history_complete && scrubber_.is_log_verified(); }
+  /// True once so many of LogRole::witnesses have been merged to their ends that any majority includes two of them. One
+  /// may have lost its disk.
+  bool has_merged_witnesses() const {
+    return merged_witnesses_.size() >= std::min(role_.witnesses.size(), (role_.witnesses.size() + 1) / 2 + 1);
+  }
   bool is_replay_queued() const { return replay_sequences_.empty(); }
   Timestamp get_next_deadline(Timestamp now) const;
 
@@ -68,6 +74,7 @@ class LogReplica {
   /// The peer's incarnation in its latest confirmation, and in its latest batch.
   std::optional<Incarnation> peer_incarnation_;
   std::optional<Incarnation> merged_incarnation_;
+  std::set<NodeId> merged_witnesses_;
   LogPosition confirmed_position_;
   Timestamp next_confirmation_at_;
   /// Sequences that await replay; 0 marks the end of the initial ones.

@@ -73,6 +73,7 @@ LogRole make_log_role(const MasterConfig& config, LogCatalog catalog) {
                .message_queue_capacity = 2 * kMebibyte,
                .catalog = std::move(catalog)};
   role.master = config.id;
+  role.witnesses.assign(config.area.witnesses.begin(), config.area.witnesses.end());
   for (const ZoneConfig& zone : config.zones) {
     role.zone_targets[zone.id] = get_substations(zone.breakers);
   }

@@ -42,6 +42,8 @@ struct LogRole {
   std::vector<AreaId> areas;
   std::vector<LogSource> sources;
   std::vector<LogSubscriber> subscribers;
+  /// In a master, the sources that store its audit entries while it does not reach its peer.
+  std::vector<NodeId> witnesses;
   /// In a master, the substations that each zone's decisions command.
   std::map<ZoneId, SubstationSet> zone_targets;
   /// Bytes of entries that can wait for a stalled or full disk.

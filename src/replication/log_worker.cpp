@@ -71,6 +71,9 @@ Timestamp LogWorker::advance_replica(Timestamp now) {
       read_only_replay_.reset();
     }
     channel_.is_history_complete = replica_->is_history_complete();
+    if (replica_->has_merged_witnesses()) {
+      channel_.previous_coverage_end = previous_coverage_end_;
+    }
     if (!has_local_entries() && !replica_->has_uncommitted_changes()) {
       channel_.operation_number = 0;
       return replica_->get_next_deadline(now);
@@ -90,7 +93,7 @@ void LogWorker::open_replica() {
   }
   const auto& coverage_ends = replica_->get_state().coverage_ends;
   if (!std::exchange(has_opened_log_, true) && role_.master && coverage_ends.contains(*role_.master)) {
-    channel_.previous_coverage_end = coverage_ends.at(*role_.master);
+    previous_coverage_end_ = coverage_ends.at(*role_.master);
   }
 }
 

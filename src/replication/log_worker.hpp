@@ -43,6 +43,7 @@ class LogWorker {
   EntryList pending_entries_;
   bool is_committing_ = false;
   bool has_opened_log_ = false;
+  Tick previous_coverage_end_ = Tick::max();
   /// The end of the last commit. A reopened log must still contain it.
   LogPosition synced_end_;
   std::uint64_t operation_count_ = 0;

@@ -307,6 +307,33 @@ TEST_F(OrderCoverageTest, TripTestOfAStandbyThatIsCutFromItsPeerSurvivesItsDisk)
   EXPECT_EQ(read_entries<OrderEntry>(standby).size(), 1);
 }
 
+TEST_F(OrderCoverageTest, UnsyncedTripTestIsAGapUntilTheWitnessesLogsAreMerged) {
+  const auto set_witness_delay = [&](NodeId master, Duration delay) {
+    for (const NodeId witness : area.witnesses) {
+      extra_delays[{witness, master}] = delay;
+    }
+  };
+  set_peer_delay(1h);
+  set_witness_delay(holder, 1h);
+  run_for(1s);
+  get_host(standby).disk.set_stalled(true);
+  submit_trip_test(standby);
+  ASSERT_THAT(tested_breakers, testing::Not(testing::IsEmpty()));
+  kill_node(standby);
+  get_host(standby).disk.set_stalled(false);
+  set_witness_delay(standby, 1h);
+  start_node(standby);
+  set_peer_delay({});
+  run_for(2s);
+  expect_gap_around_order();
+  ASSERT_THAT(read_entries<OrderEntry>(standby), testing::IsEmpty());
+
+  set_witness_delay(standby, {});
+  run_for(2s);
+  EXPECT_THAT(find_order_gaps(), testing::IsEmpty());
+  EXPECT_EQ(read_entries<OrderEntry>(standby).size(), 1);
+}
+
 TEST_F(OrderCoverageTest, TripTestWaitsUntilAMajorityOfTheWitnessesHasSyncedItsOrder) {
   set_peer_delay(1h);
   const auto majority = std::span(area.witnesses).first(area.witnesses.size() / 2 + 1);

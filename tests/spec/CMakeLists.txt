@@ -64,7 +64,7 @@ endforeach()
 
 add_test(NAME spec.audit_copy COMMAND ${spec_directory}/check.sh ${spec_directory}/audit_copy.pml)
 foreach(rule WAIT_FOR_RECEIPTS MAJORITY SYNC_BEFORE_RECEIPT BOTH_MASTERS INCARNATION LOCAL_END END_COMPARISON
-             NEW_INTERVAL_AFTER_LOSS MERGE_AFTER_RESTART)
+             NEW_INTERVAL_AFTER_LOSS MERGE_AFTER_RESTART WITNESS_MERGE)
   add_negative_control(audit_copy SKIP_${rule} is_audit_truthful)
 endforeach()
 add_negative_control(audit_copy REACH_CLOSED_GAP is_reached)
