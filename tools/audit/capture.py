@@ -8,13 +8,9 @@ from operator import attrgetter
 from pathlib import Path
 from typing import Any, Iterator
 
-from .formats import MILLISECOND, Decoder, decode_messages
+from .formats import MILLISECOND, Decoder, decode_datagram, decode_messages
 
 NANOSECOND_PCAP_MAGIC = b"\x4d\x3c\xb2\xa1"
-DATAGRAM_PREFIX = b"\xb7\x04"
-HEADER = struct.Struct("<2xHH8xq")
-MAC_SIZE = 16
-FRAME_TYPE = 1
 MAX_PACKED_FRAMES = 16
 DECISION_SCHEMAS = ("Command", "StagedDecision")
 
@@ -22,12 +18,6 @@ DECISION_SCHEMAS = ("Command", "StagedDecision")
 def pack_address(address: str) -> bytes:
     host, port = address.split(":")
     return socket.inet_aton(host) + int(port).to_bytes(2, "big")
-
-
-def remove_copies(payload: bytes) -> bytes:
-    """A flood's identical copies are sent with UDP segmentation, which a capture shows as one concatenated payload."""
-    size = payload.find(payload[:HEADER.size], 1)
-    return payload[:size] if size > 0 and payload == payload[:size] * (len(payload) // size) else payload
 
 
 def read_datagrams(path: Path) -> Iterator[tuple[int, bytes, bytes, bytes]]:
@@ -38,7 +28,7 @@ def read_datagrams(path: Path) -> Iterator[tuple[int, bytes, bytes, bytes]]:
             seconds, fraction, size, _ = struct.unpack("<4I", header)
             frame = file.read(size)
             source, destination = frame[26:30] + frame[34:36], frame[30:34] + frame[36:38]
-            yield seconds * 10**9 + fraction * scale, source, destination, remove_copies(frame[42:])
+            yield seconds * 10**9 + fraction * scale, source, destination, frame[42:]
 
 
 class Capture:
@@ -61,14 +51,13 @@ class Capture:
         self.evidence_ticks = evidence_ticks
         sorted_ticks = sorted(evidence_ticks)
         for captured_at, source, destination, payload in read_datagrams(path):
-            if not payload.startswith(DATAGRAM_PREFIX) or (source not in nodes and destination not in nodes):
+            if (source not in nodes and destination not in nodes) or not (datagram := decode_datagram(payload)):
                 continue
             self.datagram_count += source in nodes
-            body = payload[HEADER.size:-MAC_SIZE]
-            if body[0] == FRAME_TYPE:
+            sender, receiver, sent_at, first_schema, body = datagram
+            if first_schema == "Frame":
                 # For speed, a datagram of frames is decoded only if it can deliver the evidence of an execution.
                 frame = Decoder(body).read_value("FrameHeader")
-                sender, receiver, sent_at = HEADER.unpack_from(payload)
                 if source in nodes:
                     self.epoch_reports.setdefault((sender, receiver, frame.epoch), captured_at)
                     self.frame_ticks[sender].add(frame.tick)
@@ -77,7 +66,7 @@ class Capture:
                 if source in nodes or bisect_left(sorted_ticks, frame.tick) == bisect_right(sorted_ticks, last_tick):
                     continue
             for message in decode_messages(body):
-                message.sender, message.receiver, message.sent_at = HEADER.unpack_from(payload)
+                message.sender, message.receiver, message.sent_at = sender, receiver, sent_at
                 message.captured_at = captured_at
                 if destination in nodes:
                     self.add_delivered_message(message)

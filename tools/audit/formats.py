@@ -94,6 +94,12 @@ MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nominatio
                                 "PeerGrantRequest", "PeerGrant", "EpochReport"], 32))
 MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe"], 10))
 MESSAGE_TYPES[20] = "FarEndRecord"
+WIRE_VERSION = 4
+MAGIC = b"\xb7"
+HEADER = struct.Struct("<xBHH8xq")
+MAC_SIZE = 16
+# A pcap filter for commands, staged decisions, peer grants and the bids that claim authority. Each starts its datagram.
+AUTHORITY_FILTER = "udp[8] = 0xb7 and (udp[30] = 2 or udp[30] = 3 or udp[30] = 39 or (udp[30] = 32 and udp[49] = 1))"
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
@@ -124,6 +130,14 @@ class Window(NamedTuple):
     zone: int
     stage: int
     start: int
+
+
+class Datagram(NamedTuple):
+    sender: int
+    receiver: int
+    sent_at: int
+    first_schema: str | None
+    body: bytes
 
 
 @cache
@@ -214,6 +228,20 @@ def read_continuation(decoder: Decoder, previous: Any) -> Any:
         record = prefix + checkpoints + decoder.read_record_suffix(prefix, step_size)
         records.append(SimpleNamespace(record=record, tags=decoder.read_value("*Q")))
     return SimpleNamespace(schema="Frame", tick=previous.tick + MILLISECOND, epoch=previous.epoch, records=records)
+
+
+def decode_datagram(payload: bytes) -> Datagram | None:
+    """Decodes only the header. Returns None for a UDP payload of another protocol."""
+    if not payload.startswith(MAGIC):
+        return None
+    # A flood's identical copies are sent with UDP segmentation, which a capture shows as one concatenated payload.
+    size = payload.find(payload[:HEADER.size], 1)
+    if size > 0 and payload == payload[:size] * (len(payload) // size):
+        payload = payload[:size]
+    version, sender, receiver, sent_at = HEADER.unpack_from(payload)
+    if version != WIRE_VERSION:
+        raise ValueError(f"a datagram has wire version {version}; expected {WIRE_VERSION}")
+    return Datagram(sender, receiver, sent_at, MESSAGE_TYPES.get(payload[HEADER.size]), payload[HEADER.size:-MAC_SIZE])
 
 
 def decode_messages(payload: bytes) -> list[Any]:
