@@ -91,6 +91,9 @@ function createZoneSection() {
     {label: "That cut", getValue: (zone) => zone.worst_cut},
     {label: "Normal, from inception", getValue: (zone) => zone.fault_to_trip_ms, decimalCount: 2},
   ];
+  if (zones.some((zone) => zone.breakers)) {
+    columns.push({label: "Breakers", getValue: (zone) => zone.breakers?.join(", ") ?? "one at each terminal"});
+  }
   const table = createElement("div", {}, createTable(columns, zones));
   const filter = createElement("input", {type: "search", placeholder: "Filter by name", "aria-label": "Filter by name"});
   filter.oninput = () => table.replaceChildren(

@@ -114,6 +114,9 @@ void WindingReader::read_star_equivalent(const CsvRow& row, Branch& transformer)
                                  : Impedance(main_pu.real() / 2, reactance_pu);
     transformer.sections.push_back({arm_pu, arm_pu * main.zero_sequence_impedance_pu / main_pu});
   }
+  if (main.impedance_pu == 0.0) {
+    default_main_impedances_.push_back(transformer.name);
+  }
   if (!rating_mva) {
     default_ratings_.push_back(fmt::format("{}: {:.4g} MVA", transformer.name, third_mva));
   }
@@ -128,6 +131,9 @@ void WindingReader::add_assumptions() {
   add_assumption(grid, std::ranges::count(grid.branches, true, &Branch::has_stabilizing_winding), grid.branches.size(),
                  "branches are transformers with a tertiary: assumed to be an unloaded delta; a load or reactor on "
                  "it can trip the transformer");
+  add_named_assumption(
+      grid, default_main_impedances_, grid.branches.size(),
+      "branches are three-winding transformers with no impedance_percent or rating_mva: assumed as 12%");
   add_named_assumption(grid, default_ratings_, grid.branches.size(),
                        "branches are three-winding transformers with no third_rating_mva: assumed as a third of the "
                        "rating");

@@ -26,6 +26,7 @@ class WindingReader {
   void read_star_equivalent(const CsvRow& row, Branch& transformer);
 
   GridDraft& draft_;
+  std::vector<std::string> default_main_impedances_;
   std::vector<std::string> default_ratings_;
   std::vector<std::string> default_impedances_;
 };

@@ -45,7 +45,7 @@ void add_zone_terminals(Plan& plan) {
       for (const TerminalId id : end.terminals) {
         const PlanTerminal& terminal = get_terminal(plan, id);
         add_zone_terminal(zone, terminal);
-        needs_ends |= end.terminals.size() > 1 || terminal.config.disconnectors || terminal.config.opposite_of;
+        needs_ends |= end.terminals.size() > 1 || terminal.config.disconnectors || is_junction(plan, terminal.node);
       }
     }
     if (needs_ends) {

@@ -29,6 +29,14 @@ class StationRevision : public RevisionTest {
   }
 };
 
+TEST_F(StationRevision, ThePlanListsTheBreakersOfEachZone) {
+  const Json zones = read_plan()["zones"];
+  const auto busbar = std::ranges::find(zones, "ASH400B", [](const Json& zone) { return zone["name"]; });
+  ASSERT_NE(busbar, zones.end());
+  EXPECT_EQ((*busbar)["breakers"], Json::array({"CB03", "CB23"}));
+  EXPECT_EQ(std::ranges::count(zones, "ASH_N0", [](const Json& zone) { return zone["name"]; }), 0);
+}
+
 TEST_F(StationRevision, TheOrderOfRowsChangesNoFile) {
   const FileContents files = read_node_files();
   for (const char* table : {"grid/breakers.csv", "grid/buses.csv", "grid/lines.csv"}) {

@@ -17,6 +17,16 @@ std::vector<double> add_extra_delay(std::vector<double> delays_ms) {
   return delays_ms;
 }
 
+std::optional<std::vector<std::string>> list_breakers(const Plan& plan, const ZoneConfig& zone) {
+  if (!zone.terminal_names && !zone.ends) {
+    return std::nullopt;
+  }
+  std::vector<std::string> names;
+  std::ranges::transform(zone.breakers, std::back_inserter(names),
+                         [&](const ZoneTerminal& breaker) { return get_terminal(plan, breaker.terminal).config.name; });
+  return names;
+}
+
 /// Delays are indexed like `served_`, and a zone's ends are such indices.
 class AreaPredictor {
  public:
@@ -92,21 +102,20 @@ class AreaPredictor {
 }  // namespace
 
 std::vector<ZonePrediction> predict_latencies(const Plan& plan, const CutAnalysis& cuts) {
-  std::vector<ZonePrediction> predictions(plan.grid.branches.size() + plan.grid.buses.size());
+  std::vector<std::optional<ZonePrediction>> predictions(plan.grid.branches.size() + plan.grid.buses.size());
   PathModel paths(plan);
   for (const AreaConfig& area : plan.areas) {
     AreaPredictor predictor(area, paths, cuts);
-    for (std::size_t zone = 0; zone < predictions.size(); ++zone) {
-      if (plan.zones[zone].area == area.id && can_trip(plan.zones[zone])) {
-        predictions[zone] = predictor.predict_zone(plan.zones[zone]);
+    for (const ZoneConfig& zone : std::span(plan.zones).first(predictions.size())) {
+      if (zone.area == area.id && can_trip(zone)) {
+        predictions[to_underlying(zone.id)].emplace(predictor.predict_zone(zone)).breakers = list_breakers(plan, zone);
       }
     }
   }
-  // A node of a switch that lies inside another zone has an empty zone.
   std::vector<ZonePrediction> zone_predictions;
-  for (std::size_t zone = 0; zone < predictions.size(); ++zone) {
-    if (can_trip(plan.zones[zone])) {
-      zone_predictions.push_back(std::move(predictions[zone]));
+  for (std::optional<ZonePrediction>& prediction : predictions) {
+    if (prediction) {
+      zone_predictions.push_back(std::move(*prediction));
     }
   }
   return zone_predictions;

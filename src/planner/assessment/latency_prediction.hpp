@@ -23,6 +23,8 @@ struct ZonePrediction {
   std::string worst_cut;
   /// From the inception of a bolted fault, when the primary commands.
   double fault_to_trip_ms = 0;
+  /// The names of the zone's breakers, if breakers.csv lists any of them or its transformer has three windings.
+  std::optional<std::vector<std::string>> breakers;
 
   [[nodiscard]] double get_worst_latency_ms() const {
     return std::max({normal_ms, holder_crash_ms, slow_standby_ms, worst_cut_ms});
@@ -30,9 +32,9 @@ struct ZonePrediction {
 };
 BOOST_DESCRIBE_STRUCT(ZonePrediction, (),
                       (name, kind, area, normal_ms, holder_crash_ms, slow_standby_ms, worst_cut_ms, worst_cut,
-                       fault_to_trip_ms))
+                       fault_to_trip_ms, breakers))
 
-/// Returns the prediction for each line, transformer and bus zone, indexed by ZoneId.
+/// Returns the prediction for each line, transformer and bus zone that can trip, in the order of their ids.
 std::vector<ZonePrediction> predict_latencies(const Plan& plan, const CutAnalysis& cuts);
 
 }  // namespace wabp
