@@ -60,9 +60,11 @@ GridModel import_ring(const std::vector<std::string>& far_ends) {
 }
 
 TEST(StationZones, ListTheEndsOfALineWhoseOnlyBreakerLeadsToAnotherLine) {
-  const Plan plan = make_minimal_plan(import_files({{"buses.csv", "name,substation,kv\nA,A,400\nB,B,400\nN0,Hub\nN1,Hub\n"},
-                                                    {"lines.csv", "name,from,to\nL0,A,N0\nL1,B,N1\n"},
-                                                    {"breakers.csv", "name,from,to\nQ0,N0,N1\n"}}).grid);
+  const Plan plan =
+      make_minimal_plan(import_files({{"buses.csv", "name,substation,kv\nA,A,400\nB,B,400\nN0,Hub\nN1,Hub\n"},
+                                      {"lines.csv", "name,from,to\nL0,A,N0\nL1,B,N1\n"},
+                                      {"breakers.csv", "name,from,to\nQ0,N0,N1\n"}})
+                            .grid);
   EXPECT_TRUE(get_named(plan.zones, "L0").ends);
   EXPECT_TRUE(get_named(plan.zones, "L1").ends);
 }

@@ -14,6 +14,8 @@ struct StationFault {
   /// One of `breakers` that does not open, and the further breakers that must then get a trip.
   std::string stuck_breaker;
   std::vector<std::string> backup_breakers;
+  /// A ground fault behind a delta winding draws no current.
+  std::string fault_type = "ag";
 };
 
 inline std::filesystem::path get_station_example_path(const std::string& grid) {
@@ -47,7 +49,8 @@ inline std::vector<StationFault> list_station_faults() {
        "ASH33",
        {"ASH-AT1 at ASH33", "feeder at ASH33"},
        "ASH-AT1 at ASH33",
-       {"ASH-AT1 at ASH400", "ASH-AT1 at ASH230"}},
+       {"ASH-AT1 at ASH400", "ASH-AT1 at ASH230"},
+       "bc"},
   };
 }
 

@@ -1,0 +1,76 @@
+#include <fmt/core.h>
+
+#include "simulation/simulated_run.hpp"
+#include "support/station_examples.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr int kEventSpacingMs = 2000;
+
+/// Events in one grid of examples/stations, each with the breakers that must get a trip.
+class StationExample : public testing::TestWithParam<std::string> {
+ protected:
+  void add_event(const std::string& keys) {
+    events_ += fmt::format("[[event]]\nat_ms = {}\n{}\n", 300 + kEventSpacingMs * event_count_++, keys);
+  }
+
+  void add_fault(const std::string& keys, std::vector<std::string> breakers) {
+    add_event("action = 'fault'\n" + keys);
+    expected_breakers_.push_back(std::move(breakers));
+  }
+
+  void expect_trips(const std::string& grid) const {
+    const Scenario scenario =
+        parse_scenario(fmt::format("seed = 1\nduration_ms = {}\ngrid.case = '{}'\n{}", kEventSpacingMs * event_count_,
+                                   get_station_example_path(grid).string(), events_),
+                       "stations.toml");
+    const Plan plan = make_plan(scenario);
+    const Report report = check_run(simulate_scenario(scenario, plan).record, {.is_strict = true});
+    for (const Violation& violation : report.violations) {
+      ADD_FAILURE() << violation.detail;
+    }
+    ASSERT_EQ(report.faults.size(), expected_breakers_.size());
+    for (std::size_t index = 0; index < report.faults.size(); ++index) {
+      std::vector<std::string> names;
+      std::ranges::transform(report.faults[index].tripped_breakers, std::back_inserter(names),
+                             [&](TerminalId breaker) { return get_terminal(plan, breaker).config.name; });
+      EXPECT_THAT(names, testing::UnorderedElementsAreArray(expected_breakers_[index])) << "fault " << index;
+      EXPECT_EQ(report.faults[index].outcome, FaultOutcome::on_time) << "fault " << index;
+    }
+  }
+
+ private:
+  std::string events_;
+  int event_count_ = 0;
+  std::vector<std::vector<std::string>> expected_breakers_;
+};
+
+TEST_P(StationExample, EachFaultTripsTheBreakersOfTheDiagram) {
+  for (StationFault& fault : list_station_faults()) {
+    if (fault.grid == GetParam()) {
+      const std::string keys = fmt::format("element_name = '{}'\ntype = '{}'", fault.element, fault.fault_type);
+      add_fault(keys, fault.breakers);
+      std::ranges::copy(fault.backup_breakers, std::back_inserter(fault.breakers));
+      add_fault(fmt::format("{}\nstuck_breaker_name = '{}'", keys, fault.stuck_breaker), fault.breakers);
+    }
+  }
+  expect_trips(GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Grids, StationExample, testing::Values("breaker-and-a-half", "ring", "three-winding"),
+                         [](const testing::TestParamInfo<std::string>& grid) { return std::to_string(grid.index); });
+
+using IsolatedLine = StationExample;
+
+TEST_F(IsolatedLine, AFaultTripsOnlyItsSideOfTheDisconnector) {
+  add_fault("element_name = 'ASH_N0'", {"CB01", "CB02", "ASH-BEL-1 at BEL400"});
+  add_event("action = 'switch'\nname = 'DS01'\nstate = 'open'");
+  add_fault("element_name = 'ASH_N0'", {"CB01", "CB02"});
+  add_fault("element_name = 'ASH-BEL-1'", {"ASH-BEL-1 at BEL400"});
+  add_fault("element_name = 'ASH-CAR'\nstuck_breaker_name = 'CB02'", {"CB02", "CB03", "ASH-CAR at CAR400", "CB01"});
+  expect_trips("breaker-and-a-half");
+}
+
+}  // namespace
+}  // namespace wabp
