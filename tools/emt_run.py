@@ -17,7 +17,7 @@ from typing import TypeVar
 # Each worker process uses one core. OpenBLAS reads this variable when numpy is imported.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-from emt import case_report, failure_report, pulses, validation  # noqa: E402
+from emt import bays, case_report, failure_report, pulses, validation  # noqa: E402
 from emt.case_classes import CASE_CLASSES, SCENARIO_CLASSES  # noqa: E402
 from emt.case_store import find_cases, permits_refusal, read_case  # noqa: E402
 from emt.failures import draw_failure  # noqa: E402
@@ -122,6 +122,14 @@ def sweep_pulses(arguments: argparse.Namespace) -> bool:
         run_pulse, [item for item in items if arguments.number in (None, item[0])], arguments.jobs))
 
 
+def sweep_bays(arguments: argparse.Namespace) -> bool:
+    draws = list(range(arguments.draws)) if arguments.draw is None else [arguments.draw]
+    simulations = [simulation for simulation in bays.list_simulations(arguments.seed, arguments.simulations, draws)
+                   if arguments.number in (None, simulation.number)]
+    run = functools.partial(bays.run_simulation, get_product(arguments), arguments.cache, arguments.zone)
+    return bays.print_report(sum(map_in_parallel(run, simulations, arguments.jobs), []))
+
+
 def trace_case(arguments: argparse.Namespace) -> bool:
     path = arguments.case.with_suffix(".json")
     if not path.is_file():
@@ -183,6 +191,16 @@ def build_parser() -> argparse.ArgumentParser:
     command.add_argument("--timings", nargs="+", choices=list(pulses.DELAYS_MS), default=pulses.DEFAULT_TIMINGS,
                          help="relative to an external fault; the pulses take them in turn")
     command.add_argument("--number", type=int, help="run only this pulse")
+    command.add_argument("--zone", default="", help="print this zone's records of each tick to standard error")
+
+    command = commands.add_parser("bays", parents=[jobs, product], help="simulate through faults at two-breaker bays")
+    command.set_defaults(run=sweep_bays)
+    command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--simulations", type=int, default=84)
+    command.add_argument("--draws", type=int, default=12, help="draws of layouts and instruments for each simulation")
+    command.add_argument("--cache", type=Path, help="directory that keeps the primary waveforms")
+    command.add_argument("--number", type=int, help="run only this simulation")
+    command.add_argument("--draw", type=int, help="run only this draw")
     command.add_argument("--zone", default="", help="print this zone's records of each tick to standard error")
 
     command = commands.add_parser("trace", parents=[product], help="run one case and print its events")

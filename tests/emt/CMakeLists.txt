@@ -58,3 +58,5 @@ add_test(NAME emt.generate_plant_conditions COMMAND ${emt_run} generate ${plant_
 set_tests_properties(emt.generate_plant_conditions PROPERTIES FIXTURES_SETUP emt_plant_condition_cases)
 add_test(NAME emt.plant_conditions COMMAND ${emt_run} judge ${PROJECT_BINARY_DIR} ${plant_directory} --jobs 1)
 set_tests_properties(emt.plant_conditions PROPERTIES FIXTURES_REQUIRED emt_plant_condition_cases)
+
+add_test(NAME emt.bays COMMAND ${emt_run} bays ${PROJECT_BINARY_DIR} --seed 47001 --simulations 1 --draws 3 --jobs 1)
