@@ -98,6 +98,8 @@ TEST(ScenarioReader, NamesLineAndValueOfInvalidEvents) {
            {"action = 'switch', name = 'x', state = 'ajar'", R"(state = "ajar": expected one of open)"},
            {"action = 'switch', name = 'x'", "state is not set"},
            {"action = 'instrument_failure', kind = 'wrong_position'", R"(target = "": wrong_position expects)"},
+           {"action = 'dc_loss'", "target is not set"},
+           {"action = 'dc_loss', target = 'area0-primary'", R"(target = "area0-primary": expected terminal:NAME or)"},
            {"action = 'storm', count = 1000000, repeat = 2, every_ms = 1", "event = {...}: the events up to here"},
            {"action = 'kill'", "target is not set"},
            {"action = 'kill', target = 'leader'", R"(target = "leader": expected holder)"},

@@ -64,9 +64,9 @@ TEST(Campaign, GeneratesEveryAction) {
       }
     }
   }
-  // Only a grid with listed switches needs `switch`.
-  for (const GridEvent& event : make_grid_events(parse_scenario(generate_stations_scenario(1, {}, false), "s.toml"))) {
-    if (std::holds_alternative<SwitchAction>(event.action)) {
+  // These two actions are in another class.
+  for (const GridEvent& event : make_grid_events(parse_scenario(generate_stations_scenario(4, {}, true), "s.toml"))) {
+    if (std::holds_alternative<SwitchAction>(event.action) || std::holds_alternative<DcLossAction>(event.action)) {
       grid_actions.insert(event.action.index());
     }
   }

@@ -171,6 +171,11 @@ std::string generate_stations_scenario(std::uint64_t seed, const AreaSizes& area
     builder.add_fault(0);
     return builder.format_scenario(0);
   }
+  if (has_instrument_failures && seed % 4 == 0) {
+    const PlanNode& node = plan.nodes[plan.grid.buses[plan.grid.switches.front().buses[0]].substation];
+    builder.add_event(builder.draw_integer(0, kDurationMs / 2), "dc_loss",
+                      toml::table{{"target", node.name}, {"duration_ms", kEpisodeMs}});
+  }
   for (int start_ms = 0; start_ms + kEpisodeMs <= kDurationMs; start_ms += kEpisodeIntervalMs) {
     for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
       if (writer.add_episode(start_ms, has_instrument_failures)) {

@@ -125,6 +125,18 @@ void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Dura
   }
 }
 
+void start_dc_loss(PowerSystem& system, NodeId substation, std::optional<Duration> duration) {
+  const auto set_unpowered = [&system, substation](bool is_unpowered) {
+    for (const TerminalId terminal : system.plan.substation_terminals[to_underlying(substation)]) {
+      system.switchgear.set_condition(terminal, BreakerCondition::unpowered, is_unpowered);
+    }
+  };
+  set_unpowered(true);
+  if (duration) {
+    system.timeline.schedule_after(*duration, [set_unpowered] { set_unpowered(false); });
+  }
+}
+
 void start_wrong_position(PowerSystem& system, SwitchIndex disconnector, std::optional<Duration> duration) {
   const std::optional<TerminalId> terminal = system.publisher.set_position_error(disconnector, true);
   InstrumentFailure failure{terminal.value_or(TerminalId{}),

@@ -17,6 +17,8 @@ void start_instrument_failure(PowerSystem& system, TerminalId terminal, const In
 
 void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Duration> duration);
 
+void start_dc_loss(PowerSystem& system, NodeId substation, std::optional<Duration> duration);
+
 /// The disconnector's position input reads the opposite of its state.
 void start_wrong_position(PowerSystem& system, SwitchIndex disconnector, std::optional<Duration> duration);
 

@@ -92,13 +92,20 @@ void FaultInjector::schedule_local_relays(const std::shared_ptr<ActiveFault>& fa
       });
     }
   }
-  schedule_while_active(fault, kZone2Delay, [this](ActiveFault& lasting) { trip_by_backup_relay(lasting.breakers); });
+  schedule_while_active(fault, kZone2Delay, [this](ActiveFault& lasting) {
+    trip_by_backup_relay(lasting.breakers);
+    // The far ends' zone 2 covers a dead station's buses, and only their zone 3 its other lines.
+    if (!lasting.short_circuit.site.branch) {
+      trip_by_backup_relay(find_remote_breakers(lasting.breakers));
+    }
+  });
   schedule_while_active(fault, kLocalBreakerFailureDelay, [this](ActiveFault& lasting) {
     for (const TerminalId breaker : lasting.breakers) {
-      if (system_.solver.is_breaker_closed(breaker)) {
+      if (system_.solver.is_breaker_closed(breaker) && !system_.switchgear.is_unpowered(breaker)) {
         trip_by_backup_relay(system_.circuit.find_backup_breakers(breaker));
       }
     }
+    trip_by_backup_relay(find_remote_breakers(lasting.breakers));
   });
   schedule_while_active(fault, kMaxFaultLength, [](ActiveFault& persisting) { persisting.is_extinguished = true; });
 }
@@ -118,6 +125,21 @@ void FaultInjector::trip_by_backup_relay(const std::vector<TerminalId>& breakers
       system_.switchgear.trip_breaker(breaker, TripOrigin::backup_relay, system_.timeline.get_present());
     }
   }
+}
+
+std::vector<TerminalId> FaultInjector::find_remote_breakers(std::vector<TerminalId> breakers) const {
+  const auto own_count = std::ssize(breakers);
+  for (std::size_t index = 0; index < breakers.size(); ++index) {
+    if (!system_.switchgear.is_unpowered(breakers[index]) || !system_.solver.is_breaker_closed(breakers[index])) {
+      continue;
+    }
+    for (const TerminalId next : system_.circuit.find_backup_breakers(breakers[index])) {
+      if (std::ranges::count(breakers, next) == 0) {
+        breakers.push_back(next);
+      }
+    }
+  }
+  return {breakers.begin() + own_count, breakers.end()};
 }
 
 void FaultInjector::solve_network() {

@@ -55,6 +55,8 @@ class FaultInjector {
   void schedule_while_active(const std::shared_ptr<ActiveFault>& fault, Duration delay,
                              std::function<void(ActiveFault&)> action);
   void trip_by_backup_relay(const std::vector<TerminalId>& breakers);
+  /// Returns the breakers behind those of `breakers` that are closed without a DC supply, up to the first with one.
+  std::vector<TerminalId> find_remote_breakers(std::vector<TerminalId> breakers) const;
   void update_detectability(ActiveFault& fault, const ThreePhase& current);
   void record_stuck_breaker_gap(ActiveFault& fault);
   void end_extinguished_periods();

@@ -9,8 +9,6 @@
 
 namespace wabp {
 
-inline constexpr std::string_view kFaultTerminalPrefix = "terminal:";
-
 /// A scenario's faults and the choice of their elements. Faults that other events refer to are placed in advance, and
 /// their elements and supply paths are reserved so that no other fault de-energizes them first.
 class FaultSchedule {

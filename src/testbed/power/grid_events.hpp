@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 
 #include "core/enum_names.hpp"
@@ -10,6 +11,8 @@
 #include "core/time.hpp"
 
 namespace wabp {
+
+inline constexpr std::string_view kFaultTerminalPrefix = "terminal:";
 
 /// A `stub` is a node inside the zone of a line or transformer.
 enum class FaultElement : std::uint8_t { line, bus, tie_line, parallel_line, radial_line, transformer, stub };
@@ -97,8 +100,15 @@ struct SwitchAction {
   Duration position_delay{};
 };
 
+/// A substation loses its DC supply. The scenario's executor stops its process, and restarts it at the end.
+struct DcLossAction {
+  /// `terminal:NAME` or a substation's name.
+  std::string target;
+  std::optional<Duration> duration;
+};
+
 using GridAction = std::variant<FaultAction, StormAction, PowerSwingAction, OverloadAction, InstrumentFailureAction,
-                                OpenEndAction, SwitchAction>;
+                                OpenEndAction, SwitchAction, DcLossAction>;
 
 /// One occurrence of a scenario event: the caller expands `repeat`.
 struct GridEvent {

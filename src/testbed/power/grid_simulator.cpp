@@ -176,6 +176,12 @@ class GridSimulator::Implementation {
       }
     } else if (const auto* switching = std::get_if<SwitchAction>(&event.action)) {
       operate_switch(system_, *switching);
+    } else if (const auto* loss = std::get_if<DcLossAction>(&event.action)) {
+      if (!loss->target.starts_with(kFaultTerminalPrefix)) {
+        start_dc_loss(system_, find_node(system_.plan, loss->target).value(), loss->duration);
+      } else if (const std::optional<TerminalId> terminal = resolve_target(event, loss->target)) {
+        start_dc_loss(system_, get_terminal(system_.plan, *terminal).substation, loss->duration);
+      }
     }
   }
 

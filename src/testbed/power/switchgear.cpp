@@ -41,10 +41,14 @@ Duration Switchgear::get_opening_time(TerminalId terminal) const {
 
 void Switchgear::trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp now,
                               std::optional<Duration> opening_time) {
+  if (origin != TripOrigin::wabp && is_unpowered(terminal)) {
+    return;
+  }
   const std::size_t operation_index = operations_.size();
   operations_.push_back({terminal, origin, now});
   Breaker& breaker = breakers_[to_underlying(terminal)];
-  if (!solver_.is_breaker_closed(terminal) || breaker.has_condition(BreakerCondition::stuck)) {
+  if (!solver_.is_breaker_closed(terminal) || breaker.has_condition(BreakerCondition::stuck) ||
+      is_unpowered(terminal)) {
     return;
   }
   breaker.is_opening = true;

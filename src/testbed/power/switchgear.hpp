@@ -17,7 +17,9 @@ enum class BreakerCondition : std::uint8_t {
   /// Isolates a fault, so its element does not return to service.
   isolating,
   /// Stays open while the other ends of its element return to service.
-  locked_open
+  locked_open,
+  /// Its substation has no DC supply, so it ignores trips and has no relay.
+  unpowered
 };
 
 /// The switches of a grid: the breakers' opening times, and the return of tripped elements to service.
@@ -51,6 +53,9 @@ class Switchgear {
     const Breaker& breaker = breakers_[to_underlying(terminal)];
     return breaker.is_opening || breaker.has_condition(BreakerCondition::stuck);
   }
+  bool is_unpowered(TerminalId terminal) const {
+    return breakers_[to_underlying(terminal)].has_condition(BreakerCondition::unpowered);
+  }
   Duration get_opening_time(TerminalId terminal) const;
   /// Returns what tripped a breaker that opened on the present tick, preferring one of `preferred_breakers`.
   TripOrigin find_opening_origin(const std::vector<TerminalId>& preferred_breakers) const;
@@ -63,7 +68,7 @@ class Switchgear {
     /// Invalidates a trip that was pending when the breaker last moved.
     std::uint32_t change_count = 0;
     bool is_opening = false;
-    std::array<int, 3> condition_counts{};
+    std::array<int, 4> condition_counts{};
 
     bool has_condition(BreakerCondition condition) const { return condition_counts[to_underlying(condition)] > 0; }
   };

@@ -25,7 +25,7 @@ constexpr KeyBounds kSentCountBounds{0, 100};
 
 /// In the order of GridAction's alternatives.
 constexpr std::array<std::string_view, std::variant_size_v<GridAction>> kGridActionNames{
-    "fault", "storm", "power_swing", "overload", "instrument_failure", "open_end", "switch"};
+    "fault", "storm", "power_swing", "overload", "instrument_failure", "open_end", "switch", "dc_loss"};
 constexpr std::array kNodeActions{InjectedAction::kill,       InjectedAction::restart,     InjectedAction::pause,
                                   InjectedAction::clock_step, InjectedAction::clock_drift, InjectedAction::disk_stall,
                                   InjectedAction::disk_full,  InjectedAction::flood,       InjectedAction::cut,
@@ -154,6 +154,12 @@ class EventReader {
     reader_.read_required("name", action.name);
     reader_.read_required("state", action.state);
     read_bounded(reader_, "position_delay_ms", action.position_delay, kTimeBounds);
+  }
+
+  void read_keys(DcLossAction& action) {
+    reader_.read_required("target", action.target);
+    action.target = read_terminal_target();
+    read_duration(action);
   }
 
   template <class AnyAction>

@@ -19,9 +19,13 @@ void check_node_name(const Plan& plan, const ScenarioEvent& event, std::string_v
   }
 }
 
+bool is_substation_name(const Plan& plan, const std::string& name) {
+  const std::optional<NodeId> node = find_node(plan, name);
+  return node && !get_node(plan, *node).is_master;
+}
+
 void check_terminal_name(const Plan& plan, const ScenarioEvent& event, const std::string& target) {
-  const std::optional<NodeId> node = find_node(plan, target);
-  if (!target.empty() && !target.starts_with("terminal:") && (!node || get_node(plan, *node).is_master) &&
+  if (!target.empty() && !target.starts_with(kFaultTerminalPrefix) && !is_substation_name(plan, target) &&
       !find_breaker(plan, target)) {
     throw InputError(
         fmt::format(R"({}: target = "{}": no terminal or substation has this name)", event.location, target));
@@ -88,6 +92,11 @@ void check_event(const Plan& plan, const ScenarioEvent& event) {
     check_instrument_name(plan, event, *failure);
   } else if (const auto* switching = std::get_if<SwitchAction>(grid_action)) {
     check_switch_name(plan, event, *switching);
+  } else if (const auto* loss = std::get_if<DcLossAction>(grid_action)) {
+    if (!loss->target.starts_with(kFaultTerminalPrefix) && !is_substation_name(plan, loss->target)) {
+      throw InputError(fmt::format(R"({}: target = "{}": expected terminal:NAME or a substation's name such as "{}")",
+                                   event.location, loss->target, plan.nodes.front().name));
+    }
   } else if (const auto* open_end = std::get_if<OpenEndAction>(grid_action)) {
     check_terminal_name(plan, event, open_end->target);
   }

@@ -86,7 +86,8 @@ class ScenarioExecutor::Implementation {
     }
     for (std::size_t index = 0; index < due_count; ++index) {
       const Duration at = event.get_occurrence_time(index);
-      if (const auto* grid_action = std::get_if<GridAction>(&event.action)) {
+      const auto* grid_action = std::get_if<GridAction>(&event.action);
+      if (grid_action != nullptr && !std::holds_alternative<DcLossAction>(*grid_action)) {
         extend_run(time_zero_ + at + get_last_inception_delay(*grid_action));
         continue;
       }
@@ -119,6 +120,10 @@ class ScenarioExecutor::Implementation {
     }
     const auto* action = std::get_if<NodeAction>(&event.action);
     ResolvedAction occurrence{.event_index = event_index, .action = action, .area = event.area, .at = at};
+    if (const auto* loss = std::get_if<DcLossAction>(std::get_if<GridAction>(&event.action))) {
+      start_dc_loss(*loss, occurrence, now);
+      return;
+    }
     if (action == nullptr) {
       restore_nodes(occurrence, now);
       return;
@@ -145,6 +150,24 @@ class ScenarioExecutor::Implementation {
         run_step(event_index, at, [&] { orders_.reverse_orders(event_index, orders, end); });
       });
       extend_run(now + *order.duration);
+    }
+  }
+
+  /// The grid simulator disables the substation's breakers and relays.
+  void start_dc_loss(const DcLossAction& loss, ResolvedAction occurrence, Timestamp now) {
+    static const NodeAction kill{.kind = InjectedAction::kill, .scope = FailureScope::host};
+    static const NodeAction restart{.kind = InjectedAction::restart, .disk = DiskMode::power_loss};
+    const NodeSelector selector = loss.target.starts_with(kFaultTerminalPrefix)
+                                      ? NodeSelector{.kind = NodeSelector::Kind::terminal,
+                                                     .name = loss.target.substr(kFaultTerminalPrefix.size())}
+                                      : NodeSelector{.kind = NodeSelector::Kind::node, .name = loss.target};
+    occurrence.targets = resolver_.resolve_selector(selector, kill.kind, occurrence.area, occurrence.at);
+    occurrence.action = &kill;
+    perform_occurrence(occurrence, now);
+    if (loss.duration) {
+      const Timestamp end = time_zero_ + occurrence.at + *loss.duration;
+      occurrence.action = &restart;
+      tasks_.emplace(end, [this, occurrence](Timestamp time) mutable { perform_occurrence(occurrence, time); });
     }
   }
 
