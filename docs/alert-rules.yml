@@ -38,6 +38,10 @@ groups:
         expr: increase(wabp_log_dropped_entries_total[5m]) > 0
         labels: {severity: critical}
         annotations: {summary: "The log queue of {{ $labels.node }} overflowed"}
+      - alert: WabpReceiveBufferOverflow
+        expr: increase(wabp_kernel_dropped_datagrams_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The kernel dropped datagrams for {{ $labels.node }}; check net.core.rmem_max"}
       - alert: WabpAlarm
         expr: wabp_alarm == 1
         for: 10s

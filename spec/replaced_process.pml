@@ -6,6 +6,7 @@
  * Safety (P5): no peer grant of either process, or of its watchdog, covers a tick in which either process may command.
  *
  * Assumption: the master's address delivers to one process at a time, and stays with it for MIN_MOVE_INTERVAL ticks.
+ * A master on two networks has two addresses, which move together. Either may deliver nothing for any time.
  *
  * Abstractions: any datagram can carry the witnesses' grant, for LEASE_LENGTH ticks from its arrival. The peer uses
  * every grant, so the result does not rest on its knowing the later epoch. A datagram may wait in the socket, and any
@@ -16,6 +17,7 @@
  *   SKIP_REVOCATION_LIMIT  a former holder's commitment is revocable however long ago its last datagram arrived
  *   SKIP_GRANT_LIMIT       a process answers a request however long ago it arrived
  *   SKIP_SILENCE_QUARANTINE  the quarantine starts only with the process, and not when datagrams resume
+ *   SPLIT_ADDRESSES        the second address stays with the first process
  * REACH_TAKEOVER fails an assertion if the second process can command after a grant of the first's watchdog.
  */
 
@@ -25,6 +27,12 @@
 #define QUARANTINE_LENGTH (STAGED_LENGTH + PEER_GRANT_LENGTH)
 #define MIN_MOVE_INTERVAL 4
 #define NOW (MIN_MOVE_INTERVAL + 1)
+
+#ifdef SPLIT_ADDRESSES
+#define SECOND_ADDRESS_OWNER 0
+#else
+#define SECOND_ADDRESS_OWNER address_owner
+#endif
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define AGE(time) time = time - (time > 1)
@@ -91,7 +99,7 @@ inline send_peer_grant(index) {
 inline run_process_step(index) {
   if
   :: d_step {
-       address_owner == index && PROCESS.queued_at == 0 ->
+       (address_owner == index || SECOND_ADDRESS_OWNER == index) && PROCESS.queued_at == 0 ->
        PROCESS.queued_at = NOW;
        PROCESS.ends_silence = ENDS_SILENCE
      }

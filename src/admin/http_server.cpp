@@ -230,7 +230,7 @@ class HttpServer::Listener {
   }
 
   void start_listening(ListenRetry retry) {
-    if (const SocketAddress* address = resolver_.find_address(NodeId{})) {
+    if (const std::optional<SocketAddress> address = resolver_.find_address(NodeId{})) {
       require_token_beyond_loopback(config_, *address);
       set_local_address(*address);
       open_acceptor(*address, retry);

@@ -87,6 +87,15 @@ void add_node_metrics(MetricSet& metrics, const Status& status, Epoch epoch) {
   metrics.add_family("datagrams_accepted_total", "Datagrams accepted.").add_value(traffic.accepted_datagrams);
   metrics.add_family("datagrams_dropped_total", "Datagrams and messages dropped.")
       .add_counts<DropCause>("cause", traffic.drops);
+  const auto add_socket_values = [&](const char* name, const char* help, auto member) {
+    metrics.add_family(name, help);
+    for (std::size_t network = 0; network < traffic.sockets.size(); ++network) {
+      metrics.add_value(traffic.sockets[network].*member, {{"network", network == 0 ? "a" : "b"}});
+    }
+  };
+  add_socket_values("kernel_dropped_datagrams_total", "Datagrams that found the receive buffer full.",
+                    &SocketCounters::kernel_drops);
+  add_socket_values("receive_buffer_bytes", "Size that the kernel granted.", &SocketCounters::receive_buffer_size);
   const LogStatus& log = status.log;
   metrics.add_family("log_decisions", "Distinct decisions in the log.").add_value(log.decision_count);
   metrics.add_family("log_unsynced_entries", "Entries that wait for the disk.")

@@ -210,6 +210,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
     json["substations"].push_back(
         {{"name", catalog.get_node_name(link.substation)},
          {"reachable", link.is_reachable},
+         {"network_count", link.has_second_network ? 2 : 1},
          {"path_delay_ms", link.path_delay ? OrderedJson(to_milliseconds(*link.path_delay)) : OrderedJson()},
          {"alarms", list_alarms(link.alarms)},
          {"key_ring_digest",

@@ -165,6 +165,11 @@ void validate_address(const std::string& address, const TomlLocation& location) 
 
 void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peers, const TomlLocation& location) {
   validate_address(runtime.listen_address, location["listen_address"]);
+  if (runtime.listen_address_b) {
+    validate_address(*runtime.listen_address_b, location["listen_address_b"]);
+    location["listen_address_b"].check_condition(runtime.listen_address_b != runtime.listen_address,
+                                                 "must differ from listen_address");
+  }
   location["data_directory"].check_condition(!runtime.data_directory.empty(), "expected a path");
   location["key_file"].check_condition(!runtime.key_file.empty(), "expected a path");
   location["realtime_priority"].check_condition(runtime.realtime_priority >= 0 && runtime.realtime_priority <= 99,
@@ -172,8 +177,12 @@ void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peer
   location["cpu_index"].check_condition(runtime.cpu_index.value_or(0) >= 0, "must not be negative");
   location["replication_mbit_s"].check_condition(runtime.replication_mbit_s.value_or(2) >= 2, "expected at least 2");
   const NodeSet peers = location["peers"].collect_unique_ids(runtime.peers);
-  location["peers"].for_each_element(runtime.peers, [](const PeerAddress& peer, const TomlLocation& element) {
+  location["peers"].for_each_element(runtime.peers, [&](const PeerAddress& peer, const TomlLocation& element) {
     validate_address(peer.address, element["address"]);
+    if (peer.address_b) {
+      validate_address(*peer.address_b, element["address_b"]);
+      element["address_b"].check_condition(runtime.listen_address_b.has_value(), "requires runtime.listen_address_b");
+    }
   });
   for (const NodeId node : required_peers) {
     location["peers"].check_condition(peers.contains(node), "the address of node {} is missing", to_underlying(node));

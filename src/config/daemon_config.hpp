@@ -7,6 +7,7 @@
 
 #include "config/equipment_config.hpp"
 #include "core/config.hpp"
+#include "core/network_index.hpp"
 
 namespace wabp {
 
@@ -15,8 +16,10 @@ struct PeerAddress {
   std::string name;
   /// "host:port".
   std::string address;
+  /// On the second network.
+  std::optional<std::string> address_b;
 };
-BOOST_DESCRIBE_STRUCT(PeerAddress, (), (id, name, address))
+BOOST_DESCRIBE_STRUCT(PeerAddress, (), (id, name, address, address_b))
 
 /// `automatic` busy-polls in a master that has at least four cores and no real-time priority, and sleeps otherwise.
 enum class PollingMode : std::uint8_t { automatic, busy, sleep };
@@ -41,10 +44,22 @@ struct RuntimeConfig {
   std::optional<bool> receive_ring;
   /// Names the plan that assigned the ids, through all its revisions. Plans of releases up to 0.4.0 have none.
   std::optional<std::string> plan_id;
+  /// On the second network.
+  std::optional<std::string> listen_address_b;
 };
 BOOST_DESCRIBE_STRUCT(RuntimeConfig, (),
-                      (listen_address, peers, data_directory, key_file, polling, realtime_priority, cpu_index,
-                       replication_mbit_s, receive_ring, plan_id))
+                      (listen_address, listen_address_b, peers, data_directory, key_file, polling, realtime_priority,
+                       cpu_index, replication_mbit_s, receive_ring, plan_id))
+
+inline NetworkIndex count_networks(const RuntimeConfig& runtime) { return runtime.listen_address_b ? 2 : 1; }
+
+/// These two return "" for a node that is not on `network`.
+inline std::string get_listen_address(const RuntimeConfig& runtime, NetworkIndex network) {
+  return network == 0 ? runtime.listen_address : runtime.listen_address_b.value_or("");
+}
+inline std::string get_address(const PeerAddress& peer, NetworkIndex network) {
+  return network == 0 ? peer.address : peer.address_b.value_or("");
+}
 
 /// A node's HTTP API; see docs/monitoring.md.
 struct AdminConfig {

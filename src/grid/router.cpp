@@ -1,6 +1,7 @@
 #include "grid/router.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <queue>
 
 namespace wabp {
@@ -55,9 +56,14 @@ void Router::visit_sites(SiteIndex source, std::span<const LinkIndex> cut_links,
       return;
     }
     for (const Edge& edge : edges_[site]) {
-      const double target_delay_ms = delay_ms + edge.delay_ms;
-      if (target_delay_ms < labels_[edge.target].delay_ms &&
-          std::find(cut_links.begin(), cut_links.end(), edge.link) == cut_links.end()) {
+      double target_delay_ms = delay_ms + edge.delay_ms;
+      if (target_delay_ms >= labels_[edge.target].delay_ms) {
+        continue;
+      }
+      for (const LinkIndex link : cut_links) {
+        target_delay_ms += link == edge.link ? cut_penalty_ms_ : 0;
+      }
+      if (target_delay_ms < labels_[edge.target].delay_ms) {
         labels_[edge.target] = {target_delay_ms, site, edge.link};
         labeled_sites_.push_back(edge.target);
         queue.emplace(target_delay_ms, edge.target);
@@ -92,6 +98,19 @@ std::optional<LinkRoute> Router::find_route(SiteIndex source, SiteIndex target, 
     return std::nullopt;
   }
   return LinkRoute{delay_ms, get_route_links(target)};
+}
+
+std::optional<LinkRoute> Router::find_avoiding_route(SiteIndex source, SiteIndex target,
+                                                     std::span<const LinkIndex> avoided_links) {
+  // Longer than any route.
+  constexpr double kPenaltyMs = 1e6;
+  cut_penalty_ms_ = kPenaltyMs;
+  std::optional<LinkRoute> route = find_route(source, target, avoided_links);
+  cut_penalty_ms_ = kUnreachableMs;
+  if (route) {
+    route->delay_ms = std::fmod(route->delay_ms, kPenaltyMs);
+  }
+  return route;
 }
 
 std::vector<LinkIndex> Router::get_route_links(SiteIndex site) const {

@@ -41,6 +41,10 @@ class Router {
 
   std::optional<LinkRoute> find_route(SiteIndex source, SiteIndex target, std::span<const LinkIndex> cut_links = {});
 
+  /// Like find_route(), but takes as few of `avoided_links` as it can. A link that is listed twice counts twice.
+  std::optional<LinkRoute> find_avoiding_route(SiteIndex source, SiteIndex target,
+                                               std::span<const LinkIndex> avoided_links);
+
   /// Returns the links from the source of the latest search to `site`, which that search must have visited.
   [[nodiscard]] std::vector<LinkIndex> get_route_links(SiteIndex site) const;
 
@@ -61,6 +65,8 @@ class Router {
   std::vector<SiteIndex> labeled_sites_;
   std::vector<bool> is_target_;
   LinkIndex link_count_ = 0;
+  /// What each entry of `cut_links` adds to its link's delay.
+  double cut_penalty_ms_ = kUnreachableMs;
 };
 
 }  // namespace wabp

@@ -61,7 +61,7 @@ void Master::update_clock(const ClockReading& clock) {
   authority_.renew_commitment(now_, to_tick(now_ - config_.area.timing.window_length) < last_disturbance);
 }
 
-void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {
+void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock, NetworkIndex network) {
   update_clock(clock);
   // The socket's queue can hold datagrams from before a backward step, which this one then follows.
   if (received_at + kMaxBridgedStep < std::exchange(last_received_at_, received_at)) {
@@ -72,6 +72,9 @@ void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockRe
     return;
   }
   const std::optional<Envelope> envelope = endpoint_.accept_datagram(datagram, received_at);
+  if (envelope || endpoint_.get_last_drop_cause() == DropCause::second_copy) {
+    networks_.on_datagram(datagram, network, received_at);
+  }
   if (!envelope) {
     on_dropped_datagram(datagram, received_at);
     return;
@@ -358,7 +361,13 @@ void Master::fill_status(MasterStatus& status) const {
     alarms.raise_if(Alarm::witness_unreachable, !witness.is_heard);
   }
   status.duplicate_node = endpoint_.find_duplicate_peer(now_);
-  for (const SubstationLinkStatus& link : status.substations) {
+  networks_.raise_alarms(peer_, now_, alarms);
+  for (SubstationLinkStatus& link : status.substations) {
+    link.has_second_network = networks_.has_second_network(link.substation);
+    networks_.raise_alarms(link.substation, now_, link.alarms);
+    for (const Alarm alarm : {Alarm::network_a_failed, Alarm::network_b_failed}) {
+      alarms.raise_if(alarm, link.is_reachable && link.alarms.contains(alarm));
+    }
     if (link.is_reachable && link.duplicate_master && is_master(config_.area, *link.duplicate_master)) {
       status.duplicate_node = link.duplicate_master;
     }

@@ -9,6 +9,7 @@
 #include "master/refusal_coordinator.hpp"
 #include "master/substation_links.hpp"
 #include "master/trace_recorder.hpp"
+#include "wire/network_monitor.hpp"
 
 namespace wabp {
 
@@ -21,7 +22,8 @@ class Master final : public Node, private DecisionListener {
   Master(const Master&) = delete;
   Master& operator=(const Master&) = delete;
 
-  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) override;
+  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock,
+                   NetworkIndex network = 0) override;
   void on_timer(const ClockReading& clock, Timestamp drained_until) override;
   Timestamp get_next_deadline() const override;
 
@@ -64,6 +66,7 @@ class Master final : public Node, private DecisionListener {
   Endpoint endpoint_;
   TagAuthenticator authenticator_;
   LoadShedder load_shedder_;
+  NetworkMonitor networks_{config_.id, config_.area, transport_};
   ClockMonitor clock_monitor_;
   MasterAuthority authority_;
   DetourSender detours_;

@@ -19,7 +19,8 @@ struct SubstationLinkStatus {
   bool has_config_mismatch = false;
   /// Small datagrams arrive in both directions, but those of kMaxDatagramSize do not.
   bool has_small_path_mtu = false;
-  /// The alarms that the substation last reported.
+  bool has_second_network = false;
+  /// The alarms that the substation last reported, and that of a network that does not deliver its datagrams.
   AlarmSet alarms;
   CoreReport cores;
   /// Of the keys that it runs with; 0 until its first heartbeat.

@@ -38,9 +38,12 @@ CutAnalysis::CutAnalysis(const CommunicationGraph& graph)
 }
 
 std::vector<CutIndex> CutAnalysis::find_path_cuts(PathModel& paths, NodeId first, NodeId second) const {
+  return find_link_cuts(paths.find_path(first, second).value_or(NodePath{}).links);
+}
+
+std::vector<CutIndex> CutAnalysis::find_link_cuts(std::span<const LinkIndex> links) const {
   std::vector<CutIndex> cuts;
-  const NodePath path = paths.find_path(first, second).value_or(NodePath{});
-  for (const LinkIndex link : path.links) {
+  for (const LinkIndex link : links) {
     std::ranges::copy(link_cuts_[link], std::back_inserter(cuts));
   }
   sort_unique(cuts);

@@ -34,6 +34,9 @@ class CutAnalysis {
 
   [[nodiscard]] const LinkCut& get_cut(CutIndex cut) const { return cuts_[cut]; }
 
+  /// Returns the cuts that contain any of `links`, in ascending order.
+  [[nodiscard]] std::vector<CutIndex> find_link_cuts(std::span<const LinkIndex> links) const;
+
   /// Returns the cuts that interrupt the path between two nodes, in ascending order.
   std::vector<CutIndex> find_path_cuts(PathModel& paths, NodeId first, NodeId second) const;
 

@@ -13,9 +13,14 @@ namespace {
 
 constexpr int kRealtimePriority = 50;
 
+std::optional<std::string> to_optional(std::string address) {
+  return address.empty() ? std::nullopt : std::optional(std::move(address));
+}
+
 RuntimeConfig make_runtime_config(const Plan& plan, NodeId node, const DeploymentOptions& options) {
   RuntimeConfig runtime;
   runtime.listen_address = options.get_listen_address ? options.get_listen_address(node) : "";
+  runtime.listen_address_b = to_optional(options.get_listen_address_b ? options.get_listen_address_b(node) : "");
   runtime.data_directory = kDataDirectoryName;
   runtime.key_file = kKeyFileName;
   runtime.realtime_priority = kRealtimePriority;
@@ -25,6 +30,9 @@ RuntimeConfig make_runtime_config(const Plan& plan, NodeId node, const Deploymen
                              options.get_peer_address     ? options.get_peer_address(node, peer)
                              : options.get_listen_address ? options.get_listen_address(peer)
                                                           : ""});
+    if (runtime.listen_address_b) {
+      runtime.peers.back().address_b = to_optional(options.get_peer_address_b(node, peer));
+    }
   }
   std::ranges::sort(runtime.peers, {}, &PeerAddress::id);
   return runtime;

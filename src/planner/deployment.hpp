@@ -24,6 +24,9 @@ struct DeploymentOptions {
   std::function<std::string(NodeId node)> get_listen_address;
   /// Returns the "host:port" to which `node` sends datagrams for `peer`. Default: the peer's listen address.
   std::function<std::string(NodeId node, NodeId peer)> get_peer_address;
+  /// The same for the second network. They return "" for a node that is not on it. Default: no node is.
+  std::function<std::string(NodeId node)> get_listen_address_b;
+  std::function<std::string(NodeId node, NodeId peer)> get_peer_address_b;
   /// Selects the nodes whose files are written. Default: all.
   std::function<bool(NodeId node)> is_included;
   /// The operator of each area that lists none.

@@ -17,6 +17,11 @@ double map_onto_range(double delay_ms, const DelayRange& span, const DelayRange&
 }
 
 PathModel::PathModel(const Plan& plan) : plan_(&plan), router_(plan.communication) {
+  for (LinkIndex link = 0; link < plan.communication.links.size(); ++link) {
+    for (const std::string& group : plan.communication.links[link].risk_groups) {
+      risk_group_links_.emplace(group, link);
+    }
+  }
   if (!plan.delay_range) {
     return;
   }
@@ -39,14 +44,33 @@ std::optional<NodePath> PathModel::find_path(NodeId sender, NodeId receiver, std
   const std::optional<LinkRoute> intact = router_.find_route(root, leaf);
   const bool is_cut = intact && std::ranges::find_first_of(intact->links, cut_links) != intact->links.end();
   std::optional<LinkRoute> route = is_cut ? router_.find_route(root, leaf, cut_links) : intact;
-  if (!route) {
+  return route ? std::optional(make_path(sender, receiver, *intact, std::move(*route))) : std::nullopt;
+}
+
+std::optional<NodePath> PathModel::find_second_path(NodeId sender, NodeId receiver) {
+  const SiteIndex root = get_node(*plan_, std::max(sender, receiver)).site;
+  const SiteIndex leaf = get_node(*plan_, std::min(sender, receiver)).site;
+  const std::optional<LinkRoute> first = router_.find_route(root, leaf);
+  if (!first) {
     return std::nullopt;
   }
-  if (sender < receiver) {
-    std::ranges::reverse(route->links);
+  std::vector<LinkIndex> avoided_links = first->links;
+  for (const LinkIndex link : first->links) {
+    for (const std::string& group : plan_->communication.links[link].risk_groups) {
+      const auto [begin, end] = risk_group_links_.equal_range(group);
+      std::transform(begin, end, std::back_inserter(avoided_links), [](const auto& entry) { return entry.second; });
+    }
   }
-  return NodePath{from_milliseconds(map_delay_ms(sender, receiver, intact->delay_ms, route->delay_ms)),
-                  std::move(route->links)};
+  std::erase_if(avoided_links,
+                [&](LinkIndex link) { return plan_->communication.links[link].medium == LinkMedium::lan; });
+  return make_path(sender, receiver, *first, router_.find_avoiding_route(root, leaf, avoided_links).value());
+}
+
+NodePath PathModel::make_path(NodeId sender, NodeId receiver, const LinkRoute& first, LinkRoute route) const {
+  if (sender < receiver) {
+    std::ranges::reverse(route.links);
+  }
+  return {from_milliseconds(map_delay_ms(sender, receiver, first.delay_ms, route.delay_ms)), std::move(route.links)};
 }
 
 std::vector<double> PathModel::compute_delays_ms(NodeId sender, std::span<const NodeId> receivers,

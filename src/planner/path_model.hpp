@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -33,15 +34,22 @@ class PathModel {
   /// microseconds, so callers cache the result. Not thread-safe.
   std::optional<NodePath> find_path(NodeId sender, NodeId receiver, std::span<const LinkIndex> cut_links = {});
 
+  /// Returns the path on the second network. It shares as few links and risk groups with the intact path as it can, and
+  /// its delay is scaled like a detour's. A master has a LAN link on each network.
+  std::optional<NodePath> find_second_path(NodeId sender, NodeId receiver);
+
   /// Returns the delay from `sender` to each of `receivers`, or kUnreachableMs.
   std::vector<double> compute_delays_ms(NodeId sender, std::span<const NodeId> receivers,
                                         std::span<const LinkIndex> cut_links = {});
 
  private:
+  /// `first` and `route` start at the site of the higher identifier.
+  NodePath make_path(NodeId sender, NodeId receiver, const LinkRoute& first, LinkRoute route) const;
   [[nodiscard]] double map_delay_ms(NodeId first, NodeId second, double intact_ms, double detour_ms) const;
 
   const Plan* plan_;
   Router router_;
+  std::multimap<std::string_view, LinkIndex> risk_group_links_;
   /// For each area, the range of the sums of link delays between its substations and its masters.
   std::vector<DelayRange> area_spans_;
 };

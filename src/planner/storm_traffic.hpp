@@ -13,6 +13,9 @@ struct DirectedLoad {
   double load_mbit_s = 0;
 };
 
+/// Returns the direction in which each of `links`, a route from `sender`, is taken.
+std::vector<LinkDirection> get_link_directions(const Plan& plan, NodeId sender, std::span<const LinkIndex> links);
+
 /// Returns what each of get_served_substations(area) sends to one master in a storm: 1,000 frames a second, each in
 /// its own datagrams, with the Ethernet, IP and UDP headers.
 std::vector<double> compute_storm_rates_mbit_s(const Plan& plan, const AreaConfig& area);
@@ -26,5 +29,11 @@ std::vector<double> compute_storm_loads_mbit_s(const Plan& plan);
 
 /// Returns the storm load of each link's busier direction, as a percentage of its bandwidth.
 std::vector<double> compute_link_loads_percent(const Plan& plan);
+/// The same for `loads_mbit_s`, which is indexed by LinkDirection.
+std::vector<double> convert_to_link_percent(const Plan& plan, std::span<const double> loads_mbit_s);
+
+bool is_overloaded(const Plan& plan, double load_percent);
+/// Names `link`, and the bandwidth that it needs.
+std::string describe_overload(const Plan& plan, LinkIndex link, double load_percent);
 
 }  // namespace wabp

@@ -30,10 +30,11 @@ enum class InjectedAction : std::uint8_t {
   cut_link,
   handover,
   /// Not injected: the area's replica of the grid simulator was behind or cut off, so the targets had no readings.
-  feed_stall
+  feed_stall,
+  cut_network
 };
 BOOST_DESCRIBE_ENUM(InjectedAction, kill, restart, pause, clock_step, clock_drift, disk_stall, disk_full, flood, cut,
-                    impair, cut_link, handover, feed_stall)
+                    impair, cut_link, handover, feed_stall, cut_network)
 
 /// One node, disk, clock or network event that fired.
 struct InjectedEvent {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <deque>
 
 #include "core/errors.hpp"
 #include "runtime/background_sink.hpp"
@@ -99,13 +100,15 @@ void run_node(Node& node, UdpTransport& transport, std::vector<std::shared_ptr<P
                                                                         : config.polling == PollingMode::busy;
   // An aliasing pointer, which does not own `transport`.
   pollables.emplace_back(std::shared_ptr<void>(), &transport);
-  UdpSocket& socket = transport.get_socket();
-  std::optional<ReceiveRing> ring;
-  EventLoop loop(node,
-                 config.receive_ring.value_or(false) ? static_cast<DatagramReceiver&>(ring.emplace(socket)) : socket,
-                 std::move(pollables), is_busy_polling);
-  spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
-               get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
+  std::deque<ReceiveRing> rings;
+  std::vector<DatagramReceiver*> receivers;
+  for (UdpSocket& socket : transport.get_sockets()) {
+    receivers.push_back(
+        config.receive_ring.value_or(false) ? static_cast<DatagramReceiver*>(&rings.emplace_back(socket)) : &socket);
+    spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
+                 get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
+  }
+  EventLoop loop(node, receivers, std::move(pollables), is_busy_polling);
   configure_decision_thread(config);
   callbacks.on_start();
   release_parent();

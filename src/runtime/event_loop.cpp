@@ -12,14 +12,17 @@ constexpr Duration kMaxWakeLateness = 1ms;
 
 }  // namespace
 
-EventLoop::EventLoop(Node& node, DatagramReceiver& receiver, std::vector<std::shared_ptr<Pollable>> pollables,
-                     bool is_busy_polling)
-    : node_(node), receiver_(receiver), pollables_(std::move(pollables)), is_busy_polling_(is_busy_polling) {
+EventLoop::EventLoop(Node& node, const std::vector<DatagramReceiver*>& receivers,
+                     std::vector<std::shared_ptr<Pollable>> pollables, bool is_busy_polling)
+    : node_(node), pollables_(std::move(pollables)), is_busy_polling_(is_busy_polling) {
   for (const auto& pollable : pollables_) {
     descriptors_.push_back({.fd = pollable->get_descriptor(), .events = POLLIN});
     has_pollable_descriptor_ |= pollable->get_descriptor() >= 0;
   }
-  descriptors_.push_back({.fd = receiver.get_descriptor(), .events = POLLIN});
+  for (DatagramReceiver* receiver : receivers) {
+    inputs_.push_back({receiver});
+    descriptors_.push_back({.fd = receiver->get_descriptor(), .events = POLLIN});
+  }
   if (has_pollable_descriptor_ && !is_busy_polling) {
     descriptor_set_.emplace(descriptors_);
   }
@@ -56,18 +59,39 @@ std::optional<Timestamp> EventLoop::wait_for_work() {
   return lateness >= Duration{} && lateness <= kMaxWakeLateness ? std::optional(wake_at) : std::nullopt;
 }
 
+EventLoop::Input* EventLoop::find_oldest_input() {
+  Input* oldest = nullptr;
+  for (Input& input : inputs_) {
+    if (!input.pending.empty() &&
+        (oldest == nullptr || input.pending.front().received_at < oldest->pending.front().received_at)) {
+      oldest = &input;
+    }
+  }
+  return oldest;
+}
+
 Timestamp EventLoop::deliver_datagrams() {
   const Timestamp before_receive = read_system_time();
-  const std::span<const ReceivedDatagram> batch = receiver_.receive_batch();
-  has_backlog_ = batch.size() == receiver_.get_batch_size();
-  if (batch.empty()) {
-    return before_receive;
+  for (Input& input : inputs_) {
+    input.may_have_more = !input.pending.empty();
+    if (input.pending.empty()) {
+      input.pending = input.receiver->receive_batch();
+      input.may_have_more = input.pending.size() == input.receiver->get_batch_size();
+    }
   }
-  const ClockReading clock = clock_.read_clock();
-  for (const ReceivedDatagram& datagram : batch) {
-    node_.on_datagram(datagram.bytes, datagram.received_at, clock);
+  has_backlog_ = false;
+  Input* input = find_oldest_input();
+  const ClockReading clock = input != nullptr ? clock_.read_clock() : ClockReading{};
+  for (; input != nullptr; input = find_oldest_input()) {
+    const ReceivedDatagram& datagram = input->pending.front();
+    input->pending = input->pending.subspan(1);
+    node_.on_datagram(datagram.bytes, datagram.received_at, clock, input - inputs_.data());
+    has_backlog_ = input->pending.empty() && input->may_have_more;
+    if (has_backlog_) {
+      return inputs_.size() == 1 ? datagram.received_at : std::min(datagram.received_at, before_receive);
+    }
   }
-  return has_backlog_ ? batch.back().received_at : before_receive;
+  return before_receive;
 }
 
 void EventLoop::process_pollables() {

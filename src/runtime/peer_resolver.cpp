@@ -1,12 +1,10 @@
 #include "runtime/peer_resolver.hpp"
 
-#include <arpa/inet.h>
 #include <spdlog/spdlog.h>
 #include <future>
 #include <map>
 #include <thread>
 
-#include "core/address_text.hpp"
 #include "core/errors.hpp"
 
 namespace wabp {
@@ -15,43 +13,47 @@ namespace {
 constexpr auto kFirstResolutionTimeout = 500ms;
 constexpr auto kResolutionRetryInterval = 1s;
 
-bool has_host_name(const std::string& address) {
-  in_addr host{};
-  return parse_address_port(address) && ::inet_pton(AF_INET, address.substr(0, address.rfind(':')).c_str(), &host) != 1;
-}
-
 }  // namespace
 
-PeerResolver::PeerResolver(const std::vector<PeerAddress>& peers, const ResolveFunction& resolve_name) {
-  const auto resolve_repeatedly = [resolve_name](const std::string& text, const std::shared_ptr<Entry>& entry,
-                                                 std::optional<std::promise<void>> first_attempt) {
+PeerResolver::PeerResolver(const std::vector<PeerAddress>& peers, const ResolverOptions& options) {
+  const auto resolve_entry = [options](const std::string& text, Entry& entry) {
+    const SocketAddress address = options.resolve_name(text);
+    entry.store({address.host, address.port, true});
+  };
+  const auto resolve_repeatedly = [=](const std::string& text, const std::shared_ptr<Entry>& entry,
+                                      std::optional<std::promise<void>> first_attempt) {
     // The thread's reference is the last one once the resolver is destroyed.
-    while (!entry->is_resolved && entry.use_count() > 1) {
-      try {
-        entry->address = resolve_name(text);
-        entry->is_resolved = true;
-      } catch (const UnavailableResourceError&) {
-        first_attempt.reset();  // Its destruction makes the future ready.
+    while (entry.use_count() > 1) {
+      if (entry->load().is_resolved) {
+        std::this_thread::sleep_for(options.refresh_interval);
+      } else if (!first_attempt) {
         std::this_thread::sleep_for(kResolutionRetryInterval);
       }
+      try {
+        resolve_entry(text, *entry);
+      } catch (const UnavailableResourceError&) {
+        // The last known address stays in use.
+      }
+      first_attempt.reset();  // Its destruction makes the future ready.
     }
   };
   std::map<const PeerAddress*, std::future<void>> first_attempts;
   for (const PeerAddress& peer : peers) {
     const std::shared_ptr<Entry>& entry = entries_[peer.id] = std::make_shared<Entry>();
-    if (has_host_name(peer.address)) {
-      std::promise<void> first_attempt;
-      first_attempts[&peer] = first_attempt.get_future();
-      std::thread(resolve_repeatedly, peer.address, entry, std::move(first_attempt)).detach();
+    std::optional<std::promise<void>> first_attempt;
+    if (options.requires_all_names || !has_host_name(peer.address)) {
+      resolve_entry(peer.address, *entry);
     } else {
-      entry->address = resolve_address(peer.address);
-      entry->is_resolved = true;
+      first_attempts[&peer] = first_attempt.emplace().get_future();
+    }
+    if (has_host_name(peer.address)) {
+      std::thread(resolve_repeatedly, peer.address, entry, std::move(first_attempt)).detach();
     }
   }
   const auto deadline = std::chrono::steady_clock::now() + kFirstResolutionTimeout;
   for (const auto& [peer, first_attempt] : first_attempts) {
     first_attempt.wait_until(deadline);
-    if (find_address(peer->id) == nullptr) {
+    if (!find_address(peer->id)) {
       spdlog::warn(R"(peer {} is unreachable until its address "{}" resolves)", peer->name, peer->address);
     }
   }

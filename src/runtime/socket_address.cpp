@@ -27,6 +27,11 @@ SocketAddress resolve_address(const std::string& text) {
   return {.host = from_native_address(native).host, .port = *port};
 }
 
+bool has_host_name(const std::string& text) {
+  in_addr host{};
+  return parse_address_port(text) && ::inet_pton(AF_INET, text.substr(0, text.rfind(':')).c_str(), &host) != 1;
+}
+
 std::string to_string(const SocketAddress& address) {
   const sockaddr_in native = to_native_address(address);
   std::array<char, INET_ADDRSTRLEN> host{};

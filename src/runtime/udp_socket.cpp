@@ -1,6 +1,7 @@
 #include "runtime/udp_socket.hpp"
 
 #include <linux/filter.h>
+#include <linux/sock_diag.h>
 #include <netinet/ip.h>
 #include <cstring>
 
@@ -14,6 +15,11 @@ constexpr unsigned kDscpShift = 2;
 
 bool set_socket_option(int descriptor, int option, int value) {
   return ::setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof value) == 0;
+}
+
+void allow_unassigned_address(int descriptor) {
+  const int is_enabled = 1;
+  ::setsockopt(descriptor, IPPROTO_IP, IP_FREEBIND, &is_enabled, sizeof is_enabled);
 }
 
 int open_udp_socket() { return ::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); }
@@ -67,6 +73,9 @@ UdpSocket::UdpSocket(const SocketAddress& local_address, const UdpSocketOptions&
     check_system_call(::setsockopt(get_descriptor(), IPPROTO_IP, IP_RECVTOS, &is_enabled, sizeof is_enabled),
                       "IP_RECVTOS");
   }
+  if (options.allows_unassigned_address) {
+    allow_unassigned_address(get_descriptor());
+  }
   const sockaddr_in native = to_native_address(local_address);
   const std::string operation = "cannot bind UDP address " + to_string(local_address);
   check_system_call(::bind(get_descriptor(), reinterpret_cast<const sockaddr*>(&native), sizeof native), operation);
@@ -93,6 +102,26 @@ SocketAddress UdpSocket::get_local_address() const {
   socklen_t size = sizeof native;
   check_system_call(::getsockname(get_descriptor(), reinterpret_cast<sockaddr*>(&native), &size), "getsockname");
   return from_native_address(native);
+}
+
+int UdpSocket::get_receive_buffer_size() const {
+  int doubled_size = 0;
+  socklen_t size = sizeof doubled_size;
+  ::getsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUF, &doubled_size, &size);
+  return doubled_size / 2;
+}
+
+std::uint64_t UdpSocket::count_receive_drops() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  ::getsockopt(get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_DROPS];
+}
+
+bool UdpSocket::is_address_assigned() const {
+  const FileDescriptor probe(open_udp_socket());
+  const sockaddr_in native = to_native_address({.host = get_local_address().host});
+  return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) == 0 || errno != EADDRNOTAVAIL;
 }
 
 void UdpSocket::connect_to(const SocketAddress& destination) const {
@@ -122,6 +151,7 @@ bool UdpSocket::send_datagram(const SocketAddress& destination, ByteSpan datagra
 bool UdpSocket::renew_send_buffer() {
   FileDescriptor sender(open_udp_socket());
   set_buffer_sizes(sender.get(), buffer_size_);
+  allow_unassigned_address(sender.get());
   const sockaddr_in native = to_native_address(get_local_address());
   // The constructor binds without SO_REUSEPORT, so a second process of the node is still refused.
   if (!set_socket_option(get_descriptor(), SO_REUSEPORT, 1) || !set_socket_option(sender.get(), SO_REUSEPORT, 1) ||

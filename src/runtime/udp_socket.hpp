@@ -18,6 +18,8 @@ struct UdpSocketOptions {
   int buffer_size = 4 << 20;
   /// Sets ReceivedDatagram::traffic_class from the DSCP.
   bool reads_traffic_class = false;
+  /// Binds an address that no interface has yet.
+  bool allows_unassigned_address = false;
 };
 
 /// A bound, non-blocking UDP socket.
@@ -29,6 +31,13 @@ class UdpSocket final : public DatagramReceiver {
   int get_descriptor() const override { return descriptor_.get(); }
   SocketAddress get_local_address() const;
   std::size_t get_batch_size() const override { return headers_.size(); }
+
+  /// Returns the size that the kernel granted, in the unit of UdpSocketOptions::buffer_size.
+  int get_receive_buffer_size() const;
+  /// Returns the number of datagrams that the kernel has dropped because the receive buffer was full.
+  std::uint64_t count_receive_drops() const;
+  /// Returns whether an interface of this host has the local address.
+  bool is_address_assigned() const;
 
   /// Sets the destination of datagrams that have no address. Throws std::system_error.
   void connect_to(const SocketAddress& destination) const;

@@ -1,5 +1,6 @@
 #include "runtime/udp_transport.hpp"
 
+#include <spdlog/spdlog.h>
 #include <algorithm>
 
 #include "runtime/clock.hpp"
@@ -21,23 +22,69 @@ bool attempt_send(UdpSocket& socket, const SocketAddress& destination, ByteSpan 
 
 }  // namespace
 
-UdpTransport::UdpTransport(const RuntimeConfig& config, const UdpSocketOptions& options)
-    : socket_(resolve_address(config.listen_address), options), addresses_(config.peers) {
+UdpTransport::UdpTransport(AddressBook addresses, const UdpSocketOptions& options)
+    : addresses_(std::move(addresses)), options_(options) {
   retries_.reserve(kMaxRetryCount);
+  options_.allows_unassigned_address = addresses_.get_network_count() > 1;
+  open_sockets();
+  if (std::ranges::none_of(sockets_, &UdpSocket::is_address_assigned)) {
+    throw std::system_error(EADDRNOTAVAIL, std::generic_category(),
+                            "cannot bind UDP address " + to_string(addresses_.get_local_address(0)));
+  }
+  for (const UdpSocket& socket : sockets_) {
+    if (!socket.is_address_assigned()) {
+      spdlog::warn("no interface has the address {}, so its network is unusable until one does",
+                   to_string(socket.get_local_address()));
+    }
+  }
+  if (const int size = sockets_.front().get_receive_buffer_size(); size < options.buffer_size) {
+    spdlog::warn(
+        "the kernel limits the receive buffer to {} bytes, so a stall can lose datagrams; set net.core.rmem_max to at "
+        "least {}",
+        size, options.buffer_size);
+  }
+}
+
+void UdpTransport::open_sockets() {
+  sockets_.clear();
+  for (NetworkIndex network = 0; network < addresses_.get_network_count(); ++network) {
+    sockets_.emplace_back(addresses_.get_local_address(network), options_);
+  }
+}
+
+void UdpTransport::fill_counters(TrafficCounters& counters) const {
+  counters.send_failures = counters_;
+  counters.sockets.clear();
+  for (const UdpSocket& socket : sockets_) {
+    counters.sockets.push_back({socket.count_receive_drops(), socket.get_receive_buffer_size()});
+  }
 }
 
 Timestamp UdpTransport::read_time(Timestamp now) const { return std::max(now, read_system_time()); }
 
 Timestamp UdpTransport::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) {
-  const SocketAddress* address = addresses_.find_address(destination);
-  if (address != nullptr && !attempt_send(socket_, *address, datagram, traffic_class)) {
-    ++counters_.failed_sends;
-    queue_retry(*address, datagram, traffic_class);
+  StaticVector<std::pair<NetworkIndex, SocketAddress>, kMaxNetworkCount> failures;
+  bool is_sent = false;
+  for (NetworkIndex network = 0; network < addresses_.get_network_count(); ++network) {
+    const std::optional<SocketAddress> address = addresses_.get_peers(network).find_address(destination);
+    if (address && attempt_send(sockets_[network], *address, datagram, traffic_class)) {
+      is_sent = true;
+    } else if (address) {
+      failures.emplace_back(network, *address);
+    }
+  }
+  counters_.failed_sends += failures.size();
+  // A network that is down refuses every copy, and their retries would displace those that matter.
+  if (!is_sent) {
+    for (const auto& [network, address] : failures) {
+      queue_retry(network, address, datagram, traffic_class);
+    }
   }
   return read_system_time();
 }
 
-void UdpTransport::queue_retry(const SocketAddress& destination, ByteSpan datagram, TrafficClass traffic_class) {
+void UdpTransport::queue_retry(NetworkIndex network, const SocketAddress& destination, ByteSpan datagram,
+                               TrafficClass traffic_class) {
   if (retries_.size() == kMaxRetryCount) {
     ++counters_.abandoned_datagrams;
     const auto lowest = std::ranges::min_element(retries_, {}, &Retry::traffic_class);
@@ -46,7 +93,8 @@ void UdpTransport::queue_retry(const SocketAddress& destination, ByteSpan datagr
     }
     retries_.erase(lowest);
   }
-  retries_.push_back({.destination = destination,
+  retries_.push_back({.network = network,
+                      .destination = destination,
                       .traffic_class = traffic_class,
                       .backoff = kFirstBackoff,
                       .due_at = read_monotonic_time() + kFirstBackoff,
@@ -54,7 +102,7 @@ void UdpTransport::queue_retry(const SocketAddress& destination, ByteSpan datagr
 }
 
 bool UdpTransport::attempt_retry(Retry& retry, Duration monotonic_now) {
-  if (attempt_send(socket_, retry.destination, as_span(retry.datagram), retry.traffic_class)) {
+  if (attempt_send(sockets_[retry.network], retry.destination, as_span(retry.datagram), retry.traffic_class)) {
     return true;
   }
   ++counters_.failed_sends;

@@ -130,6 +130,7 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     const std::size_t master_index = get_master_index(area_, master);
+    networks_.raise_alarms(master, now, heartbeats[master_index].alarms);
     heartbeats[master_index].inbound_delay = station_.clock_monitor.get_inbound_delay(get_clock_peer_index(master));
     heartbeats[master_index].unshared_quiet_interval = refusal_reporter_.find_unshared_quiet_interval(master_index);
   }
@@ -164,6 +165,9 @@ void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp 
 
 void AreaMember::add_status(SubstationStatus& status) const {
   executor_.add_status(status);
+  for (const NodeId master : area_.masters) {
+    networks_.raise_alarms(master, status.time, status.alarms);
+  }
   order_receiver_.get_orders().raise_alarms(status.alarms);
   status.alarms.raise_if(Alarm::orders_unknown, !order_receiver_.has_recovered());
   if (area_index_ == 0) {

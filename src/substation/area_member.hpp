@@ -5,6 +5,7 @@
 #include "substation/frame_sender.hpp"
 #include "substation/refusal_reporter.hpp"
 #include "substation/substation_snapshot.hpp"
+#include "wire/network_monitor.hpp"
 
 namespace wabp {
 
@@ -17,6 +18,7 @@ class AreaMember {
   AreaMember& operator=(const AreaMember&) = delete;
 
   const AreaConfig& get_area() const { return area_; }
+  NetworkMonitor& get_networks() { return networks_; }
   std::size_t get_clock_peer_index(NodeId master) const { return 2 * area_index_ + get_master_index(area_, master); }
 
   void on_master_message(const Envelope& envelope, const Command& command, Timestamp now);
@@ -72,6 +74,7 @@ class AreaMember {
   RefusalReporter refusal_reporter_;
   FrameSender frame_sender_;
   AuditCopyReceiver audit_copy_receiver_{area_.id, station_.log, station_.endpoint};
+  NetworkMonitor networks_{station_.config.id, area_, station_.endpoint.get_transport()};
   /// A replacement process raises Alarm::no_holder only after this.
   Timestamp heartbeat_expected_by_;
 };

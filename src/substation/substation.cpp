@@ -99,9 +99,15 @@ bool Substation::relay_datagram(NodeId master, const AreaConfig& area, ByteSpan 
   return true;
 }
 
-void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) {
+void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock,
+                             NetworkIndex network) {
   update_clock(clock);
   const std::optional<Envelope> envelope = station_.endpoint.accept_datagram(datagram, received_at);
+  if (envelope || station_.endpoint.get_last_drop_cause() == DropCause::second_copy) {
+    for (const auto& member : members_) {
+      member->get_networks().on_datagram(datagram, network, received_at);
+    }
+  }
   if (!envelope) {
     for (const auto& member : members_) {
       member->on_dropped_datagram(datagram, station_.endpoint.get_last_drop_cause(), received_at);

@@ -16,7 +16,8 @@ class Substation final : public Node {
   Substation(const Substation&) = delete;
   Substation& operator=(const Substation&) = delete;
 
-  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock) override;
+  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock,
+                   NetworkIndex network = 0) override;
   void on_timer(const ClockReading& clock, Timestamp drained_until) override;
   Timestamp get_next_deadline() const override;
 

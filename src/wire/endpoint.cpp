@@ -93,7 +93,7 @@ Timestamp Endpoint::send_payload(NodeId destination, ByteSpan payload, TrafficCl
 void Endpoint::reject_datagram(DropCause cause, Timestamp received_at) {
   count_drop(cause);
   last_drop_cause_ = cause;
-  if (cause != DropCause::replayed && cause != DropCause::duplicate_sender) {
+  if (cause != DropCause::replayed && cause != DropCause::second_copy && cause != DropCause::duplicate_sender) {
     last_rejection_at_ = received_at;
   }
 }
@@ -143,7 +143,8 @@ std::optional<DropCause> Endpoint::find_drop_cause(const DatagramHeader& header,
       duplicate_peer_ = header.sender;
       duplicate_heard_at_ = received_at;
     }
-    return cause;
+    return cause == DropCause::replayed && transport_.has_second_network(header.sender) ? DropCause::second_copy
+                                                                                        : cause;
   }
   // `rate_time` is a reading of the local clock, so it follows a backward step.
   peer.rate_time -= std::max(peer.last_accepted_at - received_at, Duration{});

@@ -26,6 +26,8 @@ class Endpoint final : public MessageSender {
   /// See Transport::read_time().
   Timestamp read_time(Timestamp now) const { return transport_.read_time(now); }
 
+  const Transport& get_transport() const { return transport_; }
+
   Timestamp send_message(NodeId destination, const Message& message, Timestamp now) override;
   /// Sends already encoded messages in one datagram.
   Timestamp send_payload(NodeId destination, ByteSpan payload, TrafficClass traffic_class, Timestamp now);

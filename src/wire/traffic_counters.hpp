@@ -5,12 +5,14 @@
 
 #include "core/enum_names.hpp"
 #include "core/identifiers.hpp"
+#include "core/network_index.hpp"
+#include "core/static_vector.hpp"
 
 namespace wabp {
 
 /// Why a datagram or one of its messages was dropped; see docs/wire-format.md.
 BOOST_DEFINE_FIXED_ENUM_CLASS(DropCause, std::uint8_t, malformed, unknown_version, foreign, forged, stale, replayed,
-                              rate_limited, unexpected_message, overload, duplicate_sender)
+                              rate_limited, unexpected_message, overload, duplicate_sender, second_copy)
 
 struct SendFailureCounters {
   /// Attempts that the kernel refused, retries included.
@@ -19,13 +21,20 @@ struct SendFailureCounters {
   std::uint64_t abandoned_datagrams = 0;
 };
 
+struct SocketCounters {
+  /// Datagrams that found the receive buffer full.
+  std::uint64_t kernel_drops = 0;
+  int receive_buffer_size = 0;
+};
+
 struct TrafficCounters {
   std::uint64_t sent_datagrams = 0;
   std::uint64_t accepted_datagrams = 0;
   /// Outgoing messages that exceeded a datagram or whose destination has no key.
   std::uint64_t unsendable_messages = 0;
-  /// Set by the owner of the transport.
+  /// These two are set by the owner of the transport. The second is indexed by NetworkIndex.
   SendFailureCounters send_failures;
+  StaticVector<SocketCounters, kMaxNetworkCount> sockets;
   std::array<std::uint64_t, kEnumeratorCount<DropCause>> drops{};
 
   std::uint64_t get_drop_count(DropCause cause) const { return drops[to_underlying(cause)]; }

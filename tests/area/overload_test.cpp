@@ -11,7 +11,8 @@ class SlowMaster final : public Node {
  public:
   explicit SlowMaster(std::unique_ptr<Node> master) : master_(std::move(master)) {}
 
-  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& /*clock*/) override {
+  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& /*clock*/,
+                   NetworkIndex /*network*/) override {
     queue_.push_back({received_at, {datagram.begin(), datagram.end()}});
   }
 

@@ -19,9 +19,12 @@ Timestamp AreaHarness::Host::send_datagram(NodeId destination, ByteSpan datagram
   if (harness.alter_datagram) {
     harness.alter_datagram(bytes);
   }
-  if (!bytes.empty()) {
-    harness.in_flight_.emplace(harness.now + kPathDelay + harness.extra_delays[{id, destination}],
-                               std::pair(destination, std::move(bytes)));
+  for (NetworkIndex network = 0; !bytes.empty() && network < harness.network_count_; ++network) {
+    if (const std::optional<Duration> delay =
+            harness.impair_copy ? harness.impair_copy({id, destination, network, bytes.size()}) : Duration{}) {
+      harness.in_flight_.emplace(harness.now + kPathDelay + *delay + harness.extra_delays[{id, destination}],
+                                 std::tuple(destination, network, bytes));
+    }
   }
   return read_clock().time;
 }
@@ -36,14 +39,15 @@ const Measurement* AreaHarness::Host::read_measurement(Timestamp time) {
   return &altered_measurement;
 }
 
-AreaHarness::AreaHarness(const std::string& events, int area_count)
+AreaHarness::AreaHarness(const std::string& events, int area_count, NetworkIndex network_count)
     : scenario(parse_scenario(fmt::format("seed = 5\nduration_ms = 600000\n[grid]\nsubstations = {}\nareas = {}\n{}",
                                           8 * area_count, area_count, events),
                               "area.toml")),
       plan(make_plan(scenario)),
       area(plan.areas.front()),
       grid(plan, make_grid_events(scenario), scenario.seed),
-      equipment(plan, grid, scenario.seed) {
+      equipment(plan, grid, scenario.seed),
+      network_count_(network_count) {
   for (AreaConfig& planned_area : plan.areas) {
     planned_area.operators = {make_operator_config(operator_key)};
   }
@@ -69,10 +73,10 @@ void AreaHarness::run_for(Duration duration) {
     }
     std::vector<bool> has_input(hosts.size());
     for (; !in_flight_.empty() && in_flight_.begin()->first <= now; in_flight_.erase(in_flight_.begin())) {
-      const auto& [destination, datagram] = in_flight_.begin()->second;
+      const auto& [destination, network, datagram] = in_flight_.begin()->second;
       if (Node* process = get_host(destination).process.get()) {
         const ClockReading clock = get_host(destination).read_clock();
-        process->on_datagram(datagram, clock.time, clock);
+        process->on_datagram(datagram, clock.time, clock, network);
         has_input[to_underlying(destination)] = true;
       }
     }

@@ -20,6 +20,7 @@ class AreaHarness {
   struct Host final : Transport, BreakerDriver, MeasurementSource {
     Host(AreaHarness& owner, NodeId node) : harness(owner), id(node) {}
     Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
+    bool has_second_network(NodeId /*peer*/) const override { return harness.network_count_ > 1; }
     void trip_breaker(TerminalId breaker, Timestamp time) override {
       if (!is_trip_output_down) {
         harness.grid.trip_breaker(breaker, time);
@@ -58,9 +59,17 @@ class AreaHarness {
     std::unique_ptr<Node> process;
   };
 
+  /// A datagram on one network.
+  struct Copy {
+    NodeId source{};
+    NodeId destination{};
+    NetworkIndex network = 0;
+    std::size_t size = 0;
+  };
+
   /// `events` are the [[event]] tables of a scenario, with grid actions only. Time 0 is when the constructor returns.
   /// Each area has about 8 substations, and `area` is the first.
-  explicit AreaHarness(const std::string& events, int area_count = 1);
+  explicit AreaHarness(const std::string& events, int area_count = 1, NetworkIndex network_count = 1);
 
   void run_for(Duration duration);
   void kill_node(NodeId node);
@@ -102,9 +111,12 @@ class AreaHarness {
   std::function<void(std::vector<std::uint8_t>&)> alter_datagram;
   /// Added to the path delay, by sender and destination.
   std::map<std::pair<NodeId, NodeId>, Duration> extra_delays;
+  /// Returns an extra delay, or nullopt to drop the copy.
+  std::function<std::optional<Duration>(const Copy&)> impair_copy;
 
  private:
-  std::multimap<Timestamp, std::pair<NodeId, std::vector<std::uint8_t>>> in_flight_;
+  NetworkIndex network_count_;
+  std::multimap<Timestamp, std::tuple<NodeId, NetworkIndex, std::vector<std::uint8_t>>> in_flight_;
 };
 
 }  // namespace wabp

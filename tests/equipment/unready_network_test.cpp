@@ -49,7 +49,7 @@ TEST_F(UnreadyNetworkTest, AbsentPeersBlockNoDatagramToAnother) {
     }
     ASSERT_EQ(receive_source(peer), config.listen_address);
     peer.send_datagram(resolve_address(config.listen_address), bytes);
-    ASSERT_EQ(receive_source(transport.get_socket()), config.peers[0].address);
+    ASSERT_EQ(receive_source(transport.get_sockets().front()), config.peers[0].address);
   }
   EXPECT_EQ(transport.get_failure_counters().abandoned_datagrams, 0);
   EXPECT_THROW(UdpTransport(config, {}), std::system_error);

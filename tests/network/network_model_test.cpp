@@ -25,6 +25,24 @@ class NetworkModelTest : public testing::Test {
   NodePath route = PathModel(plan).find_path(kSubstation, master).value();
 };
 
+TEST_F(NetworkModelTest, SecondNetworkTakesOtherLinksAndOutlastsTheCutsOfTheFirst) {
+  const NodePath second = PathModel(plan).find_second_path(kSubstation, master).value();
+  // The last link is the master's LAN.
+  EXPECT_EQ(std::ranges::find_first_of(route.links, second.links), route.links.end() - 1);
+  ASSERT_GT(second.delay, route.delay);
+  for (const NetworkChange& change :
+       {NetworkChange{.kind = NetworkChangeKind::cut_link, .from = kStart, .links = route.links},
+        NetworkChange{.kind = NetworkChangeKind::cut_network, .from = kStart, .targets = {kSubstation}}}) {
+    NetworkModel model = make_model({.network_count = 2});
+    EXPECT_EQ(model.get_conditions(kSubstation, master, kStart - 1ms).delay, route.delay);
+    model.add_change(change);
+    const Transmission lost = model.transmit_datagram(kSubstation, master, 100, kStart, 0);
+    EXPECT_FALSE(lost.get_first_delivery());
+    EXPECT_EQ(lost.conditions, InjectedConditions{.delay = second.delay});
+    EXPECT_EQ(model.transmit_datagram(kSubstation, master, 100, kStart, 1).get_first_delivery(), kStart + second.delay);
+  }
+}
+
 TEST_F(NetworkModelTest, JitterIsUniformAboveThePathDelay) {
   NetworkModel model = make_model({.jitter = 200us});
   Duration jitter_sum{};

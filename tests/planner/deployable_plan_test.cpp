@@ -63,7 +63,7 @@ TEST_F(DeployablePlan, AnUnknownAddressColumnIsRefused) {
     const std::string table = "node,address," + headers + "\nA,127.0.0.1:7000,127.0.0.2:7000\n";
     return plan_grid({"--addresses", directory.write_file("addresses.csv", table)}, expected_exit_status);
   };
-  EXPECT_THAT(plan_columns("backup_address,admin_address", 2), HasSubstr("no effect: backup_address, admin_address"));
+  EXPECT_THAT(plan_columns("backup_address,http_port", 2), HasSubstr("no effect: backup_address, http_port"));
   plan_columns("Comment", 0);
 }
 

@@ -11,7 +11,8 @@ namespace wabp {
 namespace {
 
 struct RecordingNode final : Node {
-  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& /*clock*/) override {
+  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& /*clock*/,
+                   NetworkIndex /*network*/) override {
     sizes.push_back(datagram.size());
     receive_times.push_back(received_at);
   }
@@ -31,7 +32,7 @@ class EventLoopTest : public testing::Test {
 
   UdpSocket socket{SocketAddress{}, {.batch_size = 2}};
   RecordingNode node;
-  EventLoop loop{node, socket, {}, false};
+  EventLoop loop{node, {&socket}, {}, false};
 };
 
 TEST_F(EventLoopTest, ReportsABacklogUntilTheSocketIsDrained) {

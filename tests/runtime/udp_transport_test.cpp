@@ -21,14 +21,14 @@ class UdpTransportTest : public testing::Test {
 
   /// Leaves an error on the transport's socket, which fails its next send.
   void fail_next_send() {
-    const int descriptor = transport.get_socket().get_descriptor();
+    const int descriptor = transport.get_sockets().front().get_descriptor();
     const int is_enabled = 1;
     ASSERT_EQ(::setsockopt(descriptor, IPPROTO_IP, IP_RECVERR, &is_enabled, sizeof is_enabled), 0);
     // A connected socket keeps its port, and refuses the datagrams of any other source.
     const UdpSocket refusing_socket(kFreeLoopbackAddress);
     refusing_socket.connect_to(receiver.get_local_address());
-    ASSERT_TRUE(
-        transport.get_socket().send_datagram(refusing_socket.get_local_address(), std::vector<std::uint8_t>(1)));
+    ASSERT_TRUE(transport.get_sockets().front().send_datagram(refusing_socket.get_local_address(),
+                                                              std::vector<std::uint8_t>(1)));
     std::array descriptors{pollfd{.fd = descriptor}};
     wait_for_events(descriptors, 5s);
     ASSERT_NE(descriptors.front().revents & POLLERR, 0);

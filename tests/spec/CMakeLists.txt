@@ -22,6 +22,7 @@ add_negative_control(membership SKIP_MASTER_QUARANTINE are_sets_disjoint)
 foreach(rule REVOCATION_LIMIT GRANT_LIMIT SILENCE_QUARANTINE)
   add_negative_control(replaced_process SKIP_${rule} has_two_holders)
 endforeach()
+add_negative_control(replaced_process SPLIT_ADDRESSES has_two_holders)
 add_negative_control(replaced_process REACH_TAKEOVER is_reached)
 
 add_test(NAME spec.grants.variable_lengths

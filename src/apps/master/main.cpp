@@ -28,7 +28,7 @@ void serve_master(const DaemonOptions& options) {
       config, *log,
       [&](MasterStatus& status) {
         master.fill_status(status);
-        status.traffic.send_failures = transport.get_failure_counters();
+        transport.fill_counters(status.traffic);
         status.alarms.raise_if(Alarm::watchdog_failed, watchdog.has_failed());
       },
       [&](const SignedOrder& order) { return master.submit_order(order); },

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "authority/watchdog.hpp"
+#include "runtime/address_book.hpp"
 #include "runtime/clock.hpp"
-#include "runtime/peer_resolver.hpp"
 #include "runtime/scheduling.hpp"
 #include "runtime/udp_socket.hpp"
 #include "wire/endpoint.hpp"
@@ -20,28 +20,30 @@ namespace {
 
 constexpr const char* kProcessName = "wabp-watchdog";
 
-/// Sends from the master's host address. It has a port only while it sends, so that it blocks no node's start.
+/// Sends from the master's host addresses. It has ports only while it sends, so that it blocks no node's start.
 class WatchdogTransport final : public Transport {
  public:
-  explicit WatchdogTransport(const RuntimeConfig& config)
-      : host_(resolve_address(config.listen_address).host), addresses_(config.peers) {}
+  explicit WatchdogTransport(const RuntimeConfig& config) : addresses_(config) {}
 
   Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override {
-    if (!socket_) {
-      socket_.emplace(SocketAddress{.host = host_}, UdpSocketOptions{.batch_size = 0});
-    }
-    if (const SocketAddress* address = addresses_.find_address(destination)) {
-      socket_->send_datagram(*address, datagram, traffic_class);
+    for (NetworkIndex network = 0; network < addresses_.get_network_count(); ++network) {
+      std::optional<UdpSocket>& socket = sockets_[network];
+      if (!socket) {
+        socket.emplace(SocketAddress{.host = addresses_.get_local_address(network).host},
+                       UdpSocketOptions{.batch_size = 0, .allows_unassigned_address = true});
+      }
+      if (const std::optional<SocketAddress> address = addresses_.get_peers(network).find_address(destination)) {
+        socket->send_datagram(*address, datagram, traffic_class);
+      }
     }
     return read_system_time();
   }
 
-  void close_socket() { socket_.reset(); }
+  void close_sockets() { sockets_ = {}; }
 
  private:
-  std::uint32_t host_;
-  PeerResolver addresses_;
-  std::optional<UdpSocket> socket_;
+  AddressBook addresses_;
+  std::array<std::optional<UdpSocket>, kMaxNetworkCount> sockets_;
 };
 
 void* map_shared_memory(std::size_t size) {
@@ -135,7 +137,7 @@ void WatchdogProcess::run_watchdog(const MasterDaemonConfig& config, const KeyRi
   std::array descriptors{pollfd{.fd = pipe_read_end.get()}};
   bool has_master_ended = false;
   while (watchdog.poll_master({.time = read_system_time(), .monotonic = read_monotonic_time()}, has_master_ended)) {
-    transport.close_socket();
+    transport.close_sockets();
     if (has_master_ended) {
       std::this_thread::sleep_for(watchdog.get_poll_interval());
     } else {

@@ -71,12 +71,9 @@ void check_log_identity(const std::filesystem::path& data_directory, const LogCa
   }
 }
 
-SubstationDaemonConfig resolve_host_names(SubstationDaemonConfig config) {
-  const auto resolve_name = [](std::string& address) { address = to_string(resolve_address(address)); };
-  std::ranges::for_each(config.runtime.peers, resolve_name, &PeerAddress::address);
-  resolve_name(config.runtime.listen_address);
+SubstationDaemonConfig resolve_admin_address(SubstationDaemonConfig config) {
   if (config.admin) {
-    resolve_name(config.admin->listen_address);
+    config.admin->listen_address = to_string(resolve_address(config.admin->listen_address));
   }
   return config;
 }
@@ -106,7 +103,8 @@ void serve_substation(const DaemonOptions& options) {
     check_log_identity(config.runtime.data_directory, catalog);
   }
   // No name lookup may fail or take time once the running process has stopped.
-  const SubstationDaemonConfig network_config = options.is_replacement ? resolve_host_names(config) : config;
+  const SubstationDaemonConfig network_config = options.is_replacement ? resolve_admin_address(config) : config;
+  AddressBook addresses(config.runtime, {.requires_all_names = options.is_replacement});
   const Equipment equipment = open_equipment(config);
   const std::shared_ptr<GooseTripDriver>& publisher = equipment.goose_publisher;
   RecordingSource source(*equipment.measurement_source, config.substation);
@@ -119,7 +117,7 @@ void serve_substation(const DaemonOptions& options) {
   // A replacement that is still waiting must not compete with the running process for the directory's lock.
   const std::unique_ptr<LogService> log = open_log_service(
       config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement, std::move(catalog));
-  UdpTransport transport(network_config.runtime, kSocketOptions);
+  UdpTransport transport(std::move(addresses), kSocketOptions);
   const SubstationConfig measured_config = apply_phase_rotation(config);
   Substation substation(measured_config, keys, transport, *log, source, *equipment.breaker_driver,
                         SystemClock().read_clock());
@@ -140,7 +138,7 @@ void serve_substation(const DaemonOptions& options) {
         network_config,
         [&](SubstationStatus& status) {
           substation.fill_status(status);
-          status.traffic.send_failures = transport.get_failure_counters();
+          transport.fill_counters(status.traffic);
         },
         /*waits_for_address=*/options.is_replacement));
   }
@@ -159,10 +157,9 @@ void serve_substation(const DaemonOptions& options) {
   const auto transfer_node = [&] {
     snapshot = substation.make_snapshot(source.take_measurements());
     snapshot->goose_st_num = publisher ? publisher->get_st_num() : 0;
-    // This closes the socket.
-    const SocketAddress address = UdpSocket(std::move(transport.get_socket())).get_local_address();
+    transport.close_sockets();
     return listener->transfer_node(encode_snapshot(std::move(*snapshot)), [&] {
-      transport.get_socket() = UdpSocket(address, kSocketOptions);
+      transport.open_sockets();
       source.reserve_buffers();
     });
   };

@@ -14,6 +14,17 @@ struct MethodResult {
 };
 BOOST_DESCRIBE_STRUCT(MethodResult, (), (method, metrics, violation_count))
 
+/// The links from a node to a master on each of their two networks.
+struct NetworkRoutes {
+  std::string node;
+  std::string master;
+  std::vector<std::string> links_a;
+  std::vector<std::string> links_b;
+  double delay_a_ms = 0;
+  double delay_b_ms = 0;
+};
+BOOST_DESCRIBE_STRUCT(NetworkRoutes, (), (node, master, links_a, links_b, delay_a_ms, delay_b_ms))
+
 struct PlanAssessment {
   PlanMetrics summary;
   std::vector<ConstraintViolation> violations;
@@ -28,10 +39,12 @@ struct PlanAssessment {
   /// Empty and 0 unless compare_with_baselines ran.
   std::vector<MethodResult> comparison;
   double lower_bound_ms = 0;
+  /// Empty unless assess_second_network found any.
+  std::vector<NetworkRoutes> network_routes;
 };
 BOOST_DESCRIBE_STRUCT(PlanAssessment, (),
                       (summary, violations, advice, warnings, unknown_class_cts, late_zone_count, zones, comparison,
-                       lower_bound_ms))
+                       lower_bound_ms, network_routes))
 
 PlanAssessment assess_plan(const Plan& plan);
 

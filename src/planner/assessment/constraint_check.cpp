@@ -125,12 +125,8 @@ std::vector<ConstraintViolation> check_constraints(const Plan& plan, const CutAn
   }
   const std::vector<double> loads_percent = compute_link_loads_percent(plan);
   for (LinkIndex index = 0; index < loads_percent.size(); ++index) {
-    const CommunicationLink& link = plan.communication.links[index];
-    if (loads_percent[index] > plan.constraints.max_link_load_percent + kRoundingTolerance) {
-      violations.push_back(
-          {PlanConstraint::link_load,
-           fmt::format("storm traffic takes {:.1f}% of link {} ({} Mbit/s); the limit is {}%", loads_percent[index],
-                       link.name, link.bandwidth_mbit_s, plan.constraints.max_link_load_percent)});
+    if (is_overloaded(plan, loads_percent[index])) {
+      violations.push_back({PlanConstraint::link_load, describe_overload(plan, index, loads_percent[index])});
     }
   }
   return violations;

@@ -11,10 +11,11 @@ enum class PlanConstraint : std::uint8_t {
   link_load,
   single_cut,
   witnesses,
-  node_files
+  node_files,
+  shared_route
 };
 BOOST_DESCRIBE_ENUM(PlanConstraint, area_size, master_distance, path_delay, link_load, single_cut, witnesses,
-                    node_files)
+                    node_files, shared_route)
 
 struct ConstraintViolation {
   PlanConstraint constraint{};

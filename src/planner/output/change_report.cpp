@@ -69,6 +69,17 @@ class ChangeReport {
     compare_zones(old_zones, zones);
   }
 
+  void compare_addresses(const std::string& node_name, const RuntimeConfig& old_runtime, const RuntimeConfig& runtime) {
+    if (old_runtime.listen_address != runtime.listen_address) {
+      add_line("changed: node {}: address from {} to {}", node_name, old_runtime.listen_address,
+               runtime.listen_address);
+    }
+    if (old_runtime.listen_address_b != runtime.listen_address_b) {
+      add_line("changed: node {}: address_b from {} to {}", node_name, old_runtime.listen_address_b.value_or("none"),
+               runtime.listen_address_b.value_or("none"));
+    }
+  }
+
   /// Ends the report.
   std::string list_rollout() {
     std::map<RolloutStage, std::vector<std::string>> stages;
@@ -82,9 +93,8 @@ class ChangeReport {
       const DaemonConfig* old_config = existing != existing_.end() ? &existing->second.config : nullptr;
       const DaemonConfig config = update_.make_config(node);
       compare_terminals(std::get_if<SubstationDaemonConfig>(old_config), std::get_if<SubstationDaemonConfig>(&config));
-      if (old_config != nullptr && get_runtime(*old_config).listen_address != get_runtime(config).listen_address) {
-        add_line("changed: node {}: address from {} to {}", node.name, get_runtime(*old_config).listen_address,
-                 get_runtime(config).listen_address);
+      if (old_config != nullptr) {
+        compare_addresses(node.name, get_runtime(*old_config), get_runtime(config));
       }
       stages[get_rollout_stage(old_config, config)].push_back(node.name);
       ++(node.is_master ? master_count : substation_count);

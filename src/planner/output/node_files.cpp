@@ -11,6 +11,7 @@
 #include "core/errors.hpp"
 #include "files/file_writer.hpp"
 #include "grid/input_file.hpp"
+#include "planner/assessment/second_network.hpp"
 #include "planner/deployed_config.hpp"
 #include "planner/node_config.hpp"
 #include "planner/output/ct_polarity.hpp"
@@ -71,7 +72,7 @@ bool is_late_neighbor(const Plan& plan, AreaId area, const SubstationConfig& sub
 
 /// Returns the node's keys. Throws InputError if its configuration differs from the plan's.
 KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& directory,
-                    std::vector<std::string>& warnings) {
+                    std::vector<std::string>& warnings, std::vector<bool>& is_on_second_network) {
   const fs::path path = get_node_config_path(directory, node);
   const auto check_equal = [&](const auto& actual, const auto& expected) {
     const std::string text = format_toml_table(actual);
@@ -91,11 +92,13 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
   };
   if (node.is_master) {
     MasterDaemonConfig config = read_master_config(path);
+    is_on_second_network[to_underlying(node.id)] = count_networks(config.runtime) > 1;
     ignore_operators(config.master.area);
     check_equal(config.master, make_master_daemon_config(plan, node.id, {}).master);
     return read_peer_keys(config.runtime);
   }
   SubstationDaemonConfig config = read_substation_config(path);
+  is_on_second_network[to_underlying(node.id)] = count_networks(config.runtime) > 1;
   std::ranges::for_each(config.substation.areas, ignore_operators);
   SubstationConfig expected = make_substation_daemon_config(plan, node.id, {}).substation;
   expected.measurement = config.substation.measurement;
@@ -147,13 +150,16 @@ NodeFileUpdate::NodeFileUpdate(const Plan& plan, const ExistingNodes& existing, 
       needs_new_files_(plan.nodes.size()) {
   reuse_keys();
   options_.default_operator = make_operator_config(make_default_operator_key(directory_, key_rings_));
-  options_.get_listen_address = [this](NodeId node) { return addresses_.get_listen_address(node); };
-  options_.get_peer_address = [this](NodeId node, NodeId peer) { return addresses_.get_peer_address(node, peer); };
+  options_.get_listen_address = [this](NodeId node) { return addresses_.get_listen_address(node, 0); };
+  options_.get_peer_address = [this](NodeId node, NodeId peer) { return addresses_.get_peer_address(node, peer, 0); };
+  options_.get_listen_address_b = [this](NodeId node) { return addresses_.get_listen_address(node, 1); };
+  options_.get_peer_address_b = [this](NodeId node, NodeId peer) { return addresses_.get_peer_address(node, peer, 1); };
   options_.is_included = [this](NodeId node) { return needs_new_files(get_node(plan_, node)); };
   options_.customize_master = [this](MasterDaemonConfig& config) {
     if (const ExistingNode* node = find_existing(config.master.id)) {
       copy_site_settings(std::get<MasterDaemonConfig>(node->config), config);
     }
+    config.admin.listen_address = addresses_.find_admin_address(config.master.id).value_or(config.admin.listen_address);
   };
   options_.customize_substation = [this](SubstationDaemonConfig& config) {
     const ExistingNode* node = find_existing(config.substation.id);
@@ -163,6 +169,9 @@ NodeFileUpdate::NodeFileUpdate(const Plan& plan, const ExistingNodes& existing, 
       keep_ct_polarities(plan_, old_config->substation, config);
     } else {
       config.equipment.simulated = {.distributor_address = std::string(kPlaceholderDistributorAddress)};
+    }
+    if (const std::optional<std::string> address = addresses_.find_admin_address(config.substation.id)) {
+      config.admin = {*address, config.admin.value_or(AdminConfig{}).token_file};
     }
     if (!has_one_core_ct(config.equipment)) {
       assume_branch_sources(old_config != nullptr ? &old_config->substation : nullptr, config.substation);
@@ -296,6 +305,22 @@ std::set<fs::path> NodeFileUpdate::move_node_directories(DirectoryTransaction& t
   return vacated_directories;
 }
 
+void NodeFileUpdate::assess_addresses(PlanAssessment& assessment) const {
+  std::vector<bool> is_on_second_network;
+  for (const PlanNode& node : plan_.nodes) {
+    is_on_second_network.push_back(!addresses_.get_listen_address(node.id, 1).empty());
+    const std::optional<std::string> address = addresses_.find_admin_address(plan_.permanent_ids.get_id(node.id));
+    const auto has_token = [](const auto& config) {
+      return std::optional<AdminConfig>(config.admin).value_or(AdminConfig{}).token_file.has_value();
+    };
+    if (address && !address->starts_with("127.") && !std::visit(has_token, make_config(node))) {
+      assessment.warnings.push_back(fmt::format(
+          "{} needs admin.token_file in its config.toml to start with the admin_address {}", node.name, *address));
+    }
+  }
+  assess_second_network(plan_, is_on_second_network, assessment);
+}
+
 bool are_node_files_from_plan(const Plan& plan, const fs::path& directory) {
   const fs::path checksum_path = directory / kChecksumFileName;
   const std::string checksum = fs::exists(checksum_path) ? read_input_file(checksum_path) : "";
@@ -311,9 +336,10 @@ void verify_node_files(const Plan& plan, const fs::path& directory, PlanAssessme
     return;
   }
   std::vector<KeyRing> key_rings(plan.nodes.size());
+  std::vector<bool> is_on_second_network(plan.nodes.size());
   for (const PlanNode& node : plan.nodes) {
     try {
-      key_rings[to_underlying(node.id)] = verify_node(plan, node, directory, assessment.warnings);
+      key_rings[to_underlying(node.id)] = verify_node(plan, node, directory, assessment.warnings, is_on_second_network);
     } catch (const InputError& error) {
       assessment.violations.push_back({PlanConstraint::node_files, error.what()});
       continue;
@@ -327,6 +353,7 @@ void verify_node_files(const Plan& plan, const fs::path& directory, PlanAssessme
       }
     }
   }
+  assess_second_network(plan, is_on_second_network, assessment);
 }
 
 }  // namespace wabp

@@ -22,6 +22,9 @@ class NodeFileUpdate {
   bool needs_new_files(const PlanNode& node) const { return needs_new_files_[to_underlying(node.id)] != 0; }
   DaemonConfig make_config(const PlanNode& node) const { return make_daemon_config(plan_, node, options_); }
 
+  /// Adds the findings that depend on the addresses.
+  void assess_addresses(PlanAssessment& assessment) const;
+
   /// Stages the files. `transaction` also renames the directories of renamed nodes, and moves those of removed nodes,
   /// without their keys, to retired/.
   void write_files(DirectoryTransaction& transaction) const;

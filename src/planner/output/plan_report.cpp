@@ -121,6 +121,10 @@ std::string format_plan_summary(const Plan& plan, const PlanAssessment& assessme
                       metrics.min_area_size, metrics.max_area_size, metrics.tie_line_count, plan.grid.frequency_hz);
   text += fmt::format("path delay: worst {:.2f} ms, mean {:.2f} ms; worst link load in a storm: {:.1f}%\n",
                       metrics.worst_path_delay_ms, metrics.mean_path_delay_ms, metrics.worst_link_load_percent);
+  if (const std::vector<NetworkRoutes>& routes = assessment.network_routes; !routes.empty()) {
+    text += fmt::format("second network (address_b): {} routes, worst {:.2f} ms; plan.json lists their links\n",
+                        routes.size(), std::ranges::max(routes, {}, &NetworkRoutes::delay_b_ms).delay_b_ms);
+  }
   text += fmt::format("zones that miss the deadline in a predicted case: {} of {}\n", assessment.late_zone_count,
                       assessment.zones.size());
   std::vector<std::string> violations(assessment.violations.size());

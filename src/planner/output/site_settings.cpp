@@ -15,6 +15,7 @@ template <class Config>
 void copy_host_settings(const Config& existing, Config& config) {
   RuntimeConfig runtime = existing.runtime;
   runtime.listen_address = std::move(config.runtime.listen_address);
+  runtime.listen_address_b = std::move(config.runtime.listen_address_b);
   runtime.peers = std::move(config.runtime.peers);
   runtime.key_file = std::move(config.runtime.key_file);
   config.runtime = std::move(runtime);

@@ -87,7 +87,7 @@ CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t s
     const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario));
     run.report = check_run(result.record, options.check);
     judge_run(result, failure_class, run);
-    if (failure_class == FailureClass::mixed) {
+    if (failure_class == FailureClass::mixed || failure_class == FailureClass::two_networks) {
       judge_recovery(result, run);
     }
   } catch (const std::exception& error) {

@@ -27,12 +27,14 @@ enum class FailureClass : std::uint8_t {
   staggered_steps,
   zone_move,
   stations,
-  station_failures
+  station_failures,
+  two_networks,
+  network_cut
 };
 BOOST_DESCRIBE_ENUM(FailureClass, mixed, classic, storm, holder_crash, holder_pause, holder_isolation,
                     holder_crash_slow_standby, holder_pause_slow_standby, holder_isolation_slow_standby, standby_crash,
                     masters_cut, end_cut, grid_change, lasting_paths, staggered_steps, zone_move, stations,
-                    station_failures)
+                    station_failures, two_networks, network_cut)
 
 /// The name of the faults that a mixed scenario injects after every failure has been repaired.
 inline constexpr std::string_view kProbeFaultName = "probe";
@@ -42,7 +44,7 @@ using AreaSizes = std::optional<std::array<int, 2>>;
 
 /// These return the text of a scenario file, which depends only on their arguments.
 std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, const AreaSizes& area_sizes);
-std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
+std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes, bool has_two_networks = false);
 std::string generate_classic_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_grid_change_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 /// Has only the grid, the network and the faults; simulate_zone_moves() draws the rest from the seed.

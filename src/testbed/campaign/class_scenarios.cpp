@@ -19,6 +19,17 @@ void add_crash(ScenarioBuilder& builder, int fault_ms, std::string_view target) 
   builder.add_event(fault_ms + kMaxFailureMs, "restore_nodes");
 }
 
+/// Cuts the first link from one end of the faulted line, or the whole first network, just before the fault.
+void add_network_cut(ScenarioBuilder& builder, int fault_ms, const std::string& fault_name) {
+  const int cut_ms = fault_ms - builder.draw_integer(0, 25);
+  if (builder.draw_bernoulli(0.5)) {
+    builder.add_event(cut_ms, "cut_link",
+                      toml::table{{"target", "terminal:" + fault_name}, {"duration_ms", kMaxFailureMs}});
+  } else {
+    builder.add_event(cut_ms, "cut_network", toml::table{{"network", 0}, {"duration_ms", kMaxFailureMs}});
+  }
+}
+
 void add_cycle(ScenarioBuilder& builder, FailureClass failure_class, int start_ms) {
   const int fault_ms = start_ms + kFaultOffsetMs;
   const std::string fault_name = builder.add_fault(fault_ms);
@@ -41,6 +52,8 @@ void add_cycle(ScenarioBuilder& builder, FailureClass failure_class, int start_m
     case FailureClass::holder_isolation:
     case FailureClass::holder_isolation_slow_standby:
       return builder.add_event_at_decision(fault_ms, "cut", holder_keys);
+    case FailureClass::network_cut:
+      return add_network_cut(builder, fault_ms, fault_name);
     case FailureClass::end_cut:
       cut_keys.insert_or_assign("target", builder.draw_choice({"holder", "holder", "standby"}));
       cut_keys.insert_or_assign("peer", "terminal:" + fault_name);
@@ -60,8 +73,8 @@ void add_cycle(ScenarioBuilder& builder, FailureClass failure_class, int start_m
 }  // namespace
 
 std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, const AreaSizes& area_sizes) {
-  if (failure_class == FailureClass::mixed) {
-    return generate_mixed_scenario(seed, area_sizes);
+  if (failure_class == FailureClass::mixed || failure_class == FailureClass::two_networks) {
+    return generate_mixed_scenario(seed, area_sizes, failure_class == FailureClass::two_networks);
   }
   if (failure_class == FailureClass::classic) {
     return generate_classic_scenario(seed, area_sizes);
@@ -89,6 +102,9 @@ std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, co
       "network",
       toml::table{
           {"delay_ms", toml::array{2, 9}}, {"jitter_ms", 0.2}, {"loss_percent", 0.1}, {"loss_burst_length", 2}});
+  if (failure_class == FailureClass::network_cut) {
+    builder.set_key("network", "network_count", 2);
+  }
   if (is_storm) {
     builder.add_event(
         0, "storm",

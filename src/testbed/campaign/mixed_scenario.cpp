@@ -322,9 +322,29 @@ void add_grid_change(ScenarioBuilder& builder, std::uint64_t seed, int area_coun
                                                {"element", "any"}});
 }
 
+/// Cuts of both networks may overlap. All end with the storm.
+void add_second_network(ScenarioBuilder& builder, int area_count, int storm_ms) {
+  builder.set_key("network", "network_count", 2);
+  builder.set_key("network", "one_network_percent", builder.draw_choice({0, 0, 25}));
+  for (int area = 0; area < area_count; ++area) {
+    builder.select_area(area);
+    for (int count = builder.draw_integer(1, 4); count > 0; --count) {
+      const int at_ms = builder.draw_integer(0, storm_ms - kMaxEpisodeMs);
+      const toml::table keys{{"network", builder.draw_choice({0, 0, 1})},
+                             {"duration_ms", builder.draw_log_uniform(10, storm_ms - at_ms)}};
+      if (builder.draw_bernoulli(0.5)) {
+        builder.add_event(at_ms, "cut_network", keys);
+      } else {
+        builder.add_fault(at_ms);
+        builder.add_event_at_decision(at_ms, "cut_network", keys);
+      }
+    }
+  }
+}
+
 }  // namespace
 
-std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes) {
+std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_sizes, bool has_two_networks) {
   ScenarioBuilder builder(seed);
   builder.vary_failure_scope();
   const int area_count = builder.draw_choice({1, 1, 1, 1, 2, 3});
@@ -342,6 +362,9 @@ std::string generate_mixed_scenario(std::uint64_t seed, const AreaSizes& area_si
     add_area_events(builder, area_size, storm_ms);
   }
   add_grid_change(builder, seed, area_count, storm_ms);
+  if (has_two_networks) {
+    add_second_network(builder, area_count, storm_ms);
+  }
   return builder.format_scenario(storm_ms + kRecoveryMs);
 }
 

@@ -33,6 +33,10 @@ class ScenarioBuilder {
   }
 
   void set_table(std::string_view name, toml::table table) { document_.insert_or_assign(name, std::move(table)); }
+  /// `table` must have been set.
+  void set_key(std::string_view table, std::string_view key, int value) {
+    document_[table].as_table()->insert_or_assign(key, value);
+  }
   /// Sets the area of the events that are added from now on.
   void select_area(int area) { area_ = area; }
   /// With an odd seed, gives every later kill, restart and pause the scope `host`, unless WABP_FAILURE_SCOPE is

@@ -1,6 +1,5 @@
 #include "testbed/emulator/datagram_sender.hpp"
 
-#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <cstring>
 
@@ -37,16 +36,9 @@ msghdr make_header(OutgoingDatagram& datagram, bool is_connected, MessageStorage
 
 }  // namespace
 
-std::uint64_t count_receive_drops(const UdpSocket& socket) {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof values;
-  ::getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return values[SK_MEMINFO_DROPS];
-}
-
 DatagramSender::DatagramSender(const UdpSocket& socket, const std::optional<SocketAddress>& sole_destination)
     : socket_(socket) {
-  if (sole_destination && sole_destination->host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
+  if (sole_destination && is_loopback(*sole_destination)) {
     connected_socket_.emplace(SocketAddress{}, UdpSocketOptions{.batch_size = 0}).connect_to(*sole_destination);
   }
 }

@@ -26,9 +26,6 @@ struct OutgoingDatagram {
   std::array<std::uint8_t, kMaxEmulatorDatagramSize> bytes{};
 };
 
-/// Returns the number of datagrams that the kernel has dropped because the receive buffer of `socket` was full.
-std::uint64_t count_receive_drops(const UdpSocket& socket);
-
 /// Sends several datagrams with one system call.
 class DatagramSender {
  public:

@@ -48,14 +48,14 @@ void DelayLine::run_until_stopped(ControlChannel& channel) {
       channel.receive_messages<EmulatorRequest>([&]<class Request>(const Request& request) {
         if constexpr (std::is_same_v<Request, BeginScenario>) {
           log = {};
-          startup_drop_count = count_receive_drops(socket_);
+          startup_drop_count = socket_.count_receive_drops();
         } else if constexpr (std::is_same_v<Request, StopRun>) {
           stop_at = request.at;
         }
       });
     }
   }
-  log.summary.overflow_count += count_receive_drops(socket_) - startup_drop_count;
+  log.summary.overflow_count += socket_.count_receive_drops() - startup_drop_count;
   channel.send_message(EmulatorReport{log.summary});
 }
 

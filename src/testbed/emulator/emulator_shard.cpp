@@ -44,11 +44,15 @@ EmulatorShard::EmulatorShard(const ShardContext& context, ShardSettings settings
       forwarder_(network_, context.shared_queues, recorder_, std::bind_front(&EmulatorShard::schedule_delivery, this)) {
   const auto add_exclusive_queues = [this](std::span<const NodeId> destinations) {
     for (const NodeId destination : destinations) {
-      exclusive_queues_.emplace(destination, nullptr);
+      for (NetworkIndex network = 0; network < network_.count_networks(destination, destination); ++network) {
+        exclusive_queues_.emplace(Interface{destination, network}, nullptr);
+      }
     }
   };
   for (const NodeId source : settings_.sources) {
-    sources_by_address_[context.node_addresses[to_underlying(source)]] = source;
+    for (NetworkIndex network = 0; network < network_.count_networks(source, source); ++network) {
+      sources_by_address_[get_address({source, network})] = {source, network};
+    }
     for (const AreaConfig& area : context.plan.areas) {
       if (area.id == area_.id || std::ranges::count(area.tie_substations, source) > 0) {
         prepare_paths(source, area.masters);
@@ -74,8 +78,7 @@ void EmulatorShard::create_queues() {
   };
   append_shared_queues(shared_queue_count_, area_.substations.size());
   for (auto& [destination, queue] : exclusive_queues_) {
-    const SocketAddress address =
-        find_delay_line(destination).value_or(context_.node_addresses[to_underlying(destination)]);
+    const SocketAddress address = find_delay_line(destination.first).value_or(get_address(destination));
     queues_.push_back(std::make_unique<DeliveryQueue>(DatagramSender(socket_, address),
                                                       kDatagramsInFlightPerPath * settings_.sources.size()));
     queue = queues_.back().get();
@@ -93,22 +96,23 @@ void EmulatorShard::prepare_paths(NodeId source, std::span<const NodeId> destina
   }
 }
 
-DeliveryQueue& EmulatorShard::select_queue(NodeId destination) {
+DeliveryQueue& EmulatorShard::select_queue(Interface destination) {
   const auto entry = exclusive_queues_.find(destination);
-  return entry != exclusive_queues_.end() ? *entry->second : *queues_[to_underlying(destination) % shared_queue_count_];
+  return entry != exclusive_queues_.end() ? *entry->second
+                                          : *queues_[to_underlying(destination.first) % shared_queue_count_];
 }
 
 std::optional<SocketAddress> EmulatorShard::find_delay_line(NodeId destination) const {
   return context_.delay_lines.empty() ? std::nullopt : context_.delay_lines[to_underlying(destination)];
 }
 
-void EmulatorShard::queue_datagram(DeliveryQueue& queue, NodeId destination, Timestamp sent_at, Timestamp due_at,
+void EmulatorShard::queue_datagram(DeliveryQueue& queue, Interface destination, Timestamp sent_at, Timestamp due_at,
                                    Delivery delivery, ByteSpan bytes) const {
-  if (const std::optional<SocketAddress> delay_line = find_delay_line(destination)) {
+  if (const std::optional<SocketAddress> delay_line = find_delay_line(destination.first)) {
     delivery.destination = *delay_line;
     queue.push_datagram(sent_at, delivery, as_span(make_held_datagram(bytes, sent_at, due_at)));
   } else {
-    delivery.destination = context_.node_addresses[to_underlying(destination)];
+    delivery.destination = get_address(destination);
     queue.push_datagram(due_at, delivery, bytes);
   }
 }
@@ -159,7 +163,7 @@ Timestamp EmulatorShard::get_next_due_time() const {
 }
 
 std::uint64_t EmulatorShard::count_overflows() const {
-  return count_receive_drops(socket_) + dropped_copy_count_ - startup_overflow_count_;
+  return socket_.count_receive_drops() + dropped_copy_count_ - startup_overflow_count_;
 }
 
 void EmulatorShard::handle_request(const BeginScenario& /*request*/) {
@@ -208,31 +212,34 @@ bool EmulatorShard::receive_datagrams() {
       accept_datagram(source->second, header->receiver, datagram);
     } else if (header->is_from_watchdog() && has_source(header->sender)) {
       // A watchdog sends from a port of the kernel's choice.
-      accept_datagram(header->sender, header->receiver, datagram);
+      const bool is_second = network_.count_networks(header->sender, header->receiver) > 1 &&
+                             datagram.source.host == get_address({header->sender, 1}).host;
+      accept_datagram({header->sender, is_second ? 1 : 0}, header->receiver, datagram);
     }
   }
   return batch.size() == socket_.get_batch_size();
 }
 
-void EmulatorShard::accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram) {
-  check_triggers(source, datagram);
-  SentDatagram sent{source, destination, 0, datagram.traffic_class, datagram.bytes, datagram.received_at};
-  if (const auto flood = floods_.find(source); flood != floods_.end() && is_master(area_, destination)) {
+void EmulatorShard::accept_datagram(Interface source, NodeId destination, const ReceivedDatagram& datagram) {
+  check_triggers(source.first, datagram);
+  SentDatagram sent{source.first,           destination,    source.second,
+                    datagram.traffic_class, datagram.bytes, datagram.received_at};
+  if (const auto flood = floods_.find(source.first); flood != floods_.end() && is_master(area_, destination)) {
     flood->second.set_datagram(sent);
   }
   forwarder_.forward_datagram(sent);
 }
 
 void EmulatorShard::schedule_delivery(const SentDatagram& datagram, Transmission& transmission) {
+  const Interface destination{datagram.destination, datagram.network};
   for (Timestamp& due_at : transmission.delivery_times) {
     if (!datagram.is_flood_copy) {
-      queue_datagram(select_queue(datagram.destination), datagram.destination, datagram.sent_at, due_at,
+      queue_datagram(select_queue(destination), destination, datagram.sent_at, due_at,
                      {.is_command = is_master(area_, datagram.source) && has_command(datagram.bytes)}, datagram.bytes);
       continue;
     }
     due_at = std::chrono::ceil<FloodBatchInterval>(due_at);
-    if (FloodBatch& batch = flood_batches_[{due_at, {datagram.source, datagram.destination}}];
-        batch.copy_count++ == 0) {
+    if (FloodBatch& batch = flood_batches_[{due_at, {datagram.source, destination}}]; batch.copy_count++ == 0) {
       batch.bytes.assign(datagram.bytes.begin(), datagram.bytes.end());
     }
   }
@@ -253,7 +260,7 @@ void EmulatorShard::check_triggers(NodeId source, const ReceivedDatagram& datagr
   });
 }
 
-void EmulatorShard::queue_flood_copies(Timestamp now, Timestamp due_at, NodeId destination, ByteSpan bytes,
+void EmulatorShard::queue_flood_copies(Timestamp now, Timestamp due_at, Interface destination, ByteSpan bytes,
                                        std::size_t copy_count) {
   while (copy_count > 0) {
     const Delivery delivery{.copy_count = std::min(copy_count, Delivery::kMaxCopyCount)};

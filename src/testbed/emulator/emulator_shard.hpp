@@ -13,6 +13,13 @@ namespace wabp {
 inline constexpr UdpSocketOptions kShardSocketOptions{
     .batch_size = 32, .buffer_size = 32 << 20, .reads_traffic_class = true};
 
+/// Returns a node's address on `network`, given its loopback address on the first.
+inline SocketAddress to_network_address(SocketAddress address, NetworkIndex network) {
+  constexpr std::uint32_t kSecondNetworkBit = 1U << 23U;
+  address.host |= network == 0 ? 0 : kSecondNetworkBit;
+  return address;
+}
+
 /// What all shards of a host share. It must outlive them.
 struct ShardContext {
   const Scenario& scenario;
@@ -66,6 +73,8 @@ class EmulatorShard {
   TrafficRecord take_record() { return recorder_.take_record(); }
 
  private:
+  using Interface = std::pair<NodeId, NetworkIndex>;
+
   struct FloodBatch {
     std::vector<std::uint8_t> bytes;
     std::size_t copy_count = 0;
@@ -73,11 +82,14 @@ class EmulatorShard {
 
   void create_queues();
   void prepare_paths(NodeId source, std::span<const NodeId> destinations);
-  DeliveryQueue& select_queue(NodeId destination);
+  DeliveryQueue& select_queue(Interface destination);
+  SocketAddress get_address(Interface node) const {
+    return to_network_address(context_.node_addresses[to_underlying(node.first)], node.second);
+  }
   std::optional<SocketAddress> find_delay_line(NodeId destination) const;
   /// Delivers at `due_at`, or sends at `sent_at` to the delay line of `destination`, which then does.
-  void queue_datagram(DeliveryQueue& queue, NodeId destination, Timestamp sent_at, Timestamp due_at, Delivery delivery,
-                      ByteSpan bytes) const;
+  void queue_datagram(DeliveryQueue& queue, Interface destination, Timestamp sent_at, Timestamp due_at,
+                      Delivery delivery, ByteSpan bytes) const;
   bool has_source(NodeId node) const { return std::ranges::binary_search(settings_.sources, node); }
 
   void handle_request(const BeginScenario& request);
@@ -89,9 +101,10 @@ class EmulatorShard {
 
   bool is_overloaded(Timestamp now) const;
   bool receive_datagrams();
-  void accept_datagram(NodeId source, NodeId destination, const ReceivedDatagram& datagram);
+  void accept_datagram(Interface source, NodeId destination, const ReceivedDatagram& datagram);
   void check_triggers(NodeId source, const ReceivedDatagram& datagram);
-  void queue_flood_copies(Timestamp now, Timestamp due_at, NodeId destination, ByteSpan bytes, std::size_t copy_count);
+  void queue_flood_copies(Timestamp now, Timestamp due_at, Interface destination, ByteSpan bytes,
+                          std::size_t copy_count);
   void schedule_delivery(const SentDatagram& datagram, Transmission& transmission);
   void queue_flood_batches(Timestamp now);
   void report_activity(Timestamp now);
@@ -101,14 +114,14 @@ class EmulatorShard {
   ShardSettings settings_;
   const AreaConfig& area_;
   UdpSocket socket_;
-  boost::container::flat_map<SocketAddress, NodeId> sources_by_address_;
+  boost::container::flat_map<SocketAddress, Interface> sources_by_address_;
   Duration min_path_delay_ = Duration::max();
   /// The first `shared_queue_count_` serve the destinations that are not in `exclusive_queues_`. The last ones hold the
   /// copies of floods.
   std::vector<std::unique_ptr<DeliveryQueue>> queues_;
   std::size_t shared_queue_count_ = 1;
   /// Bids and grants never wait behind the broadcasts of a handover, which would cause the next handover.
-  boost::container::flat_map<NodeId, DeliveryQueue*> exclusive_queues_;
+  boost::container::flat_map<Interface, DeliveryQueue*> exclusive_queues_;
   alignas(64) std::atomic<Timestamp> drained_at_{};
   /// When to look for the datagrams that have left the shared queues.
   std::atomic<Timestamp> next_queue_check_{kNever};
@@ -124,7 +137,7 @@ class EmulatorShard {
   std::list<DecisionDetector> detectors_;
   std::map<NodeId, Flood> floods_;
   /// By due time, and by source and destination.
-  std::map<std::pair<Timestamp, std::pair<NodeId, NodeId>>, FloodBatch> flood_batches_;
+  std::map<std::pair<Timestamp, std::pair<NodeId, Interface>>, FloodBatch> flood_batches_;
   std::vector<EmulatorReport> reports_;
   /// For the sources' own area, and for each area that owns one of their tie lines.
   std::map<AreaId, Epoch> reported_epochs_;

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "files/file_writer.hpp"
-
+#include "testbed/emulator/emulator_shard.hpp"
 #include "testbed/output/output_directory.hpp"
 
 namespace wabp {
@@ -33,9 +33,10 @@ nlohmann::ordered_json make_command_json(const RunDescription& run, const Comman
 }  // namespace
 
 void write_command_timing(const RunSetup& setup, const RunRecord& record, std::span<const CommandDelivery> deliveries) {
+  // Both addresses of a node map to one key.
   std::map<std::pair<SocketAddress, std::optional<Timestamp>>, CommandDelivery> deliveries_by_due_time;
   for (const CommandDelivery& delivery : deliveries) {
-    deliveries_by_due_time[{delivery.destination, delivery.due_at}] = delivery;
+    deliveries_by_due_time[{to_network_address(delivery.destination, 1), delivery.due_at}] = delivery;
   }
   std::map<std::tuple<Window, NodeId, Epoch>, const CommandTraffic*> first_commands;
   for (const CommandTraffic& command : record.traffic.commands) {
@@ -51,7 +52,7 @@ void write_command_timing(const RunSetup& setup, const RunRecord& record, std::s
       continue;
     }
     const auto delivery = deliveries_by_due_time.find(
-        {setup.placement.get_location(result.substation).address, command->first_delivered_at});
+        {to_network_address(setup.placement.get_location(result.substation).address, 1), command->first_delivered_at});
     if (delivery != deliveries_by_due_time.end()) {
       rows.push_back(make_command_json(record.description.value(), *command, delivery->second, result.time));
     }

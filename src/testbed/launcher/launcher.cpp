@@ -35,8 +35,9 @@ std::size_t find_host_index(const std::vector<Host>& hosts, const LaunchOptions&
 }
 
 void reject_single_machine_keys(const NetworkSettings& network) {
-  if (network.substation_access_mbit_s || network.master_access_mbit_s) {
-    throw InputError("--hosts excludes the scenario's substation_access_mbit_s and master_access_mbit_s");
+  if (network.substation_access_mbit_s || network.master_access_mbit_s || network.network_count > 1) {
+    throw InputError(
+        "--hosts excludes the scenario's substation_access_mbit_s, master_access_mbit_s and network_count = 2");
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "planner/deployment.hpp"
 #include "planner/node_config.hpp"
+#include "testbed/emulator/emulator_shard.hpp"
 #include "testbed/launcher/process_bus_setup.hpp"
 #include "testbed/process_bus/switchyard.hpp"
 
@@ -40,6 +41,15 @@ void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& sh
     return to_string(placement.get_bind_address(placement.get_location(node).address));
   };
   options.get_peer_address = [&](NodeId node, NodeId /*peer*/) { return to_string(shard_addresses.at(node)); };
+  const auto has_second_address = [&](NodeId node) {
+    return is_on_second_network(setup.scenario.network, setup.scenario.seed, node);
+  };
+  options.get_listen_address_b = [&](NodeId node) {
+    return has_second_address(node) ? to_string(to_network_address(placement.get_location(node).address, 1)) : "";
+  };
+  options.get_peer_address_b = [&](NodeId node, NodeId peer) {
+    return has_second_address(peer) ? options.get_peer_address(node, peer) : "";
+  };
   options.customize_master = [&](MasterDaemonConfig& config) { set_scheduling(config.runtime, config.master.id); };
   options.customize_substation = [&](SubstationDaemonConfig& config) {
     const AreaConfig& area = config.substation.areas.front();

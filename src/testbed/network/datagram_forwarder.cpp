@@ -14,8 +14,8 @@ DatagramForwarder::DatagramForwarder(NetworkModel& network, SharedQueues* queues
 }
 
 void DatagramForwarder::forward_datagram(const SentDatagram& datagram) {
-  Transmission transmission =
-      network_.transmit_datagram(datagram.source, datagram.destination, datagram.bytes.size(), datagram.sent_at);
+  Transmission transmission = network_.transmit_datagram(datagram.source, datagram.destination, datagram.bytes.size(),
+                                                         datagram.sent_at, datagram.network);
   if (queues_ == nullptr) {
     deliver_(datagram, transmission);
     record_datagram(datagram, transmission);

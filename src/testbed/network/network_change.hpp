@@ -6,6 +6,7 @@
 
 #include "core/enum_names.hpp"
 #include "core/identifiers.hpp"
+#include "core/network_index.hpp"
 #include "core/time.hpp"
 #include "grid/communication_graph.hpp"
 
@@ -26,13 +27,16 @@ struct NetworkSettings {
   /// Rate of the queue that all of a node's traffic in one direction of one network shares.
   std::optional<double> substation_access_mbit_s;
   std::optional<double> master_access_mbit_s;
+  std::uint32_t network_count = 1;
+  /// With two networks: the share of the nodes that are only on the first.
+  double one_network_percent = 0;
 };
 BOOST_DESCRIBE_STRUCT(NetworkSettings, (),
                       (jitter, loss_percent, loss_burst_length, duplicate_percent, bandwidth_mbit_s, reroute,
-                       substation_access_mbit_s, master_access_mbit_s))
+                       substation_access_mbit_s, master_access_mbit_s, network_count, one_network_percent))
 
-enum class NetworkChangeKind : std::uint8_t { cut, impair, cut_link };
-BOOST_DESCRIBE_ENUM(NetworkChangeKind, cut, impair, cut_link)
+enum class NetworkChangeKind : std::uint8_t { cut, impair, cut_link, cut_network };
+BOOST_DESCRIBE_ENUM(NetworkChangeKind, cut, impair, cut_link, cut_network)
 
 /// Applies to the datagrams that are sent in [from, from + duration).
 struct NetworkChange {
@@ -40,7 +44,7 @@ struct NetworkChange {
   Timestamp from;
   /// Lasts to the end of the run if absent.
   std::optional<Duration> duration;
-  /// For `cut` and `impair`, in ascending order. Empty `peers` means all nodes.
+  /// For all kinds but `cut_link`, in ascending order. Empty `peers` means all nodes.
   std::vector<NodeId> targets;
   std::vector<NodeId> peers;
   /// Affects only the datagrams from a target to a peer.
@@ -50,8 +54,10 @@ struct NetworkChange {
   double loss_percent = 0;
   /// For `cut_link`.
   std::vector<LinkIndex> links;
+  /// For `cut_network`. `cut_link` affects network 0, and the other kinds both.
+  NetworkIndex network = 0;
 };
 BOOST_DESCRIBE_STRUCT(NetworkChange, (),
-                      (kind, from, duration, targets, peers, is_one_way, extra_delay, loss_percent, links))
+                      (kind, from, duration, targets, peers, is_one_way, extra_delay, loss_percent, links, network))
 
 }  // namespace wabp

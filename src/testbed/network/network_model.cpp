@@ -36,23 +36,37 @@ Duration compute_serialization_time(double nanoseconds_per_byte, std::size_t pay
   return Duration{static_cast<Duration::rep>(nanoseconds_per_byte * static_cast<double>(payload_size + kOverheadSize))};
 }
 
+bool is_on_second_network(const NetworkSettings& settings, std::uint64_t seed, NodeId node) {
+  constexpr std::uint64_t kFirstNodeStream = 0x6E65'7500'0000;
+  return settings.network_count > 1 &&
+         !Random(seed, kFirstNodeStream + to_underlying(node)).draw_bernoulli(settings.one_network_percent / 100);
+}
+
 NetworkModel::NetworkModel(const Plan& plan, const NetworkSettings& settings, std::uint64_t seed,
                            std::uint64_t shard_index)
     : plan_(&plan),
       settings_(settings),
       path_model_(plan),
       shared_links_(plan.communication.links.size()),
-      random_(seed, kRandomStream + shard_index) {}
+      random_(seed, kRandomStream + shard_index) {
+  for (const PlanNode& node : plan.nodes) {
+    network_counts_.push_back(is_on_second_network(settings, seed, node.id) ? 2 : 1);
+  }
+}
 
 void NetworkModel::add_change(const NetworkChange& change) {
   changes_.push_back(change);
   ++change_count_;
 }
 
-Transmission NetworkModel::transmit_datagram(NodeId source, NodeId destination, std::size_t size, Timestamp now) {
-  PathState& path = get_path(source, destination, now);
-  Transmission transmission{
-      .conditions = path.conditions, .is_cut_drop = path.conditions.is_cut, .shared_links = path.shared_links};
+Transmission NetworkModel::transmit_datagram(NodeId source, NodeId destination, std::size_t size, Timestamp now,
+                                             NetworkIndex network) {
+  const bool has_two_paths = count_networks(source, destination) > 1;
+  const InjectedConditions best = has_two_paths ? get_conditions(source, destination, now) : InjectedConditions{};
+  PathState& path = get_path(source, destination, network, now);
+  Transmission transmission{.conditions = has_two_paths ? best : path.conditions,
+                            .is_cut_drop = path.conditions.is_cut,
+                            .shared_links = path.shared_links};
   const Timestamp departure = std::max(now, path.busy_until);
   transmission.is_queue_drop = !transmission.is_cut_drop && departure - now > kMaxQueueDelay;
   if (transmission.is_cut_drop || transmission.is_queue_drop) {
@@ -75,15 +89,24 @@ Transmission NetworkModel::transmit_datagram(NodeId source, NodeId destination, 
 }
 
 InjectedConditions NetworkModel::get_conditions(NodeId source, NodeId destination, Timestamp now) {
-  return get_path(source, destination, now).conditions;
+  const InjectedConditions first = get_path(source, destination, 0, now).conditions;
+  if (count_networks(source, destination) == 1) {
+    return first;
+  }
+  const InjectedConditions second = get_path(source, destination, 1, now).conditions;
+  return std::tie(second.is_cut, second.delay) < std::tie(first.is_cut, first.delay) ? second : first;
 }
 
-NetworkModel::PathState& NetworkModel::get_path(NodeId source, NodeId destination, Timestamp now) {
-  const std::uint32_t key = std::uint32_t{to_underlying(source)} << 16U | to_underlying(destination);
+NetworkModel::PathState& NetworkModel::get_path(NodeId source, NodeId destination, NetworkIndex network,
+                                                Timestamp now) {
+  const std::uint64_t key =
+      std::uint64_t{network} << 32U | std::uint32_t{to_underlying(source)} << 16U | to_underlying(destination);
   const auto [entry, is_new] = paths_.try_emplace(key);
   PathState& path = entry->second;
   if (is_new) {
-    path.intact_route = path_model_.find_path(source, destination);
+    path.network = network;
+    path.intact_route =
+        network == 0 ? path_model_.find_path(source, destination) : path_model_.find_second_path(source, destination);
   }
   if (is_new || path.change_count != change_count_ || now >= path.valid_until) {
     update_path(path, source, destination, now);
@@ -100,7 +123,8 @@ void NetworkModel::update_path(PathState& path, NodeId source, NodeId destinatio
   update_route(path, source, destination, now);
   for (const NetworkChange& change : changes_) {
     if (is_active(change, now) && affects_path(change, source, destination)) {
-      conditions.is_cut |= change.kind == NetworkChangeKind::cut;
+      conditions.is_cut |= change.kind == NetworkChangeKind::cut ||
+                           (change.kind == NetworkChangeKind::cut_network && change.network == path.network);
       conditions.delay += change.extra_delay;
       conditions.loss_percent += (100 - conditions.loss_percent) * change.loss_percent / 100;
     }
@@ -111,7 +135,7 @@ void NetworkModel::update_route(PathState& path, NodeId source, NodeId destinati
   std::vector<LinkIndex> rerouted_links;
   std::vector<LinkIndex> undetected_links;
   for (const NetworkChange& change : changes_) {
-    if (is_active(change, now)) {
+    if (path.network == 0 && is_active(change, now)) {
       auto& links = now >= change.from + settings_.reroute ? rerouted_links : undetected_links;
       links.insert(links.end(), change.links.begin(), change.links.end());
     }
@@ -133,15 +157,11 @@ void NetworkModel::update_route(PathState& path, NodeId source, NodeId destinati
 void NetworkModel::update_links(PathState& path, NodeId source, const NodePath& route) const {
   double bottleneck_mbit_s = std::numeric_limits<double>::infinity();
   path.shared_links.clear();
-  SiteIndex site = get_node(*plan_, source).site;
-  for (const LinkIndex index : route.links) {
-    const CommunicationLink& link = plan_->communication.links[index];
-    const std::uint32_t sender_end = link.sites[0] == site ? 0 : 1;
-    site = link.sites[1 - sender_end];
-    if (shared_links_[index]) {
-      path.shared_links.push_back(2 * index + sender_end);
+  for (const LinkDirection direction : get_link_directions(*plan_, source, route.links)) {
+    if (shared_links_[direction / 2]) {
+      path.shared_links.push_back(direction);
     } else {
-      bottleneck_mbit_s = std::min(bottleneck_mbit_s, link.bandwidth_mbit_s);
+      bottleneck_mbit_s = std::min(bottleneck_mbit_s, plan_->communication.links[direction / 2].bandwidth_mbit_s);
     }
   }
   path.nanoseconds_per_byte = to_nanoseconds_per_byte(settings_.bandwidth_mbit_s.value_or(bottleneck_mbit_s));

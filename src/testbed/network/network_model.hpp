@@ -19,6 +19,7 @@ Duration compute_serialization_time(double nanoseconds_per_byte, std::size_t pay
 struct Transmission {
   /// In ascending order: none for a dropped datagram, two for a duplicated one.
   StaticVector<Timestamp, 2> delivery_times;
+  /// Those of the better network.
   InjectedConditions conditions;
   Duration queue_wait{};
   bool is_queue_drop = false;
@@ -30,6 +31,9 @@ struct Transmission {
     return delivery_times.empty() ? std::nullopt : std::optional(delivery_times.front());
   }
 };
+
+/// Returns whether `node` has an address on the second network.
+bool is_on_second_network(const NetworkSettings& settings, std::uint64_t seed, NodeId node);
 
 /// Computes when each datagram arrives. Does no I/O, is deterministic for a seed and is not thread-safe. Directed paths
 /// share no state, so they can be divided among several models that all receive every NetworkChange.
@@ -45,17 +49,25 @@ class NetworkModel {
   /// Call this before the first use of a path.
   void set_shared_links(std::vector<bool> shared_links) { shared_links_ = std::move(shared_links); }
 
+  /// Returns the number of networks that both nodes are on.
+  NetworkIndex count_networks(NodeId source, NodeId destination) const {
+    return std::min(network_counts_[to_underlying(source)], network_counts_[to_underlying(destination)]);
+  }
+
   /// `change.from` may be in the past or in the future.
   void add_change(const NetworkChange& change);
 
   /// `source` is the node that sends this hop, and `size` the UDP payload size.
-  Transmission transmit_datagram(NodeId source, NodeId destination, std::size_t size, Timestamp now);
+  Transmission transmit_datagram(NodeId source, NodeId destination, std::size_t size, Timestamp now,
+                                 NetworkIndex network = 0);
 
-  /// The first use of a path takes a route search; call this beforehand to keep that search off a real-time thread.
+  /// Returns those of the better network. The first use of a path takes a route search; call this beforehand to keep
+  /// that search off a real-time thread.
   InjectedConditions get_conditions(NodeId source, NodeId destination, Timestamp now);
 
  private:
   struct PathState {
+    NetworkIndex network = 0;
     InjectedConditions conditions;
     /// `conditions` hold until this time, unless `change_count` differs from the model's.
     Timestamp valid_until;
@@ -67,7 +79,7 @@ class NetworkModel {
     std::vector<LinkDirection> shared_links;
   };
 
-  PathState& get_path(NodeId source, NodeId destination, Timestamp now);
+  PathState& get_path(NodeId source, NodeId destination, NetworkIndex network, Timestamp now);
   void update_path(PathState& path, NodeId source, NodeId destination, Timestamp now);
   void update_route(PathState& path, NodeId source, NodeId destination, Timestamp now);
   void update_links(PathState& path, NodeId source, const NodePath& route) const;
@@ -82,7 +94,9 @@ class NetworkModel {
   Random random_;
   std::vector<NetworkChange> changes_;
   std::uint64_t change_count_ = 0;
-  boost::unordered_flat_map<std::uint32_t, PathState> paths_;
+  /// Indexed by NodeId.
+  std::vector<NetworkIndex> network_counts_;
+  boost::unordered_flat_map<std::uint64_t, PathState> paths_;
 };
 
 }  // namespace wabp

@@ -46,7 +46,7 @@ SharedQueues::SharedQueues(const Plan& plan, const NetworkSettings& settings, Du
   const std::vector<double> loads_percent =
       settings.bandwidth_mbit_s ? std::vector<double>{} : compute_link_loads_percent(plan);
   for (std::size_t link = 0; link < loads_percent.size(); ++link) {
-    if (loads_percent[link] > plan.constraints.max_link_load_percent) {
+    if (is_overloaded(plan, loads_percent[link])) {
       shared_links_[link] = true;
       create_queues(2 * link, 2 * link + 1, plan.communication.links[link].bandwidth_mbit_s);
     }

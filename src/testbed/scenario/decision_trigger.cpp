@@ -17,6 +17,11 @@ bool DecisionDetector::observe_datagram(ByteSpan datagram) {
   if ((header && header->is_from_watchdog()) || (observed_count_ == 0 && !has_new_decision(datagram))) {
     return false;
   }
+  // A real master's send calls include the copy for its second network, which follows the first at once.
+  const std::pair identity = header ? std::pair(header->receiver, header->flagged_sequence) : last_identity_;
+  if (std::exchange(last_identity_, identity) == identity && header && observed_count_ > 0) {
+    return false;
+  }
   return observed_count_++ == trigger_.sent_count;
 }
 

@@ -49,6 +49,8 @@ class DecisionDetector {
 
   DecisionTrigger trigger_;
   std::uint32_t observed_count_ = 0;
+  /// The receiver and the sequence number of the last counted datagram.
+  std::pair<NodeId, std::uint64_t> last_identity_;
 };
 
 }  // namespace wabp

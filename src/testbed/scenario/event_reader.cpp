@@ -29,7 +29,7 @@ constexpr std::array<std::string_view, std::variant_size_v<GridAction>> kGridAct
 constexpr std::array kNodeActions{InjectedAction::kill,       InjectedAction::restart,     InjectedAction::pause,
                                   InjectedAction::clock_step, InjectedAction::clock_drift, InjectedAction::disk_stall,
                                   InjectedAction::disk_full,  InjectedAction::flood,       InjectedAction::cut,
-                                  InjectedAction::impair,     InjectedAction::cut_link};
+                                  InjectedAction::impair,     InjectedAction::cut_link,    InjectedAction::cut_network};
 
 constexpr std::array kOrderActions{OrderAction::block, OrderAction::unblock, OrderAction::shadow_on,
                                    OrderAction::shadow_off};
@@ -208,8 +208,10 @@ class EventReader {
   }
 
   NodeAction read_node_action(InjectedAction kind) {
-    NodeAction action{.kind = kind, .target = read_selector("target")};
-    if (action.target.kind == NodeSelector::Kind::all) {
+    NodeAction action{.kind = kind};
+    if (kind == InjectedAction::cut_network) {
+      read_required_bounded(reader_, "network", action.network, {0, kMaxNetworkCount - 1});
+    } else if (action.target = read_selector("target"); action.target.kind == NodeSelector::Kind::all) {
       reader_.throw_error("target", "expected a node's name or a selector such as holder");
     }
     if (kind != InjectedAction::kill && kind != InjectedAction::restart) {

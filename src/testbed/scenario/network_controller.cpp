@@ -13,7 +13,8 @@ NetworkChange make_network_change(const ResolvedAction& resolved, Timestamp from
           .peers = resolved.peers,
           .is_one_way = action.is_one_way,
           .extra_delay = action.extra_delay,
-          .loss_percent = action.loss_percent};
+          .loss_percent = action.loss_percent,
+          .network = action.network};
 }
 
 void NetworkController::start_action(const ResolvedAction& resolved, Timestamp now, std::optional<Timestamp> until) {

@@ -67,6 +67,8 @@ struct NodeAction {
   bool is_one_way = false;
   Duration extra_delay{};
   double loss_percent = 0;
+  /// For `cut_network`, which has no target.
+  NetworkIndex network = 0;
 };
 
 /// Corrects the clock of each node of the area, and restarts those that are down.

@@ -26,6 +26,14 @@ Duration get_last_inception_delay(const GridAction& action) {
   return fault != nullptr && fault->reclose_after ? kClearanceTime + *fault->reclose_after : Duration{};
 }
 
+/// Returns the masters and the substations that they serve, in ascending order.
+std::vector<NodeId> list_area_nodes(const AreaConfig& area) {
+  std::vector<NodeId> nodes = get_served_substations(area);
+  nodes.insert(nodes.end(), area.masters.begin(), area.masters.end());
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
 }  // namespace
 
 class ScenarioExecutor::Implementation {
@@ -130,6 +138,9 @@ class ScenarioExecutor::Implementation {
     }
     occurrence.targets = resolver_.resolve_selector(action->target, action->kind, event.area, at);
     occurrence.peers = resolver_.resolve_selector(action->peer, action->kind, event.area, at);
+    if (action->kind == InjectedAction::cut_network) {
+      occurrence.targets = occurrence.peers = list_area_nodes(get_area(plan_, event.area));
+    }
     if (action->start_condition == StartCondition::time) {
       perform_occurrence(occurrence, now);
       return;
@@ -203,7 +214,7 @@ class ScenarioExecutor::Implementation {
                             .sent_count = occurrence.action->sent_count,
                             .scope = occurrence.action->scope};
     const InjectedAction kind = occurrence.action->kind;
-    if (kind == InjectedAction::cut) {
+    if (kind == InjectedAction::cut || kind == InjectedAction::cut_network) {
       trigger.cut = make_network_change(occurrence, now);
     } else if (std::binary_search(targets.begin(), targets.end(), trigger.master)) {
       trigger.effect = parse_enum<TriggerEffect>(get_name(kind)).value_or(TriggerEffect::none);

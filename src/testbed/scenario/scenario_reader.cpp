@@ -69,6 +69,11 @@ void read_network(const toml::table& table, Scenario& scenario) {
   read_bounded(reader, "bandwidth_mbit_s", network.bandwidth_mbit_s, kBandwidthBounds);
   read_bounded(reader, "substation_access_mbit_s", network.substation_access_mbit_s, kBandwidthBounds);
   read_bounded(reader, "master_access_mbit_s", network.master_access_mbit_s, kBandwidthBounds);
+  read_bounded(reader, "network_count", network.network_count, {1, kMaxNetworkCount});
+  if (read_bounded(reader, "one_network_percent", network.one_network_percent, kPercentBounds) &&
+      network.network_count == 1) {
+    reader.throw_error("one_network_percent", "this key requires network_count = 2");
+  }
   read_bounded(reader, "reroute_ms", network.reroute, kDelayBounds);
   reader.reject_unknown_keys();
 }
@@ -135,6 +140,13 @@ Scenario convert_document(const toml::table& document, const std::filesystem::pa
   }
   if (events != nullptr) {
     scenario.events = read_events({*events, "event"});
+  }
+  for (const ScenarioEvent& event : scenario.events) {
+    if (const auto* action = std::get_if<NodeAction>(&event.action);
+        action != nullptr && action->network >= scenario.network.network_count) {
+      throw InputError(
+          fmt::format("{}: network = {}: requires network_count = 2 in [network]", event.location, action->network));
+    }
   }
   return scenario;
 }

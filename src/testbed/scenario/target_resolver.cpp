@@ -6,7 +6,8 @@
 namespace wabp {
 
 bool is_network_action(InjectedAction action) {
-  return action == InjectedAction::cut || action == InjectedAction::impair || action == InjectedAction::cut_link;
+  return action == InjectedAction::cut || action == InjectedAction::impair || action == InjectedAction::cut_link ||
+         action == InjectedAction::cut_network;
 }
 
 std::vector<NodeId> TargetResolver::resolve_selector(const NodeSelector& selector, InjectedAction action, AreaId area,

@@ -36,13 +36,16 @@ class DatagramQueue {
   struct Entry {
     Timestamp arrival;
     DatagramPool::Buffer* buffer = nullptr;
+    NetworkIndex network = 0;
 
     bool operator>(const Entry& other) const { return arrival > other.arrival; }
   };
 
   explicit DatagramQueue(DatagramPool& pool) : pool_(pool) {}
 
-  void add_datagram(ByteSpan datagram, Timestamp arrival) { in_flight_.push({arrival, pool_.copy_datagram(datagram)}); }
+  void add_datagram(ByteSpan datagram, Timestamp arrival, NetworkIndex network = 0) {
+    in_flight_.push({arrival, pool_.copy_datagram(datagram), network});
+  }
   /// Returns the arrival time of the oldest unread datagram, or kNever.
   Timestamp get_next_arrival() const;
 

@@ -16,6 +16,8 @@ class NodeEnvironment {
   virtual ~NodeEnvironment() = default;
   /// Returns false, without transmitting, if the datagram fired a trigger that killed or paused its source.
   virtual bool transmit_datagram(SentDatagram datagram) = 0;
+  /// Returns the number of networks that both nodes are on.
+  virtual NetworkIndex count_networks(NodeId /*source*/, NodeId /*destination*/) const { return 1; }
   virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
 };
 

@@ -199,11 +199,15 @@ std::optional<LogStatus> SimulatedNode::get_log_status() const {
 }
 
 Timestamp SimulatedNode::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) {
-  executed_until_ += kSendTime;
-  const bool is_sent = is_runnable() && executed_until_ < send_limit_ &&
-                       environment_.transmit_datagram({id_, destination, 0, traffic_class, datagram, executed_until_});
-  if (!is_sent && is_running_) {
-    pending_sends_.push_back({executed_until_, destination, traffic_class, {datagram.begin(), datagram.end()}});
+  for (NetworkIndex network = 0; network < environment_.count_networks(id_, destination); ++network) {
+    executed_until_ += kSendTime;
+    const bool is_sent =
+        is_runnable() && executed_until_ < send_limit_ &&
+        environment_.transmit_datagram({id_, destination, network, traffic_class, datagram, executed_until_});
+    if (!is_sent && is_running_) {
+      pending_sends_.push_back(
+          {executed_until_, destination, network, traffic_class, {datagram.begin(), datagram.end()}});
+    }
   }
   return to_local_time(executed_until_);
 }
@@ -231,7 +235,7 @@ Timestamp SimulatedNode::deliver_datagrams() {
       break;
     }
     executed_until_ += kReceiveTime;
-    process_->on_datagram(entry->buffer->get_bytes(), to_local_time(entry->arrival), clock);
+    process_->on_datagram(entry->buffer->get_bytes(), to_local_time(entry->arrival), clock, entry->network);
     queue_.pop_received();
   }
   const DatagramQueue::Entry* unread = queue_.peek_received();
@@ -243,7 +247,7 @@ void SimulatedNode::flush_pending_sends(Timestamp now, Timestamp send_limit) {
     PendingSend send = std::move(pending_sends_.front());
     pending_sends_.pop_front();
     if (!environment_.transmit_datagram(
-            {id_, send.destination, 0, send.traffic_class, send.datagram, std::max(now, send.time)}) &&
+            {id_, send.destination, send.network, send.traffic_class, send.datagram, std::max(now, send.time)}) &&
         is_running_) {
       pending_sends_.push_front(std::move(send));
     }

@@ -58,11 +58,13 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   struct PendingSend {
     Timestamp time;
     NodeId destination{};
+    NetworkIndex network = 0;
     TrafficClass traffic_class{};
     std::vector<std::uint8_t> datagram;
   };
 
   Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
+  bool has_second_network(NodeId peer) const override { return environment_.count_networks(id_, peer) > 1; }
   void trip_breaker(TerminalId breaker, Timestamp now) override;
 
   void create_process(Timestamp now, Incarnation incarnation);

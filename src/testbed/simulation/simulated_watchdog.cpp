@@ -33,16 +33,19 @@ void SimulatedWatchdog::run_step(Timestamp now, const ClockReading& clock, bool 
     local_time_ = clock.time;
     is_polling_ = watchdog_.poll_master(clock, has_master_ended);
   } else {
-    const auto& [destination, traffic_class, bytes] = pending_sends_.front();
-    environment_.transmit_datagram({master_, destination, 0, traffic_class, bytes, now});
+    const auto& [destination, network, traffic_class, bytes] = pending_sends_.front();
+    environment_.transmit_datagram({master_, destination, network, traffic_class, bytes, now});
     pending_sends_.pop_front();
   }
   next_step_at_ = now + (pending_sends_.empty() ? watchdog_.get_poll_interval() + kWakeupLatency : kSendTime);
 }
 
 Timestamp SimulatedWatchdog::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) {
-  pending_sends_.emplace_back(destination, traffic_class, std::vector(datagram.begin(), datagram.end()));
-  return local_time_ += kSendTime;
+  for (NetworkIndex network = 0; network < environment_.count_networks(master_, destination); ++network) {
+    pending_sends_.emplace_back(destination, network, traffic_class, std::vector(datagram.begin(), datagram.end()));
+    local_time_ += kSendTime;
+  }
+  return local_time_;
 }
 
 }  // namespace wabp

@@ -40,7 +40,7 @@ class SimulatedWatchdog final : private Transport {
   Timestamp next_step_at_;
   /// The node's clock during a poll.
   Timestamp local_time_;
-  std::deque<std::tuple<NodeId, TrafficClass, std::vector<std::uint8_t>>> pending_sends_;
+  std::deque<std::tuple<NodeId, NetworkIndex, TrafficClass, std::vector<std::uint8_t>>> pending_sends_;
 };
 
 }  // namespace wabp

@@ -246,7 +246,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
 
   void deliver_datagram(const SentDatagram& datagram, const Transmission& transmission) {
     for (const Timestamp arrival : transmission.delivery_times) {
-      get_simulated_node(datagram.destination).get_queue().add_datagram(datagram.bytes, arrival);
+      get_simulated_node(datagram.destination).get_queue().add_datagram(datagram.bytes, arrival, datagram.network);
       if (arrival < schedule_.get_time(datagram.destination)) {
         update_schedule(datagram.destination);
       }
@@ -279,6 +279,10 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     }
     forwarder_.forward_datagram(datagram);
     return true;
+  }
+
+  NetworkIndex count_networks(NodeId source, NodeId destination) const override {
+    return network_.count_networks(source, destination);
   }
 
   void trip_breaker(TerminalId breaker, Timestamp now) override { grid_.trip_breaker(breaker, now); }

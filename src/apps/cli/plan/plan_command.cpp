@@ -51,7 +51,7 @@ struct DirectoryUpdate {
 
 /// Stages the files of `plan` unless it is a dry run.
 DirectoryUpdate update_directory(const PlanArguments& arguments, const Plan* previous, Plan& plan,
-                                 const PlanAssessment& assessment) {
+                                 PlanAssessment& assessment) {
   const std::filesystem::path directory = arguments.output_directory;
   const ExistingNodes existing = read_existing_nodes(directory, (previous != nullptr ? *previous : plan).registry);
   const bool needs_rollout = plan_rollout(existing, previous, directory, plan);
@@ -65,6 +65,7 @@ DirectoryUpdate update_directory(const PlanArguments& arguments, const Plan* pre
   }
   adopt_operators(existing, directory, plan);
   const NodeFileUpdate update(plan, existing, directory, arguments.addresses);
+  update.assess_addresses(assessment);
   const bool is_reported =
       arguments.change && arguments.change->is_resumed() &&
       std::ranges::none_of(plan.nodes, [&](const PlanNode& node) { return update.needs_new_files(node); });
@@ -316,7 +317,8 @@ CommandHandler configure_plan_parser(CLI::App& parser) {
   parser.add_flag("--dry-run", arguments->is_dry_run, "Print the changes, and write nothing")->needs(output);
   parser.add_flag("--skip-block-check", arguments->skips_block_check,
                   "Do not ask the masters whether the changed plant is blocked");
-  parser.add_option("--addresses", arguments->addresses.table_path, "A CSV table with the nodes' host:port");
+  parser.add_option("--addresses", arguments->addresses.table_path,
+                    "A CSV table with the nodes' host:port on one or two networks");
   parser
       .add_option("--first-port", arguments->addresses.first_port,
                   "Without --addresses, nodes listen on 127.0.0.1 from this port (in a new plan, default 10000)")
