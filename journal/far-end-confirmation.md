@@ -45,6 +45,12 @@ Four corrections came from the sweeps and the tests:
 - "Two ends feed it" is no proof against saturation: on a teed line two ends feed an external fault. Every terminal must.
 - An end that sends only after its command did so one tick before the deadline on a path of 9 ms, and that tick could be a zero crossing. It now adds three earlier records.
 
+Four of 1,600 fresh aimed pulses still tripped after that, for two causes:
+
+- An end that has not picked up has no samples, so a through current of 0.2 pu read as a differential. A confirming value must now exceed twice the pickup, or half the deciding phasor. A fixed floor withheld a gradual fault, whose samples hold only its growth.
+- **Wrong guess:** that saturation never reverses a reading. A CT that leaves saturation reads the opposite sign for 3 ms, and the bound of a single core is a share of a phasor that is still rising. Blocking on the flag for a fault behind an end
+  failed 19 replay tests, because travelling waves set that flag in real faults too. It now blocks only if the samples of the last 12 ticks also show a through current, as at a bus. For that, the unsolicited records begin 3 ms earlier.
+
 A bus keeps its count, now by phase. A tick no longer counts while the reading of a through current has collapsed. A transformer uses the lines' test on its own records.
 
 ## Costs

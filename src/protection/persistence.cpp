@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "core/reporting_threshold.hpp"
+#include "protection/two_core_check.hpp"
 
 namespace wabp {
 namespace {
@@ -21,36 +22,52 @@ constexpr std::int64_t kSustainedRmsPercent = 120;
 using Instant = std::size_t;
 constexpr Instant kEarlierInstant = kLatestTickCount;
 
-/// Returns the differential of `phase` at `instant`, or 0 if it may be the error of a through current.
-std::int64_t sum_samples(ZoneRecords records, Instant instant, std::size_t phase, std::int64_t saturation_bound) {
-  std::int64_t sum = 0;
-  std::int64_t lowest = std::numeric_limits<std::int32_t>::max();
-  std::int64_t highest = -lowest;
-  for (const TerminalRecord* record : records) {
-    const CurrentSamples samples = record->samples.value_or(CurrentSamples{});
-    const std::int64_t value =
-        (instant == kEarlierInstant ? samples.earlier : samples.latest[instant])[phase] * samples.get_scale();
-    sum += value;
-    lowest = std::min(lowest, value);
-    highest = std::max(highest, value);
+/// The currents of one phase at one instant.
+class InstantCurrents {
+ public:
+  InstantCurrents(ZoneRecords records, Instant instant, std::size_t phase) {
+    for (const TerminalRecord* record : records) {
+      const CurrentSamples samples = record->samples.value_or(CurrentSamples{});
+      const std::int64_t value =
+          (instant == kEarlierInstant ? samples.earlier : samples.latest[instant])[phase] * samples.get_scale();
+      sum_ += value;
+      magnitude_sum_ += std::abs(value);
+      lowest_ = std::min(lowest_, value);
+      highest_ = std::max(highest_, value);
+    }
   }
-  const std::int64_t restraint = kMinLargestEndPercent * std::max(highest, -lowest) / 100;
-  // Saturation lowers a reading but does not reverse it, so it cannot make every terminal feed the zone.
-  const bool is_fed_by_all = std::max(lowest, -highest) > restraint;
-  return is_fed_by_all || std::abs(sum) > std::max(restraint, saturation_bound) ? sum : 0;
+
+  /// Returns 0 if the differential may be the error of linear CTs.
+  std::int64_t get_differential() const { return std::abs(sum_) > get_restraint() ? sum_ : 0; }
+  std::int64_t get_through_current() const { return (magnitude_sum_ - std::abs(sum_)) / 2; }
+  bool is_fed_by_all() const { return std::max(lowest_, -highest_) > get_restraint(); }
+
+ private:
+  std::int64_t get_restraint() const { return kMinLargestEndPercent * std::max(highest_, -lowest_) / 100; }
+
+  std::int64_t sum_ = 0;
+  std::int64_t magnitude_sum_ = 0;
+  std::int64_t lowest_ = std::numeric_limits<std::int32_t>::max();
+  std::int64_t highest_ = -lowest_;
+};
+
+std::int64_t compute_phasor_magnitude(ZoneRecords records, std::size_t phase) {
+  IntegerPhasor phasor;
+  for (const TerminalRecord* record : records) {
+    phasor += decode_phase(record->currents, phase);
+  }
+  return compute_magnitude(phasor);
 }
 
 /// Returns `percent` of the differential's largest phasor, but at least kMinFlowingCurrent.
 std::int64_t compute_flow_threshold(ZoneRecords records, std::int64_t percent) {
-  std::int64_t phasor_magnitude = 0;
-  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    IntegerPhasor phasor;
-    for (const TerminalRecord* record : records) {
-      phasor += decode_phase(record->currents, phase);
-    }
-    phasor_magnitude = std::max(phasor_magnitude, compute_magnitude(phasor));
-  }
-  return std::max(kMinFlowingCurrent, percent * phasor_magnitude / 100);
+  const std::int64_t magnitude = std::max({compute_phasor_magnitude(records, 0), compute_phasor_magnitude(records, 1),
+                                           compute_phasor_magnitude(records, 2)});
+  return std::max(kMinFlowingCurrent, percent * magnitude / 100);
+}
+
+std::int64_t get_pickup_current(const ZoneSettings& settings) {
+  return std::int64_t{settings.pickup_milli_pu} * kCurrentUnitsPerPu / 1000;
 }
 
 /// False for the records that releases up to 0.6.0 logged, and for a source without instantaneous values.
@@ -72,29 +89,58 @@ class RecentDifferential {
     for (const TerminalRecord* record : records) {
       charging_bound += std::abs(record->currents.charging_bound * get_scale(record->currents));
     }
+    const std::int64_t threshold = kMinFlowingCurrent + kSustainedRmsPercent * charging_bound / 100;
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-      const auto [lowest, highest] = std::minmax(
-          {sum_samples(records, 0, phase, 0), sum_samples(records, 1, phase, 0), sum_samples(records, 2, phase, 0)});
-      const std::int64_t threshold = kMinFlowingCurrent + kSustainedRmsPercent * charging_bound / 100;
+      const auto get_value = [&](Instant instant) {
+        return InstantCurrents(records, instant, phase).get_differential();
+      };
+      const auto [lowest, highest] = std::minmax({get_value(0), get_value(1), get_value(2)});
       sustained_[phase] = lowest > threshold ? lowest : (highest < -threshold ? highest : 0);
     }
   }
 
   /// Returns the value nearest to zero of the last three ticks, or 0 unless they all flow with one sign.
   std::int64_t get_sustained(std::size_t phase) const { return sustained_[phase]; }
-  bool exceeds_saturation_error(std::size_t phase) const { return sustained_[phase] != 0 && get_sum(0, phase) != 0; }
+  /// Returns whether the differential is sustained, and now exceeds `current` and the error of saturation.
+  bool exceeds_current(std::size_t phase, std::int64_t current) const {
+    return sustained_[phase] != 0 && get_proven_current(0, phase) > current;
+  }
   bool is_strongly_sustained(std::size_t phase) const {
-    return exceeds_saturation_error(phase) &&
+    return exceeds_current(phase, 0) &&
            std::abs(sustained_[phase]) > compute_flow_threshold(records_, kMinSustainedPhasorPercent);
   }
   bool is_persistent(std::size_t phase) const {
     return is_strongly_sustained(phase) &&
-           std::abs(get_sum(kEarlierInstant, phase)) > compute_flow_threshold(records_, kMinPhasorPercent);
+           get_proven_current(kEarlierInstant, phase) > compute_flow_threshold(records_, kMinPhasorPercent);
+  }
+
+  /// Returns whether a fault behind an end may have driven a CT so far into saturation that get_proven_current() is
+  /// wrong. Such a CT can read the opposite sign, and the bound of a single core is only a share of the phasor.
+  bool may_be_deeply_saturated(std::size_t phase, ZoneRecords preceding_records) const {
+    const auto feeds_fault_behind = [phase](const TerminalRecord* end) {
+      return (end->get_reverse_fault_phases() >> phase & 1U) != 0;
+    };
+    const std::int64_t current = std::abs(InstantCurrents(records_, 0, phase).get_differential());
+    const bool has_single_core = count_two_core_ends(records_) < records_.size();
+    if (std::ranges::none_of(records_, feeds_fault_behind) || saturation_bounds_[phase] == 0 ||
+        (!has_single_core && current > saturation_bounds_[phase])) {
+      return false;
+    }
+    // A travelling wave can give a faulted line's end that direction too, but no through current.
+    std::int64_t through_current = 0;
+    for (Instant instant = 0; instant <= kEarlierInstant; ++instant) {
+      through_current = std::max({through_current, InstantCurrents(records_, instant, phase).get_through_current(),
+                                  InstantCurrents(preceding_records, instant, phase).get_through_current()});
+    }
+    return preceding_records.empty() || current < kMaxThroughGrowth * through_current;
   }
 
  private:
-  std::int64_t get_sum(Instant instant, std::size_t phase) const {
-    return sum_samples(records_, instant, phase, saturation_bounds_[phase]);
+  /// Returns the magnitude of the differential, or 0 if saturation can explain it.
+  std::int64_t get_proven_current(Instant instant, std::size_t phase) const {
+    const InstantCurrents currents(records_, instant, phase);
+    const std::int64_t current = std::abs(currents.get_differential());
+    return currents.is_fed_by_all() || current > saturation_bounds_[phase] ? current : 0;
   }
 
   ZoneRecords records_;
@@ -103,7 +149,8 @@ class RecentDifferential {
 };
 
 bool is_flowing(ZoneRecords records, std::size_t phase) {
-  return std::abs(sum_samples(records, 0, phase, 0)) > compute_flow_threshold(records, kMinPhasorPercent);
+  return std::abs(InstantCurrents(records, 0, phase).get_differential()) >
+         compute_flow_threshold(records, kMinPhasorPercent);
 }
 
 }  // namespace
@@ -120,13 +167,22 @@ bool has_differential_outlasted_pulse(const ZoneSettings& settings, ZoneRecords 
   };
   const RecentDifferential preceding(settings,
                                      follows_pulse(2 * kLatestTickCount - 1) ? later.preceding_records : ZoneRecords{});
+  // An end that has not picked up yet has no samples, although its current may have changed by twice the pickup. The
+  // samples of a gradual fault hold only its growth, so the limit is lower for a weak decision.
+  const std::int64_t least_current =
+      std::min(2 * get_pickup_current(settings), compute_flow_threshold(evidence, kMinSustainedPhasorPercent));
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    const bool is_large = differential.exceeds_current(phase, least_current);
     // A saturated CT reports only a small part of its current, but with one sign for longer than a line rings.
-    const bool has_long_run =
-        differential.get_sustained(phase) * preceding.get_sustained(phase) > 0 &&
-        (differential.exceeds_saturation_error(phase) || preceding.exceeds_saturation_error(phase));
-    const bool is_sustained = has_long_run || differential.is_strongly_sustained(phase);
-    if (differential.is_persistent(phase) || (follows_pulse(0) && is_sustained && is_flowing(evidence, phase))) {
+    const bool has_long_run = differential.get_sustained(phase) * preceding.get_sustained(phase) > 0 &&
+                              (is_large || preceding.exceeds_current(phase, least_current));
+    const bool is_sustained = has_long_run || (is_large && differential.is_strongly_sustained(phase));
+    const bool is_decided_phase =
+        is_flowing(evidence, phase) &&
+        compute_phasor_magnitude(evidence, phase) >= compute_flow_threshold(evidence, kMinSustainedPhasorPercent);
+    const bool has_lasted =
+        (is_large && differential.is_persistent(phase)) || (follows_pulse(0) && is_sustained && is_decided_phase);
+    if (has_lasted && !differential.may_be_deeply_saturated(phase, later.preceding_records)) {
       return true;
     }
   }

@@ -5,6 +5,9 @@
 
 namespace wabp {
 
+/// A through current can grow to this multiple of what a CT read before it saturated.
+inline constexpr int kMaxThroughGrowth = 5;
+
 /// Returns whether a branch's differential current has flowed with one sign for three ticks up to that of `records`,
 /// and also flowed 7 to 9 ticks earlier. No single pulse does both, and the error of a CT that an external fault has
 /// saturated counts at neither time. No record may be missing.

@@ -7,9 +7,9 @@
 namespace wabp {
 namespace {
 
-/// The records of this many ticks are sent without a command. They cover a zero crossing and a lost datagram.
-constexpr int kUnsolicitedTickCount = 6;
-constexpr std::uint32_t kUnsolicitedOnsetAges = ((1U << kUnsolicitedTickCount) - 1) << (kPersistenceTickCount - 1);
+/// Without a command, the records of 4 to 12 ticks after an onset are sent: those that precede the first persistent
+/// one, and enough later ones for a zero crossing and a lost datagram.
+constexpr std::uint32_t kUnsolicitedOnsetAges = (1U << 13U) - (1U << 4U);
 /// After a command, the records of this many earlier ticks are sent too. Each covers kLatestTickCount ticks.
 constexpr int kBacklogCount = 3;
 /// With such a change of the voltage, the fault is so near that the terminal sends whatever its direction is.

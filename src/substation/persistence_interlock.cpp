@@ -15,10 +15,8 @@ constexpr double kDeepVoltageChangePu = 0.3;
 /// differential of saturated CTs that all feed a fault.
 constexpr double kErrorRestraintRatio = 0.05;
 constexpr double kSaturatedRestraintRatio = 0.5;
-/// A through current whose reading has fallen under kCollapsedThroughRatio of its peak may have saturated a CT. The
-/// true current may since have grown to kMaxThroughGrowth times that peak.
+/// A through current whose reading has fallen under this share of its peak may have saturated a CT.
 constexpr double kCollapsedThroughRatio = 0.5;
-constexpr double kMaxThroughGrowth = 5;
 
 std::size_t get_history_slot(Tick tick) {
   return static_cast<std::size_t>(tick.time_since_epoch().count()) % kHistoryTickCount;
