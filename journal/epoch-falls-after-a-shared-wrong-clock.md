@@ -72,7 +72,8 @@ Let a command be issued at the reading t under a tenure that has ended, and let 
 The argument uses no stored state, so it covers lost, old and unsynced logs alike. A log that is read late only raises the lead, after which the tenure has a higher epoch again.
 
 So a stale command executes only if the network holds a datagram back during a restart of the area, and delivers it when the clocks repeat its time. docs/clocks.md assumes that it does not,
-and the model fails without that assumption. No protocol without stable storage needs less: to a new process, that datagram equals a fresh one. Even then, a substation that measures
+and the model fails without that assumption. To a new process, that datagram equals a fresh one. Commands that echo a random number of the receiving process would
+remove the assumption. That was not built: a substation that has just restarted would reject commands for a round trip, and only the model has shown the case. Even then, a substation that measures
 the zone runs the fault rule on its own present record.
 
 ## The checker
