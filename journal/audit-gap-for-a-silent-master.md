@@ -46,10 +46,23 @@ and returned cut from them closed its gap without the order. `UnsyncedTripTestIs
 |---|---|
 | Run the test only after the master's own sync | Not built: a master with a failed disk could then test nothing without its peer, and it does not cover blocks |
 | Close the gap once a majority of the witnesses is merged | The model failed: one witness of the storing majority may lose its disk |
-| **Once four of five witnesses are merged, and the orders are recovered (chosen)** | The model passes without the assumption, in 242,134 states. The first request of a new process is no long poll, so an idle witness answers too |
+| **Once four of five witnesses are merged (chosen)** | The model passes without the assumption, in 242,134 states. The first request of a new process is no long poll, so an idle witness answers too |
 
-While two witnesses are unreachable, a restarted master's gap therefore stays open. The recovery returns only the orders in force. So a confirmed block and its unblock can both be missing if
-their master's disk stalled throughout, its peer heard no node, and it then crashed.
+While two witnesses are unreachable, a restarted master's gap therefore stays open.
+
+**Settings.** Waiting for the recovery of the orders was not enough, as a review pointed out. It returns only the orders in force, so a confirmed block and its unblock could both be unsynced, and the block then missing.
+
+| Option | Result |
+|---|---|
+| Merge the settings of the substations' logs | Not built: the masters replay their logs, so this would be a second path for orders, past the quorum for those that they cannot verify |
+| Merge them as a new entry type that only the audit reads | Not built: it needs a signature check on the log thread and a new stored format, to list one superseded order |
+| Refuse an unblock until its block is synced | Not built: a failed disk would keep a zone blocked |
+| **Substations send their settings, and a master keeps its gap while it lacks one (chosen)** | `AuditRecovery`. Nothing is applied or stored, so a forged entry costs only a gap. It also waits for a third of the substations, plus one |
+
+`UnsyncedBlockThatWasLiftedIsAGap` tests it. Each order now costs one small batch from each substation to each master.
+
+**Rejections.** A client was told of a rejection before its entry was synced, so a crash could lose an order that had been answered. The answer to a correctly signed order now waits up to 0.1 s for the disk.
+Any answer that precedes the sync says so. Answers to strangers do not wait, because they would delay the operators' blocks.
 
 **Tests.** `OrderCoverageTest.Rejection*`, `RestartAfterARefill*`, `GapOfASilentMaster*`, `AlternatingRestarts*`, `QueryOfBothMasters*` and `RestoreOfBothMasters*`.
 `CutAndLaterLossOfOneMasterLeaveNoGap` asserted the rejected rule; its replacement bounds the gap at both ends.

@@ -54,7 +54,16 @@ synchronization. The boot ids are random, the boot clocks start at 0, and the wa
 The d after the gap are covered in A and an outage in B. An answer that is right in B for every d calls no time after any such reboot complete, in A too.
 
 The history therefore shows a gap at the outage in both runs, which in B is too short. A step that corrects the clocks in that boot lengthens it, whether or not a node runs.
-A correction by slewing, or during the next reboot, does not: the first equals a source that corrects a drift, and the second a longer second outage.
+A correction during the next reboot does not, because it equals a longer second outage.
+
+## After the review
+
+We had claimed that a correction by slewing equals a source that corrects a drift. It does not: `CLOCK_MONOTONIC_RAW` is not slewed. A master now counts each 0.1 s that is slewed at over 400 ppm as a step.
+The rate lies well above a crystal's error, which would otherwise lengthen every gap for ever, and under the 500 ppm of ntpd. Logging the raw clock instead would also show a slew while no master runs,
+but its drift would start a new series of entries every few minutes. Such a slew, at the documented 1,000 ppm, is at most 0.1% of that second outage.
+
+The earliest boot was trusted without a synchronized kernel, although a reset battery clock can sort a later boot first, and an earlier release's entries can precede it. It is now trusted only if no host was ever
+synchronized, and it did not boot after such entries. That remains for installations without a time daemon.
 
 ## Tests
 

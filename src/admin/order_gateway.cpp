@@ -13,6 +13,7 @@ namespace wabp {
 namespace {
 
 constexpr Duration kResultTimeout = 1s;
+constexpr Duration kRejectionSyncTimeout = 100ms;
 constexpr Duration kResultPollInterval = 500us;
 
 std::string_view describe_cause(OrderResult result) {
@@ -68,7 +69,8 @@ HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
   if (submission.result != OrderResult::accepted) {
     response = make_error_response(
         submission.result == OrderResult::unknown_operator ? HttpStatus::forbidden : HttpStatus::conflict,
-        fmt::format("{}: {}", get_name(submission.result), describe_cause(submission.result)));
+        fmt::format("{}: {}{}", get_name(submission.result), describe_cause(submission.result),
+                    wait_until_synced(submission) ? "" : " (this rejection is not yet in the audit)"));
   } else if (has_inhibition) {
     response.delay = acceptance_delay_;
   }
@@ -84,10 +86,25 @@ void OrderGateway::process_events(Timestamp now) {
     submission.is_logged =
         submission.result == OrderResult::accepted ||
         limiter_.add_rejection({master_, now, submission.client_host, submission.signed_order, submission.result});
+    if (submission.is_logged && submission.result != OrderResult::accepted) {
+      awaited_count_ = submission.entry_count = log_.get_status().appended_count;
+    }
     results_.push(submission);
   });
   limiter_.log_deferred_rejections(now);
-  limiter_deadline_ = limiter_.get_next_deadline();
+  next_deadline_ = limiter_.get_next_deadline();
+  if (synced_count_ < awaited_count_) {
+    synced_count_ = log_.get_status().synced_count;
+    next_deadline_ = std::min(next_deadline_, now + kResultPollInterval);
+  }
+}
+
+bool OrderGateway::wait_until_synced(const Submission& submission) const {
+  const Duration timeout = submission.is_logged && submission.has_valid_signature ? kRejectionSyncTimeout : Duration{};
+  for (Duration waited{}; synced_count_ < submission.entry_count && waited < timeout; waited += kResultPollInterval) {
+    std::this_thread::sleep_for(kResultPollInterval);
+  }
+  return submission.is_logged && synced_count_ >= submission.entry_count;
 }
 
 std::vector<OrderGateway::Submission> OrderGateway::submit_and_wait(const std::vector<Submission>& requests) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
 
 #include "admin/http_message.hpp"
@@ -27,6 +28,7 @@ class OrderGateway final : public Pollable {
         operators_(config.area.operators),
         acceptance_delay_(get_acceptance_delay(config.area.timing)),
         submit_order_(std::move(submit_order)),
+        log_(log),
         limiter_(log, std::move(copy_rejection)) {}
   ~OrderGateway() override { limiter_.log_deferred_rejections(kNever); }
 
@@ -35,9 +37,7 @@ class OrderGateway final : public Pollable {
   HttpResponse handle_request(const HttpRequest& request);
 
   int get_descriptor() const override { return -1; }
-  Timestamp get_next_deadline() const override {
-    return requests_.read_available() > 0 ? Timestamp{} : limiter_deadline_;
-  }
+  Timestamp get_next_deadline() const override { return requests_.read_available() > 0 ? Timestamp{} : next_deadline_; }
   void process_events(Timestamp now) override;
 
  private:
@@ -49,16 +49,25 @@ class OrderGateway final : public Pollable {
     OrderResult result = OrderResult::unknown_operator;
     Timestamp time;
     bool is_logged = false;
+    /// LogStatus::appended_count after its entry.
+    std::uint64_t entry_count = 0;
   };
 
+  /// Returns whether the rejection of `submission` is on disk. It waits for that only if the signature is valid, so
+  /// that no stranger can delay an operator's order.
+  bool wait_until_synced(const Submission& submission) const;
   std::vector<Submission> submit_and_wait(const std::vector<Submission>& requests);
 
   NodeId master_;
   std::vector<OperatorConfig> operators_;
   Duration acceptance_delay_;
   SubmitFunction submit_order_;
+  const LogService& log_;
   RejectionLimiter limiter_;
-  Timestamp limiter_deadline_ = kNever;
+  /// LogStatus::synced_count, which the decision thread polls until it reaches `awaited_count_`.
+  std::atomic<std::uint64_t> synced_count_ = 0;
+  std::uint64_t awaited_count_ = 0;
+  Timestamp next_deadline_ = kNever;
   boost::lockfree::spsc_queue<Submission, boost::lockfree::capacity<kMaxRequestOrderCount>> requests_;
   boost::lockfree::spsc_queue<Submission, boost::lockfree::capacity<4 * kMaxRequestOrderCount>> results_;
 };

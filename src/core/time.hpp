@@ -37,6 +37,8 @@ struct ClockReading {
   std::uint32_t boot_id = 0;
   /// CLOCK_BOOTTIME minus `monotonic`.
   Duration boot_offset{};
+  /// CLOCK_MONOTONIC minus CLOCK_MONOTONIC_RAW, as last read: what the time daemon has slewed since the boot.
+  Duration slew_offset{};
 
   /// Returns when the host booted, by this clock. Within one boot, only a step changes it.
   Timestamp get_boot_time() const { return time - monotonic - boot_offset; }

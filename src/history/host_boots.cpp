@@ -12,6 +12,7 @@ HostBoots::HostBoots(std::span<const CoverageEntry> entries) {
     const std::optional<Tick> boot_time = find_member_start(entry, kHostBootTimeId);
     const std::optional<Tick> process_start = find_member_start(entry, kMasterServiceId);
     if (!boot_id || !boot_time || !process_start) {
+      undated_until_ = process_start ? std::max(undated_until_, entry.until) : undated_until_;
       continue;
     }
     ClockSegment& segment = boot_segments[{entry.reporter, *boot_id}]
@@ -108,15 +109,20 @@ bool HostBoots::overlaps_other_boot(const Boot& boot) const {
   });
 }
 
+bool HostBoots::is_first_boot_trusted() const {
+  return std::ranges::count(boots_, Tick::max(), &Boot::synchronized_from) == std::ssize(boots_) &&
+         (undated_until_ == Tick{} || boots_.front().segments.front().boot_time < undated_until_);
+}
+
 NodeGaps HostBoots::find_unverified_times() const {
   TickSet verified_ticks;
   TickSet unverified_ticks;
   for (const Boot& boot : boots_) {
     const auto [from, until] = boot.get_ticks();
-    // The first boot follows no outage, and a clock that agrees with a verified one is verified.
-    const bool is_verified =
-        (&boot == &boots_.front() || boost::icl::contains(verified_ticks, from.time_since_epoch().count())) &&
-        !overlaps_other_boot(boot);
+    // A clock that agrees with a verified one is verified.
+    const bool is_verified = ((&boot == &boots_.front() && is_first_boot_trusted()) ||
+                              boost::icl::contains(verified_ticks, from.time_since_epoch().count())) &&
+                             !overlaps_other_boot(boot);
     const Tick verified_from = is_verified ? from : boot.synchronized_from;
     verified_ticks += make_interval(verified_from, until);
     unverified_ticks += make_interval(from, std::min(verified_from, std::max(from + 1ms, until)));

@@ -48,10 +48,15 @@ class HostBoots {
 
   /// Returns whether `boot` has ticks in common with another boot of its host, which shows a wrong clock.
   bool overlaps_other_boot(const Boot& boot) const;
+  /// Returns whether the earliest boot counts without a synchronized kernel: no host ever had one, and that boot
+  /// follows no outage of an earlier release.
+  bool is_first_boot_trusted() const;
   NodeGaps assign_to_members(const std::vector<TickInterval>& intervals) const;
 
   /// Sorted by start.
   std::vector<Boot> boots_;
+  /// The end of the masters' entries without kHostBootId.
+  Tick undated_until_;
   /// Every substation that an entry names, and kMasterServiceId.
   std::set<NodeId> members_{kMasterServiceId};
 };

@@ -44,7 +44,7 @@ void CoverageRecorder::add_interval(Link& link, TickInterval added) const {
 }
 
 void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick,
-                                bool is_clock_good, bool has_recovered_orders, const MasterAuthority& authority) {
+                                bool is_clock_good, const MasterAuthority& authority) {
   if (clock.monotonic < next_update_monotonic_) {
     return;
   }
@@ -58,14 +58,13 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
     intact_from_ = to_tick(clock.time);
   }
   service_from_ = service_from_.value_or(to_tick(clock.time));
+  forward_steps_.on_reading(clock);
   if (!synchronized_from_ && clock.max_error <= kGapAccuracy) {
     synchronized_from_ = to_tick(clock.time);
   }
   update_followed_interval(clock,
                            is_clock_good && log_status.is_history_complete && !authority.is_cut_from_peer(clock.time));
-  // The earlier process may have crashed before it synced a confirmed order, which the recovery logs again.
-  update_own_orders_start(has_recovered_orders ? log_status.previous_coverage_end : Tick::max(), has_lost_entries,
-                          is_clock_good ? to_tick(clock.time) : Tick::max());
+  update_own_orders_start(log_status, has_lost_entries, is_clock_good ? to_tick(clock.time) : Tick::max());
   for (std::size_t index = 0; index < links_.size(); ++index) {
     // The first checkpoint after a substation's start gives its direction elements their reference.
     const TickInterval run = substation_links_.get_frame_run(index);
@@ -103,9 +102,9 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   }
 }
 
-void CoverageRecorder::update_own_orders_start(Tick previous_coverage_end, bool has_lost_entries, Tick trusted_tick) {
+void CoverageRecorder::update_own_orders_start(const LogStatus& log_status, bool has_lost_entries, Tick trusted_tick) {
   if (log_loss_count_ == 0) {
-    own_orders_from_ = std::min(*service_from_, previous_coverage_end);
+    own_orders_from_ = std::min(*service_from_, log_status.previous_coverage_end);
   } else if (has_lost_entries || own_orders_from_ == Tick::max()) {
     own_orders_from_ = trusted_tick;
   }

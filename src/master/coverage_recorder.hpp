@@ -19,7 +19,7 @@ class CoverageRecorder {
   }
   /// Every window that starts before `reported_until` has been appended to the log, if it is to be reported.
   void on_timer(const ClockReading& clock, Tick reported_until, Tick last_disturbance_tick, bool is_clock_good,
-                bool has_recovered_orders, const MasterAuthority& authority);
+                const MasterAuthority& authority);
   void on_clock_step(const ClockMonitor& clock_monitor);
   /// Logs the settled intervals now, instead of with the next periodic entry.
   void flush_intervals();
@@ -55,7 +55,7 @@ class CoverageRecorder {
   };
 
   void add_interval(Link& link, TickInterval added) const;
-  void update_own_orders_start(Tick previous_coverage_end, bool has_lost_entries, Tick trusted_tick);
+  void update_own_orders_start(const LogStatus& log_status, bool has_lost_entries, Tick trusted_tick);
   void update_followed_interval(const ClockReading& clock, bool can_follow_peer);
   Tick get_followed_start() const { return followed_ ? followed_->ticks.from : Tick::max(); }
   /// Returns the start of the interval of `link` that reaches `settled_until_`.

@@ -250,7 +250,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   dispatcher_.on_timer(now_, drained_until);
   process_refusals(drained_until);
   coverage_.on_timer(clock, reported_until_, engine_.get_last_disturbance_tick(),
-                     clock_monitor_.is_approximately_right(), orders_.has_recovered(), authority_);
+                     clock_monitor_.is_approximately_right(), authority_);
   send_heartbeats();
   trace_recorder_.on_timer(drained_until);
   process_log();

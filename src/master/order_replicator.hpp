@@ -28,7 +28,6 @@ class OrderReplicator final : private MessageSender {
   const OrderTable& get_table() const { return replica_.table; }
   /// Returns whether the table is known to hold every confirmed order that concerns `substation`.
   bool knows_orders_of(NodeId substation) const;
-  bool has_recovered() const { return replica_.has_recovered; }
   bool has_peer_recovered() const { return get_peer_link().get_state().has_recovered; }
   /// True while the master reads its log, or is receiving orders that it has yet to recover.
   bool is_catching_up(Timestamp now) const;

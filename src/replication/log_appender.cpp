@@ -17,16 +17,20 @@ std::uint64_t compute_decision_hash(Decision decision) {
 
 }  // namespace
 
-const LogEntry* LogAppender::append_entry(ByteSpan entry_bytes) {
+bool LogAppender::lacks_entry(ByteSpan entry_bytes) {
   if (!decode_entry(entry_bytes, entry_)) {
+    return false;
+  }
+  entry_hash_ = compute_log_hash(entry_bytes);
+  return std::ranges::count(index_.find_rows(get_index_key(entry_)), entry_hash_, &IndexRow::entry_hash) == 0;
+}
+
+const LogEntry* LogAppender::append_entry(ByteSpan entry_bytes) {
+  if (!lacks_entry(entry_bytes)) {
     return nullptr;
   }
-  LogRecord record{
-      .key = get_index_key(entry_), .entry_hash = compute_log_hash(entry_bytes), .entry_bytes = entry_bytes};
+  LogRecord record{.key = get_index_key(entry_), .entry_hash = entry_hash_, .entry_bytes = entry_bytes};
   std::vector<IndexRow>& rows = index_.find_rows(record.key);
-  if (std::any_of(rows.begin(), rows.end(), [&](const IndexRow& row) { return row.entry_hash == record.entry_hash; })) {
-    return nullptr;
-  }
   if (const Decision* decision = get_decision(entry_)) {
     record.decision_hash = compute_decision_hash(*decision);
     count_decision(record.decision_hash, rows);

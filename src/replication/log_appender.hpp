@@ -19,6 +19,8 @@ class LogAppender {
       append_entry(entry_bytes);
     }
   }
+  /// Returns whether `entry_bytes` are a valid entry that the log does not hold.
+  bool lacks_entry(ByteSpan entry_bytes);
 
  private:
   void count_decision(std::uint64_t decision_hash, const std::vector<IndexRow>& rows);
@@ -26,6 +28,7 @@ class LogAppender {
   LogStore& store_;
   LogState& state_;
   LogEntry entry_;
+  std::uint64_t entry_hash_ = 0;
   IndexCache index_{store_};
 };
 

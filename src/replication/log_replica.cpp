@@ -13,6 +13,11 @@ constexpr Duration kBacklogDeferral = 2s;
 constexpr Duration kReplayRetryInterval = 1ms;
 constexpr int kMaxMessagesPerStep = 4096;
 
+bool is_setting_entry(ByteSpan entry_bytes) {
+  return entry_bytes.front() == OrderEntry::kTypeCode &&
+         is_setting(Decoder(entry_bytes.subspan(1)).read_value<OrderEntry>().signed_order.order.action);
+}
+
 }  // namespace
 
 LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel, Incarnation incarnation)
@@ -83,7 +88,7 @@ void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
       LogAppender(store_, state_).append_entry(encode_entry(part));
     }
   }
-  append_entries(local_entries);
+  append_entries(local_entries, /*is_from_substation=*/false);
   record_coverage_end(local_entries);
   for (const auto& [source, batch] : received_batches_) {
     merge_batch(source, batch);
@@ -165,11 +170,18 @@ void LogReplica::send_due_confirmation(NodeId peer, Timestamp now) {
   }
 }
 
-void LogReplica::append_entries(const EntryList& entries) {
+void LogReplica::append_entries(const EntryList& entries, bool is_from_substation) {
   LogAppender appender(store_, state_);
   entries.for_each_entry([&](ByteSpan entry_bytes) {
-    if (const LogEntry* entry = appender.append_entry(entry_bytes)) {
+    if (is_from_substation && is_setting_entry(entry_bytes)) {
+      if (appender.lacks_entry(entry_bytes)) {
+        audit_recovery_.on_missing_order(compute_log_hash(entry_bytes));
+      }
+    } else if (const LogEntry* entry = appender.append_entry(entry_bytes)) {
       on_entry_appended(*entry);
+      if (audit_recovery_.has_missing_order()) {
+        audit_recovery_.on_entry_appended(compute_log_hash(entry_bytes));
+      }
     }
   });
 }
@@ -204,15 +216,15 @@ void LogReplica::on_entry_appended(const LogEntry& entry) {
 
 void LogReplica::merge_batch(NodeId source, const LogBatch& batch) {
   const LogPosition start = state_.end;
-  append_entries(batch.entries);
+  append_entries(batch.entries, source != role_.peer_master);
   state_.merged_positions[source] = batch.header.end;
   if (source == role_.peer_master) {
     const Incarnation incarnation = batch.header.source_incarnation;
     state_.is_history_complete &= std::exchange(merged_incarnation_, incarnation) == incarnation;
     state_.is_history_complete |= batch.header.is_last;
     senders_.at(source).exclude_records(batch.header.source_incarnation, start, state_.end);
-  } else if (batch.header.is_last && std::ranges::count(role_.witnesses, source) > 0) {
-    merged_witnesses_.insert(source);
+  } else if (batch.header.is_last) {
+    audit_recovery_.on_log_end(source);
   }
 }
 

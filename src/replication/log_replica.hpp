@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
+#include "replication/audit_recovery.hpp"
 #include "replication/batch_receiver.hpp"
 #include "replication/batch_sender.hpp"
 #include "replication/log_appender.hpp"
@@ -36,11 +36,7 @@ class LogReplica {
   const LogState& get_state() const { return state_; }
   /// True once the log has been verified and has merged the peer's.
   bool is_history_complete() const { return state_.is_history_complete && scrubber_.is_log_verified(); }
-  /// True once so many of LogRole::witnesses have been merged to their ends that any majority includes two of them. One
-  /// may have lost its disk.
-  bool has_merged_witnesses() const {
-    return merged_witnesses_.size() >= std::min(role_.witnesses.size(), (role_.witnesses.size() + 1) / 2 + 1);
-  }
+  bool has_recovered_audit() const { return audit_recovery_.is_complete(); }
   bool is_replay_queued() const { return replay_sequences_.empty(); }
   Timestamp get_next_deadline(Timestamp now) const;
 
@@ -50,7 +46,7 @@ class LogReplica {
   void on_message(NodeId sender, const LogSolicitation& solicitation, Timestamp now);
   void on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp now);
   void send_due_confirmation(NodeId peer, Timestamp now);
-  void append_entries(const EntryList& entries);
+  void append_entries(const EntryList& entries, bool is_from_substation);
   void record_coverage_end(const EntryList& local_entries);
   void on_entry_appended(const LogEntry& entry);
   void merge_batch(NodeId source, const LogBatch& batch);
@@ -74,7 +70,7 @@ class LogReplica {
   /// The peer's incarnation in its latest confirmation, and in its latest batch.
   std::optional<Incarnation> peer_incarnation_;
   std::optional<Incarnation> merged_incarnation_;
-  std::set<NodeId> merged_witnesses_;
+  AuditRecovery audit_recovery_{role_};
   LogPosition confirmed_position_;
   Timestamp next_confirmation_at_;
   /// Sequences that await replay; 0 marks the end of the initial ones.

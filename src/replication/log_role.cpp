@@ -13,7 +13,7 @@ constexpr std::size_t kMebibyte = 1024 * kKibibyte;
 constexpr TransferLimits kMasterLimits{.batch_size = 4 * kMebibyte, .max_retry_interval = 100ms};
 constexpr TransferLimits kSubstationLimits{.batch_size = 16 * kKibibyte, .max_retry_interval = 400ms};
 
-/// Selects the refusals, coverage, epochs, copied audit entries and commands, except duplicates, that concern `area`.
+/// Selects the refusals, coverage, epochs, orders, rejections and commands, except duplicates, that concern `area`.
 /// The area of a removed zone is unknown, so its refusals go to every area: no copy may hold the coverage without them.
 std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationConfig& config,
                                                              const AreaConfig& area_config) {
@@ -39,7 +39,7 @@ std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationCon
       return std::ranges::count(masters, rejection->master) > 0;
     }
     if (const auto* order = std::get_if<OrderEntry>(&entry)) {
-      return order->signed_order.order.area == area && !is_setting(order->signed_order.order.action);
+      return order->signed_order.order.area == area;
     }
     const auto* refusal = std::get_if<RefusalEntry>(&entry);
     return refusal != nullptr && !foreign_zones.contains(refusal->refusal.window.zone);
@@ -73,6 +73,7 @@ LogRole make_log_role(const MasterConfig& config, LogCatalog catalog) {
                .message_queue_capacity = 2 * kMebibyte,
                .catalog = std::move(catalog)};
   role.master = config.id;
+  role.substations.assign(config.area.substations.begin(), config.area.substations.end());
   role.witnesses.assign(config.area.witnesses.begin(), config.area.witnesses.end());
   for (const ZoneConfig& zone : config.zones) {
     role.zone_targets[zone.id] = get_substations(zone.breakers);

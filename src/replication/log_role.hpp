@@ -42,7 +42,8 @@ struct LogRole {
   std::vector<AreaId> areas;
   std::vector<LogSource> sources;
   std::vector<LogSubscriber> subscribers;
-  /// In a master, the sources that store its audit entries while it does not reach its peer.
+  /// In a master, the area's own substations and its witnesses; see AuditRecovery.
+  std::vector<NodeId> substations;
   std::vector<NodeId> witnesses;
   /// In a master, the substations that each zone's decisions command.
   std::map<ZoneId, SubstationSet> zone_targets;

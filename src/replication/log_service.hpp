@@ -27,8 +27,8 @@ struct LogStatus {
   /// How often the log was found damaged, or without entries that it had synced. Only on_timer() changes it.
   std::uint64_t corruption_count = 0;
   /// The end of the last coverage entry that an earlier process of this master appended to this log. Tick::max() for a
-  /// new or salvaged log, for a copy of the peer's, and until the log has merged most witnesses' logs, which may
-  /// hold audit entries that the earlier process never synced.
+  /// new or salvaged log, for a copy of the peer's, and until the log has the audit entries that
+  /// the earlier process stored only at substations.
   Tick previous_coverage_end = Tick::max();
 
   /// Changes whenever the log may have lost an entry that was passed to append_entry().

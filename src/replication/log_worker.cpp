@@ -71,7 +71,7 @@ Timestamp LogWorker::advance_replica(Timestamp now) {
       read_only_replay_.reset();
     }
     channel_.is_history_complete = replica_->is_history_complete();
-    if (replica_->has_merged_witnesses()) {
+    if (replica_->has_recovered_audit()) {
       channel_.previous_coverage_end = previous_coverage_end_;
     }
     if (!has_local_entries() && !replica_->has_uncommitted_changes()) {

@@ -27,6 +27,16 @@ Duration read_posix_clock(clockid_t clock) {
   return from_timespec(time);
 }
 
+Duration read_offset_from_monotonic(clockid_t clock) {
+  while (true) {
+    const Duration before = read_monotonic_time();
+    const Duration offset = read_posix_clock(clock) - before;
+    if (read_monotonic_time() - before <= 1ms) {
+      return offset;
+    }
+  }
+}
+
 }  // namespace
 
 Duration from_timespec(const timespec& time) { return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec}; }
@@ -67,15 +77,7 @@ std::optional<Duration> read_max_clock_error() {
                                             : std::optional<Duration>(std::chrono::microseconds{state.maxerror});
 }
 
-Duration read_boot_offset() {
-  while (true) {
-    const Duration before = read_monotonic_time();
-    const Duration offset = read_posix_clock(CLOCK_BOOTTIME) - before;
-    if (read_monotonic_time() - before <= 1ms) {
-      return offset;
-    }
-  }
-}
+Duration read_boot_offset() { return read_offset_from_monotonic(CLOCK_BOOTTIME); }
 
 std::uint32_t read_boot_id() {
   std::uint32_t boot_id = 0;
@@ -95,6 +97,7 @@ ClockReading SystemClock::read_clock() {
   if (reading.monotonic >= next_check_) {
     next_check_ = reading.monotonic + kSynchronizationCheckInterval;
     boot_offset_ = read_boot_offset();
+    slew_offset_ = -read_offset_from_monotonic(CLOCK_MONOTONIC_RAW);
     max_error_ = read_max_clock_error();
     was_ever_synchronized_ |= max_error_.has_value();
   }
@@ -108,6 +111,7 @@ ClockReading SystemClock::read_clock() {
   reading.max_error = max_error_.value_or(Duration::max());
   reading.boot_id = boot_id_;
   reading.boot_offset = boot_offset_;
+  reading.slew_offset = slew_offset_;
   return reading;
 }
 

@@ -48,6 +48,7 @@ class SystemClock {
   std::optional<Duration> max_error_;
   std::uint32_t boot_id_ = read_boot_id();
   Duration boot_offset_{};
+  Duration slew_offset_{};
 };
 
 }  // namespace wabp

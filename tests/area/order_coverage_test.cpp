@@ -334,6 +334,28 @@ TEST_F(OrderCoverageTest, UnsyncedTripTestIsAGapUntilTheWitnessesLogsAreMerged) 
   EXPECT_EQ(read_entries<OrderEntry>(standby).size(), 1);
 }
 
+TEST_F(OrderCoverageTest, UnsyncedBlockThatWasLiftedIsAGap) {
+  isolate_holder();
+  for (const PlanNode& node : plan.nodes) {
+    extra_delays[{node.id, holder}] = 1h;
+  }
+  run_for(1s);
+  get_host(standby).disk.set_stalled(true);
+  run_for(1s);
+  ordered_at = now;
+  for (const OrderAction action : {OrderAction::block, OrderAction::unblock}) {
+    ASSERT_EQ(submit_order(standby, {.action = action}), OrderResult::accepted);
+    run_for(500ms);
+  }
+  kill_node(standby);
+  get_host(standby).disk.set_stalled(false);
+  start_node(standby);
+  extra_delays.clear();
+  run_for(2s);
+  expect_gap_around_order();
+  EXPECT_EQ(read_entries<OrderEntry>(standby).size(), 1);
+}
+
 TEST_F(OrderCoverageTest, TripTestWaitsUntilAMajorityOfTheWitnessesHasSyncedItsOrder) {
   set_peer_delay(1h);
   const auto majority = std::span(area.witnesses).first(area.witnesses.size() / 2 + 1);

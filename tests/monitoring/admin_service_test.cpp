@@ -48,7 +48,7 @@ class AdminService : public LoggedArea {
     };
     const auto pollables = start_admin_service(config, log, fill_status, [this](const SignedOrder&) {
       ++order_count;
-      return OrderResult::accepted;
+      return order_result;
     });
     event_loops.emplace_back([this, pollables](const std::stop_token& stop_token) {
       for (; !stop_token.stop_requested(); std::this_thread::sleep_for(5ms)) {
@@ -70,6 +70,7 @@ class AdminService : public LoggedArea {
   std::atomic<bool> is_paused = false;
   std::atomic<bool> has_taken_over = false;
   std::atomic<int> order_count = 0;
+  OrderResult order_result = OrderResult::accepted;
   std::vector<std::jthread> event_loops;
 };
 
@@ -253,6 +254,18 @@ TEST_F(AdminService, BlockNeedsAKnownKeyAndTheSubstationsConfirmation) {
   start_master(standby, status);
   EXPECT_TRUE(execute_order(clients, order, key, 60s).is_confirmed);
   EXPECT_EQ(order_count, 3);
+}
+
+TEST_F(AdminService, RejectionSaysWhetherTheAuditHoldsIt) {
+  const OperatorKey key = generate_operator_key("ada");
+  primary.master.area.operators = {make_operator_config(key)};
+  order_result = OrderResult::superseded;
+  start_master(primary, make_status(true));
+  const OperatorOrder order{.issued_at = std::chrono::system_clock::now()};
+  EXPECT_THAT(execute_order(make_clients(), order, key, 0s).text, HasSubstr("not yet in the audit"));
+  log.is_syncing = true;
+  EXPECT_THAT(execute_order(make_clients(), order, key, 0s).text,
+              testing::AllOf(HasSubstr("superseded"), testing::Not(HasSubstr("not yet in the audit"))));
 }
 
 TEST_F(AdminService, BlockThatAwaitsItsAcceptanceDelaysNoStatusAndNoOtherOrder) {

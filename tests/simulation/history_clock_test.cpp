@@ -169,15 +169,19 @@ TEST_F(HistoryClock, CorrectionAfterARebootKeepsTheGap) {
   EXPECT_EQ(measure_gaps(7100ms, 8500ms), 0);
 }
 
+// With the step at 2,601 ms, the kernels report that the wrong clocks are synchronized.
 TEST_F(HistoryClock, SlewedCorrectionAfterARebootKeepsTheGap) {
-  std::string events = format_area_step(2500, -400, 20'000) + format_area_outage(2000, 2600, "host");
-  for (const char* target : {"masters", "substations"}) {
-    events += fmt::format(
-        "{{at_ms = 3500, action = 'clock_drift', target = '{}', drift_ppm = 80000, duration_ms = 5000}},", target);
+  for (const int step_at_ms : {2500, 2601}) {
+    SCOPED_TRACE(step_at_ms);
+    std::string events = format_area_step(step_at_ms, -400, 20'000) + format_area_outage(2000, 2600, "host");
+    for (const char* target : {"masters", "substations"}) {
+      events += fmt::format(
+          "{{at_ms = 3500, action = 'clock_drift', target = '{}', drift_ppm = 80000, duration_ms = 5000}},", target);
+    }
+    simulate_events(11000, events);
+    EXPECT_EQ(measure_gaps(2s, 2600ms), 600);
+    EXPECT_EQ(measure_gaps(8600ms, 9500ms), 0);
   }
-  simulate_events(11000, events);
-  EXPECT_EQ(measure_gaps(2s, 2600ms), 600);
-  EXPECT_EQ(measure_gaps(8600ms, 9500ms), 0);
 }
 
 // The step follows the boot at once, so the kernels report that the wrong clocks are synchronized.

@@ -222,7 +222,8 @@ ClockReading SimulatedNode::read_clock_at(Timestamp true_time) const {
           .monotonic = time.time_since_epoch() - clock_error_.step_sum,
           .max_error = is_synchronized_ ? Duration{} : Duration::max(),
           .boot_id = boot_id_,
-          .boot_offset = -booted_at_.value_or(true_time).time_since_epoch()};
+          .boot_offset = -booted_at_.value_or(true_time).time_since_epoch(),
+          .slew_offset = time - true_time - clock_error_.step_sum};
 }
 
 Timestamp SimulatedNode::deliver_datagrams() {

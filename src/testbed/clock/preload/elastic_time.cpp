@@ -58,6 +58,7 @@ std::optional<Duration> find_clock_offset(clockid_t clock) {
   }
   switch (clock) {
     case CLOCK_MONOTONIC:
+    case CLOCK_MONOTONIC_RAW:
       return Duration{};
     case CLOCK_REALTIME:
       return page->utc_offset;
