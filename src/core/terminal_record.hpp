@@ -216,6 +216,11 @@ struct EndState {
   /// opposite one.
   bool omits_far_breakers = false;
   bool omits_opposite_far_breakers = false;
+  /// The end's disconnectors read closed, but no current has recently passed them.
+  bool is_unproven = false;
+  /// The end takes part in the present disturbance: the sum of its currents has changed, or its element is the only
+  /// source of its voltage.
+  bool is_coupled = false;
 
   bool operator==(const EndState&) const = default;
 };

@@ -5,7 +5,6 @@
 #include "core/phasor_math.hpp"
 #include "core/terminal_ratings.hpp"
 #include "measurement/bus_sample.hpp"
-#include "measurement/record_encoding.hpp"
 #include "measurement/two_cores/ct_monitor.hpp"
 
 namespace wabp {
@@ -13,26 +12,43 @@ namespace {
 
 /// The errors of two class 5P CTs, and a clock error of 0.2 ms between their merging units.
 constexpr double kEndSumErrorRatio = 0.15;
+/// The CTs' errors alone. A larger share would hide the infeed of a line beside its bay's through current.
+constexpr double kInfeedErrorRatio = 0.05;
+constexpr double kShuntMargin = 1.2;
 
-/// Returns whether the currents of `terminals` sum to zero, with the other core of at most one CT.
-bool is_end_balanced(std::span<const std::size_t> terminals, double noise_pu, std::span<const TerminalRecord> records) {
-  ThreePhase sum{};
-  double largest_pu = 0;
-  for (const std::size_t index : terminals) {
-    const ThreePhase current = decode_currents(records[index].currents);
-    sum = add_phasors(sum, current);
-    largest_pu = std::max(largest_pu, get_max_magnitude(current));
+/// Returns whether some choice of cores makes the sum of `currents` less than `tolerance_pu` plus `error_ratio` of the
+/// largest.
+bool sums_to_zero(std::span<const std::array<ThreePhase, 2>> currents, double tolerance_pu, double error_ratio) {
+  for (unsigned choice = 0; choice < 1U << currents.size(); ++choice) {
+    ThreePhase sum{};
+    double largest_pu = 0;
+    for (std::size_t index = 0; index < currents.size(); ++index) {
+      const ThreePhase& current = currents[index][choice >> index & 1U];
+      sum = add_phasors(sum, current);
+      largest_pu = std::max(largest_pu, get_max_magnitude(current));
+    }
+    if (get_max_magnitude(sum) < tolerance_pu + error_ratio * largest_pu) {
+      return true;
+    }
   }
-  const double tolerance_pu = noise_pu + kEndSumErrorRatio * largest_pu;
-  return get_max_magnitude(sum) < tolerance_pu || std::ranges::any_of(terminals, [&](std::size_t index) {
-           const TerminalRecord& record = records[index];
-           if (!record.cores || !record.cores->other_currents) {
-             return false;
-           }
-           const ThreePhase change =
-               subtract_phasors(decode_currents(*record.cores->other_currents), decode_currents(record.currents));
-           return get_max_magnitude(add_phasors(sum, change)) < tolerance_pu;
-         });
+  return false;
+}
+
+std::vector<std::size_t> find_level_terminals(const SubstationConfig& config, double base_kv) {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < config.terminals.size(); ++index) {
+    if (get_base_kv(config, config.terminals[index]) == base_kv) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+/// A core without a valid reading takes the other's.
+std::array<ThreePhase, 2> read_cores(const TerminalMeasurement& reading) {
+  const ThreePhase& second =
+      reading.second_core && reading.second_core->is_valid ? reading.second_core->current : reading.current;
+  return {reading.is_valid ? reading.current : second, second};
 }
 
 }  // namespace
@@ -45,43 +61,81 @@ EndMonitor::EndMonitor(const SubstationConfig& config) : terminals_(config.termi
       for (const TerminalId id : zone_end.terminals) {
         if (const std::size_t index = find_terminal_index(config, id); index < terminals_.size()) {
           const TerminalConfig& terminal = config.terminals[index];
+          const auto bus = std::ranges::find(config.buses, terminal.bus, &BusConfig::id);
           end.terminals.push_back(index);
-          end.noise_pu += derive_thresholds_pu(terminal, get_base_kv(config, terminal)).pickup;
+          end.buses.push_back(bus - config.buses.begin());
+          end.has_disconnector |= terminal.disconnectors.has_value();
+          end.noise_pu += derive_thresholds_pu(terminal, bus->base_kv).pickup;
+          end.shunt_pu += kShuntMargin * static_cast<double>(zone.get_ends().size()) *
+                          (std::abs(terminal.charging_susceptance_pu) +
+                           get_unknown_charging_pu(terminal, bus->base_kv) + terminal.reactor_pu.value_or(0));
           terminals_[index].end_index = ends_.size();
         }
       }
       if (!end.terminals.empty()) {
+        end.level_terminals = find_level_terminals(config, config.buses[end.buses.front()].base_kv);
         ends_.push_back(std::move(end));
       }
     }
   }
+  histories_.resize(ends_.size());
 }
 
 void EndMonitor::reset_state() {
-  for (End& end : ends_) {
-    end.is_isolated = false;
-    end.disagreement_count = 0;
-  }
+  std::ranges::fill(histories_, History{});
   for (Terminal& terminal : terminals_) {
     terminal = {terminal.end_index};
   }
 }
 
-/// An open position counts once no current has passed it for a cycle. A fault of the stub unbalances the end too, so
-/// only a current that outlasts any fault refutes the position again.
-void EndMonitor::update_end(End& end, const Measurement& measurement, std::span<const TerminalRecord> records) {
+bool EndMonitor::has_infeed(const End& end, const Measurement& measurement, CoreCurrents currents,
+                            const History& history) {
+  double voltage_change_pu = 0;
+  for (std::size_t position = 0; position < currents.size(); ++position) {
+    std::ranges::transform(currents[position], history.reference_currents[position], currents[position].begin(),
+                           subtract_phasors);
+    voltage_change_pu =
+        std::max(voltage_change_pu, get_max_magnitude(subtract_phasors(measurement.buses[end.buses[position]].voltage,
+                                                                       history.reference_voltages[position])));
+  }
+  const double noise_pu = end.noise_pu / static_cast<double>(currents.size());
+  return !sums_to_zero(as_span(currents), noise_pu + end.shunt_pu * voltage_change_pu, kInfeedErrorRatio);
+}
+
+void EndMonitor::update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
+                                bool keeps_reference, History& history) {
   if (std::ranges::any_of(end.terminals, [&](std::size_t index) { return records[index].is_unmeasured(); })) {
-    end.is_balanced = false;
+    history.is_balanced = false;
+    history.is_coupled = true;
     return;
   }
-  const bool reads_open = measurement.terminals[end.terminals.front()].open_disconnectors != 0;
-  end.is_balanced = reads_open && is_end_balanced(end.terminals, end.noise_pu, records);
-  end.is_isolated &= reads_open;
-  end.disagreement_count = end.is_balanced == end.is_isolated ? 0 : end.disagreement_count + 1;
-  if (end.disagreement_count >= (end.is_isolated ? kMaxFaultDuration : kFilterSettlingTime).count()) {
-    end.is_isolated = end.is_balanced;
-    end.disagreement_count = 0;
+  CoreCurrents currents;
+  for (const std::size_t index : end.terminals) {
+    currents.push_back(read_cores(measurement.terminals[index]));
   }
+  history.reads_open = measurement.terminals[end.terminals.front()].open_disconnectors != 0;
+  history.is_balanced = end.has_disconnector && sums_to_zero(as_span(currents), end.noise_pu, kEndSumErrorRatio);
+  // A fault of the stub unbalances the end too, so only a longer current proves that a disconnector is closed.
+  history.disagreement_count = history.is_balanced == history.is_idle ? 0 : history.disagreement_count + 1;
+  if (history.disagreement_count >= (history.is_idle ? kMaxFaultDuration : kFilterSettlingTime).count()) {
+    history.is_idle = history.is_balanced;
+    history.disagreement_count = 0;
+  }
+  const bool has_disturbance =
+      std::ranges::any_of(end.terminals, [&](std::size_t index) { return is_disturbed(records[index].direction); });
+  if ((has_disturbance || keeps_reference) && !history.reference_currents.empty()) {
+    history.is_coupled = (history.was_level_idle && has_disturbance) || has_infeed(end, measurement, currents, history);
+    return;
+  }
+  history.is_coupled = false;
+  history.reference_currents = currents;
+  history.reference_voltages.clear();
+  for (const std::size_t index : end.buses) {
+    history.reference_voltages.push_back(measurement.buses[index].voltage);
+  }
+  history.was_level_idle = std::ranges::all_of(end.level_terminals, [&](std::size_t index) {
+    return get_max_magnitude(measurement.terminals[index].current) < end.noise_pu;
+  });
 }
 
 bool EndMonitor::may_omit_far_breakers(std::size_t terminal_index, const TerminalRecord& record) const {
@@ -90,8 +144,16 @@ bool EndMonitor::may_omit_far_breakers(std::size_t terminal_index, const Termina
     return false;
   }
   // A partial trip has commanded every far breaker that feeds the fault.
+  if (record.has_flag(TerminalFlag::tripped)) {
+    return terminal.was_trip_partial;
+  }
   const End& end = ends_[*terminal.end_index];
-  return record.has_flag(TerminalFlag::tripped) ? terminal.was_trip_partial : end.is_isolated && end.is_balanced;
+  const History& history = histories_[*terminal.end_index];
+  // The position of a far disconnector is unknown here. Behind an open one, the element takes only its shunt current.
+  const bool takes_only_shunt_current =
+      !history.is_coupled &&
+      sums_to_zero(as_span(history.reference_currents), end.noise_pu + end.shunt_pu, kInfeedErrorRatio);
+  return takes_only_shunt_current || (history.reads_open && history.is_idle && history.is_balanced);
 }
 
 void EndMonitor::update_records(const Measurement& measurement, const OppositeTerminals& opposites,
@@ -99,15 +161,22 @@ void EndMonitor::update_records(const Measurement& measurement, const OppositeTe
   if (ends_.empty()) {
     return;
   }
-  for (End& end : ends_) {
-    update_end(end, measurement, records);
+  const bool has_timer =
+      std::ranges::any_of(records, [](const TerminalRecord& record) { return record.monitor_state.has_failure_timer; });
+  for (std::size_t index = 0; index < ends_.size(); ++index) {
+    update_history(ends_[index], measurement, records, has_timer, histories_[index]);
   }
   for (std::size_t index = 0; index < terminals_.size(); ++index) {
     Terminal& terminal = terminals_[index];
     TerminalRecord& record = records[index];
-    record.end = terminal.end_index
-                     ? EndState{ends_[*terminal.end_index].number, ends_[*terminal.end_index].is_isolated}
-                     : EndState{};
+    record.end = {};
+    if (terminal.end_index) {
+      const History& history = histories_[*terminal.end_index];
+      record.end = {.number = ends_[*terminal.end_index].number,
+                    .is_isolated = history.is_idle && history.reads_open,
+                    .is_unproven = history.is_idle && !history.reads_open,
+                    .is_coupled = history.is_coupled};
+    }
     if (record.has_flag(TerminalFlag::breaker_failed)) {
       const std::optional<std::size_t> opposite = opposites.find_opposite(index);
       terminal.omissions = terminal.omissions.value_or(std::pair(

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "core/decision.hpp"
 #include "core/terminal_record.hpp"
 #include "measurement/opposite_terminals.hpp"
 
@@ -25,17 +26,36 @@ class EndMonitor {
   void reset_state();
 
  private:
+  /// The currents of both cores of each of an end's CTs.
+  using CoreCurrents = StaticVector<std::array<ThreePhase, 2>, kMaxBranchTerminals>;
+
   struct End {
-    /// Indexes into SubstationConfig::terminals.
+    /// Indexes into SubstationConfig::terminals, and into ::buses for each of those.
     std::vector<std::size_t> terminals;
+    std::vector<std::size_t> buses;
+    /// Every terminal of the substation at the end's nominal voltage.
+    std::vector<std::size_t> level_terminals;
     std::uint8_t number = 0;
+    bool has_disconnector = false;
     /// The sum of the CTs' CurrentThresholds::pickup.
     double noise_pu = 0;
-    bool is_isolated = false;
+    /// Bounds the shunt susceptance of the whole element.
+    double shunt_pu = 0;
+  };
+
+  struct History {
+    bool reads_open = false;
     /// The currents sum to zero at the latest tick.
     bool is_balanced = false;
-    /// Consecutive ticks at which a disconnector read open, and `is_balanced` differed from `is_isolated`.
+    /// `is_balanced`, once it has held for a cycle and until it has been false for longer than a fault.
+    bool is_idle = false;
+    /// Consecutive ticks at which those two differed.
     int disagreement_count = 0;
+    bool is_coupled = false;
+    /// The readings before the present disturbance, and whether no CT of `End::level_terminals` carried a current.
+    CoreCurrents reference_currents{};
+    StaticVector<ThreePhase, kMaxBranchTerminals> reference_voltages{};
+    bool was_level_idle = false;
   };
 
   struct Terminal {
@@ -45,10 +65,15 @@ class EndMonitor {
     std::optional<std::pair<bool, bool>> omissions;
   };
 
-  static void update_end(End& end, const Measurement& measurement, std::span<const TerminalRecord> records);
+  /// `keeps_reference`: a breaker-failure timer is running.
+  static void update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
+                             bool keeps_reference, History& history);
+  static bool has_infeed(const End& end, const Measurement& measurement, CoreCurrents currents, const History& history);
   bool may_omit_far_breakers(std::size_t terminal_index, const TerminalRecord& record) const;
 
   std::vector<End> ends_;
+  /// For each of `ends_`.
+  std::vector<History> histories_;
   /// For each of SubstationConfig::terminals.
   std::vector<Terminal> terminals_;
 };

@@ -70,6 +70,19 @@ void omit_balanced_parts(const ZoneConfig& zone, const Evidence& evidence, Break
   }
 }
 
+/// Returns whether the breakers of `side`, which is one side of a disconnector, may trip whatever its true position.
+bool may_trip_side(const ZoneSettings& settings, const EndRecords& side) {
+  const auto is_closed = [](const TerminalRecord* record) { return record->has_flag(TerminalFlag::breaker_closed); };
+  if (std::ranges::none_of(side, is_closed)) {
+    return true;
+  }
+  const auto is_coupled = [](const TerminalRecord* record) { return record->end.is_coupled; };
+  const bool is_one_end = std::ranges::all_of(
+      side, [&](const TerminalRecord* record) { return record->end.number == side.front()->end.number; });
+  // Two ends can exchange a current without feeding the fault.
+  return std::ranges::any_of(side, is_coupled) && (is_one_end || !is_part_balanced(settings, as_span(side)));
+}
+
 void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& record, BreakerSelection& breakers) {
   // Parallel lines can share a far breaker, which then trips unless both sides omit it.
   const auto is_omitted = [&](const ZoneTerminal& breaker) {
@@ -89,6 +102,29 @@ void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& record, Bre
 }
 
 }  // namespace
+
+bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records) {
+  if (std::ranges::none_of(records, [](const TerminalRecord* record) { return record->end.is_unproven; })) {
+    return true;
+  }
+  EndRecords connected;
+  for (const TerminalRecord* record : records.first(std::min(records.size(), kMaxBranchTerminals))) {
+    if (!record->end.is_isolated) {
+      connected.push_back(record);
+    }
+  }
+  // The fault is in the stub of another end.
+  if (connected.size() < records.size() && is_part_balanced(settings, as_span(connected))) {
+    return true;
+  }
+  return std::ranges::all_of(connected, [&](const TerminalRecord* record) {
+    std::array<EndRecords, 2> sides;
+    for (const TerminalRecord* other : connected) {
+      sides[other->end.number == record->end.number ? 0 : 1].push_back(other);
+    }
+    return !record->end.is_unproven || (may_trip_side(settings, sides[0]) && may_trip_side(settings, sides[1]));
+  });
+}
 
 BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence) {
   BreakerSelection breakers(zone.breakers.begin(), zone.breakers.end());

@@ -2,6 +2,7 @@
 
 #include "core/config.hpp"
 #include "core/decision.hpp"
+#include "protection/differential.hpp"
 
 namespace wabp {
 
@@ -13,5 +14,9 @@ inline bool has_selectable_breakers(const ZoneConfig& zone) { return zone.ends |
 /// Returns ZoneConfig::breakers without those that an open disconnector separates from the fault. `evidence` must trip
 /// `zone`. A position thus decides only which breakers of a faulted zone trip, and never whether it is faulted.
 BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence);
+
+/// Returns false while a disconnector that reads closed may be open, with a closed breaker on its healthy side. No
+/// record may be missing.
+bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records);
 
 }  // namespace wabp

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protection/alignment.hpp"
+#include "protection/breaker_selection.hpp"
 #include "protection/one_core/ct_error_check.hpp"
 #include "protection/persistence.hpp"
 #include "protection/remote_tap.hpp"
@@ -134,6 +135,7 @@ class ZoneEvaluation {
         (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
          summary_.has_direction(Direction::open)) &&
         differential.exceeds_threshold(kOperatePercent) && are_cts_cleared(differential) &&
+        are_disconnectors_proven(settings_, records_) &&
         (kind_ != ZoneKind::transformer || !may_be_remote_tap_error(settings_, records_));
     const std::optional<RefusalReason> alignment_defect =
         is_operating ? find_alignment_defect(settings_, tick_, records_) : std::nullopt;

@@ -72,6 +72,8 @@ inline constexpr std::uint8_t kHasLineVoltagesBit = 1U << 7U;
 inline constexpr std::uint8_t kHasBusMismatchBit = 1U << 6U;
 /// TerminalRecord::end follows the count, in one byte.
 inline constexpr std::uint8_t kHasEndStateBit = 1U << 5U;
+inline constexpr std::uint8_t kIsUnprovenBit = 1U << 3U;
+inline constexpr std::uint8_t kIsCoupledBit = 1U << 4U;
 inline constexpr std::uint8_t kIsIsolatedBit = 1U << 5U;
 inline constexpr std::uint8_t kOmitsFarBreakersBit = 1U << 6U;
 inline constexpr std::uint8_t kOmitsOppositeFarBreakersBit = 1U << 7U;
@@ -221,7 +223,8 @@ class Encoder {
   }
 
   void write(EndState end) {
-    write(static_cast<std::uint8_t>(end.number | (end.is_isolated ? kIsIsolatedBit : 0) |
+    write(static_cast<std::uint8_t>(end.number | (end.is_unproven ? kIsUnprovenBit : 0) |
+                                    (end.is_coupled ? kIsCoupledBit : 0) | (end.is_isolated ? kIsIsolatedBit : 0) |
                                     (end.omits_far_breakers ? kOmitsFarBreakersBit : 0) |
                                     (end.omits_opposite_far_breakers ? kOmitsOppositeFarBreakersBit : 0)));
   }
@@ -404,8 +407,12 @@ class Decoder {
 
   void read(EndState& end) {
     const auto byte = read_value<std::uint8_t>();
-    end = {static_cast<std::uint8_t>(byte % kIsIsolatedBit), (byte & kIsIsolatedBit) != 0,
-           (byte & kOmitsFarBreakersBit) != 0, (byte & kOmitsOppositeFarBreakersBit) != 0};
+    end = {static_cast<std::uint8_t>(byte % kIsUnprovenBit),
+           (byte & kIsIsolatedBit) != 0,
+           (byte & kOmitsFarBreakersBit) != 0,
+           (byte & kOmitsOppositeFarBreakersBit) != 0,
+           (byte & kIsUnprovenBit) != 0,
+           (byte & kIsCoupledBit) != 0};
     check_condition(byte != 0 && end.number <= kMaxZoneSubstations);
   }
 

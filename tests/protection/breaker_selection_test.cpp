@@ -93,6 +93,24 @@ TEST_F(BreakerSelectionTest, BreakerFailureOmitsAFarBreakerOnlyIfEverySideThatLi
   EXPECT_THAT(select_ids(), ElementsAre(0));
 }
 
+TEST_F(BreakerSelectionTest, IdleDisconnectorThatReadsClosedNeedsEachClosedSideToTakePartInTheFault) {
+  const std::array<const TerminalRecord*, 4> records{&get_record(0), &get_record(1), &get_record(2), &get_record(3)};
+  set_currents({4, 3, 1, -1});
+  for (std::size_t index = 0; index < 2; ++index) {
+    get_record(index).set_flag(TerminalFlag::breaker_closed);
+    get_record(index).end.is_coupled = true;
+  }
+  get_record(2).set_flag(TerminalFlag::breaker_closed);
+  EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
+  get_record(0).end.is_unproven = get_record(1).end.is_unproven = true;
+  EXPECT_FALSE(are_disconnectors_proven(zone.settings, records));
+  get_record(2).set_flag(TerminalFlag::breaker_closed, false);
+  EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
+  get_record(2).set_flag(TerminalFlag::breaker_closed);
+  get_record(2).end.is_coupled = true;
+  EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
+}
+
 TEST_F(BreakerSelectionTest, RestraintIsTheLargestCurrentOfACtOrOfAnEnd) {
   const auto get_restraint = [this] {
     const std::array<const TerminalRecord*, 4> records{&get_record(0), &get_record(1), &get_record(2), &get_record(3)};

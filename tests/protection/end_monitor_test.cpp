@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "measurement/record_encoding.hpp"
-
 namespace wabp {
 namespace {
 
@@ -13,15 +11,16 @@ class EndMonitorTest : public testing::Test {
   static SubstationConfig make_config() {
     const std::vector ids{TerminalId{0}, TerminalId{1}};
     return {.buses = {{.base_kv = 230}},
-            .terminals = {{.id = ids[0]}, {.id = ids[1]}},
+            .terminals = {{.id = ids[0], .disconnectors = {{{"Q9"}}}}, {.id = ids[1], .disconnectors = {{{"Q9"}}}}},
             .zones = {{.ends = {{{{TerminalId{7}}, {TerminalId{7}}}, {ids, ids}}}}}};
   }
 
   /// Runs `tick_count` ticks, and returns the state of the first terminal.
   EndState run_ticks(int tick_count, bool reads_open, double first_pu, double second_pu) {
     measurement.terminals[0].open_disconnectors = measurement.terminals[1].open_disconnectors = reads_open ? 1 : 0;
-    records[0].currents = encode_currents<std::int16_t>({first_pu}, {});
-    records[1].currents = encode_currents<std::int16_t>({second_pu}, {});
+    measurement.terminals[0].current = {first_pu};
+    measurement.terminals[1].current = {second_pu};
+    measurement.terminals[0].is_valid = measurement.terminals[1].is_valid = true;
     for (int count = 0; count < tick_count; ++count) {
       monitor.update_records(measurement, opposites, records);
     }
@@ -30,16 +29,36 @@ class EndMonitorTest : public testing::Test {
 
   OppositeTerminals opposites{make_config()};
   EndMonitor monitor{make_config()};
-  Measurement measurement{.terminals = std::vector<TerminalMeasurement>(2)};
+  Measurement measurement{.buses = std::vector<BusMeasurement>(1), .terminals = std::vector<TerminalMeasurement>(2)};
   std::array<TerminalRecord, 2> records{};
 };
 
 TEST_F(EndMonitorTest, OpenPositionCountsOnlyAfterACycleWithoutCurrent) {
-  EXPECT_EQ(run_ticks(100, false, 1, -1), EndState{.number = 2});
+  EXPECT_EQ(run_ticks(100, false, 1, -0.5), EndState{.number = 2});
   EXPECT_FALSE(run_ticks(100, true, 1, -0.5).is_isolated);
   EXPECT_FALSE(run_ticks(10, true, 1, -1).is_isolated);
   EXPECT_TRUE(run_ticks(10, true, 1, -1).is_isolated);
   EXPECT_FALSE(run_ticks(1, false, 1, -1).is_isolated);
+}
+
+TEST_F(EndMonitorTest, IdleEndIsCoupledOnlyByAChangeOfItsSum) {
+  EXPECT_TRUE(run_ticks(100, false, 1, -1).is_unproven);
+  records[0].direction = Direction::forward;
+  EXPECT_FALSE(run_ticks(10, false, 4, -4).is_coupled);
+  EXPECT_TRUE(run_ticks(1, false, 4, -3.7).is_coupled);
+}
+
+TEST_F(EndMonitorTest, EndOfAStationWithoutOtherCurrentsIsCoupledByItsVoltage) {
+  run_ticks(100, false, 0, 0);
+  records[0].direction = Direction::weak_infeed;
+  EXPECT_TRUE(run_ticks(1, false, 0, 0).is_coupled);
+}
+
+TEST_F(EndMonitorTest, BreakerFailureOmitsTheFarEndOfALineThatCarriesNothing) {
+  run_ticks(100, false, 1, -1);
+  records[0].direction = Direction::forward;
+  records[0].set_flag(TerminalFlag::breaker_failed);
+  EXPECT_TRUE(run_ticks(1, false, 5, -5).omits_far_breakers);
 }
 
 TEST_F(EndMonitorTest, OnlyACurrentThatOutlastsAFaultRefutesAnOpenPosition) {
@@ -57,6 +76,7 @@ TEST_F(EndMonitorTest, BreakerFailureKeepsTheOmissionOfItsFirstTick) {
 
 TEST_F(EndMonitorTest, BreakerFailureTripsTheFarEndThatFeedsItThroughAnOpenPosition) {
   run_ticks(100, true, 0, 0);
+  records[0].direction = Direction::forward;
   records[0].set_flag(TerminalFlag::breaker_failed);
   EXPECT_FALSE(run_ticks(1, true, 5, -2).omits_far_breakers);
 }

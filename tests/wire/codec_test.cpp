@@ -126,7 +126,8 @@ TEST(CodecTest, RestoresTheFieldsThatTheCheckpointCountAnnounces) {
       {{.checkpoints = {{.change_offset_ms = 32}}, .line_voltages = LineVoltages{{1, -2, 3, -4, 5, -127}}}});
   frame.records.push_back({{.has_bus_mismatch = true}});
   frame.records.push_back({{.checkpoints = {{.change_offset_ms = 1}}, .end = {4, true, false, true}}});
-  frame.records.push_back({{.end = {.omits_far_breakers = true}}});
+  frame.records.push_back({{.end = {.omits_far_breakers = true, .is_unproven = true}}});
+  frame.records.push_back({{.end = {.is_coupled = true}}});
   frame.records.emplace_back();
   EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
 }
