@@ -212,7 +212,7 @@ class OutcomeCheck {
     for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
       const Verdict verdict = command.result.verdict;
       inhibition = is_inhibited(verdict) ? verdict : inhibition;
-      if (verdict == Verdict::executed || is_inhibited(verdict)) {
+      if (is_accepted(verdict)) {
         accepting_substations.insert(command.result.substation);
       }
     }
@@ -226,7 +226,7 @@ class OutcomeCheck {
     for (const CommandResult& command : boost::join(history.executions, history.rejections)) {
       const Verdict verdict = command.result.verdict;
       if (is_incomplete_execution(verdict) ||
-          (!is_inhibited(verdict) && history.find_execution(command.result.substation) == nullptr)) {
+          (!is_accepted(verdict) && history.find_execution(command.result.substation) == nullptr)) {
         return verdict;
       }
     }

@@ -80,10 +80,12 @@ enum class Verdict : std::uint8_t {
   interrupted,
   /// The command was valid, but the persistence interlock did not confirm the fault before the deadline.
   not_persistent,
+  /// The breaker-failure stage was valid, but an open disconnector separates the substation's breakers from the fault.
+  isolated,
 };
 BOOST_DESCRIBE_ENUM(Verdict, executed, duplicate, past_deadline, window_closed, stale_epoch, unproven_epoch,
                     config_mismatch, incomplete_evidence, forged_evidence, rule_not_satisfied, bad_clock, blocked,
-                    partly_blocked, shadow, orders_unknown, trip_output_failed, interrupted, not_persistent)
+                    partly_blocked, shadow, orders_unknown, trip_output_failed, interrupted, not_persistent, isolated)
 
 /// A duration that earlier releases did not store. Unless it is 0, it is encoded after kMarker, which is no Verdict.
 /// The next field must therefore be a Verdict.
@@ -101,6 +103,11 @@ constexpr bool is_incomplete_execution(Verdict verdict) {
 
 constexpr bool is_inhibited(Verdict verdict) {
   return verdict == Verdict::blocked || verdict == Verdict::partly_blocked || verdict == Verdict::shadow;
+}
+
+/// Returns whether the substation has done all that the command and its orders require.
+constexpr bool is_accepted(Verdict verdict) {
+  return verdict == Verdict::executed || verdict == Verdict::isolated || is_inhibited(verdict);
 }
 
 }  // namespace wabp

@@ -7,7 +7,7 @@ namespace {
 /// An execution outranks an inhibition, which outranks an incomplete execution, which outranks any rejection. Only the
 /// first two are positive.
 int get_rank(Verdict verdict) {
-  if (verdict == Verdict::executed || is_inhibited(verdict)) {
+  if (is_accepted(verdict)) {
     return verdict == Verdict::executed ? 2 : 1;
   }
   // A late copy of a command does not explain why the timely ones were rejected.

@@ -49,9 +49,7 @@ class CommandDispatcher {
     bool is_follow_up_due = false;
 
     /// The substation accepted the command, whether or not an operator inhibits it.
-    bool has_accepted() const {
-      return result && (result->verdict == Verdict::executed || is_inhibited(result->verdict));
-    }
+    bool has_accepted() const { return result && is_accepted(result->verdict); }
     bool has_rejected_evidence() const { return result && result->verdict == Verdict::rule_not_satisfied; }
     bool has_final_result() const;
   };

@@ -103,7 +103,7 @@ bool EndMonitor::has_infeed(const End& end, const Measurement& measurement, Core
 }
 
 void EndMonitor::update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
-                                bool keeps_reference, History& history) {
+                                History& history) {
   if (std::ranges::any_of(end.terminals, [&](std::size_t index) { return records[index].is_unmeasured(); })) {
     history.is_balanced = false;
     history.is_coupled = true;
@@ -123,8 +123,8 @@ void EndMonitor::update_history(const End& end, const Measurement& measurement, 
   }
   const bool has_disturbance =
       std::ranges::any_of(end.terminals, [&](std::size_t index) { return is_disturbed(records[index].direction); });
-  if ((has_disturbance || keeps_reference) && !history.reference_currents.empty()) {
-    history.is_coupled = (history.was_level_idle && has_disturbance) || has_infeed(end, measurement, currents, history);
+  if (has_disturbance && !history.reference_currents.empty()) {
+    history.is_coupled = history.was_level_idle || has_infeed(end, measurement, currents, history);
     return;
   }
   history.is_coupled = false;
@@ -144,16 +144,9 @@ bool EndMonitor::may_omit_far_breakers(std::size_t terminal_index, const Termina
     return false;
   }
   // A partial trip has commanded every far breaker that feeds the fault.
-  if (record.has_flag(TerminalFlag::tripped)) {
-    return terminal.was_trip_partial;
-  }
-  const End& end = ends_[*terminal.end_index];
   const History& history = histories_[*terminal.end_index];
-  // The position of a far disconnector is unknown here. Behind an open one, the element takes only its shunt current.
-  const bool takes_only_shunt_current =
-      !history.is_coupled &&
-      sums_to_zero(as_span(history.reference_currents), end.noise_pu + end.shunt_pu, kInfeedErrorRatio);
-  return takes_only_shunt_current || (history.reads_open && history.is_idle && history.is_balanced);
+  return record.has_flag(TerminalFlag::tripped) ? terminal.was_trip_partial
+                                                : history.reads_open && history.is_idle && history.is_balanced;
 }
 
 void EndMonitor::update_records(const Measurement& measurement, const OppositeTerminals& opposites,
@@ -161,10 +154,8 @@ void EndMonitor::update_records(const Measurement& measurement, const OppositeTe
   if (ends_.empty()) {
     return;
   }
-  const bool has_timer =
-      std::ranges::any_of(records, [](const TerminalRecord& record) { return record.monitor_state.has_failure_timer; });
   for (std::size_t index = 0; index < ends_.size(); ++index) {
-    update_history(ends_[index], measurement, records, has_timer, histories_[index]);
+    update_history(ends_[index], measurement, records, histories_[index]);
   }
   for (std::size_t index = 0; index < terminals_.size(); ++index) {
     Terminal& terminal = terminals_[index];

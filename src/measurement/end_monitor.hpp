@@ -65,9 +65,8 @@ class EndMonitor {
     std::optional<std::pair<bool, bool>> omissions;
   };
 
-  /// `keeps_reference`: a breaker-failure timer is running.
   static void update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
-                             bool keeps_reference, History& history);
+                             History& history);
   static bool has_infeed(const End& end, const Measurement& measurement, CoreCurrents currents, const History& history);
   bool may_omit_far_breakers(std::size_t terminal_index, const TerminalRecord& record) const;
 

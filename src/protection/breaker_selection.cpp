@@ -83,25 +83,60 @@ bool may_trip_side(const ZoneSettings& settings, const EndRecords& side) {
   return std::ranges::any_of(side, is_coupled) && (is_one_end || !is_part_balanced(settings, as_span(side)));
 }
 
-void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& record, BreakerSelection& breakers) {
-  // Parallel lines can share a far breaker, which then trips unless both sides omit it.
-  const auto is_omitted = [&](const ZoneTerminal& breaker) {
-    bool is_listed = false;
-    for (const FarBreakers& side : zone.get_far_breakers()) {
-      if (std::ranges::count(side.breakers, breaker.terminal) > 0) {
-        is_listed = true;
-        if (!(side.terminal == record.terminal ? record.end.omits_far_breakers
-                                               : record.end.omits_opposite_far_breakers)) {
-          return false;
+/// Returns whether `breaker` of the substation is at an isolated end of the branch in front of `far_terminal`.
+bool is_breaker_isolated(TerminalId breaker, TerminalId far_terminal, const SubstationConfig& config,
+                         std::span<const TerminalRecord> records) {
+  for (const ZoneConfig& branch : config.zones) {
+    if (std::ranges::count(branch.terminals, far_terminal, &ZoneTerminal::terminal) == 0) {
+      continue;
+    }
+    for (const ZoneEnd& end : branch.get_ends()) {
+      if (std::ranges::count(end.breakers, breaker) > 0) {
+        EndRecords end_records;
+        for (const TerminalId terminal : end.terminals) {
+          end_records.push_back(&records[find_terminal_index(config, terminal)]);
         }
+        return is_end_isolated(end_records) && std::ranges::all_of(end_records, &TerminalRecord::is_usable) &&
+               is_part_balanced(branch.settings, as_span(end_records));
       }
     }
-    return is_listed;
+  }
+  return false;
+}
+
+/// Returns whether ZoneConfig::far_breakers lists `breaker`, and `is_side_open` holds for each side that does. Parallel
+/// lines can share a far breaker.
+template <class Predicate>
+bool is_separated(const ZoneConfig& zone, TerminalId breaker, Predicate is_side_open) {
+  const auto has_breaker = [&](const FarBreakers& side) { return std::ranges::count(side.breakers, breaker) > 0; };
+  return std::ranges::any_of(zone.get_far_breakers(), has_breaker) &&
+         std::ranges::all_of(zone.get_far_breakers(),
+                             [&](const FarBreakers& side) { return !has_breaker(side) || is_side_open(side); });
+}
+
+void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& record, BreakerSelection& breakers) {
+  const auto is_omitted = [&](const ZoneTerminal& breaker) {
+    return is_separated(zone, breaker.terminal, [&](const FarBreakers& side) {
+      return side.terminal == record.terminal ? record.end.omits_far_breakers : record.end.omits_opposite_far_breakers;
+    });
   };
   breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
 }
 
 }  // namespace
+
+bool are_far_breakers_isolated(const ZoneConfig& zone, const Decision& decision, const SubstationConfig& config,
+                               std::span<const TerminalRecord> records) {
+  if (!zone.far_breakers || zone.terminals.front().substation == config.id || records.empty()) {
+    return false;
+  }
+  return std::ranges::all_of(as_span(decision.breakers), [&](TerminalId breaker) {
+    const auto is_isolated_from = [&](const FarBreakers& side) {
+      return is_breaker_isolated(breaker, side.terminal, config, records);
+    };
+    return find_terminal_index(config, breaker) == records.size() || is_separated(zone, breaker, is_isolated_from);
+  });
+}
 
 bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records) {
   if (std::ranges::none_of(records, [](const TerminalRecord* record) { return record->end.is_unproven; })) {

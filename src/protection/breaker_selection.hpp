@@ -15,6 +15,11 @@ inline bool has_selectable_breakers(const ZoneConfig& zone) { return zone.ends |
 /// `zone`. A position thus decides only which breakers of a faulted zone trip, and never whether it is faulted.
 BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence);
 
+/// Returns whether open disconnectors of the substation separate all of its breakers in `decision` from the failed
+/// breaker of `zone`, whose own substation cannot know that. `records` are those of SubstationConfig::terminals.
+bool are_far_breakers_isolated(const ZoneConfig& zone, const Decision& decision, const SubstationConfig& config,
+                               std::span<const TerminalRecord> records);
+
 /// Returns false while a disconnector that reads closed may be open, with a closed breaker on its healthy side. No
 /// record may be missing.
 bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records);

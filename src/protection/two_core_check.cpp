@@ -67,6 +67,26 @@ std::int64_t bound_saturation_error(ZoneRecords records, std::size_t phase, bool
   return doubtful_count == 1 ? std::min(bound, load_current * kMaxLossPercent / 100) : bound;
 }
 
+/// A bay can pass a current through the zone of a faulted line. If every CT that may carry such an outflow is linear,
+/// the saturated ones have lost no more than that outflow.
+std::int64_t bound_loss_by_outflow(ZoneRecords records, std::size_t phase) {
+  std::int64_t outflow = 0;
+  for (const TerminalRecord* end : records) {
+    if (!end->cores) {
+      return kBlockingBound;
+    }
+    if (end->direction == Direction::forward && !may_be_external(end)) {
+      continue;
+    }
+    if (end->cores->other_currents || has_phase(end->cores->bits | end->cores->distorted_phases, phase)) {
+      return kBlockingBound;
+    }
+    outflow += std::max(compute_magnitude(decode_phase(end->currents, phase)) * kMaxLossPercent / 100,
+                        end->cores->through_bounds[phase].get_value());
+  }
+  return outflow;
+}
+
 /// A DC offset can take most of a through current from CTs that show every sign of linearity. It takes no more than
 /// that current, which the end with the largest reading measures.
 std::int64_t bound_offset_loss(ZoneRecords records, std::size_t phase) {
@@ -98,8 +118,8 @@ std::int64_t bound_offset_loss(ZoneRecords records, std::size_t phase) {
 CoreRestraint find_external_restraint(ZoneRecords records) {
   const bool has_directions = are_directions_reliable(records);
   // A direction is the sign of a product of increments, which need the same clock.
-  if (has_directions && bound_unit_skew(records) <= kMaxMisalignment &&
-      std::ranges::none_of(records, may_be_external)) {
+  const bool has_aligned_directions = has_directions && bound_unit_skew(records) <= kMaxMisalignment;
+  if (has_aligned_directions && std::ranges::none_of(records, may_be_external)) {
     return {};
   }
   // The change of voltage by an external event can drive a transformer into saturation.
@@ -112,6 +132,9 @@ CoreRestraint find_external_restraint(ZoneRecords records) {
   CoreRestraint restraint{.is_external = true};
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
     restraint.bounds[phase] = bound_saturation_error(records, phase, has_directions);
+    if (has_aligned_directions && records.front()->end.number != 0) {
+      restraint.bounds[phase] = std::min(restraint.bounds[phase], bound_loss_by_outflow(records, phase));
+    }
   }
   return restraint;
 }

@@ -42,9 +42,7 @@ const Decision* get_decision(const LogEntry& entry) {
     return &decision->decision;
   }
   const auto* command = std::get_if<CommandEntry>(&entry);
-  return command != nullptr && (command->verdict == Verdict::executed || is_inhibited(command->verdict))
-             ? &command->decision
-             : nullptr;
+  return command != nullptr && is_accepted(command->verdict) ? &command->decision : nullptr;
 }
 
 IndexKey get_index_key(const LogEntry& entry) {

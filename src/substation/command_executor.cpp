@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protection/breaker_selection.hpp"
 #include "protection/fault_rule.hpp"
 #include "protection/faulted_phases.hpp"
 #include "substation/decision_verifier.hpp"
@@ -244,6 +245,10 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
                                        Timestamp now, Timestamp last_timely_time) {
   if (content.is_shadow || order_receiver_.get_orders().is_shadow_mode()) {
     return Verdict::shadow;
+  }
+  if (are_far_breakers_isolated(zone, content.decision, station_.config,
+                                station_.history.find_records(evidence.tick))) {
+    return Verdict::isolated;
   }
   bool has_blocked = false;
   bool has_tripped = false;

@@ -111,6 +111,39 @@ TEST_F(BreakerSelectionTest, IdleDisconnectorThatReadsClosedNeedsEachClosedSideT
   EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
 }
 
+TEST_F(BreakerSelectionTest, FarEndOfABreakerFailureIsIsolatedOnlyWithoutACurrentThroughItsDisconnector) {
+  const SubstationConfig config{
+      .id = NodeId{1}, .terminals = {{.id = TerminalId{2}}, {.id = TerminalId{3}}}, .zones = {zone}};
+  const ZoneConfig failure{.kind = ZoneKind::breaker_failure,
+                           .terminals = {zone.terminals[0]},
+                           .far_breakers = {{{TerminalId{0}, make_ids({2, 3})}}}};
+  const auto is_isolated = [&] {
+    return are_far_breakers_isolated(failure, {.breakers = {TerminalId{1}, TerminalId{2}, TerminalId{3}}}, config,
+                                     std::array{get_record(2), get_record(3)});
+  };
+  set_currents({0, 0, 1, -1});
+  EXPECT_FALSE(is_isolated());
+  isolate_end(1);
+  EXPECT_TRUE(is_isolated());
+  set_currents({0, 0, 1, -0.5});
+  EXPECT_FALSE(is_isolated());
+}
+
+TEST_F(BreakerSelectionTest, SaturatedInflowIsRestrainedOnlyByALinearOutflow) {
+  const std::array<const TerminalRecord*, 4> records{&get_record(0), &get_record(1), &get_record(2), &get_record(3)};
+  set_currents({4, 9, 3, -1});
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    get_record(index).direction = index < 3 ? Direction::forward : Direction::reverse;
+    get_record(index).cores.emplace();
+  }
+  get_record(0).cores->bits = 1;
+  get_record(3).cores->bits = to_underlying(CoreFlag::external);
+  EXPECT_EQ(bound_saturation_errors(zone.settings, records)[0], 3 * kCurrentUnitsPerPu / 2);
+  EXPECT_TRUE(make_differential(zone.settings, records).exceeds_threshold(100));
+  get_record(3).cores->bits |= 1;
+  EXPECT_FALSE(make_differential(zone.settings, records).exceeds_threshold(100));
+}
+
 TEST_F(BreakerSelectionTest, RestraintIsTheLargestCurrentOfACtOrOfAnEnd) {
   const auto get_restraint = [this] {
     const std::array<const TerminalRecord*, 4> records{&get_record(0), &get_record(1), &get_record(2), &get_record(3)};

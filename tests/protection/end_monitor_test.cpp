@@ -54,13 +54,6 @@ TEST_F(EndMonitorTest, EndOfAStationWithoutOtherCurrentsIsCoupledByItsVoltage) {
   EXPECT_TRUE(run_ticks(1, false, 0, 0).is_coupled);
 }
 
-TEST_F(EndMonitorTest, BreakerFailureOmitsTheFarEndOfALineThatCarriesNothing) {
-  run_ticks(100, false, 1, -1);
-  records[0].direction = Direction::forward;
-  records[0].set_flag(TerminalFlag::breaker_failed);
-  EXPECT_TRUE(run_ticks(1, false, 5, -5).omits_far_breakers);
-}
-
 TEST_F(EndMonitorTest, OnlyACurrentThatOutlastsAFaultRefutesAnOpenPosition) {
   run_ticks(100, true, 1, -1);
   EXPECT_TRUE(run_ticks(900, true, 5, 5).is_isolated);
