@@ -89,6 +89,12 @@ void check_reported_outcome(const RunAnalysis& analysis, const WindowHistory& hi
                   analysis.get_node_name(outcome.master), analysis.format_window(outcome.window));
   }
   for (const NodeId substation : targets) {
+    // The necessary breakers show whether such a target was right not to trip.
+    if (std::ranges::any_of(history.rejections, [&](const CommandResult& answer) {
+          return answer.result.substation == substation && answer.result.verdict == Verdict::isolated;
+        })) {
+      continue;
+    }
     const auto result =
         std::find_if(outcome.results.begin(), outcome.results.end(), [&](const TargetResult& candidate) {
           return candidate.substation == substation && candidate.verdict == Verdict::executed;

@@ -32,7 +32,7 @@ class WindowIndexBuilder {
 
   void add_acknowledgement(const AcknowledgementTraffic& acknowledgement) {
     const TargetResult& result = acknowledgement.result;
-    if (!has_tripped_breaker(result.verdict) && !is_inhibited(result.verdict)) {
+    if (!has_tripped_breaker(result.verdict) && !is_accepted(result.verdict)) {
       return;
     }
     WindowHistory& history = index[acknowledgement.window];

@@ -11,6 +11,8 @@ constexpr std::int64_t kBlockingBound = std::int64_t{1} << 30;
 /// In a transient, the phasor of the lost current can exceed that of the whole.
 constexpr std::int64_t kMaxLossPercent = 150;
 
+/// The peak of a fully offset current over its phasor, which holds half of it after half a cycle.
+constexpr std::int64_t kMaxPeakToPhasorRatio = 6;
 /// The most that a DC offset takes, as shares of the through current and of the saturated core's reading.
 struct OffsetLossLimits {
   std::int64_t largest_current_percent = 0;
@@ -70,19 +72,27 @@ std::int64_t bound_saturation_error(ZoneRecords records, std::size_t phase, bool
 /// A bay can pass a current through the zone of a faulted line. If every CT that may carry such an outflow is linear,
 /// the saturated ones have lost no more than that outflow.
 std::int64_t bound_loss_by_outflow(ZoneRecords records, std::size_t phase) {
+  const auto count_nonlinear = [phase](const TerminalRecord& terminal) {
+    return terminal.cores->other_currents || has_phase(terminal.cores->bits | terminal.cores->distorted_phases, phase)
+               ? 1
+               : 0;
+  };
+  const auto get_current = [phase](const TerminalRecord& terminal) { return decode_phase(terminal.currents, phase); };
   std::int64_t outflow = 0;
   for (const TerminalRecord* end : records) {
-    if (!end->cores) {
-      return kBlockingBound;
-    }
     if (end->direction == Direction::forward && !may_be_external(end)) {
       continue;
     }
-    if (end->cores->other_currents || has_phase(end->cores->bits | end->cores->distorted_phases, phase)) {
+    if (count_nonlinear(*end) > 0) {
       return kBlockingBound;
     }
-    outflow += std::max(compute_magnitude(decode_phase(end->currents, phase)) * kMaxLossPercent / 100,
-                        end->cores->through_bounds[phase].get_value());
+    std::int64_t bound = std::max(compute_magnitude(get_current(*end)) * kMaxLossPercent / 100,
+                                  end->cores->through_bounds[phase].get_value());
+    // What enters and leaves through linear CTs of one end passes no other.
+    if (sum_over_end(records, end, count_nonlinear) == 0) {
+      bound = std::min(bound, kMaxPeakToPhasorRatio * compute_magnitude(sum_over_end(records, end, get_current)));
+    }
+    outflow += bound;
   }
   return outflow;
 }
@@ -132,7 +142,7 @@ CoreRestraint find_external_restraint(ZoneRecords records) {
   CoreRestraint restraint{.is_external = true};
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
     restraint.bounds[phase] = bound_saturation_error(records, phase, has_directions);
-    if (has_aligned_directions && records.front()->end.number != 0) {
+    if (has_aligned_directions && records.front()->end.number != 0 && count_two_core_ends(records) == records.size()) {
       restraint.bounds[phase] = std::min(restraint.bounds[phase], bound_loss_by_outflow(records, phase));
     }
   }

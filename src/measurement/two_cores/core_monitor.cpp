@@ -212,6 +212,12 @@ bool CoreMonitor::has_collapsed(std::size_t phase) const {
                                   get_magnitude(reading_.current[phase]) < kMinPeakShare * peaks_pu_[phase]);
 }
 
+bool CoreMonitor::has_lost_reading(std::size_t phase) const {
+  return peaks_pu_[phase] > kNegligiblePickupMultiple * thresholds_pu_.pickup &&
+         std::max(get_magnitude(reading_.current[phase]), get_magnitude(reading_.tick_current[phase])) <
+             kMinPeakShare * peaks_pu_[phase];
+}
+
 bool CoreMonitor::carries_current() const { return get_max_magnitude(reading_.current) > thresholds_pu_.detector; }
 
 bool CoreMonitor::is_overloaded() const {

@@ -65,6 +65,8 @@ class CoreMonitor {
   bool is_negligible(std::size_t phase) const;
   /// Returns whether a reading is negligible, or has settled far below its recent peak although the fault persists.
   bool has_collapsed(std::size_t phase) const;
+  /// Returns whether a phase has carried a current, of which neither its phasor nor its last tick reads much.
+  bool has_lost_reading(std::size_t phase) const;
   /// Returns whether some pole is certainly closed.
   bool carries_current() const;
   /// Returns whether the offset may hold the core in saturation.

@@ -248,7 +248,10 @@ PhaseSet TwoCoreSupervisor::find_linear_phases(const CtMonitor& ct) const {
   PhaseSet undistorted = ct.find_undistorted_phases();
   if (!is_metered_ || verdict_.state == BusState::faulted) {
     for (std::size_t phase = 0; phase < undistorted.size(); ++phase) {
-      undistorted[phase] = undistorted[phase] && !ct.get_preferred_core().may_be_blocked(phase);
+      // A bay's CT may be idle, or its phasor may still be rising through the opposite load.
+      const CoreMonitor& core = ct.get_preferred_core();
+      undistorted[phase] =
+          undistorted[phase] && !(core.may_be_blocked(phase) && (!is_junction_ || core.has_lost_reading(phase)));
     }
     return matching & undistorted;
   }
