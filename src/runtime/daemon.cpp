@@ -3,13 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <deque>
 
 #include "core/errors.hpp"
 #include "runtime/background_sink.hpp"
 #include "runtime/detached_process.hpp"
 #include "runtime/event_loop.hpp"
-#include "runtime/receive_ring.hpp"
 #include "runtime/scheduling.hpp"
 
 namespace wabp {
@@ -100,15 +98,12 @@ void run_node(Node& node, UdpTransport& transport, std::vector<std::shared_ptr<P
                                                                         : config.polling == PollingMode::busy;
   // An aliasing pointer, which does not own `transport`.
   pollables.emplace_back(std::shared_ptr<void>(), &transport);
-  std::deque<ReceiveRing> rings;
-  std::vector<DatagramReceiver*> receivers;
-  for (UdpSocket& socket : transport.get_sockets()) {
-    receivers.push_back(
-        config.receive_ring.value_or(false) ? static_cast<DatagramReceiver*>(&rings.emplace_back(socket)) : &socket);
+  EventLoop loop(node, transport.open_receivers(config.receive_ring.value_or(false)), std::move(pollables),
+                 is_busy_polling);
+  for (const UdpSocket& socket : transport.get_sockets()) {
     spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
                  get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
   }
-  EventLoop loop(node, receivers, std::move(pollables), is_busy_polling);
   configure_decision_thread(config);
   callbacks.on_start();
   release_parent();

@@ -90,6 +90,13 @@ ReceiveRing::ReceiveRing(const UdpSocket& socket)
 
 ReceiveRing::~ReceiveRing() { ::munmap(ring_, kBlockCount * kBlockSize); }
 
+std::uint64_t ReceiveRing::count_receive_drops() const {
+  tpacket_stats statistics{};
+  socklen_t size = sizeof statistics;
+  ::getsockopt(get_descriptor(), SOL_PACKET, PACKET_STATISTICS, &statistics, &size);
+  return drop_count_ += statistics.tp_drops;
+}
+
 std::uint8_t* ReceiveRing::get_slot(std::size_t offset) const {
   const std::size_t index = (first_slot_index_ + offset) % kSlotCount;
   return ring_ + index / kSlotsPerBlock * kBlockSize + index % kSlotsPerBlock * kSlotSize;

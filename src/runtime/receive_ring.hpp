@@ -20,6 +20,7 @@ class ReceiveRing final : public DatagramReceiver {
   int get_descriptor() const override { return descriptor_.get(); }
   std::size_t get_batch_size() const override { return kBatchSize; }
   std::span<const ReceivedDatagram> receive_batch() override;
+  std::uint64_t count_receive_drops() const override;
 
  private:
   static constexpr std::size_t kBatchSize = 32;
@@ -31,6 +32,8 @@ class ReceiveRing final : public DatagramReceiver {
   std::uint8_t* ring_ = nullptr;
   /// The slot of `batch_.front()`.
   std::size_t first_slot_index_ = 0;
+  /// The kernel resets its count at each reading.
+  mutable std::uint64_t drop_count_ = 0;
   StaticVector<ReceivedDatagram, kBatchSize> batch_;
 };
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
+
 #include "config/daemon_config.hpp"
 #include "core/static_vector.hpp"
 #include "runtime/address_book.hpp"
 #include "runtime/pollable.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/receive_ring.hpp"
 #include "wire/traffic_counters.hpp"
 
 namespace wabp {
@@ -28,8 +30,13 @@ class UdpTransport final : public Transport, public Pollable {
 
   /// Indexed by NetworkIndex.
   std::span<UdpSocket> get_sockets() { return sockets_; }
+  /// Indexed by NetworkIndex: the sockets, or the ReceiveRings that take over from them. Throws std::system_error.
+  std::vector<DatagramReceiver*> open_receivers(bool uses_rings);
   /// These two lend the addresses to another process, and take them back.
-  void close_sockets() { sockets_.clear(); }
+  void close_sockets() {
+    rings_.clear();
+    sockets_.clear();
+  }
   void open_sockets();
 
   const SendFailureCounters& get_failure_counters() const { return counters_; }
@@ -59,6 +66,7 @@ class UdpTransport final : public Transport, public Pollable {
   AddressBook addresses_;
   UdpSocketOptions options_;
   std::vector<UdpSocket> sockets_;
+  std::deque<ReceiveRing> rings_;
   /// Oldest first.
   std::vector<Retry> retries_;
   SendFailureCounters counters_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/clock.hpp"
+#include "runtime/udp_transport.hpp"
 
 namespace wabp {
 namespace {
@@ -51,6 +52,23 @@ TEST_F(ReceiveRingTest, DeliversEverySizeWithItsSourceAndTimeAcrossAWraparound) 
     ASSERT_LE(datagram.received_at, read_system_time());
   }
   EXPECT_TRUE(socket.receive_batch().empty());
+}
+
+TEST_F(ReceiveRingTest, TransportCountsOnlyTheRingsOverflowAsKernelDrops) {
+  UdpTransport transport({.listen_address = "127.0.0.1:0"}, {});
+  transport.open_receivers(/*uses_rings=*/true);
+  const auto count_drops_after = [&](std::size_t datagram_count) {
+    for (std::size_t index = 0; index < datagram_count; ++index) {
+      sender.send_datagram(transport.get_sockets().front().get_local_address(), Bytes(1));
+    }
+    TrafficCounters counters;
+    transport.fill_counters(counters);
+    return counters.sockets.at(0).kernel_drops;
+  };
+  EXPECT_EQ(count_drops_after(100), 0);
+  const std::uint64_t drop_count = count_drops_after(ReceiveRing::kSlotCount);
+  EXPECT_GT(drop_count, 0);
+  EXPECT_GE(count_drops_after(0), drop_count);
 }
 
 TEST_F(ReceiveRingTest, IgnoresOtherAddressesAndTruncatesOversizedDatagrams) {
