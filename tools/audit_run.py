@@ -1,64 +1,33 @@
 #!/usr/bin/python3
-"""Records a run on real processes, and checks it against the promises without src/checker.
+"""Records runs on real processes, and checks them against the promises without src/checker.
 
     tools/audit_run.py all DIR [SCENARIO...]
+    tools/audit_run.py random DIR SEED... [--profile PROFILE] [--substations COUNT] [--elastic-clock]
     unshare -rn tools/audit_run.py record SCENARIO DIR
     tools/audit_run.py check DIR
 
-`all` records and checks each scenario, by default those in tools/audit/scenarios. Recording needs dumpcap and ip.
-The exit status is 1 if a check finds a violation.
+`all` records and checks each scenario, by default those in tools/audit/scenarios. `random` does so for generated
+scenarios with random clients. Recording needs dumpcap and ip. The exit status is 1 if a check finds a violation.
 """
 
 import argparse
-import gc
 import sys
-from collections import Counter
 from pathlib import Path
 
-from audit import answers, coverage, operation, safety
-from audit.history import History
-from audit.mutations import Check, check_mutations, generate_mutations
+from audit.checks import check_run
+from audit.random_scenario import PROFILES, generate_scenario
 from audit.recorder import record_run
 from audit.suite import SCENARIOS, run_suite
 
-CHECKS: dict[str, list[Check]] = {
-    "P1": [safety.check_evidence, safety.check_frames, safety.check_epochs, safety.check_trip_signals],
-    "P2": [safety.check_conflicts, safety.check_refusals],
-    "P3": [answers.check_restarts, answers.check_reissues, answers.check_saved_answers,
-           answers.check_recovery_answers],
-    "P4": [answers.check_deadlines, answers.check_exits, answers.check_operator_outcomes,
-           answers.check_breaker_failures, answers.check_gaps],
-    "P5": [safety.check_issuers, safety.check_witnesses, safety.check_peer_grants, safety.check_exclusion,
-           safety.check_rising_epochs],
-    "P6": [safety.check_selectivity],
-    "P7": [operation.check_inhibited_commands, operation.check_inhibited_trips, operation.check_inhibited_verdicts,
-           operation.check_zone_names],
-    "orders": [operation.check_order_results, operation.check_audit_trail],
-    "queries": [answers.check_queries, answers.check_listed_executions, operation.check_status_holders,
-                operation.check_status_orders, operation.check_alarms, operation.check_unprotected_zones,
-                answers.check_exports],
-    "report.json": [answers.check_report],
-    "coverage": [coverage.check_options, coverage.check_load_shedding],
-    "mutations": [check_mutations],
-}
 
-
-def check_run(directory: Path) -> int:
-    gc.disable()  # The history has millions of objects and no reference cycles.
-    history = History(directory)
-    outcomes = Counter(fault["outcome"] for fault in history.report["faults"])
-    print(f"{directory}: {history.capture.datagram_count} datagrams, {len(history.faults)} faults {dict(outcomes)}, "
-          f"{sum(row['outcome'] == 'refused' for row in history.final_rows)} refused rows, "
-          f"{len(history.executions)} executions, {len(history.report['handovers'])} handovers, "
-          f"{len(history.instrument_failures)} instrument failures, {len(history.orders)} orders, "
-          f"{len(history.answers) + len(history.statuses)} answers, "
-          f"{len(list(generate_mutations(history)))} mutations")
-    exit_status = 0
-    for name, checks in CHECKS.items():
-        violations = [violation for check in checks for violation in check(history)]
-        print(f"{name}: {len(violations)} violations", *violations, sep="\n  ")
-        exit_status |= bool(violations)
-    return exit_status
+def write_scenarios(directory: Path, seeds: list[int], profile: str | None, substation_count: int) -> list[Path]:
+    directory.mkdir(parents=True, exist_ok=True)
+    paths = []
+    for seed in seeds:
+        seed_profile = profile or list(PROFILES)[seed % len(PROFILES)]
+        paths.append(directory / f"{seed_profile}-{seed}.toml")
+        paths[-1].write_text(generate_scenario(seed, seed_profile, substation_count))
+    return paths
 
 
 def main() -> int:
@@ -70,14 +39,23 @@ def main() -> int:
     suite = commands.add_parser("all")
     suite.add_argument("directory", type=Path)
     suite.add_argument("scenarios", type=Path, nargs="*", default=SCENARIOS)
-    for command in (record, suite):
+    random_suite = commands.add_parser("random")
+    random_suite.add_argument("directory", type=Path)
+    random_suite.add_argument("seeds", type=int, nargs="+")
+    random_suite.add_argument("--profile", choices=PROFILES, help="by default, each seed selects one")
+    random_suite.add_argument("--substations", type=int, default=30, help="about how many a run has; default 30")
+    random_suite.add_argument("--elastic-clock", action="store_true", help="for a busy host; a run then takes minutes")
+    for command in (record, suite, random_suite):
         command.add_argument("--program", default="build/bin/wabp")
     commands.add_parser("check").add_argument("directory", type=Path)
     arguments = parser.parse_args()
     if arguments.command == "check":
         return check_run(arguments.directory)
     if arguments.command == "all":
-        return run_suite(arguments.program, arguments.scenarios, arguments.directory)
+        return run_suite(arguments.program, arguments.scenarios, arguments.directory, has_elastic_clock=False)
+    if arguments.command == "random":
+        scenarios = write_scenarios(arguments.directory, arguments.seeds, arguments.profile, arguments.substations)
+        return run_suite(arguments.program, scenarios, arguments.directory, arguments.elastic_clock)
     record_run(arguments.program, arguments.scenario, arguments.directory)
     return 0
 

@@ -6,13 +6,17 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from operator import attrgetter
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 from .formats import MILLISECOND, Decoder, decode_datagram, decode_messages
 
 NANOSECOND_PCAP_MAGIC = b"\x4d\x3c\xb2\xa1"
 MAX_PACKED_FRAMES = 16
 DECISION_SCHEMAS = ("Command", "StagedDecision")
+IP_ADDRESS_SIZE = 4
+
+# From a sender, a reading of its clock and an estimate to the true time.
+ClockConversion = Callable[[int, int, int], int]
 
 
 def pack_address(address: str) -> bytes:
@@ -32,9 +36,14 @@ def read_datagrams(path: Path) -> Iterator[tuple[int, bytes, bytes, bytes]]:
 
 
 class Capture:
-    """`captured_at` is true time. `sent_at` is the sender's clock, from the datagram's header."""
+    """`captured_at` is true time. `sent_at` is the sender's clock, from the datagram's header.
 
-    def __init__(self, path: Path, nodes: dict[bytes, int], evidence_ticks: set[int]) -> None:
+    The file's timestamps follow the host's clock. On the elastic clock, `captured_at` is therefore `to_true_time` of
+    the send time, also for a delivery.
+    """
+
+    def __init__(self, path: Path, nodes: dict[bytes, int], evidence_ticks: set[int],
+                 to_true_time: ClockConversion | None) -> None:
         self.datagram_count = 0
         self.sent: dict[str, list[Any]] = defaultdict(list)
         self.delivered: dict[str, list[Any]] = defaultdict(list)
@@ -50,33 +59,49 @@ class Capture:
         self.frame_ticks: dict[int, set[int]] = defaultdict(set)
         self.evidence_ticks = evidence_ticks
         sorted_ticks = sorted(evidence_ticks)
-        for captured_at, source, destination, payload in read_datagrams(path):
-            if (source not in nodes and destination not in nodes) or not (datagram := decode_datagram(payload)):
+        # A watchdog sends from its master's address, but from another port.
+        hosts = {address[:IP_ADDRESS_SIZE]: node for address, node in nodes.items()}
+        latest_time = 0
+        last_bid_times: dict[int, int] = {}
+        for captured_at, address, destination, payload in read_datagrams(path):
+            source = None if destination in nodes else hosts.get(address[:IP_ADDRESS_SIZE])
+            if (source is None and destination not in nodes) or not (datagram := decode_datagram(payload)):
                 continue
-            self.datagram_count += source in nodes
+            self.datagram_count += source is not None
             sender, receiver, sent_at, first_schema, body = datagram
+            if first_schema == "Bid":
+                # For speed, a bid is decoded only once, although it goes to each witness.
+                if source is None or last_bid_times.get(sender) == sent_at:
+                    continue
+                last_bid_times[sender] = sent_at
+            if to_true_time:
+                captured_at = latest_time = to_true_time(sender, sent_at, latest_time or sent_at)
             if first_schema == "Frame":
                 # For speed, a datagram of frames is decoded only if it can deliver the evidence of an execution.
                 frame = Decoder(body).read_value("FrameHeader")
-                if source in nodes:
+                if source is not None:
                     self.epoch_reports.setdefault((sender, receiver, frame.epoch), captured_at)
                     self.frame_ticks[sender].add(frame.tick)
                 # The ticks of packed frames can have gaps, and can follow `sent_at` after a clock step.
                 last_tick = max(sent_at, frame.tick + MAX_PACKED_FRAMES * MILLISECOND)
-                if source in nodes or bisect_left(sorted_ticks, frame.tick) == bisect_right(sorted_ticks, last_tick):
+                if source is not None or (bisect_left(sorted_ticks, frame.tick)
+                                          == bisect_right(sorted_ticks, last_tick)):
                     continue
             for message in decode_messages(body):
                 message.sender, message.receiver, message.sent_at = sender, receiver, sent_at
                 message.captured_at = captured_at
-                if destination in nodes:
+                if source is None:
                     self.add_delivered_message(message)
                     continue
                 if message.schema in DECISION_SCHEMAS:
-                    self.transmitted_decisions.append((nodes[source], message))
-                if nodes[source] == message.sender:
+                    self.transmitted_decisions.append((source, message))
+                if source == message.sender:
                     self.add_sent_message(message)
         for grants in self.delivered_grants.values():
             grants.sort(key=attrgetter("captured_at"))
+
+    def get_claims(self) -> list[Any]:
+        return [bid for bid in self.sent["Bid"] if bid.holds_authority]
 
     def add_sent_message(self, message: Any) -> None:
         if message.schema == "Grant":

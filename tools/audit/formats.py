@@ -203,6 +203,8 @@ class Decoder:
         if kind in SCHEMAS:
             fields = {name: self.read_value(field_type) for name, field_type in get_fields(kind)}
             return Window(**fields) if kind == "Window" else SimpleNamespace(schema=kind, **fields)
+        if kind == "*B":
+            return self.read_bytes(self.read_value(self.count_type))
         if kind[0] in "*+":
             count = self.read_value(self.count_type if kind[0] == "*" else "H")
             return [self.read_value(kind[1:]) for _ in range(count)]

@@ -1,80 +1,59 @@
-"""Runs a scenario on real processes, and records its datagrams and the answers that an operator receives."""
+"""Runs a scenario on real processes, and records its datagrams and the answers that an operator receives.
+
+A comment `# NAME ARGUMENT` in the scenario is a directive:
+
+    option ARGUMENT                     is passed to `wabp run`
+    order AT_MS ARGUMENTS...            is run as an operator's command
+    unauthorized_order AT_MS ARGUMENTS  the same, signed with a key that no node knows
+    replace_substations                 replaces the process of each substation in turn
+    expect_load_shedding                polls the masters' counts of shed datagrams
+    random_queries                      adds random queries; only the datagrams of AUTHORITY_FILTER are captured
+    random_orders, pause_watchdogs      with random_queries: adds random orders, and pauses of watchdogs
+"""
 
 import ctypes
 import json
+import os
 import re
 import signal
 import subprocess
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
-from http.client import HTTPConnection, HTTPException
+from contextlib import contextmanager
 from operator import itemgetter
 from pathlib import Path
 from typing import Any, Iterator
 
-POLL_INTERVAL_S = 0.3
-STATUS_POLL_INTERVAL_S = 0.1
+from .clients import RECORDING_VERSION, Operator, wait_for_seconds
+from .formats import AUTHORITY_FILTER
+from .random_clients import RandomClients
+
 NAMESPACE_POLL_INTERVAL_S = 0.001
 REPLACEMENT_INTERVAL_S = 0.5
-MAX_EXPLANATION_COUNT = 30
-UNKNOWN_KEY_NAME = "unknown.key"
-SHED_COUNT_PATTERN = r'datagrams_dropped_total\{.*cause="overload".*\} (\d+)'
+MAX_CLIENT_COUNT = 64
 
 
-def find_directives(scenario: Path, name: str) -> list[str]:
-    """Returns the argument, which may be empty, of each comment `# NAME ARGUMENT` in `scenario`."""
-    return re.findall(rf"^# {name}\b ?(.*)", scenario.read_text(), re.MULTILINE)
+def find_directives(scenario: str, name: str) -> list[str]:
+    """Returns the argument, which may be empty, of each directive `name` in the text `scenario`."""
+    return re.findall(rf"^# {name}\b ?(.*)", scenario, re.MULTILINE)
 
 
-def run_request(arguments: list[str]) -> dict[str, Any]:
-    started_at = time.time_ns()
-    result = subprocess.run(arguments, capture_output=True, text=True, check=False)
-    return {"arguments": arguments[1:], "started_at": started_at, "ended_at": time.time_ns(),
-            "exit_status": result.returncode, "stdout": result.stdout, "stderr": result.stderr}
-
-
-def poll_query(arguments: list[str], run: "subprocess.Popen[str]") -> list[dict[str, Any]]:
-    requests = []
-    while run.poll() is None:
-        requests.append(run_request(arguments))
-        time.sleep(STATUS_POLL_INTERVAL_S if arguments[1] == "status" else POLL_INTERVAL_S)
-    return requests + [run_request(arguments)]
-
-
-def poll_shed_count(master_directory: Path, run: "subprocess.Popen[str]") -> tuple[str, int]:
-    """Returns the master's name, and the highest count of shed datagrams that its metrics showed."""
-    counts = [0]
-    while run.poll() is None:
-        with suppress(OSError, HTTPException):  # The master is down.
-            with closing(HTTPConnection((master_directory / "data/http.address").read_text().strip())) as connection:
-                connection.request("GET", "/metrics")
-                counts += map(int, re.findall(SHED_COUNT_PATTERN, connection.getresponse().read().decode()))
-        time.sleep(POLL_INTERVAL_S)
-    return master_directory.name, max(counts)
-
-
-def send_orders(program: str, scenario: Path, run_directory: Path) -> list[dict[str, Any]]:
-    """Runs each comment `# order AT_MS ARGUMENTS...` of `scenario` as an operator's command.
-
-    `# unauthorized_order` signs it with a key that no node knows.
-    """
+def send_scripted_orders(operator: Operator, scenario: str) -> None:
     start_s = time.monotonic()
-    key_files = {"order": run_directory / "operator.key", "unauthorized_order": run_directory.parent / UNKNOWN_KEY_NAME}
-    subprocess.run([program, "keygen", "operator", "--output", key_files["unauthorized_order"]],
-                   capture_output=True, check=True)
-    requests = []
-    for kind, at_ms, arguments in re.findall(r"^# (\w*order) (\d+) (.*)", scenario.read_text(), re.MULTILINE):
-        time.sleep(max(0.0, start_s + float(at_ms) / 1000 - time.monotonic()))
-        requests.append(run_request([program, *arguments.split(), str(run_directory), "--key", str(key_files[kind])]))
-    return requests
+    unknown_key_path = operator.run_directory.parent / "unknown.key"
+    subprocess.run([operator.program, "keygen", "operator", "--output", unknown_key_path], capture_output=True,
+                   check=True)
+    for kind, at_ms, arguments in re.findall(r"^# (\w*order) (\d+) (.*)", scenario, re.MULTILINE):
+        wait_for_seconds(start_s + float(at_ms) / 1000 - time.monotonic())
+        operator.send_order(arguments.split(), None if kind == "order" else unknown_key_path)
 
 
 def replace_substations(program: str, run_directory: Path, run: "subprocess.Popen[str]") -> int:
     """Replaces the process of each substation in turn, and returns how many of the successors ran to the end."""
     successors = []
     for config in sorted(run_directory.glob("nodes/s*/config.toml")):
-        time.sleep(REPLACEMENT_INTERVAL_S)
+        wait_for_seconds(REPLACEMENT_INTERVAL_S)
         successors.append(subprocess.Popen([f"{program}-substation", "--replace", "--config", config],
                                            stderr=subprocess.DEVNULL))
     run.wait()
@@ -85,64 +64,79 @@ def replace_substations(program: str, run_directory: Path, run: "subprocess.Pope
     return running_count
 
 
-def query_exports(program: str, run_directory: Path) -> dict[str, Any]:
-    """Returns the final history as JSON and as CSV, and the explanations of a sample of its rows."""
-    rows = json.loads(run_request([program, "decisions", str(run_directory), "--json"])["stdout"])["decisions"]
-    return {"rows": rows, "csv": run_request([program, "decisions", str(run_directory), "--csv"])["stdout"],
-            "explanations": [run_request([program, "explain", row["id"], str(run_directory), "--json"])
-                             for row in rows[::1 + len(rows) // MAX_EXPLANATION_COUNT]]}
+def run_clients(operator: Operator, scenario: str) -> dict[str, Any]:
+    """Returns, after the end of the run, the clients' results other than their requests."""
+    settings = tomllib.loads(scenario)
+    random_clients = RandomClients(operator, settings["duration_ms"])
+    with ThreadPoolExecutor(MAX_CLIENT_COUNT) as pool:
+        tasks = [pool.submit(operator.poll_query, "decisions", source) for source in (None, *operator.master_names)]
+        tasks += [pool.submit(operator.poll_query, "status"), pool.submit(send_scripted_orders, operator, scenario)]
+        if find_directives(scenario, "random_queries"):
+            random_tasks = random_clients.list_tasks(bool(find_directives(scenario, "random_orders")),
+                                                     bool(find_directives(scenario, "pause_watchdogs")))
+            tasks += [pool.submit(random_clients.repeat_task, task, settings["seed"] * MAX_CLIENT_COUNT + index)
+                      for index, task in enumerate(random_tasks)]
+        replacements = [pool.submit(replace_substations, operator.program, operator.run_directory, operator.run)
+                        for _ in find_directives(scenario, "replace_substations")]
+        shed_counts = {name: pool.submit(operator.poll_shed_count, name)
+                       for name in operator.master_names if find_directives(scenario, "expect_load_shedding")}
+    for task in tasks:
+        task.result()
+    return {"replacement_count": sum(task.result() for task in replacements),
+            "shed_counts": {name: task.result() for name, task in shed_counts.items()},
+            "watchdog_pause_count": random_clients.watchdog_pause_count}
 
 
-def observe_run(program: str, scenario: Path, run_directory: Path, run: "subprocess.Popen[str]") -> dict[str, Any]:
-    tasks = []
-    shed_counts = []
-    replacement = None
-    output = []
-    with ThreadPoolExecutor(64) as pool:
+def observe_run(program: str, scenario: str, run_directory: Path, run: "subprocess.Popen[str]") -> dict[str, Any]:
+    clients = None
+    output = ""
+    with ThreadPoolExecutor(1) as pool:
         for line in run.stdout or []:
-            output.append(line)
+            output += line
             if line.startswith("Every area is protected"):
-                configs = list(run_directory.glob("nodes/area*/config.toml"))
-                tasks = [pool.submit(poll_query, [program, "decisions", str(path), "--json"], run)
-                         for path in (run_directory, *configs)]
-                tasks.append(pool.submit(poll_query, [program, "status", str(run_directory), "--json"], run))
-                tasks.append(pool.submit(send_orders, program, scenario, run_directory))
-                if find_directives(scenario, "replace_substations"):
-                    replacement = pool.submit(replace_substations, program, run_directory, run)
-                if find_directives(scenario, "expect_load_shedding"):
-                    shed_counts = [pool.submit(poll_shed_count, config.parent, run) for config in configs]
+                operator = Operator(program, run_directory, run)
+                clients = pool.submit(run_clients, operator, scenario)
         run.wait()
-    if not tasks or not (run_directory / "report.json").exists():
-        raise RuntimeError(f"{scenario} did not run to its end: {''.join(output)}")
-    requests = sorted((request for task in tasks for request in task.result()), key=itemgetter("started_at"))
-    requests.append(run_request([program, "audit", str(run_directory), "--json"]))
-    return {"version": 4, "exit_status": run.returncode, "output": "".join(output), "requests": requests,
-            "replacement_count": replacement.result() if replacement else 0,
-            "shed_counts": dict(task.result() for task in shed_counts),
-            "options": find_directives(scenario, "option"), "exports": query_exports(program, run_directory)}
+    if not clients or not (run_directory / "report.json").exists():
+        raise RuntimeError(f"the run in {run_directory} did not reach its end: {output}")
+    operator.send_query("audit")
+    return clients.result() | {
+        "version": RECORDING_VERSION, "scenario": scenario, "exit_status": run.returncode, "output": output,
+        "is_random": bool(find_directives(scenario, "random_queries")), "is_clock_elastic": is_clock_elastic(),
+        "options": find_directives(scenario, "option"), "exports": operator.query_exports(),
+        "queries": sorted(operator.queries, key=itemgetter("started_at")),
+        "orders": sorted(operator.orders, key=itemgetter("started_at"))}
+
+
+def is_clock_elastic() -> bool:
+    return "WABP_CLOCK_PAGE" in os.environ
 
 
 def join_network_namespace(run: "subprocess.Popen[str]") -> None:
     """Waits until `run` has created a network namespace. Threads and processes that start afterwards inherit it."""
     namespace = Path(f"/proc/{run.pid}/ns/net")
     while namespace.samefile("/proc/self/ns/net"):
-        time.sleep(NAMESPACE_POLL_INTERVAL_S)
+        wait_for_seconds(NAMESPACE_POLL_INTERVAL_S)
     with namespace.open() as file:
         if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), 0) != 0:
             raise OSError(ctypes.get_errno(), f"setns({namespace}) failed")
 
 
 @contextmanager
-def capture_datagrams(path: Path) -> Iterator[None]:
+def capture_datagrams(path: Path, is_filtered: bool) -> Iterator[None]:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     # Without `inbound`, the kernel copies each loopback packet twice.
-    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", "1500", "-f", "inbound and udp", "-w", str(path)]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as capture:
+    capture_filter = f"inbound and udp and {AUTHORITY_FILTER}" if is_filtered else "inbound and udp"
+    buffer_mib = 200 if is_filtered else 1500
+    command = ["dumpcap", "-q", "-i", "lo", "-P", "-B", str(buffer_mib), "-f", capture_filter, "-w", str(path)]
+    # dumpcap must not hold up the elastic clock.
+    environment = {name: value for name, value in os.environ.items() if name != "LD_PRELOAD"}
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, env=environment) as capture:
         try:
             if not any(line.startswith("File:") for line in capture.stderr or []):
                 raise RuntimeError(f"{command} did not start capturing")
             yield
-            time.sleep(2)
+            wait_for_seconds(2)
         finally:
             capture.terminate()
         statistics = capture.communicate()[1]
@@ -150,22 +144,23 @@ def capture_datagrams(path: Path) -> Iterator[None]:
         raise RuntimeError(f"the capture is incomplete: {statistics}")
 
 
-def record_run(program: str, scenario: Path, output_directory: Path) -> None:
-    """Expects a network namespace without other processes, because it captures all UDP traffic on loopback.
-
-    Each comment `# option ARGUMENT` of `scenario` is passed to `wabp run`.
-    """
+def record_run(program: str, scenario_path: Path, output_directory: Path) -> None:
+    """Expects a network namespace without other processes, because it captures UDP traffic on loopback."""
+    scenario = scenario_path.read_text()
+    is_random = bool(find_directives(scenario, "random_queries"))
+    if is_clock_elastic() and not is_random:
+        raise RuntimeError(f"{scenario_path} needs the times of deliveries, which the elastic clock does not give")
     output_directory.mkdir(parents=True)
     run_directory = output_directory / "run"
     options = find_directives(scenario, "option")
-    with subprocess.Popen([program, "run", str(scenario), "--output", str(run_directory), *options],
+    with subprocess.Popen([program, "run", str(scenario_path), "--output", str(run_directory), *options],
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
         try:
             if "--process-bus" in options:
                 join_network_namespace(run)
             # dumpcap can take seconds to allocate its buffer.
             run.send_signal(signal.SIGSTOP)
-            with capture_datagrams(output_directory / "capture.pcap"):
+            with capture_datagrams(output_directory / "capture.pcap", is_random):
                 run.send_signal(signal.SIGCONT)
                 recording = observe_run(program, scenario, run_directory, run)
         finally:

@@ -15,14 +15,15 @@ WORKER_COUNT = 4
 UNSHARE = ["unshare", "-n" if os.geteuid() == 0 else "-rn"]
 
 
-def run_suite(program: str, scenarios: list[Path], output_directory: Path) -> int:
+def run_suite(program: str, scenarios: list[Path], output_directory: Path, has_elastic_clock: bool) -> int:
     """Deletes the capture of each run that passes, because it takes about 0.5 GB."""
     recording_lock = threading.Lock()
+    launcher = [*UNSHARE, *[str(Path(program).parent / "../lib/wabp/wabp-clock")] * has_elastic_clock]
 
     def audit_scenario(scenario: Path) -> bool:
         directory = output_directory / scenario.stem
         with recording_lock:
-            result = subprocess.run([*UNSHARE, sys.executable, SCRIPT, "record", scenario, directory,
+            result = subprocess.run([*launcher, sys.executable, SCRIPT, "record", scenario, directory,
                                      "--program", program], capture_output=True, text=True, check=False)
         if result.returncode == 0:
             result = subprocess.run(["nice", sys.executable, SCRIPT, "check", directory],
