@@ -12,6 +12,8 @@ from .timeline import KILL, NEVER, PAUSE, Span, contains, overlaps
 from .violations import KeyedViolations, deduplicate_violations
 
 MAX_BRIDGED_GAP = 64 * MILLISECOND
+# A running master has logged its coverage after this time; see docs/promises.md.
+COVERAGE_DELAY = 2500 * MILLISECOND
 # By area and substation.
 Gaps = dict[tuple[int, int], list[Span]]
 
@@ -107,13 +109,15 @@ def was_observed(history: History, answer: Request, area: int, node: int, start:
 
 @deduplicate_violations
 def check_needless_gaps(history: History) -> KeyedViolations:
+    """A recent gap that the final answer lacks is time whose coverage entry was not yet due."""
     final_gaps = parse_gaps(history, history.final_answer)
     for answer, gaps, _ in list_merged_answers(history):
         for (area, node), spans in gaps.items():
             for start, end in spans:
-                if (end - start > 300 * MILLISECOND and history.description.started_at < start
-                        and end < history.description.ended_at and was_observed(history, answer, area, node, start)):
-                    is_final = overlaps(final_gaps[area, node], start + 150 * MILLISECOND, end - 150 * MILLISECOND)
+                is_final = overlaps(final_gaps[area, node], start + 150 * MILLISECOND, end - 150 * MILLISECOND)
+                if (end - start > 300 * MILLISECOND and (is_final or start + COVERAGE_DELAY < answer["started_at"])
+                        and history.description.started_at < start and end < history.description.ended_at
+                        and was_observed(history, answer, area, node, start)):
                     yield (area, start // 10**9, is_final), (
                         f"{history.format_request(answer)} has a needless {'permanent' if is_final else 'transient'} "
                         f"gap for {history.node_names[node]} from {history.format_time(start)} to "

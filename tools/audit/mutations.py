@@ -9,7 +9,7 @@ from typing import Any, Iterable, Iterator
 from . import authority, coverage, durability, gaps, orders, outcomes, rows, safety, status
 from .formats import MILLISECOND
 from .history import BLOCKED, EXECUTED, INCOMPLETE_VERDICTS, History, parse_window
-from .timeline import NEVER
+from .timeline import KILL, NEVER, RESTART, overlaps
 from .violations import Check
 
 # A check, the fields of a recorded item, a key, and the value that the check must reject.
@@ -90,6 +90,11 @@ def generate_log_mutations(history: History) -> Iterator[Mutation]:
            for answer in history.answers if answer["ended_at"] < history.final_answer["started_at"]
            for row in answer["decisions"]):
         yield durability.check_saved_answers, history.final_answer, "decisions", []
+    for answer in [answer for answer in history.answers if answer["source"] and answer["logs_merged"]][:1]:
+        master = history.node_ids[answer["source"]]
+        yield durability.check_recovery_answers, vars(history), "events", [
+            SimpleNamespace(action=KILL, targets=history.area_masters[history.master_areas[master]], time=1),
+            SimpleNamespace(action=RESTART, targets=[master], time=2)]
 
 
 def generate_row_mutations(history: History) -> Iterator[Mutation]:
@@ -168,6 +173,13 @@ def generate_status_mutations(history: History) -> Iterator[Mutation]:
     for query, area in status.list_recovered_statuses(history)[:1]:
         yield status.check_recovery, vars(history), "statuses", (status.MAX_LINGERING_STATUS_COUNT + 1) * [
             query | {"areas": [area | {"alarms": [{"alarm": "disk_failed", "nodes": ["altered"]}]}]}]
+    for query, area in islice(((query, area) for query, area in status.list_recovered_statuses(history)
+                               if not query["source"] and query["ended_at"] < query["started_at"] + 200 * MILLISECOND
+                               and not overlaps(history.failure_spans, query["ended_at"],
+                                                query["ended_at"] + 100 * MILLISECOND)), 1):
+        yield status.check_missed_faults, history.report, "faults", [{
+            "at_ms": (query["ended_at"] - history.description.started_at) / MILLISECOND + 1, "area": area["area"],
+            "element": "altered", "outcome": "late", "miss_cause": "altered", "refusal_reason": None}]
 
 
 def generate_order_mutations(history: History) -> Iterator[Mutation]:
