@@ -21,7 +21,7 @@ differed only in their random keys, and the same four planned by 0.6.0 needed no
 
 A disconnector is classified by the breakers and feeders on its two sides. With none on the branch's side it is a line disconnector.
 With at most one on a side it isolates that breaker, and its position is not read. Any other moves a zone's boundary. Planning such a
-station by its normal positions was rejected: after a bay transfer both bus sums are wrong, and load alone can trip them.
+station by its normal positions was rejected: after a bay transfer both bus sums are wrong, and load alone can trip them. See [double-busbars.md](double-busbars.md).
 
 ## Ids
 

@@ -86,6 +86,9 @@ void validate_ends(const ZoneConfig& zone, const TomlLocation& location) {
       "expected 2 to {} ends, and only in a line or transformer", kMaxZoneSubstations);
   location["far_breakers"].check_condition(!zone.far_breakers || zone.kind == ZoneKind::breaker_failure,
                                            "expected only in a breaker_failure zone");
+  location["busbar_breakers"].check_condition(
+      !zone.busbar_breakers || (!is_branch_kind(zone.kind) && zone.busbar_breakers->size() <= kMaxBusbarBays),
+      "expected at most {} elements, and only in a bus or breaker_failure zone", kMaxBusbarBays);
   if (!zone.ends) {
     return;
   }
@@ -216,7 +219,12 @@ void validate_terminal(const TerminalConfig& terminal, NodeId substation, const 
 /// Returns the substation's terminals.
 std::set<TerminalId> validate_station_layout(const SubstationConfig& config, const TomlLocation& location) {
   const auto buses = location["buses"].collect_unique_ids(config.buses);
-  location["buses"].for_each_element(config.buses, [](const BusConfig& bus, const TomlLocation& element) {
+  location["buses"].for_each_element(config.buses, [&](const BusConfig& bus, const TomlLocation& element) {
+    const auto main_busbar = std::ranges::find(config.buses, bus.main_busbar, &BusConfig::id);
+    element["main_busbar"].check_condition(
+        !bus.main_busbar ||
+            (bus.is_junction == true && main_busbar != config.buses.end() && main_busbar->is_junction != true),
+        "expected is_junction = true, and the id of a bus without that");
     element["base_kv"].check_condition(bus.base_kv > 0, "must be positive");
   });
   location["terminals"].for_each_element(
@@ -248,7 +256,7 @@ void validate_local_members(const ZoneConfig& zone, const SubstationConfig& conf
     const TerminalConfig& terminal = config.terminals[index];
     const bool is_at_junction = std::ranges::find(config.buses, terminal.bus, &BusConfig::id)->is_junction == true;
     element["terminal"].check_condition(!is_at_junction, "its bus is a junction, so only a zone with ends may have it");
-    element["terminal"].check_condition(zone.kind == ZoneKind::bus || !terminal.disconnectors,
+    element["terminal"].check_condition(zone.kind == ZoneKind::bus || !terminal.has_line_disconnector(),
                                         "it has disconnectors, so its zone needs ends");
   });
 }

@@ -93,6 +93,8 @@ struct ZoneConfig {
   std::optional<std::vector<FarBreakers>> far_breakers;
   /// Of those of `terminals` and `breakers` that the grid's tables name.
   std::optional<std::vector<TerminalName>> terminal_names;
+  /// Those of `breakers` that trip only if they bound the faulted part of a double busbar; see OmittedBreakers.
+  std::optional<std::vector<TerminalId>> busbar_breakers;
 
   std::span<const ZoneEnd> get_ends() const { return ends ? std::span(*ends) : std::span<const ZoneEnd>(); }
   std::span<const FarBreakers> get_far_breakers() const {
@@ -101,7 +103,7 @@ struct ZoneConfig {
 };
 BOOST_DESCRIBE_STRUCT(ZoneConfig, (),
                       (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas, plant_tag,
-                       ownership_id, has_gained_breaker, ends, far_breakers, terminal_names))
+                       ownership_id, has_gained_breaker, ends, far_breakers, terminal_names, busbar_breakers))
 
 struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.

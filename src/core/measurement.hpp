@@ -79,6 +79,8 @@ struct TerminalMeasurement : CoreMeasurement {
   bool has_position = true;
   /// Bit `index`: a valid position input reads TerminalConfig::disconnectors[`index`] as open.
   std::uint8_t open_disconnectors = 0;
+  /// In a double busbar, StationMonitor sets it to the index of the busbar whose VT the terminal uses.
+  std::optional<std::uint32_t> voltage_bus_index;
 };
 
 /// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.
@@ -90,6 +92,11 @@ struct Measurement {
   Duration max_skew{};
   /// The readings are those of another tick. They can be a pre-fault reference, but no evidence of a fault.
   bool is_extrapolated = false;
+
+  /// `bus_index` is that of the terminal's TerminalConfig::bus.
+  const BusMeasurement& get_terminal_bus(std::size_t terminal_index, std::size_t bus_index) const {
+    return buses[terminals[terminal_index].voltage_bus_index.value_or(bus_index)];
+  }
 };
 
 }  // namespace wabp

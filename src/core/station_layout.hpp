@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/describe/class.hpp>
 #include <optional>
 #include <string>
@@ -17,8 +18,11 @@ struct BusConfig {
   double base_kv = 0;
   /// A line or transformer ends here without a CT of its own. The node has a VT, but no current sum and no bus zone.
   std::optional<bool> is_junction;
+  /// Of each busbar of a double busbar but the first: that one, which has all bays and the bus zone. This one is then a
+  /// junction, and its only terminals are couplers.
+  std::optional<BusId> main_busbar;
 };
-BOOST_DESCRIBE_STRUCT(BusConfig, (), (id, name, base_kv, is_junction))
+BOOST_DESCRIBE_STRUCT(BusConfig, (), (id, name, base_kv, is_junction, main_busbar))
 
 /// A `feeder` terminal connects a bus section's generation, load and shunts; it is in no line or transformer zone.
 enum class TerminalKind : std::uint8_t { line, transformer, feeder };
@@ -37,13 +41,18 @@ struct BranchImpedance {
 BOOST_DESCRIBE_STRUCT(BranchImpedance, (),
                       (resistance_pu, reactance_pu, zero_sequence_resistance_pu, zero_sequence_reactance_pu, share))
 
-inline constexpr std::size_t kMaxTerminalDisconnectors = 4;
+inline constexpr std::size_t kMaxTerminalDisconnectors = 6;
+/// Of one double busbar, with its sections. Its couplers count as bays.
+inline constexpr std::size_t kMaxBusbars = 4;
+inline constexpr std::size_t kMaxBusbarBays = 32;
 
 /// A disconnector whose position is an input of a terminal.
 struct DisconnectorConfig {
   std::string name;
+  /// Of a selector: the busbar to which it connects the terminal.
+  std::optional<BusId> busbar;
 };
-BOOST_DESCRIBE_STRUCT(DisconnectorConfig, (), (name))
+BOOST_DESCRIBE_STRUCT(DisconnectorConfig, (), (name, busbar))
 
 /// A CT with an orientation. Its current is positive from `bus`, whose VT it uses, into its element.
 struct TerminalConfig {
@@ -80,14 +89,19 @@ struct TerminalConfig {
   /// The terminal with the same CT and breaker in the opposite orientation. That terminal has the inputs, and its id is
   /// the breaker's.
   std::optional<TerminalId> opposite_of;
-  /// In series between the terminal's end and its line or transformer, so that any open one isolates the element.
+  /// Each but a selector is in series between the terminal's end and its line or transformer, and isolates that.
   std::optional<std::vector<DisconnectorConfig>> disconnectors;
+  /// In a double busbar: that of a bay without selectors, or the one that a coupler's current enters.
+  std::optional<BusId> busbar;
 
   TerminalId get_breaker() const { return opposite_of.value_or(id); }
+  bool has_line_disconnector() const {
+    return disconnectors && std::ranges::count(*disconnectors, std::optional<BusId>(), &DisconnectorConfig::busbar) > 0;
+  }
 };
 BOOST_DESCRIBE_STRUCT(TerminalConfig, (),
                       (id, name, kind, bus, remote_substations, charging_susceptance_pu, zero_sequence_susceptance_pu,
                        ratio, phase_shift_degrees, removes_zero_sequence, impedance, has_source, ct_rating_a,
-                       ct_noise_a, unknown_charging_pu, reactor_pu, clock_number, opposite_of, disconnectors))
+                       ct_noise_a, unknown_charging_pu, reactor_pu, clock_number, opposite_of, disconnectors, busbar))
 
 }  // namespace wabp

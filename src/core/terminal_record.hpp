@@ -225,6 +225,13 @@ struct EndState {
   bool operator==(const EndState&) const = default;
 };
 
+/// Bit `index`: the trip omits ZoneConfig::busbar_breakers[`index`], which is on a healthy busbar.
+struct OmittedBreakers {
+  std::uint32_t mask = 0;
+
+  bool operator==(const OmittedBreakers&) const = default;
+};
+
 /// One terminal's state at one tick.
 struct TerminalRecord {
   TerminalId terminal{};
@@ -264,6 +271,8 @@ struct TerminalRecord {
   std::optional<CurrentSamples> samples;
   /// Encoded only if it is not the default.
   EndState end{};
+  /// For the zone of `breaker_digest`. Encoded only if it is not 0.
+  OmittedBreakers omitted_breakers{};
 
   /// Returns whether the terminal's branch ends at another substation, which has another clock.
   bool has_voltage_angles() const {

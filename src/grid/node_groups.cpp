@@ -17,8 +17,9 @@ namespace {
 [[noreturn]] void throw_moving_boundary_error(const GridModel& grid, const Switch& disconnector) {
   throw_group_error(
       grid, disconnector.buses[0],
-      fmt::format(R"(the position of disconnector "{}" decides which breakers bound a zone, as in a double busbar. )"
-                  "wabp supports a disconnector only in series with one line, transformer, breaker or feeder",
+      fmt::format(R"(the position of disconnector "{}" decides which breakers bound a zone. )"
+                  "wabp supports a disconnector only in series with one line, transformer, breaker or feeder, or "
+                  "between a busbar and a bay with one breaker or feeder",
                   disconnector.name));
 }
 
@@ -105,10 +106,13 @@ class DisconnectorForest {
 
 }  // namespace
 
-NodeGroups::NodeGroups(const GridModel& grid) : is_switched_(find_switched_buses(grid)) {
+NodeGroups::NodeGroups(const GridModel& grid)
+    : is_switched_(find_switched_buses(grid)), busbar_links_(find_busbar_links(grid)) {
   boost::disjoint_sets_with_storage<> sets(grid.buses.size());
   for (const Switch& device : grid.switches) {
-    if (device.kind == SwitchKind::disconnector) {
+    if (!busbar_links_[device.buses[0]].empty() && !busbar_links_[device.buses[1]].empty()) {
+      sets.union_set(device.buses[0], device.buses[1]);
+    } else if (device.kind == SwitchKind::disconnector) {
       if (sets.find_set(device.buses[0]) == sets.find_set(device.buses[1])) {
         throw_moving_boundary_error(grid, device);
       }
@@ -123,6 +127,9 @@ NodeGroups::NodeGroups(const GridModel& grid) : is_switched_(find_switched_buses
       groups_.push_back({bus});
     }
     group_indices_.push_back(entry->second);
+    if (!busbar_links_[bus].empty() && busbar_links_[bus][0].busbar == bus) {
+      groups_[entry->second].busbars.push_back(bus);
+    }
     if (has_feeder[bus]) {
       groups_[entry->second].feeder_buses.push_back(bus);
     }
@@ -137,7 +144,12 @@ NodeGroups::NodeGroups(const GridModel& grid) : is_switched_(find_switched_buses
                                     "needs its breakers listed there",
                                     grid.branches[group.branch_end->branch].name, grid.buses[group.main_bus].name));
     }
-    forest.resolve_group(group);
+    if (group.busbars.empty()) {
+      forest.resolve_group(group);
+    } else {
+      std::ranges::sort(group.busbars, {}, [&](BusIndex bus) { return grid.buses[bus].name; });
+      group.main_bus = group.busbars[0];
+    }
   }
 }
 
@@ -162,6 +174,16 @@ void NodeGroups::add_branch_ends(const GridModel& grid) {
   }
 }
 
+void NodeGroups::check_coupler(const GridModel& grid, const Switch& breaker) const {
+  const BusbarLink& from = busbar_links_[breaker.buses[0]][0];
+  const BusbarLink& to = busbar_links_[breaker.buses[1]][0];
+  if (from.selector || to.selector || from.busbar == to.busbar) {
+    throw_group_error(
+        grid, breaker.buses[0],
+        fmt::format(R"(coupler "{}" must join two fixed busbars, without selector disconnectors)", breaker.name));
+  }
+}
+
 void NodeGroups::add_breakers(const GridModel& grid) {
   for (SwitchIndex index = 0; index < grid.switches.size(); ++index) {
     const Switch& breaker = grid.switches[index];
@@ -170,6 +192,10 @@ void NodeGroups::add_breakers(const GridModel& grid) {
     }
     NodeGroup& from = groups_[group_indices_[breaker.buses[0]]];
     NodeGroup& to = groups_[group_indices_[breaker.buses[1]]];
+    if (&from == &to && !from.busbars.empty()) {
+      check_coupler(grid, breaker);
+      continue;
+    }
     if (&from == &to || (from.branch_end && to.branch_end && from.branch_end->branch == to.branch_end->branch)) {
       throw_group_error(grid, breaker.buses[0],
                         fmt::format(R"(breaker "{}" is bypassed by a disconnector or a branch without a breaker, so )"

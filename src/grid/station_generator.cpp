@@ -42,6 +42,22 @@ class SwitchgearBuilder {
     add_breaker(node, bus_);
   }
 
+  /// The bays start on alternating busbars, and the coupler is closed. The feeder stays on the first busbar.
+  void add_double_busbar() {
+    const std::array busbars{bus_, add_bus(grid_.buses[bus_].name + " B")};
+    add_breaker(busbars[1], busbars[0]);
+    for (std::size_t index = 0; index < ends_.size(); ++index) {
+      const BusIndex node = add_bus(fmt::format("node {} S{}", prefix_, index + 1));
+      for (const std::size_t busbar : {0, 1}) {
+        grid_.switches.push_back({fmt::format("{} DS{}{}", prefix_, index + 1, "AB"[busbar]),
+                                  SwitchKind::disconnector,
+                                  {busbars[busbar], node},
+                                  busbar == index % 2});
+      }
+      add_element_node(node, index);
+    }
+  }
+
  private:
   BusIndex add_bus(std::string name) {
     const Bus& original = grid_.buses[bus_];
@@ -97,7 +113,10 @@ void draw_station_layouts(GridModel& grid, Random& random) {
     std::shuffle(ends.begin(), ends.end(), random.get_engine());
     const std::size_t ring_size = ends.size() + (has_feeder[bus] ? 1 : 0);
     SwitchgearBuilder builder(grid, bus, ends);
-    if (random.draw_bernoulli(0.5) && ring_size >= kMinRingSize && ring_size <= kMaxRingSize) {
+    const std::size_t layout = random.draw_index(3);
+    if (layout == 0 && ends.size() >= 2) {
+      builder.add_double_busbar();
+    } else if (layout == 1 && ring_size >= kMinRingSize && ring_size <= kMaxRingSize) {
       builder.add_ring(has_feeder[bus]);
     } else {
       builder.add_breaker_and_a_half();

@@ -100,7 +100,7 @@ void AlignmentMonitor::reset_state() {
 void AlignmentMonitor::verify_polarity(LocalBranch& branch, const Measurement& measurement,
                                        std::span<TerminalRecord> records) {
   const auto compute_voltage = [&](const Terminal& end) {
-    return compute_positive_sequence(measurement.buses[end.bus_index].voltage) * end.voltage_gain;
+    return compute_positive_sequence(measurement.get_terminal_bus(end.index, end.bus_index).voltage) * end.voltage_gain;
   };
   const auto is_energized = [&](const Terminal& end) {
     return records[end.index].is_usable() && get_magnitude(compute_voltage(end)) > kMinBusVoltagePu;
@@ -224,7 +224,7 @@ std::optional<RisingCurrent> AlignmentMonitor::track_rising_current(const Termin
 VoltageAngle AlignmentMonitor::measure_angle(const Terminal& terminal, const Measurement& measurement,
                                              std::span<const TerminalRecord> records) const {
   const TerminalRecord& record = records[terminal.index];
-  const ThreePhase& bus_voltage = measurement.buses[terminal.bus_index].voltage;
+  const ThreePhase& bus_voltage = measurement.get_terminal_bus(terminal.index, terminal.bus_index).voltage;
   Phasor voltage = compute_positive_sequence(bus_voltage) * terminal.voltage_gain;
   Phasor current;
   double current_error_pu = 0;

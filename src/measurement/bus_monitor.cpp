@@ -163,12 +163,16 @@ const TerminalMeasurement& BusMonitor::get_reading(const Measurement& measuremen
 /// Returns false if a terminal has no measurement, or two cores of which neither is usable.
 bool BusMonitor::read_cores(const Measurement& measurement) {
   readings_.clear();
+  TerminalSet foreign_terminals;
   for (const Terminal& terminal : terminals_) {
     if (terminal.index >= measurement.terminals.size()) {
       return false;
     }
+    foreign_terminals[readings_.size()] =
+        measurement.terminals[terminal.index].voltage_bus_index.value_or(bus_index_) != bus_index_;
     readings_.push_back(&measurement.terminals[terminal.index]);
   }
+  two_cores_.set_foreign_terminals(foreign_terminals);
   skew_monitor_.add_measurements(measurement.tick, measurement.max_skew, readings_);
   two_cores_.set_skew_evidence(skew_monitor_.get_evidence());
   has_two_cores_ = std::ranges::all_of(readings_, [](const auto* reading) { return reading->second_core.has_value(); });

@@ -17,6 +17,10 @@ class BusMonitor {
   /// Throws InputError if the bus section has more than kMaxZoneTerminals terminals.
   BusMonitor(const SubstationConfig& config, std::size_t bus_index);
 
+  /// Makes the monitor read the VT of another busbar of its double busbar.
+  void set_voltage_bus(std::size_t bus_index) { bus_index_ = bus_index; }
+  std::size_t get_voltage_bus() const { return bus_index_; }
+
   /// `records` holds the substation's records of the previous call, and `taps` an element for each.
   void update_records(const Measurement& measurement, bool is_clock_good, std::span<const TapCorrection> taps,
                       std::span<TerminalRecord> records);

@@ -64,7 +64,7 @@ EndMonitor::EndMonitor(const SubstationConfig& config) : terminals_(config.termi
           const auto bus = std::ranges::find(config.buses, terminal.bus, &BusConfig::id);
           end.terminals.push_back(index);
           end.buses.push_back(bus - config.buses.begin());
-          end.has_disconnector |= terminal.disconnectors.has_value();
+          end.has_disconnector |= terminal.has_line_disconnector();
           end.noise_pu += derive_thresholds_pu(terminal, bus->base_kv).pickup;
           end.shunt_pu += kShuntMargin * static_cast<double>(zone.get_ends().size()) *
                           (std::abs(terminal.charging_susceptance_pu) +

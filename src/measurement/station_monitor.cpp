@@ -19,13 +19,22 @@ std::optional<BreakerDigest> find_breaker_digest(const SubstationConfig& config,
 }  // namespace
 
 StationMonitor::StationMonitor(const SubstationConfig& config)
-    : opposites_(config),
+    : busbars_(make_busbar_monitors(config)),
+      bus_count_(config.buses.size()),
+      opposites_(config),
       end_monitor_(config),
       alignment_monitor_(config),
       tap_trackers_(make_tap_trackers(config)),
       taps_(config.terminals.size()) {
   for (std::size_t index = 0; index < config.buses.size(); ++index) {
     buses_.emplace_back(config, index);
+  }
+  for (const BusbarMonitor& busbars : busbars_) {
+    for (const std::size_t index : busbars.get_bus_indices().subspan(1)) {
+      buses_.emplace_back(config, busbars.get_bus_indices().front()).set_voltage_bus(index);
+    }
+    with_selected_voltages_.buses.reserve(config.buses.size());
+    with_selected_voltages_.terminals.reserve(config.terminals.size());
   }
   for (const TerminalConfig& terminal : config.terminals) {
     records_.push_back({.terminal = terminal.id});
@@ -45,6 +54,7 @@ StationMonitor::StationMonitor(const SubstationConfig& config)
 void StationMonitor::reset_state() {
   // Every vector keeps its size, so the assignment does not allocate.
   buses_ = initial_buses_;
+  busbars_ = initial_busbars_;
   end_monitor_.reset_state();
   alignment_monitor_.reset_state();
   for (TerminalRecord& record : records_) {
@@ -54,13 +64,12 @@ void StationMonitor::reset_state() {
 
 std::span<const TerminalRecord> StationMonitor::process_measurement(const Measurement& readings, bool is_clock_good) {
   opposites_.add_measurement(readings);
+  select_voltages(opposites_.get_completed(readings));
   const Measurement& measurement = get_completed(readings);
   for (TapTracker& tracker : tap_trackers_) {
     tracker.update_correction(measurement, taps_);
   }
-  for (BusMonitor& bus : buses_) {
-    bus.update_records(measurement, is_clock_good, taps_, records_);
-  }
+  update_bus_records(measurement, is_clock_good);
   end_monitor_.update_records(measurement, opposites_, records_);
   alignment_monitor_.update_records(measurement, records_);
   update_breaker_digests();
@@ -73,6 +82,44 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
     last_good_tick_ = last_tick_;
   }
   return records_;
+}
+
+void StationMonitor::select_voltages(const Measurement& measurement) {
+  if (!busbars_.empty()) {
+    with_selected_voltages_ = measurement;
+  }
+  for (BusbarMonitor& busbars : busbars_) {
+    busbars.select_voltages(with_selected_voltages_, records_);
+  }
+}
+
+void StationMonitor::update_bus_records(const Measurement& measurement, bool is_clock_good) {
+  for (std::size_t index = 0; index < buses_.size(); ++index) {
+    const auto swap_foreign_records = [&] {
+      for (BusbarMonitor& busbars : busbars_) {
+        const std::span<const std::size_t> indices = busbars.get_bus_indices();
+        const std::size_t busbar = std::ranges::find(indices, buses_[index].get_voltage_bus()) - indices.begin();
+        // The monitor at the index of a further busbar has only its couplers.
+        if (busbar == 0 || (busbar < indices.size() && index >= bus_count_)) {
+          busbars.swap_foreign_records(busbar, records_);
+        }
+      }
+    };
+    swap_foreign_records();
+    buses_[index].update_records(measurement, is_clock_good, taps_, records_);
+    swap_foreign_records();
+  }
+  for (BusbarMonitor& busbars : busbars_) {
+    busbars.update_records(measurement, records_);
+  }
+}
+
+const BusMonitor& StationMonitor::get_terminal_bus(const Measurement& measurement, std::size_t terminal_index,
+                                                   std::size_t bus_index) const {
+  const std::size_t voltage_index = measurement.terminals[terminal_index].voltage_bus_index.value_or(bus_index);
+  return voltage_index == bus_index
+             ? buses_[bus_index]
+             : *std::ranges::find(std::span(buses_).subspan(bus_count_), voltage_index, &BusMonitor::get_voltage_bus);
 }
 
 void StationMonitor::update_breaker_digests() {
@@ -134,6 +181,10 @@ bool StationMonitor::has_bad_quality() const {
 
 bool StationMonitor::has_measurement_alarm() const {
   return last_tick_ > last_good_tick_ + kInstrumentAlarmDelay ||
+         std::ranges::any_of(busbars_,
+                             [&](const BusbarMonitor& busbars) {
+                               return busbars.get_mismatch_start() < last_tick_ - kInstrumentAlarmDelay;
+                             }) ||
          std::ranges::any_of(records_, [](const TerminalRecord& record) {
            return !record.is_usable() && !record.has_flag(TerminalFlag::bus_unbalanced) &&
                   !record.has_flag(TerminalFlag::instrument_failed);

@@ -8,6 +8,7 @@
 #include "core/measurement.hpp"
 #include "measurement/alignment_monitor.hpp"
 #include "measurement/bus_monitor.hpp"
+#include "measurement/busbar_monitor.hpp"
 #include "measurement/end_monitor.hpp"
 
 namespace wabp {
@@ -22,9 +23,10 @@ class StationMonitor {
   /// increase and may have gaps.
   std::span<const TerminalRecord> process_measurement(const Measurement& readings, bool is_clock_good);
 
-  /// `measurement` must be the latest. Returns it with the readings of the opposite terminals.
+  /// `measurement` must be the latest. Returns it with the readings of the opposite terminals, and the VT
+  /// of each bay of a double busbar.
   const Measurement& get_completed(const Measurement& measurement) const {
-    return opposites_.get_completed(measurement);
+    return busbars_.empty() ? opposites_.get_completed(measurement) : with_selected_voltages_;
   }
 
   /// Discards all history.
@@ -41,8 +43,9 @@ class StationMonitor {
 
   /// Returns the index of the core of SubstationConfig::terminals[`terminal_index`] that has failed, if one has.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
-  /// `bus_index` counts SubstationConfig::buses.
-  const BusMonitor& get_bus(std::size_t bus_index) const { return buses_[bus_index]; }
+  /// Returns the monitor that updates the terminal's record; see Measurement::get_terminal_bus().
+  const BusMonitor& get_terminal_bus(const Measurement& measurement, std::size_t terminal_index,
+                                     std::size_t bus_index) const;
   /// Returns whether the substation must send every tick.
   bool is_picked_up() const;
   /// Returns whether a record reports a bus fault or a breaker failure.
@@ -58,10 +61,17 @@ class StationMonitor {
     std::optional<BreakerDigest> breaker_failure;
   };
 
+  void select_voltages(const Measurement& measurement);
+  void update_bus_records(const Measurement& measurement, bool is_clock_good);
   void update_breaker_digests();
 
+  /// One for each of SubstationConfig::buses, then one for each further busbar of each of `busbars_`.
   std::vector<BusMonitor> buses_;
   std::vector<BusMonitor> initial_buses_;
+  std::vector<BusbarMonitor> busbars_;
+  std::vector<BusbarMonitor> initial_busbars_ = busbars_;
+  Measurement with_selected_voltages_;
+  std::size_t bus_count_;
   OppositeTerminals opposites_;
   EndMonitor end_monitor_;
   AlignmentMonitor alignment_monitor_;

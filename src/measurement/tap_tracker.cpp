@@ -87,7 +87,7 @@ std::optional<TapTracker::WindingPhasors> TapTracker::read_winding(const Winding
     return get_reading(terminal).is_breaker_closed && get_reading(terminal).open_disconnectors == 0;
   });
   const Terminal& voltage_terminal = connected == winding.end() ? winding.front() : *connected;
-  const BusMeasurement& bus = measurement.buses[voltage_terminal.bus_index];
+  const BusMeasurement& bus = measurement.get_terminal_bus(voltage_terminal.terminal_index, voltage_terminal.bus_index);
   const std::optional<ThreePhase> voltage = voltage_terminal.compensator.divide_by_impedance(bus.voltage);
   const ThreePhase current = sum_currents(winding, measurement, bus.voltage);
   const auto is_valid = [&](const Terminal& terminal) { return select_larger_core(get_reading(terminal)).is_valid; };

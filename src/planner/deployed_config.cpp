@@ -49,6 +49,9 @@ void sort_zones(std::vector<ZoneConfig>& zones) {
     std::ranges::sort(zone.terminals, {}, &ZoneTerminal::terminal);
     std::ranges::sort(zone.breakers, {}, &ZoneTerminal::terminal);
     sort_zone_ends(zone);
+    if (zone.busbar_breakers) {
+      std::ranges::sort(*zone.busbar_breakers);
+    }
     if (zone.terminal_names) {
       std::ranges::sort(*zone.terminal_names, {}, &TerminalName::terminal);
     }
@@ -121,6 +124,7 @@ SubstationConfig normalize_config(SubstationConfig config) {
         zone.terminals[0].substation != config.id) {
       std::erase_if(zone.breakers,
                     [&](const ZoneTerminal& breaker) { return breaker.substation == zone.terminals[0].substation; });
+      zone.busbar_breakers.reset();
       erase_unused_names(zone);
     }
   }

@@ -90,7 +90,8 @@ SubstationConfig make_substation_config(const Plan& plan, NodeId substation) {
   for (const BusId id : plan.substation_buses[node.substation]) {
     const Bus& bus = plan.grid.buses[to_underlying(id)];
     config.buses.push_back({id, bus.name, bus.base_kv});
-    if (is_junction(plan, to_underlying(id))) {
+    config.buses.back().main_busbar = find_main_busbar(plan, to_underlying(id));
+    if (is_junction(plan, to_underlying(id)) || config.buses.back().main_busbar) {
       config.buses.back().is_junction = true;
     }
   }

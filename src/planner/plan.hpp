@@ -125,6 +125,13 @@ inline const ZoneConfig& get_covering_zone(const Plan& plan, BusIndex bus) {
 /// Returns whether `bus` lies inside the zone of a line or transformer.
 inline bool is_junction(const Plan& plan, BusIndex bus) { return get_covering_zone(plan, bus).kind != ZoneKind::bus; }
 
+/// Returns the BusConfig::main_busbar of a bus of Plan::substation_buses.
+inline std::optional<BusId> find_main_busbar(const Plan& plan, BusIndex bus) {
+  return is_junction(plan, bus) || plan.bus_zones[bus] == get_bus_zone(plan, bus).id
+             ? std::nullopt
+             : std::optional(static_cast<BusId>(to_underlying(plan.bus_zones[bus]) - plan.grid.branches.size()));
+}
+
 /// Returns the zone of the terminal's line or transformer or, if it faces none, of its bus.
 inline const ZoneConfig& get_front_zone(const Plan& plan, const PlanTerminal& terminal) {
   return terminal.element ? get_branch_zone(plan, terminal.element->branch) : get_covering_zone(plan, terminal.node);

@@ -160,6 +160,10 @@ class TerminalBuilder {
   /// one terminal, and any other one for each orientation.
   void add_breaker(SwitchIndex index) {
     const Switch& breaker = grid_.switches[index];
+    if (&groups_.get_group(breaker.buses[0]) == &groups_.get_group(breaker.buses[1])) {
+      add_coupler(index);
+      return;
+    }
     std::optional<TerminalId> first_id;
     for (const std::uint32_t end_index : {0, 1}) {
       const NodeGroup& behind = groups_.get_group(breaker.buses[end_index]);
@@ -180,16 +184,38 @@ class TerminalBuilder {
   }
 
  private:
+  /// A coupler is in no sum, so it lies on a busbar other than the main one.
+  void add_coupler(SwitchIndex index) {
+    const Switch& breaker = grid_.switches[index];
+    const auto get_busbar = [&](std::uint32_t end) { return groups_.get_busbar_links(breaker.buses[end])[0].busbar; };
+    const std::uint32_t end_index = get_busbar(0) == groups_.get_group(breaker.buses[0]).main_bus ? 1 : 0;
+    add_terminal({.config = {.name = breaker.name, .kind = TerminalKind::feeder},
+                  .end_index = end_index,
+                  .switch_index = index,
+                  .node = breaker.buses[end_index]});
+    plan_.terminals.back().config.bus = BusId{get_busbar(end_index)};
+    plan_.terminals.back().config.busbar = BusId{get_busbar(1 - end_index)};
+  }
+
+  void add_busbar_links(BusIndex node, TerminalConfig& config) const {
+    for (const BusbarLink& link : groups_.get_busbar_links(node)) {
+      if (link.selector) {
+        get_or_create(config.disconnectors).push_back({grid_.switches[*link.selector].name, BusId{link.busbar}});
+      } else {
+        config.busbar = BusId{link.busbar};
+      }
+    }
+    if (config.disconnectors && config.disconnectors->size() > kMaxTerminalDisconnectors) {
+      throw InputError(fmt::format(R"("{}" depends on {} disconnectors; wabp supports at most {})", config.name,
+                                   config.disconnectors->size(), kMaxTerminalDisconnectors));
+    }
+  }
+
   TerminalConfig make_front_config(const NodeGroup& front, double shunt_share) const {
     if (!front.branch_end) {
       return {.kind = TerminalKind::feeder};
     }
     TerminalConfig config = make_element_config(grid_, *front.branch_end, shunt_share);
-    if (front.line_disconnectors.size() > kMaxTerminalDisconnectors) {
-      throw InputError(fmt::format(R"("{}" has {} disconnectors in series at bus "{}"; expected at most {})",
-                                   grid_.branches[front.branch_end->branch].name, front.line_disconnectors.size(),
-                                   grid_.buses[front.main_bus].name, kMaxTerminalDisconnectors));
-    }
     for (const SwitchIndex index : front.line_disconnectors) {
       get_or_create(config.disconnectors).push_back({grid_.switches[index].name});
     }
@@ -205,6 +231,7 @@ class TerminalBuilder {
     TerminalConfig& config = terminal.config;
     config.id = static_cast<TerminalId>(plan_.terminals.size());
     config.bus = BusId{behind.main_bus};
+    add_busbar_links(terminal.node, config);
     config.ct_rating_a = omit_zero(ct.rating_a);
     config.ct_noise_a = omit_zero(ct.noise_a);
     for (const std::optional<BranchEndIndex>& end : {terminal.element, behind.branch_end}) {
@@ -226,7 +253,7 @@ class TerminalBuilder {
   SourceFinder sources_;
 };
 
-/// A node of a switch needs a VT only if it lies behind a terminal.
+/// A node of a switch needs a VT only if it lies behind a terminal or is a busbar.
 void add_substation_buses(Plan& plan, const NodeGroups& groups) {
   std::vector<bool> has_terminal(plan.grid.buses.size());
   for (const PlanTerminal& terminal : plan.terminals) {
@@ -234,7 +261,7 @@ void add_substation_buses(Plan& plan, const NodeGroups& groups) {
   }
   plan.substation_buses.resize(plan.grid.substations.size());
   for (BusIndex bus = 0; bus < plan.grid.buses.size(); ++bus) {
-    if (has_terminal[bus] || !groups.is_switched(bus)) {
+    if (has_terminal[bus] || !groups.is_switched(bus) || std::ranges::count(groups.get_group(bus).busbars, bus) > 0) {
       plan.substation_buses[plan.grid.buses[bus].substation].push_back(BusId{bus});
     }
   }

@@ -23,6 +23,7 @@ void add_zone_terminal(ZoneConfig& zone, const PlanTerminal& terminal) {
 }
 
 /// Gives each branch's zone the terminals that face it, by end, and each busbar's zone the terminals that lie on it.
+/// A coupler of a double busbar is only a breaker of its zone.
 void add_zone_terminals(Plan& plan) {
   std::vector<std::vector<ZoneEnd>> branch_ends;
   for (const Branch& branch : plan.grid.branches) {
@@ -34,8 +35,11 @@ void add_zone_terminals(Plan& plan) {
       end.terminals.push_back(terminal.config.id);
       end.breakers.push_back(terminal.config.get_breaker());
     }
-    if (!is_junction(plan, terminal.node)) {
-      add_zone_terminal(plan.zones[to_underlying(plan.bus_zones[terminal.node])], terminal);
+    ZoneConfig& zone = plan.zones[to_underlying(plan.bus_zones[terminal.node])];
+    if (find_main_busbar(plan, to_underlying(terminal.config.bus))) {
+      zone.breakers.push_back({terminal.config.id, terminal.substation});
+    } else if (zone.kind == ZoneKind::bus) {
+      add_zone_terminal(zone, terminal);
     }
   }
   for (BranchIndex branch = 0; branch < branch_ends.size(); ++branch) {
@@ -45,7 +49,8 @@ void add_zone_terminals(Plan& plan) {
       for (const TerminalId id : end.terminals) {
         const PlanTerminal& terminal = get_terminal(plan, id);
         add_zone_terminal(zone, terminal);
-        needs_ends |= end.terminals.size() > 1 || terminal.config.disconnectors || is_junction(plan, terminal.node);
+        needs_ends |=
+            end.terminals.size() > 1 || terminal.config.has_line_disconnector() || is_junction(plan, terminal.node);
       }
     }
     if (needs_ends) {
@@ -58,7 +63,7 @@ void add_zone_terminals(Plan& plan) {
 void add_far_breakers(const Plan& plan, const PlanTerminal& side, ZoneConfig& zone) {
   const ZoneConfig& branch_zone = get_front_zone(plan, side);
   const auto has_disconnector = [&](const ZoneTerminal& member) {
-    return get_terminal(plan, member.terminal).config.disconnectors.has_value();
+    return get_terminal(plan, member.terminal).config.has_line_disconnector();
   };
   if (!side.element || std::ranges::none_of(branch_zone.terminals, has_disconnector)) {
     return;
@@ -72,6 +77,32 @@ void add_far_breakers(const Plan& plan, const PlanTerminal& side, ZoneConfig& zo
   get_or_create(zone.far_breakers).push_back(std::move(far));
 }
 
+/// Names the zone of a double busbar after all its busbars, and lets positions select among its breakers.
+void complete_double_busbar(const GridModel& grid, const NodeGroup& group, ZoneConfig& zone) {
+  for (const BusIndex busbar : std::span(group.busbars).subspan(1)) {
+    zone.name += " + " + grid.buses[busbar].name;
+  }
+  if (group.busbars.size() > kMaxBusbars || zone.breakers.size() > kMaxBusbarBays) {
+    throw InputError(fmt::format(R"(the bus zone "{}" has {} busbars and {} breakers; wabp supports at most {} and {})",
+                                 zone.name, group.busbars.size(), zone.breakers.size(), kMaxBusbars, kMaxBusbarBays));
+  }
+  std::ranges::transform(zone.breakers, std::back_inserter(zone.busbar_breakers.emplace()), &ZoneTerminal::terminal);
+}
+
+/// The breakers of the zone on the other side of a double busbar trip whichever busbar they are on.
+void add_busbar_breakers(const std::set<const ZoneConfig*>& adjacent_zones, ZoneConfig& zone) {
+  for (const ZoneConfig* busbars : adjacent_zones) {
+    for (const TerminalId breaker : busbars->busbar_breakers.value_or(std::vector<TerminalId>())) {
+      const auto has_breaker = [&](const ZoneConfig* other) {
+        return std::ranges::count(other->breakers, breaker, &ZoneTerminal::terminal) > 0;
+      };
+      if (has_breaker(&zone) && std::ranges::count_if(adjacent_zones, has_breaker) == 1) {
+        get_or_create(zone.busbar_breakers).push_back(breaker);
+      }
+    }
+  }
+}
+
 /// `sides` are the one or two terminals of the breaker of `terminal`.
 ZoneConfig make_breaker_failure_zone(const Plan& plan, const PlanTerminal& terminal,
                                      std::span<const PlanTerminal> sides) {
@@ -79,15 +110,18 @@ ZoneConfig make_breaker_failure_zone(const Plan& plan, const PlanTerminal& termi
                   .kind = ZoneKind::breaker_failure,
                   .area = get_front_zone(plan, terminal).area,
                   .terminals = {{terminal.config.id, terminal.substation}}};
+  std::set<const ZoneConfig*> adjacent_zones;
   for (const PlanTerminal& side : sides) {
-    for (const ZoneConfig* adjacent : {&get_covering_zone(plan, side.node), &get_front_zone(plan, side)}) {
-      zone.breakers.insert(zone.breakers.end(), adjacent->breakers.begin(), adjacent->breakers.end());
-    }
+    adjacent_zones.insert({&get_covering_zone(plan, side.node), &get_front_zone(plan, side)});
     add_far_breakers(plan, side, zone);
+  }
+  for (const ZoneConfig* adjacent : adjacent_zones) {
+    zone.breakers.insert(zone.breakers.end(), adjacent->breakers.begin(), adjacent->breakers.end());
   }
   std::ranges::sort(zone.breakers, {}, &ZoneTerminal::terminal);
   zone.breakers.erase(std::unique(zone.breakers.begin(), zone.breakers.end()), zone.breakers.end());
   std::erase(zone.breakers, ZoneTerminal{terminal.config.get_breaker(), terminal.substation});
+  add_busbar_breakers(adjacent_zones, zone);
   return zone;
 }
 
@@ -162,6 +196,11 @@ void add_terminals_and_zones(Plan& plan, const std::vector<AreaId>& branch_owner
                                               : get_bus_zone(plan, group.main_bus).id);
   }
   add_zone_terminals(plan);
+  for (BusIndex bus = 0; bus < plan.grid.buses.size(); ++bus) {
+    if (const NodeGroup& group = groups.get_group(bus); !group.busbars.empty() && group.main_bus == bus) {
+      complete_double_busbar(plan.grid, group, plan.zones[to_underlying(plan.bus_zones[bus])]);
+    }
+  }
   add_breaker_failure_zones(plan);
   plan.substation_zones.resize(plan.grid.substations.size());
   for (ZoneConfig& zone : plan.zones) {

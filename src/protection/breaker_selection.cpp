@@ -1,6 +1,7 @@
 #include "protection/breaker_selection.hpp"
 
 #include <algorithm>
+#include <bitset>
 
 #include "protection/two_core_check.hpp"
 
@@ -123,6 +124,19 @@ void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& record, Bre
   breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
 }
 
+void omit_healthy_busbars(const ZoneConfig& zone, const Evidence& evidence, BreakerSelection& breakers) {
+  const auto tagged = std::ranges::find_if(evidence.records, [&](const TaggedRecord& candidate) {
+    return candidate.record.has_flag(TerminalFlag::breaker_failed) == (zone.kind == ZoneKind::breaker_failure);
+  });
+  const std::bitset<kMaxBusbarBays> mask(tagged != evidence.records.end() ? tagged->record.omitted_breakers.mask : ~0U);
+  const auto is_omitted = [&](const ZoneTerminal& breaker) {
+    const std::size_t index =
+        std::ranges::find(*zone.busbar_breakers, breaker.terminal) - zone.busbar_breakers->begin();
+    return index < std::min(zone.busbar_breakers->size(), mask.size()) && mask[index];
+  };
+  breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
+}
+
 }  // namespace
 
 bool are_far_breakers_isolated(const ZoneConfig& zone, const Decision& decision, const SubstationConfig& config,
@@ -167,6 +181,9 @@ BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidenc
     omit_balanced_parts(zone, evidence, breakers);
   } else if (zone.far_breakers) {
     omit_far_breakers(zone, evidence.records.front().record, breakers);
+  }
+  if (zone.busbar_breakers) {
+    omit_healthy_busbars(zone, evidence, breakers);
   }
   return breakers;
 }

@@ -9,7 +9,9 @@ namespace wabp {
 using BreakerSelection = StaticVector<ZoneTerminal, kMaxZoneBreakers>;
 
 /// Returns whether select_breakers() can return fewer than all of the zone's breakers.
-inline bool has_selectable_breakers(const ZoneConfig& zone) { return zone.ends || zone.far_breakers; }
+inline bool has_selectable_breakers(const ZoneConfig& zone) {
+  return zone.ends || zone.far_breakers || zone.busbar_breakers;
+}
 
 /// Returns ZoneConfig::breakers without those that an open disconnector separates from the fault. `evidence` must trip
 /// `zone`. A position thus decides only which breakers of a faulted zone trip, and never whether it is faulted.

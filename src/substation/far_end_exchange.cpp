@@ -51,7 +51,8 @@ void FarEndExchange::send_due_records(const Measurement& measurement, const Reco
     const bool has_current_onset = end.current_onsets.detect_onset(
         tick, get_max_value(measurement.terminals[end.terminal_index].increment), kMinActiveCurrentPu);
     const bool has_voltage_onset = end.voltage_onsets.detect_onset(
-        tick, get_max_value(measurement.buses[end.bus_index].increment), kMinVoltageOnsetPu);
+        tick, get_max_value(measurement.get_terminal_bus(end.terminal_index, end.bus_index).increment),
+        kMinVoltageOnsetPu);
     end.current_onset_ages = end.current_onset_ages << 1U | (has_current_onset ? 1U : 0U);
     end.voltage_onset_ages = end.voltage_onset_ages << 1U | (has_voltage_onset ? 1U : 0U);
     const std::uint32_t onset_ages =

@@ -57,10 +57,11 @@ PersistenceInterlock::BusZoneSample PersistenceInterlock::measure_bus(const Zone
     if (!index || records[*index].is_unmeasured()) {
       return {};
     }
-    if (measurement.buses[bus_index].is_valid) {
-      sample.voltage_increment = get_max_value(measurement.buses[bus_index].increment);
+    if (const BusMeasurement& bus = measurement.get_terminal_bus(*index, bus_index); bus.is_valid) {
+      sample.voltage_increment = std::max(sample.voltage_increment, get_max_value(bus.increment));
     }
-    const CoreMeasurement& core = monitor.get_bus(bus_index).get_used_core(measurement, *index);
+    const CoreMeasurement& core =
+        monitor.get_terminal_bus(measurement, *index, bus_index).get_used_core(measurement, *index);
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
       PhaseSample& values = sample.phases[phase];
       values.differential += core.samples[phase];

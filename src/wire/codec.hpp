@@ -63,7 +63,7 @@ struct EncodedDirection {
   MonitorState monitor_state{};
 };
 
-/// TerminalRecord::checkpoints of `record`. The high bits of their count hold or announce three later fields.
+/// TerminalRecord::checkpoints of `record`. The high bits of their count hold or announce four later fields.
 template <class Record>
 struct EncodedCheckpoints {
   Record& record;
@@ -72,6 +72,9 @@ inline constexpr std::uint8_t kHasLineVoltagesBit = 1U << 7U;
 inline constexpr std::uint8_t kHasBusMismatchBit = 1U << 6U;
 /// TerminalRecord::end follows the count, in one byte.
 inline constexpr std::uint8_t kHasEndStateBit = 1U << 5U;
+/// TerminalRecord::omitted_breakers follows that.
+inline constexpr std::uint8_t kHasOmittedBreakersBit = 1U << 4U;
+static_assert(kMaxCheckpoints < kHasOmittedBreakersBit);
 inline constexpr std::uint8_t kIsUnprovenBit = 1U << 3U;
 inline constexpr std::uint8_t kIsCoupledBit = 1U << 4U;
 inline constexpr std::uint8_t kIsIsolatedBit = 1U << 5U;
@@ -149,6 +152,7 @@ void for_each_encoded_field(Record& record, Visitor visit_field) {
       visit_samples(record, visit_field);
     } else if (!std::is_same_v<const Field, const bool> && !std::is_same_v<const Field, const UnitSkew> &&
                !std::is_same_v<const Field, const MonitorState> && !std::is_same_v<const Field, const EndState> &&
+               !std::is_same_v<const Field, const OmittedBreakers> &&
                (!std::is_same_v<const Field, const BranchVoltages> || record.has_voltages()) &&
                (!std::is_same_v<const Field, const CompactCurrent> || record.has_voltage_angles())) {
       visit_field(field);
@@ -215,9 +219,13 @@ class Encoder {
     const TerminalRecord& record = encoded.record;
     write(static_cast<std::uint8_t>(record.checkpoints.size() | (record.line_voltages ? kHasLineVoltagesBit : 0) |
                                     (record.has_bus_mismatch ? kHasBusMismatchBit : 0) |
-                                    (record.end != EndState{} ? kHasEndStateBit : 0)));
+                                    (record.end != EndState{} ? kHasEndStateBit : 0) |
+                                    (record.omitted_breakers.mask != 0 ? kHasOmittedBreakersBit : 0)));
     if (record.end != EndState{}) {
       write(record.end);
+    }
+    if (record.omitted_breakers.mask != 0) {
+      write(record.omitted_breakers.mask);
     }
     write_items(record.checkpoints.data(), record.checkpoints.size());
   }
@@ -400,7 +408,9 @@ class Decoder {
     record.line_voltages = byte >= kHasLineVoltagesBit ? std::optional(LineVoltages{}) : std::nullopt;
     record.has_bus_mismatch = (byte & kHasBusMismatchBit) != 0;
     record.end = (byte & kHasEndStateBit) != 0 ? read_value<EndState>() : EndState{};
-    const std::size_t count = byte % kHasEndStateBit;
+    record.omitted_breakers.mask = (byte & kHasOmittedBreakersBit) != 0 ? read_value<std::uint32_t>() : 0;
+    check_condition(((byte & kHasOmittedBreakersBit) != 0) == (record.omitted_breakers.mask != 0));
+    const std::size_t count = byte % kHasOmittedBreakersBit;
     record.checkpoints.resize(check_condition(count <= kMaxCheckpoints) ? count : 0, boost::container::default_init);
     read_items(record.checkpoints.data(), record.checkpoints.size());
   }

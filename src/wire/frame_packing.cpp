@@ -21,7 +21,7 @@ void for_each_varying_field(Tagged& tagged, Visitor visit_field) {
 auto tie_steady_fields(const TaggedRecord& tagged) {
   const TerminalRecord& record = tagged.record;
   return std::make_tuple(record.terminal, std::cref(record.checkpoints), record.line_voltages.has_value(),
-                         record.has_bus_mismatch, record.end);
+                         record.has_bus_mismatch, record.end, record.omitted_breakers);
 }
 
 }  // namespace

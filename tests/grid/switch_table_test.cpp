@@ -75,13 +75,26 @@ TEST(SwitchTable, RefusesALayoutWithoutFixedZonesByName) {
            {"Q1,BB1,N1\nD1,N1,N2,disconnector\n", R"(no breaker separates "A-B" from "A-C" at bus "N2")"},
            {"Q1,BB1,N1\nD1,N2,X1,disconnector\n", R"("A-C" has no breaker at bus "N2")"},
            {"Q1,BB1,N1\nQ2,BB1,N2\nD1,BB1,N1,disconnector,yes\n", R"(breaker "Q1" is bypassed)"},
-           {"Q1,X1,N1\nQ2,X2,N2\nD1,BB1,X1,ds\nD2,BB2,X1,ds,yes\nD3,BB1,X2,ds\nD4,BB2,X2,ds,yes\n",
+           {"D1,BB1,N1,ds\nD2,BB2,N1,ds,yes\nD3,BB1,X2,ds\nD4,BB2,X2,ds,yes\nQ2,X2,N2\n",
             R"(the position of disconnector "D4" decides which breakers bound a zone)"},
            {"Q1,BB1,N1\nQ2,BB1,X1\nQ3,BB2,N2\nQ4,BB2,X2\nD1,BB1,BB2,ds\n",
             R"(the position of disconnector "D1" decides which breakers bound a zone)"}}) {
     const Files files = make_switchgear_files(rows);
     EXPECT_THAT([&] { import_files(files); }, throws_input_error(R"(grid: substation "Alpha": )" + message));
   }
+}
+
+TEST(NodeGroups, TellsTheBusbarsOfADoubleBusbarFromItsBays) {
+  Files files = make_switchgear_files(
+      "Q1,X1,N1\nQ2,X2,N2\nD1,BB1,X1,ds\nD2,BB2,X1,ds,yes\nD3,X2,BB1,ds\nD4,X2,BB2,ds,yes\nD5,BB1,Y1,ds\nQ3,Y1,BB2\n");
+  files["buses.csv"] += "Y1,Alpha\n";
+  const NodeGroups groups(import_files(files).grid);
+  EXPECT_THAT(groups.get_group(4).busbars, ElementsAre(0, 1));
+  EXPECT_THAT(groups.get_group(4).breakers, ElementsAre(0, 1));
+  ASSERT_EQ(groups.get_busbar_links(5).size(), 2);
+  EXPECT_EQ(groups.get_busbar_links(5)[1].selector, 5);
+  ASSERT_EQ(groups.get_busbar_links(9).size(), 1);
+  EXPECT_FALSE(groups.get_busbar_links(9)[0].selector);
 }
 
 TEST(NodeGroups, TellsALineDisconnectorFromABreakersIsolator) {

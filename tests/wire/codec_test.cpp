@@ -128,6 +128,7 @@ TEST(CodecTest, RestoresTheFieldsThatTheCheckpointCountAnnounces) {
   frame.records.push_back({{.checkpoints = {{.change_offset_ms = 1}}, .end = {4, true, false, true}}});
   frame.records.push_back({{.end = {.omits_far_breakers = true, .is_unproven = true}}});
   frame.records.push_back({{.end = {.is_coupled = true}}});
+  frame.records.push_back({{.checkpoints = {{.change_offset_ms = 2}}, .omitted_breakers = {0x80000005}}});
   frame.records.emplace_back();
   EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
 }

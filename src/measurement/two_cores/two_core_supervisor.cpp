@@ -149,8 +149,21 @@ bool TwoCoreSupervisor::has_disagreement_outlasted_fault() const {
 }
 
 bool TwoCoreSupervisor::are_breakers_open() const {
-  return std::ranges::all_of(
-      terminals_, [this](const Terminal& terminal) { return terminal.last_open_tick == voltage_.get_tick(); });
+  for (std::size_t position = 0; position < terminals_.size(); ++position) {
+    if (!foreign_terminals_[position] && terminals_[position].last_open_tick != voltage_.get_tick()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool TwoCoreSupervisor::carries_current() const {
+  for (std::size_t position = 0; position < cts_.size(); ++position) {
+    if (!foreign_terminals_[position] && cts_[position].get_preferred_core().carries_current()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// A failed core can balance its set in a bus fault, which must then be reported although it cannot trip.
@@ -193,9 +206,8 @@ void TwoCoreSupervisor::update_verdict(PhaseSet fault_current_phases) {
   if (!may_core_hide_fault() && std::ranges::any_of(differentials_, &BusDifferential::is_balanced)) {
     last_balanced_tick_ = tick;
     // A dead bus takes no load, so its fault lasts while a breaker feeds it, even with less than the tolerance.
-    const auto carries_current = [](const CtMonitor& ct) { return ct.get_preferred_core().carries_current(); };
     if (verdict_.state == BusState::faulted && voltage_.is_dead()
-            ? std::ranges::none_of(cts_, carries_current)
+            ? !carries_current()
             : tick >= last_unbalanced_tick_ + kMismatchResetTime) {
       verdict_.state = BusState::balanced;
     }

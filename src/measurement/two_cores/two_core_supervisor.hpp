@@ -25,6 +25,9 @@ class TwoCoreSupervisor {
   /// Applies to the next call of add_measurements().
   void set_skew_evidence(const SkewEvidence& evidence) { skew_ = evidence; }
 
+  /// In a double busbar, those that are on another busbar than the VT's. They carry load while that one is isolated.
+  void set_foreign_terminals(TerminalSet terminals) { foreign_terminals_ = terminals; }
+
   BusVerdict get_verdict() const { return verdict_; }
   /// Returns the measurement with the reading of the preferred core. It has a second core while the two disagree.
   const TerminalMeasurement& get_reading(std::size_t position) const { return terminals_[position].reading; }
@@ -48,6 +51,7 @@ class TwoCoreSupervisor {
   void select_cores(std::optional<std::size_t> balanced_core);
   bool are_cores_settled() const;
   bool are_breakers_open() const;
+  bool carries_current() const;
   bool has_disagreement_outlasted_fault() const;
   bool may_core_hide_fault() const;
   void supervise_single_cores();
@@ -64,6 +68,7 @@ class TwoCoreSupervisor {
   std::array<BusDifferential, kCoreCount> differentials_;
   BusCurrentCheck current_check_;
   SkewEvidence skew_;
+  TerminalSet foreign_terminals_;
   /// The last tick at which each phase was not in SkewEvidence::explained_phases.
   std::array<Tick, 3> last_unexplained_ticks_{};
   bool is_junction_;

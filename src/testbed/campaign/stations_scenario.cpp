@@ -1,5 +1,6 @@
 #include <map>
 
+#include "grid/busbar_finder.hpp"
 #include "testbed/campaign/campaign_scenarios.hpp"
 #include "testbed/campaign/scenario_builder.hpp"
 #include "testbed/power/circuit.hpp"
@@ -42,7 +43,13 @@ class EpisodeWriter {
     const bool has_wrong_position = has_instrument_failure && !disconnectors.empty() && builder_.draw_bernoulli(0.3);
     const bool is_position_late = has_wrong_position && builder_.draw_bernoulli(0.5);
     if (!disconnectors.empty() && (is_position_late || builder_.draw_bernoulli(0.3))) {
-      isolate_element(region, draw_item(disconnectors), is_position_late);
+      const ConnectionIndex disconnector = draw_item(disconnectors);
+      if (const std::vector<BusbarLink>& links = busbar_links_[plan_.grid.switches[disconnector].buses[1]];
+          links.size() == 2) {
+        transfer_bay(links, is_position_late);
+      } else {
+        isolate_element(region, disconnector, is_position_late);
+      }
     } else if (builder_.draw_bernoulli(0.4)) {
       const TerminalId breaker = draw_nearby_breaker(region);
       add_switching(0, get_breaker_name(breaker), "open");
@@ -131,6 +138,23 @@ class EpisodeWriter {
     add_switching(kRestorationMs + kSwitchingStepMs, device.name, "closed");
   }
 
+  /// Closes the bay's open selector, and in two of three episodes opens the other.
+  void transfer_bay(const std::vector<BusbarLink>& links, bool is_position_late) {
+    const std::size_t new_index = plan_.grid.switches[*links[0].selector].is_normally_open ? 0 : 1;
+    const std::string& new_selector = plan_.grid.switches[*links[new_index].selector].name;
+    const std::string& old_selector = plan_.grid.switches[*links[1 - new_index].selector].name;
+    const auto draw_delay = [&] {
+      const bool is_late = is_position_late && builder_.draw_bernoulli(0.7);
+      return toml::table{{"position_delay_ms", is_late ? builder_.draw_integer(200, 700) : 0}};
+    };
+    add_switching(0, new_selector, "closed", draw_delay());
+    if (builder_.draw_bernoulli(2.0 / 3)) {
+      add_switching(kSwitchingStepMs, old_selector, "open", draw_delay());
+      add_switching(kRestorationMs, old_selector, "closed");
+    }
+    add_switching(kRestorationMs + kSwitchingStepMs, new_selector, "open");
+  }
+
   void add_fault(int at_ms, const Region& region) {
     const GridModel& grid = plan_.grid;
     const VertexIndex last = std::ranges::max(region.vertices);
@@ -152,6 +176,7 @@ class EpisodeWriter {
   ScenarioBuilder& builder_;
   const Plan& plan_;
   Circuit circuit_;
+  std::vector<std::vector<BusbarLink>> busbar_links_ = find_busbar_links(plan_.grid);
   std::map<TerminalId, int> reserved_until_ms_;
   int start_ms_ = 0;
 };

@@ -1,0 +1,38 @@
+# Double busbars
+
+## Problem
+
+A bay of a double busbar moves between busbars under load, so the CTs of each busbar's sum change without a new plan. Position inputs are late, stuck
+or missing. A sum over the wrong CTs reads load as a fault, and a right sum with wrong positions trips the wrong breakers.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A zone and a monitor for each busbar, with the other busbar's CTs masked, and a check zone | The textbook design. A transfer steps the masked currents, which every superimposed element, checkpoint and core comparison reads as an event. A terminal would also be in two bus zones at the master |
+| One zone with the coupler as two cancelling terminals | It needs no new code, but the coupler's current of an internal fault counts twice as restraint, and reads as an outflow |
+| One voltage for the zone, from whichever busbar is live | With the coupler open, a line's charging current would be compensated with another busbar's voltage |
+| Chosen: one zone that is the check zone, and a selection among its breakers | Blocks and settings cannot tell the busbars apart, and a line is refused during a fault of the other busbar |
+
+The rule, the window and the master are unchanged. Each busbar has a `BusMonitor` of all bays with its own VT, so a bay that moves finds a monitor with its whole
+history. That doubles the measurement work of such a bus. The substation latches the selection for the window, and sends it as a mask of 4 bytes, so every
+sufficient set of frames gives the same breakers.
+
+## The selection
+
+Positions propose, and currents decide. Each way to move one bay is tested like the inputs themselves: it must balance the loads before the fault, and leave exactly one part
+unbalanced in it. Changes of current are tested, which removes the errors of the load.
+
+The first version passed the 13 faults that were worked out from the diagram. In 2,200 campaign faults (seeds 5000 to 5049 of both station classes) it opened too many or too few breakers in five runs:
+
+| Case | Cause | Change |
+|---|---|---|
+| No failure; a stuck breaker with a saturated CT | Moving a healthy bay happened to cancel the saturation error | A correction needs loads that contradict the inputs |
+| A selector reads closed late, on a weak bay | It fitted on either busbar, and the union of both was tripped | A corrected bay must carry load; otherwise refuse |
+| A selector wrongly reads closed, and a CT saturates | A tie explains any currents | With a nonlinear CT, a tie must show in the load |
+| A real tie, twice | A tie carries a third of the difference of two infeeds, which stayed within a tolerance of 15% | 5%, the composite error of class 5P. A larger error now costs a refusal |
+
+## What remains
+
+A tie whose selector wrongly reads open, and whose current happens to cancel in the load and in the fault, has the measurements of no tie. Only the one busbar then trips, and
+the fault of the rest gets a second window. No healthy plant opens.
