@@ -61,3 +61,10 @@ A radius is infeasible if the lines can be weighted so that no valid host pair c
 dual values of the set cover's linear relaxation, and are checked against all pairs, so the bound does not depend on
 convergence. It ignores the maximum size, loads and cuts, and holds for the chosen k only. A test compares it with
 exhaustive search. docs/planning.md has the current figures.
+
+## A compact grid
+
+A radial grid of 1,188 substations with lines of 20 m took 33 s for each of its nine site searches. The cause was neither the tree nor the short lines: the whole grid
+is smaller than the masters' distance of 50 km. No pair of hosts was valid, so the bound that ends the search over pairs never rose, and 97% of the time went into
+testing every pair. A bounding box of the heavier hosts now skips a host that can have no partner. That changes no result. A search takes 0.5 s, and the plan 13 s,
+most of it in the nine attempts' witness selections.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <numeric>
 
 namespace wabp {
@@ -55,6 +56,27 @@ class CoverageMasks {
   std::vector<double> weights_;
 };
 
+/// The bounding box of a set of positions.
+class PositionBounds {
+ public:
+  void add_position(const Position& position) {
+    low_ = {std::min(low_.x_km, position.x_km), std::min(low_.y_km, position.y_km)};
+    high_ = {std::max(high_.x_km, position.x_km), std::max(high_.y_km, position.y_km)};
+  }
+
+  /// Returns an upper bound on the distance from `position` to each added one.
+  [[nodiscard]] double bound_distance_km(const Position& position) const {
+    return compute_distance_km({}, {std::max(position.x_km - low_.x_km, high_.x_km - position.x_km),
+                                    std::max(position.y_km - low_.y_km, high_.y_km - position.y_km)});
+  }
+
+ private:
+  static constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+  Position low_{kInfinity, kInfinity};
+  Position high_{-kInfinity, -kInfinity};
+};
+
 }  // namespace
 
 std::vector<ScoredPair> select_host_pairs(const PartitionProblem& problem, const PairQuery& query) {
@@ -65,8 +87,15 @@ std::vector<ScoredPair> select_host_pairs(const PartitionProblem& problem, const
 
   std::vector<ScoredPair> pairs;
   double threshold = query.min_weight;
+  PositionBounds heavier_bounds;
   // A pair covers no more than its lighter host.
   for (std::size_t lighter = 1; lighter < order.size(); ++lighter) {
+    // Where no two hosts are far enough apart, `threshold` never rises, and every pair would be tested.
+    heavier_bounds.add_position(problem.positions[query.hosts[order[lighter - 1]]]);
+    if (heavier_bounds.bound_distance_km(problem.positions[query.hosts[order[lighter]]]) <
+        problem.limits.min_master_distance_km) {
+      continue;
+    }
     for (std::size_t heavier = 0; heavier < lighter && masks.get_weight(order[lighter]) > threshold; ++heavier) {
       const HostPair hosts{query.hosts[order[lighter]], query.hosts[order[heavier]]};
       if (problem.delays.get_row(hosts[0])[hosts[1]] > query.radius_us || get_distance_deficit_km(problem, hosts) > 0) {
