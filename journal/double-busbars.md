@@ -32,6 +32,10 @@ The first version passed the 13 faults that were worked out from the diagram. In
 | A selector wrongly reads closed, and a CT saturates | A tie explains any currents | With a nonlinear CT, a tie must show in the load |
 | A real tie, twice | A tie carries a third of the difference of two infeeds, which stayed within a tolerance of 15% | 5%, the composite error of class 5P. A larger error now costs a refusal |
 
+In the next 1,779 faults (seeds 6000 to 6039), three real ties were still overruled, and the other busbar's bays stayed closed. With parallel circuits on alternate busbars a tie carries no current, in the load
+and in the fault alike. Never overruling a tie would refuse every bus fault beside one failed position input. It is now overruled only if the bay's and the
+coupler's currents are in another ratio in the load than in the fault, and otherwise refused.
+
 ## What remains
 
 A tie whose selector wrongly reads open, and whose current happens to cancel in the load and in the fault, has the measurements of no tie. Only the one busbar then trips, and

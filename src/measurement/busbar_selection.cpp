@@ -1,6 +1,7 @@
 #include "measurement/busbar_selection.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "core/phasor_math.hpp"
@@ -93,6 +94,30 @@ void visit_alternatives(const BusbarLayout& layout, const BayConnections& connec
   }
 }
 
+/// A real tie carries no current while its bay's and a coupler's currents are in the ratio of the busbars' impedances,
+/// as those of parallel circuits can be. Returns whether the load is in the same ratio as the fault's currents.
+bool may_tie_be_idle(const BusbarLayout& layout, const BusbarEvidence& evidence, std::size_t bay) {
+  // A tie takes about a third of the deviation from that ratio.
+  constexpr double kTieShare = 1.0 / 3;
+  for (std::size_t coupler = 0; coupler < layout.bays.size(); ++coupler) {
+    for (std::size_t core = 0; layout.bays[coupler].coupled_busbar && core < evidence.currents[bay].size(); ++core) {
+      const ThreePhase& load = evidence.reference[bay][core];
+      const ThreePhase& coupler_load = evidence.reference[coupler][core];
+      const ThreePhase change = subtract_phasors(evidence.currents[bay][core], load);
+      const ThreePhase coupler_change = subtract_phasors(evidence.currents[coupler][core], coupler_load);
+      const double projection =
+          std::inner_product(change.begin(), change.end(), coupler_change.begin(), 0.0, std::plus(), project_phasor);
+      const double ratio = projection / (sum_norms(change) + layout.tolerance_pu * layout.tolerance_pu);
+      if (kTieShare * get_max_magnitude(subtract_phasors(coupler_load, scale_phasors(load, ratio))) <=
+          layout.tolerance_pu +
+              kBusbarSumErrorRatio * std::max(get_max_magnitude(load), get_max_magnitude(coupler_load))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 /// `select(connections)` returns the selection if those connections explain the present currents. An explanation must
 /// balance the reference too. The position inputs hold unless another explanation spares a busbar that they select.
 /// That one holds if it is the only one, and the load of the bay that it moves supports it.
@@ -116,7 +141,8 @@ std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, 
     const bool has_load = std::ranges::any_of(evidence.reference[bay], [&](const ThreePhase& current) {
       return get_max_magnitude(current) > kMinBayLoadRatio * layout.tolerance_pu;
     });
-    is_ambiguous |= !has_load || (fits_reference && !reads_tied) || (corrected && corrected != other);
+    is_ambiguous |= !has_load || (reads_tied ? may_tie_be_idle(layout, evidence, bay) : fits_reference) ||
+                    (corrected && corrected != other);
     corrected = other;
   });
   if (is_ambiguous) {

@@ -72,6 +72,12 @@ TEST_F(BusbarSelectionTest, ASaturatedCouplerIsRefusedAlsoBesideAWrongTie) {
   EXPECT_EQ(select_bays(first_busbar_fault), 0);
 }
 
+TEST_F(BusbarSelectionTest, RefusesATieThatParallelCircuitsLeaveIdle) {
+  connections[1] = kBoth;
+  loads = make_currents({-4, 2, 2, 0, -2});
+  EXPECT_EQ(select_bays(make_currents({-20, -9, -9, 0, 9})), 0);
+}
+
 TEST_F(BusbarSelectionTest, ARealTieMergesTheBusbars) {
   connections[1] = kBoth;
   loads[4].fill({2.0});
