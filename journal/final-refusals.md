@@ -155,3 +155,9 @@ order and with any kind of disk; some disks stall, and some masters never return
 In each remaining run, no master returned with its disk intact, and the substations had an empty disk or, once, an old one twice in a row. Such an area
 looks like a new one. An outage of over 10 s beside a running master now also ends in an interval entry. A pause of over 10 s is still cut
 off, because the interval entry means "before this process started".
+
+## A clock that was behind hid final refusals
+
+A reader omits a refusal whose final time is up to 5 s ahead of its clock, since a substation logs one early. The check under load (seed 4100043) stepped both masters back by 3 s. Their answers then
+had 79 rows instead of 96, inside the checked range and without a gap. Release 0.6.0 does the same. A master now compares with its clock less the distrusted error, and no reader
+omits a refusal that the log's own coverage has passed. `AdminService.ClockThatIsBehindHidesNoFinalRefusal` tests the first rule; no test covers the second.

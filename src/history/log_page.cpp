@@ -19,15 +19,17 @@ struct PageHeader {
 };
 
 /// A substation logs a refusal before the time at which it becomes final. A time further ahead is from another clock.
-bool is_pending_refusal(const LogEntry& entry, Timestamp now) {
+/// One that the log's coverage has passed is final, however far the reader's clock is behind.
+bool is_pending_refusal(const LogEntry& entry, const LogState& state, Timestamp now) {
   constexpr Duration kMaxPendingTime = 5s;
   const auto* refusal = std::get_if<RefusalEntry>(&entry);
-  return refusal != nullptr && refusal->time > now && refusal->time <= now + kMaxPendingTime;
+  return refusal != nullptr && refusal->time > now && refusal->time <= now + kMaxPendingTime &&
+         std::ranges::none_of(state.coverage_ends,
+                              [&](const auto& end) { return refusal->refusal.window.start < end.second; });
 }
 
-LogPage read_stored_page(const PageQuery& query, SqliteLogStore& store, const LogState& state) {
+LogPage read_stored_page(const PageQuery& query, Timestamp now, SqliteLogStore& store, const LogState& state) {
   LogPage page{.state = state};
-  const Timestamp now = read_system_time();
   Tick previous_tick;
   store.read_tick_range(query.first, query.last, query.order, [&](const LogRecord& record) {
     if (std::exchange(previous_tick, record.key.tick) != record.key.tick && page.entries.size() >= kPageEntryCount) {
@@ -37,7 +39,7 @@ LogPage read_stored_page(const PageQuery& query, SqliteLogStore& store, const Lo
     const LogEntry entry = decode_record(record);
     // Rejected orders sort before every window, so they could fill the first page of a query of faults.
     const bool is_default_entry = is_replicated(entry) && !std::holds_alternative<RejectedOrderEntry>(entry);
-    if ((is_default_entry || query.includes_local_entries) && !is_pending_refusal(entry, now)) {
+    if ((is_default_entry || query.includes_local_entries) && !is_pending_refusal(entry, state, now)) {
       page.entries.push_back({record.position.entry_count <= page.state.saved_entry_count,
                               ByteVector(record.entry_bytes.begin(), record.entry_bytes.end())});
     }
@@ -61,7 +63,12 @@ LogPage read_stored_page(const PageQuery& query, SqliteLogStore& store, const Lo
 }  // namespace
 
 LogPage read_log_page(const std::filesystem::path& data_directory, const PageQuery& query) {
-  return read_log_snapshot(data_directory, std::bind_front(read_stored_page, query));
+  return read_log_page_at(data_directory, query, Timestamp{});
+}
+
+LogPage read_log_page_at(const std::filesystem::path& data_directory, const PageQuery& query, Timestamp master_time) {
+  return read_log_snapshot(data_directory,
+                           std::bind_front(read_stored_page, query, std::max(master_time, read_system_time())));
 }
 
 std::string encode_log_page(const LogPage& page) {

@@ -33,6 +33,8 @@ struct LogPage {
 
 /// Throws StoreError.
 LogPage read_log_page(const std::filesystem::path& data_directory, const PageQuery& query);
+/// The same in a master. Refusals that are final at `master_time` are included, even if the host's clock is behind.
+LogPage read_log_page_at(const std::filesystem::path& data_directory, const PageQuery& query, Timestamp master_time);
 
 std::string encode_log_page(const LogPage& page);
 

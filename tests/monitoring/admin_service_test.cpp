@@ -44,7 +44,7 @@ class AdminService : public LoggedArea {
     const auto fill_status = [this, status](MasterStatus& snapshot) {
       snapshot = status;
       snapshot.authority.holds_authority |= has_taken_over;
-      snapshot.time = std::chrono::system_clock::now() + status.clock_error;
+      snapshot.time = std::chrono::system_clock::now() + status.clock_error + status_time_offset;
     };
     const auto pollables = start_admin_service(config, log, fill_status, [this](const SignedOrder&) {
       ++order_count;
@@ -70,6 +70,7 @@ class AdminService : public LoggedArea {
   std::atomic<bool> is_paused = false;
   std::atomic<bool> has_taken_over = false;
   std::atomic<int> order_count = 0;
+  Duration status_time_offset{};
   OrderResult order_result = OrderResult::accepted;
   std::vector<std::jthread> event_loops;
 };
@@ -151,6 +152,18 @@ TEST_F(AdminService, DistrustedClockDoesNotDateTheCheckedRange) {
     }
     event_loops.clear();
   }
+}
+
+TEST_F(AdminService, ClockThatIsBehindHidesNoFinalRefusal) {
+  RefusalEntry refusal{.reporter = kPrimary, .refusal = {.window = make_numbered_decision(100).window}};
+  refusal.time = std::chrono::system_clock::now() + 4s;
+  write_log(primary.runtime.data_directory, {.entries = {refusal}, .is_history_complete = true});
+  MasterStatus status = make_status(false);
+  status.clock_error = -5s;
+  // The host's clock is the wrong one here, so the master's estimate of true time is 5 s ahead of it.
+  status_time_offset = 5s;
+  httplib::Client client(start_master(primary, status));
+  EXPECT_EQ(OrderedJson::parse(client.Get("/api/v1/decisions")->body)["decisions"].size(), 1);
 }
 
 TEST_F(AdminService, LocalCopyDoesNotAnswerForAMasterThatRefusesTheRequest) {
