@@ -34,9 +34,12 @@ The first version passed the 13 faults that were worked out from the diagram. In
 
 In the next 1,779 faults (seeds 6000 to 6039), three real ties were still overruled, and the other busbar's bays stayed closed. With parallel circuits on alternate busbars a tie carries no current, in the load
 and in the fault alike. Never overruling a tie would refuse every bus fault beside one failed position input. It is now overruled only if the bay's and the
-coupler's currents are in another ratio in the load than in the fault, and otherwise refused.
+coupler's currents are in another ratio in the load than in the fault, and otherwise refused. One more tie, between passive bays, showed that this ratio needs an error bound.
+
+With the ratio test, seeds 7000 to 7069 gave 2,858 faults and one wrong selection: an idle bay whose two selectors both read late.
 
 ## What remains
 
 A tie whose selector wrongly reads open, and whose current happens to cancel in the load and in the fault, has the measurements of no tie. Only the one busbar then trips, and
 the fault of the rest gets a second window. No healthy plant opens.
+A bay without current cannot be located, so it follows its inputs. Refusing then would leave every station with a spare bay unprotected.

@@ -107,10 +107,16 @@ bool may_tie_be_idle(const BusbarLayout& layout, const BusbarEvidence& evidence,
       const ThreePhase coupler_change = subtract_phasors(evidence.currents[coupler][core], coupler_load);
       const double projection =
           std::inner_product(change.begin(), change.end(), coupler_change.begin(), 0.0, std::plus(), project_phasor);
-      const double ratio = projection / (sum_norms(change) + layout.tolerance_pu * layout.tolerance_pu);
+      const double change_pu = std::sqrt(sum_norms(change)) + layout.tolerance_pu;
+      const double ratio = projection / (change_pu * change_pu);
+      const auto get_tolerance_pu = [&](const ThreePhase& first, const ThreePhase& second) {
+        return layout.tolerance_pu +
+               kBusbarSumErrorRatio * std::max(get_max_magnitude(first), get_max_magnitude(second));
+      };
+      // A weak infeed leaves the ratio uncertain.
+      const double ratio_error_pu = get_max_magnitude(load) * get_tolerance_pu(change, coupler_change) / change_pu;
       if (kTieShare * get_max_magnitude(subtract_phasors(coupler_load, scale_phasors(load, ratio))) <=
-          layout.tolerance_pu +
-              kBusbarSumErrorRatio * std::max(get_max_magnitude(load), get_max_magnitude(coupler_load))) {
+          get_tolerance_pu(load, coupler_load) + ratio_error_pu) {
         return true;
       }
     }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "measurement/busbar_selection.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -76,6 +77,19 @@ TEST_F(BusbarSelectionTest, RefusesATieThatParallelCircuitsLeaveIdle) {
   connections[1] = kBoth;
   loads = make_currents({-4, 2, 2, 0, -2});
   EXPECT_EQ(select_bays(make_currents({-20, -9, -9, 0, 9})), 0);
+}
+
+TEST_F(BusbarSelectionTest, RefusesATieThatEqualLoadsLeaveIdleInAFault) {
+  connections[1] = kBoth;
+  loads = make_currents({-2, 1, 1, 0, -1});
+  EXPECT_EQ(select_bays(make_currents({-20, 0.9, 0.9, 0, -0.9})), 0);
+}
+
+TEST_F(BusbarSelectionTest, AnIdleBayOnAnotherBusbarThanItsInputsShowIsNotTripped) {
+  loads = make_currents({4, 0, -2.5, -1.5, 4});
+  // Bay 1 has been moved to the second busbar, and both of its positions are late.
+  const std::size_t bays = select_bays(make_currents({-20, 0, -12, -15, 27}));
+  expect_known_failure("a bay without current follows its position inputs", [&] { EXPECT_FALSE(BaySet(bays)[1]); });
 }
 
 TEST_F(BusbarSelectionTest, ARealTieMergesTheBusbars) {
