@@ -176,12 +176,15 @@ enum class CoreFlag : std::uint8_t {
 
 /// The terminal has recently measured a DC component, in any phase and of an event in either direction.
 inline constexpr std::uint8_t kRecentDcBit = 1U << 6U;
+/// Only with EndState::number: the cores agree, and neither has recently read more than the CT's rating. A sudden
+/// larger current would have shown before it saturated them.
+inline constexpr std::uint8_t kWithinRatingBit = 1U << 7U;
 
 struct CoreEvidence {
   /// Bits 0 to 2: a core may be saturated in that phase. The others are CoreFlag.
   std::uint8_t bits = 0;
   /// Bits 0 to 2: the phase's waveform is distorted, or its reading has collapsed during a bus fault. Bits 3 to 5: the
-  /// DC offset of a through current may be flowing in the phase. Bit 6: kRecentDcBit.
+  /// DC offset of a through current may be flowing in the phase. Bits 6 and 7: kRecentDcBit and kWithinRatingBit.
   std::uint8_t distorted_phases = 0;
   /// For each phase, the largest differential current that saturation can make out of the current that feeds an event
   /// behind the terminal.

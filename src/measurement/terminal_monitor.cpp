@@ -124,6 +124,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
     }
     if (is_branch_kind(zone.kind)) {
       element_zone_ = zone.id;
+      has_zone_ends_ = zone.ends.has_value();
       // The terminal's current alone does not give the voltage drop along such a branch.
       impedance_share_ = zone.ends ? 0 : impedance_share_;
     }

@@ -82,6 +82,8 @@ class TerminalMonitor {
   const InceptionTracker& get_inceptions() const { return inceptions_; }
   /// Returns whether the change from the pre-fault reference points behind the terminal, whatever later steps showed.
   bool is_reference_reverse() const { return is_reference_reverse_; }
+  /// Returns whether the zone of the terminal's element has ZoneConfig::ends.
+  bool has_zone_ends() const { return has_zone_ends_; }
   std::size_t get_checkpoint_capacity() const { return checkpoint_capacity_; }
 
  private:
@@ -112,6 +114,7 @@ class TerminalMonitor {
   Tick direction_since_;
   Tick last_voltage_loss_;
   ThreePhase previous_current_{};
+  bool has_zone_ends_ = false;
   bool is_reference_reverse_ = false;
   std::optional<double> load_pu_;
   std::array<Tick, 3> overcurrent_until_{};

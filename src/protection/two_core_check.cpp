@@ -69,8 +69,8 @@ std::int64_t bound_saturation_error(ZoneRecords records, std::size_t phase, bool
   return doubtful_count == 1 ? std::min(bound, load_current * kMaxLossPercent / 100) : bound;
 }
 
-/// A bay can pass a current through the zone of a faulted line. If every CT that may carry such an outflow is linear,
-/// the saturated ones have lost no more than that outflow.
+/// A bay can pass a current through the zone of a faulted line. If every CT that may carry such an outflow is linear
+/// or within its rating, the saturated ones have lost no more than that outflow.
 std::int64_t bound_loss_by_outflow(ZoneRecords records, std::size_t phase) {
   const auto count_nonlinear = [phase](const TerminalRecord& terminal) {
     return terminal.cores->other_currents || has_phase(terminal.cores->bits | terminal.cores->distorted_phases, phase)
@@ -83,7 +83,7 @@ std::int64_t bound_loss_by_outflow(ZoneRecords records, std::size_t phase) {
     if (end->direction == Direction::forward && !may_be_external(end)) {
       continue;
     }
-    if (count_nonlinear(*end) > 0) {
+    if (count_nonlinear(*end) > 0 && (end->cores->distorted_phases & kWithinRatingBit) == 0) {
       return kBlockingBound;
     }
     std::int64_t bound = std::max(compute_magnitude(get_current(*end)) * kMaxLossPercent / 100,

@@ -142,6 +142,8 @@ TEST_F(BreakerSelectionTest, SaturatedInflowIsRestrainedOnlyByALinearOutflow) {
   EXPECT_TRUE(make_differential(zone.settings, records).exceeds_threshold(100));
   get_record(3).cores->bits |= 1;
   EXPECT_FALSE(make_differential(zone.settings, records).exceeds_threshold(100));
+  get_record(3).cores->distorted_phases = kWithinRatingBit;
+  EXPECT_TRUE(make_differential(zone.settings, records).exceeds_threshold(100));
 }
 
 TEST_F(BreakerSelectionTest, RestraintIsTheLargestCurrentOfACtOrOfAnEnd) {

@@ -193,10 +193,13 @@ void CoreMonitor::update_through_bounds(const PhaseSamples& previous_increment, 
   }
 }
 
-double CoreMonitor::get_through_bound(std::size_t phase) const {
+double CoreMonitor::get_through_bound(std::size_t phase, bool is_within_rating) const {
   // Only an event in front of the terminal explains a distortion without saturation by a through current.
-  return is_heavily_distorted(phase) && tick_ >= forward_rise_end_ ? std::numeric_limits<double>::infinity()
-                                                                   : through_bounds_pu_[phase];
+  if (!is_heavily_distorted(phase) || tick_ < forward_rise_end_) {
+    return through_bounds_pu_[phase];
+  }
+  return is_within_rating ? std::max(through_bounds_pu_[phase], kThroughPeakRatio * peaks_pu_[phase])
+                          : std::numeric_limits<double>::infinity();
 }
 
 bool CoreMonitor::has_ended(std::size_t phase) const {

@@ -49,6 +49,10 @@ class CoreMonitor {
   bool has_overcurrent() const { return has_overcurrent_; }
   /// Returns whether the current exceeds the CT's rating, so that it may saturate the core without a DC offset.
   bool is_overloaded() const;
+  /// Returns whether get_recent_peak() is under the peak of the CT's rated current in every phase.
+  bool has_stayed_within_rating() const {
+    return get_max_value(peaks_pu_) < std::numbers::sqrt2 * thresholds_pu_.rating;
+  }
   /// Returns whether the DC offset of an overcurrent may be flowing.
   bool may_have_offset() const { return tick_ < offset_until_; }
   /// Returns whether the current has had a second harmonic for over a cycle, and a DC component before the last cycle.
@@ -76,7 +80,8 @@ class CoreMonitor {
   bool may_be_external() const { return tick_ < external_until_; }
   /// Returns the most that saturation can take from a current that feeds an event behind the terminal. It is
   /// infinite if the reading that would bound it may itself be saturated.
-  double get_through_bound(std::size_t phase) const;
+  /// `is_within_rating`: see kWithinRatingBit.
+  double get_through_bound(std::size_t phase, bool is_within_rating = false) const;
   /// Returns whether an event in front of the terminal began in the last cycle, after an undistorted current.
   bool has_forward_onset() const { return tick_ < forward_until_ && !may_be_external(); }
 

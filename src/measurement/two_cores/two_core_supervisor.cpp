@@ -347,6 +347,8 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
       get_bit(CoreFlag::omits_inrush, omits_inrush) |
       get_bit(CoreFlag::recently_closed,
               terminal.reading.is_breaker_closed && voltage_.get_tick() < terminal.last_open_tick + kMaxReferenceAge);
+  const bool is_within_rating = monitor.has_zone_ends() && ct.find_matching_phases().all() &&
+                                preferred.has_stayed_within_rating() && other.has_stayed_within_rating();
   PhaseSet distorted_phases;
   for (std::size_t phase = 0; phase < distorted_phases.size(); ++phase) {
     // Without the bus sum, a DC offset can suppress most of a current and leave the remainder undistorted.
@@ -355,15 +357,16 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
     };
     distorted_phases[phase] = is_doubtful(preferred) || is_doubtful(other);
     const PhaseSet affected_phases = monitor.encode_phases(1U << phase);
-    const double bound_pu =
-        std::min(std::max(preferred.get_through_bound(phase), other.get_through_bound(phase)), kUnboundedCurrentPu);
+    const double bound_pu = std::min(std::max(preferred.get_through_bound(phase, is_within_rating),
+                                              other.get_through_bound(phase, is_within_rating)),
+                                     kUnboundedCurrentPu);
     const CompactCurrent bound = CompactCurrent::encode(std::llround(bound_pu * kCurrentUnitsPerPu));
     for (std::size_t index = 0; index < affected_phases.size(); ++index) {
       std::uint8_t& code = evidence.through_bounds[index].code;
       code = affected_phases[index] ? std::max(code, bound.code) : code;
     }
   }
-  evidence.distorted_phases = monitor.encode_phases(distorted_phases);
+  evidence.distorted_phases = monitor.encode_phases(distorted_phases) | (is_within_rating ? kWithinRatingBit : 0U);
   add_offset_evidence(ct, monitor, evidence);
   if (monitor.is_idle_voltage_due(voltage_.get_tick(), record) ||
       is_fault_voltage_due(voltage_.get_tick(), record, terminal.has_overcurrent)) {
