@@ -1,0 +1,65 @@
+# Zones with several breakers at an end
+
+## Problem
+
+The rule assumed that a terminal is one CT, one breaker and one bus: the bus's VT gives its direction, and the bus's sum supervises its CT. In a ring
+or a breaker-and-a-half station, a line ends between two breakers, the middle CT bounds two lines, and no sum exists around that node.
+Stored configurations, hashes, logs and orders had to keep their meaning.
+
+## The data model
+
+| Option | Result |
+|---|---|
+| Sum an end's CTs into one terminal | Needs no change, but a textbook relay on summed CTs tripped in 199 of 1,008 transient through faults |
+| Separate ids for CTs and breakers, and a sign for each member of a zone | One record would serve two zones. But a record is compensated for its element's ratio, angle and charging, and its direction and trip latch are relative to that element. Nearly every field would have been doubled |
+| **A terminal is an oriented CT; a shared CT has two** | Each terminal stays in at most one branch and one bus, so the decision engine, windows and wire did not change. The second is derived in the substation. It costs one more record for each shared breaker |
+
+A breaker's id is that of its first terminal, so a block covers both sides. Each terminal keeps its own breaker-failure zone, and the timer runs in the one that
+bounds the tripped zone. That stage already verified one tagged remote record at a far end, so the far ends of two lines needed only more tags. The far end of the
+neighboring line can belong to another area and have no terminal in this one. It sent no frames, so two-area grids never became protected; it now sends empty ones.
+
+Treating the CTs as the ends of a tapped line was wrong in three places, each found by reading:
+
+- Two CTs halve a through current, and with it the restraint. The restraint is now the largest of the CTs and the ends' sums.
+- The fit for clock errors rotated each CT by itself, which can explain a real fault with a bay's load. It now rotates sums, unless merging units differ.
+- The midpoint voltage used one CT's current, and the dead bus behind an open breaker left the alignment unknown.
+
+With one core, the check of a CT needs the bus sum and the impedance between two CTs. Neither exists here, so such zones refuse, and status says so.
+
+## Disconnectors
+
+A stub zone that a position switches on would trip under load if that position were wrong. So the whole line's sum always decides, and positions only remove
+breakers from the decision. A side whose currents do not sum to zero always trips.
+
+That covered a position that wrongly reads open. One that reads closed too long made a stub fault trip the far bay: 9 of 15 runs of `station_failures`
+(seeds from 200) violated P6. A disconnector that no current has passed is now unproven, and each side must feed the fault, or the zone refuses. No run of 18
+(from 400) then violated it. The first tick of a weak infeed is under the noise, so the rule waits instead of omitting that end.
+
+The substation of a failed breaker cannot know a far disconnector:
+
+| Option | Result |
+|---|---|
+| Omit the far end if the line takes only its charging current | Built. It omitted a connected, idle far end twice in 300 faults with no failed instrument |
+| Add the far records to the stage's evidence | The neighboring line's records may go to another area |
+| **The far end answers `isolated`** | One new verdict. The decision still lists its breakers |
+
+## Saturation
+
+In an internal fault, one CT of a bay usually carries 1 to 10% of the current outwards. That set the flag for an external event, and saturation of any other CT then
+blocked the zone or its interlock. The same 300 faults (`stations`, seeds 300 to 323, 6 or 7 substations; a fifth saturate CTs, and many overlap):
+
+| Change, cumulative | On time | Late | Refused |
+|---|---|---|---|
+| None | 278 | 17 | 5 |
+| The loss is at most the outflow, if the outflow's CTs are linear | 285 | 11 | 4 |
+| An idle or rising CT at a junction is not blocked; an end's linear CTs count by their sum | 291 | 8 | 1 |
+
+The last row also includes an unrelated change of the interlock. On transient waveforms these gained little, because every reading is distorted for a cycle, and a junction then has only one sign of
+linearity. A CT whose matching cores have stayed within its rating now bounds the outflow too.
+
+## What remains
+
+- A disconnector is open but reads closed, and the breaker next to it fails for a fault on its other side. The stage trips that line's far end. Both stations measure an idle
+  line with closed positions, as in the two omissions above, where that trip was necessary.
+- If a line is idle and its disconnector wrongly reads open, a weak infeed can cross the tolerance between two ticks. Two masters with different frames could then decide different breakers. No run showed it.
+- Four records with 11 checkpoints make a command of 1,328 bytes, so a tapped line between three bays has a trip delay of at most 128 ms.
