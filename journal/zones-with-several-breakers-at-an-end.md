@@ -60,6 +60,6 @@ linearity. A CT whose matching cores have stayed within its rating now bounds th
 ## What remains
 
 - A disconnector is open but reads closed, and the breaker next to it fails for a fault on its other side. The stage trips that line's far end. Both stations measure an idle
-  line with closed positions, as in the two omissions above, where that trip was necessary.
+  line with closed positions, as in the two omissions above, where that trip was necessary. Comparing the two ends' voltages would separate most such cases; it is not built.
 - If a line is idle and its disconnector wrongly reads open, a weak infeed can cross the tolerance between two ticks. Two masters with different frames could then decide different breakers. No run showed it.
 - Four records with 11 checkpoints make a command of 1,328 bytes, so a tapped line between three bays has a trip delay of at most 128 ms.

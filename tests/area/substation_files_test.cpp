@@ -8,7 +8,9 @@
 #include "monitor/order_targets.hpp"
 #include "planner/deployment.hpp"
 #include "planner/node_config.hpp"
+#include "support/station_examples.hpp"
 #include "support/temporary_directory.hpp"
+#include "testbed/scenario/scenario.hpp"
 
 namespace wabp {
 namespace {
@@ -39,6 +41,21 @@ TEST_F(SubstationFilesTest, TerminalNameSelectsItsBreaker) {
     EXPECT_EQ(resolve_breaker(substation.name + "/" + terminal.name), to_underlying(terminal.id));
   }
   EXPECT_THROW(resolve_breaker(substation.name + "/unknown terminal"), InputError);
+}
+
+TEST(ListedBreakerTest, NameSelectsItsBreakerAndAppearsInTheCatalog) {
+  const Plan plan = make_plan(parse_scenario(
+      "duration_ms = 1\ngrid.case = '" + get_station_example_path("breaker-and-a-half").string() + "'", "bay.toml"));
+  const TemporaryDirectory directory;
+  write_deployment(plan, make_key_rings(plan), directory.get_path(), {.get_listen_address = [](NodeId node) {
+                     return "127.0.0.1:" + std::to_string(20000 + to_underlying(node));
+                   }});
+  const MasterClients masters = find_masters(directory.get_path());
+  for (const std::string name : {"CB02", "Ashford/CB02", "Ashford/CB02 (reverse)"}) {
+    const OrderTarget target =
+        resolve_targets(masters, {.breaker = name, .deployment_directory = directory.get_path()});
+    EXPECT_EQ(get_area_sources(masters, {}).front().catalog->get_terminal_name(TerminalId{target.id}), "Ashford/CB02");
+  }
 }
 
 TEST_F(SubstationFilesTest, SubstationDirectorySelectsTheMastersOfItsAreas) {
