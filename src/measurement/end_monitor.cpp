@@ -44,6 +44,11 @@ std::vector<std::size_t> find_level_terminals(const SubstationConfig& config, do
   return indexes;
 }
 
+bool may_be_saturated(const TerminalRecord& record) {
+  return !record.cores || record.cores->other_currents || record.get_nonlinear_phases() != 0 ||
+         PhaseSet(record.cores->distorted_phases).any();
+}
+
 /// A core without a valid reading takes the other's.
 std::array<ThreePhase, 2> read_cores(const TerminalMeasurement& reading) {
   const ThreePhase& second =
@@ -88,8 +93,8 @@ void EndMonitor::reset_state() {
   }
 }
 
-bool EndMonitor::has_infeed(const End& end, const Measurement& measurement, CoreCurrents currents,
-                            const History& history) {
+bool EndMonitor::detect_infeed(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
+                               CoreCurrents currents, History& history) {
   double voltage_change_pu = 0;
   for (std::size_t position = 0; position < currents.size(); ++position) {
     std::ranges::transform(currents[position], history.reference_currents[position], currents[position].begin(),
@@ -99,7 +104,13 @@ bool EndMonitor::has_infeed(const End& end, const Measurement& measurement, Core
                                                                        history.reference_voltages[position])));
   }
   const double noise_pu = end.noise_pu / static_cast<double>(currents.size());
-  return !sums_to_zero(as_span(currents), noise_pu + end.shunt_pu * voltage_change_pu, kInfeedErrorRatio);
+  if (sums_to_zero(as_span(currents), noise_pu + end.shunt_pu * voltage_change_pu, kInfeedErrorRatio)) {
+    history.has_passed_through |=
+        std::ranges::any_of(currents, [&](const auto& cores) { return get_max_magnitude(cores[0]) > end.noise_pu; });
+    return false;
+  }
+  return !history.has_passed_through ||
+         std::ranges::none_of(end.terminals, [&](std::size_t index) { return may_be_saturated(records[index]); });
 }
 
 void EndMonitor::update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
@@ -124,10 +135,10 @@ void EndMonitor::update_history(const End& end, const Measurement& measurement, 
   const bool has_disturbance =
       std::ranges::any_of(end.terminals, [&](std::size_t index) { return is_disturbed(records[index].direction); });
   if (has_disturbance && !history.reference_currents.empty()) {
-    history.is_coupled = history.was_level_idle || has_infeed(end, measurement, currents, history);
+    history.is_coupled = history.was_level_idle || detect_infeed(end, measurement, records, currents, history);
     return;
   }
-  history.is_coupled = false;
+  history.is_coupled = history.has_passed_through = false;
   history.reference_currents = currents;
   history.reference_voltages.clear();
   for (const std::size_t index : end.buses) {

@@ -52,6 +52,8 @@ class EndMonitor {
     /// Consecutive ticks at which those two differed.
     int disagreement_count = 0;
     bool is_coupled = false;
+    /// In the present disturbance, the CTs have changed while their sum has not. Saturation can then unbalance them.
+    bool has_passed_through = false;
     /// The readings before the present disturbance, and whether no CT of `End::level_terminals` carried a current.
     CoreCurrents reference_currents{};
     StaticVector<ThreePhase, kMaxBranchTerminals> reference_voltages{};
@@ -67,7 +69,8 @@ class EndMonitor {
 
   static void update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
                              History& history);
-  static bool has_infeed(const End& end, const Measurement& measurement, CoreCurrents currents, const History& history);
+  static bool detect_infeed(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
+                            CoreCurrents currents, History& history);
   bool may_omit_far_breakers(std::size_t terminal_index, const TerminalRecord& record) const;
 
   std::vector<End> ends_;

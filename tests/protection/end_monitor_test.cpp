@@ -45,7 +45,10 @@ TEST_F(EndMonitorTest, IdleEndIsCoupledOnlyByAChangeOfItsSum) {
   EXPECT_TRUE(run_ticks(100, false, 1, -1).is_unproven);
   records[0].direction = Direction::forward;
   EXPECT_FALSE(run_ticks(10, false, 4, -4).is_coupled);
+  records[0].cores = records[1].cores = CoreEvidence{};
   EXPECT_TRUE(run_ticks(1, false, 4, -3.7).is_coupled);
+  records[1].cores->bits = 1;
+  EXPECT_FALSE(run_ticks(1, false, 4, -1).is_coupled);
 }
 
 TEST_F(EndMonitorTest, EndOfAStationWithoutOtherCurrentsIsCoupledByItsVoltage) {
