@@ -29,11 +29,11 @@ With one core, the check of a CT needs the bus sum and the impedance between two
 ## Disconnectors
 
 A stub zone that a position switches on would trip under load if that position were wrong. So the whole line's sum always decides, and positions only remove
-breakers from the decision. A side whose currents do not sum to zero always trips.
+breakers from the decision. A side that feeds the fault always trips.
 
 That covered a position that wrongly reads open. One that reads closed too long made a stub fault trip the far bay: 9 of 15 runs of `station_failures`
 (seeds from 200) violated P6. A disconnector that no current has passed is now unproven, and each side must feed the fault, or the zone refuses. No run of 18
-(from 400) then violated it. The first tick of a weak infeed is under the noise, so the rule waits instead of omitting that end.
+(from 400) then violated it. Two of 40 further runs did, because a saturated through current looked like infeed; an end that has passed a change through now counts only while its CTs are linear. The first tick of a weak infeed is under the noise, so the rule waits instead of omitting that end.
 
 The substation of a failed breaker cannot know a far disconnector:
 

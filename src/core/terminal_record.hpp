@@ -286,6 +286,10 @@ struct TerminalRecord {
   bool has_flag(CoreFlag flag) const { return cores && (cores->bits & to_underlying(flag)) != 0; }
   unsigned get_offset_phases() const { return cores ? cores->distorted_phases >> 3U & 7U : 0; }
   unsigned get_nonlinear_phases() const { return cores ? cores->bits & 7U : 0; }
+  /// Returns whether the cores of the CT disagree, or show a sign of saturation in any phase.
+  bool may_be_saturated() const {
+    return cores && (cores->other_currents || ((cores->bits | cores->distorted_phases) & 7U) != 0);
+  }
   bool has_recently_closed() const {
     return has_flag(CoreFlag::recently_closed) || has_ct_evidence(kBreakerSwitchedBit);
   }

@@ -44,9 +44,8 @@ std::vector<std::size_t> find_level_terminals(const SubstationConfig& config, do
   return indexes;
 }
 
-bool may_be_saturated(const TerminalRecord& record) {
-  return !record.cores || record.cores->other_currents || record.get_nonlinear_phases() != 0 ||
-         PhaseSet(record.cores->distorted_phases).any();
+bool has_saturated_ct(std::span<const std::size_t> terminals, std::span<const TerminalRecord> records) {
+  return std::ranges::any_of(terminals, [&](std::size_t index) { return records[index].may_be_saturated(); });
 }
 
 /// A core without a valid reading takes the other's.
@@ -109,15 +108,13 @@ bool EndMonitor::detect_infeed(const End& end, const Measurement& measurement, s
         std::ranges::any_of(currents, [&](const auto& cores) { return get_max_magnitude(cores[0]) > end.noise_pu; });
     return false;
   }
-  return !history.has_passed_through ||
-         std::ranges::none_of(end.terminals, [&](std::size_t index) { return may_be_saturated(records[index]); });
+  return !history.has_passed_through || !has_saturated_ct(end.terminals, records);
 }
 
 void EndMonitor::update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
                                 History& history) {
   if (std::ranges::any_of(end.terminals, [&](std::size_t index) { return records[index].is_unmeasured(); })) {
-    history.is_balanced = false;
-    history.is_coupled = true;
+    history.has_proven_current = history.is_coupled = true;
     return;
   }
   CoreCurrents currents;
@@ -125,11 +122,12 @@ void EndMonitor::update_history(const End& end, const Measurement& measurement, 
     currents.push_back(read_cores(measurement.terminals[index]));
   }
   history.reads_open = measurement.terminals[end.terminals.front()].open_disconnectors != 0;
-  history.is_balanced = end.has_disconnector && sums_to_zero(as_span(currents), end.noise_pu, kEndSumErrorRatio);
+  const bool is_balanced = end.has_disconnector && sums_to_zero(as_span(currents), end.noise_pu, kEndSumErrorRatio);
+  history.has_proven_current = !is_balanced && !has_saturated_ct(end.terminals, records);
   // A fault of the stub unbalances the end too, so only a longer current proves that a disconnector is closed.
-  history.disagreement_count = history.is_balanced == history.is_idle ? 0 : history.disagreement_count + 1;
+  history.disagreement_count = is_balanced == history.is_idle ? 0 : history.disagreement_count + 1;
   if (history.disagreement_count >= (history.is_idle ? kMaxFaultDuration : kFilterSettlingTime).count()) {
-    history.is_idle = history.is_balanced;
+    history.is_idle = is_balanced;
     history.disagreement_count = 0;
   }
   const bool has_disturbance =
@@ -157,7 +155,7 @@ bool EndMonitor::may_omit_far_breakers(std::size_t terminal_index, const Termina
   // A partial trip has commanded every far breaker that feeds the fault.
   const History& history = histories_[*terminal.end_index];
   return record.has_flag(TerminalFlag::tripped) ? terminal.was_trip_partial
-                                                : history.reads_open && history.is_idle && history.is_balanced;
+                                                : history.reads_open && history.is_idle && !history.has_proven_current;
 }
 
 void EndMonitor::update_records(const Measurement& measurement, const OppositeTerminals& opposites,

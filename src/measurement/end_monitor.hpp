@@ -45,11 +45,11 @@ class EndMonitor {
 
   struct History {
     bool reads_open = false;
-    /// The currents sum to zero at the latest tick.
-    bool is_balanced = false;
-    /// `is_balanced`, once it has held for a cycle and until it has been false for longer than a fault.
+    /// At the latest tick, the currents of linear CTs do not sum to zero.
+    bool has_proven_current = false;
+    /// The currents have summed to zero for a cycle, and have not failed to for longer than a fault since.
     bool is_idle = false;
-    /// Consecutive ticks at which those two differed.
+    /// Consecutive ticks that contradicted `is_idle`.
     int disagreement_count = 0;
     bool is_coupled = false;
     /// In the present disturbance, the CTs have changed while their sum has not. Saturation can then unbalance them.

@@ -44,6 +44,19 @@ bool is_part_balanced(const ZoneSettings& settings, ZoneRecords records) {
   });
 }
 
+/// Saturation by a through current unbalances a healthy part too, but does not couple its ends.
+bool feeds_fault(const ZoneSettings& settings, const EndRecords& part) {
+  return std::ranges::any_of(part, [](const TerminalRecord* record) { return record->end.is_coupled; }) &&
+         !is_part_balanced(settings, as_span(part));
+}
+
+EndRecords find_sibling_records(ZoneRecords records, const TerminalRecord& record) {
+  EndRecords siblings;
+  std::ranges::copy_if(records, std::back_inserter(siblings),
+                       [&](const TerminalRecord* other) { return other->end.number == record.end.number; });
+  return siblings;
+}
+
 /// Open disconnectors divide a branch into parts: the stub of each isolated end, and the element with the other ends.
 void omit_balanced_parts(const ZoneConfig& zone, const Evidence& evidence, BreakerSelection& breakers) {
   EndRecords connected_records;
@@ -55,19 +68,14 @@ void omit_balanced_parts(const ZoneConfig& zone, const Evidence& evidence, Break
   if (connected_records.size() == evidence.records.size()) {
     return;
   }
-  BreakerSelection selection = breakers;
   for (const ZoneEnd& end : zone.get_ends()) {
     const EndRecords records = find_end_records(end, evidence);
-    if (is_part_balanced(zone.settings, as_span(is_end_isolated(records) ? records : connected_records))) {
+    if (!feeds_fault(zone.settings, is_end_isolated(records) ? records : connected_records)) {
       const auto is_omitted = [&](const ZoneTerminal& breaker) {
         return std::ranges::count(end.breakers, breaker.terminal) > 0;
       };
-      selection.erase(std::remove_if(selection.begin(), selection.end(), is_omitted), selection.end());
+      breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
     }
-  }
-  // The zone is faulted, so the positions are wrong if every part is balanced.
-  if (!selection.empty()) {
-    breakers = selection;
   }
 }
 
@@ -98,7 +106,8 @@ bool is_breaker_isolated(TerminalId breaker, TerminalId far_terminal, const Subs
           end_records.push_back(&records[find_terminal_index(config, terminal)]);
         }
         return is_end_isolated(end_records) && std::ranges::all_of(end_records, &TerminalRecord::is_usable) &&
-               is_part_balanced(branch.settings, as_span(end_records));
+               (is_part_balanced(branch.settings, as_span(end_records)) ||
+                std::ranges::any_of(end_records, &TerminalRecord::may_be_saturated));
       }
     }
   }
@@ -153,18 +162,23 @@ bool are_far_breakers_isolated(const ZoneConfig& zone, const Decision& decision,
 }
 
 bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records) {
-  if (std::ranges::none_of(records, [](const TerminalRecord* record) { return record->end.is_unproven; })) {
+  if (std::ranges::none_of(
+          records, [](const TerminalRecord* record) { return record->end.is_unproven || record->end.is_isolated; })) {
     return true;
   }
+  if (records.size() > kMaxBranchTerminals) {
+    return false;
+  }
   EndRecords connected;
-  for (const TerminalRecord* record : records.first(std::min(records.size(), kMaxBranchTerminals))) {
+  for (const TerminalRecord* record : records) {
     if (!record->end.is_isolated) {
       connected.push_back(record);
     }
   }
-  // The fault is in the stub of another end.
-  if (connected.size() < records.size() && is_part_balanced(settings, as_span(connected))) {
-    return true;
+  if (connected.size() < records.size() && !feeds_fault(settings, connected)) {
+    return std::ranges::any_of(records, [&](const TerminalRecord* record) {
+      return record->end.is_isolated && feeds_fault(settings, find_sibling_records(records, *record));
+    });
   }
   return std::ranges::all_of(connected, [&](const TerminalRecord* record) {
     std::array<EndRecords, 2> sides;

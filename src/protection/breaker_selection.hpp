@@ -22,8 +22,8 @@ BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidenc
 bool are_far_breakers_isolated(const ZoneConfig& zone, const Decision& decision, const SubstationConfig& config,
                                std::span<const TerminalRecord> records);
 
-/// Returns false while a disconnector that reads closed may be open, with a closed breaker on its healthy side. No
-/// record may be missing.
+/// Returns false while a disconnector that reads closed may be open, with a closed breaker on its healthy side, or
+/// while neither side of an open one is proven faulted. No record may be missing.
 bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records);
 
 }  // namespace wabp

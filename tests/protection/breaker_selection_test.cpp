@@ -34,6 +34,7 @@ class BreakerSelectionTest : public testing::Test {
   void set_currents(const std::array<double, 4>& currents_pu) {
     for (std::size_t index = 0; index < currents_pu.size(); ++index) {
       get_record(index).currents = encode_phase_a(currents_pu[index]);
+      get_record(index).end.is_coupled = currents_pu[index] != -currents_pu[index ^ 1U];
     }
   }
 
@@ -72,6 +73,17 @@ TEST_F(BreakerSelectionTest, EndThatFeedsTheFaultTripsWhateverItsPositionReads) 
   EXPECT_THAT(select_ids(), ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(BreakerSelectionTest, SaturatedThroughCurrentOfTheHealthyBayAddsNoBreaker) {
+  const std::array<const TerminalRecord*, 4> records{&get_record(0), &get_record(1), &get_record(2), &get_record(3)};
+  isolate_end(0);
+  set_currents({4, 3, 1, -3});
+  get_record(2).end.is_coupled = get_record(3).end.is_coupled = false;
+  EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
+  EXPECT_THAT(select_ids(), ElementsAre(0, 1));
+  get_record(0).end.is_coupled = get_record(1).end.is_coupled = false;
+  EXPECT_FALSE(are_disconnectors_proven(zone.settings, records));
+}
+
 TEST_F(BreakerSelectionTest, FailedCoreOfTheHealthyBayAddsNoBreaker) {
   isolate_end(0);
   set_currents({4, 3, 0, -1});
@@ -98,7 +110,6 @@ TEST_F(BreakerSelectionTest, IdleDisconnectorThatReadsClosedNeedsEachClosedSideT
   set_currents({4, 3, 1, -1});
   for (std::size_t index = 0; index < 2; ++index) {
     get_record(index).set_flag(TerminalFlag::breaker_closed);
-    get_record(index).end.is_coupled = true;
   }
   get_record(2).set_flag(TerminalFlag::breaker_closed);
   EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
