@@ -35,6 +35,9 @@ That covered a position that wrongly reads open. One that reads closed too long 
 (seeds from 200) violated P6. A disconnector that no current has passed is now unproven, and each side must feed the fault, or the zone refuses. No run of 18
 (from 400) then violated it. Two of 40 further runs did, because a saturated through current looked like infeed; an end that has passed a change through now counts only while its CTs are linear. The first tick of a weak infeed is under the noise, so the rule waits instead of omitting that end.
 
+A position that wrongly read open on an idle line then left a far breaker out in 1 of 40 runs (from seed 6000): the decision came after 1 ms, before that end's infeed showed.
+A decision that omits an end now waits 8 ms, which stub faults pay.
+
 The substation of a failed breaker cannot know a far disconnector:
 
 | Option | Result |
@@ -55,11 +58,16 @@ blocked the zone or its interlock. The same 300 faults (`stations`, seeds 300 to
 | An idle or rising CT at a junction is not blocked; an end's linear CTs count by their sum | 291 | 8 | 1 |
 
 The last row also includes an unrelated change of the interlock. On transient waveforms these gained little, because every reading is distorted for a cycle, and a junction then has only one sign of
-linearity. A CT whose matching cores have stayed within its rating now bounds the outflow too.
+linearity. A CT whose matching cores have stayed within its rating now bounds the outflow too. Of the 552 real close-in faults of `emt_run.py bays --seed 47001`, 535 then
+tripped, 14 were withheld and 3 refused; half of that set had given 254, 12 and 10 before. None of its 1,008 through faults tripped.
+
+Fresh seeds, before the wait of 8 ms: 341 of 352 faults on time without failed instruments (from 5000), and 457 of 519 with one (from 6000), with no healthy trip and no unreported fault.
+The aim of 99.9% is missed under this campaign's saturation and overlaps.
 
 ## What remains
 
 - A disconnector is open but reads closed, and the breaker next to it fails for a fault on its other side. The stage trips that line's far end. Both stations measure an idle
   line with closed positions, as in the two omissions above, where that trip was necessary. Comparing the two ends' voltages would separate most such cases; it is not built.
-- If a line is idle and its disconnector wrongly reads open, a weak infeed can cross the tolerance between two ticks. Two masters with different frames could then decide different breakers. No run showed it.
+- If a line is idle and its disconnector wrongly reads open, an end that feeds under about 0.2 pu plus a third of its bay's through current is left out. One near that limit can cross it between two ticks,
+  so two masters with different frames could decide different breakers. No run showed that.
 - Four records with 11 checkpoints make a command of 1,328 bytes, so a tapped line between three bays has a trip delay of at most 128 ms.

@@ -170,10 +170,16 @@ bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records)
     return false;
   }
   EndRecords connected;
-  for (const TerminalRecord* record : records) {
-    if (!record->end.is_isolated) {
-      connected.push_back(record);
-    }
+  std::ranges::copy_if(records, std::back_inserter(connected),
+                       [](const auto* record) { return !record->end.is_isolated; });
+  // An open position may be wrong too, and the first ticks of a weak infeed through it are under the tolerance.
+  const auto is_established = [](const TerminalRecord* record) {
+    return record->end.is_coupled && record->since_age_ms >= kPersistenceTickCount;
+  };
+  if (connected.size() < records.size() && std::ranges::none_of(records, is_established) &&
+      !std::ranges::all_of(
+          records, [&](const auto* record) { return feeds_fault(settings, find_sibling_records(records, *record)); })) {
+    return false;
   }
   if (connected.size() < records.size() && !feeds_fault(settings, connected)) {
     return std::ranges::any_of(records, [&](const TerminalRecord* record) {

@@ -78,6 +78,8 @@ TEST_F(BreakerSelectionTest, SaturatedThroughCurrentOfTheHealthyBayAddsNoBreaker
   isolate_end(0);
   set_currents({4, 3, 1, -3});
   get_record(2).end.is_coupled = get_record(3).end.is_coupled = false;
+  EXPECT_FALSE(are_disconnectors_proven(zone.settings, records));
+  get_record(0).since_age_ms = kPersistenceTickCount;
   EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
   EXPECT_THAT(select_ids(), ElementsAre(0, 1));
   get_record(0).end.is_coupled = get_record(1).end.is_coupled = false;

@@ -22,6 +22,32 @@ double compute_max_inrush(const TerminalConfig& terminal) {
   return terminal.kind == TerminalKind::transformer ? kMaxVoltagePu / std::max(reactance_pu, 1e-6) : 0;
 }
 
+void add_distortion_evidence(const CtMonitor& ct, const TerminalMonitor& monitor, bool is_bus_faulted,
+                             CoreEvidence& evidence) {
+  const CoreMonitor& preferred = ct.get_preferred_core();
+  const CoreMonitor& other = ct.get_other_core();
+  const bool is_within_rating = monitor.has_zone_ends() && ct.find_matching_phases().all() &&
+                                preferred.has_stayed_within_rating() && other.has_stayed_within_rating();
+  PhaseSet distorted_phases;
+  for (std::size_t phase = 0; phase < distorted_phases.size(); ++phase) {
+    // Without the bus sum, a DC offset can suppress most of a current and leave the remainder undistorted.
+    const auto is_doubtful = [&](const CoreMonitor& core) {
+      return core.is_heavily_distorted(phase) || (is_bus_faulted && core.has_collapsed(phase));
+    };
+    distorted_phases[phase] = is_doubtful(preferred) || is_doubtful(other);
+    const PhaseSet affected_phases = monitor.encode_phases(1U << phase);
+    const double bound_pu = std::min(std::max(preferred.get_through_bound(phase, is_within_rating),
+                                              other.get_through_bound(phase, is_within_rating)),
+                                     kUnboundedCurrentPu);
+    const CompactCurrent bound = CompactCurrent::encode(std::llround(bound_pu * kCurrentUnitsPerPu));
+    for (std::size_t index = 0; index < affected_phases.size(); ++index) {
+      std::uint8_t& code = evidence.through_bounds[index].code;
+      code = affected_phases[index] ? std::max(code, bound.code) : code;
+    }
+  }
+  evidence.distorted_phases = monitor.encode_phases(distorted_phases) | (is_within_rating ? kWithinRatingBit : 0U);
+}
+
 void add_offset_evidence(const CtMonitor& ct, const TerminalMonitor& monitor, CoreEvidence& evidence) {
   evidence.distorted_phases |= ct.get_core(0).has_recent_dc() || ct.get_core(1).has_recent_dc() ? kRecentDcBit : 0U;
   for (std::size_t phase = 0; phase < PhaseSet{}.size(); ++phase) {
@@ -347,26 +373,7 @@ void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input,
       get_bit(CoreFlag::omits_inrush, omits_inrush) |
       get_bit(CoreFlag::recently_closed,
               terminal.reading.is_breaker_closed && voltage_.get_tick() < terminal.last_open_tick + kMaxReferenceAge);
-  const bool is_within_rating = monitor.has_zone_ends() && ct.find_matching_phases().all() &&
-                                preferred.has_stayed_within_rating() && other.has_stayed_within_rating();
-  PhaseSet distorted_phases;
-  for (std::size_t phase = 0; phase < distorted_phases.size(); ++phase) {
-    // Without the bus sum, a DC offset can suppress most of a current and leave the remainder undistorted.
-    const auto is_doubtful = [&](const CoreMonitor& core) {
-      return core.is_heavily_distorted(phase) || (verdict_.state == BusState::faulted && core.has_collapsed(phase));
-    };
-    distorted_phases[phase] = is_doubtful(preferred) || is_doubtful(other);
-    const PhaseSet affected_phases = monitor.encode_phases(1U << phase);
-    const double bound_pu = std::min(std::max(preferred.get_through_bound(phase, is_within_rating),
-                                              other.get_through_bound(phase, is_within_rating)),
-                                     kUnboundedCurrentPu);
-    const CompactCurrent bound = CompactCurrent::encode(std::llround(bound_pu * kCurrentUnitsPerPu));
-    for (std::size_t index = 0; index < affected_phases.size(); ++index) {
-      std::uint8_t& code = evidence.through_bounds[index].code;
-      code = affected_phases[index] ? std::max(code, bound.code) : code;
-    }
-  }
-  evidence.distorted_phases = monitor.encode_phases(distorted_phases) | (is_within_rating ? kWithinRatingBit : 0U);
+  add_distortion_evidence(ct, monitor, verdict_.state == BusState::faulted, evidence);
   add_offset_evidence(ct, monitor, evidence);
   if (monitor.is_idle_voltage_due(voltage_.get_tick(), record) ||
       is_fault_voltage_due(voltage_.get_tick(), record, terminal.has_overcurrent)) {
