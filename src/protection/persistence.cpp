@@ -1,55 +1,24 @@
 #include "protection/persistence.hpp"
 
-#include <limits>
-
 #include "core/reporting_threshold.hpp"
+#include "protection/instant_currents.hpp"
 #include "protection/two_core_check.hpp"
 
 namespace wabp {
 namespace {
 
 constexpr auto kMinFlowingCurrent = static_cast<std::int64_t>(kMinActiveCurrentPu * kCurrentUnitsPerPu);
-/// A flowing differential exceeds these shares of its phasor, and of the largest end's change.
+/// A flowing differential exceeds this share of its phasor.
 constexpr std::int64_t kMinPhasorPercent = 20;
-constexpr std::int64_t kMinLargestEndPercent = 25;
 /// The share of the phasor that a persistent differential exceeds in each of its latest ticks. The charging current of
 /// a line that rings after an external fault changes its sign sooner.
 constexpr std::int64_t kMinSustainedPhasorPercent = 50;
 /// What a sinusoid exceeds for three ticks, as a share of its RMS value. The samples include the charging current.
 constexpr std::int64_t kSustainedRmsPercent = 120;
-
-/// The index in CurrentSamples::latest, or kEarlierInstant.
-using Instant = std::size_t;
-constexpr Instant kEarlierInstant = kLatestTickCount;
-
-/// The currents of one phase at one instant.
-class InstantCurrents {
- public:
-  InstantCurrents(ZoneRecords records, Instant instant, std::size_t phase) {
-    for (const TerminalRecord* record : records) {
-      const CurrentSamples samples = record->samples.value_or(CurrentSamples{});
-      const std::int64_t value =
-          (instant == kEarlierInstant ? samples.earlier : samples.latest[instant])[phase] * samples.get_scale();
-      sum_ += value;
-      magnitude_sum_ += std::abs(value);
-      lowest_ = std::min(lowest_, value);
-      highest_ = std::max(highest_, value);
-    }
-  }
-
-  /// Returns 0 if the differential may be the error of linear CTs.
-  std::int64_t get_differential() const { return std::abs(sum_) > get_restraint() ? sum_ : 0; }
-  std::int64_t get_through_current() const { return (magnitude_sum_ - std::abs(sum_)) / 2; }
-  bool is_fed_by_all() const { return std::max(lowest_, -highest_) > get_restraint(); }
-
- private:
-  std::int64_t get_restraint() const { return kMinLargestEndPercent * std::max(highest_, -lowest_) / 100; }
-
-  std::int64_t sum_ = 0;
-  std::int64_t magnitude_sum_ = 0;
-  std::int64_t lowest_ = std::numeric_limits<std::int32_t>::max();
-  std::int64_t highest_ = -lowest_;
-};
+/// Saturation that leaves the signs of linearity takes at most this multiple of the current that passed before it.
+constexpr std::int64_t kMaxHiddenLossMultiple = 2;
+/// In each tick.
+constexpr std::int64_t kThroughRetentionPercent = 95;
 
 std::int64_t compute_phasor_magnitude(ZoneRecords records, std::size_t phase) {
   IntegerPhasor phasor;
@@ -79,7 +48,9 @@ bool has_all_samples(ZoneRecords records) {
 /// What one tick's records show about the differential of the last ticks.
 class RecentDifferential {
  public:
-  RecentDifferential(const ZoneSettings& settings, ZoneRecords records) : records_(records) {
+  /// `peaks` are those of the last ticks, if they are known.
+  RecentDifferential(const ZoneSettings& settings, ZoneRecords records, const std::optional<CurrentPeaks>& peaks = {})
+      : records_(records), peaks_(peaks) {
     if (records.empty() || !has_all_samples(records) || !std::ranges::all_of(records, &TerminalRecord::is_usable) ||
         !exceeds_pickup(settings, records, kDropoutPercent)) {
       return;
@@ -96,6 +67,7 @@ class RecentDifferential {
       };
       const auto [lowest, highest] = std::minmax({get_value(0), get_value(1), get_value(2)});
       sustained_[phase] = lowest > threshold ? lowest : (highest < -threshold ? highest : 0);
+      saturation_bounds_[phase] = std::min(saturation_bounds_[phase], bound_measured_saturation(phase));
     }
   }
 
@@ -116,7 +88,7 @@ class RecentDifferential {
 
   /// Returns whether a fault behind an end may have driven a CT so far into saturation that get_proven_current() is
   /// wrong. Such a CT can read the opposite sign, and the bound of a single core is only a share of the phasor.
-  bool may_be_deeply_saturated(std::size_t phase, ZoneRecords preceding_records) const {
+  bool may_be_deeply_saturated(std::size_t phase) const {
     const auto feeds_fault_behind = [phase](const TerminalRecord* end) {
       return (end->get_reverse_fault_phases() >> phase & 1U) != 0;
     };
@@ -127,15 +99,26 @@ class RecentDifferential {
       return false;
     }
     // A travelling wave can give a faulted line's end that direction too, but no through current.
-    std::int64_t through_current = 0;
-    for (Instant instant = 0; instant <= kEarlierInstant; ++instant) {
-      through_current = std::max({through_current, InstantCurrents(records_, instant, phase).get_through_current(),
-                                  InstantCurrents(preceding_records, instant, phase).get_through_current()});
-    }
-    return preceding_records.empty() || current < kMaxThroughGrowth * through_current;
+    return !peaks_ || current < kMaxThroughGrowth * peaks_->recent_through[phase];
   }
 
  private:
+  /// The bounds in the records outlast an external fault, and follow a failed core too. A through current shows at two
+  /// terminals before it saturates a CT, so the measured currents give a more exact bound.
+  std::int64_t bound_measured_saturation(std::size_t phase) const {
+    if (!peaks_) {
+      return std::numeric_limits<std::int64_t>::max();
+    }
+    std::int64_t load = 0;
+    bool is_linear = true;
+    for (const TerminalRecord* end : records_) {
+      is_linear &= has_linear_cores(*end, phase);
+      load = std::max(load, get_reference_peak(*end, phase));
+    }
+    return load +
+           (is_linear ? kMaxHiddenLossMultiple * peaks_->through[phase] : kMaxThroughGrowth * peaks_->minor[phase]);
+  }
+
   /// Returns the magnitude of the differential, or 0 if saturation can explain it.
   std::int64_t get_proven_current(Instant instant, std::size_t phase) const {
     const InstantCurrents currents(records_, instant, phase);
@@ -144,6 +127,7 @@ class RecentDifferential {
   }
 
   ZoneRecords records_;
+  std::optional<CurrentPeaks> peaks_;
   PhaseBounds saturation_bounds_{};
   std::array<std::int64_t, kPhaseCount> sustained_{};
 };
@@ -160,8 +144,21 @@ bool is_differential_persistent(const ZoneSettings& settings, ZoneRecords record
   return differential.is_persistent(0) || differential.is_persistent(1) || differential.is_persistent(2);
 }
 
+void CurrentPeaks::add_records(ZoneRecords records) {
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    recent_through[phase] = recent_through[phase] * kThroughRetentionPercent / 100;
+    for (Instant instant = 0; instant <= kEarlierInstant; ++instant) {
+      const InstantCurrents currents(records, instant, phase);
+      recent_through[phase] = std::max(recent_through[phase], currents.get_through_current());
+      through[phase] = std::max(through[phase], currents.get_through_current());
+      minor[phase] = std::max(minor[phase], currents.get_minor_current());
+    }
+  }
+}
+
 bool has_differential_outlasted_pulse(const ZoneSettings& settings, ZoneRecords evidence, const LaterRecords& later) {
-  const RecentDifferential differential(settings, later.records);
+  const RecentDifferential differential(settings, later.records,
+                                        later.preceding_records.empty() ? std::nullopt : std::optional(later.peaks));
   const auto follows_pulse = [&](int tick_count) {
     return later.delay >= (kPersistenceTickCount - 1 + tick_count) * 1ms;
   };
@@ -182,7 +179,7 @@ bool has_differential_outlasted_pulse(const ZoneSettings& settings, ZoneRecords 
         compute_phasor_magnitude(evidence, phase) >= compute_flow_threshold(evidence, kMinSustainedPhasorPercent);
     const bool has_lasted =
         (is_large && differential.is_persistent(phase)) || (follows_pulse(0) && is_sustained && is_decided_phase);
-    if (has_lasted && !differential.may_be_deeply_saturated(phase, later.preceding_records)) {
+    if (has_lasted && !differential.may_be_deeply_saturated(phase)) {
       return true;
     }
   }

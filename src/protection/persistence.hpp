@@ -13,12 +13,26 @@ inline constexpr int kMaxThroughGrowth = 5;
 /// saturated counts at neither time. No record may be missing.
 bool is_differential_persistent(const ZoneSettings& settings, ZoneRecords records);
 
+/// The largest instantaneous currents of a branch over some ticks.
+struct CurrentPeaks {
+  /// Of InstantCurrents::get_through_current() and ::get_minor_current().
+  PhaseBounds through{};
+  PhaseBounds minor{};
+  /// Like `through`, but halved in about 14 ticks.
+  PhaseBounds recent_through{};
+
+  /// Call once for each tick, with no records if any is missing.
+  void add_records(ZoneRecords records);
+};
+
 /// A branch's records of a tick after the evidence of a decision.
 struct LaterRecords {
   std::chrono::milliseconds delay{};
   ZoneRecords records;
   /// Those of kLatestTickCount ticks earlier. Empty if any is missing.
   ZoneRecords preceding_records;
+  /// Of the evidence, and of all records from it to these.
+  CurrentPeaks peaks;
 };
 
 /// Returns whether the differential of `later` is persistent, or is sustained after any pulse in `evidence` has ended.

@@ -1,6 +1,7 @@
 #include "protection/two_core_check.hpp"
 
 #include "protection/alignment.hpp"
+#include "protection/instant_currents.hpp"
 
 namespace wabp {
 namespace {
@@ -125,6 +126,23 @@ std::int64_t bound_offset_loss(ZoneRecords records, std::size_t phase) {
          100;
 }
 
+/// The time-domain differential; see journal/time-domain-differential.md. Returns whether every terminal has begun to
+/// feed the branch within the last 7 ticks, which no saturation by a through current imitates.
+bool has_new_infeed_at_every_end(ZoneRecords records, std::size_t phase) {
+  const std::int64_t current = InstantCurrents(records, 0, phase).get_differential();
+  const auto is_infeed = [&](Instant instant) {
+    const InstantCurrents currents(records, instant, phase);
+    return currents.is_fed_by_all() && (currents.get_differential() > 0) == (current > 0);
+  };
+  const auto is_reliable = [&](const TerminalRecord* end) {
+    return has_linear_cores(*end, phase) &&
+           std::abs(InstantCurrents::get_sample(*end, 0, phase)) > get_reference_peak(*end, phase);
+  };
+  return 2 * InstantCurrents(records, kEarlierInstant, phase).get_largest() < std::abs(current) &&
+         std::ranges::all_of(std::array<Instant, kLatestTickCount>{0, 1, 2}, is_infeed) &&
+         std::ranges::all_of(records, is_reliable) && bound_unit_skew(records) <= kMaxMisalignment;
+}
+
 CoreRestraint find_external_restraint(ZoneRecords records) {
   const bool has_directions = are_directions_reliable(records);
   // A direction is the sign of a product of increments, which need the same clock.
@@ -141,7 +159,8 @@ CoreRestraint find_external_restraint(ZoneRecords records) {
   }
   CoreRestraint restraint{.is_external = true};
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    restraint.bounds[phase] = bound_saturation_error(records, phase, has_directions);
+    restraint.bounds[phase] =
+        has_new_infeed_at_every_end(records, phase) ? 0 : bound_saturation_error(records, phase, has_directions);
     if (has_aligned_directions && records.front()->end.number != 0 && count_two_core_ends(records) == records.size()) {
       restraint.bounds[phase] = std::min(restraint.bounds[phase], bound_loss_by_outflow(records, phase));
     }
@@ -171,7 +190,10 @@ std::size_t count_two_core_ends(ZoneRecords records) {
 CoreRestraint find_core_restraint(ZoneRecords records) {
   CoreRestraint restraint = find_external_restraint(records);
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    restraint.bounds[phase] = std::max(restraint.bounds[phase], bound_offset_loss(records, phase));
+    if (const std::int64_t loss = bound_offset_loss(records, phase);
+        loss > restraint.bounds[phase] && !has_new_infeed_at_every_end(records, phase)) {
+      restraint.bounds[phase] = loss;
+    }
   }
   return restraint;
 }

@@ -62,12 +62,16 @@ PersistenceInterlock::BusZoneSample PersistenceInterlock::measure_bus(const Zone
     }
     const CoreMeasurement& core =
         monitor.get_terminal_bus(measurement, *index, bus_index).get_used_core(measurement, *index);
+    const TerminalMeasurement& ct = measurement.terminals[*index];
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
       PhaseSample& values = sample.phases[phase];
       values.differential += core.samples[phase];
       values.largest_current = std::max(values.largest_current, std::abs(core.samples[phase]));
-      values.through_increment += std::abs(core.increment[phase]);
-      increment_sums[phase] += core.increment[phase];
+      // A reversed core imitates a through current.
+      if (!ct.second_core || ct.increment[phase] * ct.second_core->increment[phase] >= 0) {
+        values.through_increment += std::abs(core.increment[phase]);
+        increment_sums[phase] += core.increment[phase];
+      }
     }
   }
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
@@ -126,11 +130,16 @@ bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, c
     return std::ranges::count(as_span(records), nullptr) == 0 ? records : Records{};
   };
   const Records evidence_records = list_records(evidence);
-  for (Tick tick = last_tick_; tick > std::max(evidence.tick, last_tick_ - kHistoryTickCount * 1ms); tick -= 1ms) {
+  CurrentPeaks peaks;
+  peaks.add_records(as_span(evidence_records));
+  for (Tick tick = std::max(evidence.tick, last_tick_ - kHistoryTickCount * 1ms) + 1ms; tick <= last_tick_;
+       tick += 1ms) {
     const Records records = find_records(tick);
-    if (!records.empty() && has_differential_outlasted_pulse(zone.settings, as_span(evidence_records),
-                                                             {tick - evidence.tick, as_span(records),
-                                                              as_span(find_records(tick - kLatestTickCount * 1ms))})) {
+    peaks.add_records(as_span(records));
+    if (!records.empty() &&
+        has_differential_outlasted_pulse(
+            zone.settings, as_span(evidence_records),
+            {tick - evidence.tick, as_span(records), as_span(find_records(tick - kLatestTickCount * 1ms)), peaks})) {
       return true;
     }
   }

@@ -8,10 +8,12 @@ namespace {
 using testing::Each;
 using testing::Field;
 
+constexpr const char* kFaultEvent = "[[event]]\nat_ms = 100\naction = 'fault'\ntype = 'ag'\n";
+
 /// The command reaches the substations about 4 ms after the inception, before their interlocks can permit a trip.
 class InterlockTest : public testing::Test, protected AreaHarness {
  protected:
-  InterlockTest() : AreaHarness("[[event]]\nat_ms = 100\naction = 'fault'\ntype = 'ag'\n") {
+  InterlockTest() : AreaHarness(kFaultEvent) {
     for (const NodeId substation : area.substations) {
       for (const NodeId master : area.masters) {
         extra_delays[{substation, master}] = extra_delays[{master, substation}] = -2ms;
@@ -88,6 +90,28 @@ TEST_F(InterlockTest, LaterEvidenceReleasesEndsThatCannotReachEachOther) {
     EXPECT_GE(execution.evidence.tick, decision.evidence.tick + 5ms);
     EXPECT_EQ(execution.deadline, decision.evidence_at + area.timing.command_deadline);
   }
+}
+
+/// Until then, the measurements of the silent end equal those of a pulse.
+TEST_F(InterlockTest, EndThatFallsSilentAfterTheDecisionMakesTheOtherEndLate) {
+  run_for(inception + 5ms - now);
+  const DecisionEntry decision = [&] {
+    AreaHarness reference(kFaultEvent);
+    reference.run_for(600ms);
+    return reference.read_entries<DecisionEntry>(reference.get_holder()).at(0);
+  }();
+  const NodeId silent_end = plan.zones.at(to_underlying(decision.decision.window.zone)).terminals.at(0).substation;
+  alter_datagram = [silent_end](std::vector<std::uint8_t>& datagram) {
+    if (decode_header(datagram).value().sender == silent_end) {
+      datagram.clear();
+    }
+  };
+  run_for(60ms);
+  alter_datagram = {};
+  run_for(600ms);
+  EXPECT_THAT(find_commands(Verdict::executed), testing::ElementsAre(Field(&CommandEntry::substation, silent_end)));
+  EXPECT_THAT(find_commands(Verdict::not_persistent), testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(read_entries<OutcomeEntry>(get_holder()).back().outcome, Outcome::late);
 }
 
 TEST_F(InterlockTest, WithheldTripIsLateAndStartsNoHandover) {

@@ -60,3 +60,19 @@ add_test(NAME emt.plant_conditions COMMAND ${emt_run} judge ${PROJECT_BINARY_DIR
 set_tests_properties(emt.plant_conditions PROPERTIES FIXTURES_REQUIRED emt_plant_condition_cases)
 
 add_test(NAME emt.bays COMMAND ${emt_run} bays ${PROJECT_BINARY_DIR} --seed 47001 --simulations 1 --draws 3 --jobs 1)
+
+set(pulse_directory ${CMAKE_CURRENT_BINARY_DIR}/pulse_cases)
+add_test(NAME emt.generate_pulse_cases COMMAND ${emt_run} generate ${pulse_directory} --list
+                                               ${CMAKE_CURRENT_SOURCE_DIR}/pulse_cases.txt --draws 3 --jobs 1)
+set_tests_properties(emt.generate_pulse_cases PROPERTIES FIXTURES_SETUP emt_pulse_cases)
+# Adds a test of one pulse that the external fault of `case` once confirmed. Further arguments are options of `pulse`.
+function(wabp_add_pulse_test name case)
+  add_test(NAME emt.pulse_${name} COMMAND ${emt_run} pulse ${PROJECT_BINARY_DIR} ${pulse_directory}/${case}.json --jobs 1
+                                          ${ARGN})
+  set_tests_properties(emt.pulse_${name} PROPERTIES FIXTURES_REQUIRED emt_pulse_cases)
+endfunction()
+wabp_add_pulse_test(ringing_line 400kv/class_5p-88001-003-1 --seed 5 --number 188 --timings before)
+wabp_add_pulse_test(saturated_single_core 400kv/ct_saturation-88001-003-1 --seed 8101 --number 167 --timings before --cores 1)
+wabp_add_pulse_test(saturated_transformer_ct 230kv/through_fault_c200-88001-001-1 --seed 8103 --number 869 --timings before)
+wabp_add_pulse_test(end_without_samples 230kv/through_fault_c800-88001-000-2 --seed 8103 --number 264 --timings onset)
+wabp_add_pulse_test(leaving_the_filter 230kv/ct_saturation-88001-003 --seed 8103 --number 945 --timings before)

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "adapters/comtrade/comtrade_reader.hpp"
+#include "grid/grid_fixtures.hpp"
+#include "planner/planner.hpp"
 #include "replay/record_replay.hpp"
 #include "support/star_plan.hpp"
 
@@ -37,6 +39,17 @@ TEST_P(RealRecordTest, GroundFaultSeenByThreeStationsTripsOnlyItsLine) {
                                                                  read_record("area220_2023_ymz", {1, 17}, 130'110us)}),
                 testing::ElementsAre("line1"));
   }
+}
+
+TEST_P(RealRecordTest, FaultWhosePhasorsNeverSettleTripsOnlyItsLine) {
+  const Plan plan = make_plan(
+      import_files(
+          {{"substations.csv", "name,kv,frequency_hz,load_mw,generation_mw\nA,500,60,100,100\nB,500,60,100,100\n"},
+           {"lines.csv", "name,from,to,length_km,r_ohm,x_ohm,b_us\nL,A,B,100,5.3,98.4,864\n"}}),
+      {});
+  EXPECT_THAT(replay_records(plan, {read_record("line500_2019_CAG_endA", {7, 1}, 0us),
+                                    read_record("line500_2019_CAG_endB", {7, 1}, 3250us)}),
+              testing::ElementsAre("L"));
 }
 
 INSTANTIATE_TEST_SUITE_P(SecondCores, RealRecordTest, testing::Bool(), testing::PrintToStringParamName());

@@ -103,6 +103,6 @@ def print_report(results: list[PulseResult]) -> bool:
     print(f"{'':22} pulses decided tripped")
     for label, counts in sorted(totals.items()):
         print(f"{label:22}{counts['pulses']:7}{counts['decided']:8}{counts['tripped']:8}")
-    trip_count = totals["all pulses"]["tripped"]
+    trip_count = int(totals["all pulses"]["tripped"])
     print(f"{'FAIL' if trip_count else 'PASS'}: {trip_count} of {len(results)} pulses with a healthy trip")
     return not trip_count

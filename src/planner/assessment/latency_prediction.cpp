@@ -9,6 +9,9 @@ namespace wabp {
 namespace {
 
 constexpr double kPickupMs = 3;
+/// To the first record that shows a persistent differential: from the inception, and from the earliest evidence.
+constexpr double kPersistenceMs = 8.5;
+constexpr double kEvidenceToPersistenceMs = 6;
 
 std::vector<double> add_extra_delay(std::vector<double> delays_ms) {
   for (double& delay_ms : delays_ms) {
@@ -55,6 +58,13 @@ class AreaPredictor {
                               get_max_delay_ms(primary_ms_, ends),
                               crash_timing_.predict_latency_ms(ends, witnesses_),
                               slow_standby_timing_.predict_latency_ms(ends, witnesses_)};
+    const double path_ms = prediction.normal_ms;
+    const double delay_ms = to_milliseconds(zone.settings.trip_delay);
+    // The master's repeated command replaces a slower path between the ends.
+    const double far_end_ms = std::min(find_far_end_delay_ms(ends), 2 * path_ms);
+    if (delay_ms < kEvidenceToPersistenceMs && path_ms != kUnreachableMs) {
+      prediction.normal_ms = std::max(path_ms, kEvidenceToPersistenceMs - delay_ms + far_end_ms - path_ms);
+    }
     prediction.worst_cut_ms = prediction.normal_ms;
     for (const std::size_t end : ends) {
       for (const CutIndex cut : primary_path_cuts_[end]) {
@@ -64,13 +74,28 @@ class AreaPredictor {
         }
       }
     }
-    prediction.fault_to_trip_ms = kPickupMs + to_milliseconds(zone.settings.trip_delay) + 2 * prediction.normal_ms;
+    prediction.fault_to_trip_ms = std::max(kPickupMs + delay_ms + 2 * path_ms, kPersistenceMs + far_end_ms);
     return prediction;
   }
 
  private:
   [[nodiscard]] std::size_t find_index(NodeId substation) const {
     return std::ranges::find(served_, substation) - served_.begin();
+  }
+
+  /// Returns the longest delay between two of `ends`, whose records the persistence interlock waits for.
+  double find_far_end_delay_ms(const ZoneEnds& ends) {
+    double longest_ms = 0;
+    for (std::size_t first = 0; first < ends.size(); ++first) {
+      for (std::size_t second = 0; second < first; ++second) {
+        const std::optional<NodePath> path = paths_.find_path(served_[ends[first]], served_[ends[second]]);
+        if (!path) {
+          return kUnreachableMs;
+        }
+        longest_ms = std::max(longest_ms, to_milliseconds(path->delay));
+      }
+    }
+    return longest_ms;
   }
 
   double predict_cut_ms(const ZoneEnds& ends, CutIndex cut) {

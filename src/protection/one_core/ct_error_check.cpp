@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "protection/instant_currents.hpp"
+
 namespace wabp {
 namespace {
 
@@ -331,6 +333,22 @@ class BranchCheck {
            kPerMille;
   }
 
+  /// Returns whether the one other end carried a current at its oldest and its newest checkpoint, and its samples show
+  /// that it still does. The phasor of a heavy fault may never settle, and may cancel the load at another checkpoint.
+  bool has_uninterrupted_current(const TerminalRecord& end, std::size_t phase) const {
+    const TerminalRecord& other = *(records_.front() == &end ? records_.back() : records_.front());
+    const auto has_current = [phase](const Checkpoint& checkpoint) {
+      const std::int64_t charging = std::abs(checkpoint.currents.charging_bound * get_scale(checkpoint.currents));
+      return checkpoint.is_usable() && compute_magnitude(decode_phase(checkpoint.currents, phase)) >
+                                           kCurrentNoise + kChargingBoundMultiple * charging;
+    };
+    const auto get_sample = [&](Instant instant) { return InstantCurrents::get_sample(other, instant, phase); };
+    const auto [lowest, highest] = std::minmax({get_sample(0), get_sample(1), get_sample(2)});
+    return records_.size() == 2 && !other.checkpoints.empty() && has_current(other.checkpoints.front()) &&
+           has_current(other.checkpoints.back()) &&
+           std::max(lowest, -highest) > get_reference_peak(other, phase) + bound_open_pole_current();
+  }
+
   /// Returns the phases in which the end's poles must have conducted for a cycle if the branch is healthy.
   unsigned find_conducting_phases(const TerminalRecord& end) const {
     const unsigned faulted_phases = end.direction == Direction::open ? operating_phases_ : 0;
@@ -339,7 +357,8 @@ class BranchCheck {
     unsigned phases = 0;
     for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
       const std::int64_t charging = (faulted_phases >> phase & 1U) != 0 ? 0 : bound_open_pole_current();
-      phases |= compute_magnitude(currents[phase]) > std::max(min_settled_current, charging) ? 1U << phase : 0U;
+      const bool is_settled = compute_magnitude(currents[phase]) > std::max(min_settled_current, charging);
+      phases |= is_settled || has_uninterrupted_current(end, phase) ? 1U << phase : 0U;
     }
     return phases;
   }
