@@ -60,6 +60,9 @@ int parse_and_serve(const DaemonProgram& program, int argc, char** argv, std::sh
   install_signal_handlers();
   text_log = BackgroundSink::start_sink(STDERR_FILENO);
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(program.name, text_log));
+  if (!lock_memory()) {
+    spdlog::warn("cannot lock the memory: that needs an unlimited RLIMIT_MEMLOCK or CAP_IPC_LOCK");
+  }
   program.serve_node(options);
   return EXIT_SUCCESS;
 }

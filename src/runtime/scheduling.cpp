@@ -1,7 +1,9 @@
 #include "runtime/scheduling.hpp"
 
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 namespace wabp {
 
@@ -20,6 +22,19 @@ bool pin_to_core(int cpu_index) {
   CPU_ZERO(&cores);
   CPU_SET(cpu_index, &cores);
   return ::sched_setaffinity(0, sizeof cores, &cores) == 0;
+}
+
+bool lock_memory() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_MEMLOCK, &limit);
+  // Under a limit of zero, only a process that is exempt from the limit succeeds.
+  const rlimit trial_limit{limit.rlim_max == RLIM_INFINITY ? RLIM_INFINITY : 0, limit.rlim_max};
+  // Without MCL_ONFAULT, every thread's whole stack would become resident.
+  if (::setrlimit(RLIMIT_MEMLOCK, &trial_limit) == 0 && ::mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0) {
+    return true;
+  }
+  ::setrlimit(RLIMIT_MEMLOCK, &limit);
+  return false;
 }
 
 void minimize_timer_slack() { ::prctl(PR_SET_TIMERSLACK, 1UL); }

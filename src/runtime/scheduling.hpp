@@ -9,6 +9,10 @@ int count_available_cores();
 bool set_realtime_priority(int priority);
 bool pin_to_core(int cpu_index);
 
+/// Keeps each page of the process in memory from its first use on. Returns false if the kernel refuses
+/// or limits the locked size, because an allocation would fail at that limit.
+bool lock_memory();
+
 /// Removes the default 50 us of slack from the calling thread's timeouts.
 void minimize_timer_slack();
 

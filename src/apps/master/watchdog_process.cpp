@@ -66,6 +66,8 @@ void configure_child(const RuntimeConfig& config, std::span<char*> command_line)
   // The thread that writes the text log exists only in the parent.
   spdlog::set_level(spdlog::level::off);
   minimize_timer_slack();
+  // A child inherits no lock. The master reports a failure of its own.
+  lock_memory();
   if (config.realtime_priority > 0) {
     // It must be able to preempt a decision thread that loops on its core.
     if (!set_realtime_priority(config.realtime_priority + 1)) {
