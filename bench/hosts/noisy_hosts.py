@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Simulates storms on hosts that stall and on a network with delay spikes, and compares builds on the same seeds.
 
-The noise consists of ordinary scenario events, so every release runs it.
+The noise consists of ordinary scenario events, so every release runs it. A run with kills reads invalid, because the
+stalls of a killed master find no target. journal/adaptive-leases.md has the calibration.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import random
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from typing import Any
 
 DURATION_MS = 20_000
 FAULT_COUNT = 400
@@ -78,6 +80,14 @@ def make_scenario(options: argparse.Namespace, seed: int) -> tuple[str, int]:
             len(failures))
 
 
+def is_holder_stalled(report: dict[str, Any], fault: dict[str, Any]) -> bool:
+    """Returns whether the master that held authority at the inception stalled for 4 ms while the evidence arrived."""
+    holders = [handover["master"] for handover in report["handovers"] if handover["at_ms"] <= fault["at_ms"]]
+    start_ms = fault["at_ms"] + 5
+    return any(min(event["until_ms"], start_ms + 20) - max(event["at_ms"], start_ms) >= 4 for event in report["events"]
+               if event["action"] == "pause" and event["targets"] == (holders[-1:] or [MASTERS[0]]))
+
+
 def simulate_run(program: str, options: argparse.Namespace, seed: int) -> collections.Counter[str]:
     text, failure_count = make_scenario(options, seed)
     with tempfile.TemporaryDirectory() as directory:
@@ -88,6 +98,7 @@ def simulate_run(program: str, options: argparse.Namespace, seed: int) -> collec
     counts = collections.Counter(f"handovers.{handover['cause']}" for handover in report["handovers"])
     counts.update(handovers=len(report["handovers"]), violations=len(report["violations"]),
                   invalid_runs=bool(report["invalid_reasons"]))
+    counts["handovers.in_first_second"] = sum(handover["at_ms"] < 1000 for handover in report["handovers"])
     failure_times = [event["at_ms"] for event in report["events"]
                      if event["event_index"] <= failure_count and event["action"] in ("kill", "pause")]
     interrupted_times = {max(fault["at_ms"] for fault in report["faults"] if fault["at_ms"] < at_ms)
@@ -97,6 +108,8 @@ def simulate_run(program: str, options: argparse.Namespace, seed: int) -> collec
         counts[group] += 1
         if fault["outcome"] != "on_time":
             counts.update((f"{group}.missed", f"{group}.missed.{fault.get('miss_stage', fault['outcome'])}"))
+        if fault.get("miss_stage") == "authority" and not is_holder_stalled(report, fault):
+            counts[f"{group}.missed.authority.unstalled"] += 1
     return counts
 
 
@@ -119,7 +132,7 @@ def main() -> None:
             print(program)
             results = [future.result() for future in futures]
             for key in sorted(sum(results, collections.Counter())):
-                print(f"  {key:30} {sum(result[key] for result in results):6}", [result[key] for result in results])
+                print(f"  {key:40} {sum(result[key] for result in results):6}", [result[key] for result in results])
 
 
 if __name__ == "__main__":

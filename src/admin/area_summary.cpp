@@ -34,6 +34,11 @@ void add_authority(const AreaCatalog& catalog, const Statuses& statuses, Ordered
     summary["holder"] = holder;
     summary["standby"] = standby;
     summary["standby_fit"] = get_flag(standby, "fit");
+    if (const OrderedJson* status = find_status(statuses, holder)) {
+      for (const char* key : {"lease_ms", "host_loss_on_time"}) {
+        summary[key] = status->value(key, OrderedJson());
+      }
+    }
   }
 }
 
@@ -183,6 +188,8 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
                          {"epoch", nullptr},
                          {"standby", nullptr},
                          {"standby_fit", nullptr},
+                         {"lease_ms", nullptr},
+                         {"host_loss_on_time", nullptr},
                          {"unsaved_decisions", nullptr},
                          {"command_deadline_ms", to_milliseconds(catalog.get_area().timing.command_deadline)},
                          {"zone_count", nullptr},

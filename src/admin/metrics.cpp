@@ -133,6 +133,10 @@ HttpResponse make_metrics_response(const AreaCatalog& catalog, const MasterStatu
   add_node_metrics(metrics, status, authority.epoch);
   metrics.add_family("holds_authority", "1 while this master is the holder.").add_value(authority.holds_authority);
   metrics.add_family("fit", "1 while this master could hold authority.").add_value(authority.is_fit);
+  metrics.add_family("lease_seconds", "The grant margin that this master has or would have as the holder.")
+      .add_value(std::chrono::duration<double>(authority.lease.grant_margin).count());
+  metrics.add_family("host_loss_on_time", "1 if that lease lets the peer meet the deadline after this host's loss.")
+      .add_value(authority.lease.is_host_loss_on_time);
   metrics.add_family("witnesses", "Appointed witnesses.").add_value(authority.witnesses.size());
   metrics.add_family("witnesses_reachable", "Witnesses that answer.")
       .add_value(

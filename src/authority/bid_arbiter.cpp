@@ -8,9 +8,6 @@ namespace {
 
 /// With no claim for this time plus a round trip, every witness grants the primary, which ends a split vote.
 constexpr Duration kVacancyTimeout = 40ms;
-/// With these values, one stall or route change does not count as jitter.
-constexpr Duration kMaxJitterSample = 3ms;
-constexpr int kJitterSmoothingLength = 64;
 /// A bid that is slower than the reported return path by up to this value indicates jitter, not a longer route.
 constexpr Duration kJitterAllowance = 1ms;
 /// From a fault's inception until the notice of its staged decision arrives: the pickup and two paths.
@@ -25,20 +22,17 @@ Duration get_extra_delay(const BidArbiter::Bidder& standby, const BidArbiter::Bi
 void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
   const std::size_t master_index = get_master_index(bid.epoch);
   Bidder& bidder = bidders_[master_index];
-  const Duration delay_change = (envelope.received_at - bidder.received_at) - (envelope.sent_at - bidder.sent_at);
-  bidder.jitter +=
-      (std::min(std::chrono::abs(delay_change), kMaxJitterSample) - bidder.jitter) / kJitterSmoothingLength;
   if (envelope.sent_at < bidder.sent_at && is_bidding(master_index, envelope.received_at)) {
     return;
   }
-  lapse_monitor_.record_bid(envelope, bid);
   bidder.bid = bid;
   bidder.sent_at = envelope.sent_at;
   bidder.received_at = envelope.received_at;
   bidder.claimed_at = bid.holds_authority ? envelope.received_at : bidder.claimed_at;
   ++bidder.unopposed_bid_count;
-  bidders_[1 - master_index].unopposed_bid_count = 0;
-  if (bidder.first_staged_until < get_answer_arrival(bidders_[1 - master_index]) + area_.authority.failure_timeout) {
+  Bidder& peer = bidders_[1 - master_index];
+  peer.unopposed_bid_count = 0;
+  if (bidder.first_staged_until < get_answer_arrival(peer) + get_timeout(peer)) {
     bidder.first_staged_until = bid.staged_until;
   }
 }
@@ -48,12 +42,11 @@ void BidArbiter::record_disturbance(Timestamp now) { disturbed_at_ = now; }
 void BidArbiter::clear_bids() {
   disturbed_at_ = {};
   bidders_ = {};
-  lapse_monitor_ = LapseMonitor(area_.authority);
 }
 
 Timestamp BidArbiter::get_answer_arrival(const Bidder& bidder) const {
   // The bid's own delay shows a longer route one round trip before the master can report it.
-  return bidder.received_at + get_jitter_margin(bidder) +
+  return bidder.received_at +
          std::max(bidder.bid.witness_delay, bidder.received_at - bidder.sent_at - kJitterAllowance);
 }
 
@@ -62,9 +55,8 @@ Timestamp BidArbiter::compute_grant_end(std::size_t master_index) const {
   const Bidder& standby = bidders_[1 - master_index];
   const AuthoritySettings& settings = area_.authority;
   const Timestamp arrival = get_answer_arrival(holder);
-  const Timestamp earliest_end = arrival + settings.failure_timeout + lapse_monitor_.get_floor_extension(arrival);
-  Timestamp end =
-      std::max(earliest_end, arrival + settings.grant_margin + lapse_monitor_.get_margin_extension(arrival));
+  const Timestamp earliest_end = arrival + get_timeout(holder);
+  Timestamp end = std::max(earliest_end, arrival + get_grant_margin(settings, holder.bid.requested_timeout));
   if (!is_bidding(1 - master_index, holder.received_at)) {
     return end;
   }
@@ -80,15 +72,15 @@ Timestamp BidArbiter::compute_grant_end(std::size_t master_index) const {
   return end;
 }
 
-Duration BidArbiter::get_jitter_margin(const Bidder& bidder) const {
-  return std::max(4 * bidder.jitter - area_.authority.bid_interval, Duration{});
+Duration BidArbiter::get_timeout(const Bidder& bidder) const {
+  return get_failure_timeout(area_.authority, bidder.bid.requested_timeout);
 }
 
 bool BidArbiter::is_bidding(std::size_t master_index, Timestamp drained_until) const {
   const Bidder& bidder = bidders_[master_index];
   const AuthoritySettings& settings = area_.authority;
-  const Duration timeout =
-      std::max({settings.idle_failure_timeout, settings.failure_timeout, 2 * get_idle_bid_interval(settings)});
+  const Duration timeout = std::max({settings.idle_failure_timeout, settings.failure_timeout,
+                                     2 * get_idle_bid_interval(settings), 2 * bidder.bid.requested_timeout});
   return bidder.bid.epoch != Epoch{} && drained_until < bidder.received_at + timeout;
 }
 
@@ -105,7 +97,7 @@ BidArbiter::Selection BidArbiter::select_master(const GrantRun& run, Timestamp d
   }
   const bool has_standby_quorum = standby.bid.holds_authority && standby.sent_at > run.grant.from &&
                                   standby.claimed_at > grantee.claimed_at &&
-                                  drained_until < standby.claimed_at + area_.authority.failure_timeout;
+                                  drained_until < standby.claimed_at + get_timeout(standby);
   if (has_standby_quorum || drained_until >= get_failure_deadline(run) ||
       has_idle_timeout_expired(run, drained_until)) {
     return {standby_index, HandoverCause::holder_silent};
@@ -120,7 +112,7 @@ BidArbiter::Selection BidArbiter::select_master(const GrantRun& run, Timestamp d
 Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
   const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
   const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
-  const Duration timeout = area_.authority.failure_timeout + get_jitter_margin(holder);
+  const Duration timeout = get_timeout(holder);
   // Silence of both masters indicates a failure of this witness's own links.
   if (!run.is_claimed || standby.received_at < holder.claimed_at + timeout / 2) {
     return kNever;

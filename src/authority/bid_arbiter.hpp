@@ -2,7 +2,8 @@
 
 #include <array>
 
-#include "authority/lapse_monitor.hpp"
+#include "core/config.hpp"
+#include "wire/message.hpp"
 
 namespace wabp {
 
@@ -28,8 +29,6 @@ class BidArbiter {
     Timestamp claimed_at;
     /// Bids received since the other master's latest.
     std::int64_t unopposed_bid_count = 0;
-    /// Smoothed difference between the delays of consecutive bids.
-    Duration jitter{};
     /// The earliest `staged_until` of its bids that a switch can still serve.
     Timestamp first_staged_until;
   };
@@ -40,7 +39,7 @@ class BidArbiter {
     HandoverCause cause = HandoverCause::lease_lapsed;
   };
 
-  explicit BidArbiter(const AreaConfig& area) : area_(area), lapse_monitor_(area.authority) {}
+  explicit BidArbiter(const AreaConfig& area) : area_(area) {}
 
   void record_bid(const Envelope& envelope, const Bid& bid);
   /// Notes that the substation's own measurements suggest a new fault in the area.
@@ -51,22 +50,19 @@ class BidArbiter {
   bool is_bidding(std::size_t master_index, Timestamp drained_until) const;
   /// Returns when the answer to the latest bid reaches `bidder`.
   Timestamp get_answer_arrival(const Bidder& bidder) const;
-  /// Returns the end of the grant for the master's latest bid. Its margin shrinks, down to
-  /// AuthoritySettings::failure_timeout, where that lets the other master's decision meet its deadline. LapseMonitor
-  /// extends both limits.
+  /// Returns the end of the grant for the master's latest bid. Its margin shrinks, down to the failure timeout,
+  /// where that lets the other master's decision meet its deadline.
   Timestamp compute_grant_end(std::size_t master_index) const;
   Selection select_master(const GrantRun& run, Timestamp drained_until) const;
-  /// Returns when the master of `run` loses this witness under AuthoritySettings::failure_timeout, or kNever.
+  /// Returns when the master of `run` loses this witness under its failure timeout, or kNever.
   Timestamp get_failure_deadline(const GrantRun& run) const;
 
  private:
-  /// Returns what the master's jitter adds to the failure timeout and to the grant margin.
-  Duration get_jitter_margin(const Bidder& bidder) const;
+  Duration get_timeout(const Bidder& bidder) const;
   bool has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const;
 
   const AreaConfig& area_;
   std::array<Bidder, 2> bidders_;
-  LapseMonitor lapse_monitor_;
   Timestamp disturbed_at_;
 };
 

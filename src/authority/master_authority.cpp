@@ -163,6 +163,7 @@ void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
     next_bid_at_ = now + kReviewInterval;
     return;
   }
+  record_stall(now);
   if (now >= timers_.next_review_at) {
     timers_.next_review_at = now + kReviewInterval;
     review_epoch_lead(now, kMaxMasterClockOffset);
@@ -170,6 +171,7 @@ void MasterAuthority::on_timer(Timestamp now, bool is_fit) {
     review_handover(now);
     update_majority_delay(now);
     review_watchdog_policy(now);
+    review_lease(now);
   }
   if (now > timers_.bid_sent_at + 2 * get_idle_bid_interval(area_.authority) && is_bidding_) {
     timers_.answers_excused_until = now + 2 * kMaxWitnessDelay;
@@ -256,12 +258,14 @@ MasterAuthorityStatus MasterAuthority::get_status(Timestamp now) const {
   for (const NodeId witness : membership_.get_witnesses().members) {
     status.witnesses.push_back({witness, witness_links_.find_heard_link(witness, now) != nullptr});
   }
+  status.lease = get_lease_status(now);
   return status;
 }
 
 void MasterAuthority::on_witness_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now) {
   if (const auto* grant = std::get_if<Grant>(&message)) {
     witness_links_.record_answer(envelope, *grant);
+    record_round_trip(envelope.received_at);
     detect_peer_silence(envelope.received_at);
     if (grant->witnesses.members.size() == area_.witnesses.size()) {
       tenure_.add_grant(envelope.sender, *grant, now);
@@ -382,6 +386,7 @@ void MasterAuthority::send_bids(Timestamp now) {
     sender_.send_message(witness, message, now);
   }
   timers_.bid_sent_at = now;
+  was_replaceable_holder_ = is_latest_holder() && can_peer_take_over_;
   const bool is_urgent = !staged_targets_.empty() || is_holding(now) || is_granted_by_any(now);
   next_bid_at_ = now + (is_urgent ? area_.authority.bid_interval : get_idle_bid_interval(area_.authority));
 }
@@ -421,7 +426,8 @@ Bid MasterAuthority::make_bid(Timestamp now) const {
           .is_final = until == tenure_.get_planned_end(),
           .has_yielded = yielded_epoch_.has_value(),
           .connectivity = connectivity_,
-          .witnesses = membership_.get_witnesses()};
+          .witnesses = membership_.get_witnesses(),
+          .requested_timeout = requested_timeout_};
   if (bid.holds_authority) {
     bid.held_until = get_held_until();
   } else {

@@ -7,6 +7,7 @@
 #include "authority/peer_grant_store.hpp"
 #include "authority/peer_granter.hpp"
 #include "authority/proof_store.hpp"
+#include "authority/tail_estimator.hpp"
 #include "authority/tenure.hpp"
 
 namespace wabp {
@@ -16,6 +17,14 @@ struct WitnessStatus {
   bool is_heard = false;
 };
 
+/// The values that a master requests, or the configured ones if they are longer.
+struct LeaseStatus {
+  Duration grant_margin{};
+  Duration failure_timeout{};
+  /// The peer is fit, and the grants would end in time for its decision if this master's host failed.
+  bool is_host_loss_on_time = false;
+};
+
 struct MasterAuthorityStatus {
   bool holds_authority = false;
   /// The highest epoch that is known to have started.
@@ -23,6 +32,7 @@ struct MasterAuthorityStatus {
   bool is_fit = false;
   bool is_peer_fit = false;
   StaticVector<WitnessStatus, kMaxWitnesses> witnesses;
+  LeaseStatus lease;
 };
 
 /// A master's side of the authority protocol. `area`, `authenticator` and `sender` must outlive it.
@@ -49,6 +59,8 @@ class MasterAuthority {
   /// Keeps the watchdog from granting the next moments to the peer, or drops the epoch if it has already.
   /// A stall is a reason for that only if `is_area_disturbed`.
   void renew_commitment(Timestamp now, bool is_area_disturbed);
+  /// Called before a decision is first sent. The watchdog then revokes a stall soon, even on a noisy host.
+  void on_decision(Timestamp now);
   /// Called before a StagedDecision is sent. Returns false, and drops the epoch, if the watchdog has revoked it.
   [[nodiscard]] bool commit_until(Timestamp deadline);
   /// Called after each StagedDecision sent to `target`. Until `deadline`, witnesses apply the short failure timeout.
@@ -116,6 +128,17 @@ class MasterAuthority {
   bool is_epoch_contested(Timestamp now) const;
   bool is_epoch_obsolete(Timestamp now) const;
 
+  // Defined in master_authority_lease.cpp.
+  void record_round_trip(Timestamp received_at);
+  /// Called when the next bid is due.
+  void record_stall(Timestamp now);
+  void review_lease(Timestamp now);
+  Duration get_delay_tail() const { return std::max(round_trip_tail_.get_tail(), stall_tail_.get_tail()); }
+  Duration compute_quorum_round_trip() const;
+  /// See WatchdogPage::set_stall_threshold().
+  Duration get_stall_threshold(Timestamp now) const;
+  LeaseStatus get_lease_status(Timestamp now) const;
+
   // Defined in master_authority_peer.cpp.
   /// Abandons the epoch, and selects no other until on_timer() finds that this master no longer abstains.
   void retire_epoch();
@@ -145,6 +168,10 @@ class MasterAuthority {
   ProofStore proofs_;
   PeerGranter granter_;
   PeerGrantStore peer_grants_;
+  /// Of the rises of the round trip to a quorum, and of this master's lateness in sending its bids.
+  TailEstimator round_trip_tail_;
+  TailEstimator stall_tail_;
+  Duration requested_timeout_{};
   Connectivity connectivity_;
   ClockUncertainty clock_uncertainty_;
   StaticVector<StagedTarget, kMaxStagedTargets> staged_targets_;
@@ -158,6 +185,8 @@ class MasterAuthority {
   bool is_fit_ = false;
   bool is_bidding_ = false;
   bool can_peer_take_over_ = false;
+  /// At its latest bid, this master was the holder and its peer could have taken over.
+  bool was_replaceable_holder_ = false;
   bool is_peer_silent_ = true;
   bool is_area_disturbed_ = false;
   std::size_t nomination_index_ = 0;
@@ -170,6 +199,7 @@ class MasterAuthority {
     Timestamp voting_since;
     Timestamp fit_at;
     Timestamp bid_sent_at;
+    Timestamp deciding_until;
     Timestamp commanding_until;
     Timestamp peer_heard_until;
     Timestamp peer_answering_until;

@@ -12,6 +12,8 @@ constexpr Duration kPeerProbeInterval = 2ms;
 constexpr Duration kPeerProbeTimeout = 5250us;
 /// A watchdog's grant outlasts the longest recent delay by this time, so that its extensions overlap.
 constexpr Duration kGrantLeadMargin = 2ms;
+/// By then each target has been sent several copies of a decision.
+constexpr Duration kDecisionSendTime = 1ms;
 
 /// Returns whether the sender of `request`, with the index `sender_index`, should hold authority rather than the
 /// master that would send `own_request`.
@@ -31,9 +33,15 @@ void MasterAuthority::on_datagram(Timestamp received_at, Timestamp now) {
 
 void MasterAuthority::renew_commitment(Timestamp now, bool is_area_disturbed) {
   is_area_disturbed_ = is_area_disturbed;
+  granter_.set_stall_threshold(get_stall_threshold(now));
   // With this length, the claims of successive bids overlap.
   const Timestamp until = now + std::min(2 * area_.authority.bid_interval, Duration{area_.timing.command_deadline});
   std::ignore = commit_until(until + clock_uncertainty_.behind);
+}
+
+void MasterAuthority::on_decision(Timestamp now) {
+  timers_.deciding_until = now + kDecisionSendTime;
+  renew_commitment(now, /*is_area_disturbed=*/true);
 }
 
 bool MasterAuthority::commit_until(Timestamp deadline) {
@@ -79,7 +87,8 @@ void MasterAuthority::review_watchdog_policy(Timestamp now) {
 }
 
 bool MasterAuthority::is_quorum_silent(Timestamp now, int bid_count) const {
-  const Duration timeout = bid_count * get_idle_bid_interval(area_.authority) + area_.authority.failure_timeout;
+  const Duration timeout =
+      bid_count * get_idle_bid_interval(area_.authority) + get_failure_timeout(area_.authority, requested_timeout_);
   return !witness_links_.has_quorum(membership_.get_witnesses(), now,
                                     [&](const WitnessLink& link) { return now < link.answer_received_at + timeout; });
 }

@@ -60,6 +60,12 @@ void PeerGranter::set_grant_lead_time(Duration lead_time) {
   }
 }
 
+void PeerGranter::set_stall_threshold(Duration threshold) {
+  if (watchdog_page_ != nullptr) {
+    watchdog_page_->set_stall_threshold(threshold);
+  }
+}
+
 void PeerGranter::truncate_watchdog_grant(Timestamp now, const ClockUncertainty& uncertainty) {
   if (now < revoked_until_) {
     const Timestamp grant_end = watchdog_page_->truncate_grant();

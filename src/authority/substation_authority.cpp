@@ -43,7 +43,7 @@ void SubstationAuthority::on_message(const Envelope& envelope, const AuthorityMe
     if (const auto* bid = std::get_if<Bid>(&message)) {
       witness_.on_bid(envelope, *bid);
     } else if (std::holds_alternative<Probe>(message)) {
-      witness_.on_probe(envelope.sender);
+      witness_.on_probe(envelope);
     }
   }
 }

@@ -28,6 +28,18 @@ inline Duration get_max_grant_length(const AreaConfig& area) {
   return kMaxWitnessDelay + area.timing.command_deadline + area.authority.grant_margin;
 }
 
+/// By this much the grant margin exceeds a Bid::requested_timeout, as it exceeds the failure timeout by default.
+inline constexpr Duration kMarginAboveTimeout = AuthoritySettings{}.grant_margin - AuthoritySettings{}.failure_timeout;
+
+inline Duration get_failure_timeout(const AuthoritySettings& settings, Duration requested_timeout) {
+  return std::max(settings.failure_timeout, requested_timeout);
+}
+
+inline Duration get_grant_margin(const AuthoritySettings& settings, Duration requested_timeout) {
+  return std::max(settings.grant_margin,
+                  requested_timeout > settings.failure_timeout ? requested_timeout + kMarginAboveTimeout : Duration{});
+}
+
 inline Duration get_idle_bid_interval(const AuthoritySettings& settings) { return 4 * settings.bid_interval; }
 
 /// Returns until when a message counts as a report that a master holds authority. A slow path does not extend it.

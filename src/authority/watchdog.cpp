@@ -70,7 +70,8 @@ bool Watchdog::detect_stall(Duration monotonic_now) {
   const std::uint64_t previous_count = std::exchange(heartbeat_count_, page_.get_heartbeat_count());
   const bool is_stalled = heartbeat_count_ == previous_count && poll_gap <= kMaxPollGap;
   stall_duration_ = is_stalled ? stall_duration_ + poll_gap : Duration{};
-  return stall_duration_ >= std::max(area_.authority.grant_margin, area_.authority.failure_timeout) &&
+  return stall_duration_ >=
+             std::max({area_.authority.grant_margin, area_.authority.failure_timeout, page_.get_stall_threshold()}) &&
          page_.may_revoke_on_stall() && monotonic_now >= next_stall_revocation_at_;
 }
 

@@ -26,6 +26,9 @@ class WatchdogPage {
   void send_heartbeat(bool may_revoke_on_stall);
   /// For the master. After a stall, the watchdog grants only `lead_time` ahead. It has no effect on exclusion.
   void set_grant_lead_time(Duration lead_time) { grant_lead_time_.store(lead_time, std::memory_order_relaxed); }
+  /// For the master. The watchdog revokes no shorter stall, nor one that the configured grant margin or failure timeout
+  /// covers. It has no effect on exclusion.
+  void set_stall_threshold(Duration threshold) { stall_threshold_.store(threshold, std::memory_order_relaxed); }
   /// For the master, after a revocation. Forbids further extensions of the watchdog's grant, and returns its end.
   Timestamp truncate_grant();
 
@@ -35,6 +38,7 @@ class WatchdogPage {
   /// For the watchdog, before it sends a grant that ends at `until`. Returns false after truncate_grant().
   bool extend_grant(Timestamp until);
   Duration get_grant_lead_time() const { return grant_lead_time_.load(std::memory_order_relaxed); }
+  Duration get_stall_threshold() const { return stall_threshold_.load(std::memory_order_relaxed); }
   bool is_revocable() const { return (word_ & kFlagMask) == kRevocableFlag; }
   std::uint64_t get_heartbeat_count() const { return heartbeat_count_.load(std::memory_order_relaxed); }
   bool may_revoke_on_stall() const { return may_revoke_on_stall_.load(std::memory_order_relaxed); }
@@ -61,6 +65,7 @@ class WatchdogPage {
   /// PeerGrant::until of the latest revocation, and kTruncatedFlag.
   std::atomic<std::uint64_t> grant_word_{0};
   std::atomic<Duration> grant_lead_time_{kPeerGrantLength};
+  std::atomic<Duration> stall_threshold_{};
   std::atomic<Epoch> epoch_{};
   std::atomic<std::uint64_t> heartbeat_count_{0};
   std::atomic<bool> may_revoke_on_stall_{false};

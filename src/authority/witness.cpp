@@ -13,11 +13,14 @@ constexpr Duration kMinTagsInterval = 4ms;
 /// The first grant to the targets of staged decisions is repeated against a burst of loss.
 constexpr int kGrantRepeatCount = 3;
 constexpr Duration kGrantRepeatInterval = 100us;
+/// An answer is due once it extends the grant by this part of the margin: by default, for every second bid.
+constexpr int kMarginToExtensionRatio = 4;
 
-bool has_valid_delays(const Bid& bid) {
+bool has_valid_delays(const AreaConfig& area, const Bid& bid) {
   const auto delays = {bid.witness_delay, bid.connectivity.mean_delay, bid.connectivity.mean_outbound_delay,
                        bid.connectivity.max_delay};
-  return std::min(delays) >= Duration{} && std::max(delays) <= kMaxWitnessDelay;
+  return std::min(delays) >= Duration{} && std::max(delays) <= kMaxWitnessDelay &&
+         bid.requested_timeout >= Duration{} && bid.requested_timeout <= get_max_grant_length(area);
 }
 
 }  // namespace
@@ -39,6 +42,8 @@ void Witness::suspend_granting() {
   arbiter_.clear_bids();
   quarantined_until_ = failure_deadline_ = next_repeat_at_ = next_broadcast_at_ = kNever;
   next_tags_at_ = lapse_ended_at_ = {};
+  requested_at_ = {};
+  answered_at_ = {};
 }
 
 void Witness::resume_at(Timestamp now) {
@@ -55,14 +60,35 @@ void Witness::set_epoch_lead(Duration lead) {
 }
 
 void Witness::on_bid(const Envelope& envelope, const Bid& bid) {
-  if (get_epoch_master(area_, bid.epoch) == envelope.sender && has_valid_delays(bid) &&
+  if (get_epoch_master(area_, bid.epoch) == envelope.sender && has_valid_delays(area_, bid) &&
       !is_from_future(bid.epoch, area_, envelope.received_at + epoch_lead_)) {
     arbiter_.record_bid(envelope, bid);
-    on_probe(envelope.sender);
+    if (!is_answer_redundant(bid)) {
+      on_probe(envelope);
+    }
   }
 }
 
-void Witness::on_probe(NodeId master) { is_answer_due_[get_master_index(area_, master)] = true; }
+void Witness::on_probe(const Envelope& envelope) {
+  const std::size_t master_index = get_master_index(area_, envelope.sender);
+  is_answer_due_[master_index] = true;
+  requested_at_[master_index] = requested_at_[master_index].value_or(envelope.sent_at);
+}
+
+bool Witness::is_answer_redundant(const Bid& bid) const {
+  const std::size_t master_index = get_master_index(bid.epoch);
+  const BidArbiter::Bidder& bidder = arbiter_.get_bidder(master_index);
+  const AuthoritySettings& settings = area_.authority;
+  const bool is_steady = bid.epoch == run_.grant.epoch && bid.witnesses == run_.grant.witnesses && run_.is_confirmed &&
+                         bid.holds_authority && !bid.is_final && !bid.needs_tags &&
+                         bidder.received_at >= lapse_ended_at_ + area_.timing.command_deadline;
+  if (!is_steady ||
+      bidder.received_at + settings.bid_interval / 2 >= answered_at_[master_index] + get_idle_bid_interval(settings)) {
+    return false;
+  }
+  const Timestamp end = arbiter_.compute_grant_end(master_index);
+  return end - run_.grant.until < (end - arbiter_.get_answer_arrival(bidder)) / kMarginToExtensionRatio;
+}
 
 void Witness::on_epoch_adopted(Epoch epoch) {
   has_adopted_epoch_ = true;
@@ -134,8 +160,9 @@ void Witness::extend_run(const Bid& bid, Timestamp now) {
 void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
   const Bid& bid = arbiter_.get_bidder(selection.master_index).bid;
   const Timestamp from = std::max(run_.grant.until, now);
-  const Timestamp horizon = bid.holds_authority ? now + bid.witness_delay + area_.authority.grant_margin
-                                                : compute_release_horizon(bid, from, now);
+  const Timestamp horizon = bid.holds_authority
+                                ? now + bid.witness_delay + get_grant_margin(area_.authority, bid.requested_timeout)
+                                : compute_release_horizon(bid, from, now);
   const Timestamp until = std::min({horizon, bid.until, now + get_max_grant_length(area_)});
   if (until <= from || (bid.epoch < run_.grant.highest_epoch && !bid.holds_authority)) {
     return;
@@ -173,10 +200,11 @@ void Witness::repeat_first_grant(Timestamp now) {
   next_repeat_at_ = ++repeat_count_ < kGrantRepeatCount ? now + kGrantRepeatInterval : kNever;
 }
 
-/// Substations need a valid grant until the master has learned of it and its own commands arrive.
+/// Substations need a valid grant until the master has learned of it and its own commands arrive. An unanswered
+/// last bid moves `from` one bid interval ahead.
 Timestamp Witness::compute_release_horizon(const Bid& bid, Timestamp from, Timestamp now) const {
   return std::max(from, now + bid.witness_delay) + std::min(bid.connectivity.max_delay, area_.timing.command_deadline) +
-         area_.authority.grant_margin;
+         area_.authority.grant_margin + area_.authority.bid_interval;
 }
 
 Grant Witness::make_substation_grant() const {
@@ -200,6 +228,10 @@ void Witness::send_answer(std::size_t master_index, Timestamp now, Timestamp dra
     return;
   }
   Grant answer = run_.grant;
+  if (const std::optional<Timestamp> requested_at = std::exchange(requested_at_[master_index], std::nullopt)) {
+    answer.request_age = now - *requested_at;
+  }
+  answered_at_[master_index] = now;
   if (arbiter_.is_bidding(1 - master_index, drained_until)) {
     const Bid& bid = arbiter_.get_bidder(1 - master_index).bid;
     answer.peer_bid = PeerBid{bid.witness_delay, bid.connectivity, bid.has_yielded};

@@ -19,7 +19,7 @@ class Witness {
   /// See EpochLead. A lower lead takes full effect at the next resume_at().
   void set_epoch_lead(Duration lead);
   void on_bid(const Envelope& envelope, const Bid& bid);
-  void on_probe(NodeId master);
+  void on_probe(const Envelope& envelope);
   void on_disturbance(Timestamp now) { arbiter_.record_disturbance(now); }
   void on_epoch_adopted(Epoch epoch);
   void on_timer(Timestamp now, Timestamp drained_until);
@@ -32,6 +32,8 @@ class Witness {
   bool has_issued_grant(Epoch epoch, const TaggedGrant& grant) const;
 
  private:
+  /// Returns whether the holder's latest bid needs no answer, because that would extend its grant by little.
+  bool is_answer_redundant(const Bid& bid) const;
   void update_grant(Timestamp now, Timestamp drained_until);
   void extend_run(const Bid& bid, Timestamp now);
   void start_run(const BidArbiter::Selection& selection, Timestamp now);
@@ -53,6 +55,9 @@ class Witness {
   GrantRun run_;
   bool has_adopted_epoch_ = false;
   std::array<bool, 2> is_answer_due_{};
+  /// The send time of each master's oldest message that awaits its answer.
+  std::array<std::optional<Timestamp>, 2> requested_at_;
+  std::array<Timestamp, 2> answered_at_;
   Duration epoch_lead_{};
   Timestamp quarantined_until_ = kNever;
   Timestamp failure_deadline_ = kNever;

@@ -10,6 +10,10 @@ struct WitnessLink {
   NodeId witness{};
   Grant answer;
   DelayEstimator delay;
+  /// The latest ones, oldest first.
+  StaticVector<Duration, 4> round_trips;
+  /// A rise above the least of `round_trips` counts less the time since it, and so up to this time.
+  Timestamp rise_until;
   Timestamp answer_sent_at;
   Timestamp answer_received_at;
   /// The witness counts as heard before this time.
@@ -44,6 +48,9 @@ class WitnessLinks {
     }
     return value;
   }
+
+  /// Returns by how much the round trips to a quorum of `witnesses` have just risen. A lost datagram is no rise.
+  Duration compute_round_trip_rise(const WitnessSet& witnesses, Timestamp now) const;
 
   /// Returns the measured delay from `witness`, at most kMaxWitnessDelay, or zero before its first answer.
   Duration get_delay(NodeId witness) const;

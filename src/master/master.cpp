@@ -225,7 +225,7 @@ bool Master::on_relay_request(const RelayRequest& request) {
 
 void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                          Timestamp evidence_at) {
-  authority_.renew_commitment(now_, /*is_area_disturbed=*/true);
+  authority_.on_decision(now_);
   refusals_.on_decision(zone.id, evidence.tick);
   dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
   trace_recorder_.request_trace(zone, window, evidence.tick + kTraceMargin);

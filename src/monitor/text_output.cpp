@@ -93,6 +93,13 @@ std::string format_table(const OrderedJson& rows, std::vector<std::string> keys)
   return text;
 }
 
+std::string format_lease(const OrderedJson& area) {
+  const OrderedJson lease_ms = area.value("lease_ms", OrderedJson());
+  return lease_ms.is_null() ? "-"
+                            : fmt::format("{:.1f} ms{}", lease_ms.get<double>(),
+                                          area["host_loss_on_time"] == true ? "" : " (host loss late)");
+}
+
 std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
   const OrderedJson& areas = document["areas"];
   OrderedJson rows = OrderedJson::array();
@@ -112,6 +119,7 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
          {"holder", area["holder"]},
          {"epoch", area["epoch"]},
          {"standby", format_cell(area["standby"]) + (area["standby_fit"] == OrderedJson(false) ? " (not fit)" : "")},
+         {"lease", format_lease(area)},
          {"unsaved", area["unsaved_decisions"]},
          {"unprotected", area["state"] == "unknown" ? OrderedJson() : OrderedJson(unprotected_count)},
          {"unhealthy", area["unhealthy_zone_count"]},

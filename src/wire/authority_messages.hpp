@@ -56,6 +56,7 @@ struct Connectivity {
 /// From a fit master to each witness: it requests `epoch` from the datagram's send time to `until`.
 struct Bid {
   static constexpr std::uint8_t kTypeCode = 32;
+  static constexpr bool kIsCompact = true;
   AreaId area{};
   Epoch epoch{};
   Timestamp until;
@@ -78,6 +79,8 @@ struct Bid {
   StaticVector<NodeId, kMaxStagedTargets> staged_targets;
   /// The latest deadline of those decisions.
   Timestamp staged_until;
+  /// The failure timeout that the sender's delays need. It also lengthens the grant margin and the idle timeout.
+  Duration requested_timeout{};
 };
 
 /// What a witness tells one master of the other's current bid.
@@ -90,6 +93,7 @@ struct PeerBid {
 /// From a witness to a master or a substation: the master of `epoch` may hold it in [from, until), which can be empty.
 struct Grant {
   static constexpr std::uint8_t kTypeCode = 33;
+  static constexpr bool kIsCompact = true;
   AreaId area{};
   /// Copied from the bid.
   WitnessSet witnesses;
@@ -101,6 +105,8 @@ struct Grant {
   Epoch highest_epoch{};
   /// Present in an answer to a master whose peer is bidding.
   std::optional<PeerBid> peer_bid;
+  /// In an answer: the time since the oldest message that it answers was sent, including the clocks' offset.
+  std::optional<Duration> request_age;
 };
 
 /// From a master that cannot bid. A witness answers with its latest Grant.
@@ -174,6 +180,7 @@ struct WitnessLease {
 /// The answer to a Nomination.
 struct Appointment {
   static constexpr std::uint8_t kTypeCode = 37;
+  static constexpr bool kIsCompact = true;
   AreaId area{};
   WitnessLease lease;
   /// The receiver's peer has recently claimed authority, and with it the choice of witnesses.

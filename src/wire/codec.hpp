@@ -19,6 +19,7 @@
 #include "core/operator_order.hpp"
 #include "core/static_vector.hpp"
 #include "core/terminal_record.hpp"
+#include "wire/compact_codec.hpp"
 
 // The binary encoding of messages and log entries; see docs/wire-format.md. An aggregate is encoded as its fields in
 // declaration order, so a change to a field changes the format.
@@ -39,8 +40,6 @@ inline constexpr std::uint8_t kHasRevisionBit = 1U << 6U;
 inline constexpr std::uint8_t kHasOwnershipIdBit = 1U << 5U;
 /// TerminalRecord::unit_skew is encoded in the four high bits of the exponent of TerminalRecord::currents.
 inline constexpr std::uint8_t kUnitSkewFactor = 1U << 4U;
-/// Decoded times and durations are below this magnitude (the year 2116), so that no sum of two overflows.
-inline constexpr Duration kMaxEncodedTime{std::int64_t{1} << 62};
 
 template <std::size_t Capacity>
 using LengthPrefix = std::conditional_t<(Capacity < 256), std::uint8_t, std::uint16_t>;
@@ -181,6 +180,8 @@ class Encoder {
   void write(const T& value) {
     if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
       write_bytes(&value, sizeof value);
+    } else if constexpr (requires { T::kIsCompact; }) {
+      CompactEncoder(*this).write_fields(value);
     } else {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
     }
@@ -350,6 +351,8 @@ class Decoder {
       check_enumerator(value);
     } else if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
       read_bytes(&value, sizeof value);
+    } else if constexpr (requires { T::kIsCompact; }) {
+      CompactDecoder(*this).read_fields(value);
     } else {
       boost::pfr::for_each_field(value, [this](auto& field) { this->read(field); });
     }
@@ -516,6 +519,8 @@ class Decoder {
   }
 
  private:
+  friend class CompactDecoder<Decoder>;
+
   template <class T>
   void check_enumerator(T value) {
     bool is_enumerator = false;

@@ -37,6 +37,8 @@ class DelaySpike : public AreaFixture {
     return area.run_decision(kTarget);
   }
 
+  LeaseStatus get_lease() { return area.get_master(area.find_holder().value()).get_status(area.get_time()).lease; }
+
   const NodeIndexes witnesses{0, 1, 2, 3, 4};
 };
 
@@ -61,13 +63,41 @@ TEST_F(DelaySpike, CrashAfterTwoSpikesIsOnTime) {
   EXPECT_TRUE(run_crash());
 }
 
-TEST_F(DelaySpike, OnlyTheFirstCrashAfterManySpikesIsLate) {
+TEST_F(DelaySpike, StatusPredictsWhetherAHostLossIsOnTime) {
+  EXPECT_EQ(get_lease().grant_margin, 3ms);
+  EXPECT_TRUE(get_lease().is_host_loss_on_time);
   run_spikes(5);
+  EXPECT_GT(get_lease().grant_margin, 10ms);
+  EXPECT_FALSE(get_lease().is_host_loss_on_time);
   const std::size_t holder = area.find_holder().value();
   EXPECT_FALSE(run_crash());
   area.run_for(100ms);
   area.restart_node(holder);
+  area.run_for(110s);
+  EXPECT_TRUE(get_lease().is_host_loss_on_time);
   EXPECT_TRUE(run_crash());
+}
+
+TEST_F(DelaySpike, StallsOfBothMastersStopCausingLapses) {
+  const auto stall_masters = [&] {
+    Duration vacancy{};
+    const std::size_t holder = area.find_holder().value();
+    for (const std::size_t master : {kPrimary + kSecondary - holder, holder}) {
+      area.pause_node(master, 8ms);
+      area.run_decision(kTarget);
+      vacancy += measure_vacancy(45ms);
+    }
+    return vacancy;
+  };
+  for (int round = 0; round < 8; ++round) {
+    stall_masters();
+  }
+  const std::size_t handover_count = count_handovers();
+  EXPECT_GT(handover_count, 0);
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_EQ(stall_masters(), Duration{});
+  }
+  EXPECT_EQ(count_handovers(), handover_count);
 }
 
 TEST_F(DelaySpike, PlannedHandoverWithExtendedGrantsLeavesNoVacancy) {

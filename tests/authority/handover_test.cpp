@@ -6,12 +6,15 @@ namespace {
 using Handover = AreaFixture;
 
 TEST_F(Handover, CrashDuringDecisionReleasesTheStagedCopy) {
+  const Timestamp killed_at = area.get_time();
   area.kill_node(kPrimary);
   // The last bid's path, the last grant's path and the margin. A command of the secondary would take 3 ms more.
   EXPECT_LE(area.run_decision(kTarget).value(), 9500us);
   EXPECT_EQ(area.find_holder(), kSecondary);
   EXPECT_EQ(get_last_start().cause, HandoverCause::holder_silent);
-  EXPECT_LT(get_last_start().gap, 7ms);
+  EXPECT_LE(get_last_start().time - killed_at, 9500us);
+  // The round trip, rounded up to the interval of the answers.
+  EXPECT_LT(get_last_start().gap, 7500us);
 }
 
 TEST_F(Handover, DecisionIsOnTimeAtAnyInstantAfterACrash) {
@@ -112,6 +115,23 @@ TEST_F(Handover, JitterCausesNoHandoverDuringDecisions) {
     }
     EXPECT_EQ(count_handovers(), 0) << to_milliseconds(jitter) << " ms of jitter";
   }
+}
+
+TEST_F(Handover, WitnessAnswersEverySecondBidUnlessItsMarginHasShrunk) {
+  const auto count_answers = [&] {
+    int answer_count = 0;
+    area.alter_message = [&](std::size_t sender, const AuthorityMessage& message) {
+      answer_count += sender == 0 && std::holds_alternative<Grant>(message) ? 1 : 0;
+    };
+    area.run_for(100ms);
+    area.alter_message = nullptr;
+    return answer_count;
+  };
+  constexpr int kStandbyAnswerCount = 50;
+  EXPECT_NEAR(count_answers(), 100 + kStandbyAnswerCount, 10);
+  area.set_paths(area.get_nodes(), area.get_nodes(), {6400us});
+  area.run_for(500ms);
+  EXPECT_NEAR(count_answers(), 200 + kStandbyAnswerCount, 10);
 }
 
 TEST_F(Handover, PauseOfBothMastersKeepsTheHolder) {

@@ -78,7 +78,12 @@ void expect_recovery_from_random_failures(int seed, bool has_peer_grants) {
   EXPECT_TRUE(area.run_decision(0));
   area.run_for(3s);
   ASSERT_TRUE(area.find_holder());
-  area.kill_node(*area.find_holder());
+  // After lasting noise, the lease falls over minutes.
+  const MasterAuthority& holder = area.get_master(*area.find_holder());
+  for (int second = 0; second < 300 && !holder.get_status(area.get_time()).lease.is_host_loss_on_time; ++second) {
+    area.run_for(1s);
+  }
+  area.kill_node(area.find_holder().value());
   EXPECT_TRUE(area.run_decision(0));
 }
 

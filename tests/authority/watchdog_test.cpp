@@ -164,6 +164,24 @@ TEST_F(WatchdogHandover, StalledHolderResumesWithoutAnEpochAndBecomesTheStandby)
   EXPECT_TRUE(area.run_decision(kTarget));
 }
 
+TEST_F(WatchdogHandover, NoisyHolderIsRevokedOnlyWhenItStallsInADecision) {
+  for (int round = 0; round < 5; ++round) {
+    area.pause_node(kSecondary, 12ms);
+    area.run_for(100ms);
+  }
+  ASSERT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));
+  area.run_for(500ms);
+  area.pause_node(kSecondary, 12ms);
+  area.run_for(13ms);
+  EXPECT_EQ(measure_vacancy(200ms), Duration{});
+  ASSERT_EQ(area.find_holder(), kSecondary);
+  area.get_master(kSecondary).on_decision(area.get_time());
+  area.pause_node(kSecondary, 12ms);
+  EXPECT_TRUE(area.run_decision(kTarget));
+  EXPECT_EQ(measure_vacancy(200ms), Duration{});
+  EXPECT_EQ(area.find_holder(), kPrimary);
+}
+
 TEST_F(WatchdogHandover, LoneHolderKeepsItsEpochThroughAStall) {
   area.kill_node(kSecondary);
   area.run_for(100ms);

@@ -1,7 +1,8 @@
 """Decoders of datagrams, log entries and run records.
 
-A schema lists `name:type` fields. A type is a `struct` format, `tick`, `record` (the bytes of a terminal record), `str`
-or a schema's name, with the prefix `*` for a list, `+` for a list with a 16-bit count, or `?` for an optional value.
+A schema lists `name:type` fields. A type is a `struct` format, `tick`, `record` (the bytes of a terminal record),
+`str`, one of COMPACT_TYPES or a schema's name, with the prefix `*` for a list, `+` for a list with a 16-bit count, or
+`?` for an optional value.
 """
 
 import struct
@@ -33,12 +34,16 @@ SCHEMAS = {
     "DryRun": "_:Q _:*26s _:Q _:*I _:q _:?q _:?q _:2s _:*DatedRecord",
     "PathProbe": "_:1161s",
     "RefusalNotice": "_:384s _:*Window _:I _:192s",
-    "Bid": "area:H epoch:Q _:q holds_authority:B held_until:q _:43s _:Witnesses _:*H _:q",
-    "Grant": "area:H witnesses:Witnesses epoch:Q start:q end:q _:9s _:?41s",
+    "CompactWitnesses": "_:varint members:*varint previous_members:*varint",
+    "Connectivity": "_:varint _:varint _:varint _:varint _:varint _:varint _:varint",
+    "PeerBid": "_:B _:varint _:Connectivity",
+    "Bid": "holds_authority:first_flag area:varint epoch:epoch _:time held_until:time _:varint _:Connectivity "
+           "_:CompactWitnesses _:*varint _:time _:varint",
+    "Grant": "area:varint witnesses:CompactWitnesses epoch:epoch start:time end:time _:B _:epoch _:?PeerBid _:?varint",
     "Probe": "_:H",
     "GrantTags": "_:28s _:*10s",
     "Nomination": "_:10s _:*H _:16s _:*26s _:?q _:B",
-    "Appointment": "_:H _:Witnesses _:26s",
+    "Appointment": "_:B _:varint _:CompactWitnesses _:time _:time _:varint _:B",
     "PeerGrantRequest": "_:11s",
     "PeerGrant": "area:H retired_epoch:Q start:q end:q _:B _:*10s",
     "EpochReport": "_:18s",
@@ -94,12 +99,13 @@ MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nominatio
                                 "PeerGrantRequest", "PeerGrant", "EpochReport"], 32))
 MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe"], 10))
 MESSAGE_TYPES[20] = "FarEndRecord"
+COMPACT_TYPES = ("varint", "epoch", "time", "first_flag")
 WIRE_VERSION = 4
 MAGIC = b"\xb7"
 HEADER = struct.Struct("<xBHH8xq")
 MAC_SIZE = 16
 # A pcap filter for commands, staged decisions, peer grants and the bids that claim authority. Each starts its datagram.
-AUTHORITY_FILTER = "udp[8] = 0xb7 and (udp[30] = 2 or udp[30] = 3 or udp[30] = 39 or (udp[30] = 32 and udp[49] = 1))"
+AUTHORITY_FILTER = "udp[8] = 0xb7 and (udp[30] = 2 or udp[30] = 3 or udp[30] = 39 or (udp[30] = 32 and udp[31]&1 = 1))"
 CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
@@ -150,6 +156,10 @@ def get_struct(kind: str) -> struct.Struct | None:
     return struct.Struct("<" + kind) if len(kind) == 1 or kind[0].isdigit() else None
 
 
+def decode_zigzag(code: int) -> int:
+    return (code >> 1) ^ -(code & 1)
+
+
 class Decoder:
     """`count_type` is the type of a list's count: B in the wire format, I in a run record."""
 
@@ -157,6 +167,8 @@ class Decoder:
         self.data = data
         self.offset = 0
         self.count_type = count_type
+        # The values against which a compact message's next epoch and time are coded.
+        self.reference_epoch = self.reference_time = 0
 
     def has_data(self) -> bool:
         return self.offset < len(self.data)
@@ -193,10 +205,27 @@ class Decoder:
             self.read_bytes(SAMPLES_SIZE)
         return self.data[start:self.offset]
 
+    def read_varint(self) -> int:
+        byte: int = self.read_value("B")
+        return byte if byte < 0x80 else byte - 0x80 + (self.read_varint() << 7)
+
+    def read_compact_value(self, kind: str) -> int:
+        code = self.read_varint()
+        if kind == "epoch":
+            self.reference_epoch = (self.reference_epoch + decode_zigzag(code)) % 2**64
+            self.reference_time = self.reference_epoch // 2 * 1000
+            return self.reference_epoch
+        if kind == "time" and code != 0:
+            self.reference_time += decode_zigzag(code - 1)
+            return self.reference_time
+        return code & 1 if kind == "first_flag" else code
+
     def read_value(self, kind: str) -> Any:
         if layout := get_struct(kind):
             self.offset += layout.size
             return layout.unpack_from(self.data, self.offset - layout.size)[0]
+        if kind in COMPACT_TYPES:
+            return self.read_compact_value(kind)
         if kind == "order":
             scope = self.read_value("Order").scope
             return [self.read_value(field_type) for bit, field_type in OPTIONAL_ORDER_FIELDS if scope & bit]
@@ -251,6 +280,7 @@ def decode_messages(payload: bytes) -> list[Any]:
     decoder = Decoder(payload)
     messages: list[Any] = []
     while decoder.has_data() and (type_code := decoder.read_value("B")) < FIRST_REPLICATION_TYPE:
+        decoder.reference_epoch = decoder.reference_time = 0
         messages.append(read_continuation(decoder, messages[-1]) if type_code == CONTINUATION_TYPE
                         else decoder.read_value(MESSAGE_TYPES[type_code]))
     return messages

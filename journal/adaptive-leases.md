@@ -1,0 +1,57 @@
+# Leases that adapt
+
+## Problem
+
+On 32 shared virtual machines, 0.6.0 changed its holder about 160 times in 20 s and had 80% of a storm's faults on time. With `failure_timeout_ms = 20` and `grant_margin_ms = 25` it changed it 9 times and had 86%,
+but every host loss was then late, and so was every stall, because the watchdog waited for the same margin. A jitter margin and [two tiers of lapse extensions](delay-spikes.md) adapted already, but all of them ignored stalls.
+
+## A noisy model
+
+`bench/hosts/noisy_hosts.py` writes the noise as ordinary events, so 0.6.0 runs the same files. A run has 30 substations and 400 faults in 20 s, on paths of 4.5 to 11.5 ms with 1 ms of jitter. Each node stalls 22 times a second
+for an exponential 4.5 ms, and half of a master's stalls spare its watchdog. The paths into each master have 20 spikes a second of an exponential 4 ms. By calculation, a bare probe is late in 5% of the cases; 3 to 6% were measured.
+
+| 0.6.0 | Defaults: missed; handovers a run | 20 / 25 ms |
+|---|---|---|
+| 32 machines | 15 to 21%; 134 to 229 | 10 to 17%; 1 to 10 |
+| First model: 12 stalls of 7 ms, few spikes, paths of 3 to 10 ms | 5%; 167 | 7%; 18 |
+| **This model** (seeds 1 and 2) | 9%; 195 | 6%; 8 |
+
+The first model had the right count of handovers and the wrong sign: its short leases won, because a successor was usually in time. Longer paths and spikes gave the real order. The model still misses half as many faults as the machines.
+
+## The estimator
+
+A tail is the largest value that four episodes within a second reach. A mean misses stalls, and a maximum would make one failure slow every handover for minutes.
+
+| Choice | Why |
+|---|---|
+| In the master, which sends its request in the bid | It sees the majority, and status needs the value there. One bad witness changes nothing |
+| The rise of the round trip, which the grant's `request_age` makes measurable | The time between answers would count loss and cuts as noise. By calculation, 9% loss would then have made host losses late |
+| A quiet holder's own stalls do not count | A paused holder is what short leases are for, and the tests pause it ten times a second. On noisy hosts the standby learns instead, takes over at the next stall, and keeps authority |
+| The grant ends 38 ms after the bid was sent, not after it arrived | Otherwise it would outlast the 40 ms of the watchdog's grant, and leave a gap after a crash |
+| The watchdog waits 3 ms in the first 1 ms of a decision, and otherwise for the stalls' own timeout | At 3 ms throughout, noise would revoke once a second for each master (calculated), and use up the rate limit that a real stall needs |
+
+| Timeout | Handovers on the model, seeds 1 to 3 | Result |
+|---|---|---|
+| Before | 578 | |
+| 2 (tail - 1 ms) | 86 | Steady jitter of 1 ms caused 9 handovers in 50 decisions |
+| The larger of that and 1.25 tail | | Still 3 |
+| 2 tail | 85 | None |
+| **The larger of 2 tail and 3 tail - 2 ms** | 67 | Kept |
+
+Episodes of 25 ms counted a spike twice, because its late answers overlap the timely ones for as long as it is high. They last 50 ms.
+
+A holder's failure no longer resets the lease. That rule made the second host loss timely, and the next spikes lapse again.
+
+## Fewer and smaller grants
+
+A witness skips a bid whose answer would add under a quarter of the margin. A fixed "every second bid" would lapse where the margin has shrunk to 1.25 ms for a successor. The skipped bid does not extend the grant either,
+so a successor starts up to 0.5 ms sooner, and the holder survives a stall that is up to 0.5 ms shorter. That sooner start shortened the first grant to the targets, which failed a test by 0.05 ms; I first took it for bad luck with loss. That grant is now one bid interval longer.
+Longer grants with rarer answers would slow every handover, and were not built.
+
+Varints and differences shrink an answer to the holder from 98 bytes to under 50. The aim of 24 needs state between messages, for the witness set, the epoch and the peer's figures. The recorder and the audit decode each datagram alone, and
+that would save only about 1 Mbit/s more (calculated).
+
+## The model check
+
+`spec/grants.pml -DMAX_GRANT_LENGTH=4` lets the length change in each round: 6.2 million states with three failures, and no violation. Exclusion fails if a shorter lease may shorten a grant (`SKIP_MONOTONIC_END`),
+or if a restarted witness waits only for the short lease (`SKIP_LONGEST_QUARANTINE`). A skipped answer is a lost one there.
