@@ -35,8 +35,8 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
     progress->extended_entry_end = status.extended_entry_end;
     progress->covered_until = status.covered_until;
   };
-  const auto read_page = [&config, progress](const PageQuery& query) {
-    return read_log_page_at(config.runtime.data_directory, query, progress->time.load());
+  const auto read_page = [data_directory = config.runtime.data_directory, progress](const PageQuery& query) {
+    return read_log_page_at(data_directory, query, progress->time.load());
   };
   const HistorySource log{catalog.get(), read_page, [progress] {
                             return MasterProgress{progress->is_log_complete, progress->time, progress->covered_until,
