@@ -38,8 +38,12 @@ coupler's currents are in another ratio in the load than in the fault, and other
 
 With the ratio test, seeds 7000 to 7069 gave 2,858 faults and one wrong selection: an idle bay whose two selectors both read late.
 
+Seeds 8000 to 8049 (2,392 faults) gave a healthy trip. The reference was kept through disturbances, for the breaker-failure stage, and still showed a tie that had since opened
+behind a late position. A bus fault now uses the latest reference, and a breaker failure refuses a tie that only its old reference shows.
+
 ## What remains
 
 A tie whose selector wrongly reads open, and whose current happens to cancel in the load and in the fault, has the measurements of no tie. Only the one busbar then trips, and
-the fault of the rest gets a second window. No healthy plant opens.
+the fault of the rest gets a second window.
+A tie that opens in the 30 ms before a fault, and still reads closed, merges the busbars.
 A bay without current cannot be located, so it follows its inputs. Refusing then would leave every station with a spare bay unprotected.

@@ -168,18 +168,26 @@ const TerminalRecord* BusbarMonitor::find_leading_record(std::span<const Termina
   return nullptr;
 }
 
+bool BusbarMonitor::References::add_sample(Tick sample_tick, const BayCurrents& currents) {
+  if (sample_tick < tick + kBusbarReferenceInterval) {
+    return false;
+  }
+  older = std::exchange(newer, currents);
+  tick = sample_tick;
+  return true;
+}
+
 void BusbarMonitor::update_reference(Tick tick, std::span<const TerminalRecord> records) {
+  recent_references_.add_sample(tick, currents_);
   const bool is_picked_up =
       std::ranges::any_of(bays_, [&](const Bay& bay) { return records[bay.terminal_index].is_picked_up(); });
   // The phasors take a cycle to follow the currents of new positions.
   const bool is_outdated =
-      reference_tick_ < position_change_tick_ + kFilterSettlingTime + 2 * kBusbarReferenceInterval ||
-      tick >= reference_tick_ + kMaxBusbarReferenceAge;
-  if (tick < reference_tick_ + kBusbarReferenceInterval || (is_picked_up && !is_outdated)) {
+      quiet_references_.tick < position_change_tick_ + kFilterSettlingTime + 2 * kBusbarReferenceInterval ||
+      tick >= quiet_references_.tick + kMaxBusbarReferenceAge;
+  if ((is_picked_up && !is_outdated) || !quiet_references_.add_sample(tick, currents_)) {
     return;
   }
-  reference_tick_ = tick;
-  references_ = {references_[1], currents_};
   if (are_busbars_balanced(layout_, read_connections_, currents_)) {
     mismatch_start_ = Tick::max();
     connections_ = read_connections_;
@@ -191,7 +199,8 @@ void BusbarMonitor::update_reference(Tick tick, std::span<const TerminalRecord> 
 
 /// Returns whether `fault_` is the present one.
 bool BusbarMonitor::update_fault(Tick tick, const TerminalRecord& leading) {
-  const std::optional<BusbarSelection> selection = select_faulted_busbars(layout_, get_evidence());
+  const std::optional<BusbarSelection> selection =
+      select_faulted_busbars(layout_, {read_connections_, recent_references_.older, currents_, are_cts_linear_});
   candidate_tick_count_ = std::exchange(candidate_, selection) == selection ? candidate_tick_count_ + 1 : 1;
   if (!leading.has_flag(TerminalFlag::bus_faulted)) {
     return false;
@@ -220,8 +229,10 @@ void BusbarMonitor::update_failure(Tick tick, FailureZone& zone, TerminalRecord&
   }
   if (!zone.omitted) {
     const std::optional<BusbarSelection> selection =
-        fault_ && fault_->last_tick == tick ? get_adjacent_busbars(layout_, fault_->selection.connections, zone.bay)
-                                            : select_adjacent_busbars(layout_, get_evidence(), zone.bay);
+        fault_ && fault_->last_tick == tick
+            ? get_adjacent_busbars(layout_, fault_->selection.connections, zone.bay)
+            : select_adjacent_busbars(
+                  layout_, {read_connections_, quiet_references_.older, currents_, are_cts_linear_, false}, zone.bay);
     zone.omitted = selection ? std::optional(omit_unselected(zone.listed_bays, *selection)) : std::nullopt;
   }
   record.omitted_breakers = zone.omitted.value_or(OmittedBreakers{});

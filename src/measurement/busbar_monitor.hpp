@@ -53,6 +53,16 @@ class BusbarMonitor {
     std::optional<OmittedBreakers> omitted;
   };
 
+  /// Two samples of the currents. The older one precedes whatever ended the sampling.
+  struct References {
+    BayCurrents older{};
+    BayCurrents newer{};
+    Tick tick;
+
+    /// Returns false, and changes nothing, if the newer sample is too recent.
+    bool add_sample(Tick sample_tick, const BayCurrents& currents);
+  };
+
   struct Fault {
     BusbarSelection selection;
     /// That of the BusMonitor.
@@ -64,7 +74,6 @@ class BusbarMonitor {
   void add_bay(const SubstationConfig& config, std::size_t terminal_index);
   void add_zones(const SubstationConfig& config);
   void read_currents(const Measurement& measurement, std::span<const TerminalRecord> records);
-  BusbarEvidence get_evidence() const { return {read_connections_, references_[0], currents_, are_cts_linear_}; }
   const TerminalRecord* find_leading_record(std::span<const TerminalRecord> records) const;
   void update_reference(Tick tick, std::span<const TerminalRecord> records);
   bool update_fault(Tick tick, const TerminalRecord& leading);
@@ -82,9 +91,10 @@ class BusbarMonitor {
   BayConnections connections_{};
   BayCurrents currents_{};
   bool are_cts_linear_ = true;
-  /// The older and the newer sample from before a disturbance.
-  std::array<BayCurrents, 2> references_{};
-  Tick reference_tick_;
+  /// The latest of a balanced zone, for a bus fault.
+  References recent_references_;
+  /// From before the present disturbance, for a breaker failure.
+  References quiet_references_;
   Tick position_change_tick_;
   Tick mismatch_start_ = Tick::max();
   std::optional<BusbarSelection> candidate_;

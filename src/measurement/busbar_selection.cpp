@@ -134,10 +134,11 @@ std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, 
   std::optional<BusbarSelection> corrected;
   bool is_ambiguous = false;
   visit_alternatives(layout, evidence.connections, [&](std::size_t bay, const BayConnections& alternative) {
+    const bool reads_tied = evidence.connections[bay].count() > 1;
     if (!are_busbars_balanced(layout, alternative, evidence.reference)) {
+      is_ambiguous |= reads_tied && !evidence.is_reference_recent && select(alternative);
       return;
     }
-    const bool reads_tied = evidence.connections[bay].count() > 1;
     const std::optional<BusbarSelection> other = select(alternative);
     // A tie explains any currents, also those of a saturated CT beside a position that wrongly reads closed.
     is_ambiguous |= !other && reads_tied && !evidence.are_cts_linear;

@@ -52,6 +52,8 @@ struct BusbarEvidence {
   const BayCurrents& reference;
   const BayCurrents& currents;
   bool are_cts_linear = true;
+  /// Otherwise a disconnector may have moved since, unseen by its position input.
+  bool is_reference_recent = true;
 };
 
 /// Returns the only part whose currents do not sum to zero. Returns nothing if the evidence fits no single part, or

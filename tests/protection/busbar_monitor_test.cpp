@@ -32,7 +32,7 @@ class BusbarMonitorTest : public testing::Test {
         measurement.terminals[index].current = {currents_pu[index]};
         measurement.terminals[index].is_valid = true;
         measurement.terminals[index].open_disconnectors = open_disconnectors[index];
-        records[index] = {};
+        records[index] = {.direction = direction};
         if (fault_onset && index < 4) {
           records[index].set_flag(TerminalFlag::bus_unbalanced);
           records[index].set_flag(TerminalFlag::bus_faulted);
@@ -49,6 +49,7 @@ class BusbarMonitorTest : public testing::Test {
   BusbarMonitor monitor{make_config(), 0};
   std::array<TerminalRecord, 5> records;
   std::array<std::uint8_t, 5> open_disconnectors{0b10, 0b10, 0b01, 0b01, 0};
+  Direction direction = Direction::none;
   Tick tick{10s};
   std::optional<Tick> fault_onset;
 };
@@ -74,6 +75,16 @@ TEST_F(BusbarMonitorTest, LeavesAFaultOfBothBusbarsToBeRefused) {
   run_ticks(20, {-20, -7, -12, -15, 0});
   EXPECT_TRUE(records[0].has_flag(TerminalFlag::bus_unbalanced));
   EXPECT_FALSE(records[0].has_flag(TerminalFlag::bus_faulted));
+}
+
+TEST_F(BusbarMonitorTest, SeesATieOpenDuringADisturbanceAlthoughItsPositionIsLate) {
+  open_disconnectors[1] = 0;
+  run_ticks(100, {3, 1, -2.5, -1.5, 2});
+  direction = Direction::reverse;
+  run_ticks(100, kLoads);
+  fault_onset = tick;
+  run_ticks(3, kFirstBusbarFault);
+  EXPECT_EQ(records[3].omitted_breakers.mask, 0b01100);
 }
 
 TEST_F(BusbarMonitorTest, ReportsAPositionThatTheLoadContradicts) {
