@@ -42,11 +42,48 @@ Episodes of 25 ms counted a spike twice, because its late answers overlap the ti
 
 A holder's failure no longer resets the lease. That rule made the second host loss timely, and the next spikes lapse again.
 
+## Results
+
+The noisy model on the fresh seeds 4301 to 4303, 1,200 faults. *Before* is the commit before this change, and has every other change since 0.6.0.
+
+| | 0.6.0 | 927992c | Before | Adaptive |
+|---|---|---|---|---|
+| Handovers | 530 | 553 | 601 | 79 |
+| Those after the first second, in which the estimator learns | 488 | 510 | 561 | 40 |
+| Missed | 132 | 133 | 191 | 167 |
+| With the stage `authority` | | 47 | 63 | 24 |
+| Of those, without a stall of the holder | | 32 | 44 | 4 |
+| Missed of 37 faults that a pause of 5 to 500 ms interrupted | 18 | | | 12 |
+| Missed of 37 that a process kill interrupted; of the 1,163 others | 17; 185 | | | 19; 239 |
+
+- The aim of a tenth of the handovers is met only after the first second. The aim of 0.3% missed for lack of authority is missed: 2.0%, or 0.33% without the holder's own stalls. A long lease waits those out by design.
+- The aim for kills, at most twice the others' share plus 2 points, is missed: 51% against 43%. Half of them have a standby 10.5 to 17.5 ms away. Nine have the stage `authority` and were not traced.
+- The rise from 133 to 191 misses precedes this change and was not traced. Most of it has the stage `substation`.
+
+Host failures on quiet paths, 600 faults a class, in areas of 10 to 20 substations from seed 42000000. The cells are late faults, and the p99 latency in ms. This build had the timeout 2 tail.
+
+| | Crash | Pause | Isolation | The same with a slow standby |
+|---|---|---|---|---|
+| 0.6.0 | 0; 14.11 | 0; 14.11 | 0; 14.11 | 14, 20, 20 |
+| 927992c | 0; 14.11 | 1; 14.11 | 0; 14.11 | 16, 19, 24 |
+| Before | | | | 17 |
+| Adaptive | 0; 13.96 | 0; 14.11 | 0; 14.01 | 17, 23, 25 |
+
+The slow standby's 65 against 54 is about one standard deviation. Its crash class has 882 handovers instead of 700: the restarted master more often takes over as its quarantine ends, without a gap. That was not traced.
+
+Real processes, 10 substations and 100 faults under `tools/inject_stalls.py --stall-ms 6 --interval-ms 80`, twice on a loaded machine: 1 and 1 handovers against 30 and 35 with 0.6.0, and 97 and 97 faults on time against 99 and 100.
+No run has shown what lease a quiet real host gets, and none used several machines.
+
+The launcher still lowers the bid rate on a machine with few cores. There the bids themselves are the load, which a longer lease does not remove: on two busy cores, 24 of 40 faults were on time at the default rate and 37 with the preset (one run each).
+A bid interval that adapts would replace it, but the watchdog's commitment of two intervals would then delay the handover after each crash.
+
 ## Fewer and smaller grants
 
 A witness skips a bid whose answer would add under a quarter of the margin. A fixed "every second bid" would lapse where the margin has shrunk to 1.25 ms for a successor. The skipped bid does not extend the grant either,
 so a successor starts up to 0.5 ms sooner, and the holder survives a stall that is up to 0.5 ms shorter. That sooner start shortened the first grant to the targets, which failed a test by 0.05 ms; I first took it for bad luck with loss. That grant is now one bid interval longer.
 Longer grants with rarer answers would slow every handover, and were not built.
+
+An idle holder of 120 substations receives 14,360 datagrams a second instead of 19,230, and 36.3 Mbit/s instead of 44.9. The standby, whose answers are all sent, shows the encoding alone: 34.8 instead of 36.1.
 
 Varints and differences shrink an answer to the holder from 98 bytes to under 50. The aim of 24 needs state between messages, for the witness set, the epoch and the peer's figures. The recorder and the audit decode each datagram alone, and
 that would save only about 1 Mbit/s more (calculated).
