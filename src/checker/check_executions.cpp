@@ -70,8 +70,8 @@ Defect find_evidence_defect(const RunAnalysis& analysis, const IndexedWindow& wi
       return fmt::format("without a record of {}", analysis.get_terminal_name(required.terminal));
     }
     const auto lacks_frame = [&](NodeId master) {
-      return analysis.frames.find_delivery(required.substation, master, command.evidence_tick).value_or(Timestamp{}) >
-             execution.true_time + analysis.get_ordering_tolerance(window.first.zone);
+      return analysis.frames.find_delivery(window.first.zone, required.substation, master, command.evidence_tick)
+                 .value_or(Timestamp{}) > execution.true_time + analysis.get_ordering_tolerance(window.first.zone);
     };
     const NodeTimeline& source = analysis.get_timeline(required.substation);
     const TimeSpan frame_span = TimeSpan{source.to_true_time(command.evidence_tick), execution.true_time}.widen_by(

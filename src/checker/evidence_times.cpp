@@ -51,7 +51,8 @@ std::optional<Timestamp> find_evidence_delivery(const RunAnalysis& analysis, con
     const Timestamp earliest =
         analysis.get_timeline(substation).to_true_time(tick, window.second.estimate_true_time(tick)) -
         FrameTrace::kMaxTickLead;
-    time = std::max(time, analysis.frames.find_delivery(substation, master, tick, earliest).value_or(kNever));
+    time = std::max(
+        time, analysis.frames.find_delivery(window.first.zone, substation, master, tick, earliest).value_or(kNever));
   }
   return time == kNever ? std::nullopt : std::optional(time);
 }

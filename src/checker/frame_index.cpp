@@ -11,7 +11,7 @@ FrameIndex::FrameIndex(const TrafficRecord& traffic) {
   }
 }
 
-std::optional<Timestamp> FrameIndex::find_delivery(NodeId substation, NodeId master, Tick tick,
+std::optional<Timestamp> FrameIndex::find_delivery(ZoneId zone, NodeId substation, NodeId master, Tick tick,
                                                    Timestamp earliest) const {
   const auto path = traces_.find({substation, master});
   if (path == traces_.end()) {
@@ -22,7 +22,7 @@ std::optional<Timestamp> FrameIndex::find_delivery(NodeId substation, NodeId mas
   for (auto trace = path->second.lower_bound(tick - max_trace_length_); trace != end; ++trace) {
     const std::vector<std::int64_t>& offsets_us = trace->second->delivery_offsets_us;
     const auto index = static_cast<std::size_t>((tick - trace->first).count());
-    if (index >= offsets_us.size()) {
+    if (index >= offsets_us.size() || trace->second->zone.value_or(zone) != zone) {
       continue;
     }
     if (offsets_us[index] == FrameTrace::kMultipart) {

@@ -12,9 +12,10 @@ class FrameIndex {
   /// `traffic` must outlive the index.
   explicit FrameIndex(const TrafficRecord& traffic);
 
-  /// Returns kNever if the frame was dropped or never sent, and nullopt if the record does not tell. It ignores
-  /// deliveries before `earliest`.
-  std::optional<Timestamp> find_delivery(NodeId substation, NodeId master, Tick tick, Timestamp earliest = {}) const;
+  /// Returns kNever if a record that `substation` has in `zone` was dropped or never sent, and nullopt if the run's
+  /// record does not tell. It ignores deliveries before `earliest`.
+  std::optional<Timestamp> find_delivery(ZoneId zone, NodeId substation, NodeId master, Tick tick,
+                                         Timestamp earliest = {}) const;
 
  private:
   std::map<std::pair<NodeId, NodeId>, std::multimap<Tick, const FrameTrace*>> traces_;

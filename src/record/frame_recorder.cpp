@@ -5,49 +5,33 @@
 namespace wabp {
 namespace {
 
-std::int64_t get_delivery_offset_us(Tick tick, const std::optional<Timestamp>& delivered_at) {
-  return delivered_at ? std::chrono::floor<std::chrono::microseconds>(*delivered_at - tick).count()
-                      : FrameTrace::kDropped;
-}
+/// A substation that has sent no record of a terminal for this long no longer has that terminal.
+constexpr Duration kTerminalTimeout = 40ms;
 
 }  // namespace
 
 void FrameRecorder::record_frame(const DatagramObservation& datagram, const DatagramHeader& header,
                                  const Frame& frame) {
-  const NodeId master = header.receiver;
-  std::unique_ptr<PathHistory>& history = histories_[{datagram.source, master}];
+  std::unique_ptr<PathHistory>& history = histories_[{datagram.source, header.receiver}];
   if (!history) {
     history = std::make_unique<PathHistory>();
   }
   history->latest_sent_at = datagram.sent_at;
-  history->is_ready = (frame.part_index == 0 || history->is_ready) && frame.epoch != Epoch{} &&
-                      std::all_of(frame.records.begin(), frame.records.end(),
-                                  [](const TaggedRecord& tagged) { return tagged.record.is_usable(); });
+  history->has_epoch = frame.epoch != Epoch{};
+  const Duration clock_offset = header.sent_at - datagram.sent_at;
+  for (const TaggedRecord& tagged : frame.records) {
+    TerminalHistory& terminal = history->terminals[tagged.record.terminal];
+    terminal.deliveries.add_datagram(frame.tick, datagram, clock_offset);
+    terminal.latest_sent_at = datagram.sent_at;
+    terminal.is_usable = tagged.record.is_usable();
+  }
+  if (history->deliveries.add_datagram(frame.tick, datagram, clock_offset)) {
+    count_frame(header.receiver, datagram.sent_at, *datagram.delivered_at);
+  }
+}
 
-  Slot& slot = history->get_slot(frame.tick);
-  if (slot.tick > frame.tick) {
-    history->displaced_offsets_us[slot.tick] = slot.delivery_offset_us;
-  }
-  if (const auto displaced = history->displaced_offsets_us.find(frame.tick);
-      slot.tick != frame.tick && displaced != history->displaced_offsets_us.end()) {
-    slot = {frame.tick, displaced->second};
-  }
-  // A substation that restarts after a backward clock step measures a tick again.
-  const Timestamp measured_at = frame.tick - (header.sent_at - datagram.sent_at);
-  if (slot.tick != frame.tick ||
-      (slot.delivery_offset_us != FrameTrace::kMultipart &&
-       slot.delivery_offset_us < get_delivery_offset_us(frame.tick, measured_at - FrameTrace::kMaxTickLead))) {
-    slot = {frame.tick, FrameTrace::kDropped};
-  }
-  if (frame.part_index > 0) {
-    slot.delivery_offset_us = FrameTrace::kMultipart;
-    return;
-  }
-  if (datagram.delivered_at && slot.delivery_offset_us == FrameTrace::kDropped) {
-    count_frame(master, datagram.sent_at, *datagram.delivered_at);
-  }
-  slot.delivery_offset_us =
-      std::min(slot.delivery_offset_us, get_delivery_offset_us(frame.tick, datagram.delivered_at));
+bool FrameRecorder::PathHistory::is_current(const TerminalHistory& terminal) const {
+  return latest_sent_at < terminal.latest_sent_at + kTerminalTimeout;
 }
 
 void FrameRecorder::count_frame(NodeId master, Timestamp sent_at, Timestamp delivered_at) {
@@ -67,21 +51,36 @@ void FrameRecorder::count_frame(NodeId master, Timestamp sent_at, Timestamp deli
   ++frame_counts->counts[index];
 }
 
-void FrameRecorder::store_trace(NodeId substation, NodeId master, Tick first_tick, Tick last_tick) {
+std::optional<std::int64_t> FrameRecorder::PathHistory::find_offset_us(const ZoneConfig& zone, NodeId substation,
+                                                                       Tick tick) const {
+  std::optional<std::int64_t> last_offset_us = deliveries.find_offset_us(tick);
+  for (const ZoneTerminal& member : zone.terminals) {
+    if (const auto terminal = terminals.find(member.terminal); last_offset_us && member.substation == substation &&
+                                                               terminal != terminals.end() &&
+                                                               is_current(terminal->second)) {
+      const std::optional<std::int64_t> offset_us = terminal->second.deliveries.find_offset_us(tick);
+      if (!offset_us || offset_us == FrameTrace::kNotSent) {
+        return offset_us;
+      }
+      last_offset_us = std::max(last_offset_us, offset_us);
+    }
+  }
+  return last_offset_us;
+}
+
+void FrameRecorder::store_trace(const ZoneConfig& zone, NodeId substation, NodeId master, Tick first_tick,
+                                Tick last_tick) {
   const auto history = histories_.find({substation, master});
   if (history == histories_.end()) {
     return;
   }
-  FrameTrace trace{substation, master, std::max(first_tick, last_tick - kHistoryLength + 1ms)};
+  FrameTrace trace{substation, master, std::max(first_tick, last_tick - DeliveryHistory::kLength + 1ms), {}, zone.id};
   for (Tick tick = trace.first_tick; tick <= last_tick; tick += 1ms) {
-    const Slot& slot = history->second->get_slot(tick);
-    if (slot.tick > tick) {
+    if (const std::optional<std::int64_t> offset_us = history->second->find_offset_us(zone, substation, tick)) {
+      trace.delivery_offsets_us.push_back(*offset_us);
+    } else {
       trace.first_tick = tick + 1ms;
       trace.delivery_offsets_us.clear();
-    } else if (slot.tick < tick && history->second->displaced_offsets_us.contains(tick)) {
-      trace.delivery_offsets_us.push_back(history->second->displaced_offsets_us.at(tick));
-    } else {
-      trace.delivery_offsets_us.push_back(slot.tick == tick ? slot.delivery_offset_us : FrameTrace::kNotSent);
     }
   }
   // The newest ticks of a range may still be queued in the substation.
@@ -93,8 +92,15 @@ void FrameRecorder::store_trace(NodeId substation, NodeId master, Tick first_tic
 }
 
 bool FrameRecorder::is_ready(NodeId substation, NodeId master, Timestamp since) const {
-  const auto history = histories_.find({substation, master});
-  return history != histories_.end() && history->second->is_ready && history->second->latest_sent_at > since;
+  const auto entry = histories_.find({substation, master});
+  if (entry == histories_.end()) {
+    return false;
+  }
+  const PathHistory& history = *entry->second;
+  return history.has_epoch && history.latest_sent_at > since &&
+         std::ranges::all_of(history.terminals, [&](const auto& terminal) {
+           return terminal.second.is_usable || !history.is_current(terminal.second);
+         });
 }
 
 }  // namespace wabp

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 #include <memory>
 
-#include "record/traffic_recorder.hpp"
+#include "record/delivery_history.hpp"
 #include "wire/protection_messages.hpp"
 
 namespace wabp {
@@ -16,30 +15,30 @@ class FrameRecorder {
 
   void record_frame(const DatagramObservation& datagram, const DatagramHeader& header, const Frame& frame);
 
-  /// Stores the delivery of the ticks from `first_tick` to `last_tick`, as far as they are still remembered.
-  void store_trace(NodeId substation, NodeId master, Tick first_tick, Tick last_tick);
+  /// Stores the delivery of the records in `zone` from `first_tick` to `last_tick`, as far as it is still remembered.
+  void store_trace(const ZoneConfig& zone, NodeId substation, NodeId master, Tick first_tick, Tick last_tick);
 
   /// Returns whether the latest frame on the path was sent after `since`, with good quality and an adopted epoch.
   bool is_ready(NodeId substation, NodeId master, Timestamp since) const;
 
  private:
-  static constexpr std::chrono::milliseconds kHistoryLength{128};
-
-  struct Slot {
-    Tick tick;
-    std::int64_t delivery_offset_us = FrameTrace::kNotSent;
+  struct TerminalHistory {
+    DeliveryHistory deliveries;
+    bool is_usable = false;
+    Timestamp latest_sent_at;
   };
 
   struct PathHistory {
-    std::array<Slot, kHistoryLength.count()> slots{};
-    /// The delivery offsets that earlier ticks displaced from `slots` after a backward clock step.
-    std::map<Tick, std::int64_t> displaced_offsets_us;
+    /// Of the first record of each tick.
+    DeliveryHistory deliveries;
+    boost::unordered_flat_map<TerminalId, TerminalHistory> terminals;
     Timestamp latest_sent_at;
-    bool is_ready = false;
+    bool has_epoch = false;
 
-    Slot& get_slot(Tick tick) {
-      return slots[static_cast<std::size_t>(tick.time_since_epoch().count()) % slots.size()];
-    }
+    /// Returns false for a terminal that a grid change has removed.
+    bool is_current(const TerminalHistory& terminal) const;
+    /// Returns the offset of the last of the records that `substation` has in `zone`; see DeliveryHistory.
+    std::optional<std::int64_t> find_offset_us(const ZoneConfig& zone, NodeId substation, Tick tick) const;
   };
 
   void count_frame(NodeId master, Timestamp sent_at, Timestamp delivered_at);

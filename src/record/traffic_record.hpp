@@ -82,7 +82,7 @@ struct AcknowledgementTraffic {
 struct FrameTrace {
   static constexpr std::int64_t kNotSent = INT64_MIN;
   static constexpr std::int64_t kDropped = INT64_MAX;
-  /// The frame had several parts, so no single delivery time applies to its records.
+  /// Only in the records of releases up to 0.6.0: the frame had several parts, and so no single delivery time.
   static constexpr std::int64_t kMultipart = INT64_MIN + 1;
   /// A master drops a frame that arrives longer than this before its tick.
   static constexpr Duration kMaxTickLead = 30ms;
@@ -92,6 +92,8 @@ struct FrameTrace {
   Tick first_tick;
   /// For each tick: its first delivery in microseconds after the tick, or one of the constants above.
   std::vector<std::int64_t> delivery_offsets_us;
+  /// A tick is delivered with the last of the substation's records in this zone. Without it, with the whole frame.
+  std::optional<ZoneId> zone;
 };
 
 /// An interval in which a master's bids claimed authority without a break.

@@ -55,9 +55,9 @@ struct TrafficRecorder::Parts {
     if (to_underlying(window.zone) >= topology.zones.size()) {
       return;
     }
-    const AreaId area = topology.zones[to_underlying(window.zone)].area;
-    for (const NodeId master : topology.areas[to_underlying(area)].masters) {
-      frames.store_trace(substation, master, first_tick, last_tick);
+    const ZoneConfig& zone = topology.zones[to_underlying(window.zone)];
+    for (const NodeId master : topology.areas[to_underlying(zone.area)].masters) {
+      frames.store_trace(zone, substation, master, first_tick, last_tick);
     }
   }
 

@@ -72,7 +72,7 @@ SCHEMAS = {
     "Event": "_:Q action:B area:H targets:*H _:*H time:q end:?q clock_offset:q drift_ppm:d is_disk_replaced:B",
     "Path": "_:36s _:*41s",
     "CommandTraffic": "_:17s _:*I _:49s _:?q _:I",
-    "Trace": "_:12s _:*q",
+    "Trace": "_:12s _:*q _:?I",
     "GrantInterval": "_:4s _:Witnesses _:33s",
     "FrameCounts": "_:10s _:*I",
     "Traffic": "_:*Path _:*CommandTraffic _:*40s _:*Trace _:*44s _:*GrantInterval _:*28s _:*FrameCounts "

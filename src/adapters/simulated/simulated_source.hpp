@@ -53,6 +53,7 @@ class SimulatedSource final : public MeasurementSource {
 
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override;
+  bool is_sampled() const { return !samples_.empty(); }
   /// Returns the samples of the last measurement's tick. Needs SimulatedSourceConfig::is_sampled. `channel_index`
   /// counts the buses, then the terminals, and `core_index` is 1 for a second core.
   const TickSamples& get_samples(std::size_t channel_index, std::size_t core_index) const {

@@ -126,6 +126,8 @@ struct Scenario {
   GridSpecification grid;
   /// The share of the CTs that have one core instead of two.
   double one_core_percent = 0;
+  /// The substations estimate their phasors from sampled waveforms.
+  bool uses_waveforms = false;
   std::optional<DelayRange> delay_range;
   NetworkSettings network;
   /// Replace the settings of every area.

@@ -36,6 +36,7 @@ void read_grid(const toml::table& table, const std::filesystem::path& base_direc
   TomlTableReader reader(table);
   GridSpecification& grid = scenario.grid;
   scenario.one_core_percent = read_one_core_percent(reader);
+  reader.read_optional("waveforms", scenario.uses_waveforms);
   const bool is_generated = read_bounded(reader, "substations", grid.substation_count, kSubstationCountBounds);
   read_bounded(reader, "areas", grid.area_count, kAreaCountBounds);
   read_input_path(reader, "case", base_directory, grid.case_path);

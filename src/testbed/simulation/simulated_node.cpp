@@ -19,6 +19,10 @@ SimulatedNode::SimulatedNode(NodeId id, NodeFiles files, SimulatedSource* source
     : id_(id), files_(std::move(files)), source_(source), environment_(environment), queue_(pool), disk_(id) {
   if (const auto* config = std::get_if<SubstationDaemonConfig>(&files_.config)) {
     source_layout_ = get_layout(config->substation);
+    if (source->is_sampled()) {
+      const SubstationConfig& substation = config->substation;
+      fourier_source_.emplace(*source, substation.buses.size() + substation.terminals.size(), substation.frequency_hz);
+    }
   }
 }
 
@@ -80,11 +84,12 @@ void SimulatedNode::create_process(Timestamp now, Incarnation incarnation) {
 }
 
 MeasurementSource& SimulatedNode::connect_source(const SubstationConfig& config) {
+  MeasurementSource& source = fourier_source_ ? static_cast<MeasurementSource&>(*fourier_source_) : *source_;
   if (!is_replacement_enabled_) {
-    return *source_;
+    return source;
   }
-  recording_source_ = std::make_unique<RecordingSource>(
-      projected_source_.emplace(*source_, source_layout_, get_layout(config)), config);
+  recording_source_ =
+      std::make_unique<RecordingSource>(projected_source_.emplace(source, source_layout_, get_layout(config)), config);
   return *recording_source_;
 }
 

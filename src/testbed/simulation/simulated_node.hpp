@@ -3,6 +3,7 @@
 #include <memory>
 #include <variant>
 
+#include "adapters/simulated/fourier_filter.hpp"
 #include "adapters/simulated/simulated_source.hpp"
 #include "replacement/recording_source.hpp"
 #include "replication/deterministic_log_service.hpp"
@@ -85,6 +86,7 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   SimulatedSource* source_;
   /// The layout of `source_`, which is that of the first files.
   MeasurementLayout source_layout_;
+  std::optional<FourierSource> fourier_source_;
   bool is_replacement_enabled_ = false;
   std::optional<ProjectedSource> projected_source_;
   std::unique_ptr<RecordingSource> recording_source_;

@@ -33,7 +33,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
         network_(plan, scenario.network, scenario.seed),
         rollout_(scenario.grid_change ? std::make_optional<Rollout>(scenario_, plan) : std::nullopt),
         grid_(plan, make_grid_events(scenario_), scenario.seed),
-        equipment_(plan, grid_, scenario.seed, scenario.one_core_percent),
+        equipment_(plan, grid_, scenario.seed, scenario.one_core_percent, scenario.uses_waveforms),
         schedule_(plan.nodes.size()),
         min_path_delay_(from_milliseconds(plan.delay_range.value_or(DelayRange{}).min_ms)),
         needs_disk_snapshots_(uses_old_disk(scenario)) {

@@ -1,7 +1,7 @@
 #include "closed_loop/harness/case_simulation.hpp"
 
+#include "adapters/simulated/fourier_filter.hpp"
 #include "adapters/simulated/simulated_source.hpp"
-#include "closed_loop/harness/fourier_filter.hpp"
 #include "testbed/power/state_publisher.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "closed_loop/harness/fourier_filter.hpp"
+#include "adapters/simulated/fourier_filter.hpp"
 #include "decision/decision_engine.hpp"
 #include "measurement/station_monitor.hpp"
 #include "planner/node_config.hpp"

@@ -56,6 +56,9 @@ CommandHandler configure_run(CLI::App& parser) {
     if (scenario.grid_change) {
       throw InputError(scenario.name + ": only `wabp simulate` runs a scenario with the table [grid_change]");
     }
+    if (scenario.uses_waveforms) {
+      throw InputError(scenario.name + ": only `wabp simulate` runs a scenario with grid.waveforms = true");
+    }
     scenario.seed = arguments->seed.value_or(scenario.seed);
     return ExitStatus{launch_scenario(std::move(scenario), arguments->options)};
   };

@@ -1,10 +1,9 @@
-#include "closed_loop/harness/fourier_filter.hpp"
+#include "adapters/simulated/fourier_filter.hpp"
 
 namespace wabp {
 
-FourierFilter::FourierFilter(const SimulatedSourceConfig& config)
-    : estimators_(kMaxCoreCount * (config.bus_count + config.terminal_count),
-                  make_sample_estimator(config.frequency_hz)) {}
+FourierFilter::FourierFilter(std::size_t channel_count, double frequency_hz)
+    : estimators_(kMaxCoreCount * channel_count, make_sample_estimator(frequency_hz)) {}
 
 std::optional<PhasorEstimate> FourierFilter::estimate_tick(const SimulatedSource& source, Tick tick,
                                                            std::size_t channel_index, std::size_t core_index) {
