@@ -1,5 +1,7 @@
 # Frame packing
 
+[Record blocks](record-blocks.md) have replaced continuations and the 6 ms hold. The urgency rule remains.
+
 ## Problem
 
 Between VMs, 120,000 datagrams a second into one master gave 35 ms at p99, and the same bytes in 20,000 gave 3.5 ms. Frames
@@ -101,7 +103,7 @@ the other 250 MB.
 
 ## Repeating earlier frames
 
-`bench/packing/repeated_frames.patch` sends each urgent datagram again with the next one. Mean latency from inception in
+`bench/packing/repeated_frames.patch` (in release 0.6.0) sends each urgent datagram again with the next one. Mean latency from inception in
 simulation, 60 substations, 200 faults for each of three seeds, all on time:
 
 | Loss, bursts of 2 | Without, ms | With, ms |

@@ -25,6 +25,8 @@ namespace {
 constexpr std::size_t kFaultCount = 100;
 constexpr int kMaxSenderCount = 6;
 constexpr std::size_t kQueuedTicks = 8;
+/// About the mean of a storm's urgent and periodic blocks.
+constexpr int kBlockTickCount = 8;
 constexpr Duration kDuration = 5500ms;
 constexpr Timestamp kStart{1'800'000'000s};
 constexpr std::string_view kScenario = R"(
@@ -62,15 +64,11 @@ struct FrameSource {
       : config(make_substation_config(plan, node)), monitor(config), endpoint(node, keys, transport, kStart) {}
 
   void send_frame(const Measurement& measurement, NodeId master) {
-    std::vector<TaggedRecord> records;
-    for (const TerminalRecord& record : monitor.process_measurement(measurement, /*is_clock_good=*/true)) {
-      const std::size_t tag_count = config.terminals[records.size()].remote_substations.size();
-      records.emplace_back(TaggedRecord{record}).tags.resize(tag_count);
-    }
-    Frame frame{.tick = measurement.tick};
-    for (std::span<const TaggedRecord> remaining = records; !remaining.empty(); ++frame.part_index) {
-      remaining = fill_records(frame, remaining);
-      endpoint.send_message(master, frame, measurement.tick);
+    const std::span<const TerminalRecord> records = monitor.process_measurement(measurement, /*is_clock_good=*/true);
+    queued_ticks.emplace_back(records.begin(), records.end());
+    const Duration phase = measurement.tick.time_since_epoch() + to_underlying(config.id) * 1ms;
+    if (phase % (kBlockTickCount * 1ms) == 0ms || measurement.tick + 2ms >= kStart + kDuration) {
+      send_queued_ticks(measurement.tick, master);
     }
     if (measurement.tick.time_since_epoch() % kHeartbeatInterval ==
         to_underlying(config.id) * 1ms % kHeartbeatInterval) {
@@ -78,6 +76,32 @@ struct FrameSource {
     }
   }
 
+  void send_queued_ticks(Tick tick, NodeId master) {
+    Frame frame{.tick = tick};
+    for (std::size_t index = 0; index < config.terminals.size(); ++index) {
+      std::vector<const TerminalRecord*> records;
+      for (const std::vector<TerminalRecord>& queued : queued_ticks) {
+        records.push_back(&queued[index]);
+      }
+      for (std::span remaining(records); !remaining.empty();) {
+        std::optional<RecordBlock> block;
+        for (std::size_t count = remaining.size(); !block; count /= 2) {
+          block = encode_block(remaining.first(count));
+        }
+        remaining = remaining.subspan(block->tick_count);
+        block->tick_offset = static_cast<std::int8_t>(-std::ssize(remaining));
+        block->tags.resize(config.terminals[index].remote_substations.size());
+        if (!try_add_block(frame, *block)) {
+          endpoint.send_message(master, frame, tick);
+          frame.blocks = {*block};
+        }
+      }
+    }
+    endpoint.send_message(master, frame, tick);
+    queued_ticks.clear();
+  }
+
+  std::vector<std::vector<TerminalRecord>> queued_ticks;
   SubstationConfig config;
   StationMonitor monitor;
   Endpoint endpoint;

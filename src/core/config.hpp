@@ -113,8 +113,8 @@ struct TimingSettings {
   Duration retransmit_interval = 1ms;
   /// How long an area streams after its last pickup.
   Duration stream_hold = 200ms;
-  /// Longest wait of a frame that cannot complete a decision; 0 sends one frame a datagram.
-  Duration max_frame_hold = 6ms;
+  /// The period of the streamed records that cannot complete a decision, from 1 to 16 ticks.
+  Duration max_frame_hold = 16ms;
   /// Largest offset from the peers, including half the path asymmetry, without Alarm::clock_offset. Also the largest
   /// drift of a master's clock that is not a clock fault.
   Duration clock_offset_tolerance = 500us;

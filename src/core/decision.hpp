@@ -38,7 +38,7 @@ struct Decision {
   bool operator==(const Decision&) const = default;
 };
 
-/// A record with one tag from its source for each entry of TerminalConfig::remote_substations, in that order.
+/// A record as logs store it. Only those of releases up to 0.6.0 have tags; a tag now covers a whole RecordBlock.
 struct TaggedRecord {
   TerminalRecord record;
   StaticVector<Tag, kMaxZoneSubstations - 1> tags;

@@ -8,13 +8,13 @@ namespace wabp {
 
 /// A datagram's priority in the network's queues, in ascending order.
 enum class TrafficClass : std::uint8_t {
-  /// Log replication and audit copies.
+  /// Log replication, audit copies, and streamed frames that complete no decision.
   bulk,
-  /// Heartbeats, orders, and frames that complete no decision.
+  /// Heartbeats, orders, idle frames, and frames that may decide a weak fault.
   routine,
-  /// Frames and forwarded evidence that may complete a decision.
+  /// The first frames of a strong fault, and forwarded evidence.
   urgent,
-  /// Commands, their acknowledgements and dry runs, and authority messages.
+  /// Commands, their acknowledgements, dry runs, the records between a line's ends, and authority messages.
   critical
 };
 

@@ -312,6 +312,20 @@ void DecisionEngine::scan_zones(Timestamp now) {
   }
 }
 
+bool DecisionEngine::is_closed_only_elsewhere(const Zone& zone, NodeId substation) const {
+  const auto has_closed_terminal = [&](bool is_local) {
+    return std::any_of(zone.terminal_indexes.begin(), zone.terminal_indexes.end(), [&](std::uint32_t index) {
+      if ((store_.get_substation(index) == substation) != is_local) {
+        return false;
+      }
+      const TaggedRecord* newest = store_.find_record(index, store_.get_newest_tick(index));
+      return newest != nullptr && newest->record.has_flag(TerminalFlag::breaker_closed) &&
+             !newest->record.end.is_isolated;
+    });
+  };
+  return is_branch_zone(zone.config) && !has_closed_terminal(true) && has_closed_terminal(false);
+}
+
 bool DecisionEngine::is_unobservable(const Zone& zone, Timestamp now) const {
   return std::all_of(zone.terminal_indexes.begin(), zone.terminal_indexes.end(),
                      [&](std::uint32_t index) { return store_.is_silent(index, now) || store_.is_degraded(index); });

@@ -91,6 +91,23 @@ class DecisionEngine {
     return {store_.get_newest_tick(index), store_.find_record(index, store_.get_newest_tick(index))};
   }
 
+  /// Calls `visit` with each terminal of `substation` in a branch that is closed only in other substations.
+  template <class Visitor>
+  void for_each_open_end(NodeId substation, Visitor visit) const {
+    if (to_underlying(substation) >= substation_zones_.size()) {
+      return;
+    }
+    for (const std::uint32_t zone_index : substation_zones_[to_underlying(substation)]) {
+      if (const Zone& zone = zones_[zone_index]; is_closed_only_elsewhere(zone, substation)) {
+        for (const ZoneTerminal& member : zone.config.terminals) {
+          if (member.substation == substation) {
+            visit(member.terminal);
+          }
+        }
+      }
+    }
+  }
+
   /// Sets `evidence` to the latest records that trip `window` of `zone`, one of MasterConfig::zones. Returns false if
   /// no such records are newer than `tick`.
   bool find_newer_evidence(const ZoneConfig& zone, const Window& window, Tick tick, Evidence& evidence) const;
@@ -150,6 +167,7 @@ class DecisionEngine {
   void track_candidate(std::uint32_t zone_index);
   /// Restarts the trackers that saw ticks ahead of a trusted clock, each once its candidate has been refused.
   void discard_future_state(Timestamp now);
+  bool is_closed_only_elsewhere(const Zone& zone, NodeId substation) const;
   bool is_unobservable(const Zone& zone, Timestamp now) const;
   /// A fault in the direction of the substations of `cause` may be in any of their zones that no terminal observes.
   /// `last_tick` is the latest at which it may have been present.

@@ -8,8 +8,7 @@
 
 namespace wabp {
 
-/// The recent records of every terminal of one area's zones, by dense terminal index: 64 ticks for the
-/// terminals of a zone that spans substations, and 8 for the others.
+/// The recent records of every terminal of one area's zones, by dense terminal index.
 class RecordStore {
  public:
   explicit RecordStore(const std::vector<ZoneConfig>& zones);
@@ -45,16 +44,13 @@ class RecordStore {
 
  private:
   static constexpr std::uint32_t kNoIndex = UINT32_MAX;
+  /// The records of one tick of a zone may arrive this many ticks apart.
+  static constexpr std::size_t kTickCount = 64;
 
   struct Terminal {
     Timestamp last_received_at;
     /// Comparing with it avoids reading a slot that is not in the cache.
     Tick newest_tick;
-    std::uint32_t first_slot = 0;
-    /// The slots of one tick are adjacent, so a frame fills consecutive memory.
-    std::uint32_t slot_stride = 0;
-    /// The terminal's slot count, a power of two, minus 1.
-    std::uint8_t tick_mask = 0;
     bool is_degraded = false;
     NodeId substation{};
   };
@@ -66,10 +62,8 @@ class RecordStore {
     alignas(kCacheLineSize / 2) TaggedRecord record;
   };
 
-  std::size_t get_slot_index(std::uint32_t index, Tick tick) const {
-    const Terminal& terminal = terminals_[index];
-    return terminal.first_slot +
-           terminal.slot_stride * (static_cast<std::size_t>(tick.time_since_epoch().count()) & terminal.tick_mask);
+  static std::size_t get_slot_index(std::uint32_t index, Tick tick) {
+    return index * kTickCount + static_cast<std::size_t>(tick.time_since_epoch().count()) % kTickCount;
   }
 
   std::vector<std::uint32_t> indexes_;

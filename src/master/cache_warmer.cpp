@@ -29,7 +29,7 @@ void CacheWarmer::on_timer(const ClockReading& clock, Timestamp drained_until) {
   }
   WindowTracker(*zone_, timing_, Timestamp{}, horizon_).on_records(evidence_.tick, as_span(records), evidence_.tick);
 
-  const Command command{{.remote_records = {evidence_.records.back()}},
+  const Command command{{.remote_blocks = {RecordBlock{}}},
                         authority_.get_proof(zone_->terminals.front().substation, clock.time)};
   std::array<std::uint8_t, kMaxPayloadSize> buffer;
   Encoder encoder(buffer);

@@ -30,14 +30,15 @@ bool CommandDispatcher::Target::has_final_result() const {
          result->verdict != Verdict::unproven_epoch;
 }
 
-void CommandDispatcher::OpenDecision::set_command_evidence(const Evidence& command_evidence) {
+void CommandDispatcher::OpenDecision::set_command_evidence(const Evidence& command_evidence, const BlockStore& blocks) {
   content.evidence_tick = command_evidence.tick;
   lacks_persistence = is_branch_kind(zone->kind) && !is_differential_persistent(zone->settings, command_evidence);
   for (Target& target : targets) {
-    target.remote_records.clear();
+    target.remote_blocks.clear();
     for (std::size_t index = 0; index < zone->terminals.size(); ++index) {
       if (zone->terminals[index].substation != target.substation) {
-        target.remote_records.push_back(command_evidence.records[index]);
+        target.remote_blocks.push_back(blocks.get_block(command_evidence.tick, command_evidence.records[index].record));
+        target.remote_blocks.back().select_tag(target.substation);
       }
     }
   }
@@ -58,7 +59,7 @@ Outcome CommandDispatcher::OpenDecision::get_outcome() const {
 }
 
 CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
-                                     SubstationLinks& links, const DecisionEngine& engine,
+                                     SubstationLinks& links, const DecisionEngine& engine, const BlockStore& blocks,
                                      const OrderReplicator& orders, DetourSender& detours, LogService& log)
     : config_(config),
       peer_(get_peer_master(config.area, config.id)),
@@ -66,6 +67,7 @@ CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpo
       authority_(authority),
       links_(links),
       engine_(engine),
+      blocks_(blocks),
       orders_(orders),
       detours_(detours),
       log_(log) {
@@ -85,7 +87,10 @@ void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& 
   OpenDecision& decision = open_decision(zone, window, evidence, evidence_at);
   const Role role = get_role(now);
   const Timestamp sent_at = transmit_decision(decision, role, now);
-  decision.evidence = evidence;
+  decision.forwarded_tick = evidence.tick;
+  for (const TaggedRecord& tagged : evidence.records) {
+    decision.forwarded_blocks.push_back(blocks_.get_block(evidence.tick, tagged.record));
+  }
   forward_evidence(decision, now);
   ++counters_.decision_count;
   log_.append_entry(DecisionEntry{.master = config_.id,
@@ -116,7 +121,7 @@ CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConf
   for (const NodeId substation : substations) {
     decision.targets.emplace_back().substation = substation;
   }
-  decision.set_command_evidence(evidence);
+  decision.set_command_evidence(evidence, blocks_);
   return decision;
 }
 
@@ -133,7 +138,7 @@ void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) 
   if (!find_newer_evidence(decision, evidence)) {
     return;
   }
-  decision.set_command_evidence(evidence);
+  decision.set_command_evidence(evidence, blocks_);
   for (Target& target : decision.targets) {
     // A follow-up that arrives too late would replace the reason of the miss with Verdict::past_deadline.
     const Duration path_delay = links_.find_path_delay(target.substation, now).value_or(Duration{});
@@ -147,7 +152,7 @@ void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) 
 void CommandDispatcher::add_persistence(OpenDecision& decision, Timestamp now) const {
   if (Evidence evidence;
       find_newer_evidence(decision, evidence) && is_differential_persistent(decision.zone->settings, evidence)) {
-    decision.set_command_evidence(evidence);
+    decision.set_command_evidence(evidence, blocks_);
     for (Target& target : decision.targets) {
       target.next_send_at = now;
     }
@@ -199,7 +204,7 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
       continue;
     }
     target.is_follow_up_due = false;
-    content.remote_records = target.remote_records;
+    content.remote_blocks = target.remote_blocks;
     if (role.is_holder) {
       const Command command{content, authority_.get_proof(target.substation, now)};
       sent_at = endpoint_.send_message(target.substation, command, now);
@@ -260,12 +265,14 @@ void CommandDispatcher::forward_evidence(OpenDecision& decision, Timestamp now) 
     return;
   }
   decision.next_forward_at = now + config_.area.timing.retransmit_interval;
-  std::span<const TaggedRecord> records = as_span(decision.evidence.records);
-  while (!records.empty()) {
-    ForwardedEvidence message{.tick = decision.evidence.tick};
-    records = fill_records(message, records);
-    endpoint_.send_message(peer_, message, now);
+  ForwardedEvidence message{.tick = decision.forwarded_tick};
+  for (const RecordBlock& block : decision.forwarded_blocks) {
+    if (!try_add_block(message, block)) {
+      endpoint_.send_message(peer_, message, now);
+      message.blocks = {block};
+    }
   }
+  endpoint_.send_message(peer_, message, now);
 }
 
 bool CommandDispatcher::on_acknowledgement(const Acknowledgement& acknowledgement) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "decision/decision_engine.hpp"
+#include "master/block_store.hpp"
 #include "master/order_replicator.hpp"
 
 namespace wabp {
@@ -11,8 +12,8 @@ namespace wabp {
 class CommandDispatcher {
  public:
   CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority, SubstationLinks& links,
-                    const DecisionEngine& engine, const OrderReplicator& orders, DetourSender& detours,
-                    LogService& log);
+                    const DecisionEngine& engine, const BlockStore& blocks, const OrderReplicator& orders,
+                    DetourSender& detours, LogService& log);
 
   void dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp evidence_at,
                          Timestamp now);
@@ -38,7 +39,7 @@ class CommandDispatcher {
 
   struct Target {
     NodeId substation{};
-    decltype(ProvenDecision::remote_records) remote_records;
+    decltype(ProvenDecision::remote_blocks) remote_blocks;
     std::optional<TargetResult> result;
     /// The first transmission in the current role.
     Timestamp first_sent_at;
@@ -62,19 +63,21 @@ class CommandDispatcher {
     }
 
     const ZoneConfig* zone;
-    /// Its epoch, remote records and orders are set for each transmission.
+    /// Its epoch, remote blocks and orders are set for each transmission.
     ProvenDecision content;
     StaticVector<Target, kMaxZoneSubstations> targets;
     Timestamp close_at;
     Role role;
-    Evidence evidence;
+    /// The first evidence, for the peer.
+    Tick forwarded_tick;
+    StaticVector<RecordBlock, kMaxZoneTerminals> forwarded_blocks;
     Timestamp next_forward_at;
     /// False if the decision has waited for authority, which explains a late command.
     bool was_always_holder = true;
     /// A target whose own measurements do not satisfy its interlock needs evidence of a persistent differential.
     bool lacks_persistence = false;
 
-    void set_command_evidence(const Evidence& command_evidence);
+    void set_command_evidence(const Evidence& command_evidence, const BlockStore& blocks);
     Outcome get_outcome() const;
   };
 
@@ -102,6 +105,7 @@ class CommandDispatcher {
   MasterAuthority& authority_;
   SubstationLinks& links_;
   const DecisionEngine& engine_;
+  const BlockStore& blocks_;
   const OrderReplicator& orders_;
   DetourSender& detours_;
   LogService& log_;

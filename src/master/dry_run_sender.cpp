@@ -28,13 +28,14 @@ DryRunVerdict DryRunSender::TargetZone::get_verdict(Duration max_age, Timestamp 
 }
 
 DryRunSender::DryRunSender(const MasterConfig& config, Endpoint& endpoint, const MasterAuthority& authority,
-                           const SubstationLinks& links, const DecisionEngine& engine, const OrderReplicator& orders,
-                           DetourSender& detours, const ClockMonitor& clock_monitor)
+                           const SubstationLinks& links, const DecisionEngine& engine, const BlockStore& blocks,
+                           const OrderReplicator& orders, DetourSender& detours, const ClockMonitor& clock_monitor)
     : config_(config),
       endpoint_(endpoint),
       authority_(authority),
       links_(links),
       engine_(engine),
+      blocks_(blocks),
       orders_(orders),
       detours_(detours),
       clock_monitor_(clock_monitor),
@@ -72,7 +73,7 @@ void DryRunSender::send_heartbeat(std::size_t link_index, const MasterHeartbeat&
     target.relay_until = monotonic + kRelayHoldTime;
   }
   const bool needs_relay = epoch && monotonic < target.relay_until;
-  const bool has_content = epoch || !run.records.empty();
+  const bool has_content = epoch || !run.blocks.empty();
   std::array<std::uint8_t, kMaxSharedPayloadSize> buffer;
   Encoder encoder(buffer);
   encoder.write_with_type_code(heartbeat);
@@ -116,17 +117,17 @@ DryRun DryRunSender::make_dry_run(std::size_t link_index, Epoch epoch, Timestamp
 void DryRunSender::add_records(const Target& target, bool has_routine_record, DryRun& run) const {
   const std::size_t count = target.remote_terminals.size();
   const std::size_t first_index = run.epoch != Epoch{} ? target.run_count : target.run_count / kStandbyRunStride;
-  for (std::size_t offset = 0; offset < count && run.records.size() < run.records.capacity(); ++offset) {
+  for (std::size_t offset = 0; offset < count && run.blocks.size() < run.blocks.capacity(); ++offset) {
     const RemoteTerminal& remote = target.remote_terminals[(first_index + offset) % count];
     if ((offset > 0 || !has_routine_record) && !target.zones[remote.target_zone_index].needs_records) {
       continue;
     }
     if (const auto [tick, tagged] = engine_.find_newest_record(remote.terminal); tagged != nullptr) {
-      run.records.push_back({tick, *tagged});
+      run.blocks.push_back({tick, blocks_.get_block(tick, tagged->record)});
     }
   }
   while (get_encoded_size(run) >= decltype(RelayRequest::datagram)::static_capacity - kHeaderSize - kMacSize) {
-    run.records.pop_back();
+    run.blocks.pop_back();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "master/block_store.hpp"
 #include "master/order_replicator.hpp"
 
 namespace wabp {
@@ -8,8 +9,8 @@ namespace wabp {
 class DryRunSender {
  public:
   DryRunSender(const MasterConfig& config, Endpoint& endpoint, const MasterAuthority& authority,
-               const SubstationLinks& links, const DecisionEngine& engine, const OrderReplicator& orders,
-               DetourSender& detours, const ClockMonitor& clock_monitor);
+               const SubstationLinks& links, const DecisionEngine& engine, const BlockStore& blocks,
+               const OrderReplicator& orders, DetourSender& detours, const ClockMonitor& clock_monitor);
 
   /// Sends `heartbeat`, and a dry run if one is due.
   void send_heartbeat(std::size_t link_index, const MasterHeartbeat& heartbeat, Timestamp now);
@@ -60,6 +61,7 @@ class DryRunSender {
   const MasterAuthority& authority_;
   const SubstationLinks& links_;
   const DecisionEngine& engine_;
+  const BlockStore& blocks_;
   const OrderReplicator& orders_;
   DetourSender& detours_;
   const ClockMonitor& clock_monitor_;

@@ -34,7 +34,7 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       coverage_(config, links_, log),
       engine_(config, start.time, *this, refusals_),
       trace_recorder_(config_.zones, log),
-      dispatcher_(config, endpoint_, authority_, links_, engine_, orders_, detours_, log),
+      dispatcher_(config, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, clock_monitor_),
       cache_warmer_(config.area.timing, refusals_, authority_),
       now_(start.time) {}
@@ -50,7 +50,7 @@ void Master::update_clock(const ClockReading& clock) {
     links_.on_clock_fault();
     refusals_.on_clock_fault();
     if (std::chrono::abs(clock_monitor_.get_last_step()) > kMaxBridgedStep) {
-      engine_.discard_records();
+      discard_records();
       links_.end_frame_runs();
       coverage_.on_clock_step(clock_monitor_);
       reported_until_ = checkpoint_time_ = durable_until_ = {};
@@ -65,7 +65,7 @@ void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockRe
   update_clock(clock);
   // The socket's queue can hold datagrams from before a backward step, which this one then follows.
   if (received_at + kMaxBridgedStep < std::exchange(last_received_at_, received_at)) {
-    engine_.discard_records();
+    discard_records();
   }
   if (load_shedder_.should_shed(datagram, received_at, clock)) {
     endpoint_.reject_datagram(DropCause::overload, received_at);
@@ -141,13 +141,8 @@ void Master::on_dropped_datagram(ByteSpan datagram, Timestamp received_at) {
 
 void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index) {
   std::optional<Epoch> reported_epoch;
-  const auto on_frame = [&](const Frame& frame) {
-    engine_.on_records(envelope.sender, frame.tick, as_span(frame.records), envelope.received_at);
-    if (is_plausible_tick(frame.tick, envelope.received_at)) {
-      links_.on_frame(link_index, frame, envelope.received_at);
-      trace_recorder_.add_records(envelope.sender, frame.tick, as_span(frame.records));
-    }
-    frame_count_ += frame.part_index == 0 ? 1 : 0;
+  const auto on_frame_message = [&](const Frame& frame) {
+    on_frame(envelope, link_index, frame);
     reported_epoch = frame.epoch;
     return true;
   };
@@ -174,7 +169,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
     return true;
   };
   endpoint_.dispatch_messages(
-      datagram, Overloaded{on_frame, on_heartbeat, on_probe, on_test_result,
+      datagram, Overloaded{on_frame_message, on_heartbeat, on_probe, on_test_result,
                            [&](const Acknowledgement& message) { return on_acknowledgement(envelope, message); },
                            [&](const auto& message) { return on_common_message(envelope, message); }});
   if (reported_epoch) {
@@ -184,7 +179,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
 
 void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope) {
   const auto on_evidence = [&](const ForwardedEvidence& evidence) {
-    engine_.on_records(std::nullopt, evidence.tick, as_span(evidence.records), envelope.received_at);
+    on_forwarded_evidence(evidence, envelope.received_at);
     return true;
   };
   const auto on_notice = [&](const RefusalNotice& notice) {
@@ -200,6 +195,42 @@ void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope)
                               Overloaded{on_evidence, on_notice, on_forwarded_acknowledgement,
                                          [&](const RelayRequest& request) { return on_relay_request(request); },
                                          [&](const auto& message) { return on_common_message(envelope, message); }});
+}
+
+void Master::on_frame(const Envelope& envelope, std::size_t link_index, const Frame& frame) {
+  // The blocks come first, because a record may complete a decision whose command needs them.
+  for (const RecordBlock& block : frame.blocks) {
+    blocks_.add_block(envelope.sender, frame.tick, block);
+  }
+  const bool is_valid = frame_decoder_.decode_frame(frame, [&](Tick tick, std::span<const TaggedRecord> records) {
+    engine_.on_records(envelope.sender, tick, records, envelope.received_at);
+    if (is_plausible_tick(tick, envelope.received_at)) {
+      frame_count_ += links_.on_records(link_index, tick, records, envelope.received_at) ? 1 : 0;
+      trace_recorder_.add_records(envelope.sender, tick, records);
+    }
+  });
+  if (!is_valid) {
+    endpoint_.reject_datagram(DropCause::malformed, envelope.received_at);
+  }
+}
+
+void Master::on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at) {
+  StaticVector<TaggedRecord, kMaxFrameBlocks> records;
+  for (const RecordBlock& block : evidence.blocks) {
+    const std::optional<TerminalRecord> record = decode_record(block);
+    if (!record) {
+      endpoint_.reject_datagram(DropCause::malformed, received_at);
+      return;
+    }
+    records.push_back({*record});
+    blocks_.add_block(std::nullopt, evidence.tick, block);
+  }
+  engine_.on_records(std::nullopt, evidence.tick, as_span(records), received_at);
+}
+
+void Master::discard_records() {
+  engine_.discard_records();
+  blocks_.discard_blocks();
 }
 
 bool Master::on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement) {
@@ -312,6 +343,11 @@ void Master::send_heartbeats() {
                               .reported_until = is_report_durable ? durable_until_ : reported_until_,
                               .epoch_lead = authority_.get_epoch_lead()};
     const std::size_t link_index = links_.fill_next_heartbeat(heartbeat, is_report_durable, now_);
+    engine_.for_each_open_end(links_.get_substation(link_index), [&](TerminalId terminal) {
+      if (heartbeat.open_ends.size() < heartbeat.open_ends.capacity()) {
+        heartbeat.open_ends.push_back(terminal);
+      }
+    });
     dry_runs_.send_heartbeat(link_index, heartbeat, now_);
     links_.send_due_path_probe(link_index, now_);
   }

@@ -9,6 +9,7 @@
 #include "master/refusal_coordinator.hpp"
 #include "master/substation_links.hpp"
 #include "master/trace_recorder.hpp"
+#include "wire/frame_decoder.hpp"
 #include "wire/network_monitor.hpp"
 
 namespace wabp {
@@ -48,6 +49,9 @@ class Master final : public Node, private DecisionListener {
   /// Handles the messages that substations and the peer may both send; returns false for any other.
   template <class T>
   bool on_common_message(const Envelope& envelope, const T& message);
+  void on_frame(const Envelope& envelope, std::size_t link_index, const Frame& frame);
+  void on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at);
+  void discard_records();
   bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);
   bool on_relay_request(const RelayRequest& request);
   void process_refusals(Timestamp drained_until);
@@ -74,11 +78,13 @@ class Master final : public Node, private DecisionListener {
   OrderReplicator orders_;
   RefusalCoordinator refusals_;
   CoverageRecorder coverage_;
+  FrameDecoder frame_decoder_;
+  BlockStore blocks_{config_.zones};
   DecisionEngine engine_;
   TraceRecorder trace_recorder_;
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
-  DryRunSender dry_runs_{config_, endpoint_, authority_, links_, engine_, orders_, detours_, clock_monitor_};
+  DryRunSender dry_runs_{config_, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, clock_monitor_};
   CacheWarmer cache_warmer_;
 
   Timestamp now_;

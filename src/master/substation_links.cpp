@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kExpeditedSpacing = 15us;
 /// A longer gap between frames breaks a run.
 constexpr Duration kMaxFrameGap = 55ms;
+/// Urgent frames overtake routine ones in a congested network. An older tick breaks a run.
+constexpr Duration kMaxFrameReordering = 150ms;
 /// Coverage begins this long after the start of a run, and thus not before its first frame has arrived.
 constexpr Duration kMaxRunStartAge = kCheckpointInterval;
 constexpr Duration kReachabilityTimeout = 150ms;
@@ -79,19 +81,20 @@ bool SubstationLinks::has_deadline_mismatch() const {
   });
 }
 
-void SubstationLinks::on_frame(std::size_t index, const Frame& frame, Timestamp received_at) {
+bool SubstationLinks::on_records(std::size_t index, Tick tick, std::span<const TaggedRecord> records,
+                                 Timestamp received_at) {
   Link& link = links_[index];
-  const Tick tick = frame.tick;
+  const Tick previous_tick = link.last_tick;
   // The ticks of a clock that is behind would cover the outage before them, so a run starts by this master's clock.
   const Tick earliest_start = to_tick(received_at - kMaxRunStartAge);
-  if (std::chrono::abs(tick - link.last_tick) > kMaxFrameGap) {
+  if (tick - link.last_tick > kMaxFrameGap || link.last_tick - tick > kMaxFrameReordering) {
     link.start_frame_run(tick);
     link.measured_from = std::max(tick, earliest_start);
   } else if (tick > link.last_tick) {
     link.previous_measured_tick = link.get_measured_until();
     link.last_tick = tick;
   }
-  if (std::ranges::any_of(as_span(frame.records), &TerminalRecord::is_unmeasured, &TaggedRecord::record)) {
+  if (std::ranges::any_of(records, &TerminalRecord::is_unmeasured, &TaggedRecord::record)) {
     link.last_unmeasured_tick = std::max(link.last_unmeasured_tick, tick);
   }
   if (link.last_unmeasured_tick > link.previous_measured_tick && tick > link.previous_measured_tick + kMaxBridgedGap) {
@@ -103,9 +106,10 @@ void SubstationLinks::on_frame(std::size_t index, const Frame& frame, Timestamp 
     link.measured_from = std::max(link.measured_from, earliest_start);
   }
   // However short a restart is, it loses the timers and the reference of the direction elements.
-  if (!frame.records.empty() && frame.records.front().record.monitor_state.is_starting) {
+  if (!records.empty() && records.front().record.monitor_state.is_starting) {
     link.measured_from = std::max({link.measured_from, tick, earliest_start});
   }
+  return link.last_tick != previous_tick;
 }
 
 void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope) {

@@ -50,7 +50,8 @@ class SubstationLinks {
     return links_[indices_.at(substation)].has_alternate_settings;
   }
 
-  void on_frame(std::size_t index, const Frame& frame, Timestamp received_at);
+  /// Returns whether `tick` is the substation's newest, and these are its first records.
+  bool on_records(std::size_t index, Tick tick, std::span<const TaggedRecord> records, Timestamp received_at);
   void on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope);
   void on_clock_fault();
   void end_frame_runs();

@@ -10,7 +10,7 @@ constexpr std::size_t kMaxRequests = 2048;
 constexpr std::chrono::milliseconds kPreTriggerTime{20};
 constexpr std::chrono::milliseconds kTraceLength{kMaxTraceSamples};
 /// Time for the last frame of a trace to arrive.
-constexpr Duration kArrivalTime = 15ms;
+constexpr Duration kArrivalTime = 30ms;
 /// Covers the refusal of a window with the longest trip delay.
 constexpr std::chrono::milliseconds kHistoryLength{512};
 

@@ -7,6 +7,8 @@ namespace {
 
 /// A substation that has sent no record of a terminal for this long no longer has that terminal.
 constexpr Duration kTerminalTimeout = 40ms;
+/// Decoding every block would cost the emulator as much as it costs a master.
+constexpr Duration kDecodeInterval = 100ms;
 
 }  // namespace
 
@@ -19,14 +21,24 @@ void FrameRecorder::record_frame(const DatagramObservation& datagram, const Data
   history->latest_sent_at = datagram.sent_at;
   history->has_epoch = frame.epoch != Epoch{};
   const Duration clock_offset = header.sent_at - datagram.sent_at;
-  for (const TaggedRecord& tagged : frame.records) {
-    TerminalHistory& terminal = history->terminals[tagged.record.terminal];
-    terminal.deliveries.add_datagram(frame.tick, datagram, clock_offset);
+  Tick first_tick = frame.tick;
+  for (const RecordBlock& block : frame.blocks) {
+    TerminalHistory& terminal = history->terminals[block.terminal];
+    for (Tick tick = block.get_first_tick(frame.tick); tick <= block.get_last_tick(frame.tick); tick += 1ms) {
+      terminal.deliveries.add_datagram(tick, datagram, clock_offset);
+      first_tick = std::min(first_tick, tick);
+    }
     terminal.latest_sent_at = datagram.sent_at;
-    terminal.is_usable = tagged.record.is_usable();
+    if (block.tick_offset == 0 && (!terminal.is_usable || datagram.sent_at >= terminal.next_decode_at)) {
+      const std::optional<TerminalRecord> record = decode_record(block);
+      terminal.is_usable = record && record->is_usable();
+      terminal.next_decode_at = datagram.sent_at + kDecodeInterval;
+    }
   }
-  if (history->deliveries.add_datagram(frame.tick, datagram, clock_offset)) {
-    count_frame(header.receiver, datagram.sent_at, *datagram.delivered_at);
+  for (Tick tick = first_tick; tick <= frame.tick; tick += 1ms) {
+    if (history->deliveries.add_datagram(tick, datagram, clock_offset)) {
+      count_frame(header.receiver, datagram.sent_at, *datagram.delivered_at);
+    }
   }
 }
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "record/delivery_history.hpp"
-#include "wire/protection_messages.hpp"
+#include "wire/datagram.hpp"
 
 namespace wabp {
 
@@ -25,6 +25,7 @@ class FrameRecorder {
   struct TerminalHistory {
     DeliveryHistory deliveries;
     bool is_usable = false;
+    Timestamp next_decode_at;
     Timestamp latest_sent_at;
   };
 

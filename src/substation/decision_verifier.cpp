@@ -24,7 +24,7 @@ std::optional<Verdict> collect_evidence(const ProvenDecision& content, const Loc
                                         const StationServices& station, Evidence& evidence) {
   evidence.tick = content.evidence_tick;
   const std::span<const TerminalRecord> local_records = station.history.find_records(evidence.tick);
-  const std::span<const TaggedRecord> remote_records = as_span(content.remote_records);
+  const std::span<const RecordBlock> remote_blocks = as_span(content.remote_blocks);
   for (std::size_t index = 0; index < zone.terminal_indices.size(); ++index) {
     if (const std::optional<std::size_t>& local_index = zone.terminal_indices[index]) {
       if (local_records.empty()) {
@@ -34,15 +34,18 @@ std::optional<Verdict> collect_evidence(const ProvenDecision& content, const Loc
       continue;
     }
     const ZoneTerminal& required = zone.config->terminals[index];
-    const auto remote = std::ranges::find_if(
-        remote_records, [&](const TaggedRecord& tagged) { return tagged.record.terminal == required.terminal; });
-    if (remote == remote_records.end()) {
+    const auto remote = std::ranges::find(remote_blocks, required.terminal, &RecordBlock::terminal);
+    if (remote == remote_blocks.end()) {
       return Verdict::incomplete_evidence;
     }
     if (const std::optional<Verdict> error = find_tag_error(*remote, evidence.tick, required.substation, station)) {
       return error;
     }
-    evidence.records.push_back(*remote);
+    const std::optional<TerminalRecord> record = decode_record(*remote);
+    if (!record) {
+      return Verdict::incomplete_evidence;
+    }
+    evidence.records.push_back({.record = *record});
   }
   return std::nullopt;
 }

@@ -23,9 +23,9 @@ DryRunExecutor::DryRunExecutor(StationServices& station, const AreaConfig& area,
 }
 
 void DryRunExecutor::on_dry_run(const Envelope& envelope, const DryRun& run, Timestamp now) {
-  for (const auto& [tick, tagged] : run.records) {
-    if (const auto entry = remote_terminals_.find(tagged.record.terminal); entry != remote_terminals_.end()) {
-      entry->second.tag_error = find_tag_error(tagged, tick, entry->second.substation, station_);
+  for (const auto& [tick, block] : run.blocks) {
+    if (const auto entry = remote_terminals_.find(block.terminal); entry != remote_terminals_.end()) {
+      entry->second.tag_error = find_tag_error(block, tick, entry->second.substation, station_);
     }
   }
   if (run.epoch == Epoch{}) {

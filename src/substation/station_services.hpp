@@ -7,6 +7,7 @@
 #include "substation/core_reporter.hpp"
 #include "substation/persistence_interlock.hpp"
 #include "substation/record_history.hpp"
+#include "substation/urgency_detector.hpp"
 #include "timing/clock_monitor.hpp"
 #include "wire/authenticator.hpp"
 #include "wire/endpoint.hpp"
@@ -26,6 +27,7 @@ struct StationServices {
   FarEndExchange far_ends;
   CoreReporter core_reporter;
   RecordHistory history;
+  UrgencyDetector urgency_detector{config};
   /// In the order of SubstationConfig::areas.
   std::vector<const OrderReplica*> order_replicas;
 };

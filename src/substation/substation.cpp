@@ -25,7 +25,6 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
                .history = RecordHistory(config.terminals.size())},
       transport_(transport),
       measurement_source_(measurement_source),
-      urgency_detector_(config),
       now_(start.time),
       last_read_tick_(to_tick(start.time)),
       last_recorded_tick_(last_read_tick_) {
@@ -194,10 +193,11 @@ void Substation::process_measurement(const Measurement& measurement) {
       monitor_measurement(measurement, station_.clock_monitor.is_good() && remaining_step_time_ == Duration{});
   remaining_step_time_ = std::max<Duration>(remaining_step_time_ - 1ms, {});
   station_.history.store_records(measurement.tick, records);
-  const Urgency urgency = urgency_detector_.detect_urgency(station_.monitor.get_completed(measurement), records);
+  const Urgency urgency =
+      station_.urgency_detector.detect_urgency(station_.monitor.get_completed(measurement), records);
   for (const auto& member : members_) {
     member->on_records(measurement.tick, records, urgency, now_);
-    if (urgency_detector_.is_onset()) {
+    if (station_.urgency_detector.is_onset()) {
       member->on_disturbance(now_);
     }
   }

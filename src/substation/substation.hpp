@@ -52,7 +52,6 @@ class Substation final : public Node {
   StationServices station_;
   Transport& transport_;
   MeasurementSource& measurement_source_;
-  UrgencyDetector urgency_detector_;
   std::vector<std::unique_ptr<AreaMember>> members_;
   Timestamp now_;
   /// The latest tick that was read, and the highest for which records were made.

@@ -23,12 +23,10 @@ std::optional<Verdict> find_readiness_error(const ZoneConfig& /*zone*/, const Or
   return std::nullopt;
 }
 
-std::optional<Verdict> find_tag_error(const TaggedRecord& tagged, Tick tick, NodeId source,
+std::optional<Verdict> find_tag_error(const RecordBlock& block, Tick tick, NodeId source,
                                       const StationServices& station) {
   const auto has_valid_tag = [&](TagDomain domain) {
-    return std::ranges::any_of(as_span(tagged.tags), [&](const Tag& tag) {
-      return station.authenticator.verify_tag(tag, domain, source, tick, tagged.record);
-    });
+    return station.authenticator.verify_block_tag(domain, source, tick, block);
   };
   if (has_valid_tag(TagDomain::terminal_record)) {
     const bool may_precede_step = station.clock_monitor.get_step_overlap().contains_tick(tick);

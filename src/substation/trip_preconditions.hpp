@@ -16,9 +16,9 @@ std::optional<Verdict> find_command_error(const LocalZone& zone, ConfigHash conf
 /// Checks that the substation may act on a valid command for `zone`.
 std::optional<Verdict> find_readiness_error(const ZoneConfig& zone, const OrderReceiver& order_receiver);
 
-/// Checks that one of the tags of `tagged` shows that `source` measured it at `tick`, and not before a recent step of
-/// all clocks.
-std::optional<Verdict> find_tag_error(const TaggedRecord& tagged, Tick tick, NodeId source,
+/// Checks that one of the tags of `block` shows that `source` measured its record of `tick`, and not before a recent
+/// step of all clocks.
+std::optional<Verdict> find_tag_error(const RecordBlock& block, Tick tick, NodeId source,
                                       const StationServices& station);
 
 }  // namespace wabp

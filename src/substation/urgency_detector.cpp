@@ -23,6 +23,12 @@ constexpr double kForwardCurrentRisePu = 0.04;
 constexpr double kSteepVoltageFallPu = 0.01;
 constexpr double kSteepCurrentRisePu = 0.1;
 
+/// A fault that takes a third of the voltage at a branch's far end; see journal/record-blocks.md.
+constexpr double kFarSlopeChangePu = 0.02;
+/// At a weak end, the voltage changes as much at the terminal as at the far end.
+constexpr double kMinFarToLocalRatio = 0.9;
+constexpr int kFacingTickCount = 6;
+
 }  // namespace
 
 UrgencyDetector::UrgencyDetector(const SubstationConfig& config) : voltages_(config.buses.size()) {
@@ -31,8 +37,15 @@ UrgencyDetector::UrgencyDetector(const SubstationConfig& config) : voltages_(con
       return std::ranges::count(zone.terminals, terminal.id, &ZoneTerminal::terminal) > 0 &&
              std::max(zone.settings.trip_delay, zone.alternate_settings.value_or(zone.settings).trip_delay) > 0ms;
     };
+    const BranchImpedance branch = terminal.impedance.value_or(BranchImpedance{});
+    const Phasor impedance{branch.resistance_pu, branch.reactance_pu};
+    const Phasor zero_sequence{branch.zero_sequence_resistance_pu, branch.zero_sequence_reactance_pu};
     terminals_.push_back({.is_branch = terminal.kind != TerminalKind::feeder,
-                          .has_trip_delay = std::ranges::any_of(config.zones, is_delayed_zone)});
+                          .has_trip_delay = std::ranges::any_of(config.zones, is_delayed_zone),
+                          .bus_index = static_cast<std::size_t>(
+                              std::ranges::find(config.buses, terminal.bus, &BusConfig::id) - config.buses.begin()),
+                          .impedance = impedance,
+                          .residual_impedance = (zero_sequence - impedance) / 3.0});
   }
 }
 
@@ -44,7 +57,8 @@ void UrgencyDetector::Trend::add_sample(const ThreePhase& sample) {
     fall_pu = std::max(fall_pu, -change_pu);
   }
   const ThreePhase previous_step = std::exchange(step, subtract_phasors(sample, value));
-  slope_change_pu = get_max_magnitude(subtract_phasors(step, previous_step));
+  slope_change = subtract_phasors(step, previous_step);
+  slope_change_pu = get_max_magnitude(slope_change);
   value = sample;
 }
 
@@ -74,6 +88,7 @@ Urgency UrgencyDetector::update_terminal(Terminal& terminal, const ThreePhase& s
     }
     const bool was_forward = std::exchange(terminal.direction, record.direction) == Direction::forward;
     const bool is_forward = record.direction == Direction::forward;
+    track_facing_fault(terminal);
     if (is_forward && terminal.current.rise_pu > kSteepCurrentRisePu) {
       return Urgency::critical;
     }
@@ -81,6 +96,23 @@ Urgency UrgencyDetector::update_terminal(Terminal& terminal, const ThreePhase& s
                 (is_forward && (!was_forward || terminal.current.rise_pu > kForwardCurrentRisePu));
   }
   return is_urgent ? Urgency::urgent : Urgency::none;
+}
+
+/// An incremental distance element. It compares slopes, because a record keeps its direction while an earlier fault
+/// lasts.
+void UrgencyDetector::track_facing_fault(Terminal& terminal) const {
+  const Trend& voltage = voltages_[terminal.bus_index];
+  const ThreePhase& current = terminal.current.slope_change;
+  const Phasor residual_drop = terminal.residual_impedance * (current[0] + current[1] + current[2]);
+  ThreePhase far_change = subtract_phasors(voltage.slope_change, scale_phasors(current, terminal.impedance));
+  for (Phasor& change : far_change) {
+    change -= residual_drop;
+  }
+  const bool is_inception =
+      get_max_magnitude(far_change) > std::max(kFarSlopeChangePu, kMinFarToLocalRatio * voltage.slope_change_pu) &&
+      compute_complex_power(far_change, voltage.value).real() < 0;
+  terminal.remaining_facing_tick_count =
+      is_inception ? kFacingTickCount : std::max(terminal.remaining_facing_tick_count - 1, 0);
 }
 
 bool UrgencyDetector::is_onset() const { return ticks_since_slope_change_ < kOnsetTickCount; }

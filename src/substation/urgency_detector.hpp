@@ -28,6 +28,9 @@ class UrgencyDetector {
 
   /// Takes every tick in order.
   Urgency detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records);
+  /// Returns whether a strong fault has just begun on or near the branch of SubstationConfig::terminals[`index`]. Other
+  /// terminals decide only weak or overlapping faults.
+  bool is_facing_fault(std::size_t index) const { return terminals_[index].remaining_facing_tick_count > 0; }
   /// Returns whether the latest measurement follows an abrupt change, such as a fault makes and a power swing does not.
   bool is_onset() const;
 
@@ -36,10 +39,12 @@ class UrgencyDetector {
   struct Trend {
     ThreePhase value{};
     ThreePhase step{};
+    /// The step minus the previous one.
+    ThreePhase slope_change{};
     /// The largest increase and decrease of a phase's magnitude.
     double rise_pu = 0;
     double fall_pu = 0;
-    /// The largest difference between a phase's step and its previous one.
+    /// The largest phase of `slope_change`.
     double slope_change_pu = 0;
 
     void add_sample(const ThreePhase& sample);
@@ -48,7 +53,12 @@ class UrgencyDetector {
   struct Terminal {
     bool is_branch = false;
     bool has_trip_delay = false;
+    std::size_t bus_index = 0;
+    /// The branch's voltage drop in a phase for that phase's current, and for the sum of the three.
+    Phasor impedance;
+    Phasor residual_impedance;
     Trend current;
+    int remaining_facing_tick_count = 0;
     // The state at the previous tick.
     std::uint8_t flags = 0;
     Direction direction = Direction::none;
@@ -56,6 +66,7 @@ class UrgencyDetector {
 
   Urgency update_bus(Trend& voltage, const ThreePhase& sample);
   Urgency update_terminal(Terminal& terminal, const ThreePhase& sample, const TerminalRecord& record);
+  void track_facing_fault(Terminal& terminal) const;
 
   std::vector<Terminal> terminals_;
   std::vector<Trend> voltages_;

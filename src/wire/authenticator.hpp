@@ -46,6 +46,19 @@ class TagAuthenticator {
     return verify_input_tag(tag, author, encode_input(buffer, domain, author, values...));
   }
 
+  /// `tick` is that of the block's message. The tag covers the block's own ticks, its terminal and its bytes.
+  Tag compute_block_tag(TagDomain domain, NodeId verifier, Tick tick, const RecordBlock& block) const {
+    return compute_tag(domain, verifier, block.get_last_tick(tick), block.terminal, block.tick_count, block.bytes);
+  }
+
+  /// Returns whether `block` has a valid tag of `author` for this node.
+  bool verify_block_tag(TagDomain domain, NodeId author, Tick tick, const RecordBlock& block) const {
+    return std::ranges::any_of(as_span(block.tags), [&](const VerifierTag& tag) {
+      return tag.verifier == node_ && verify_tag(tag.tag, domain, author, block.get_last_tick(tick), block.terminal,
+                                                 block.tick_count, block.bytes);
+    });
+  }
+
  private:
   using Buffer = std::array<std::uint8_t, kMaxDatagramSize>;
 

@@ -95,6 +95,13 @@ inline void initialize_optional_fields(TerminalRecord& record, const EncodedDire
   record.samples = encoded.direction == EncodedDirection::kHasSamples ? std::optional(CurrentSamples{}) : std::nullopt;
 }
 
+/// Returns whether the encoding of `record` below decodes. A record from a block may break its rules.
+inline bool is_storable(const TerminalRecord& record) {
+  return !(record.rising_current && record.breaker_digest) && record.end.number <= kMaxZoneSubstations &&
+         record.currents.exponent < kUnitSkewFactor && record.unit_skew.code < UnitSkew::kLevelsUs.size() &&
+         (!record.samples || record.samples->exponent <= CurrentSamples::kMaxExponent);
+}
+
 /// Visits TerminalRecord::currents, whose exponent also holds TerminalRecord::unit_skew.
 template <class Record, class Visitor>
 void visit_currents(Record& record, Visitor& visit_field) {

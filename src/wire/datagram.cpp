@@ -1,7 +1,5 @@
 #include "wire/datagram.hpp"
 
-#include "wire/frame_packing.hpp"
-
 namespace wabp {
 namespace {
 
@@ -38,16 +36,10 @@ MessageReader::MessageReader(ByteSpan datagram)
   if (decoder_.is_at_end()) {
     return false;
   }
-  if (has_frame_ && decoder_.starts_with(kContinuationTypeCode)) {
-    decoder_.read_value<std::uint8_t>();
-    read_continuation(decoder_, std::get<Frame>(message));
-    return decoder_.is_valid();
-  }
   // A local copy cannot alias `message`, so the read position stays in a register.
   Decoder decoder = decoder_;
   decoder.read(message);
   decoder_ = decoder;
-  has_frame_ = std::holds_alternative<Frame>(message);
   return decoder.is_valid();
 }
 

@@ -43,19 +43,16 @@ void encode_message(Encoder& encoder, const Message& message);
 /// Returns the content of a Command or a StagedDecision, and otherwise nullptr.
 const ProvenDecision* find_decision(const Message& message);
 
-/// Replaces `message.records` with as many of `records` as fit one datagram, and returns the others.
-template <class RecordMessage>
-std::span<const TaggedRecord> fill_records(RecordMessage& message, std::span<const TaggedRecord> records) {
-  message.records.clear();
-  std::size_t size = sizeof RecordMessage::kTypeCode + get_encoded_size(message);
-  for (const TaggedRecord& record : records.first(std::min(records.size(), kMaxFrameRecords))) {
-    size += get_encoded_size(record);
-    if (size > kMaxPayloadSize) {
-      break;
-    }
-    message.records.push_back(record);
+/// Appends `block` to `message.blocks`. Returns false, and changes nothing, if they would exceed one datagram.
+template <class BlockMessage>
+bool try_add_block(BlockMessage& message, const RecordBlock& block) {
+  const bool has_room =
+      message.blocks.size() < message.blocks.capacity() &&
+      sizeof BlockMessage::kTypeCode + get_encoded_size(message) + get_encoded_size(block) <= kMaxPayloadSize;
+  if (has_room) {
+    message.blocks.push_back(block);
   }
-  return records.subspan(message.records.size());
+  return has_room;
 }
 
 /// Iterates over the messages of a datagram. Does not authenticate.
@@ -63,13 +60,12 @@ class MessageReader {
  public:
   explicit MessageReader(ByteSpan datagram);
 
-  /// Returns false after the last message, and at a malformed one. Each call must get the same, unchanged `message`.
+  /// Returns false after the last message, and at a malformed one.
   bool read_message(Message& message);
   bool is_malformed() const { return !decoder_.is_valid(); }
 
  private:
   Decoder decoder_;
-  bool has_frame_ = false;
 };
 
 }  // namespace wabp

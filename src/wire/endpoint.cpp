@@ -15,7 +15,7 @@ template <class T>
 constexpr TrafficClass select_traffic_class() {
   using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, AuditCopy, AuditReceipt>;
   using RoutineMessage = std::variant<Frame, MasterHeartbeat, SubstationHeartbeat, OrderSync, OrderQuery, PathProbe>;
-  using UrgentMessage = std::variant<ForwardedEvidence, RefusalNotice, FarEndRecord>;
+  using UrgentMessage = std::variant<ForwardedEvidence, RefusalNotice>;
   return AlternativeOf<T, BulkMessage>      ? TrafficClass::bulk
          : AlternativeOf<T, RoutineMessage> ? TrafficClass::routine
          : AlternativeOf<T, UrgentMessage>  ? TrafficClass::urgent

@@ -11,12 +11,14 @@
 #include "core/node.hpp"
 #include "wire/authority_messages.hpp"
 #include "wire/epoch_knowledge.hpp"
+#include "wire/record_block.hpp"
 
 namespace wabp {
 
 // Type codes 1 to 31.
 
-inline constexpr std::size_t kMaxFrameRecords = 48;
+inline constexpr std::size_t kMaxFrameBlocks = 48;
+inline constexpr std::size_t kMaxFrameTickCount = 2 * kMaxBlockTickCount;
 inline constexpr Duration kHeartbeatInterval = 50ms;
 /// No new refusal of a substation becomes final for this long, plus a command deadline, after it has sent a heartbeat
 /// without Alarm::no_holder.
@@ -26,14 +28,13 @@ inline constexpr Duration kDryRunInterval = 100ms;
 /// A zone is unprotected once a substation with one of its breakers has passed no dry run for this time.
 inline constexpr Duration kDryRunLifetime = 400ms;
 
-/// The sender's records for one tick. Records that exceed one datagram continue in further parts.
+/// Records of some or all of the sender's terminals, within the kMaxFrameTickCount ticks that end with `tick`.
 struct Frame {
   static constexpr std::uint8_t kTypeCode = 1;
   Tick tick;
-  std::uint8_t part_index = 0;
   /// The sender's current epoch for the receiver's area.
   Epoch epoch{};
-  StaticVector<TaggedRecord, kMaxFrameRecords> records;
+  StaticVector<RecordBlock, kMaxFrameBlocks> blocks;
 };
 
 /// A decision with what its target substation needs to verify it.
@@ -44,8 +45,8 @@ struct ProvenDecision {
   /// The receive time of the last required frame plus TimingSettings::command_deadline.
   Timestamp deadline;
   Tick evidence_tick;
-  /// The required records of other substations. The target takes its own records from its history.
-  StaticVector<TaggedRecord, kMaxRemoteTerminals> remote_records;
+  /// The blocks with the required records of other substations. The target takes its own records from its history.
+  StaticVector<RecordBlock, kMaxRemoteTerminals> remote_blocks;
   /// The sender's orders. The target verifies and logs the decision, but is not commanded to trip any breaker in shadow
   /// mode, nor one whose index in Decision::breakers is a bit of `blocked_mask`.
   bool is_shadow = false;
@@ -82,11 +83,12 @@ struct Acknowledgement {
   TargetResult result;
 };
 
-/// Records behind one of the sender's decisions, for its peer. Many records take several messages.
+/// The blocks with the records of `tick` behind one of the sender's decisions, for its peer. Many blocks take several
+/// messages.
 struct ForwardedEvidence {
   static constexpr std::uint8_t kTypeCode = 5;
   Tick tick;
-  StaticVector<TaggedRecord, kMaxFrameRecords> records;
+  StaticVector<RecordBlock, kMaxFrameBlocks> blocks;
 };
 
 /// From one end of a line or transformer to another, whose persistence interlock may need it.
@@ -105,6 +107,8 @@ struct RelayRequest {
 
 /// The low 32 bits of each zone's ConfigHash.
 using ZoneHashList = StaticVector<std::uint32_t, 256>;
+
+using OpenEndList = StaticVector<TerminalId, 8>;
 
 /// Periodic, from each master to each substation.
 struct MasterHeartbeat {
@@ -125,18 +129,20 @@ struct MasterHeartbeat {
   ZoneHashList zone_hashes;
   /// How far the sender's epochs are ahead of its clock. Absent until it has trusted its clock and computed that.
   std::optional<Duration> epoch_lead;
+  /// The receiver's ends of lines that are energized only from elsewhere. They cannot tell when their records decide.
+  OpenEndList open_ends;
 };
 
-struct DatedRecord {
+struct DatedBlock {
   Tick tick;
-  TaggedRecord tagged;
+  RecordBlock block;
 };
 
 /// Stands for a command for each of the receiver's zones, and trips nothing. It follows a MasterHeartbeat in its
 /// datagram, unless it is relayed too.
 struct DryRun {
   static constexpr std::uint8_t kTypeCode = 11;
-  /// Epoch{} unless the sender is the holder. The receiver then verifies only `records`.
+  /// Epoch{} unless the sender is the holder. The receiver then verifies only `blocks`.
   Epoch epoch{};
   /// Empty once the receiver has reported `epoch`.
   EpochProof proof;
@@ -150,8 +156,8 @@ struct DryRun {
   bool is_shadow = false;
   /// Otherwise the sender would command no breaker of the receiver.
   bool knows_orders = false;
-  /// Recent records of other substations in the receiver's zones, in turn.
-  StaticVector<DatedRecord, 8> records;
+  /// Recent blocks of other substations in the receiver's zones, in turn.
+  StaticVector<DatedBlock, 8> blocks;
 };
 
 /// What a substation would answer to a command for one zone.

@@ -68,12 +68,17 @@ TEST_F(FaultyMasterTest, RejectsAnotherBreakerSet) {
 }
 
 TEST_F(FaultyMasterTest, RejectsACommandWithoutTheFarEnd) {
-  expect_rejection(Verdict::incomplete_evidence, [](Command& command) { command.content.remote_records.clear(); });
+  expect_rejection(Verdict::incomplete_evidence, [](Command& command) { command.content.remote_blocks.clear(); });
 }
 
 TEST_F(FaultyMasterTest, RejectsAnAlteredRecord) {
   expect_rejection(Verdict::forged_evidence,
-                   [](Command& command) { ++command.content.remote_records.front().record.currents.exponent; });
+                   [](Command& command) { ++command.content.remote_blocks.front().bytes.back(); });
+}
+
+TEST_F(FaultyMasterTest, RejectsABlockOfOtherTicks) {
+  expect_rejection(Verdict::forged_evidence,
+                   [](Command& command) { ++command.content.remote_blocks.front().tick_offset; });
 }
 
 TEST_F(FaultyMasterTest, RejectsAWindowThatTheRecordsDoNotGive) {

@@ -2,9 +2,22 @@
 #include <set>
 
 #include "area_harness/area_harness.hpp"
+#include "wire/frame_decoder.hpp"
 
 namespace wabp {
 namespace {
+
+/// Calls `visit(tick, record)` for each record in the frames of `datagram`.
+template <class Visitor>
+void for_each_record(ByteSpan datagram, Visitor visit) {
+  static FrameDecoder decoder;
+  Message message;
+  for (MessageReader reader(datagram); reader.read_message(message) && std::holds_alternative<Frame>(message);) {
+    EXPECT_TRUE(decoder.decode_frame(std::get<Frame>(message), [&](Tick tick, std::span<const TaggedRecord> records) {
+      std::ranges::for_each(records, [&](const TaggedRecord& tagged) { visit(tick, tagged.record); });
+    }));
+  }
+}
 
 /// Returns the holder's decision when it loses the first `loss_count` copies of each picked-up frame.
 DecisionEntry decide_with_loss(int loss_count) {
@@ -13,11 +26,7 @@ DecisionEntry decide_with_loss(int loss_count) {
   std::map<std::pair<NodeId, Timestamp>, int> copy_counts;
   harness.alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
     bool is_picked_up = false;
-    Message message;
-    for (MessageReader reader(datagram); reader.read_message(message) && std::holds_alternative<Frame>(message);) {
-      is_picked_up |= std::ranges::any_of(as_span(std::get<Frame>(message).records), &TerminalRecord::is_picked_up,
-                                          &TaggedRecord::record);
-    }
+    for_each_record(datagram, [&](Tick, const TerminalRecord& record) { is_picked_up |= record.is_picked_up(); });
     const DatagramHeader header = decode_header(datagram).value();
     if (is_picked_up && header.receiver == holder && copy_counts[{header.sender, header.sent_at}]++ < loss_count) {
       datagram.clear();
@@ -27,9 +36,9 @@ DecisionEntry decide_with_loss(int loss_count) {
   return harness.read_entries<DecisionEntry>(holder).at(0);
 }
 
-TEST(FrameUrgency, LossOfThreeCopiesOfEachFaultFrameDoesNotDelayTheDecision) {
-  EXPECT_EQ(decide_with_loss(3).evidence_at, decide_with_loss(0).evidence_at);
-  EXPECT_GT(decide_with_loss(4).evidence_at, decide_with_loss(0).evidence_at);
+TEST(FrameUrgency, LossOfOneCopyOfEachFaultFrameDoesNotDelayTheDecision) {
+  EXPECT_EQ(decide_with_loss(1).evidence_at, decide_with_loss(0).evidence_at);
+  EXPECT_GT(decide_with_loss(2).evidence_at, decide_with_loss(0).evidence_at);
 }
 
 TEST(FrameUrgency, IntermittentPickupLosesNoTickThatIdleSubstationsSend) {
@@ -37,10 +46,8 @@ TEST(FrameUrgency, IntermittentPickupLosesNoTickThatIdleSubstationsSend) {
   const NodeId substation = harness.area.substations.back();
   std::map<NodeId, std::set<Tick>> sent_ticks;
   harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
-    Message message;
-    for (MessageReader reader(datagram); reader.read_message(message) && std::holds_alternative<Frame>(message);) {
-      sent_ticks[decode_header(datagram).value().sender].insert(std::get<Frame>(message).tick);
-    }
+    const NodeId sender = decode_header(datagram).value().sender;
+    for_each_record(datagram, [&](Tick tick, const TerminalRecord&) { sent_ticks[sender].insert(tick); });
   };
   // The ripple of the phasors at 48.5 Hz.
   harness.get_host(substation).alter_measurement = [start = harness.now](Measurement& measurement) {
@@ -54,7 +61,7 @@ TEST(FrameUrgency, IntermittentPickupLosesNoTickThatIdleSubstationsSend) {
   EXPECT_TRUE(std::ranges::includes(sent_ticks[substation], idle_ticks));
 }
 
-/// Gives the substation's first bus so many idle feeders that a tick takes several datagrams.
+/// Gives the substation's first bus so many idle feeders that a period takes several datagrams.
 void add_idle_feeders(AreaHarness::Host& host) {
   SubstationConfig& config = host.substation_config;
   ZoneConfig& zone = *std::ranges::find(config.zones, ZoneKind::bus, &ZoneConfig::kind);
@@ -72,28 +79,31 @@ void add_idle_feeders(AreaHarness::Host& host) {
   };
 }
 
-TEST(FrameUrgency, EveryPartOfACriticalTickIsRepeated) {
+TEST(FrameUrgency, StreamSendsEveryTickOfEveryTerminalAndRepeatsOnlyLineEnds) {
   AreaHarness harness("[[event]]\nat_ms = 900\naction = 'fault'\ntype = 'abc'\nresistance_ohm = 0\n");
   for (const NodeId substation : harness.area.substations) {
     harness.kill_node(substation);
     add_idle_feeders(harness.get_host(substation));
     harness.start_node(substation);
   }
-  std::map<std::pair<NodeId, Tick>, std::map<int, int>> copy_counts;
+  std::map<std::pair<NodeId, TerminalId>, std::map<Tick, int>> copy_counts;
   harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
-    const DatagramHeader header = decode_header(datagram).value();
-    Message message;
-    for (MessageReader reader(datagram); header.receiver == harness.area.masters[0] && reader.read_message(message);) {
-      if (const auto* frame = std::get_if<Frame>(&message)) {
-        ++copy_counts[{header.sender, frame->tick}][frame->part_index];
-      }
+    if (const DatagramHeader header = decode_header(datagram).value(); header.receiver == harness.area.masters[0]) {
+      for_each_record(datagram, [&](Tick tick, const TerminalRecord& record) {
+        ++copy_counts[{header.sender, record.terminal}][tick];
+      });
     }
   };
-  harness.run_for(950ms);
-  const auto is_repeated = [](const auto& part) { return part.second == 4; };
-  EXPECT_TRUE(std::ranges::any_of(copy_counts, [&](const auto& frame) {
-    return frame.second.size() > 1 && std::ranges::all_of(frame.second, is_repeated);
-  }));
+  const Tick start = to_tick(harness.now);
+  harness.run_for(1100ms);
+  std::size_t repeated_count = 0;
+  for (const auto& [source, counts] : copy_counts) {
+    EXPECT_EQ(std::distance(counts.lower_bound(start + 1000ms), counts.lower_bound(start + 1050ms)), 50);
+    const bool is_repeated = std::ranges::any_of(counts, [](const auto& entry) { return entry.second == 2; });
+    EXPECT_FALSE(is_repeated && source.second >= TerminalId{10'000});
+    repeated_count += is_repeated ? 1 : 0;
+  }
+  EXPECT_GE(repeated_count, 2);
 }
 
 /// Returns the urgency of each tick while the voltages of a substation with one bus move by `step` for a cycle.

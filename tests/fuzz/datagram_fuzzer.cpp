@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "wire/datagram.hpp"
+#include "wire/frame_decoder.hpp"
 
 /// Decodes arbitrary bytes as a datagram, and checks that a message has exactly one encoding.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -10,6 +11,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   wabp::decode_header(input);
   wabp::Message message;
   for (wabp::MessageReader reader(input); reader.read_message(message);) {
+    static wabp::FrameDecoder frame_decoder;
+    if (const auto* frame = std::get_if<wabp::Frame>(&message)) {
+      frame_decoder.decode_frame(*frame, [](auto...) {});
+    }
   }
   wabp::Decoder decoder(input);
   decoder.read(message);

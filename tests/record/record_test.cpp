@@ -106,7 +106,7 @@ TEST(TrafficRecorder, ReportsProtectionAcrossShardsOnlyWithStandbyAndGoodFrames)
   masters.send_message(kPrimary, kWest, Bid{}, kStart);
   EXPECT_TRUE(is_protected(area, get_activity(), kStart));
   EXPECT_FALSE(is_protected(area, get_activity(), kStart + 1s));
-  frame.records.push_back({.record = {.flags = to_underlying(TerminalFlag::bad_quality)}});
+  frame.blocks.push_back(encode_block(TerminalRecord{.flags = to_underlying(TerminalFlag::bad_quality)}));
   substations.send_message(kEast, kPrimary, frame, kStart);
   EXPECT_FALSE(is_protected(area, get_activity(), kStart));
 }

@@ -8,15 +8,19 @@
 namespace wabp {
 namespace {
 
-std::vector<std::uint8_t> encode_message(const Message& message) {
-  std::vector<std::uint8_t> bytes(get_encoded_size(message));
-  Encoder(bytes).write(message);
+template <class T>
+std::vector<std::uint8_t> encode_value(const T& value) {
+  std::vector<std::uint8_t> bytes(get_encoded_size(value));
+  Encoder(bytes).write(value);
   return bytes;
 }
 
+std::vector<std::uint8_t> encode_message(const Message& message) { return encode_value(message); }
+
+template <class T = Message>
 bool is_decodable(ByteSpan bytes) {
   Decoder decoder(bytes);
-  decoder.read_value<Message>();
+  decoder.read_value<T>();
   return decoder.is_valid() && decoder.is_at_end();
 }
 
@@ -104,60 +108,60 @@ TEST(CodecTest, RestoresTheCoreEvidenceOfARecord) {
   for (const std::optional<CoreEvidence>& cores :
        std::vector<std::optional<CoreEvidence>>{std::nullopt, CoreEvidence{}, agreeing, disagreeing, on_faulted_bus}) {
     const TerminalRecord record{.terminal = TerminalId{5}, .direction = Direction::unpolarized, .cores = cores};
-    Frame frame;
-    frame.records.push_back({record});
-    const auto bytes = encode_message(frame);
-    ASSERT_TRUE(is_decodable(bytes));
-    EXPECT_EQ(std::get<Frame>(Decoder(bytes).read_value<Message>()).records.at(0).record, record);
+    Evidence evidence;
+    evidence.records.push_back({record});
+    const auto bytes = encode_value(evidence);
+    ASSERT_TRUE(is_decodable<Evidence>(bytes));
+    EXPECT_EQ(Decoder(bytes).read_value<Evidence>().records.at(0).record, record);
   }
 }
 
 TEST(CodecTest, RestoresABreakerDigestUnlessTheRecordHasARisingCurrentToo) {
-  Frame frame;
-  frame.records.push_back({{.direction = Direction::unpolarized, .breaker_digest = BreakerDigest{1, 2, 3}}});
-  EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
-  frame.records[0].record.rising_current.emplace();
-  EXPECT_FALSE(is_decodable(encode_message(frame)));
+  Evidence evidence;
+  evidence.records.push_back({{.direction = Direction::unpolarized, .breaker_digest = BreakerDigest{1, 2, 3}}});
+  EXPECT_EQ(Decoder(encode_value(evidence)).read_value<Evidence>().records, evidence.records);
+  evidence.records[0].record.rising_current.emplace();
+  EXPECT_FALSE(is_decodable<Evidence>(encode_value(evidence)));
 }
 
 TEST(CodecTest, RestoresTheFieldsThatTheCheckpointCountAnnounces) {
-  Frame frame;
-  frame.records.push_back(
+  Evidence evidence;
+  evidence.records.push_back(
       {{.checkpoints = {{.change_offset_ms = 32}}, .line_voltages = LineVoltages{{1, -2, 3, -4, 5, -127}}}});
-  frame.records.push_back({{.has_bus_mismatch = true}});
-  frame.records.push_back({{.checkpoints = {{.change_offset_ms = 1}}, .end = {4, true, false, true}}});
-  frame.records.push_back({{.end = {.omits_far_breakers = true, .is_unproven = true}}});
-  frame.records.push_back({{.end = {.is_coupled = true}}});
-  frame.records.push_back({{.checkpoints = {{.change_offset_ms = 2}}, .omitted_breakers = {0x80000005}}});
-  frame.records.emplace_back();
-  EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
+  evidence.records.push_back({{.has_bus_mismatch = true}});
+  evidence.records.push_back({{.checkpoints = {{.change_offset_ms = 1}}, .end = {4, true, false, true}}});
+  evidence.records.push_back({{.end = {.omits_far_breakers = true, .is_unproven = true}}});
+  evidence.records.push_back({{.end = {.is_coupled = true}}});
+  evidence.records.push_back({{.checkpoints = {{.change_offset_ms = 2}}, .omitted_breakers = {0x80000005}}});
+  evidence.records.emplace_back();
+  EXPECT_EQ(Decoder(encode_value(evidence)).read_value<Evidence>().records, evidence.records);
 }
 
 TEST(CodecTest, RestoresTheUnitSkewBesideTheExponent) {
-  Frame frame;
-  frame.records.push_back({{.currents = {.exponent = 9}, .unit_skew = UnitSkew::encode(11ms)}});
-  EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
+  Evidence evidence;
+  evidence.records.push_back({{.currents = {.exponent = 9}, .unit_skew = UnitSkew::encode(11ms)}});
+  EXPECT_EQ(Decoder(encode_value(evidence)).read_value<Evidence>().records, evidence.records);
 }
 
 TEST(CodecTest, RestoresTheMonitorStateBesideTheDirection) {
-  Frame frame;
+  Evidence evidence;
   for (const MonitorState state : {MonitorState{.has_failure_timer = true}, MonitorState{.is_starting = true}}) {
-    frame.records.push_back({{.direction = Direction::unpolarized, .monitor_state = state}});
+    evidence.records.push_back({{.direction = Direction::unpolarized, .monitor_state = state}});
   }
-  EXPECT_EQ(std::get<Frame>(Decoder(encode_message(frame)).read_value<Message>()).records, frame.records);
+  EXPECT_EQ(Decoder(encode_value(evidence)).read_value<Evidence>().records, evidence.records);
 }
 
 TEST(CodecTest, RestoresTheSamplesAndTheDirectionThatTheyDisplace) {
-  Frame frame;
+  Evidence evidence;
   for (const Direction direction : {Direction::forward, Direction::reverse, Direction::unpolarized}) {
-    frame.records.push_back(
+    evidence.records.push_back(
         {{.direction = direction, .samples = CurrentSamples{15, {{{1, -2, 3}, {4, 5, 6}, {7, 8, 9}}}, {-127, 5, 6}}}});
   }
-  auto bytes = encode_message(frame);
-  EXPECT_EQ(std::get<Frame>(Decoder(bytes).read_value<Message>()).records, frame.records);
+  auto bytes = encode_value(evidence);
+  EXPECT_EQ(Decoder(bytes).read_value<Evidence>().records, evidence.records);
   // The first byte of the last record's samples precedes 12 values and the count of its tags.
   bytes.at(bytes.size() - 14) |= to_underlying(EncodedDirection::kHasSamples);
-  EXPECT_FALSE(is_decodable(bytes));
+  EXPECT_FALSE(is_decodable<Evidence>(bytes));
 }
 
 TEST(CodecTest, StoresAnInterlockWaitOnlyIfThereWasOne) {
@@ -177,36 +181,44 @@ TEST(CodecTest, LargestCommandFitsARelayRequest) {
   // Only a branch has records of three other substations, and only a breaker-failure stage has both a remote record and
   // more breakers than a branch.
   auto branch = make_largest<Command>();
-  for (TaggedRecord& tagged : branch.content.remote_records) {
-    tagged.record.currents.overcurrent_phases = kHasVoltagesBit;
-    for (Checkpoint& checkpoint : tagged.record.checkpoints) {
-      checkpoint.voltage_angle = VoltageAngle::encode(0, 6, true);
-    }
+  for (RecordBlock& block : branch.content.remote_blocks) {
+    block.tags.resize(1);
   }
   Command breaker_failure = branch;
   branch.content.decision.breakers.resize(kMaxBranchTerminals);
-  breaker_failure.content.remote_records.resize(1);
+  breaker_failure.content.remote_blocks.resize(1);
   Command large_branch = branch;
-  branch.content.remote_records.resize(kMaxRemoteTerminals - 1);
-  for (TaggedRecord& tagged : large_branch.content.remote_records) {
-    tagged.record.checkpoints.resize(get_checkpoint_count({.trip_delay = kMaxTripDelayOfLargeZone}));
+  branch.content.remote_blocks.resize(kMaxRemoteTerminals - 1);
+  for (RecordBlock& block : large_branch.content.remote_blocks) {
+    block.bytes.resize(kMaxLargeZoneBlockSize);
   }
   for (const Command& command : {branch, large_branch, breaker_failure}) {
     EXPECT_LE(kHeaderSize + encode_message(command).size() + kMacSize, request.datagram.size());
   }
 }
 
-TEST(CodecTest, SplitsManyRecordsIntoFramesThatFit) {
-  const std::vector<TaggedRecord> records(100, make_largest<TaggedRecord>());
-  std::size_t record_count = 0;
-  for (std::span<const TaggedRecord> remaining = records; !remaining.empty();) {
-    Frame frame;
-    remaining = fill_records(frame, remaining);
-    ASSERT_FALSE(frame.records.empty());
-    EXPECT_LE(encode_message(frame).size(), kMaxPayloadSize);
-    record_count += frame.records.size();
+TEST(CodecTest, LargestRecordFitsABlock) {
+  auto record = make_largest<TerminalRecord>();
+  record.currents.overcurrent_phases = kHasVoltagesBit;
+  for (Checkpoint& checkpoint : record.checkpoints) {
+    checkpoint.voltage_angle = VoltageAngle::encode(0, 6, true);
   }
-  EXPECT_EQ(record_count, records.size());
+  // A block has a marker byte in place of the terminal.
+  const auto get_block_size = [&] { return 1 + get_encoded_size(record) - sizeof(TerminalId); };
+  EXPECT_LE(get_block_size(), kMaxBlockSize);
+  record.checkpoints.resize(get_checkpoint_count({.trip_delay = kMaxTripDelayOfLargeZone}));
+  EXPECT_LE(get_block_size(), kMaxLargeZoneBlockSize);
+}
+
+TEST(CodecTest, AddsBlocksToAFrameWhileTheyFit) {
+  for (const RecordBlock& block : {make_largest<RecordBlock>(), RecordBlock{}}) {
+    Frame frame;
+    while (try_add_block(frame, block)) {
+    }
+    EXPECT_LE(encode_message(frame).size(), kMaxPayloadSize);
+    EXPECT_TRUE(frame.blocks.size() == kMaxFrameBlocks ||
+                encode_message(frame).size() + get_encoded_size(block) > kMaxPayloadSize);
+  }
 }
 
 TEST(TagTest, BindsDomainAuthorAndValues) {

@@ -204,7 +204,7 @@ TEST_F(EndpointTest, BackwardClockStepDoesNotTriggerTheRateLimit) {
 
 TEST_F(EndpointTest, CountsAMessageThatExceedsADatagram) {
   Frame frame;
-  frame.records.resize(kMaxFrameRecords, {.tags = {Tag{}}});
+  frame.blocks.resize(kMaxFrameBlocks, {.tags = {VerifierTag{}, VerifierTag{}}});
   sender.send_message(kReceiver, frame, kNow);
   EXPECT_TRUE(transport.datagrams.empty());
   EXPECT_EQ(sender.get_counters().unsendable_messages, 1);
