@@ -38,7 +38,7 @@ def get_latencies(reports: list[Report]) -> dict[tuple[int, float, str], float]:
 
 
 def format_traffic(reports: list[Report]) -> str:
-    if "masters" not in reports[0]:
+    if "received_mbit_per_second" not in reports[0].get("masters", [{}])[0]:
         return "traffic not reported"
     datagram_rate, mbit_rate = (np.mean([max(master[key] for master in report["masters"]) for report in reports])
                                 for key in ("received_datagrams_per_second", "received_mbit_per_second"))
@@ -53,7 +53,7 @@ def format_row(reports: list[Report], reference_reports: list[Report]) -> str:
     median, p99 = np.percentile(list(latencies.values()) or [0], [50, 99])
     return (f"{format_traffic(reports)}; {on_time} on time, {late} late, {refused} refused; "
             f"{median:.2f} / {p99:.2f} ms; delayed {delays.mean():+.2f} ms, {(delays > 1).sum()} by over 1 ms; "
-            f"{handovers} handovers, {sum(report['excused_refusal_count'] for report in reports)} excused refusals, "
+            f"{handovers} handovers, {sum(report.get('excused_refusal_count', 0) for report in reports)} excused refusals, "
             f"{sum(len(report['violations']) for report in reports)} violations")
 
 

@@ -9,9 +9,10 @@ from pathlib import Path
 from typing import Any, Callable, Iterator
 
 from .formats import MILLISECOND, Decoder, decode_datagram, decode_messages
+from .record_blocks import decode_block
 
 NANOSECOND_PCAP_MAGIC = b"\x4d\x3c\xb2\xa1"
-MAX_PACKED_FRAMES = 16
+MAX_FRAME_TICK_COUNT = 32
 DECISION_SCHEMAS = ("Command", "StagedDecision")
 IP_ADDRESS_SIZE = 4
 
@@ -55,7 +56,7 @@ class Capture:
         self.record_deliveries: dict[tuple[int, int, int, bytes], int] = {}
         # First send time of a frame by substation, master and reported epoch.
         self.epoch_reports: dict[tuple[int, int, int], int] = {}
-        # By substation: the tick of the first frame in each datagram that it sent.
+        # By substation: the last tick of each frame that it sent.
         self.frame_ticks: dict[int, set[int]] = defaultdict(set)
         self.evidence_ticks = evidence_ticks
         sorted_ticks = sorted(evidence_ticks)
@@ -82,10 +83,9 @@ class Capture:
                 if source is not None:
                     self.epoch_reports.setdefault((sender, receiver, frame.epoch), captured_at)
                     self.frame_ticks[sender].add(frame.tick)
-                # The ticks of packed frames can have gaps, and can follow `sent_at` after a clock step.
-                last_tick = max(sent_at, frame.tick + MAX_PACKED_FRAMES * MILLISECOND)
-                if source is not None or (bisect_left(sorted_ticks, frame.tick)
-                                          == bisect_right(sorted_ticks, last_tick)):
+                first_tick = frame.tick - (MAX_FRAME_TICK_COUNT - 1) * MILLISECOND
+                if source is not None or (bisect_left(sorted_ticks, first_tick)
+                                          == bisect_right(sorted_ticks, frame.tick)):
                     continue
             for message in decode_messages(body):
                 message.sender, message.receiver, message.sent_at = sender, receiver, sent_at
@@ -110,11 +110,18 @@ class Capture:
         if message.schema in ("Command", "Acknowledgement", "Bid", "Grant", "PeerGrant"):
             self.sent[message.schema].append(message)
 
+    def add_delivered_block(self, frame: Any, block: Any) -> None:
+        ticks = [frame.tick + (block.tick_offset - age) * MILLISECOND for age in reversed(range(block.tick_count))]
+        if self.evidence_ticks.isdisjoint(ticks):
+            return
+        for tick, record in zip(ticks, decode_block(block.terminal, block.tick_count, block.data)):
+            if tick in self.evidence_ticks:
+                self.record_deliveries.setdefault((frame.sender, frame.receiver, tick, record), frame.captured_at)
+
     def add_delivered_message(self, message: Any) -> None:
-        if message.schema == "Frame" and message.tick in self.evidence_ticks:
-            for tagged in message.records:
-                key = (message.sender, message.receiver, message.tick, tagged.record)
-                self.record_deliveries.setdefault(key, message.captured_at)
+        if message.schema == "Frame":
+            for block in message.blocks:
+                self.add_delivered_block(message, block)
         elif message.schema == "Grant":
             self.delivered_grants[message.receiver, message.epoch].append(message)
         elif message.schema in (*DECISION_SCHEMAS, "PeerGrant"):

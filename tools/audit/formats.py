@@ -13,25 +13,26 @@ from typing import Any, NamedTuple
 MILLISECOND = 1_000_000
 SCHEMAS = {
     "Tagged": "record:record _:*Q",
+    "Block": "terminal:I tick_offset:b tick_count:B data:*B _:*10s",
     "CoreEvidence": "_:5s _:?18s _:?18s",
     "Window": "zone:I stage:B start:tick",
-    "Proven": "window:Window breakers:*I epoch:Q _:Q deadline:q tick:tick records:*Tagged is_shadow:B "
+    "Proven": "window:Window breakers:*I epoch:Q _:Q deadline:q tick:tick blocks:*Block is_shadow:B "
               "blocked_mask:?9s",
     "Result": "substation:H verdict:B epoch:Q time:q",
     "Witnesses": "_:Q members:*H previous_members:*H",
-    "FrameHeader": "_:B tick:tick _:B epoch:Q",
-    "Frame": "tick:tick _:B epoch:Q records:*Tagged",
+    "FrameHeader": "_:B tick:tick epoch:Q",
+    "Frame": "tick:tick epoch:Q blocks:*Block",
     "Command": "content:Proven _:*26s",
     "StagedDecision": "content:Proven",
     "Acknowledgement": "window:Window result:Result",
-    "ForwardedEvidence": "tick:tick records:*Tagged",
+    "ForwardedEvidence": "tick:tick blocks:*Block",
     "FarEndRecord": "_:tick _:record",
     "RelayRequest": "_:+B",
-    "MasterHeartbeat": "_:20s _:?q _:Q _:+I _:?q",
+    "MasterHeartbeat": "_:20s _:?q _:Q _:+I _:?q _:*I",
     "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I _:16s",
     "DryRunResult": "_:18s _:*6s",
-    "DatedRecord": "_:tick _:Tagged",
-    "DryRun": "_:Q _:*26s _:Q _:*I _:q _:?q _:?q _:2s _:*DatedRecord",
+    "DatedBlock": "_:tick _:Block",
+    "DryRun": "_:Q _:*26s _:Q _:*I _:q _:?q _:?q _:2s _:*DatedBlock",
     "PathProbe": "_:1161s",
     "RefusalNotice": "_:384s _:*Window _:I _:192s",
     "CompactWitnesses": "_:varint members:*varint previous_members:*varint",
@@ -106,7 +107,6 @@ HEADER = struct.Struct("<xBHH8xq")
 MAC_SIZE = 16
 # A pcap filter for commands, staged decisions, peer grants and the bids that claim authority. Each starts its datagram.
 AUTHORITY_FILTER = "udp[8] = 0xb7 and (udp[30] = 2 or udp[30] = 3 or udp[30] = 39 or (udp[30] = 32 and udp[31]&1 = 1))"
-CONTINUATION_TYPE = 9
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
                               "OrderEntry", "TripTestEntry", "TraceEntry", "RejectedOrderEntry"], 1))
@@ -122,7 +122,9 @@ SAMPLES_SIZE = 13
 DURATION_MARKER = 0xFF
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
-CHECKPOINT_COUNT_BITS = 0x3F
+CHECKPOINT_COUNT_BITS = 0x0F
+# The bit of the checkpoints' count that announces the end state and the omitted breakers, and their sizes.
+ANNOUNCED_FIELD_SIZES = [(0x20, 1), (0x10, 4)]
 HAS_LINE_VOLTAGES_BIT = 0x80
 LINE_VOLTAGES_SIZE = 6
 VOLTAGE_ANGLE_SIZE = 2
@@ -184,6 +186,7 @@ class Decoder:
         start = self.offset
         step_size = 0
         count_byte = self.read_value("B")
+        self.read_bytes(sum(size for bit, size in ANNOUNCED_FIELD_SIZES if count_byte & bit))
         for _ in range(count_byte & CHECKPOINT_COUNT_BITS):
             if self.read_bytes(CHECKPOINT_SIZE)[0] & HAS_VOLTAGE_ANGLE_BIT:
                 self.read_bytes(VOLTAGE_ANGLE_SIZE)
@@ -250,17 +253,6 @@ class Decoder:
         return self.read_bytes(self.read_value("I")).decode()
 
 
-def read_continuation(decoder: Decoder, previous: Any) -> Any:
-    """Returns the frame of the tick after `previous`, which has the same terminals and checkpoints."""
-    records = []
-    for tagged in previous.records:
-        checkpoints, step_size = Decoder(tagged.record[RECORD_PREFIX_SIZE:]).read_checkpoints()
-        prefix = tagged.record[:TERMINAL_ID_SIZE] + decoder.read_bytes(RECORD_PREFIX_SIZE - TERMINAL_ID_SIZE)
-        record = prefix + checkpoints + decoder.read_record_suffix(prefix, step_size)
-        records.append(SimpleNamespace(record=record, tags=decoder.read_value("*Q")))
-    return SimpleNamespace(schema="Frame", tick=previous.tick + MILLISECOND, epoch=previous.epoch, records=records)
-
-
 def decode_datagram(payload: bytes) -> Datagram | None:
     """Decodes only the header. Returns None for a UDP payload of another protocol."""
     if not payload.startswith(MAGIC):
@@ -281,8 +273,7 @@ def decode_messages(payload: bytes) -> list[Any]:
     messages: list[Any] = []
     while decoder.has_data() and (type_code := decoder.read_value("B")) < FIRST_REPLICATION_TYPE:
         decoder.reference_epoch = decoder.reference_time = 0
-        messages.append(read_continuation(decoder, messages[-1]) if type_code == CONTINUATION_TYPE
-                        else decoder.read_value(MESSAGE_TYPES[type_code]))
+        messages.append(decoder.read_value(MESSAGE_TYPES[type_code]))
     return messages
 
 
