@@ -29,7 +29,8 @@ def simulate_scenario(program: Path, scenario: Path, seed: int, cache_directory:
             if not (run_directory / "report.json").exists():
                 raise RuntimeError(f"{program} wrote no report for {scenario}, seed {seed}: {process.stderr}")
             path.write_bytes((run_directory / "report.json").read_bytes())
-    return json.loads(path.read_text())
+    report: Report = json.loads(path.read_text())
+    return report
 
 
 def get_latencies(reports: list[Report]) -> dict[tuple[int, float, str], float]:
@@ -50,10 +51,11 @@ def format_row(reports: list[Report], reference_reports: list[Report]) -> str:
                                          for key in ("on_time", "late", "refused", "handover_count"))
     latencies, reference = get_latencies(reports), get_latencies(reference_reports)
     delays = np.array([latency - reference[key] for key, latency in latencies.items() if key in reference] or [0])
+    excused_count = sum(report.get("excused_refusal_count", 0) for report in reports)
     median, p99 = np.percentile(list(latencies.values()) or [0], [50, 99])
     return (f"{format_traffic(reports)}; {on_time} on time, {late} late, {refused} refused; "
             f"{median:.2f} / {p99:.2f} ms; delayed {delays.mean():+.2f} ms, {(delays > 1).sum()} by over 1 ms; "
-            f"{handovers} handovers, {sum(report.get('excused_refusal_count', 0) for report in reports)} excused refusals, "
+            f"{handovers} handovers, {excused_count} excused refusals, "
             f"{sum(len(report['violations']) for report in reports)} violations")
 
 

@@ -14,6 +14,8 @@ namespace wabp {
 
 inline constexpr std::size_t kMaxColumnLength = 16;
 
+// NOLINTBEGIN(bugprone-branch-clone): false positives on the discarded branches of `if constexpr`
+
 /// The successive values of one field. `T` is const for a writer.
 template <class T>
 using Column = StaticVector<T*, kMaxColumnLength>;
@@ -313,5 +315,7 @@ class ColumnCoder {
 
   Stream& stream_;
 };
+
+// NOLINTEND(bugprone-branch-clone)
 
 }  // namespace wabp

@@ -61,6 +61,32 @@ TEST(FrameUrgency, IntermittentPickupLosesNoTickThatIdleSubstationsSend) {
   EXPECT_TRUE(std::ranges::includes(sent_ticks[substation], idle_ticks));
 }
 
+TEST(FrameUrgency, OpenEndOfAnEnergizedLineSendsEachTickAtOnce) {
+  AreaHarness harness(
+      "[[event]]\nat_ms = 100\naction = 'open_end'\ntarget = 'terminal:stub'\nduration_ms = 900\n"
+      "[[event]]\nat_ms = 400\naction = 'fault'\nelement = 'transformer'\n"
+      "[[event]]\nat_ms = 900\naction = 'fault'\nname = 'stub'\n");
+  harness.run_for(560ms);
+  std::set<TerminalId> open_ends;
+  std::map<TerminalId, Duration> max_ages;
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    const Timestamp sent_at = decode_header(datagram).value().sent_at;
+    for_each_record(datagram, [&](Tick tick, const TerminalRecord& record) {
+      max_ages[record.terminal] = std::max(max_ages[record.terminal], sent_at - tick);
+    });
+    Message message;
+    if (MessageReader(datagram).read_message(message) && std::holds_alternative<MasterHeartbeat>(message)) {
+      const OpenEndList& ends = std::get<MasterHeartbeat>(message).open_ends;
+      open_ends.insert(ends.begin(), ends.end());
+    }
+  };
+  harness.run_for(55ms);
+  ASSERT_EQ(open_ends.size(), 1);
+  for (const auto& [terminal, max_age] : max_ages) {
+    EXPECT_EQ(max_age < 2ms, open_ends.contains(terminal)) << "terminal " << to_underlying(terminal);
+  }
+}
+
 /// Gives the substation's first bus so many idle feeders that a period takes several datagrams.
 void add_idle_feeders(AreaHarness::Host& host) {
   SubstationConfig& config = host.substation_config;
@@ -121,6 +147,36 @@ std::vector<Urgency> detect_ramp_urgencies(Phasor step) {
     urgencies.push_back(detector.detect_urgency(measurement, {}));
   }
   return urgencies;
+}
+
+/// Returns for how many ticks a line end of reactance 0.1 pu faces a fault that moves its voltage and current by a step
+/// in each tick.
+int count_facing_ticks(double voltage_step_pu, double reactive_current_step_pu) {
+  SubstationConfig config;
+  config.buses.resize(1);
+  config.terminals.push_back({.kind = TerminalKind::line});
+  config.terminals[0].impedance = {.reactance_pu = 0.1, .zero_sequence_reactance_pu = 0.1};
+  UrgencyDetector detector(config);
+  Measurement measurement{.buses = {{.voltage = {1.0, 1.0, 1.0}}}};
+  measurement.terminals.resize(1);
+  int count = 0;
+  for (int index = -10; index < 17; ++index) {
+    if (index >= 0) {
+      measurement.buses[0].voltage[0] += voltage_step_pu;
+      measurement.terminals[0].current[0] += Phasor{0, -reactive_current_step_pu};
+    }
+    detector.detect_urgency(measurement, std::array{TerminalRecord{}});
+    count += index >= 0 && detector.is_facing_fault(0) ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(FrameUrgency, OnlyAStrongOrWeakEndOfTheFaultedLineFacesTheFault) {
+  EXPECT_EQ(count_facing_ticks(-0.005, 0.5), 6);
+  EXPECT_EQ(count_facing_ticks(-0.05, 0), 6);
+  // The fault is far beyond the line, or behind the terminal.
+  EXPECT_EQ(count_facing_ticks(-0.005, 0.1), 0);
+  EXPECT_EQ(count_facing_ticks(-0.05, -0.2), 0);
 }
 
 TEST(FrameUrgency, DistantBoltedFaultIsUrgentOnlyAtItsOnset) {

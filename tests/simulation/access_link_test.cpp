@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -40,6 +42,33 @@ TEST(AccessLinks, ReportCountsWhatEachMasterReceivedAndItsQueueDropped) {
   EXPECT_LT(received.peak_bytes_per_second, offered.bytes_per_second);
   EXPECT_GT(received.inbound_queue_drop_count, 0);
   EXPECT_THAT(limited.record.traffic.path_disruptions, testing::Not(testing::IsEmpty()));
+}
+
+/// Simulates 20 faults in `duration_ms`, and expects that each is on time.
+void expect_timely_storm(int seed, int duration_ms, std::string_view link_settings) {
+  constexpr std::string_view kScenario = R"(
+    seed = {}
+    duration_ms = {}
+    grid = {{substations = 60, areas = 1}}
+    network = {{delay_ms = [2, 9], jitter_ms = 0.2, loss_percent = 0.1, loss_burst_length = 2, {}}}
+    event = [{{at_ms = 100, action = "storm", count = 20, duration_ms = {}}}])";
+  const Scenario scenario =
+      parse_scenario(fmt::format(kScenario, seed, 100 + duration_ms, link_settings, duration_ms), "access.toml");
+  SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
+  run.report = check_run(run.record);
+  EXPECT_THAT(run.report.violations, testing::IsEmpty()) << "seed " << seed;
+  EXPECT_THAT(run.report.invalid_reasons, testing::IsEmpty()) << "seed " << seed;
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 20) << "seed " << seed;
+}
+
+TEST(AccessLinks, DenseStormIsOnTimeOnPathsOf10MbitPerSecond) {
+  for (int seed = 101; seed <= 108; ++seed) {
+    expect_timely_storm(seed, 200, "bandwidth_mbit_s = 10");
+  }
+}
+
+TEST(AccessLinks, StormIsOnTimeOnAccessLinksOf10And155MbitPerSecond) {
+  expect_timely_storm(1, 1000, "substation_access_mbit_s = 10, master_access_mbit_s = 155");
 }
 
 }  // namespace

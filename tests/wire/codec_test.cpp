@@ -9,13 +9,13 @@ namespace wabp {
 namespace {
 
 template <class T>
-std::vector<std::uint8_t> encode_value(const T& value) {
+std::vector<std::uint8_t> encode_bytes(const T& value) {
   std::vector<std::uint8_t> bytes(get_encoded_size(value));
   Encoder(bytes).write(value);
   return bytes;
 }
 
-std::vector<std::uint8_t> encode_message(const Message& message) { return encode_value(message); }
+std::vector<std::uint8_t> encode_message(const Message& message) { return encode_bytes(message); }
 
 template <class T = Message>
 bool is_decodable(ByteSpan bytes) {
@@ -110,7 +110,7 @@ TEST(CodecTest, RestoresTheCoreEvidenceOfARecord) {
     const TerminalRecord record{.terminal = TerminalId{5}, .direction = Direction::unpolarized, .cores = cores};
     Evidence evidence;
     evidence.records.push_back({record});
-    const auto bytes = encode_value(evidence);
+    const auto bytes = encode_bytes(evidence);
     ASSERT_TRUE(is_decodable<Evidence>(bytes));
     EXPECT_EQ(Decoder(bytes).read_value<Evidence>().records.at(0).record, record);
   }
@@ -119,9 +119,9 @@ TEST(CodecTest, RestoresTheCoreEvidenceOfARecord) {
 TEST(CodecTest, RestoresABreakerDigestUnlessTheRecordHasARisingCurrentToo) {
   Evidence evidence;
   evidence.records.push_back({{.direction = Direction::unpolarized, .breaker_digest = BreakerDigest{1, 2, 3}}});
-  EXPECT_EQ(Decoder(encode_value(evidence)).read_value<Evidence>().records, evidence.records);
+  EXPECT_EQ(Decoder(encode_bytes(evidence)).read_value<Evidence>().records, evidence.records);
   evidence.records[0].record.rising_current.emplace();
-  EXPECT_FALSE(is_decodable<Evidence>(encode_value(evidence)));
+  EXPECT_FALSE(is_decodable<Evidence>(encode_bytes(evidence)));
 }
 
 TEST(CodecTest, RestoresTheFieldsThatTheCheckpointCountAnnounces) {
@@ -134,13 +134,13 @@ TEST(CodecTest, RestoresTheFieldsThatTheCheckpointCountAnnounces) {
   evidence.records.push_back({{.end = {.is_coupled = true}}});
   evidence.records.push_back({{.checkpoints = {{.change_offset_ms = 2}}, .omitted_breakers = {0x80000005}}});
   evidence.records.emplace_back();
-  EXPECT_EQ(Decoder(encode_value(evidence)).read_value<Evidence>().records, evidence.records);
+  EXPECT_EQ(Decoder(encode_bytes(evidence)).read_value<Evidence>().records, evidence.records);
 }
 
 TEST(CodecTest, RestoresTheUnitSkewBesideTheExponent) {
   Evidence evidence;
   evidence.records.push_back({{.currents = {.exponent = 9}, .unit_skew = UnitSkew::encode(11ms)}});
-  EXPECT_EQ(Decoder(encode_value(evidence)).read_value<Evidence>().records, evidence.records);
+  EXPECT_EQ(Decoder(encode_bytes(evidence)).read_value<Evidence>().records, evidence.records);
 }
 
 TEST(CodecTest, RestoresTheMonitorStateBesideTheDirection) {
@@ -148,7 +148,7 @@ TEST(CodecTest, RestoresTheMonitorStateBesideTheDirection) {
   for (const MonitorState state : {MonitorState{.has_failure_timer = true}, MonitorState{.is_starting = true}}) {
     evidence.records.push_back({{.direction = Direction::unpolarized, .monitor_state = state}});
   }
-  EXPECT_EQ(Decoder(encode_value(evidence)).read_value<Evidence>().records, evidence.records);
+  EXPECT_EQ(Decoder(encode_bytes(evidence)).read_value<Evidence>().records, evidence.records);
 }
 
 TEST(CodecTest, RestoresTheSamplesAndTheDirectionThatTheyDisplace) {
@@ -157,7 +157,7 @@ TEST(CodecTest, RestoresTheSamplesAndTheDirectionThatTheyDisplace) {
     evidence.records.push_back(
         {{.direction = direction, .samples = CurrentSamples{15, {{{1, -2, 3}, {4, 5, 6}, {7, 8, 9}}}, {-127, 5, 6}}}});
   }
-  auto bytes = encode_value(evidence);
+  auto bytes = encode_bytes(evidence);
   EXPECT_EQ(Decoder(bytes).read_value<Evidence>().records, evidence.records);
   // The first byte of the last record's samples precedes 12 values and the count of its tags.
   bytes.at(bytes.size() - 14) |= to_underlying(EncodedDirection::kHasSamples);

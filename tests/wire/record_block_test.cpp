@@ -13,7 +13,7 @@ namespace {
 /// Changes each field of `value`, at any depth, with `probability`: by a small step or to any value.
 template <class T>
 void mutate_fields(T& value, double probability, Random& random) {
-  const bool is_selected = random.draw_bits() % 1000 < 1000 * probability;
+  const bool is_selected = random.draw_bernoulli(probability);
   if constexpr (requires { T::static_capacity; }) {
     value.resize(is_selected ? random.draw_bits() % (T::static_capacity + 1) : value.size());
   }
@@ -166,7 +166,7 @@ TEST(FrameDecoderTest, GroupsTheRecordsByTickAndRejectsTicksOutsideTheFrame) {
   };
   FrameDecoder decoder;
   EXPECT_TRUE(decoder.decode_frame(frame, count_records));
-  for (const std::int8_t offset : {1, -30}) {
+  for (const std::int8_t offset : std::array<std::int8_t, 2>{1, -30}) {
     frame.blocks[1].tick_offset = offset;
     EXPECT_FALSE(decoder.decode_frame(frame, count_records));
   }

@@ -1,6 +1,6 @@
 """Decodes a record block into the bytes that a log stores for each of its records, independently of src/wire.
 
-A type is a `struct` format character, an Array, an Optional or an Aggregate. Values are nested lists, or None if absent.
+A type is a `struct` format character, an Array, an Optional or an Aggregate. Values are nested lists or None.
 """
 
 import struct
@@ -43,7 +43,7 @@ END_STATE_SHIFTS = (0, 5, 6, 7, 3, 4)
 
 
 def list_members(kind: Any) -> list[Any]:
-    return [kind.item] * kind.length if isinstance(kind, Array) else kind.fields
+    return [kind.item] * kind.length if isinstance(kind, Array) else list(kind.fields)
 
 
 def make_default(kind: Any) -> Any:
@@ -113,7 +113,8 @@ class BlockReader:
                                                  for value in (*state, (delayed or values)[index]))
             predictions = (previous, previous + 1, 2 * previous - earlier, (15 * previous + 4 >> 3) - earlier, mean,
                            repeated)
-            values.append(predictions[predictor] + (0 if order == EXACT_ORDER else decode_zigzag(self.read_rice(order))))
+            residual = 0 if order == EXACT_ORDER else decode_zigzag(self.read_rice(order))
+            values.append(predictions[predictor] + residual)
             state = (values[-1], previous, mean + (values[-1] - mean >> 1))
         return values
 
@@ -170,7 +171,7 @@ class BlockReader:
 
 def predict_checkpoint(currents: list[Any]) -> bytes:
     exponent, mantissas, error_bound, charging_bound, _ = currents
-    shift = (max(map(abs, mantissas)) >> 7).bit_length()
+    shift = (max(abs(value) for value in mantissas) >> 7).bit_length()
     rounded = [(value + (1 << shift >> 1) >> shift) % 256 for value in (*mantissas, error_bound, charging_bound)]
     return bytes([CHECKPOINT_INTERVAL_MS, exponent + shift, *rounded, 0, 0, 0])
 
