@@ -62,6 +62,7 @@ linearity. A CT whose matching cores have stayed within its rating now bounds th
 tripped, 14 were withheld and 3 refused; half of that set had given 254, 12 and 10 before. None of its 1,008 through faults tripped.
 
 Fresh seeds, before the wait of 8 ms: 341 of 352 faults on time without failed instruments (from 5000), and 457 of 519 with one (from 6000), with no healthy trip and no unreported fault.
+With it, and a later change of the interlock: 230 of 236 (from 9000) and 327 of 378 (from 9500), with no violation. With a quarter of the CTs on one core, 119 of 167 faults were refused.
 The aim of 99.9% is missed under this campaign's saturation and overlaps.
 
 ## What remains

@@ -1,8 +1,10 @@
 #include <fmt/core.h>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "simulation/simulated_run.hpp"
 #include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
+#include "support/temporary_directory.hpp"
 
 namespace wabp {
 namespace {
@@ -14,12 +16,12 @@ using testing::UnorderedElementsAre;
 class BayFault : public testing::Test {
  protected:
   void simulate_fault(const std::string& switch_keys, const std::string& fault_keys, int one_core_percent = 0) {
-    const Scenario scenario = parse_scenario(
-        fmt::format("seed = 1\nduration_ms = 1400\ngrid = {{case = '{}', one_core_percent = {}}}\n"
-                    "event = [{{at_ms = 100, action = 'switch', state = 'open', {}}},\n"
-                    "{{at_ms = 600, action = 'fault', {}}}]",
-                    get_station_example_path("breaker-and-a-half").string(), one_core_percent, switch_keys, fault_keys),
-        "bay.toml");
+    const Scenario scenario =
+        parse_scenario(fmt::format("seed = 1\nduration_ms = 1400\ngrid = {{case = '{}', one_core_percent = {}}}\n"
+                                   "event = [{{at_ms = 100, action = 'switch', state = 'open', {}}},\n"
+                                   "{{at_ms = 600, action = 'fault', {}}}]",
+                                   grid_path.string(), one_core_percent, switch_keys, fault_keys),
+                       "bay.toml");
     const Plan plan = make_plan(scenario);
     const Report report = check_run(simulate_scenario(scenario, plan).record);
     outcome = report.faults.at(0).outcome;
@@ -28,6 +30,7 @@ class BayFault : public testing::Test {
     std::ranges::transform(report.violations, std::back_inserter(violations), &Violation::detail);
   }
 
+  std::filesystem::path grid_path = get_station_example_path("breaker-and-a-half");
   FaultOutcome outcome = FaultOutcome::unreported;
   std::vector<std::string> tripped_breakers;
   std::vector<std::string> violations;
@@ -54,9 +57,21 @@ TEST_F(BayFault, StubIsRefusedWhileItsOpenDisconnectorReadsClosed) {
 }
 
 TEST_F(BayFault, BreakerFailureSparesAFarEndBehindItsOpenDisconnector) {
-  simulate_fault("name = 'DS01'", "element_name = 'BEL400', stuck_breaker_name = 'ASH-BEL-1 at BEL400'");
+  // Gives the far end of ASH-CAR two breakers and a disconnector.
+  const TemporaryDirectory directory;
+  std::filesystem::copy(grid_path, directory.get_path());
+  grid_path = directory.get_path();
+  directory.write_file("lines.csv", boost::replace_first_copy(directory.read_file(grid_path / "lines.csv"),
+                                                              "ASH_N1,CAR400", "ASH_N1,CAR_L"));
+  directory.write_file("buses.csv", directory.read_file(grid_path / "buses.csv") +
+                                        "CAR_N,Carver,400,0,0\nCAR_L,Carver,400,0,0\nCAR400B,Carver,400,50,10\n");
+  directory.write_file(
+      "breakers.csv",
+      directory.read_file(grid_path / "breakers.csv") +
+          "CB31,CAR400,CAR_N,breaker,,\nCB32,CAR_N,CAR400B,breaker,,\nDS31,CAR_N,CAR_L,disconnector,,\n");
+  simulate_fault("name = 'DS31'", "element_name = 'ASH-BEL-1', stuck_breaker_name = 'CB02'");
   EXPECT_EQ(outcome, FaultOutcome::on_time);
-  EXPECT_THAT(tripped_breakers, testing::Not(testing::Contains("CB01")));
+  EXPECT_THAT(tripped_breakers, UnorderedElementsAre("CB01", "CB02", "ASH-BEL-1 at BEL400", "CB03"));
   EXPECT_THAT(violations, IsEmpty());
 }
 
