@@ -41,6 +41,9 @@ With the ratio test, seeds 7000 to 7069 gave 2,858 faults and one wrong selectio
 Seeds 8000 to 8049 (2,392 faults) gave a healthy trip. The reference was kept through disturbances, for the breaker-failure stage, and still showed a tie that had since opened
 behind a late position. A bus fault now uses the latest reference, and a breaker failure refuses a tie that only its old reference shows.
 
+Seeds 9000 to 9069 then gave 2,956 faults and no healthy trip. Without failures 1,478 of 1,517 were on time, 18 late and 21 refused; with them 1,236 of 1,439. These
+count all layouts. One selection omitted a breaker: that of an unloaded transformer, whose selector wrongly read open.
+
 ## What remains
 
 A tie whose selector wrongly reads open, and whose current happens to cancel in the load and in the fault, has the measurements of no tie. Only the one busbar then trips, and

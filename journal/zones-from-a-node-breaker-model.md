@@ -52,3 +52,6 @@ revision negates the input's `scale`, and says so.
   that end has one CT. The generated layouts never have that shape. Afterwards 296 planned, verified and replanned without a change, and 104 were refused by name.
 - The breakers of 13 faults, each also with a stuck breaker, were written down from the diagrams before any run. The planner matched all, and the simulation
   all but the two on the tertiary's bus: the test had injected ground faults behind a delta, which draw no current. They are phase faults now.
+- In 359 simulated faults of 36 random grids, with isolators, feeders at junctions and sectioned double busbars, nothing healthy tripped. Seven were refused and two late, all in
+  transformers, most with three windings and a generator on the secondary. In the one that was explained, the tap tracker's error bound stood at twice the through current.
+  A small grid shows it for 3 of 5 bolted three-phase faults with three windings, and 1 of 5 with two. The cause was not traced further.
