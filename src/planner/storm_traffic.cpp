@@ -4,40 +4,9 @@
 #include <boost/container/flat_map.hpp>
 #include <cmath>
 
-#include "wire/datagram.hpp"
+#include "planner/substation_traffic.hpp"
 
 namespace wabp {
-namespace {
-
-/// Ethernet with preamble, VLAN tag and interframe gap, then IPv4 and UDP.
-constexpr std::size_t kPacketOverheadBytes = 42 + 20 + 8;
-constexpr double kFramesPerSecond = 1000;
-
-std::size_t get_record_size(const Plan& plan, const PlanTerminal& terminal) {
-  const std::size_t checkpoint_count =
-      terminal.element ? get_checkpoint_count(get_front_zone(plan, terminal).settings) : 0;
-  const std::size_t alignment_size =
-      terminal.config.remote_substations.empty() ? 0 : checkpoint_count * sizeof(VoltageAngle) + sizeof(CompactCurrent);
-  return get_encoded_size(TaggedRecord{}) + checkpoint_count * get_encoded_size(Checkpoint{}) + alignment_size +
-         (terminal.config.impedance ? get_encoded_size(BranchVoltages{}) : 0) +
-         terminal.config.remote_substations.size() * sizeof(Tag);
-}
-
-double compute_storm_rate_mbit_s(const Plan& plan, const PlanNode& substation, AreaId area) {
-  std::size_t record_bytes = 0;
-  for (const TerminalId terminal : plan.substation_terminals[substation.substation]) {
-    if (substation.area == area || get_breaker_failure_zone(plan, terminal).area == area) {
-      record_bytes += get_record_size(plan, get_terminal(plan, terminal));
-    }
-  }
-  static const std::size_t kFrameHeaderBytes = sizeof Frame::kTypeCode + get_encoded_size(Frame{});
-  const std::size_t datagram_count = record_bytes / (kMaxPayloadSize - kFrameHeaderBytes) + 1;
-  const std::size_t byte_count =
-      record_bytes + datagram_count * (kPacketOverheadBytes + kHeaderSize + kFrameHeaderBytes + kMacSize);
-  return static_cast<double>(byte_count) * 8 * kFramesPerSecond / 1e6;
-}
-
-}  // namespace
 
 std::vector<LinkDirection> get_link_directions(const Plan& plan, NodeId sender, std::span<const LinkIndex> links) {
   std::vector<LinkDirection> directions;
@@ -54,7 +23,7 @@ std::vector<LinkDirection> get_link_directions(const Plan& plan, NodeId sender, 
 std::vector<double> compute_storm_rates_mbit_s(const Plan& plan, const AreaConfig& area) {
   std::vector<double> rates_mbit_s;
   for (const NodeId substation : get_served_substations(area)) {
-    rates_mbit_s.push_back(compute_storm_rate_mbit_s(plan, get_node(plan, substation), area.id));
+    rates_mbit_s.push_back(compute_storm_rate_mbit_s(plan, get_node(plan, substation), area));
   }
   return rates_mbit_s;
 }

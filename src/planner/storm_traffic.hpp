@@ -16,8 +16,7 @@ struct DirectedLoad {
 /// Returns the direction in which each of `links`, a route from `sender`, is taken.
 std::vector<LinkDirection> get_link_directions(const Plan& plan, NodeId sender, std::span<const LinkIndex> links);
 
-/// Returns what each of get_served_substations(area) sends to one master in a storm: 1,000 frames a second, each in
-/// its own datagrams, with the Ethernet, IP and UDP headers.
+/// Returns compute_storm_rate_mbit_s() for each of get_served_substations(area).
 std::vector<double> compute_storm_rates_mbit_s(const Plan& plan, const AreaConfig& area);
 
 /// Returns the loads, in order of direction, when each of `sites` sends its rate to the site `root`.
