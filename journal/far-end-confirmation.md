@@ -66,5 +66,16 @@ A storm of 100 faults on 60 substations with paths of 2 to 9 ms (`scenarios/stor
 The gain is the wait for other events, which is gone with its flag. Without the direct path, the master's repeated command comes 6 to 10 ms after the first, and the deadline leaves it a path of only 5 to 9 ms.
 A new deadline for it would close that gap, but fresher frames must not restart the deadline.
 
+The first interlock had raised the mixed campaign's median from inception from 13.7 to 19.1 ms (`--seed 41000000`, 120 runs). The first 18 of those runs show the same, and its end:
+
+| Build | p50 from inception, ms | On time / late / refused |
+|---|---|---|
+| Release 0.6.0 | 15.8 | 2,246 / 160 / 825 |
+| The local count, 927992c | 20.7 | 2,226 / 154 / 854 |
+| The far end's records, 85512b6 | 16.5 | 2,235 / 172 / 820 |
+
+The campaign counts each miss as infinitely slow, and 30% of its faults miss, so its median is the 72nd percentile of the tripped ones. The wait for other events, which delayed about 30% of a storm's faults by 7 ms, therefore moved it almost fully.
+That attribution rests on the storm above; the commits between these builds were not bisected.
+
 An end that stops, or is cut off from everything, within 8 ms of the inception now also withholds the other end's trip. Until then that end's measurements equal a pulse's, so this follows from the floor.
 `failures/lost_acknowledgements` cut all of one end's datagrams at the decision, and now cuts those to the masters.

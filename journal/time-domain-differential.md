@@ -13,7 +13,7 @@ With these paths that is 12.5 ms. A detection within 5 ms meets 15 ms, so only t
 
 ## What the slow faults have in common
 
-The records already carry each end's instantaneous change in the last three ticks. In 40 of the 47 slow faults, all ends fed the line from the first tick, and their CTs showed two of the three signs of linearity.
+The records already carry each end's instantaneous change in the last three ticks. In most of the 47 slow faults, all ends fed the line from the first ticks, and their CTs showed two of the three signs of linearity.
 Saturation removes current from one reading of a through current, so it leaves that end with nothing, or with its lost load.
 
 So the bounds for saturation and for a DC offset no longer apply to a phase in which:
@@ -39,6 +39,18 @@ twice the largest through current among them, plus the load. The infeed that cou
 
 A core that reverses 8 ms into a fault counts as nonlinear, and that withheld two trips of `emt.instrument_failures`. For such a CT the interlock now uses five times what all terminals but the largest have read,
 because a through current shows at two terminals before it saturates one. At a bus, a CT whose cores have opposite signs no longer counts as a through current.
+
+An early version let the largest through current since the decision count for ever. That withheld a one-core fault during a pole slip, so it now halves in 14 ticks.
+
+## On fresh seeds
+
+| At commit 85512b6, unless noted | Result |
+|---|---|
+| The same storm, seeds 6201 to 6203 | 3 of 170 bolted faults over 10 ms (1.8%; the goal is 2%, the aim 0.5%). Of 360 faults, 2 refused and none withheld; 86% of those up to 30 ohm signalled within 15 ms |
+| `failure_sweep --fourier --dc-offset`, with the same element just before that commit: 7,000 `--coincident` cases, and 2,588 with `--single --min-time-to-saturate-ms 0` | No healthy decision. One bus fault among four overlapping faults had no row (`--coincident` case 7121705); it was not traced, nor run without this element, which does not judge buses |
+| The [transient test](../docs/transient-test.md#results) | No healthy trip |
+
+The failure sweep is a quarter of the 38,400 cases in which an earlier weakening of this bound showed one healthy trip. Run it at that size before trusting the element further.
 
 ## Not built
 
