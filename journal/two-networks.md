@@ -32,10 +32,21 @@ The event loop merges the two sockets by receive time, because a master reads an
 Seeds 301 to 310, on an earlier build, had 300 of 300 on time after a link cut and 299 after a network cut. In seed 205, two of 20 faults were late in every case, because their second route takes 16.3 ms.
 40 runs of the campaign class `two_networks` from seed 1000, with 7,711 faults, broke no promise.
 
+With coded blocks and [adaptive leases](adaptive-leases.md), on the fresh seeds 401 to 405:
+
+| Case | On time | From inception, p50 / p99, ms | Handovers |
+|---|---|---|---|
+| The second network alone | 149 | 19.3 / 30.7 | 0 |
+| Two networks, link cut | 150 | 18.6 / 30.5 | 6 |
+| Two networks, the first cut | 150 | 19.2 / 30.5 | 2 |
+| The same, seeds 301 to 305 | 150 | 18.7 / 29.4 | 7 |
+
+Which of the two changes removed most of the handovers was not measured. These samples are too small to show 99.9%.
+
 ## A whole network's cut lapses authority
 
 Grants are sized by the first copies. When the faster network fails, the last short grant ends after about one fast delay plus the margin, and the first that is long enough arrives
-one slow round trip after the cut. In between, the holder's bids claim nothing, so witnesses may also switch. 11 of the 150 faults waited for up to 8 ms, and two were late.
+one slow round trip after the cut. In between, the holder's bids claim nothing, so witnesses may also switch. With fixed leases, 11 of the 150 faults waited for up to 8 ms, and two were late.
 
 A grant that bridges this must last the slow round trip, and a successor must wait it out after every loss of the holder's host. Such a loss during a decision would then always be late,
 whereas short grants lose about 1% of the faults that coincide with a network's failure. So the short grants stay the default. A link cut, which a fault can cause, seldom reaches a majority of the witnesses.
