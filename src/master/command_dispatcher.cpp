@@ -175,6 +175,17 @@ Duration CommandDispatcher::get_retransmit_interval(const Target& target, Timest
   return std::min(longest_interval, std::max(backoff, kMinRetransmitInterval));
 }
 
+Timestamp CommandDispatcher::send_copy(const Target& target, const Message& message, Timestamp now) {
+  if (now == target.first_sent_at) {
+    return endpoint_.send_message(target.substation, message, now);
+  }
+  std::array<std::uint8_t, kMaxPayloadSize> buffer;
+  Encoder encoder(buffer);
+  encode_message(encoder, message);
+  // On a slow link, further copies must not delay the far end's records, for which the target's interlock waits.
+  return endpoint_.send_payload(target.substation, encoder.get_bytes(), TrafficClass::urgent, now);
+}
+
 Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Role& role, Timestamp now) {
   const bool has_role_changed = std::exchange(decision.role, role) != role;
   decision.was_always_holder &= role.is_holder;
@@ -207,12 +218,12 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
     content.remote_blocks = target.remote_blocks;
     if (role.is_holder) {
       const Command command{content, authority_.get_proof(target.substation, now)};
-      sent_at = endpoint_.send_message(target.substation, command, now);
+      sent_at = send_copy(target, command, now);
       authority_.on_command_sent(content.deadline);
       relay_requests.push_back(detours_.make_request());
       relay_targets.push_back(&target);
     } else {
-      sent_at = endpoint_.send_message(target.substation, StagedDecision{content}, now);
+      sent_at = send_copy(target, StagedDecision{content}, now);
       authority_.on_decision_staged(target.substation, content.deadline, now);
     }
   }

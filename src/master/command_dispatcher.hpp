@@ -91,6 +91,7 @@ class CommandDispatcher {
   /// The same, once that tick shows a persistent differential.
   void add_persistence(OpenDecision& decision, Timestamp now) const;
   Duration get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const;
+  Timestamp send_copy(const Target& target, const Message& message, Timestamp now);
   /// Sends to the targets that are due. Returns the time after the last direct send.
   Timestamp transmit_decision(OpenDecision& decision, const Role& role, Timestamp now);
   /// Marks in `content` the breakers that the orders in force keep from tripping.

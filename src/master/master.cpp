@@ -249,7 +249,7 @@ bool Master::on_relay_request(const RelayRequest& request) {
     return false;
   }
   if (dispatcher_.may_relay(as_span(request.datagram), header->receiver)) {
-    transport_.send_datagram(header->receiver, as_span(request.datagram), TrafficClass::critical);
+    transport_.send_datagram(header->receiver, as_span(request.datagram), TrafficClass::urgent);
   }
   return true;
 }

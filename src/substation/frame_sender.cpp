@@ -220,9 +220,15 @@ void FrameSender::add_blocks(const Terminal& terminal, Tick first_tick, std::siz
   for (const NodeId verifier : terminal.config->remote_substations) {
     block->tags.push_back({verifier, station_.authenticator.compute_block_tag(domain, verifier, frame_.tick, *block)});
   }
-  if (!try_add_block(frame_, *block)) {
+  while (!try_add_block(frame_, *block)) {
+    // The terminal's blocks stay in one datagram if they can, because a master takes reordered ones for a gap.
+    auto first_kept = std::find_if(frame_.blocks.begin(), frame_.blocks.end(),
+                                   [&](const RecordBlock& other) { return other.terminal == block->terminal; });
+    first_kept = first_kept == frame_.blocks.begin() ? frame_.blocks.end() : first_kept;
+    const decltype(frame_.blocks) kept_blocks(first_kept, frame_.blocks.end());
+    frame_.blocks.erase(first_kept, frame_.blocks.end());
     send_frame(priority, now);
-    frame_.blocks.push_back(*block);
+    frame_.blocks = kept_blocks;
   }
 }
 

@@ -94,7 +94,7 @@ bool Substation::relay_datagram(NodeId master, const AreaConfig& area, ByteSpan 
       !(any_of_equal(area.substations, header->receiver) || any_of_equal(area.tie_substations, header->receiver))) {
     return false;
   }
-  transport_.send_datagram(header->receiver, datagram, TrafficClass::critical);
+  transport_.send_datagram(header->receiver, datagram, TrafficClass::urgent);
   return true;
 }
 

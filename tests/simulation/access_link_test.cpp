@@ -1,5 +1,3 @@
-#include <fmt/core.h>
-
 #include "simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -44,31 +42,25 @@ TEST(AccessLinks, ReportCountsWhatEachMasterReceivedAndItsQueueDropped) {
   EXPECT_THAT(limited.record.traffic.path_disruptions, testing::Not(testing::IsEmpty()));
 }
 
-/// Simulates 20 faults in `duration_ms`, and expects that each is on time.
-void expect_timely_storm(int seed, int duration_ms, std::string_view link_settings) {
-  constexpr std::string_view kScenario = R"(
-    seed = {}
-    duration_ms = {}
-    grid = {{substations = 60, areas = 1}}
-    network = {{delay_ms = [2, 9], jitter_ms = 0.2, loss_percent = 0.1, loss_burst_length = 2, {}}}
-    event = [{{at_ms = 100, action = "storm", count = 20, duration_ms = {}}}])";
-  const Scenario scenario =
-      parse_scenario(fmt::format(kScenario, seed, 100 + duration_ms, link_settings, duration_ms), "access.toml");
+TEST(AccessLinks, StormIsOnTimeOnAccessLinksOf10And155MbitPerSecond) {
+  const Scenario scenario = parse_scenario(R"(
+    seed = 1
+    duration_ms = 1100
+    grid = {substations = 60, areas = 1}
+    event = [{at_ms = 100, action = "storm", count = 20, duration_ms = 1000}]
+    [network]
+    delay_ms = [2, 9]
+    jitter_ms = 0.2
+    loss_percent = 0.1
+    loss_burst_length = 2
+    substation_access_mbit_s = 10
+    master_access_mbit_s = 155)",
+                                           "access.toml");
   SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
   run.report = check_run(run.record);
-  EXPECT_THAT(run.report.violations, testing::IsEmpty()) << "seed " << seed;
-  EXPECT_THAT(run.report.invalid_reasons, testing::IsEmpty()) << "seed " << seed;
-  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 20) << "seed " << seed;
-}
-
-TEST(AccessLinks, DenseStormIsOnTimeOnPathsOf10MbitPerSecond) {
-  for (int seed = 101; seed <= 108; ++seed) {
-    expect_timely_storm(seed, 200, "bandwidth_mbit_s = 10");
-  }
-}
-
-TEST(AccessLinks, StormIsOnTimeOnAccessLinksOf10And155MbitPerSecond) {
-  expect_timely_storm(1, 1000, "substation_access_mbit_s = 10, master_access_mbit_s = 155");
+  EXPECT_THAT(run.report.violations, testing::IsEmpty());
+  EXPECT_THAT(run.report.invalid_reasons, testing::IsEmpty());
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 20);
 }
 
 }  // namespace

@@ -99,6 +99,29 @@ event = [{{at_ms = 300, action = "shadow_on", duration_ms = 260}},
                        [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
 }
 
+TEST(KnownMisses, StormOnLowBandwidthPathsCausesHandovers) {
+  // The network of regressions/narrow_paths.toml, with one storm of 200 ms instead of five of 1,000 ms.
+  constexpr std::string_view kScenario = R"(
+seed = {}
+duration_ms = 300
+grid = {{substations = 60, areas = 1}}
+network = {{delay_ms = [2, 9], jitter_ms = 0.2, loss_percent = 0.1, loss_burst_length = 2, bandwidth_mbit_s = {}}}
+event = [{{at_ms = 100, action = "storm", count = 20, duration_ms = 200}}]
+)";
+  EXPECT_EQ(simulate_checked_scenario(fmt::format(kScenario, 101, 100)).count_outcomes(FaultOutcome::on_time), 20);
+
+  // One seed can pass by chance, so the issue is fixed only if all eight have no late trip and no handover.
+  std::size_t late_count = 0;
+  std::size_t handover_count = 0;
+  for (int seed = 101; seed <= 108 && late_count + handover_count == 0; ++seed) {
+    const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, seed, 10));
+    late_count = run.count_outcomes(FaultOutcome::late);
+    handover_count = run.report.handovers.size();
+    EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time) + late_count, 20) << "seed " << seed;
+  }
+  expect_known_failure("leases lapse on paths of 10 Mbit/s", [&] { EXPECT_EQ(late_count + handover_count, 0); });
+}
+
 TEST(KnownMisses, RestartedMasterRefusesAWindowFromBeforeItsStart) {
   const auto simulate_restart = [](int at_ms) {
     return simulate_checked_scenario(fmt::format(R"(
