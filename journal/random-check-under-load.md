@@ -24,7 +24,7 @@ Scripted runs gained those of replication, availability, the quorum of an order,
 | An order that is missing from the audit after a lost disk | Must lie in a gap. A confirmed one needs the loss of both masters' disks |
 | `cleared_by_main` | Is a final refusal, and its fault must have ended within the trip delay and one cycle |
 | `unexplained_differential` | Is no final refusal, as in the promises |
-| A needless gap | Allowed if it began under 2.5 s before the query and the final answer lacks it. The promises give a master that long to log its coverage; the script flagged it in most runs, and its notes called that expected |
+| A needless gap | Allowed if it began under 2.5 s before the query and the final answer lacks it. The promises give a master that long to log its coverage; the script flagged it, and its notes called that expected |
 | Exit status 1 of `wabp decisions` | Allowed with an unreadable log, as documented |
 | Two decisions for one fault | Not judged for evidence that lies in two fault periods of the zone. Only the scripted audit judged that |
 
