@@ -43,6 +43,13 @@ A remainder counts as unfixable only if its inputs equal those of a run in which
 | `EpochFall.FollowsARestartOfEveryNodeAndIsReported` became two tests | agreed | One demands no violation for six mixes of disks, the other exactly one fall |
 | `OrderCoverageTest.CutAndLaterLossOfOneMasterLeaveNoGap` and `RejectedOrder.SurvivesTheDiskOfAnIsolatedMaster` were replaced | agreed | The first asserted a rejected rule, and its successor bounds the gap at both ends. The second demanded a listing that no log can give |
 | `narrow_paths`, the gradual fault behind one core, the long pulse and the one-core storm lost their expected failures | agreed | Stricter |
-| `lost_acknowledgements.toml` cuts an end only from the masters | rejected | The workload was narrowed because the test failed. The cost is real, so keep the former cut as a case that asserts its outcome. The assumption of P4 must name the path between a line's ends |
-| The fix of four healthy trips in 1,600 pulses (5a21a442) has no test | rejected | Add those pulses as regression cases |
+| `lost_acknowledgements.toml` cuts an end only from the masters | rejected | The workload was narrowed because the test failed. The cost is real, so keep the former cut as a case that asserts its outcome. The assumption of P4 must name the path between a line's ends. 85512b65 added a test of the silent end, and the assumption |
+| The fix of four healthy trips in 1,600 pulses (5a21a442) has no test | rejected | Add those pulses as regression cases, as 85512b65 did |
 | Tests that refused `breakers.csv` and the column `admin_address` use other input | agreed | Both are now supported, and the remaining refusals are asserted |
+| `Handover.CrashDuringDecisionReleasesTheStagedCopy` allows a gap of 7.5 instead of 7 ms | agreed | With every second grant, the former holder's lease ends earlier. The trip's limit is unchanged, and the new epoch's start is now bounded |
+| `DelaySpike`: the second crash follows the spikes by 110 s instead of at once | agreed with a limit | It is weaker, and so is the product: a lease now falls over minutes. That is the design's cost, and the README now states it |
+| `RandomFailures` waited up to 300 s for the status to predict a timely trip | rejected | The product chose its own wait, so a lease that stayed long on every seed passed. Since 10c116e7 only one seed waits, for a fixed 90 s. That is still a changed timing, for the cost above |
+| `EndMonitorTest.BreakerFailureOmitsTheFarEnd...` went with its mechanism | agreed with a limit | No simulation reached the verdict `isolated` that replaced it. d6f1f01a added one, with the exact breakers |
+| `FrameUrgency` survives the loss of one copy instead of three | agreed with a limit | Frames near a fault now go twice by design, and the test is as exact as before. Its neighbor no longer demands the repetition of a tick that fills several datagrams |
+| The tests of packed and split frames went with that format | agreed | `RecordBlockTest` covers the blocks |
+| `KnownMisses.StormOnLowBandwidthPathsHasLateTrips` became `AccessLinks.DenseStormIsOnTime...` | agreed | The same eight seeds, now all asserted |
