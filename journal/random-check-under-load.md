@@ -34,9 +34,27 @@ Rollouts are not covered: `wabp run` cannot change a plan.
 
 The first run took 7 minutes and recorded 52,000 answers, 1.3 GB, in 19 s of scenario time. Python's `time.sleep()` calls `clock_nanosleep()` with an absolute deadline, which the elastic clock
 does not convert, so every wait ended at once. The outside script had the same flaw on that clock: it polled without pause, and lifted each block as soon as it was confirmed.
-With `poll()` as the wait, a run of 10 to 16 substations and its check take about 45 s.
+With `poll()` as the wait, a run and its check take 45 s, or up to 3 minutes on an overloaded host.
 
 ## Showing that it can fail
 
 Each check of a run alters 40 to 70 recorded values, one at a time, and demands a new violation from each: an epoch, a claim of the other master, a deleted log, a missing gap, a status without its block.
 The cases adapt to what the run contains. No test in CI runs the tool, because it needs a packet capture.
+
+## Results
+
+Each run had 4 to 15 substations, on the elastic clock. Two scripted scenarios, `crashes` and `targeted_orders`, passed before the wire format changed; the other 20 were not repeated.
+
+| Build | Runs, by profile and seed | Flags |
+|---|---|---|
+| Up to 91e44a94 | mixed 4100008, kills 4100021, watchdog 4100032, clocks 4100043, losses 4100054, partitions 4100065, delays 4100076, networks 4100087, disks 4100101, cuts 4100112, masters 4100123, small 4100134, pauses 4100145 | The first two below, and the transient gap above |
+| 0bd6460b, with adaptive leases | watchdog 4200001, clocks 4200012 | None |
+| a5a1db29, with record blocks | stations 4300001, watchdog 4300012, mixed 4300023 | The other three |
+
+| Flag | Cause |
+|---|---|
+| A merged HTTP answer lacked 17 refusals, one of a real fault, inside its checked range and outside its gaps | A master whose clock was 3 s behind took them for pending ones. Fixed in 646050f0 |
+| The status of one master listed a lifted block | Its wrong clock had cut it off. It showed `clock_fault` and no holder, but not `orders_unknown`. Open; the former script knew it too |
+| The product's checker reported an inhibition without an order | It indexed outside orders by their time of issue, which a breaker's block shares among areas |
+| A block of a middle breaker was applied, but answered `NOT confirmed: moved` | `own_all_tripping_zones` expected each breaker in a bus zone |
+| A double busbar raised `bad_measurement` throughout, with no failure | Not traced here |

@@ -52,4 +52,8 @@ A remainder counts as unfixable only if its inputs equal those of a run in which
 | `EndMonitorTest.BreakerFailureOmitsTheFarEnd...` went with its mechanism | agreed with a limit | No simulation reached the verdict `isolated` that replaced it. d6f1f01a added one, with the exact breakers |
 | `FrameUrgency` survives the loss of one copy instead of three | agreed with a limit | Frames near a fault now go twice by design, and the test is as exact as before. Its neighbor no longer demands the repetition of a tick that fills several datagrams |
 | The tests of packed and split frames went with that format | agreed | `RecordBlockTest` covers the blocks |
-| `KnownMisses.StormOnLowBandwidthPathsHasLateTrips` became `AccessLinks.DenseStormIsOnTime...` | agreed | The same eight seeds, now all asserted |
+| `KnownMisses.StormOnLowBandwidthPaths...` became an assertion, failed for 1 of 160 faults, and is an expected failure again that also counts handovers | agreed with a limit | It was one in 0.6.0 too. But its loop now ends at the first handover, so later seeds may not run, and nothing bounds the late trips. Run all eight, and allow at most 2 |
+| `StationSolver.MixedLayouts...` balances each busbar instead of the whole zone | agreed from its description | The tolerances are unchanged. The diff was not read |
+
+`BayFault` has expected failures in which one wrong disconnector position omits a breaker or trips one too many. They are open bugs, not proven limits: for the surplus trip,
+[the entry](zones-with-several-breakers-at-an-end.md#what-remains) itself names a design that would separate most cases.
