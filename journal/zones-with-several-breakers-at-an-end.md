@@ -72,3 +72,10 @@ The aim of 99.9% is missed under this campaign's saturation and overlaps.
 - If a line is idle and its disconnector wrongly reads open, an end that feeds under about 0.2 pu plus a third of its bay's through current is left out. One near that limit can cross it between two ticks,
   so two masters with different frames could decide different breakers. No run showed that.
 - Four records with 11 checkpoints make a command of 1,328 bytes, so a tapped line between three bays has a trip delay of at most 128 ms.
+
+## Blocks of a middle breaker
+
+The check under load found that `wabp block` of a breaker between two branches applied the block, but ended with `moved`. The client demanded a bus zone with that breaker before it believed that no other area can trip it.
+It now accepts two zones of any kind. Blocks of all eleven breakers of the breaker-and-a-half and double-busbar examples were confirmed on real processes; no test covers that yet. By the code, the breaker of a feeder at a line's own node still ends with `moved`.
+
+The same run gave a false P7: the checker kept one order for each time of issue, but the block of a breaker that two areas trip is two orders.

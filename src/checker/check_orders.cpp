@@ -36,12 +36,14 @@ struct Inhibition {
 /// Returns the scenario's orders in order of issue. On real processes, it adds those that an operator gave from outside
 /// the scenario. Only the logs show them, so they count as neither accepted nor confirmed.
 std::vector<OrderRecord> list_orders(const RunAnalysis& analysis) {
-  std::map<Timestamp, OrderRecord> logged_orders;
+  // A block of a breaker that two areas trip is one order for each, with the same time.
+  std::map<std::pair<Timestamp, AreaId>, OrderRecord> logged_orders;
   const auto add_log = [&](const NodeLog& log) {
     log.for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
       const auto* logged = std::get_if<OrderEntry>(&entry);
       if (logged != nullptr && is_setting(logged->signed_order.order.action)) {
-        logged_orders[logged->signed_order.order.issued_at].order = logged->signed_order.order;
+        const OperatorOrder& order = logged->signed_order.order;
+        logged_orders[{order.issued_at, order.area}].order = order;
       }
     });
   };
@@ -51,9 +53,9 @@ std::vector<OrderRecord> list_orders(const RunAnalysis& analysis) {
   }
   std::vector<OrderRecord> orders = analysis.record.orders;
   for (const OrderRecord& record : orders) {
-    logged_orders.erase(record.order.issued_at);
+    logged_orders.erase({record.order.issued_at, record.order.area});
   }
-  for (const auto& [issued_at, record] : logged_orders) {
+  for (const auto& [key, record] : logged_orders) {
     orders.push_back(record);
   }
   std::ranges::stable_sort(orders, {}, [](const OrderRecord& record) { return record.order.issued_at; });

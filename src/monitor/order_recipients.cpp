@@ -51,24 +51,30 @@ OrderRecipients fetch_recipients(const MasterClients& masters, const std::set<Ar
 }
 
 bool own_all_tripping_zones(const OrderRecipients& recipients, TerminalId breaker) {
-  std::set<TerminalId> bus_terminals;
+  // The zones that the breaker bounds: a bus with or without a branch, or two branches.
+  std::set<ZoneId> bounded_zones;
+  bool bounds_bus = false;
+  std::set<TerminalId> required_terminals;
   // The owner of a branch owns the breaker-failure zones of all its ends.
   std::set<TerminalId> owned_terminals;
+  const auto add_terminals = [](const ZoneConfig& zone, std::set<TerminalId>& terminals) {
+    std::ranges::transform(zone.terminals, std::inserter(terminals, terminals.end()), &ZoneTerminal::terminal);
+  };
   for (const OrderRecipient& recipient : recipients) {
     if (!recipient.running) {
       continue;
     }
     for (const ZoneConfig& zone : recipient.running->config.master.zones) {
-      const bool is_breaker_bus =
-          zone.kind == ZoneKind::bus && std::ranges::count(zone.terminals, breaker, &ZoneTerminal::terminal) > 0;
-      if (is_breaker_bus || zone.kind == ZoneKind::breaker_failure) {
-        for (const ZoneTerminal& terminal : zone.terminals) {
-          (is_breaker_bus ? bus_terminals : owned_terminals).insert(terminal.terminal);
-        }
+      if (zone.kind == ZoneKind::breaker_failure) {
+        add_terminals(zone, owned_terminals);
+      } else if (std::ranges::count(zone.breakers, breaker, &ZoneTerminal::terminal) > 0) {
+        add_terminals(zone, required_terminals);
+        bounded_zones.insert(zone.id);
+        bounds_bus |= zone.kind == ZoneKind::bus;
       }
     }
   }
-  return !bus_terminals.empty() && std::ranges::includes(owned_terminals, bus_terminals);
+  return (bounds_bus || bounded_zones.size() > 1) && std::ranges::includes(owned_terminals, required_terminals);
 }
 
 }  // namespace wabp

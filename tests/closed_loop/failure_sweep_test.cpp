@@ -43,6 +43,17 @@ TEST(OneCoreSweepTest, SecondCoreThatBalancesAOneCoreBusBlocksItsTrip) {
   EXPECT_EQ(result.cases.at(1).healthy_trip_count, 0) << result.details;
 }
 
+TEST(CoincidentSweepTest, BusFaultAmongFourOverlappingFaultsIsReported) {
+  SweepResult result = run_failure_sweep({.first_case = 7121705,
+                                          .case_count = 1,
+                                          .has_coincident_cases = true,
+                                          .has_fourier_filter = true,
+                                          .has_dc_offset = true});
+  ASSERT_EQ(result.cases.at(0).case_count, 1);
+  expect_known_failure("a bus fault among four overlapping faults can have no row",
+                       [&] { EXPECT_EQ(result.counts[SweepFinding::unreported_fault], 0); });
+}
+
 TEST(SweepTallyTest, SingleFailuresAreCountedApartFromDoubleOnes) {
   const SweepResult all = run_failure_sweep({.case_count = 100, .is_bus_only = true});
   const SweepResult single = run_failure_sweep({.case_count = 100, .has_single_failures = true, .is_bus_only = true});
