@@ -74,6 +74,46 @@ The sender needs no link rate. It paces by tick and marks by class, and the rout
 the next even tick, so a weak fault is at most 1 ms later on ample links.
 
 
+## Two defects that the tests found
+
+A standby refused a window that the holder had tripped, without any loss. The two halves of a split block had fallen into two
+datagrams, jitter swapped them, and a master remembers a gap of over 8 ticks even once it is filled. A terminal's blocks now stay in one datagram.
+
+On 10 Mbit/s, the interlock waited 4 ms longer than on ample links, and withheld 1 of 80 trips. A command now has about 500 bytes, and its
+15 early copies and relays filled the target's link ahead of the far end's records. With all but the first copy `urgent`, that wait went.
+
+## Results
+
+With the smaller lease messages, which took about 5,000 datagrams and 9 Mbit a second off every row. "Before" is the same product without either change.
+
+| Into the busier master | Seeds | Before: datagrams/s, Mbit/s | Now | Target |
+|---|---|---|---|---|
+| Storm | 7001 to 7003; before, 901 and 902 | 64,800, 355 | 30,700, 116 | 30,000, 90 |
+| Storm from waveforms | 7001 | 81,000, 398 | 42,800, 143 | 45,000, 130 |
+| Idle | 7001; before, 901 and 902 | 19,300, 45 | 14,200, 27 | 15,000, 22 |
+
+| Access links, Mbit/s | Seeds | On time | From inception, p50 / p99, ms |
+|---|---|---|---|
+| Ample | 7001 to 7003 | 240 of 240 | 14.6 / 19.5 |
+| 10 and 155 | 7001 to 7003 | 240 of 240, no refusal | 15.9 / 28.5 |
+| 2 and 45 | 7001 | 19 of 80. P4 is violated: 453 refusals of healthy zones, 13 gaps | 57 / 76 |
+
+The tuning seed's p99 was within 1.2 ms of ample links, and the fresh seeds' is not: 7 of their faults are 5 to 15 ms later, four of them at one substation.
+I did not trace them. A hub whose line ends miss the distance element's threshold, and so wait in a full `routine` queue, would explain it.
+
+In `bench/packing/weak_faults.toml` (seeds 901 and 902), 16 of 354 faults were over 1 ms later, against a target of 0.5%. Thirteen of them lost one tick
+to pacing, 1.0 to 1.2 ms with the jitter. The mean did not change. I kept pacing because these faults take 17 ms or more anyway; its gain was not measured alone.
+
+| On time of 160; 30 substations, seeds 911 and 912 | 0.6.0 | Before | Now |
+|---|---|---|---|
+| 5% loss in bursts of 5 | 160 | 160 | 157 |
+| 20% in bursts of 1 | 160 | 160 | 159 |
+| 20% in bursts of 5 | 160 | 157 | 153 |
+| 20% in bursts of 50 | 143 | 122 | 125 |
+
+This is worse than 0.6.0. Half of the misses in long bursts are the persistence interlock's, which 0.6.0 lacks. But the model counts a burst in datagrams, so with half as many
+it lasts twice as long, and one lost periodic frame is now a long gap.
+
 ## Not built
 
 - **Four copies of a command.** Loss is already where this format is weakest, and commands are under 2% of a master's input. They keep their schedule.
