@@ -49,12 +49,13 @@ Each run had 4 to 15 substations, on the elastic clock. Two scripted scenarios, 
 |---|---|---|
 | Up to 91e44a94 | mixed 4100008, kills 4100021, watchdog 4100032, clocks 4100043, losses 4100054, partitions 4100065, delays 4100076, networks 4100087, disks 4100101, cuts 4100112, masters 4100123, small 4100134, pauses 4100145 | The first two below, and the transient gap above |
 | 0bd6460b, with adaptive leases | watchdog 4200001, clocks 4200012 | None |
-| a5a1db29, with record blocks | stations 4300001, watchdog 4300012, mixed 4300023 | The other three |
+| a5a1db29, with record blocks | stations 4300001, watchdog 4300012, mixed 4300023, networks 4300034, delays 4300045, losses 4300056 | The other four |
 
 | Flag | Cause |
 |---|---|
 | A merged HTTP answer lacked 17 refusals, one of a real fault, inside its checked range and outside its gaps | A master whose clock was 3 s behind took them for pending ones. Fixed in 646050f0 |
 | The status of one master listed a lifted block | Its wrong clock had cut it off. It showed `clock_fault` and no holder, but not `orders_unknown`. Open; the former script knew it too |
-| The product's checker reported an inhibition without an order | It indexed outside orders by their time of issue, which a breaker's block shares among areas |
-| A block of a middle breaker was applied, but answered `NOT confirmed: moved` | `own_all_tripping_zones` expected each breaker in a bus zone |
+| The product's checker reported an inhibition without an order | It indexed outside orders by their time of issue, which a breaker's block shares among areas. Fixed in f0d8f2c6 |
+| A block of a middle breaker was applied, but answered `NOT confirmed: moved` | `own_all_tripping_zones` expected each breaker in a bus zone. Fixed in f0d8f2c6; the run was not repeated |
 | A double busbar raised `bad_measurement` throughout, with no failure | Not traced here |
+| One master's answers showed two faults as refused that had been tripped | The answers were not `complete`, and the final one lacks those rows. The former script's notes give the cause as a log without the peer's decision; not traced again. It stays a violation |

@@ -33,6 +33,7 @@ A remainder counts as unfixable only if its inputs equal those of a run in which
 | Necessary breakers come from the node-breaker model; a reported outcome's targets from the logged decision | agreed | The decision vouches for its targets, but two new rules compare its breakers with the model in both directions |
 | A target may answer `isolated` | agreed | It sends no trip, so the fault is still late if its breaker was necessary |
 | A tick's delivery is that of the substation's last record in the window's zone | agreed | The deadline needs only those records, so its origin can only become earlier |
+| Outside orders are indexed by time and area | agreed | It corrects the checker's input, and exempts nothing. It has no test |
 
 ## Tests
 
