@@ -60,3 +60,20 @@ impedances for each sample. One simulation then serves twelve layouts. When the 
 which the simulated circuit already interrupts at a zero.
 
 The dead line's voltage is set to zero instead of ringing down, and the only open breaker is one whose opening cannot split the ring.
+
+`emt_run.py bays --seed 47001` at commit bcc8bf9d had no healthy trip in 1,008 cases, where the relay that sums each bay's CTs had 199. It refused 36 of 552 real faults,
+all with C200 or C400 cores.
+
+## What the campaigns found
+
+Each row has fresh seeds, and counts the faults on time.
+
+| Commit | `stations` | `station_failures` | Findings |
+|---|---|---|---|
+| 17155634 | 908 of 964 | 755 of 911 | 17 runs with a wrong breaker set, from wrong or late positions. 42 trips withheld without any failure: one CT of a bay often carries a small outflow in an internal fault, which made the bound of saturation infinite |
+| e2319548 | 768 of 800 | 637 of 756 | Two runs with a late position and saturation tripped the other side of the disconnector |
+| 4fc53dad | 2,355 of 2,416 | 1,952 of 2,277 | Double busbars omitted a breaker during a transfer in nine runs, and a position that read open did in one |
+| b9b36568 | 700 of 715 | 336 of 385 | No violation |
+
+A wrong guess: the withheld transformer faults looked like a problem of bays. With single buses, a saturating transformer fault 120 ms after a line fault was withheld as often, in 10 of 45 cases,
+and commit 927992c7 refused 23 of them.

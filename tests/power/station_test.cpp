@@ -98,6 +98,35 @@ TEST(StationSimulation, SwitchedBreakerStaysOpenThroughAFaultAndItsReclose) {
   EXPECT_TRUE(run.channels["RB0"].is_breaker_closed);
 }
 
+struct CurrentSums {
+  /// Into each end of a branch, and out of each busbar.
+  std::map<std::pair<BranchIndex, std::uint32_t>, Complex> end_currents;
+  std::map<VertexIndex, Complex> bus_currents;
+};
+
+CurrentSums sum_currents_by_node(const Plan& plan, const Circuit& circuit, const NetworkSolver& solver,
+                                 std::size_t sequence) {
+  const auto find_busbar = [&](BusIndex node) { return std::ranges::min(circuit.find_present_region(node).vertices); };
+  CurrentSums sums;
+  for (const PlanTerminal& terminal : plan.terminals) {
+    const Complex current = solver.get_current(terminal.config.id)[sequence];
+    if (terminal.element) {
+      sums.end_currents[{terminal.element->branch, terminal.element->end_index}] += current;
+    }
+    if (!is_junction(plan, terminal.node)) {
+      sums.bus_currents[find_busbar(terminal.node)] += current;
+    }
+    // The coupler of a double busbar has one terminal for both of its sides.
+    if (terminal.switch_index) {
+      const BusIndex front = plan.grid.switches[*terminal.switch_index].buses[1 - terminal.end_index];
+      if (plan.bus_zones[front] == plan.bus_zones[terminal.node]) {
+        sums.bus_currents[find_busbar(front)] -= current;
+      }
+    }
+  }
+  return sums;
+}
+
 /// Closed switches must act as the single bus that they replace.
 TEST(StationSolver, MixedLayoutsGiveTheCurrentsOfSingleBusesAndBalanceAtEachNode) {
   const Plan single = make_mixed_plan(StationLayouts::single);
@@ -105,24 +134,15 @@ TEST(StationSolver, MixedLayoutsGiveTheCurrentsOfSingleBusesAndBalanceAtEachNode
   ASSERT_FALSE(mixed.grid.switches.empty());
   NetworkSolver single_solver(single, compute_operating_point(single.grid));
   NetworkSolver mixed_solver(mixed, compute_operating_point(mixed.grid));
+  const Circuit circuit(mixed);
   for (BranchIndex faulted = 0; faulted < single.grid.branches.size(); ++faulted) {
     const auto type = static_cast<FaultType>(faulted % kEnumeratorCount<FaultType>);
     single_solver.solve_network({{make_branch_site(single.grid, faulted, 0, 0.3), type}});
     mixed_solver.solve_network({{make_branch_site(mixed.grid, faulted, 0, 0.3), type}});
     for (std::size_t sequence = 0; sequence < 3; ++sequence) {
-      std::map<std::pair<BranchIndex, std::uint32_t>, Complex> end_currents;
-      std::map<ZoneId, Complex> bus_currents;
-      for (const PlanTerminal& terminal : mixed.terminals) {
-        const Complex current = mixed_solver.get_current(terminal.config.id)[sequence];
-        if (terminal.element) {
-          end_currents[{terminal.element->branch, terminal.element->end_index}] += current;
-        }
-        if (!is_junction(mixed, terminal.node)) {
-          bus_currents[mixed.bus_zones[terminal.node]] += current;
-        }
-      }
-      for (const auto& [zone, sum] : bus_currents) {
-        ASSERT_LT(std::abs(sum), 1e-3) << mixed.zones[to_underlying(zone)].name;
+      const auto [end_currents, bus_currents] = sum_currents_by_node(mixed, circuit, mixed_solver, sequence);
+      for (const auto& [busbar, sum] : bus_currents) {
+        ASSERT_LT(std::abs(sum), 1e-3) << mixed.grid.buses[busbar].name;
       }
       for (const auto& [end, sum] : end_currents) {
         const ZoneConfig& zone = get_branch_zone(single, end.first);
