@@ -50,3 +50,8 @@ A tie whose selector wrongly reads open, and whose current happens to cancel in 
 the fault of the rest gets a second window.
 A tie that opens in the 30 ms before a fault, and still reads closed, merges the busbars.
 A bay without current cannot be located, so it follows its inputs. Refusing then would leave every station with a spare bay unprotected.
+
+## A standing false alarm
+
+Every double busbar raised `bad_measurement`, which the check under load found. A healthy monitor returns `Tick::max()` as the start of its mismatch, and the comparison with a time in nanoseconds overflowed to -1 ms.
+The delay now has the unit of a tick.

@@ -114,6 +114,24 @@ to pacing, 1.0 to 1.2 ms with the jitter. The mean did not change. I kept pacing
 This is worse than 0.6.0. Half of the misses in long bursts are the persistence interlock's, which 0.6.0 lacks. But the model counts a burst in datagrams, so with half as many
 it lasts twice as long, and one lost periodic frame is now a long gap.
 
+With the interlock bypassed, 616 of the 640 were on time instead of 594 (0.6.0: 623), so most of the loss is the interlock's. Repeating the far end's backlog at each tick gave 610, at four times its datagrams; that is not merged.
+
+## On real processes
+
+The simulator charges a master no time for decoding, so every figure above hides this. Storms of 400 faults in 20 s on 120 substations, seed 88101, on otherwise idle 32-core VMs. Each pair of columns alternated on one VM.
+
+| Three runs each | ca42e91 (0.6.0) | 4a27a39 | 927992c | 4a27a39 without `mlockall` |
+|---|---|---|---|---|
+| On time | 400 / 400 / 400 | 400 / 399 / 400 | 399 / 399 / 399 | 392 / 395 / 395 |
+| Handovers | 0 / 0 / 0 | 22 / 18 / 13 | 1 / 0 / 1 | 46 / 28 / 38 |
+| Last required frame to command sent, p50, us | 38 / 33 / 33 | 198 / 101 / 88 | 54 / 49 / 49 | 401 / 341 / 356 |
+| Mean above the path, ms | 0.32 / 0.28 / 0.28 | 0.78 / 0.56 / 0.67 | 0.39 / 0.33 / 0.36 | 1.15 / 1.01 / 1.11 |
+| From inception, p50, ms | 15.6 / 15.5 / 15.5 | 15.9 / 15.8 / 15.7 | 16.7 / 16.8 / 16.9 | 16.5 / 16.2 / 16.3 |
+| All traffic, MB | 1,798 | 818 | | |
+
+The second VM had more steal time. The first guess, the new `mlockall`, was wrong. The stalls of 9 to 18 ms come in pairs, at the same faults in every run, which suggests that both masters are
+saturated at a storm's peaks. A profile of the simulation is flat, with the block decoder's functions spread through it. The decoder is the likely cause, but no commit between 927992c and 4a27a39 was timed alone.
+
 ## Not built
 
 - **Four copies of a command.** Loss is already where this format is weakest, and commands are under 2% of a master's input. They keep their schedule.

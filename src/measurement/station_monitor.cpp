@@ -7,7 +7,8 @@ namespace wabp {
 namespace {
 
 /// A bus fault that wabp refuses can look like a failed CT until local relays have cleared it.
-constexpr Duration kInstrumentAlarmDelay = 600ms;
+/// In the unit of a Tick, because Tick::max() overflows a Duration.
+constexpr std::chrono::milliseconds kInstrumentAlarmDelay{600};
 
 std::optional<BreakerDigest> find_breaker_digest(const SubstationConfig& config, TerminalId terminal, ZoneKind kind) {
   const auto zone = std::ranges::find_if(config.zones, [&](const ZoneConfig& candidate) {

@@ -50,8 +50,8 @@ TEST(CoincidentSweepTest, BusFaultAmongFourOverlappingFaultsIsReported) {
                                           .has_fourier_filter = true,
                                           .has_dc_offset = true});
   ASSERT_EQ(result.cases.at(0).case_count, 1);
-  expect_known_failure("a bus fault among four overlapping faults can have no row",
-                       [&] { EXPECT_EQ(result.counts[SweepFinding::unreported_fault], 0); });
+  EXPECT_EQ(result.counts[SweepFinding::missed_bus_fault], 1);
+  EXPECT_EQ(result.counts[SweepFinding::unreported_fault], 0);
 }
 
 TEST(SweepTallyTest, SingleFailuresAreCountedApartFromDoubleOnes) {

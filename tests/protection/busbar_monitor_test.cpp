@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "measurement/busbar_monitor.hpp"
+#include "measurement/station_monitor.hpp"
 
 namespace wabp {
 namespace {
@@ -85,6 +86,32 @@ TEST_F(BusbarMonitorTest, SeesATieOpenDuringADisturbanceAlthoughItsPositionIsLat
   fault_onset = tick;
   run_ticks(3, kFirstBusbarFault);
   EXPECT_EQ(records[3].omitted_breakers.mask, 0b01100);
+}
+
+TEST_F(BusbarMonitorTest, OnlyAWrongPositionRaisesTheStationsAlarm) {
+  const SubstationConfig config = make_config();
+  StationMonitor station(config);
+  const auto make_balanced = [](double magnitude_pu) {
+    return ThreePhase{magnitude_pu, magnitude_pu * Phasor(-0.5, -0.866), magnitude_pu * Phasor(-0.5, 0.866)};
+  };
+  const auto raises_alarm = [&] {
+    Measurement measurement{
+        tick, {2, {.voltage = make_balanced(1), .is_valid = true}}, std::vector<TerminalMeasurement>(5)};
+    for (std::size_t index = 0; index < kLoads.size(); ++index) {
+      TerminalMeasurement& terminal = measurement.terminals[index];
+      terminal.current = make_balanced(kLoads[index]);
+      terminal.is_valid = terminal.is_breaker_closed = true;
+      terminal.open_disconnectors = open_disconnectors[index];
+    }
+    for (int step = 0; step < 1000; ++step) {
+      measurement.tick = tick += 1ms;
+      station.process_measurement(measurement, true);
+    }
+    return station.has_measurement_alarm();
+  };
+  EXPECT_FALSE(raises_alarm());
+  open_disconnectors[0] = 0b01;
+  EXPECT_TRUE(raises_alarm());
 }
 
 TEST_F(BusbarMonitorTest, ReportsAPositionThatTheLoadContradicts) {

@@ -259,9 +259,11 @@ class GridSweep {
   }
 
   bool is_refused(const CaseFault& fault) const {
+    const int cleared_ms =
+        std::ranges::max(fault.openings, {}, [](const auto& opening) { return opening.second; }).second;
     return std::ranges::any_of(refused_windows_, [&](const Window& window) {
       return window.zone == fault.zone && window.start > get_tick(fault.inception_ms) - kTiming.window_length &&
-             window.start <= get_tick(fault.openings.front().second);
+             window.start <= get_tick(cleared_ms);
     });
   }
 
